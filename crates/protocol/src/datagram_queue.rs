@@ -1,0 +1,51 @@
+//! Outgoing datagrams in one reusable buffer, so that a state machine can emit packets without I/O or allocation.
+
+use std::net::SocketAddr;
+use std::ops::Range;
+
+/// The largest UDP payload that framelog sends. It fits a 1,280-byte MTU over IPv6.
+pub const MAX_DATAGRAM_BYTES: usize = 1200;
+
+/// Datagrams that wait for the driver to send them.
+#[derive(Debug, Default)]
+pub struct DatagramQueue {
+    bytes: Vec<u8>,
+    datagrams: Vec<(SocketAddr, Range<usize>)>,
+}
+
+impl DatagramQueue {
+    /// Queues the bytes that `encode` appends to the buffer as one datagram, and returns its size.
+    /// Nothing is queued if `encode` appends nothing.
+    #[inline]
+    pub fn push_with(&mut self, destination: SocketAddr, encode: impl FnOnce(&mut Vec<u8>)) -> usize {
+        let start = self.bytes.len();
+        encode(&mut self.bytes);
+        let byte_count = self.bytes.len() - start;
+        assert!(byte_count <= MAX_DATAGRAM_BYTES, "a datagram of {byte_count} bytes exceeds MAX_DATAGRAM_BYTES");
+        if byte_count > 0 {
+            self.datagrams.push((destination, start..self.bytes.len()));
+        }
+        byte_count
+    }
+
+    pub fn push(&mut self, destination: SocketAddr, payload: &[u8]) {
+        self.push_with(destination, |buffer| buffer.extend_from_slice(payload));
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (SocketAddr, &[u8])> {
+        self.datagrams.iter().map(|(destination, range)| (*destination, &self.bytes[range.clone()]))
+    }
+
+    pub fn len(&self) -> usize {
+        self.datagrams.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.datagrams.is_empty()
+    }
+
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.datagrams.clear();
+    }
+}

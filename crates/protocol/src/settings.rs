@@ -1,0 +1,84 @@
+//! The parameters of a room, fixed at its creation, and their limits.
+
+use crate::{DecodeError, Reader, Writer};
+
+pub const MAX_SEAT_COUNT: usize = 16;
+pub const MAX_TICK_HZ: u32 = 120;
+pub const MAX_INPUT_BYTES: usize = 128;
+/// The limit on `seat_count * input_bytes`, which lets one frame fit one datagram.
+pub const MAX_FRAME_INPUT_BYTES: usize = 1024;
+pub const MAX_JOIN_TIMEOUT_MS: u32 = 600_000;
+pub const DEFAULT_JOIN_TIMEOUT_MS: u32 = 30_000;
+/// The longest match. Every replica keeps the whole history in memory.
+pub const MAX_MATCH_DURATION_S: u32 = 4 * 3600;
+/// How long a seat is kept for a player who is not heard, counted in confirmed frames.
+pub const RECONNECT_WINDOW_MS: u32 = 20_000;
+
+/// The parameters of a room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct RoomSettings {
+    pub seat_count: usize,
+    pub tick_hz: u32,
+    /// The exact size of one seat's input.
+    pub input_bytes: usize,
+    /// How long after creation the match starts without the players who have not joined.
+    pub join_timeout_ms: u32,
+    /// The match ends after this many frames, unless it is ended earlier.
+    pub frame_limit: u32,
+}
+
+/// A setting outside its range.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{field} must be between 1 and {maximum}, but is {value}")]
+pub struct SettingsError {
+    pub field: &'static str,
+    pub value: u64,
+    pub maximum: u64,
+}
+
+impl RoomSettings {
+    pub fn validate(&self) -> Result<(), SettingsError> {
+        let check_range = |field, value, maximum| match (1..=maximum).contains(&value) {
+            true => Ok(()),
+            false => Err(SettingsError { field, value, maximum }),
+        };
+        check_range("seat_count", self.seat_count as u64, MAX_SEAT_COUNT as u64)?;
+        check_range("tick_hz", self.tick_hz.into(), MAX_TICK_HZ.into())?;
+        let max_input_bytes = MAX_INPUT_BYTES.min(MAX_FRAME_INPUT_BYTES / self.seat_count);
+        check_range("input_bytes", self.input_bytes as u64, max_input_bytes as u64)?;
+        check_range("join_timeout_ms", self.join_timeout_ms.into(), MAX_JOIN_TIMEOUT_MS.into())?;
+        check_range("frame_limit", self.frame_limit.into(), (MAX_MATCH_DURATION_S * self.tick_hz).into())
+    }
+
+    /// Returns the room time at which `frame` is due. Frame 0 is due at room time 0.
+    #[inline]
+    pub fn get_frame_time_us(&self, frame: u32) -> u64 {
+        u64::from(frame) * 1_000_000 / u64::from(self.tick_hz)
+    }
+
+    /// Returns the number of whole frames in `duration_us`.
+    #[inline]
+    pub fn count_frames(&self, duration_us: u64) -> u32 {
+        u32::try_from(duration_us.saturating_mul(self.tick_hz.into()) / 1_000_000).unwrap_or(u32::MAX)
+    }
+
+    pub fn encode(&self, writer: &mut impl Writer) {
+        writer.write_varint(self.seat_count as u64);
+        writer.write_varint(self.tick_hz);
+        writer.write_varint(self.input_bytes as u64);
+        writer.write_varint(self.join_timeout_ms);
+        writer.write_varint(self.frame_limit);
+    }
+
+    pub fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let settings = Self {
+            seat_count: reader.read_varint()?,
+            tick_hz: reader.read_varint()?,
+            input_bytes: reader.read_varint()?,
+            join_timeout_ms: reader.read_varint()?,
+            frame_limit: reader.read_varint()?,
+        };
+        settings.validate().map_err(|error| DecodeError::Invalid(error.field))?;
+        Ok(settings)
+    }
+}
