@@ -1,0 +1,25 @@
+//! The `framelog` binary. Each subcommand has one file in `commands`.
+
+mod commands;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// Exit status of a command that returns an error. Status 1 is reserved for a check that ran and failed.
+const ERROR_EXIT_STATUS: u8 = 2;
+
+/// A room service for rollback games.
+#[derive(Parser)]
+#[command(name = "framelog", version)]
+struct CommandLine {
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+fn main() -> ExitCode {
+    commands::execute_command(CommandLine::parse().command).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::from(ERROR_EXIT_STATUS)
+    })
+}
