@@ -1,0 +1,85 @@
+//! The inputs of all seats for one frame.
+
+use framelog_protocol::SeatSet;
+
+/// Why a seat has no input in a frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MissedReason {
+    /// The player is connected, but the input arrived after the frame's deadline.
+    Late,
+    /// The player has not joined, or is disconnected and may return.
+    Absent,
+    /// The player has left for good.
+    Left,
+}
+
+/// One seat's part of a frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SeatInput<'a> {
+    Input(&'a [u8]),
+    Missed(MissedReason),
+}
+
+/// The seats without an input in one frame, by reason. The sets are disjoint.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct MissedSeats {
+    pub late: SeatSet,
+    pub absent: SeatSet,
+    pub left: SeatSet,
+}
+
+impl MissedSeats {
+    pub fn get_all(self) -> SeatSet {
+        SeatSet(self.late.0 | self.absent.0 | self.left.0)
+    }
+}
+
+/// The inputs of all seats for one frame.
+#[derive(Clone, Copy, Debug)]
+pub struct FrameInputs<'a> {
+    bytes: &'a [u8],
+    input_bytes: usize,
+    missed: MissedSeats,
+}
+
+impl<'a> FrameInputs<'a> {
+    /// `bytes` holds `input_bytes` for each seat in order. The bytes of missed seats are ignored.
+    pub fn new(bytes: &'a [u8], input_bytes: usize, missed: MissedSeats) -> Self {
+        Self { bytes, input_bytes, missed }
+    }
+
+    pub fn get_seat_count(&self) -> usize {
+        self.bytes.len() / self.input_bytes
+    }
+
+    pub fn get_missed_seats(&self) -> MissedSeats {
+        self.missed
+    }
+
+    /// Returns the input of `seat`, which must be below the seat count.
+    #[inline]
+    pub fn get_input(&self, seat: usize) -> SeatInput<'a> {
+        if !self.missed.get_all().contains(seat) {
+            SeatInput::Input(&self.bytes[seat * self.input_bytes..][..self.input_bytes])
+        } else if self.missed.late.contains(seat) {
+            SeatInput::Missed(MissedReason::Late)
+        } else if self.missed.absent.contains(seat) {
+            SeatInput::Missed(MissedReason::Absent)
+        } else {
+            SeatInput::Missed(MissedReason::Left)
+        }
+    }
+
+    /// Iterates over the inputs in seat order.
+    #[inline]
+    pub fn iter(&self) -> impl Iterator<Item = SeatInput<'a>> + use<'a> {
+        let inputs = *self;
+        (0..self.get_seat_count()).map(move |seat| inputs.get_input(seat))
+    }
+}
+
+impl PartialEq for FrameInputs<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        self.missed == other.missed && self.iter().eq(other.iter())
+    }
+}

@@ -1,0 +1,26 @@
+//! Hooks for test harnesses that record what a session sends and receives.
+
+use std::net::SocketAddr;
+
+use crate::FrameInputs;
+
+/// Sees a session's traffic. Pass it to the `*_observed` methods of [`Session`](crate::Session); `()` observes nothing.
+#[allow(unused_variables)]
+pub trait Observer {
+    /// A local input was bound to `frame`. It is sent, unchanged, by the next `transmit` and until it is acknowledged.
+    fn on_input_sampled(&mut self, frame: u32, seat: usize, input: &[u8]) {}
+
+    /// A confirmed frame was decoded from a datagram, before de-duplication.
+    fn on_frame_received(&mut self, source: SocketAddr, frame: u32, inputs: FrameInputs<'_>, is_duplicate: bool) {}
+
+    /// A datagram acknowledged the first `frame_count` frames.
+    fn on_acknowledgement_sent(&mut self, destination: SocketAddr, frame_count: u32) {}
+
+    /// A handshake was sent, to join or to reconnect.
+    fn on_handshake_sent(&mut self, destination: SocketAddr) {}
+
+    /// An authentic datagram was received.
+    fn on_datagram_received(&mut self, source: SocketAddr) {}
+}
+
+impl Observer for () {}
