@@ -1,0 +1,9 @@
+//! Batched, non-blocking datagram I/O for Linux.
+
+mod socket;
+mod udp;
+mod wait;
+
+pub use socket::{DatagramSocket, RECEIVE_BATCH_SIZE};
+pub use udp::BatchedUdpSocket;
+pub use wait::{Notifier, Poller, set_timer_slack};

@@ -1,0 +1,31 @@
+//! The interface between a server thread and its network back end.
+
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::RawFd;
+use std::time::Instant;
+
+use framelog_protocol::DatagramQueue;
+
+/// The most datagrams that a back end delivers in one call of [`DatagramSocket::receive`].
+pub const RECEIVE_BATCH_SIZE: usize = 64;
+
+/// A bound datagram endpoint. No method blocks.
+pub trait DatagramSocket: Send {
+    /// Passes the source address and payload of one batch of waiting datagrams to `handle_datagram`.
+    /// Returns `true` if more may be waiting. Oversized datagrams are dropped.
+    fn receive(&mut self, handle_datagram: &mut dyn FnMut(SocketAddr, &mut [u8])) -> io::Result<bool>;
+
+    /// Sends every datagram and returns how many were dropped locally, for example for lack of a route or buffer.
+    fn send(&mut self, datagrams: &DatagramQueue) -> usize;
+
+    fn get_local_address(&self) -> SocketAddr;
+
+    /// Returns the descriptors that become readable when a datagram arrives. They are constant.
+    fn get_poll_descriptors(&self) -> Vec<RawFd>;
+
+    /// Returns the time by which `receive` must be called even if no descriptor is readable.
+    fn get_next_deadline(&self) -> Option<Instant> {
+        None
+    }
+}

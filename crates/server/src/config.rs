@@ -1,0 +1,274 @@
+//! The options of `framelog serve`: flags override environment variables, which override the TOML file.
+
+use std::fmt;
+use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use framelog_protocol::{ServerId, Zone};
+use serde::Deserialize;
+
+const MIN_SECRET_BYTES: usize = 16;
+const MAX_THREAD_COUNT: u16 = 64;
+const DEFAULT_CLIENT_PORT: u16 = 7700;
+const DEFAULT_PEER_PORT: u16 = 7800;
+const DEFAULT_API_PORT: u16 = 7900;
+
+/// Text that is never printed.
+#[derive(Clone, PartialEq, Eq, Deserialize)]
+#[serde(transparent)]
+pub struct Secret(String);
+
+impl Secret {
+    pub fn get_text(&self) -> &str {
+        &self.0
+    }
+}
+
+impl From<String> for Secret {
+    fn from(text: String) -> Self {
+        Self(text)
+    }
+}
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("<redacted>")
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum IoBackend {
+    /// Kernel UDP sockets
+    #[default]
+    Socket,
+    // It bypasses the kernel's UDP stack, which is most of a server's CPU time. It is off by default because it needs
+    // privileges and takes the interface's XDP hook. Turn it on for dedicated machines. See journal/af-xdp.md.
+    /// AF_XDP for players' traffic; needs CAP_NET_ADMIN, CAP_NET_RAW and CAP_BPF
+    Xdp,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum LogFormat {
+    #[default]
+    Text,
+    Json,
+}
+
+/// The options as given. Each key of the TOML file is a field name.
+#[derive(Clone, Debug, Default, Deserialize, clap::Args)]
+#[serde(default, deny_unknown_fields)]
+pub struct ServeOptions {
+    /// TOML file with any of the other options, written with underscores
+    #[arg(long, env = "FRAMELOG_CONFIG", value_name = "FILE")]
+    #[serde(skip)]
+    pub config: Option<PathBuf>,
+    /// Number that is unique in the cluster and constant across restarts (required)
+    #[arg(long, env = "FRAMELOG_ID")]
+    pub id: Option<u32>,
+    /// Failure domain; a room's replicas are spread over zones [default: default]
+    #[arg(long, env = "FRAMELOG_ZONE")]
+    pub zone: Option<String>,
+    /// UDP address for players; thread N adds N to the port [default: 127.0.0.1:7700]
+    #[arg(long, env = "FRAMELOG_LISTEN", value_name = "IP:PORT")]
+    pub listen: Option<SocketAddr>,
+    /// Address at which players reach --listen [default: the value of --listen]
+    #[arg(long, env = "FRAMELOG_ADVERTISE", value_name = "HOST:PORT")]
+    pub advertise: Option<String>,
+    /// UDP address for other servers; thread N adds N to the port [default: the IP of --listen, port 7800]
+    #[arg(long, env = "FRAMELOG_PEER_LISTEN", value_name = "IP:PORT")]
+    pub peer_listen: Option<SocketAddr>,
+    /// Address at which other servers reach --peer-listen [default: its value, or for a wildcard the host of --advertise]
+    #[arg(long, env = "FRAMELOG_PEER_ADVERTISE", value_name = "HOST:PORT")]
+    pub peer_advertise: Option<String>,
+    /// TCP address of the HTTP API [default: 127.0.0.1:7900]
+    #[arg(long, env = "FRAMELOG_API_LISTEN", value_name = "IP:PORT")]
+    pub api_listen: Option<SocketAddr>,
+    /// Peer addresses of a few servers of the cluster, separated by commas
+    #[arg(long, env = "FRAMELOG_SEEDS", value_name = "HOST:PORT", value_delimiter = ',')]
+    pub seeds: Option<Vec<String>>,
+    /// Directory for the WALs and replays [default: framelog-data]
+    #[arg(long, env = "FRAMELOG_DATA_DIRECTORY", value_name = "DIRECTORY")]
+    pub data_directory: Option<PathBuf>,
+    /// Number of event loops, at most one per core [default: 1]
+    #[arg(long, env = "FRAMELOG_THREADS", value_name = "COUNT")]
+    pub threads: Option<u16>,
+    /// Secret of 16 or more bytes that all servers share; of several, separated by commas, the first one seals
+    #[arg(long, env = "FRAMELOG_CLUSTER_SECRET", value_name = "SECRET", hide_env_values = true)]
+    pub cluster_secret: Option<Secret>,
+    /// File with the cluster secrets, one per line
+    #[arg(long, env = "FRAMELOG_CLUSTER_SECRET_FILE", value_name = "FILE")]
+    pub cluster_secret_file: Option<PathBuf>,
+    /// Bearer key of 16 or more bytes for the HTTP API; all of several, separated by commas, are accepted
+    #[arg(long, env = "FRAMELOG_API_KEY", value_name = "KEY", hide_env_values = true)]
+    pub api_key: Option<Secret>,
+    /// File with the API keys, one per line
+    #[arg(long, env = "FRAMELOG_API_KEY_FILE", value_name = "FILE")]
+    pub api_key_file: Option<PathBuf>,
+    /// Rooms that one thread leads before creation is refused [default: measured at start]
+    #[arg(long, env = "FRAMELOG_MAX_ROOMS_PER_THREAD", value_name = "COUNT")]
+    pub max_rooms_per_thread: Option<u32>,
+    /// How long results and replays of ended rooms are kept [default: 3600]
+    #[arg(long, env = "FRAMELOG_RETENTION_S", value_name = "SECONDS")]
+    pub retention_s: Option<u32>,
+    /// How long the server tries to move its rooms after SIGTERM before it exits [default: 20]
+    #[arg(long, env = "FRAMELOG_DRAIN_TIMEOUT_S", value_name = "SECONDS")]
+    pub drain_timeout_s: Option<u32>,
+    /// Network back end [default: socket]
+    #[arg(long, env = "FRAMELOG_IO", value_name = "BACKEND")]
+    pub io: Option<IoBackend>,
+    /// Format of the log on standard error [default: text]
+    #[arg(long, env = "FRAMELOG_LOG_FORMAT", value_name = "FORMAT")]
+    pub log_format: Option<LogFormat>,
+}
+
+/// The validated configuration of a server. The UDP addresses are those of thread 0.
+#[derive(Clone, Debug)]
+pub struct ServerConfig {
+    pub server_id: ServerId,
+    pub zone: Zone,
+    pub client_listen_address: SocketAddr,
+    pub client_advertised_address: SocketAddr,
+    pub peer_listen_address: SocketAddr,
+    pub peer_advertised_address: SocketAddr,
+    pub api_listen_address: SocketAddr,
+    /// `HOST:PORT` texts. They are resolved again periodically, because a seed may not exist yet or may move.
+    pub seeds: Vec<String>,
+    pub data_directory: PathBuf,
+    pub thread_count: u16,
+    pub cluster_secrets: Vec<Secret>,
+    pub api_keys: Vec<Secret>,
+    pub max_rooms_per_thread: Option<u32>,
+    pub retention: Duration,
+    pub drain_timeout: Duration,
+    pub io_backend: IoBackend,
+    pub log_format: LogFormat,
+}
+
+impl ServeOptions {
+    /// Reads the configuration and secret files, applies the defaults and validates the result.
+    pub fn resolve(self) -> Result<ServerConfig> {
+        let file = self.config.as_deref().map(read_config_file).transpose()?.unwrap_or_default();
+        let cluster_secrets = read_secrets(
+            "cluster-secret",
+            [(self.cluster_secret, self.cluster_secret_file), (file.cluster_secret, file.cluster_secret_file)],
+        )?;
+        let api_keys = read_secrets("api-key", [(self.api_key, self.api_key_file), (file.api_key, file.api_key_file)])?;
+        ensure!(
+            !api_keys.iter().any(|key| cluster_secrets.contains(key)),
+            "--api-key must differ from --cluster-secret, because API callers could otherwise act as servers"
+        );
+        let server_id = self.id.or(file.id).context("--id is required: a number that is unique in the cluster")?;
+        let zone = self.zone.or(file.zone).unwrap_or_else(|| "default".into());
+        let zone = Zone::from(&zone).ok().filter(|zone| !zone.is_empty());
+        let thread_count = self.threads.or(file.threads).unwrap_or(1);
+        ensure!(
+            (1..=MAX_THREAD_COUNT).contains(&thread_count),
+            "--threads must be between 1 and {MAX_THREAD_COUNT}, but is {thread_count}"
+        );
+        let client_listen = self.listen.or(file.listen).unwrap_or((Ipv4Addr::LOCALHOST, DEFAULT_CLIENT_PORT).into());
+        let peer_listen =
+            self.peer_listen.or(file.peer_listen).unwrap_or((client_listen.ip(), DEFAULT_PEER_PORT).into());
+        let client_advertised =
+            resolve_advertised_address("advertise", self.advertise.or(file.advertise), client_listen)?;
+        let peer_advertise = self.peer_advertise.or(file.peer_advertise).or_else(|| {
+            let is_wildcard = peer_listen.ip().is_unspecified();
+            is_wildcard.then(|| SocketAddr::new(client_advertised.ip(), peer_listen.port()).to_string())
+        });
+        let peer_advertised = resolve_advertised_address("peer-advertise", peer_advertise, peer_listen)?;
+        for (flag, address) in [
+            ("listen", client_listen),
+            ("peer-listen", peer_listen),
+            ("advertise", client_advertised),
+            ("peer-advertise", peer_advertised),
+        ] {
+            let (port, max_port) = (address.port(), u16::MAX - (thread_count - 1));
+            ensure!(
+                (1..=max_port).contains(&port),
+                "the port of --{flag} must be between 1 and {max_port}, but is {port}"
+            );
+        }
+        let mut seeds = self.seeds.or(file.seeds).unwrap_or_default();
+        seeds = seeds.iter().map(|seed| seed.trim().to_owned()).filter(|seed| !seed.is_empty()).collect();
+        for seed in &seeds {
+            let has_port =
+                seed.rsplit_once(':').is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
+            ensure!(has_port, "each of --seeds must have the form HOST:PORT, but one is {seed:?}");
+        }
+        let max_rooms_per_thread = self.max_rooms_per_thread.or(file.max_rooms_per_thread);
+        ensure!(max_rooms_per_thread != Some(0), "--max-rooms-per-thread must be at least 1");
+        Ok(ServerConfig {
+            server_id: ServerId(server_id),
+            zone: zone.context("--zone must have between 1 and 32 bytes")?,
+            client_listen_address: client_listen,
+            client_advertised_address: client_advertised,
+            peer_listen_address: peer_listen,
+            peer_advertised_address: peer_advertised,
+            api_listen_address: self
+                .api_listen
+                .or(file.api_listen)
+                .unwrap_or((Ipv4Addr::LOCALHOST, DEFAULT_API_PORT).into()),
+            seeds,
+            data_directory: self.data_directory.or(file.data_directory).unwrap_or_else(|| "framelog-data".into()),
+            thread_count,
+            cluster_secrets,
+            api_keys,
+            max_rooms_per_thread,
+            retention: Duration::from_secs(self.retention_s.or(file.retention_s).unwrap_or(3600).into()),
+            drain_timeout: Duration::from_secs(self.drain_timeout_s.or(file.drain_timeout_s).unwrap_or(20).into()),
+            io_backend: self.io.or(file.io).unwrap_or_default(),
+            log_format: self.log_format.or(file.log_format).unwrap_or_default(),
+        })
+    }
+}
+
+fn read_text_file(path: &Path) -> Result<String> {
+    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(text.trim_start_matches('\u{feff}').to_owned())
+}
+
+fn read_config_file(path: &Path) -> Result<ServeOptions> {
+    let text = read_text_file(path)?;
+    toml::from_str(&text).map_err(|error| {
+        // The error's own display quotes the line, which may hold a secret.
+        let line_number = text[..error.span().map_or(0, |span| span.start)].matches('\n').count() + 1;
+        anyhow!("{}, line {line_number}: {}", path.display(), error.message())
+    })
+}
+
+/// Returns the secrets of the first of `sources` that gives a text or a file.
+fn read_secrets(flag: &str, sources: [(Option<Secret>, Option<PathBuf>); 2]) -> Result<Vec<Secret>> {
+    let text = match sources.into_iter().find(|source| *source != (None, None)).unwrap_or_default() {
+        (Some(_), Some(_)) => bail!("--{flag} and --{flag}-file exclude each other"),
+        (Some(secret), None) => secret.0,
+        (None, Some(path)) => read_text_file(&path)?,
+        (None, None) => String::new(),
+    };
+    let secrets = text.split([',', '\n']).map(str::trim).filter(|secret| !secret.is_empty());
+    let secrets: Vec<Secret> = secrets.map(|secret| Secret(secret.to_owned())).collect();
+    let variable = format!("FRAMELOG_{}", flag.to_uppercase().replace('-', "_"));
+    ensure!(
+        !secrets.is_empty(),
+        "--{flag}, --{flag}-file or {variable} is required; generate one with `openssl rand -hex 32`"
+    );
+    if let Some(secret) = secrets.iter().find(|secret| secret.0.len() < MIN_SECRET_BYTES) {
+        bail!("each --{flag} must have at least {MIN_SECRET_BYTES} bytes, but one has {}", secret.0.len());
+    }
+    Ok(secrets)
+}
+
+fn resolve_advertised_address(flag: &str, text: Option<String>, listen_address: SocketAddr) -> Result<SocketAddr> {
+    let address = match text {
+        Some(text) => {
+            let addresses = text.to_socket_addrs().with_context(|| format!("cannot resolve --{flag} {text:?}"))?;
+            let address = addresses.min_by_key(|address| address.is_ipv6() != listen_address.is_ipv6());
+            address.with_context(|| format!("--{flag} {text:?} has no address"))?
+        }
+        None => listen_address,
+    };
+    ensure!(!address.ip().is_unspecified(), "--{flag} must be an address that others can reach, but is {address}");
+    Ok(address)
+}

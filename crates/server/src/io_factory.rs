@@ -1,0 +1,41 @@
+//! The point at which a test harness puts itself between a server and its sockets, disks and clock.
+
+use std::time::Instant;
+
+use framelog_net::DatagramSocket;
+use framelog_wal::Storage;
+
+/// Which of a thread's two sockets is meant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SocketRole {
+    Client,
+    Peer,
+}
+
+/// Supplies the I/O of each server thread, given the real one.
+pub trait IoFactory: Send + Sync {
+    fn wrap_socket(
+        &self,
+        _thread_index: u16,
+        _role: SocketRole,
+        socket: Box<dyn DatagramSocket>,
+    ) -> Box<dyn DatagramSocket> {
+        socket
+    }
+
+    /// The storage is used by the thread's WAL writer, off the event loop, so it may block.
+    fn wrap_storage(&self, _thread_index: u16, storage: Box<dyn Storage + Send>) -> Box<dyn Storage + Send> {
+        storage
+    }
+
+    /// Returns the monotonic time that the nodes see. `start` is the instant at which the server started.
+    fn get_time_us(&self, start: Instant) -> u64 {
+        start.elapsed().as_micros() as u64
+    }
+}
+
+/// The real sockets, disks and clock, unwrapped. `framelog serve` uses nothing else.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DirectIo;
+
+impl IoFactory for DirectIo {}

@@ -1,0 +1,81 @@
+//! Segments as files in one directory.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use crate::Storage;
+
+/// Stores each segment in a file named after its id. The caller ensures that no other process uses the directory.
+#[derive(Debug)]
+pub struct FileStorage {
+    directory_path: PathBuf,
+    directory: File,
+    open_segment: Option<OpenSegment>,
+}
+
+#[derive(Debug)]
+struct OpenSegment {
+    id: u64,
+    file: File,
+    is_name_durable: bool,
+}
+
+impl FileStorage {
+    /// Creates the directory if it does not exist.
+    pub fn open(directory_path: &Path) -> io::Result<Self> {
+        fs::create_dir_all(directory_path)?;
+        let directory_path = directory_path.canonicalize()?;
+        // The directory's own name must survive a power loss too.
+        File::open(directory_path.parent().unwrap_or(&directory_path))?.sync_all()?;
+        Ok(Self { directory: File::open(&directory_path)?, directory_path, open_segment: None })
+    }
+
+    fn get_segment_path(&self, segment_id: u64) -> PathBuf {
+        self.directory_path.join(format!("{segment_id:020}.wal"))
+    }
+}
+
+impl Storage for FileStorage {
+    fn list_segments(&mut self) -> io::Result<Vec<u64>> {
+        let mut segment_ids = Vec::new();
+        for entry in fs::read_dir(&self.directory_path)? {
+            let name = entry?.file_name();
+            segment_ids.extend(name.to_str().and_then(|name| name.strip_suffix(".wal")?.parse::<u64>().ok()));
+        }
+        Ok(segment_ids)
+    }
+
+    fn read_segment(&mut self, segment_id: u64) -> io::Result<Vec<u8>> {
+        fs::read(self.get_segment_path(segment_id))
+    }
+
+    fn append(&mut self, segment_id: u64, bytes: &[u8]) -> io::Result<()> {
+        let segment = match &mut self.open_segment {
+            Some(segment) if segment.id == segment_id => segment,
+            _ => {
+                let file = File::create_new(self.get_segment_path(segment_id))?;
+                self.open_segment.insert(OpenSegment { id: segment_id, file, is_name_durable: false })
+            }
+        };
+        segment.file.write_all(bytes)
+    }
+
+    fn sync(&mut self, segment_id: u64) -> io::Result<()> {
+        match &mut self.open_segment {
+            Some(segment) if segment.id == segment_id => {
+                segment.file.sync_data()?;
+                if std::mem::replace(&mut segment.is_name_durable, true) {
+                    return Ok(());
+                }
+            }
+            _ => File::open(self.get_segment_path(segment_id))?.sync_data()?,
+        }
+        self.directory.sync_all()
+    }
+
+    fn remove_segment(&mut self, segment_id: u64) -> io::Result<()> {
+        fs::remove_file(self.get_segment_path(segment_id))?;
+        self.directory.sync_all()
+    }
+}
