@@ -111,6 +111,24 @@ impl<'a> Reader<'a> {
         self.read_bytes(byte_count)
     }
 
+    /// Reads the version byte of `format` and fails unless it is `supported`.
+    pub fn read_version(&mut self, format: &'static str, supported: u8) -> Result<(), DecodeError> {
+        match self.read_u8()? {
+            found if found == supported => Ok(()),
+            found => Err(DecodeError::UnsupportedVersion { format, found, supported }),
+        }
+    }
+
+    /// Reads an optional field with `read` if `is_present`.
+    #[inline]
+    pub fn read_if<T>(
+        &mut self,
+        is_present: bool,
+        read: impl FnOnce(&mut Self) -> Result<T, DecodeError>,
+    ) -> Result<Option<T>, DecodeError> {
+        is_present.then(|| read(self)).transpose()
+    }
+
     pub fn read_address(&mut self) -> Result<SocketAddr, DecodeError> {
         let ip = match self.read_u8()? {
             4 => IpAddr::from(self.read_array::<4>()?),
@@ -166,6 +184,12 @@ pub trait Writer {
     fn write_prefixed(&mut self, bytes: &[u8]) {
         self.write_varint(bytes.len() as u64);
         self.write_bytes(bytes);
+    }
+
+    /// Writes the union of the flags that are set as a varint.
+    #[inline]
+    fn write_flags<const N: usize>(&mut self, flags: [(bool, u32); N]) {
+        self.write_varint(flags.into_iter().fold(0, |bits, (is_set, flag)| if is_set { bits | flag } else { bits }));
     }
 
     fn write_address(&mut self, address: SocketAddr) {

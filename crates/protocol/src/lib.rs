@@ -1,13 +1,38 @@
 //! Wire types, log entries, tokens and packet encryption shared by servers and clients. No I/O.
+//!
+//! A client opens one [`Channel`] to each replica of its room with a [`Hello`], then exchanges [`Upstream`] and
+//! [`Downstream`] messages. Downstream messages carry spans of the room's log, which [`History`] decodes.
 
 mod chain;
+mod channel;
+mod cipher;
 mod codec;
 mod datagram_queue;
+mod downstream;
+mod entry;
+mod handshake;
+mod history;
 mod identity;
+mod key_ring;
+mod peer_link;
+mod replay;
 mod settings;
+mod token;
+mod upstream;
 
 pub use chain::{INITIAL_CHAIN_HASH, extend_chain_hash};
+pub use channel::{Channel, ConnectionId, MAX_MESSAGE_BYTES, PacketKind, UPSTREAM_OVERHEAD_BYTES, WIRE_VERSION};
+pub use cipher::OpenError;
 pub use codec::{DecodeError, Reader, Writer, get_varint_size};
 pub use datagram_queue::{DatagramQueue, MAX_DATAGRAM_BYTES};
+pub use downstream::{Downstream, EntrySpan, Refusal, ReplicaList, ReplicaRole, Timing};
+pub use entry::{Creation, Desync, End, EndReason, Entry, FrameDelta, SlotKind, SlotKinds, split_entries};
+pub use handshake::{HELLO_BYTES, HandshakeNonce, Hello, HelloReply, decode_version_mismatch, encode_version_mismatch};
+pub use history::{History, MAX_CLAIM_COUNT, MissReason, Phase, SeatState, SeatStatus, Slot};
 pub use identity::{BootId, Grant, Member, MemberId, NodeId, RoomId, SeatSet, ServerId, SessionId, Zone};
+pub use key_ring::{KeyId, KeyRing, KeyRingError, MIN_SECRET_BYTES};
+pub use peer_link::{LinkId, MAX_PEER_MESSAGE_BYTES, PeerHeader, PeerOpener, PeerSealer};
+pub use replay::{REPLAY_VERSION, Replay};
 pub use settings::*;
+pub use token::{AddressList, ClientKey, TOKEN_VERSION, Token};
+pub use upstream::{ChecksumBatch, InputRun, InputRuns, InputRunsWriter, Upstream, Witness};

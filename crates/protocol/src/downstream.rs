@@ -1,0 +1,217 @@
+//! The message from a replica to a client: its status, time feedback, and a span of committed entries.
+//!
+//! A live span starts at the client's acknowledged length, so one lost datagram costs one tick. During catch-up
+//! spans follow each other without waiting for acknowledgements. A client applies a span only if it starts at or
+//! before its own length and its hash matches the client's own chain.
+
+use crate::{AddressList, DecodeError, MAX_MESSAGE_BYTES, Reader, Writer};
+
+const IS_LEADER: u32 = 1;
+const HAS_LIVE_LEADER: u32 = 1 << 1;
+const IS_SEATED: u32 = 1 << 2;
+const HAS_TIMING: u32 = 1 << 3;
+const HAS_ENTRIES: u32 = 1 << 4;
+const HAS_CHECKSUM_ACKNOWLEDGEMENT: u32 = 1 << 5;
+const HAS_EPOCH: u32 = 1 << 6;
+const HAS_REPLICAS: u32 = 1 << 7;
+const HAS_PATH_CHALLENGE: u32 = 1 << 8;
+const HAS_WITNESS_REQUEST: u32 = 1 << 9;
+const HAS_REFUSAL: u32 = 1 << 10;
+
+const ROOM_TIME_UNIT_US: i64 = 32;
+const HOLD_TIME_UNIT_US: u64 = 256;
+
+/// A final answer: this session will not play or watch this room. It follows from a committed entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+pub enum Refusal {
+    #[error("the seat expired after 20 s without contact")]
+    SeatExpired,
+    #[error("the player left the seat")]
+    SeatLeft,
+    #[error("a newer session uses the same token")]
+    Superseded,
+    #[error("the room has ended")]
+    RoomEnded,
+    #[error("the token has reached its limit of sessions")]
+    TooManySessions,
+}
+
+impl Refusal {
+    pub(crate) fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let refusals = [Self::SeatExpired, Self::SeatLeft, Self::Superseded, Self::RoomEnded, Self::TooManySessions];
+        refusals.get(usize::from(reader.read_u8()?)).copied().ok_or(DecodeError::Invalid("refusal"))
+    }
+}
+
+/// The sender's part in the room.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ReplicaRole {
+    Leader,
+    /// It hears a live leader, which is the first address of its replica list.
+    Follower,
+    /// It knows no live leader: an election or a recovery is under way, or a majority is missing.
+    #[default]
+    Leaderless,
+}
+
+/// When one upstream datagram arrived, on the room's clock, on which frame `f` is due at `f / tick_hz`.
+///
+/// The datagram's send time minus `arrival_room_time_us` is the client-clock origin at which inputs sent on schedule
+/// would have arrived exactly when due. The sample does not depend on the client's own pacing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Timing {
+    /// The low 16 bits of the newest upstream sequence number received on this connection.
+    pub echoed_sequence: u16,
+    /// Changes when the schedule is rebased after a pause, which invalidates earlier samples.
+    /// A successor inherits it.
+    pub schedule_id: u8,
+    /// Negative before frame 0 is due. Precise to 32 µs.
+    pub arrival_room_time_us: i64,
+    /// The time from that arrival until this message was sent. Precise to 256 µs.
+    pub hold_time_us: u64,
+}
+
+/// Where the room's replicas are.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ReplicaList {
+    /// To be echoed to this replica in `Upstream::replica_list_version`. Never zero.
+    pub version: u8,
+    /// The leader if one is known, then its successors by rank.
+    pub addresses: AddressList,
+}
+
+/// Consecutive committed entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct EntrySpan<'a> {
+    pub first_index: u32,
+    /// The number of further entries that are available to this client.
+    pub backlog_count: u32,
+    /// The low 32 bits of the chain hash after the span's last entry.
+    pub end_hash: u32,
+    /// Length-prefixed payloads; see [`split_entries`](crate::split_entries).
+    pub stream: &'a [u8],
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Downstream<'a> {
+    pub role: ReplicaRole,
+    /// This session's claim is committed, or it is a spectator.
+    pub is_seated: bool,
+    /// The recovery epoch. A client ignores the entries and the role of a replica whose epoch is lower than the
+    /// highest that it has seen. It still answers that replica's witness request and path challenge.
+    pub epoch: u32,
+    /// Of two replicas that claim to lead in one epoch, the one with the higher term is right.
+    pub term: u32,
+    /// Present once the match has a schedule.
+    pub timing: Option<Timing>,
+    /// The frame of the next checksum that the leader expects. It answers a message with checksums.
+    pub checksum_acknowledgement: Option<u32>,
+    /// Present until the client echoes its version.
+    pub replicas: Option<ReplicaList>,
+    /// The client's address is not validated; echo this in `Upstream::path_response`.
+    pub path_challenge: Option<u32>,
+    /// A recovery needs this client's testimony: put a `Witness` with this nonce into the messages to this replica.
+    pub witness_request: Option<u64>,
+    pub refusal: Option<Refusal>,
+    pub entries: Option<EntrySpan<'a>>,
+}
+
+impl<'a> Downstream<'a> {
+    /// Returns how many bytes of entries fit one datagram beside the other fields. Without `replicas`, the largest
+    /// entry always fits.
+    #[inline]
+    pub fn get_stream_capacity(&self) -> usize {
+        MAX_MESSAGE_BYTES - if self.replicas.is_some() { 150 } else { 72 }
+    }
+
+    #[inline]
+    pub fn encode(&self, writer: &mut impl Writer) {
+        let flags = [
+            (self.role == ReplicaRole::Leader, IS_LEADER),
+            (self.role == ReplicaRole::Follower, HAS_LIVE_LEADER),
+            (self.is_seated, IS_SEATED),
+            (self.timing.is_some(), HAS_TIMING),
+            (self.entries.is_some(), HAS_ENTRIES),
+            (self.checksum_acknowledgement.is_some(), HAS_CHECKSUM_ACKNOWLEDGEMENT),
+            (self.epoch != 0, HAS_EPOCH),
+            (self.replicas.is_some(), HAS_REPLICAS),
+            (self.path_challenge.is_some(), HAS_PATH_CHALLENGE),
+            (self.witness_request.is_some(), HAS_WITNESS_REQUEST),
+            (self.refusal.is_some(), HAS_REFUSAL),
+        ];
+        writer.write_flags(flags);
+        if self.epoch != 0 {
+            writer.write_varint(self.epoch);
+        }
+        writer.write_varint(self.term);
+        if let Some(timing) = self.timing {
+            writer.write_u16(timing.echoed_sequence);
+            writer.write_u8(timing.schedule_id);
+            writer.write_signed_varint(timing.arrival_room_time_us / ROOM_TIME_UNIT_US);
+            writer.write_varint(u32::try_from(timing.hold_time_us / HOLD_TIME_UNIT_US).unwrap_or(u32::MAX));
+        }
+        if let Some(frame) = self.checksum_acknowledgement {
+            writer.write_varint(frame);
+        }
+        if let Some(replicas) = &self.replicas {
+            writer.write_u8(replicas.version);
+            replicas.addresses.encode(writer);
+        }
+        if let Some(path_challenge) = self.path_challenge {
+            writer.write_u32(path_challenge);
+        }
+        if let Some(nonce) = self.witness_request {
+            writer.write_u64(nonce);
+        }
+        if let Some(refusal) = self.refusal {
+            writer.write_u8(refusal as u8);
+        }
+        if let Some(span) = self.entries {
+            writer.write_varint(span.first_index);
+            writer.write_varint(span.backlog_count);
+            writer.write_u32(span.end_hash);
+            writer.write_bytes(span.stream);
+        }
+    }
+
+    #[inline]
+    pub fn decode(message: &'a [u8]) -> Result<Self, DecodeError> {
+        let reader = &mut Reader::new(message);
+        let flags: u32 = reader.read_varint()?;
+        let has_flag = |flag| flags & flag != 0;
+        Ok(Self {
+            role: match (has_flag(IS_LEADER), has_flag(HAS_LIVE_LEADER)) {
+                (true, _) => ReplicaRole::Leader,
+                (false, true) => ReplicaRole::Follower,
+                (false, false) => ReplicaRole::Leaderless,
+            },
+            is_seated: has_flag(IS_SEATED),
+            epoch: reader.read_if(has_flag(HAS_EPOCH), Reader::read_varint)?.unwrap_or(0),
+            term: reader.read_varint()?,
+            timing: reader.read_if(has_flag(HAS_TIMING), |reader| {
+                Ok(Timing {
+                    echoed_sequence: reader.read_u16()?,
+                    schedule_id: reader.read_u8()?,
+                    arrival_room_time_us: (reader.read_signed_varint()?.checked_mul(ROOM_TIME_UNIT_US))
+                        .ok_or(DecodeError::Invalid("room time"))?,
+                    hold_time_us: u64::from(reader.read_varint::<u32>()?) * HOLD_TIME_UNIT_US,
+                })
+            })?,
+            checksum_acknowledgement: reader.read_if(has_flag(HAS_CHECKSUM_ACKNOWLEDGEMENT), Reader::read_varint)?,
+            replicas: reader.read_if(has_flag(HAS_REPLICAS), |reader| {
+                Ok(ReplicaList { version: reader.read_u8()?, addresses: AddressList::decode(reader)? })
+            })?,
+            path_challenge: reader.read_if(has_flag(HAS_PATH_CHALLENGE), Reader::read_u32)?,
+            witness_request: reader.read_if(has_flag(HAS_WITNESS_REQUEST), Reader::read_u64)?,
+            refusal: reader.read_if(has_flag(HAS_REFUSAL), Refusal::decode)?,
+            entries: reader.read_if(has_flag(HAS_ENTRIES), |reader| {
+                Ok(EntrySpan {
+                    first_index: reader.read_varint()?,
+                    backlog_count: reader.read_varint()?,
+                    end_hash: reader.read_u32()?,
+                    stream: reader.read_remaining(),
+                })
+            })?,
+        })
+    }
+}

@@ -1,0 +1,234 @@
+//! The entries of a room's log. Everything that a client can observe is one of these.
+//!
+//! A frame entry holds only what differs from the frame before, so entries must be decoded in order by a
+//! [`History`](crate::History).
+
+use arrayvec::ArrayVec;
+
+use crate::{DecodeError, MAX_SEAT_COUNT, Reader, RoomSettings, SeatSet, SessionId, Writer};
+
+// The first varint of a frame is odd; that of every other entry is one of these even tags.
+const CREATED: u32 = 0;
+const CLAIMED: u32 = 2;
+const STARTED: u32 = 4;
+const LEFT: u32 = 6;
+const EXPIRED: u32 = 8;
+const DESYNC: u32 = 10;
+const ENDED: u32 = 12;
+
+/// The content of entry 0.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Creation {
+    pub settings: RoomSettings,
+    /// A digest of the creation request's idempotency key.
+    pub idempotency_hash: u128,
+    /// The seats of each token. The groups are disjoint and cover all seats.
+    pub seat_groups: ArrayVec<SeatSet, MAX_SEAT_COUNT>,
+}
+
+impl Creation {
+    /// Returns a creation with one token per seat.
+    pub fn new(settings: RoomSettings, idempotency_hash: u128) -> Self {
+        Self { settings, idempotency_hash, seat_groups: (0..settings.seat_count).map(SeatSet::from_seat).collect() }
+    }
+
+    /// Returns whether `seat_groups` are not empty, disjoint, and cover all seats.
+    pub fn has_valid_seat_groups(&self) -> bool {
+        let groups = &self.seat_groups;
+        groups.iter().all(|group| !group.is_empty())
+            && groups.iter().map(|group| group.len()).sum::<usize>() == self.settings.seat_count
+            && groups.iter().fold(0, |bits, group| bits | group.0) == SeatSet::from_count(self.settings.seat_count).0
+    }
+
+    pub fn encode(&self, writer: &mut impl Writer) {
+        self.settings.encode(writer);
+        writer.write_bytes(&self.idempotency_hash.to_le_bytes());
+        writer.write_u8(self.seat_groups.len() as u8);
+        self.seat_groups.iter().for_each(|group| writer.write_u16(group.0));
+    }
+
+    pub fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let settings = RoomSettings::decode(reader)?;
+        let idempotency_hash = u128::from_le_bytes(reader.read_array()?);
+        let mut creation = Self { settings, idempotency_hash, seat_groups: ArrayVec::new() };
+        for _ in 0..reader.read_u8()? {
+            let group = SeatSet(reader.read_u16()?);
+            creation.seat_groups.try_push(group).map_err(|_| DecodeError::Invalid("seat group count"))?;
+        }
+        creation.has_valid_seat_groups().then_some(creation).ok_or(DecodeError::Invalid("seat groups"))
+    }
+}
+
+/// What one seat's slot in a frame holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SlotKind {
+    Input,
+    /// The player is heard, but this input did not arrive in time.
+    Late,
+    /// The player is not heard. These frames count toward the seat's expiry.
+    Absent,
+    /// The player left, or the seat expired.
+    Left,
+}
+
+/// The [`SlotKind`] of each seat, two bits each. The default is `Input` everywhere.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct SlotKinds(u32);
+
+impl SlotKinds {
+    #[inline]
+    pub fn get(self, seat: usize) -> SlotKind {
+        [SlotKind::Input, SlotKind::Late, SlotKind::Absent, SlotKind::Left][(self.0 >> (2 * seat) & 3) as usize]
+    }
+
+    #[inline]
+    pub fn set(&mut self, seat: usize, kind: SlotKind) {
+        self.0 = self.0 & !(3 << (2 * seat)) | (kind as u32) << (2 * seat);
+    }
+}
+
+/// One frame, as its difference from the frame before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FrameDelta<'a> {
+    /// `None` if the kinds are those of the frame before.
+    pub kinds: Option<SlotKinds>,
+    /// The seats whose input differs from their latest earlier input, which is all zeros at first.
+    pub changed_seats: SeatSet,
+    /// The inputs of `changed_seats`, in seat order.
+    pub changed_inputs: &'a [u8],
+}
+
+/// The first frame for which the players' state checksums differ.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Desync {
+    pub frame: u32,
+    /// The seats outside the largest agreeing group; all reporting seats if no group is the largest.
+    pub minority: SeatSet,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum EndReason {
+    /// The match reached `frame_limit`.
+    FrameLimit,
+    /// The room API ended it.
+    Requested,
+    /// Nobody joined, or every seat was left or expired.
+    Abandoned,
+}
+
+/// The content of a room's last entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct End {
+    pub reason: EndReason,
+    /// The newest frame for which two or more players reported the same checksum and none another.
+    pub last_agreed_frame: Option<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Entry<'a> {
+    /// An entry of the replication layer. Its payload is empty, and it may also follow `Ended`.
+    Internal,
+    Created(Creation),
+    /// `session_id` now holds `seats`. The session that held them before is refused from here on.
+    Claimed {
+        seats: SeatSet,
+        session_id: SessionId,
+    },
+    /// Frames follow, from frame 0.
+    Started,
+    Frame(FrameDelta<'a>),
+    Left {
+        seats: SeatSet,
+    },
+    Expired {
+        seats: SeatSet,
+    },
+    Desync(Desync),
+    Ended(End),
+}
+
+impl<'a> Entry<'a> {
+    /// Writes the entry's payload.
+    #[inline]
+    pub fn encode(&self, writer: &mut impl Writer) {
+        match self {
+            Self::Internal => {}
+            Self::Frame(delta) => {
+                writer.write_varint(u32::from(delta.changed_seats.0) << 2 | u32::from(delta.kinds.is_some()) << 1 | 1);
+                if let Some(kinds) = delta.kinds {
+                    writer.write_varint(kinds.0);
+                }
+                writer.write_bytes(delta.changed_inputs);
+            }
+            Self::Created(creation) => {
+                writer.write_varint(CREATED);
+                creation.encode(writer);
+            }
+            Self::Claimed { seats, session_id } => {
+                writer.write_varint(CLAIMED);
+                writer.write_u16(seats.0);
+                writer.write_u64(session_id.0);
+            }
+            Self::Started => writer.write_varint(STARTED),
+            Self::Left { seats } => {
+                writer.write_varint(LEFT);
+                writer.write_u16(seats.0);
+            }
+            Self::Expired { seats } => {
+                writer.write_varint(EXPIRED);
+                writer.write_u16(seats.0);
+            }
+            Self::Desync(desync) => {
+                writer.write_varint(DESYNC);
+                writer.write_varint(desync.frame);
+                writer.write_u16(desync.minority.0);
+            }
+            Self::Ended(end) => {
+                writer.write_varint(ENDED);
+                writer.write_u8(end.reason as u8);
+                writer.write_varint(end.last_agreed_frame.map_or(0, |frame| frame + 1));
+            }
+        }
+    }
+
+    #[inline]
+    pub fn decode(payload: &'a [u8]) -> Result<Self, DecodeError> {
+        if payload.is_empty() {
+            return Ok(Self::Internal);
+        }
+        let reader = &mut Reader::new(payload);
+        let entry = match reader.read_varint::<u32>()? {
+            header if header & 1 == 1 => Self::Frame(FrameDelta {
+                kinds: if header & 2 == 0 { None } else { Some(SlotKinds(reader.read_varint()?)) },
+                changed_seats: SeatSet(u16::try_from(header >> 2).map_err(|_| DecodeError::Invalid("changed seats"))?),
+                changed_inputs: reader.read_remaining(),
+            }),
+            CREATED => Self::Created(Creation::decode(reader)?),
+            CLAIMED => Self::Claimed { seats: SeatSet(reader.read_u16()?), session_id: SessionId(reader.read_u64()?) },
+            STARTED => Self::Started,
+            LEFT => Self::Left { seats: SeatSet(reader.read_u16()?) },
+            EXPIRED => Self::Expired { seats: SeatSet(reader.read_u16()?) },
+            DESYNC => Self::Desync(Desync { frame: reader.read_varint()?, minority: SeatSet(reader.read_u16()?) }),
+            ENDED => Self::Ended(End {
+                reason: match reader.read_u8()? {
+                    0 => EndReason::FrameLimit,
+                    1 => EndReason::Requested,
+                    2 => EndReason::Abandoned,
+                    _ => return Err(DecodeError::Invalid("end reason")),
+                },
+                last_agreed_frame: reader.read_varint::<u32>()?.checked_sub(1),
+            }),
+            _ => return Err(DecodeError::Invalid("entry tag")),
+        };
+        reader.is_empty().then_some(entry).ok_or(DecodeError::Invalid("entry length"))
+    }
+}
+
+/// Iterates over the payloads in a stream of length-prefixed entries. It ends after the first error.
+#[inline]
+pub fn split_entries(stream: &[u8]) -> impl Iterator<Item = Result<&[u8], DecodeError>> {
+    let mut reader = Reader::new(stream);
+    std::iter::from_fn(move || {
+        (!reader.is_empty()).then(|| reader.read_prefixed().inspect_err(|_| reader = Reader::new(&[])))
+    })
+}

@@ -1,0 +1,138 @@
+//! The one round trip that opens a [`Channel`], with symmetric cryptography only.
+//!
+//! A client repeats the same [`Hello`] until it gets a reply, and draws a new nonce once it has accepted a welcome:
+//! two channels from one welcome would reuse nonces. A hello can be replayed, so it changes nothing in a room. The
+//! seat is claimed by the first upstream message, which only the live holder of the token can seal.
+//!
+//! A server forgets a connection that sent nothing for 5 s after its welcome or for 30 s later on, and all of them
+//! when it restarts. It cannot answer on a forgotten connection, so a client that gets no answer from a replica
+//! sends a new hello there, while it keeps using the old channel.
+
+use crate::cipher::{Cipher, Direction};
+use crate::{
+    AddressList, Channel, ClientKey, ConnectionId, DecodeError, Grant, KeyId, KeyRing, OpenError, PacketKind, Reader,
+    Refusal, RoomId, SessionId, Token, WIRE_VERSION, Writer,
+};
+
+/// The size of every hello. The padding makes it larger than any reply, so a forged source address gains nothing.
+pub const HELLO_BYTES: usize = 128;
+const SIGNED_BYTES: usize = HELLO_BYTES - blake3::OUT_LEN;
+
+/// Random bytes from which, with the other end's, a connection's key is derived.
+pub type HandshakeNonce = [u8; 16];
+
+/// A client's request for a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Hello {
+    pub key_id: KeyId,
+    pub room_id: RoomId,
+    pub grant: Grant,
+    pub session_id: SessionId,
+    pub client_nonce: HandshakeNonce,
+    client_key: ClientKey,
+}
+
+/// A server's answer to a [`Hello`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum HelloReply {
+    Welcome(ConnectionId),
+    /// This node has no replica of the room. Try these addresses, and retry; the list is empty if it knows none.
+    Redirect(AddressList),
+    Refused(Refusal),
+}
+
+impl Hello {
+    pub fn new(token: &Token, session_id: SessionId, client_nonce: HandshakeNonce) -> Self {
+        let Token { key_id, room_id, grant, client_key, .. } = *token;
+        Self { key_id, room_id, grant, session_id, client_nonce, client_key }
+    }
+
+    /// Appends the hello datagram to `buffer`.
+    pub fn seal(&self, buffer: &mut Vec<u8>) {
+        let start = buffer.len();
+        buffer.write_bytes(&[PacketKind::Hello as u8, WIRE_VERSION]);
+        buffer.write_u32(self.key_id.0);
+        buffer.write_u64(self.room_id.0);
+        self.grant.encode(buffer);
+        buffer.write_u64(self.session_id.0);
+        buffer.write_bytes(&self.client_nonce);
+        buffer.resize(start + SIGNED_BYTES, 0);
+        let signature = blake3::keyed_hash(&self.client_key.0, &buffer[start..]);
+        buffer.write_bytes(signature.as_bytes());
+    }
+
+    /// Authenticates a hello datagram.
+    pub fn open(key_ring: &KeyRing, datagram: &[u8]) -> Result<Self, OpenError> {
+        let reader = &mut PacketKind::Hello.read_header(datagram)?;
+        reader.read_version("wire", WIRE_VERSION)?;
+        if datagram.len() != HELLO_BYTES {
+            return Err(DecodeError::Invalid("hello size").into());
+        }
+        let (key_id, room_id, grant) = (KeyId(reader.read_u32()?), RoomId(reader.read_u64()?), Grant::decode(reader)?);
+        let (session_id, client_nonce) = (SessionId(reader.read_u64()?), reader.read_array()?);
+        let client_key = key_ring.derive_client_key(key_id, room_id, grant).ok_or(OpenError::UnknownKey)?;
+        // `blake3::Hash` compares in constant time.
+        if blake3::keyed_hash(&client_key.0, &datagram[..SIGNED_BYTES]) != datagram[SIGNED_BYTES..] {
+            return Err(OpenError::Forged);
+        }
+        Ok(Self { key_id, room_id, grant, session_id, client_nonce, client_key })
+    }
+
+    /// Appends the reply datagram to `buffer`. One `server_nonce` must never seal two different replies.
+    pub fn seal_reply(&self, server_nonce: &HandshakeNonce, reply: &HelloReply, buffer: &mut Vec<u8>) {
+        buffer.write_u8(PacketKind::HelloReply as u8);
+        buffer.write_bytes(server_nonce);
+        let body_start = buffer.len();
+        match reply {
+            HelloReply::Welcome(connection_id) => {
+                buffer.write_u8(0);
+                buffer.write_u32(connection_id.0);
+            }
+            HelloReply::Redirect(addresses) => {
+                buffer.write_u8(1);
+                addresses.encode(buffer);
+            }
+            HelloReply::Refused(refusal) => buffer.write_bytes(&[2, *refusal as u8]),
+        }
+        self.derive_cipher(server_nonce).seal(Direction::FromResponder, 0, buffer, body_start);
+    }
+
+    /// Returns the server's end of the connection that a welcome with `server_nonce` opens.
+    pub fn create_server_channel(&self, server_nonce: &HandshakeNonce, connection_id: ConnectionId) -> Channel {
+        Channel::new(connection_id, Direction::FromResponder, self.derive_cipher(server_nonce))
+    }
+
+    /// Authenticates a reply to this hello. A welcome comes with the client's end of the connection.
+    pub fn open_reply(&self, datagram: &mut [u8]) -> Result<(HelloReply, Option<Channel>), OpenError> {
+        let server_nonce: HandshakeNonce = PacketKind::HelloReply.read_header(datagram)?.read_array()?;
+        let cipher = self.derive_cipher(&server_nonce);
+        let reader =
+            &mut Reader::new(cipher.open(Direction::FromResponder, 0, &mut datagram[1 + server_nonce.len()..])?);
+        Ok(match reader.read_u8()? {
+            0 => {
+                let connection_id = ConnectionId(reader.read_u32()?);
+                let channel = Channel::new(connection_id, Direction::FromInitiator, cipher);
+                (HelloReply::Welcome(connection_id), Some(channel))
+            }
+            1 => (HelloReply::Redirect(AddressList::decode(reader)?), None),
+            2 => (HelloReply::Refused(Refusal::decode(reader)?), None),
+            _ => return Err(DecodeError::Invalid("hello reply").into()),
+        })
+    }
+
+    fn derive_cipher(&self, server_nonce: &HandshakeNonce) -> Cipher {
+        let session_bytes = self.session_id.0.to_le_bytes();
+        Cipher::derive(&self.client_key.0, &[b"connection", &session_bytes, &self.client_nonce, server_nonce])
+    }
+}
+
+/// Returns the answer to a hello of another wire version.
+pub fn encode_version_mismatch() -> [u8; 2] {
+    [PacketKind::VersionMismatch as u8, WIRE_VERSION]
+}
+
+/// Returns the server's wire version. The datagram is not authenticated, so it may explain a failure to join but
+/// must not end an attempt.
+pub fn decode_version_mismatch(datagram: &[u8]) -> Result<u8, DecodeError> {
+    PacketKind::VersionMismatch.read_header(datagram)?.read_u8()
+}

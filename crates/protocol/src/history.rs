@@ -1,0 +1,256 @@
+//! The state of a room after a prefix of its log. Servers, clients and replays all decode entries through it.
+
+use arrayvec::ArrayVec;
+
+use crate::{
+    Creation, DecodeError, Desync, End, Entry, FrameDelta, INITIAL_CHAIN_HASH, MAX_SEAT_COUNT, Refusal, RoomSettings,
+    SeatSet, SessionId, SlotKind, SlotKinds, extend_chain_hash,
+};
+
+/// How often one token may claim its seats. Each relaunch of an app is one claim; a reconnect is none.
+pub const MAX_CLAIM_COUNT: u8 = 100;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum MissReason {
+    /// The player is connected, but the input did not arrive in time.
+    Late,
+    /// The player is not connected, and may return.
+    Absent,
+    /// The player left, or the seat expired.
+    Left,
+}
+
+/// One seat's part of a confirmed frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Slot<'a> {
+    Input(&'a [u8]),
+    Missed(MissReason),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Phase {
+    /// Players are joining.
+    Waiting,
+    Running,
+    Ended(End),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum SeatStatus {
+    #[default]
+    Unclaimed,
+    Claimed,
+    Left,
+    Expired,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SeatState {
+    pub status: SeatStatus,
+    /// The session of the latest claim.
+    pub session_id: Option<SessionId>,
+    pub claim_count: u8,
+    /// The number of consecutive frames, up to the newest, in which the seat was `Absent`.
+    pub absent_frame_count: u32,
+}
+
+impl SeatState {
+    /// Returns whether the seat was left or expired, which is permanent.
+    #[inline]
+    pub fn is_closed(&self) -> bool {
+        matches!(self.status, SeatStatus::Left | SeatStatus::Expired)
+    }
+}
+
+/// The state of a room after `get_length()` entries.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct History {
+    length: u32,
+    hash: u64,
+    frame_count: u32,
+    phase: Phase,
+    /// The slot kinds of the newest frame.
+    kinds: SlotKinds,
+    /// Each seat's latest input, `input_bytes` each.
+    inputs: Box<[u8]>,
+    creation: Creation,
+    seats: ArrayVec<SeatState, MAX_SEAT_COUNT>,
+    superseded_sessions: Vec<(SeatSet, SessionId)>,
+    desync: Option<Desync>,
+}
+
+impl History {
+    /// Returns the history of a log whose only entry has `payload`.
+    pub fn from_first_entry(payload: &[u8]) -> Result<Self, DecodeError> {
+        let Entry::Created(creation) = Entry::decode(payload)? else {
+            return Err(DecodeError::Invalid("first entry"));
+        };
+        let RoomSettings { seat_count, input_bytes, .. } = creation.settings;
+        Ok(Self {
+            length: 1,
+            hash: extend_chain_hash(INITIAL_CHAIN_HASH, payload),
+            frame_count: 0,
+            phase: Phase::Waiting,
+            kinds: SlotKinds::default(),
+            inputs: vec![0; seat_count * input_bytes].into(),
+            creation,
+            seats: std::iter::repeat_n(SeatState::default(), seat_count).collect(),
+            superseded_sessions: Vec::new(),
+            desync: None,
+        })
+    }
+
+    /// Applies the next entry and returns it. After an error the history is unchanged.
+    #[inline]
+    pub fn apply<'a>(&mut self, payload: &'a [u8]) -> Result<Entry<'a>, DecodeError> {
+        let entry = Entry::decode(payload)?;
+        let length = self.length.checked_add(1).ok_or(DecodeError::Invalid("log length"))?;
+        match (&entry, self.phase) {
+            (Entry::Internal, _) => {}
+            (Entry::Frame(delta), Phase::Running) => self.apply_frame(delta)?,
+            (Entry::Started, Phase::Waiting) => self.phase = Phase::Running,
+            (_, Phase::Ended(_)) | (Entry::Created(_) | Entry::Frame(_) | Entry::Started, _) => {
+                return Err(DecodeError::Invalid("entry order"));
+            }
+            (&Entry::Claimed { seats, session_id }, _) => self.apply_claim(seats, session_id)?,
+            (&Entry::Left { seats }, _) => self.set_status(seats, SeatStatus::Left)?,
+            (&Entry::Expired { seats }, _) => self.set_status(seats, SeatStatus::Expired)?,
+            (&Entry::Desync(desync), _) => self.desync = self.desync.or(Some(desync)),
+            (&Entry::Ended(end), _) => self.phase = Phase::Ended(end),
+        }
+        self.length = length;
+        self.hash = extend_chain_hash(self.hash, payload);
+        Ok(entry)
+    }
+
+    #[inline]
+    fn apply_frame(&mut self, delta: &FrameDelta) -> Result<(), DecodeError> {
+        let RoomSettings { seat_count, input_bytes, .. } = self.creation.settings;
+        if !delta.changed_seats.is_subset(SeatSet::from_count(seat_count))
+            || delta.changed_inputs.len() != delta.changed_seats.len() * input_bytes
+        {
+            return Err(DecodeError::Invalid("frame inputs"));
+        }
+        for (seat, input) in delta.changed_seats.iter().zip(delta.changed_inputs.chunks_exact(input_bytes)) {
+            self.inputs[seat * input_bytes..][..input_bytes].copy_from_slice(input);
+        }
+        // With an input in every slot of this frame and the one before, all absence counts stay zero.
+        if delta.kinds.is_some() || self.kinds != SlotKinds::default() {
+            self.kinds = delta.kinds.unwrap_or(self.kinds);
+            for (seat, state) in self.seats.iter_mut().enumerate() {
+                let is_absent = self.kinds.get(seat) == SlotKind::Absent;
+                state.absent_frame_count = if is_absent { state.absent_frame_count + 1 } else { 0 };
+            }
+        }
+        self.frame_count += 1;
+        Ok(())
+    }
+
+    fn apply_claim(&mut self, seats: SeatSet, session_id: SessionId) -> Result<(), DecodeError> {
+        self.set_status(seats, SeatStatus::Claimed)?;
+        let previous_session = self.get_group_state(seats).and_then(|state| state.session_id);
+        self.superseded_sessions.extend(previous_session.map(|previous| (seats, previous)));
+        for seat in seats.iter() {
+            self.seats[seat].session_id = Some(session_id);
+            self.seats[seat].claim_count = self.seats[seat].claim_count.saturating_add(1);
+        }
+        Ok(())
+    }
+
+    fn set_status(&mut self, seats: SeatSet, status: SeatStatus) -> Result<(), DecodeError> {
+        if !self.creation.seat_groups.contains(&seats) || seats.iter().any(|seat| self.seats[seat].is_closed()) {
+            return Err(DecodeError::Invalid("seat group"));
+        }
+        seats.iter().for_each(|seat| self.seats[seat].status = status);
+        Ok(())
+    }
+
+    /// Returns the number of entries applied.
+    #[inline]
+    pub fn get_length(&self) -> u32 {
+        self.length
+    }
+
+    /// Returns the chain hash of the entries applied.
+    #[inline]
+    pub fn get_hash(&self) -> u64 {
+        self.hash
+    }
+
+    /// Returns the number of frames applied. The newest frame is one less.
+    #[inline]
+    pub fn get_frame_count(&self) -> u32 {
+        self.frame_count
+    }
+
+    #[inline]
+    pub fn get_phase(&self) -> Phase {
+        self.phase
+    }
+
+    #[inline]
+    pub fn has_ended(&self) -> bool {
+        matches!(self.phase, Phase::Ended(_))
+    }
+
+    pub fn get_creation(&self) -> &Creation {
+        &self.creation
+    }
+
+    #[inline]
+    pub fn get_settings(&self) -> &RoomSettings {
+        &self.creation.settings
+    }
+
+    #[inline]
+    pub fn get_seats(&self) -> &[SeatState] {
+        &self.seats
+    }
+
+    /// Returns the state that all `seats` of one token share.
+    #[inline]
+    pub fn get_group_state(&self, seats: SeatSet) -> Option<&SeatState> {
+        self.seats.get(seats.iter().next()?)
+    }
+
+    pub fn get_desync(&self) -> Option<Desync> {
+        self.desync
+    }
+
+    /// Returns the slot kinds of the newest frame.
+    #[inline]
+    pub fn get_slot_kinds(&self) -> SlotKinds {
+        self.kinds
+    }
+
+    /// Returns the latest input that `seat` placed in any frame, or zeros.
+    #[inline]
+    pub fn get_latest_input(&self, seat: usize) -> &[u8] {
+        let input_bytes = self.creation.settings.input_bytes;
+        &self.inputs[seat * input_bytes..][..input_bytes]
+    }
+
+    /// Returns the slot of `seat` in the newest frame.
+    #[inline]
+    pub fn get_slot(&self, seat: usize) -> Slot<'_> {
+        match self.kinds.get(seat) {
+            SlotKind::Input => Slot::Input(self.get_latest_input(seat)),
+            SlotKind::Late => Slot::Missed(MissReason::Late),
+            SlotKind::Absent => Slot::Missed(MissReason::Absent),
+            SlotKind::Left => Slot::Missed(MissReason::Left),
+        }
+    }
+
+    /// Returns why this history permanently bars `session_id` from `seats`, if it does.
+    #[inline]
+    pub fn get_refusal(&self, seats: SeatSet, session_id: SessionId) -> Option<Refusal> {
+        let state = self.get_group_state(seats)?;
+        match state.status {
+            SeatStatus::Claimed if state.session_id == Some(session_id) => None,
+            _ if self.superseded_sessions.contains(&(seats, session_id)) => Some(Refusal::Superseded),
+            SeatStatus::Left => Some(Refusal::SeatLeft),
+            SeatStatus::Expired => Some(Refusal::SeatExpired),
+            _ => (state.claim_count >= MAX_CLAIM_COUNT).then_some(Refusal::TooManySessions),
+        }
+    }
+}

@@ -1,0 +1,52 @@
+//! The replay file: a room's whole log between a versioned header and a BLAKE3 digest.
+
+use crate::{DecodeError, History, Reader, RoomId, Writer, split_entries};
+
+pub const REPLAY_VERSION: u8 = 1;
+const MAGIC: &[u8; 8] = b"FLREPLAY";
+
+/// A verified replay file.
+#[derive(Clone, Debug)]
+pub struct Replay<'a> {
+    pub room_id: RoomId,
+    /// The log as length-prefixed entries; see [`split_entries`].
+    pub stream: &'a [u8],
+    /// The state after the last entry, which ends the room.
+    pub history: History,
+}
+
+impl<'a> Replay<'a> {
+    /// Returns the file for an ended room's `stream`, which runs from entry 0 to the `Ended` entry.
+    pub fn encode(room_id: RoomId, stream: &[u8]) -> Vec<u8> {
+        let mut file = MAGIC.to_vec();
+        file.write_u8(REPLAY_VERSION);
+        file.write_u64(room_id.0);
+        file.write_bytes(stream);
+        let digest = blake3::hash(&file);
+        file.write_bytes(digest.as_bytes());
+        file
+    }
+
+    /// Checks the digest and every entry of `file`.
+    pub fn decode(file: &'a [u8]) -> Result<Self, DecodeError> {
+        let mut reader = Reader::new(file);
+        if reader.read_array()? != *MAGIC {
+            return Err(DecodeError::Invalid("file signature: this is not a framelog replay"));
+        }
+        reader.read_version("replay", REPLAY_VERSION)?;
+        let room_id = RoomId(reader.read_u64()?);
+        let (stream, digest) = reader.read_remaining().split_last_chunk().ok_or(DecodeError::Truncated)?;
+        if blake3::hash(&file[..file.len() - blake3::OUT_LEN]) != *digest {
+            return Err(DecodeError::Invalid("replay digest: the file is corrupt or truncated"));
+        }
+        let mut payloads = split_entries(stream);
+        let mut history = History::from_first_entry(payloads.next().ok_or(DecodeError::Truncated)??)?;
+        for payload in payloads {
+            history.apply(payload?)?;
+        }
+        if !history.has_ended() {
+            return Err(DecodeError::Invalid("replay: the room's last entry is missing"));
+        }
+        Ok(Self { room_id, stream, history })
+    }
+}

@@ -1,0 +1,119 @@
+//! The token that a matchmaker hands to a player.
+//!
+//! Its client key is a keyed hash of the room and the grant. A server derives the same key from a hello's cleartext,
+//! so it stores no tokens, and a token whose room or seats were edited authenticates nothing.
+
+use std::fmt;
+use std::net::SocketAddr;
+use std::ops::Deref;
+use std::str::FromStr;
+
+use arrayvec::ArrayVec;
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+
+use crate::{DecodeError, Grant, KeyId, Reader, RoomId, RoomSettings, SeatSet, Writer};
+
+pub const TOKEN_VERSION: u8 = 1;
+const MAX_ADDRESS_COUNT: usize = 4;
+const MAX_TOKEN_TEXT_BYTES: usize = 512;
+
+/// The secret that a token's holder shares with the servers.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct ClientKey(pub [u8; 32]);
+
+impl fmt::Debug for ClientKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("ClientKey(redacted)")
+    }
+}
+
+/// Up to four client addresses of servers, the most useful first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct AddressList(ArrayVec<SocketAddr, MAX_ADDRESS_COUNT>);
+
+impl AddressList {
+    pub fn encode(&self, writer: &mut impl Writer) {
+        writer.write_u8(self.len() as u8);
+        self.iter().for_each(|address| writer.write_address(*address));
+    }
+
+    pub fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        match usize::from(reader.read_u8()?) {
+            count @ ..=MAX_ADDRESS_COUNT => (0..count).map(|_| reader.read_address()).collect(),
+            _ => Err(DecodeError::Invalid("address count")),
+        }
+    }
+}
+
+impl Deref for AddressList {
+    type Target = [SocketAddr];
+
+    fn deref(&self) -> &[SocketAddr] {
+        &self.0
+    }
+}
+
+impl FromIterator<SocketAddr> for AddressList {
+    /// Keeps the first four distinct addresses.
+    fn from_iter<I: IntoIterator<Item = SocketAddr>>(addresses: I) -> Self {
+        let mut list = ArrayVec::new();
+        for address in addresses {
+            if !list.is_full() && !list.contains(&address) {
+                list.push(address);
+            }
+        }
+        Self(list)
+    }
+}
+
+/// The right to play or watch one room. Its text form is URL-safe Base64, and is a secret.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Token {
+    pub key_id: KeyId,
+    pub room_id: RoomId,
+    pub grant: Grant,
+    pub settings: RoomSettings,
+    pub client_key: ClientKey,
+    /// The room's replicas when the token was issued, the leader first, then possibly a bootstrap address.
+    pub addresses: AddressList,
+}
+
+impl fmt::Display for Token {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut bytes = vec![TOKEN_VERSION];
+        bytes.write_u32(self.key_id.0);
+        bytes.write_u64(self.room_id.0);
+        self.grant.encode(&mut bytes);
+        self.settings.encode(&mut bytes);
+        bytes.write_bytes(&self.client_key.0);
+        self.addresses.encode(&mut bytes);
+        formatter.write_str(&URL_SAFE_NO_PAD.encode(bytes))
+    }
+}
+
+impl FromStr for Token {
+    type Err = DecodeError;
+
+    /// Parses a token, ignoring surrounding white space and a byte order mark.
+    fn from_str(text: &str) -> Result<Self, DecodeError> {
+        let text = text.trim_start_matches('\u{feff}').trim();
+        if text.len() > MAX_TOKEN_TEXT_BYTES {
+            return Err(DecodeError::Invalid("token: longer than 512 characters"));
+        }
+        let bytes = URL_SAFE_NO_PAD.decode(text).map_err(|_| DecodeError::Invalid("token: not URL-safe Base64"))?;
+        let reader = &mut Reader::new(&bytes);
+        reader.read_version("token", TOKEN_VERSION)?;
+        let token = Self {
+            key_id: KeyId(reader.read_u32()?),
+            room_id: RoomId(reader.read_u64()?),
+            grant: Grant::decode(reader)?,
+            settings: RoomSettings::decode(reader)?,
+            client_key: ClientKey(reader.read_array()?),
+            addresses: AddressList::decode(reader)?,
+        };
+        let has_valid_seats = token.grant.get_seats().is_subset(SeatSet::from_count(token.settings.seat_count));
+        let is_valid = reader.is_empty() && has_valid_seats && !token.addresses.is_empty();
+        is_valid.then_some(token).ok_or(DecodeError::Invalid("token content"))
+    }
+}

@@ -1,0 +1,215 @@
+//! The message from a client to a replica. Each one carries the client's whole state, so any may be lost.
+//!
+//! A client sends one per tick to the leader, and a keepalive to the other replicas every few seconds. The leader
+//! may die with inputs that it has received, so there is no input acknowledgement: a client repeats each input until
+//! its frame is confirmed. A replica keeps the first value that it gets for a frame.
+
+use crate::{DecodeError, Reader, Writer};
+
+const WANTS_ENTRIES: u32 = 1;
+const IS_PLAYING: u32 = 1 << 1;
+const HAS_INPUTS: u32 = 1 << 2;
+const HAS_CHECKSUMS: u32 = 1 << 3;
+const HAS_EPOCH: u32 = 1 << 4;
+const HAS_PATH_RESPONSE: u32 = 1 << 5;
+const WANTS_RELAY: u32 = 1 << 6;
+const IS_LEAVING: u32 = 1 << 7;
+const HAS_WITNESS: u32 = 1 << 8;
+
+/// Consecutive frames with one input, or with none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct InputRun<'a> {
+    pub first_frame: u32,
+    pub frame_count: u32,
+    /// The inputs of the token's seats, concatenated in seat order. `None` if the client skipped these frames, in
+    /// which case the server does not wait for them.
+    pub input: Option<&'a [u8]>,
+}
+
+/// Run-length coded inputs for consecutive frames. [`InputRunsWriter`] produces `bytes`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct InputRuns<'a> {
+    pub first_frame: u32,
+    pub bytes: &'a [u8],
+}
+
+impl<'a> InputRuns<'a> {
+    /// Iterates over the runs, whose inputs have `input_bytes` for all of the token's seats together.
+    /// It ends after the first error.
+    #[inline]
+    pub fn iter(self, input_bytes: usize) -> impl Iterator<Item = Result<InputRun<'a>, DecodeError>> {
+        let mut reader = Reader::new(self.bytes);
+        let mut next_frame = self.first_frame;
+        let mut read_run = move |reader: &mut Reader<'a>| {
+            let header: u32 = reader.read_varint()?;
+            let (first_frame, frame_count) = (next_frame, header >> 1);
+            next_frame = first_frame.checked_add(frame_count).ok_or(DecodeError::Invalid("input frame"))?;
+            let input = if header & 1 == 1 { Some(reader.read_bytes(input_bytes)?) } else { None };
+            Ok(InputRun { first_frame, frame_count, input })
+        };
+        std::iter::from_fn(move || {
+            (!reader.is_empty()).then(|| read_run(&mut reader).inspect_err(|_| reader = Reader::new(&[])))
+        })
+    }
+}
+
+/// Encodes [`InputRuns`] frame by frame into a reusable buffer.
+#[derive(Clone, Debug, Default)]
+pub struct InputRunsWriter {
+    first_frame: u32,
+    bytes: Vec<u8>,
+    /// The offset of the newest run's header, which stays one byte long.
+    run_offset: usize,
+}
+
+impl InputRunsWriter {
+    /// Discards all runs; the next frame pushed is `first_frame`.
+    pub fn reset(&mut self, first_frame: u32) {
+        self.first_frame = first_frame;
+        self.bytes.clear();
+        self.run_offset = 0;
+    }
+
+    /// Appends the next frame. Returns `false`, with nothing appended, if the runs would exceed `max_bytes`.
+    #[inline]
+    pub fn push(&mut self, input: Option<&[u8]>, max_bytes: usize) -> bool {
+        let input_bytes = input.unwrap_or_default();
+        if let Some((header, run_input)) = self.bytes[self.run_offset..].split_first_mut()
+            && *header < 0x7e
+            && run_input == input_bytes
+        {
+            *header += 2;
+            return true;
+        }
+        if self.bytes.len() + 1 + input_bytes.len() > max_bytes {
+            return false;
+        }
+        self.run_offset = self.bytes.len();
+        self.bytes.push(2 | u8::from(input.is_some()));
+        self.bytes.extend_from_slice(input_bytes);
+        true
+    }
+
+    pub fn get_runs(&self) -> Option<InputRuns<'_>> {
+        (!self.bytes.is_empty()).then_some(InputRuns { first_frame: self.first_frame, bytes: &self.bytes })
+    }
+}
+
+/// State checksums of consecutive confirmed frames: the state after simulating each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ChecksumBatch<'a> {
+    pub first_frame: u32,
+    /// One little-endian `u32` per frame.
+    pub checksums: &'a [[u8; 4]],
+}
+
+/// A client's testimony about its history, in answer to `Downstream::witness_request`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Witness {
+    /// The nonce of the request.
+    pub nonce: u64,
+    /// The chain hash at `Upstream::acknowledged_length`.
+    pub hash: u64,
+}
+
+/// A message from a client. Bytes after it are padding: a replica sends an unvalidated address no more bytes than
+/// it got from there, so a client that hears nothing pads its datagrams to be answered at once.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Upstream<'a> {
+    /// The client wants this replica to stream entries to it for the next 250 ms. A leader does. A follower does for
+    /// a spectator, with `wants_relay`, or once the room has ended; a hedged message gets entries as soon as it leads.
+    /// A replica that does not stream answers with its status.
+    pub wants_entries: bool,
+    /// The client has caught up and produces inputs on schedule, so the sequencer may wait for a late one.
+    pub is_playing: bool,
+    /// The client cannot reach the leader, and asks this follower to forward its messages and serve its entries.
+    pub wants_relay: bool,
+    /// The player gives up the seats. Repeated until `Refusal::SeatLeft` arrives.
+    pub is_leaving: bool,
+    /// The number of log entries that the client has.
+    pub acknowledged_length: u32,
+    /// The highest `Downstream::epoch` seen.
+    pub epoch: u32,
+    /// `ReplicaList::version` of the list that this replica last sent on this connection, or zero.
+    pub replica_list_version: u8,
+    /// How long after its due time a frame can close without freezing this client, in units of 2 ms.
+    pub wait_tolerance_2ms: u8,
+    /// The latest `Downstream::path_challenge`, sent at once and until a message without a challenge arrives.
+    pub path_response: Option<u32>,
+    pub witness: Option<Witness>,
+    /// Checksums not yet acknowledged. They are best sent a few frames at a time, and again to a new leader.
+    pub checksums: Option<ChecksumBatch<'a>>,
+    /// Inputs for unconfirmed frames. A long queue may be split over several messages.
+    pub inputs: Option<InputRuns<'a>>,
+}
+
+impl<'a> Upstream<'a> {
+    /// An upper limit on the encoded size without the bytes of `checksums` and `inputs`.
+    pub const MAX_FIXED_BYTES: usize = 48;
+
+    #[inline]
+    pub fn encode(&self, writer: &mut impl Writer) {
+        let flags = [
+            (self.wants_entries, WANTS_ENTRIES),
+            (self.is_playing, IS_PLAYING),
+            (self.inputs.is_some(), HAS_INPUTS),
+            (self.checksums.is_some(), HAS_CHECKSUMS),
+            (self.epoch != 0, HAS_EPOCH),
+            (self.path_response.is_some(), HAS_PATH_RESPONSE),
+            (self.wants_relay, WANTS_RELAY),
+            (self.is_leaving, IS_LEAVING),
+            (self.witness.is_some(), HAS_WITNESS),
+        ];
+        writer.write_flags(flags);
+        writer.write_varint(self.acknowledged_length);
+        writer.write_bytes(&[self.replica_list_version, self.wait_tolerance_2ms]);
+        if self.epoch != 0 {
+            writer.write_varint(self.epoch);
+        }
+        if let Some(path_response) = self.path_response {
+            writer.write_u32(path_response);
+        }
+        if let Some(witness) = self.witness {
+            writer.write_u64(witness.nonce);
+            writer.write_u64(witness.hash);
+        }
+        if let Some(batch) = self.checksums {
+            writer.write_varint(batch.first_frame);
+            writer.write_prefixed(batch.checksums.as_flattened());
+        }
+        if let Some(runs) = self.inputs {
+            writer.write_varint(runs.first_frame);
+            writer.write_prefixed(runs.bytes);
+        }
+    }
+
+    #[inline]
+    pub fn decode(message: &'a [u8]) -> Result<Self, DecodeError> {
+        let reader = &mut Reader::new(message);
+        let flags: u32 = reader.read_varint()?;
+        let has_flag = |flag| flags & flag != 0;
+        Ok(Self {
+            wants_entries: has_flag(WANTS_ENTRIES),
+            is_playing: has_flag(IS_PLAYING),
+            wants_relay: has_flag(WANTS_RELAY),
+            is_leaving: has_flag(IS_LEAVING),
+            acknowledged_length: reader.read_varint()?,
+            replica_list_version: reader.read_u8()?,
+            wait_tolerance_2ms: reader.read_u8()?,
+            epoch: reader.read_if(has_flag(HAS_EPOCH), Reader::read_varint)?.unwrap_or(0),
+            path_response: reader.read_if(has_flag(HAS_PATH_RESPONSE), Reader::read_u32)?,
+            witness: reader.read_if(has_flag(HAS_WITNESS), |reader| {
+                Ok(Witness { nonce: reader.read_u64()?, hash: reader.read_u64()? })
+            })?,
+            checksums: reader.read_if(has_flag(HAS_CHECKSUMS), |reader| {
+                Ok(ChecksumBatch {
+                    first_frame: reader.read_varint()?,
+                    checksums: reader.read_prefixed()?.as_chunks().0,
+                })
+            })?,
+            inputs: reader.read_if(has_flag(HAS_INPUTS), |reader| {
+                Ok(InputRuns { first_frame: reader.read_varint()?, bytes: reader.read_prefixed()? })
+            })?,
+        })
+    }
+}
