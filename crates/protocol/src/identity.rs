@@ -5,11 +5,12 @@ use std::net::SocketAddr;
 use std::str::FromStr;
 
 use arrayvec::ArrayString;
+use serde::{Deserialize, Serialize};
 
 use crate::{DecodeError, Reader, Writer};
 
 /// A random room identifier, written as 16 hexadecimal digits.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RoomId(pub u64);
 
 impl fmt::Display for RoomId {
@@ -33,15 +34,15 @@ impl FromStr for RoomId {
 pub struct SessionId(pub u64);
 
 /// The identifier that the operator gave a server.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ServerId(pub u32);
 
 /// One run of a node. It is random and never zero.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct BootId(pub u64);
 
 /// One thread of a server, with its own sockets and WAL. It is constant across restarts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId {
     pub server_id: ServerId,
     pub thread_index: u16,
@@ -65,7 +66,7 @@ impl fmt::Display for NodeId {
 }
 
 /// A voter's identity. A restarted node has a new `boot_id` and is therefore a new member.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct MemberId {
     pub node_id: NodeId,
     pub boot_id: BootId,
@@ -86,7 +87,7 @@ impl MemberId {
 pub type Zone = ArrayString<32>;
 
 /// A member and how to reach it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Member {
     pub id: MemberId,
     pub zone: Zone,
@@ -113,7 +114,7 @@ impl Member {
 }
 
 /// A set of seat indices, one bit each.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SeatSet(pub u16);
 
 impl SeatSet {

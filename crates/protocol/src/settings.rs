@@ -15,7 +15,7 @@ pub const MAX_MATCH_DURATION_S: u32 = 4 * 3600;
 pub const RECONNECT_WINDOW_MS: u32 = 20_000;
 
 /// The parameters of a room.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub struct RoomSettings {
     pub seat_count: usize,
     pub tick_hz: u32,
