@@ -1,0 +1,187 @@
+//! The requests that any node answers on behalf of the whole cluster, and their responses.
+
+use framelog_protocol::{Member, MemberId, RoomId, RoomSettings, SeatSet};
+use serde::{Deserialize, Serialize};
+
+pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 256;
+pub const MAX_SPECTATOR_DELAY_MS: u32 = 3_600_000;
+
+/// A request of the room API. Each gets exactly one [`ApiResponse`], within 4 s.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ApiRequest {
+    /// Answered with [`ApiResponse::Created`] once entry 0 of the room is committed.
+    CreateRoom {
+        settings: RoomSettings,
+        /// Disjoint sets of seats that share one token. Every other seat gets its own token.
+        seat_groups: Vec<SeatSet>,
+        idempotency_key: Option<String>,
+    },
+    /// Answered with [`ApiResponse::Room`].
+    InspectRoom { room_id: RoomId },
+    /// Answered with [`ApiResponse::Room`] once the end is committed. Ending an ended room succeeds.
+    EndRoom { room_id: RoomId },
+    /// Answered with [`ApiResponse::SpectatorToken`].
+    CreateSpectatorToken { room_id: RoomId, delay_ms: u32 },
+    /// Answered with [`ApiResponse::ReplayChunk`]: the bytes of the replay file from `offset`.
+    ReadReplay { room_id: RoomId, offset: u64 },
+    /// Answered with [`ApiResponse::Status`].
+    GetStatus,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ApiResponse {
+    Created(CreatedRoom),
+    Room(Box<RoomInfo>),
+    SpectatorToken(String),
+    /// `bytes` is empty only if the requested offset is at or past `total_bytes`.
+    ReplayChunk {
+        bytes: Vec<u8>,
+        total_bytes: u64,
+    },
+    Status(Box<ClusterStatus>),
+    Error(ApiError),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ApiError {
+    /// HTTP 400 or 422. `message` names `field`.
+    #[error("{message}")]
+    InvalidRequest { field: &'static str, message: String },
+    /// HTTP 404.
+    #[error("the room does not exist, or its retention period has ended")]
+    RoomNotFound,
+    /// HTTP 409.
+    #[error("the idempotency key was already used with different settings or seat groups")]
+    IdempotencyConflict,
+    /// HTTP 409.
+    #[error("the room has not ended, so it has no replay yet")]
+    RoomNotEnded,
+    /// HTTP 503 with `Retry-After`.
+    #[error("{reason}")]
+    Unavailable { reason: UnavailableReason, retry_after_s: u32 },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum UnavailableReason {
+    #[error("the cluster is at its room capacity")]
+    AtCapacity,
+    #[error("too few servers are available: a room needs three known servers, two of them running")]
+    TooFewServers,
+    #[error("the servers responsible for the request did not answer in time")]
+    Timeout,
+    #[error("this server has too many API requests in progress")]
+    TooManyRequests,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CreatedRoom {
+    pub room_id: RoomId,
+    pub settings: RoomSettings,
+    /// One token for each seat or seat group, ordered by lowest seat index.
+    pub tokens: Vec<SeatToken>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SeatToken {
+    pub seats: SeatSet,
+    /// The text form of a `framelog_protocol::Token`.
+    pub token: String,
+}
+
+/// The committed state of a room.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoomInfo {
+    pub room_id: RoomId,
+    pub settings: RoomSettings,
+    pub state: RoomState,
+    /// Indexed by seat.
+    pub seats: Vec<SeatStatus>,
+    pub frame_count: u32,
+    /// `None` during an election and once the room is archived.
+    pub leader: Option<MemberId>,
+    /// The voters; at most six. Empty once the room is archived.
+    pub replicas: Vec<Member>,
+    pub desync: Option<DesyncInfo>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RoomState {
+    /// Waiting for players to join.
+    Waiting,
+    Running,
+    Ended(RoomResult),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SeatStatus {
+    /// No player has joined yet.
+    Unclaimed,
+    Claimed,
+    Left,
+    Expired,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoomResult {
+    /// `None` if the room ended before its first frame.
+    pub last_frame: Option<u32>,
+    pub history_hash: u64,
+    pub checksum_agreement: ChecksumAgreement,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ChecksumAgreement {
+    /// No frame's checksum was reported by two or more clients.
+    Unreported,
+    /// All compared checksums were equal, the last of them at `frame`.
+    Agreed { frame: u32 },
+    /// See [`RoomInfo::desync`].
+    Disagreed,
+}
+
+/// The first frame at which the players' checksums differed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DesyncInfo {
+    pub frame: u32,
+    pub minority_seats: SeatSet,
+}
+
+/// One node's view of the cluster.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ClusterStatus {
+    pub local: Member,
+    /// See [`crate::Cluster::is_ready`].
+    pub is_ready: bool,
+    /// Every known node, the local one included, ordered by node id.
+    pub nodes: Vec<NodeStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NodeStatus {
+    pub member: Member,
+    pub state: NodeState,
+    /// `None` if the node is down or did not answer in time.
+    pub load: Option<NodeLoad>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    Alive,
+    Draining,
+    Down,
+}
+
+/// The live rooms on one node. A room's cost is `seat_count * tick_hz`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeLoad {
+    pub led_room_count: u32,
+    pub followed_room_count: u32,
+    pub led_cost: u32,
+    pub followed_cost: u32,
+    /// [`crate::ClusterConfig::room_capacity`] of the node.
+    pub room_capacity: u32,
+    /// False while the node is draining, overloaded or unhealthy.
+    pub is_accepting_rooms: bool,
+}

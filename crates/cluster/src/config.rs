@@ -1,0 +1,23 @@
+//! The operator's settings for the control plane.
+
+use std::net::SocketAddr;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ClusterConfig {
+    /// Peer addresses of a few nodes. It may include the local node and nodes that are down.
+    pub seed_addresses: Vec<SocketAddr>,
+    /// How many four-seat 60 Hz rooms this node can lead while it follows twice as many. Admission stops
+    /// earlier, at the share that leaves room for the loss of a zone: two thirds with three equal zones.
+    pub room_capacity: u32,
+    /// How long the result and replay of an ended room stay available. Values below 60 count as 60.
+    pub replay_retention_s: u32,
+    /// A client address that reaches some running server, such as a load balancer's. Tokens carry it after the
+    /// replicas' addresses, for a client that returns after all of its room's replicas have moved.
+    pub bootstrap_address: Option<SocketAddr>,
+}
+
+impl Default for ClusterConfig {
+    fn default() -> Self {
+        Self { seed_addresses: Vec::new(), room_capacity: 450, replay_retention_s: 3600, bootstrap_address: None }
+    }
+}
