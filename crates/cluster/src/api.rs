@@ -1,6 +1,6 @@
 //! The requests that any node answers on behalf of the whole cluster, and their responses.
 
-use framelog_protocol::{Member, MemberId, RoomId, RoomSettings, SeatSet};
+use framelog_protocol::{EndReason, Member, MemberId, RoomId, RoomSettings, SeatSet};
 use serde::{Deserialize, Serialize};
 
 pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 256;
@@ -126,6 +126,7 @@ pub enum SeatStatus {
 pub struct RoomResult {
     /// `None` if the room ended before its first frame.
     pub last_frame: Option<u32>,
+    pub reason: EndReason,
     pub history_hash: u64,
     pub checksum_agreement: ChecksumAgreement,
 }

@@ -2,22 +2,19 @@
 
 use std::net::SocketAddr;
 
-use framelog_protocol::{Grant, Member, MemberId, RoomId, RoomSettings, SeatSet};
-use serde::{Deserialize, Serialize};
-
-use crate::RoomInfo;
+use framelog_protocol::{Creation, Grant, History, Member, MemberId, RoomId, RoomSettings};
 
 /// The largest message that [`Host::send_message`] is given.
 pub const MAX_MESSAGE_BYTES: usize = 1100;
 
-/// The content of a room's entry 0.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RoomSpecification {
-    pub settings: RoomSettings,
-    /// The hash of the idempotency key, or a random value for a request without one.
-    pub idempotency_hash: u128,
-    /// A partition of all seats, ordered by lowest seat index. Each group has one token.
-    pub seat_groups: Vec<SeatSet>,
+/// A local replica whose entry 0 is committed.
+#[derive(Clone, Debug)]
+pub struct LocalRoom<'a> {
+    /// The state after the committed entries.
+    pub history: &'a History,
+    /// The voters; at most six.
+    pub replicas: Vec<Member>,
+    pub leader: Option<MemberId>,
 }
 
 pub trait Host {
@@ -25,13 +22,10 @@ pub trait Host {
     fn send_message(&mut self, peer_address: SocketAddr, message: &[u8]);
 
     /// Starts a new log with `members[0]`, the local node, as its first leader. `members[2]` may be down.
-    fn create_room(&mut self, room_id: RoomId, members: [Member; 3], specification: &RoomSpecification);
+    fn create_room(&mut self, room_id: RoomId, members: [Member; 3], creation: &Creation);
 
-    /// Returns the committed state of a local replica, or `None` if there is none or its entry 0 is not committed.
-    fn get_room_info(&self, room_id: RoomId) -> Option<RoomInfo>;
-
-    /// Returns entry 0 of a room for which [`Host::get_room_info`] returns a value.
-    fn get_room_specification(&self, room_id: RoomId) -> Option<RoomSpecification>;
+    /// Returns `None` if there is no local replica or its entry 0 is not committed.
+    fn get_room(&self, room_id: RoomId) -> Option<LocalRoom<'_>>;
 
     /// Proposes the end of a room that the local node leads. It may be called repeatedly.
     fn end_room(&mut self, room_id: RoomId);

@@ -11,4 +11,4 @@ pub use api::*;
 pub use archive::ArchiveRequest;
 pub use cluster::{Cluster, ClusterMetrics, get_tick_phase};
 pub use config::ClusterConfig;
-pub use host::{Host, MAX_MESSAGE_BYTES, RoomSpecification};
+pub use host::{Host, LocalRoom, MAX_MESSAGE_BYTES};

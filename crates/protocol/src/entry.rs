@@ -17,7 +17,7 @@ const DESYNC: u32 = 10;
 const ENDED: u32 = 12;
 
 /// The content of entry 0.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub struct Creation {
     pub settings: RoomSettings,
     /// A digest of the creation request's idempotency key.
@@ -99,14 +99,15 @@ pub struct FrameDelta<'a> {
 }
 
 /// The first frame for which the players' state checksums differ.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub struct Desync {
     pub frame: u32,
     /// The seats outside the largest agreeing group; all reporting seats if no group is the largest.
     pub minority: SeatSet,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum EndReason {
     /// The match reached `frame_limit`.
     FrameLimit,
