@@ -2,6 +2,8 @@
 
 use std::net::{IpAddr, SocketAddr};
 
+use arrayvec::ArrayVec;
+
 /// Bytes that do not form a valid message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
@@ -211,6 +213,19 @@ impl Writer for Vec<u8> {
     #[inline]
     fn write_bytes(&mut self, bytes: &[u8]) {
         self.extend_from_slice(bytes);
+    }
+
+    #[inline]
+    fn write_u8(&mut self, value: u8) {
+        self.push(value);
+    }
+}
+
+/// A buffer on the stack. The caller chooses a capacity that its largest message fits.
+impl<const CAPACITY: usize> Writer for ArrayVec<u8, CAPACITY> {
+    #[inline]
+    fn write_bytes(&mut self, bytes: &[u8]) {
+        self.try_extend_from_slice(bytes).expect("the message fits CAPACITY");
     }
 
     #[inline]

@@ -99,7 +99,7 @@ pub struct Downstream<'a> {
     pub is_seated: bool,
     /// The recovery epoch. A client ignores the entries and the role of a replica whose epoch is lower than the
     /// highest that it has seen. It still answers that replica's witness request and path challenge.
-    pub epoch: u32,
+    pub epoch: u64,
     /// Of two replicas that claim to lead in one epoch, the one with the higher term is right.
     pub term: u32,
     /// Present once the match has a schedule.
@@ -110,7 +110,8 @@ pub struct Downstream<'a> {
     pub replicas: Option<ReplicaList>,
     /// The client's address is not validated; echo this in `Upstream::path_response`.
     pub path_challenge: Option<u32>,
-    /// A recovery needs this client's testimony: put a `Witness` with this nonce into the messages to this replica.
+    /// A recovery into this epoch needs the client's testimony. The client first counts the epoch as seen, and then
+    /// puts a `Witness` with it into the messages to this replica, for as long as the request is repeated.
     pub witness_request: Option<u64>,
     pub refusal: Option<Refusal>,
     pub entries: Option<EntrySpan<'a>>,
@@ -121,7 +122,7 @@ impl<'a> Downstream<'a> {
     /// entry always fits.
     #[inline]
     pub fn get_stream_capacity(&self) -> usize {
-        MAX_MESSAGE_BYTES - if self.replicas.is_some() { 150 } else { 72 }
+        MAX_MESSAGE_BYTES - if self.replicas.is_some() { 160 } else { 80 }
     }
 
     #[inline]

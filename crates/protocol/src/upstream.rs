@@ -106,7 +106,7 @@ pub struct ChecksumBatch<'a> {
 /// A client's testimony about its history, in answer to `Downstream::witness_request`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Witness {
-    /// The nonce of the request.
+    /// The epoch that the request named, which is unique to one recovery attempt.
     pub nonce: u64,
     /// The chain hash at `Upstream::acknowledged_length`.
     pub hash: u64,
@@ -128,8 +128,8 @@ pub struct Upstream<'a> {
     pub is_leaving: bool,
     /// The number of log entries that the client has.
     pub acknowledged_length: u32,
-    /// The highest `Downstream::epoch` seen.
-    pub epoch: u32,
+    /// The highest `Downstream::epoch` or `Downstream::witness_request` seen.
+    pub epoch: u64,
     /// `ReplicaList::version` of the list that this replica last sent on this connection, or zero.
     pub replica_list_version: u8,
     /// How long after its due time a frame can close without freezing this client, in units of 2 ms.
@@ -145,7 +145,7 @@ pub struct Upstream<'a> {
 
 impl<'a> Upstream<'a> {
     /// An upper limit on the encoded size without the bytes of `checksums` and `inputs`.
-    pub const MAX_FIXED_BYTES: usize = 48;
+    pub const MAX_FIXED_BYTES: usize = 56;
 
     #[inline]
     pub fn encode(&self, writer: &mut impl Writer) {
