@@ -6,6 +6,7 @@ mod arrivals;
 mod client_script;
 mod distribution;
 mod environment;
+mod fault_plan;
 mod faults;
 mod link;
 mod pass;
@@ -21,6 +22,10 @@ pub use distribution::Distribution;
 pub use environment::{
     ArrivalProcess, ClientSettings, GilbertElliott, Infrastructure, Profile, RoomClass, Rooms, Size, SizeName, Sizes,
     Spike, SpikeMode,
+};
+pub use fault_plan::{
+    CpuQuota, FaultAction, FaultOccurrence, FaultPlan, Impairment, Impairments, PacketEffect, Remote, RemoteSet,
+    RestartDisk, ServerAction,
 };
 pub use faults::{DiskState, Errno, Expectation, Fault, FaultDirection, FaultKind, FaultPeer, FaultTarget};
 pub use link::{Delivery, Direction, IP_UDP_HEADER_BYTES, Link};
