@@ -1,5 +1,6 @@
 //! The subcommands. Each module has an `Arguments` type and an `execute_command` function.
 
+mod check;
 mod run;
 
 use std::process::ExitCode;
@@ -8,10 +9,13 @@ use std::process::ExitCode;
 pub enum Command {
     /// Run a scenario on real server processes and check every frame.
     Run(run::Arguments),
+    /// Check a record that a run saved, or export it for other checkers.
+    Check(check::Arguments),
 }
 
 pub fn execute_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Run(arguments) => run::execute_command(arguments),
+        Command::Check(arguments) => check::execute_command(arguments),
     }
 }

@@ -1,0 +1,164 @@
+//! What one room contributes to the metrics of each fault and client event.
+
+use super::result::DisturbanceResult;
+use super::windows::{BYSTANDER_WINDOW_US, RoomFault, RoomWindows};
+use super::{count_ticks, record_latencies};
+use crate::Expectation;
+use crate::histogram::Histogram;
+use crate::merge::Merge;
+use crate::plan::{BASELINE_US, EventPlan};
+use crate::series::Interval;
+use crate::summary::{ClientSummary, Outcome, RoomSummary};
+
+/// Latency has recovered once it has stayed normal for this long.
+const RECOVERY_QUIET_US: u64 = 1_000_000;
+
+pub(super) struct DisturbanceMeter<'a> {
+    pub room: &'a RoomSummary,
+    pub windows: &'a RoomWindows<'a>,
+}
+
+impl DisturbanceMeter<'_> {
+    pub fn measure_fault(&self, fault: &RoomFault, result: &mut DisturbanceResult) {
+        result.affected_room_count += u64::from(fault.is_affected);
+        if fault.lasts_until_resumption() {
+            self.measure_resumption(fault, result);
+        }
+        if !self.room.info.arrival.is_probe || fault.allows_pause() {
+            return;
+        }
+        let start_us = fault.record.start_us;
+        let aftermath = Interval::new(start_us, start_us + BYSTANDER_WINDOW_US);
+        self.measure_bystanders(aftermath, 0, result);
+        let window = if fault.record.expect == Expectation::None { aftermath } else { fault.window };
+        let is_excused = |gap: Interval| {
+            let is_other_degradation =
+                |other: &RoomFault| other.lasts_until_resumption() && !std::ptr::eq(other.record, fault.record);
+            self.windows.select_fault_windows(is_other_degradation).any(|window| window.overlaps(gap))
+        };
+        let Some(stall_us) = self.find_longest_gap(self.room.iter_measured_players(), window, is_excused) else {
+            return;
+        };
+        result.stall_us.record(stall_us);
+        let counted_times = window.subtract(self.windows.select_fault_windows(|other| other.allows_pause()));
+        for player in self.room.iter_measured_players() {
+            result.probe_ticks.merge_from(count_ticks(self.room, player, &counted_times));
+        }
+        if fault.is_affected {
+            result.affected_stall_us.record(stall_us);
+            self.measure_recovery(start_us, result);
+        }
+    }
+
+    pub fn measure_event(&self, event_index: usize, event: &EventPlan, result: &mut DisturbanceResult) {
+        let is_affected = self.windows.events[event_index].is_affected;
+        result.affected_room_count += u64::from(is_affected);
+        if !self.room.info.arrival.is_probe {
+            return;
+        }
+        for (instant_index, instant_us) in std::iter::once(event.start_us).chain(event.return_us).enumerate() {
+            let window = Interval::new(instant_us, instant_us + BYSTANDER_WINDOW_US);
+            self.measure_bystanders(window, instant_index, result);
+            let is_hit_by_fault = |fault: &RoomFault| fault.is_affected || fault.allows_pause();
+            if !is_affected || self.windows.select_fault_windows(is_hit_by_fault).any(|other| other.overlaps(window)) {
+                continue;
+            }
+            let is_selected = |player: &ClientSummary| {
+                player.selections.iter().any(|&(index, _)| {
+                    self.windows.events.get(index).is_some_and(|event| event.window.overlaps(window))
+                })
+            };
+            let roommates = || self.room.iter_measured_players().filter(|player| !is_selected(player));
+            if let Some(stall_us) = self.find_longest_gap(roommates(), window, |_| false) {
+                result.roommate_stall_us.record(stall_us);
+                record_latencies(roommates(), window, get_or_insert(&mut result.roommate_latency_us, instant_index));
+            }
+        }
+    }
+
+    fn measure_bystanders(&self, window: Interval, instant_index: usize, result: &mut DisturbanceResult) {
+        let players = || self.room.iter_measured_players();
+        if self.windows.is_unaffected(window)
+            && let Some(stall_us) = self.find_longest_gap(players(), window, |gap| !self.windows.is_unaffected(gap))
+        {
+            result.bystander_stall_us.record(stall_us);
+            record_latencies(players(), window, get_or_insert(&mut result.bystander_latency_us, instant_index));
+        }
+    }
+
+    /// Returns the longest gap between new frames that overlaps `window`, or `None` if no player was online in it.
+    /// Gaps under one and a half ticks count as one tick.
+    fn find_longest_gap<'a>(
+        &self,
+        players: impl Iterator<Item = &'a ClientSummary>,
+        window: Interval,
+        is_excused: impl Fn(Interval) -> bool,
+    ) -> Option<u64> {
+        let get_longest_gap = |player: &ClientSummary| {
+            let gaps = player.gaps.iter().copied().filter(|&gap| gap.overlaps(window) && !is_excused(gap));
+            gaps.map(Interval::get_duration_us).fold(self.room.get_period_us(), u64::max)
+        };
+        players.filter(|player| player.online.iter().any(|online| online.overlaps(window))).map(get_longest_gap).max()
+    }
+
+    fn measure_recovery(&self, start_us: u64, result: &mut DisturbanceResult) {
+        let mut baseline = Histogram::default();
+        let baseline_time = Interval::new(start_us.saturating_sub(BASELINE_US), start_us);
+        let samples = self.room.iter_measured_players().flat_map(|player| player.latencies.iter());
+        let quiet_times = self.windows.get_quiet_time(baseline_time);
+        // An earlier disturbance may cover the whole baseline.
+        let baseline_times = if quiet_times.is_empty() { vec![baseline_time] } else { quiet_times };
+        let is_in_baseline = |sample: &Interval| baseline_times.iter().any(|time| time.intersect(*sample) == *sample);
+        samples.filter(is_in_baseline).for_each(|sample| baseline.record(sample.get_duration_us()));
+        let Some(baseline_us) = baseline.get_percentile(99) else { return };
+        let limit_us = baseline_us + self.room.get_period_us();
+        for player in self.room.iter_measured_players() {
+            let mut recovered_us = start_us;
+            for sample in player.latencies.iter().filter(|sample| sample.end_us > start_us) {
+                if sample.start_us > recovered_us + RECOVERY_QUIET_US {
+                    break;
+                }
+                if sample.get_duration_us() > limit_us && !self.windows.overlaps_pause(sample) {
+                    recovered_us = recovered_us.max(sample.end_us);
+                }
+            }
+            result.recovery_us.record(recovered_us - start_us);
+        }
+    }
+
+    fn measure_resumption(&self, fault: &RoomFault, result: &mut DisturbanceResult) {
+        let (Some(heal_us), Some(resumed_us)) = (fault.record.heal_us, fault.resumed_us) else { return };
+        if self.room.info.is_hot || !self.room.lifetime.overlaps(fault.window) {
+            return;
+        }
+        // A room that several faults hold up can go on only after the last of their heals.
+        let get_delay_us = |time_us: u64| {
+            let overlapping_faults = (self.windows.faults.iter())
+                .filter(|other| other.lasts_until_resumption() && other.window.overlaps(fault.window));
+            let heal_times =
+                overlapping_faults.filter_map(|other| other.record.heal_us).filter(|&other_us| other_us <= time_us);
+            time_us.saturating_sub(heal_times.fold(heal_us, u64::max))
+        };
+        let is_cut_short = self.room.frame_count < self.room.info.frame_limit && !self.room.is_end_requested;
+        let notice_times = self.room.iter_measured_players().filter_map(|player| match player.outcome? {
+            (time_us, Outcome::Aborted) => Some(time_us),
+            (time_us, Outcome::Completed) if is_cut_short => Some(time_us),
+            _ => None,
+        });
+        let has_resumed = self.room.play_time.is_some_and(|play_time| play_time.end_us >= resumed_us);
+        match notice_times.filter(|&time_us| time_us >= fault.record.start_us).max() {
+            Some(notice_us) if fault.record.expect == Expectation::Abort && !has_resumed => {
+                result.abort_notice_us.record(get_delay_us(notice_us));
+            }
+            _ if fault.is_affected || resumed_us > heal_us => result.resume_us.record(get_delay_us(resumed_us)),
+            _ => {}
+        }
+    }
+}
+
+fn get_or_insert(histograms: &mut Vec<Histogram>, index: usize) -> &mut Histogram {
+    if histograms.len() <= index {
+        histograms.resize_with(index + 1, Histogram::default);
+    }
+    &mut histograms[index]
+}

@@ -1,0 +1,80 @@
+//! A room's one history, as digests: the first value seen for each frame, and the state that an offline replay of
+//! those frames reaches.
+
+use framelog_arena::Arena;
+use framelog_client::{MissedReason, SeatInput};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::{FrameInputs, RoomInfo};
+
+/// Stands for a frame that a gap skipped. No digest has this value.
+const UNKNOWN_DIGEST: u32 = 0;
+
+pub(super) struct History {
+    input_bytes: usize,
+    seat_count: usize,
+    frame_digests: Vec<u32>,
+    replay: Arena,
+    /// The digest of the replay's state after each frame.
+    state_digests: Vec<u32>,
+}
+
+fn fold_hash(hash: u64) -> u32 {
+    ((hash >> 32) as u32 ^ hash as u32).max(1)
+}
+
+impl History {
+    pub fn new(info: &RoomInfo) -> Self {
+        Self {
+            input_bytes: info.input_bytes,
+            seat_count: info.seat_count,
+            frame_digests: Vec::new(),
+            replay: Arena::new(info.seat_count),
+            state_digests: Vec::new(),
+        }
+    }
+
+    #[inline]
+    fn compute_digest(&self, inputs: &FrameInputs) -> u32 {
+        if inputs.get_missed_mask() == 0 {
+            return fold_hash(xxh3_64_with_seed(inputs.bytes, 0));
+        }
+        let masks = [inputs.late_mask, inputs.absent_mask, inputs.left_mask];
+        let seed = masks.into_iter().fold(inputs.bytes.len() as u64, |seed, mask| seed << 16 | u64::from(mask));
+        let present_inputs = (0..self.seat_count).filter_map(|seat| inputs.get_input(seat, self.input_bytes));
+        fold_hash(present_inputs.fold(xxh3_64_with_seed(&[], seed), |hash, input| xxh3_64_with_seed(input, hash)))
+    }
+
+    /// Stores the first value of `frame`, which must not be below the number of frames stored so far.
+    pub fn append_frame(&mut self, frame: u32, inputs: &FrameInputs) {
+        self.frame_digests.resize(frame as usize, UNKNOWN_DIGEST);
+        self.frame_digests.push(self.compute_digest(inputs));
+        if frame as usize == self.state_digests.len() {
+            let input_bytes = self.input_bytes;
+            self.replay.advance_with((0..self.seat_count).map(|seat| match inputs.get_input(seat, input_bytes) {
+                Some(input) => SeatInput::Input(input),
+                None if inputs.late_mask >> seat & 1 == 1 => SeatInput::Missed(MissedReason::Late),
+                None if inputs.absent_mask >> seat & 1 == 1 => SeatInput::Missed(MissedReason::Absent),
+                None => SeatInput::Missed(MissedReason::Left),
+            }));
+            self.state_digests.push(fold_hash(self.replay.compute_hash()));
+        }
+    }
+
+    /// Returns whether `inputs` differ from the first value of `frame`, which must be stored.
+    #[inline]
+    pub fn is_conflicting(&self, frame: u32, inputs: &FrameInputs) -> bool {
+        let digest = self.frame_digests[frame as usize];
+        digest != self.compute_digest(inputs) && digest != UNKNOWN_DIGEST
+    }
+
+    /// Returns whether the replay has reached `frame` and had a state with `hash` after it.
+    #[inline]
+    pub fn has_state(&self, frame: u32, hash: u64) -> bool {
+        self.state_digests.get(frame as usize) == Some(&fold_hash(hash))
+    }
+
+    pub fn count_knockouts(&self) -> u32 {
+        self.replay.count_knockouts()
+    }
+}

@@ -1,0 +1,450 @@
+//! Checks one room's events against the promises that need no fault timeline, and builds its summary.
+
+use std::fmt::Arguments;
+use std::net::SocketAddr;
+
+use super::history::History;
+use super::player::PlayerTracker;
+use super::sent_inputs::SentInputs;
+use super::sources::SourceTracker;
+use crate::ViolationKind::{self, *};
+use crate::series::Interval;
+use crate::summary::{Outcome, ProfileSamples, Receipt, RoomSummary, Seconds, StreamTotals};
+use crate::{ClientEvent, ClientInfo, CreationReply, FrameInputs, Role, RoomInfo};
+
+/// A client has caught up when it has every frame that a roommate had this long ago.
+const CATCH_UP_SLACK_US: u64 = 200_000;
+/// Covers `CATCH_UP_SLACK_US` at any tick rate.
+const RECENT_FRAME_COUNT: usize = 32;
+/// Shorter stalls of a whole room are not kept, nor those under three ticks.
+const MIN_STALL_US: u64 = 50_000;
+
+/// What all rooms of a shard share.
+pub(crate) struct StreamContext {
+    pub measured_time: Interval,
+    pub prediction_window_frames: u32,
+    pub totals: StreamTotals,
+    pub profiles: Vec<(String, ProfileSamples)>,
+}
+
+struct Client {
+    role: Role,
+    profile_index: usize,
+    sent_inputs: SentInputs,
+    received_frame_count: u32,
+    player: PlayerTracker,
+}
+
+/// The session whose input a seat's newest frames hold, after it took the seat from another.
+#[derive(Clone, Copy)]
+struct Takeover {
+    seat: usize,
+    displaced_client_index: usize,
+    confirmed_us: u64,
+}
+
+pub(crate) struct RoomChecker {
+    summary: RoomSummary,
+    clients: Vec<Client>,
+    /// The indices in `clients` of each seat's sessions.
+    seat_sessions: Vec<Vec<usize>>,
+    /// For each seat, the session whose input was confirmed last.
+    seat_holders: Vec<Option<usize>>,
+    takeovers: Vec<Takeover>,
+    history: History,
+    sources: SourceTracker,
+    /// The first receipts of the newest frames, indexed by frame modulo the length.
+    recent_receipts: [Receipt; RECENT_FRAME_COUNT],
+    min_stall_us: u64,
+    /// The start of the current wait for a new frame. `None` while no player is connected, and outside the match.
+    waiting_since_us: Option<u64>,
+}
+
+impl RoomChecker {
+    pub fn new(now_us: u64, info: RoomInfo) -> Self {
+        let summary = RoomSummary {
+            info,
+            lifetime: Interval::new(now_us, now_us),
+            creation_reply: None,
+            is_end_requested: false,
+            play_time: None,
+            frame_count: 0,
+            final_frame_count: None,
+            source_runs: Vec::new(),
+            stalls: Vec::new(),
+            clients: Vec::new(),
+        };
+        Self {
+            clients: Vec::with_capacity(summary.info.seat_count),
+            seat_sessions: vec![Vec::new(); summary.info.seat_count],
+            seat_holders: vec![None; summary.info.seat_count],
+            takeovers: Vec::new(),
+            history: History::new(&summary.info),
+            sources: SourceTracker::default(),
+            recent_receipts: [Receipt { frame: u32::MAX, received_us: 0, sent_us: None }; RECENT_FRAME_COUNT],
+            min_stall_us: MIN_STALL_US.max(3 * summary.get_period_us()),
+            waiting_since_us: None,
+            summary,
+        }
+    }
+
+    pub fn get_client_count(&self) -> usize {
+        self.clients.len()
+    }
+
+    pub fn get_seat_count(&self) -> usize {
+        self.summary.info.seat_count
+    }
+
+    #[cold]
+    fn report(&self, context: &mut StreamContext, now_us: u64, index: usize, kind: ViolationKind, detail: Arguments) {
+        let label = self.summary.get_label(Some(self.clients[index].role));
+        context.totals.violations.add(kind, format_args!("{label}, at {}: {detail}", Seconds(now_us)));
+    }
+
+    pub fn handle_creation_reply(&mut self, context: &mut StreamContext, now_us: u64, reply: CreationReply) {
+        match (self.summary.creation_reply, reply) {
+            (Some((_, first @ CreationReply::Admitted { .. })), CreationReply::Admitted { room_id })
+                if first != reply =>
+            {
+                let label = self.summary.get_label(None);
+                let message = format_args!("{label}: a repeated creation request made a second room, {room_id:016x}");
+                context.totals.violations.add(UnansweredJoins, message);
+            }
+            (Some((_, CreationReply::Admitted { .. })), _) | (Some(_), CreationReply::Refused) => {}
+            _ => self.summary.creation_reply = Some((now_us, reply)),
+        }
+    }
+
+    pub fn handle_end_request(&mut self) {
+        self.summary.is_end_requested = true;
+    }
+
+    /// Returns the index of the new client.
+    pub fn add_client(&mut self, context: &mut StreamContext, now_us: u64, info: ClientInfo) -> usize {
+        let profiles = &mut context.profiles;
+        let profile_index = profiles.iter().position(|(name, _)| *name == info.profile).unwrap_or_else(|| {
+            profiles.push((info.profile.clone(), ProfileSamples::default()));
+            profiles.len() - 1
+        });
+        let (role, room) = (info.role, &self.summary);
+        if let Some(seat) = role.get_seat() {
+            self.seat_sessions[seat].push(self.clients.len());
+        }
+        let player = PlayerTracker::new(now_us, info, &room.info, room.get_period_us(), room.lifetime.start_us);
+        let sent_inputs = SentInputs::default();
+        self.clients.push(Client { role, profile_index, sent_inputs, received_frame_count: 0, player });
+        self.clients.len() - 1
+    }
+
+    /// Handles an event of the client at `index`.
+    #[inline]
+    pub fn handle_event(&mut self, context: &mut StreamContext, now_us: u64, index: usize, event: ClientEvent) {
+        let client = &mut self.clients[index];
+        let is_sampled = client.player.is_online() && context.measured_time.contains(now_us);
+        let samples = &mut context.profiles[client.profile_index].1;
+        match event {
+            ClientEvent::InputSampled { frame, bytes } => {
+                client.player.handle_input_sampled(frame);
+                let is_changed = client.sent_inputs.add_sampled(now_us, frame, bytes);
+                samples.changed_input_count += u64::from(is_changed && is_sampled);
+            }
+            ClientEvent::InputInjected { frame, bytes } => client.sent_inputs.add_injected(now_us, frame, bytes),
+            ClientEvent::FrameSimulated { frame, rollback_depth, confirmed_frame_count } => {
+                client.player.handle_frame_simulated(now_us, frame >= self.summary.info.frame_limit.saturating_sub(1));
+                if is_sampled && rollback_depth > 0 {
+                    samples.rollback_depth.record(rollback_depth.into());
+                }
+                let window_frames = context.prediction_window_frames;
+                if frame >= confirmed_frame_count.min(client.received_frame_count).saturating_add(window_frames) {
+                    let received_count = client.received_frame_count;
+                    let detail = format_args!(
+                        "simulated frame {frame} with {received_count} frames confirmed and a window of {window_frames}"
+                    );
+                    self.report(context, now_us, index, PredictionWindowViolations, detail);
+                }
+            }
+            ClientEvent::FrameReceived { frame, inputs, source } => {
+                self.handle_frame_received(context, now_us, index, frame, &inputs, source);
+            }
+            ClientEvent::FrameDelivered { frame, inputs } => {
+                self.check_delivery(context, now_us, index, frame, &inputs)
+            }
+            ClientEvent::StateHashed { frame, hash } => {
+                context.totals.checked_state_hash_count += 1;
+                if !self.history.has_state(frame, hash) {
+                    let detail = format_args!("the state after frame {frame} differs from the offline replay");
+                    self.report(context, now_us, index, StateHashMismatches, detail);
+                }
+            }
+            ClientEvent::PacketSent { wire_bytes, delay_us } => {
+                samples.uplink_bytes += u64::from(wire_bytes) * u64::from(is_sampled);
+                if let Some(delay_us) = delay_us {
+                    client.player.handle_uplink_arrival(now_us + u64::from(delay_us));
+                }
+            }
+            ClientEvent::PacketReceived { wire_bytes } => {
+                samples.downlink_bytes += u64::from(wire_bytes) * u64::from(is_sampled);
+            }
+            _ => self.handle_session_event(context, now_us, index, event),
+        }
+    }
+
+    /// Handles the events that are not sent for each frame or packet.
+    fn handle_session_event(&mut self, context: &mut StreamContext, now_us: u64, index: usize, event: ClientEvent) {
+        let client = &mut self.clients[index];
+        let player = &mut client.player;
+        match event {
+            ClientEvent::Joined { seat } => {
+                player.summary.joined_us.get_or_insert(now_us);
+                let was_refused = matches!(player.summary.outcome, Some((_, Outcome::Refused(_))));
+                if seat != client.role.get_seat() || client.role == Role::Intruder {
+                    let detail = format_args!("was admitted with seat {seat:?}, which its token does not grant");
+                    self.report(context, now_us, index, SeatViolations, detail);
+                } else if was_refused {
+                    self.report(context, now_us, index, SeatViolations, format_args!("was seated after a refusal"));
+                }
+            }
+            ClientEvent::AbsenceStarted { kind } => player.handle_absence_started(now_us, kind),
+            ClientEvent::AbsenceEnded => player.handle_absence_ended(now_us, self.summary.frame_count),
+            ClientEvent::Restarted { next_frame } => {
+                player.summary.delivered_frame_count = next_frame;
+                client.received_frame_count = next_frame;
+                // A restarted app is a new session, which may take the seat from any other.
+                self.takeovers.retain(|takeover| takeover.displaced_client_index != index);
+            }
+            ClientEvent::Rebound => player.handle_rebind(now_us),
+            ClientEvent::Selected { event_index } => player.summary.selections.push((event_index, now_us)),
+            ClientEvent::Refused { reason } => player.finish(now_us, Some(Outcome::Refused(reason))),
+            ClientEvent::Quit => player.finish(now_us, Some(Outcome::Quit)),
+            ClientEvent::Aborted => player.finish(now_us, Some(Outcome::Aborted)),
+            ClientEvent::MatchEnded { frame_count } => {
+                player.finish(now_us, Some(Outcome::Completed));
+                self.check_end(context, now_us, index, frame_count);
+            }
+            _ => unreachable!("handle_event handles {event:?}"),
+        }
+        self.update_waiting(now_us);
+    }
+
+    /// Starts or ends the wait for a new frame, according to whether any player can observe it.
+    fn update_waiting(&mut self, now_us: u64) {
+        let room = &self.summary;
+        let is_playing = (1..room.info.frame_limit).contains(&room.frame_count) && room.final_frame_count.is_none();
+        let mut sessions = self.seat_sessions.iter().flatten();
+        if is_playing && sessions.any(|&index| self.clients[index].player.is_connected()) {
+            self.waiting_since_us.get_or_insert(now_us);
+        } else {
+            self.end_waiting(now_us);
+        }
+    }
+
+    fn end_waiting(&mut self, now_us: u64) {
+        let wait = Interval::new(self.waiting_since_us.take().unwrap_or(now_us), now_us);
+        if wait.get_duration_us() > self.min_stall_us {
+            self.summary.stalls.push(wait);
+        }
+    }
+
+    #[inline]
+    fn handle_frame_received(
+        &mut self,
+        context: &mut StreamContext,
+        now_us: u64,
+        index: usize,
+        frame: u32,
+        inputs: &FrameInputs,
+        source: SocketAddr,
+    ) {
+        if !self.check_frame(context, now_us, index, frame, inputs) {
+            return;
+        }
+        if self.sources.is_new(source, frame) {
+            let first_receipt = self.recent_receipts[frame as usize % RECENT_FRAME_COUNT];
+            let sent_us = first_receipt.sent_us.filter(|_| first_receipt.frame == frame);
+            self.sources.record_receipt(source, Receipt { frame, received_us: now_us, sent_us }, self.min_stall_us);
+        }
+        let client = &mut self.clients[index];
+        if frame < client.received_frame_count {
+            return;
+        }
+        client.received_frame_count = frame + 1;
+        let Some(seat) = client.role.get_seat() else { return };
+        let is_recent = || {
+            let next_receipt = self.recent_receipts[(frame as usize + 1) % RECENT_FRAME_COUNT];
+            frame + 1 == self.summary.frame_count
+                || (next_receipt.frame == frame + 1 && next_receipt.received_us + CATCH_UP_SLACK_US > now_us)
+        };
+        let (sent_input, is_missed) = (client.sent_inputs.remove_through(frame), inputs.get_missed_mask() >> seat & 1);
+        let latency_us = client.player.handle_new_frame(now_us, frame, sent_input, is_missed == 1, is_recent);
+        if let Some(latency_us) = latency_us.filter(|_| context.measured_time.contains(now_us)) {
+            context.profiles[client.profile_index].1.latency_us.record(latency_us);
+        }
+    }
+
+    /// P1: compares a frame with its first value, or stores that. Returns `false` if the match has no such frame.
+    #[inline]
+    fn check_frame(
+        &mut self,
+        context: &mut StreamContext,
+        now_us: u64,
+        index: usize,
+        frame: u32,
+        inputs: &FrameInputs,
+    ) -> bool {
+        context.totals.checked_receipt_count += 1;
+        if self.clients[index].role == Role::Intruder {
+            self.report(context, now_us, index, SeatViolations, format_args!("received frame {frame}"));
+        }
+        let frame_limit = self.summary.final_frame_count.unwrap_or(self.summary.info.frame_limit);
+        if frame < self.summary.frame_count {
+            if self.history.is_conflicting(frame, inputs) {
+                let detail = format_args!("frame {frame} differs from its first confirmed value: {inputs:02x?}");
+                self.report(context, now_us, index, ConflictingFrames, detail);
+            }
+        } else if frame >= frame_limit.min(self.summary.info.frame_limit) {
+            let detail = format_args!("received frame {frame} of a match that ends after {frame_limit} frames");
+            self.report(context, now_us, index, ConflictingFrames, detail);
+            return false;
+        } else {
+            self.append_frame(context, now_us, index, frame, inputs);
+        }
+        true
+    }
+
+    fn append_frame(
+        &mut self,
+        context: &mut StreamContext,
+        now_us: u64,
+        index: usize,
+        frame: u32,
+        inputs: &FrameInputs,
+    ) {
+        let frame_count = self.summary.frame_count;
+        if frame > frame_count {
+            let detail = format_args!("received frame {frame} although no client has received frame {frame_count}");
+            self.report(context, now_us, index, GapsOrReorders, detail);
+        }
+        let sent_us = self.check_inputs(context, now_us, index, frame, inputs);
+        self.history.append_frame(frame, inputs);
+        self.recent_receipts[frame as usize % RECENT_FRAME_COUNT] = Receipt { frame, received_us: now_us, sent_us };
+        self.summary.frame_count = frame + 1;
+        self.summary.play_time.get_or_insert(Interval::new(now_us, now_us)).end_us = now_us;
+        context.totals.confirmed_frame_count += u64::from(context.measured_time.contains(now_us));
+        self.end_waiting(now_us);
+        self.update_waiting(now_us);
+    }
+
+    /// P3: each input of a new frame is what its seat sent for that frame. Returns when the newest one was sent.
+    fn check_inputs(
+        &mut self,
+        context: &mut StreamContext,
+        now_us: u64,
+        index: usize,
+        frame: u32,
+        inputs: &FrameInputs,
+    ) -> Option<u64> {
+        let RoomInfo { seat_count, input_bytes, .. } = self.summary.info;
+        if inputs.bytes.len() != seat_count * input_bytes {
+            let detail = format_args!("frame {frame} has {} input bytes for {seat_count} seats", inputs.bytes.len());
+            self.report(context, now_us, index, AlteredInputs, detail);
+        }
+        let mut newest_sent_us = None;
+        for seat in 0..seat_count {
+            let Some(input) = inputs.get_input(seat, input_bytes) else { continue };
+            let mut senders = self.seat_sessions[seat]
+                .iter()
+                .filter_map(|&sender| Some((sender, self.clients[sender].sent_inputs.find_sent_time(frame, input)?)));
+            match (senders.next(), senders.next()) {
+                (None, _) => {
+                    let (label, time) = (self.summary.get_label(Some(Role::Player { seat })), Seconds(now_us));
+                    let message =
+                        format_args!("{label}, at {time}: frame {frame} holds {input:02x?}, which was not sent for it");
+                    context.totals.violations.add(AlteredInputs, message);
+                }
+                (Some((sender, sent_us)), None) => {
+                    newest_sent_us = newest_sent_us.max(Some(sent_us));
+                    self.check_seat_holder(context, now_us, sender, frame, seat, sent_us);
+                }
+                // Two sessions sent the same bytes, so the frame does not tell which of them holds the seat.
+                (Some(first), Some(second)) => newest_sent_us = newest_sent_us.max(Some(first.1.min(second.1))),
+            }
+        }
+        newest_sent_us
+    }
+
+    /// P7, P19: a session that was refused or displaced places no further input.
+    fn check_seat_holder(
+        &mut self,
+        context: &mut StreamContext,
+        now_us: u64,
+        sender: usize,
+        frame: u32,
+        seat: usize,
+        sent_us: u64,
+    ) {
+        let summary = &mut self.clients[sender].player.summary;
+        summary.confirmed_input_times.get_or_insert(Interval::new(sent_us, sent_us)).end_us = sent_us;
+        let was_refused = matches!(summary.outcome, Some((refused_us, Outcome::Refused(_))) if sent_us > refused_us);
+        let was_displaced = self.takeovers.iter().any(|takeover| {
+            takeover.seat == seat && takeover.displaced_client_index == sender && sent_us > takeover.confirmed_us
+        });
+        if was_refused || was_displaced {
+            let detail = format_args!("frame {frame} holds an input that was sent after the session lost its seat");
+            self.report(context, now_us, sender, SeatViolations, detail);
+        }
+        if let Some(holder) = self.seat_holders[seat].replace(sender).filter(|&holder| holder != sender) {
+            self.takeovers.retain(|takeover| takeover.displaced_client_index != sender);
+            self.takeovers.push(Takeover { seat, displaced_client_index: holder, confirmed_us: now_us });
+        }
+    }
+
+    /// P4: the frames handed to the game rise by exactly one.
+    #[inline]
+    fn check_delivery(
+        &mut self,
+        context: &mut StreamContext,
+        now_us: u64,
+        index: usize,
+        frame: u32,
+        inputs: &FrameInputs,
+    ) {
+        self.check_frame(context, now_us, index, frame, inputs);
+        context.totals.delivered_frame_count += u64::from(context.measured_time.contains(now_us));
+        let delivered_count = &mut self.clients[index].player.summary.delivered_frame_count;
+        let expected_frame = std::mem::replace(delivered_count, frame.saturating_add(1));
+        if frame != expected_frame {
+            let detail = format_args!("the game got frame {frame} instead of frame {expected_frame}");
+            self.report(context, now_us, index, GapsOrReorders, detail);
+        }
+    }
+
+    /// P11, P21: everyone agrees on the end, and a finished client has every frame that any client received.
+    fn check_end(&mut self, context: &mut StreamContext, now_us: u64, index: usize, frame_count: u32) {
+        let agreed_count = *self.summary.final_frame_count.get_or_insert(frame_count);
+        let delivered_count = self.clients[index].player.summary.delivered_frame_count;
+        let received_count = self.summary.frame_count;
+        if frame_count != agreed_count || frame_count != delivered_count || frame_count < received_count {
+            let detail = format_args!(
+                "the match ended after {frame_count} frames and the game got {delivered_count}, but clients received \
+                 {received_count} and the first notice of the end named {agreed_count}"
+            );
+            self.report(context, now_us, index, LostConfirmedFrames, detail);
+        }
+    }
+
+    pub fn finish(mut self, context: &mut StreamContext, now_us: u64) -> RoomSummary {
+        self.end_waiting(now_us);
+        context.totals.knockout_count += u64::from(self.history.count_knockouts());
+        let finish_client = |mut client: Client| {
+            client.player.finish(now_us, None);
+            client.player.summary
+        };
+        RoomSummary {
+            lifetime: Interval::new(self.summary.lifetime.start_us, now_us),
+            source_runs: self.sources.finish(),
+            clients: self.clients.into_iter().map(finish_client).collect(),
+            ..self.summary
+        }
+    }
+}

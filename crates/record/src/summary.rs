@@ -1,0 +1,243 @@
+//! What remains of a room once it is closed: enough to judge it against a fault timeline, and no frames.
+
+use std::fmt;
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::histogram::Histogram;
+use crate::merge::merge_fields;
+use crate::series::{Interval, LatencySeries, TickSeries};
+use crate::violation::Violations;
+use crate::{AbsenceKind, ClientInfo, CreationReply, RefusalReason, Role, RoomInfo};
+
+/// The record of one load generator shard, reduced to what [`ShardRecord::evaluate`] needs.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ShardRecord {
+    pub(crate) rooms: Vec<RoomSummary>,
+    pub(crate) totals: StreamTotals,
+    pub(crate) profiles: Vec<(String, ProfileSamples)>,
+}
+
+/// Results that do not depend on the fault timeline.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct StreamTotals {
+    pub violations: Violations,
+    pub tick_lateness_us: Histogram,
+    /// Distinct frames first received in the measured time.
+    pub confirmed_frame_count: u64,
+    /// Frames handed to a game in the measured time.
+    pub delivered_frame_count: u64,
+    /// Frame receipts compared with the room's history, duplicates and warm-up included.
+    pub checked_receipt_count: u64,
+    pub checked_state_hash_count: u64,
+    pub knockout_count: u64,
+}
+
+merge_fields!(StreamTotals {
+    violations,
+    tick_lateness_us,
+    confirmed_frame_count,
+    delivered_frame_count,
+    checked_receipt_count,
+    checked_state_hash_count,
+    knockout_count
+});
+
+/// Samples of one network profile's online players in the measured time.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ProfileSamples {
+    pub latency_us: Histogram,
+    /// One sample for each rollback.
+    pub rollback_depth: Histogram,
+    pub uplink_bytes: u64,
+    pub downlink_bytes: u64,
+    pub changed_input_count: u64,
+}
+
+merge_fields!(ProfileSamples { latency_us, rollback_depth, uplink_bytes, downlink_bytes, changed_input_count });
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RoomSummary {
+    pub info: RoomInfo,
+    /// From the creation request until the load generator closed the room.
+    pub lifetime: Interval,
+    pub creation_reply: Option<(u64, CreationReply)>,
+    pub is_end_requested: bool,
+    /// From the first receipt of the first frame to the first receipt of the newest one.
+    pub play_time: Option<Interval>,
+    /// The number of frames that any client received.
+    pub frame_count: u32,
+    /// The frame count that the first notice of the match's end named.
+    pub final_frame_count: Option<u32>,
+    pub source_runs: Vec<SourceRun>,
+    /// Long intervals in which a player was connected and no client received a new frame.
+    pub stalls: Vec<Interval>,
+    pub clients: Vec<ClientSummary>,
+}
+
+impl RoomSummary {
+    pub fn get_period_us(&self) -> u64 {
+        1_000_000u64.div_ceil(self.info.tick_hz.max(1).into())
+    }
+
+    pub fn get_label(&self, role: Option<Role>) -> Label {
+        let room_id = match self.creation_reply {
+            Some((_, CreationReply::Admitted { room_id })) => Some(room_id),
+            _ => None,
+        };
+        Label { room_index: self.info.arrival.room_index, room_id, role }
+    }
+
+    /// Iterates over the players whose quality of service counts.
+    pub fn iter_measured_players(&self) -> impl Iterator<Item = &ClientSummary> {
+        self.clients.iter().filter(|client| client.is_measured)
+    }
+}
+
+/// Names a room and optionally one of its clients in a message.
+#[derive(Clone, Copy)]
+pub(crate) struct Label {
+    room_index: u64,
+    room_id: Option<u64>,
+    role: Option<Role>,
+}
+
+impl fmt::Display for Label {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "room {}", self.room_index)?;
+        if let Some(room_id) = self.room_id {
+            write!(formatter, " ({room_id:016x})")?;
+        }
+        match self.role {
+            Some(Role::Player { seat }) => write!(formatter, ", seat {seat}"),
+            Some(Role::Duplicate { seat }) => write!(formatter, ", second session of seat {seat}"),
+            Some(Role::Spectator) => write!(formatter, ", spectator"),
+            Some(Role::Intruder) => write!(formatter, ", client without a valid token"),
+            None => Ok(()),
+        }
+    }
+}
+
+/// Formats microseconds as seconds.
+pub(crate) struct Seconds(pub u64);
+
+impl fmt::Display for Seconds {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:.3} s", self.0 as f64 / 1e6)
+    }
+}
+
+/// The first receipt of a frame from one source.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Receipt {
+    pub frame: u32,
+    pub received_us: u64,
+    /// When the newest input in the frame was first sent. `None` if the frame has no input, or if that is unknown.
+    pub sent_us: Option<u64>,
+}
+
+/// Frames that one source delivered at a steady rate.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct SourceRun {
+    pub source: SocketAddr,
+    pub first: Receipt,
+    pub last: Receipt,
+    /// The least and the greatest `received_us - sent_us` in the run.
+    pub min_age_us: u64,
+    pub max_age_us: u64,
+    /// The longest time between two of its receipts.
+    pub max_gap_us: u64,
+}
+
+/// How a client's match ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Outcome {
+    Completed,
+    Refused(RefusalReason),
+    Quit,
+    Aborted,
+}
+
+/// A scripted absence; overlapping ones are merged.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Absence {
+    pub kind: AbsenceKind,
+    pub start_us: u64,
+    pub restored_us: Option<u64>,
+    /// When the catch-up after it completed.
+    pub caught_up_us: Option<u64>,
+    /// The room's frame count at `restored_us`.
+    pub restored_frame_count: u32,
+}
+
+/// A NAT rebind and the longest gap between new frames right after it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Rebind {
+    pub time_us: u64,
+    pub gap: Option<Interval>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ClientSummary {
+    pub info: ClientInfo,
+    /// A well-behaved player in a room that is not hot.
+    pub is_measured: bool,
+    pub first_attempt_us: u64,
+    pub joined_us: Option<u64>,
+    pub outcome: Option<(u64, Outcome)>,
+    pub delivered_frame_count: u32,
+    /// Long intervals in which the link delivered none of this client's packets.
+    pub silences: Vec<Interval>,
+    /// When the first and the newest of this client's confirmed inputs were sent.
+    pub confirmed_input_times: Option<Interval>,
+    pub absences: Vec<Absence>,
+    /// The client events that selected this client, and when.
+    pub selections: Vec<(usize, u64)>,
+    pub rebinds: Vec<Rebind>,
+    pub online: Vec<Interval>,
+    pub freezes: TickSeries,
+    pub misses: TickSeries,
+    /// The misses whose input differed from the previous one.
+    pub changed_misses: TickSeries,
+    /// Gaps between new frames while online that exceed one and a half ticks. Probe players only.
+    pub gaps: Vec<Interval>,
+    /// Probe players only.
+    pub latencies: LatencySeries,
+}
+
+impl ClientSummary {
+    pub fn new(now_us: u64, info: ClientInfo, room: &RoomInfo) -> Self {
+        Self {
+            is_measured: matches!(info.role, Role::Player { .. }) && !info.is_faulty && !room.is_hot,
+            info,
+            first_attempt_us: now_us,
+            joined_us: None,
+            outcome: None,
+            delivered_frame_count: 0,
+            silences: Vec::new(),
+            confirmed_input_times: None,
+            absences: Vec::new(),
+            selections: Vec::new(),
+            rebinds: Vec::new(),
+            online: Vec::new(),
+            freezes: TickSeries::default(),
+            misses: TickSeries::default(),
+            changed_misses: TickSeries::default(),
+            gaps: Vec::new(),
+            latencies: LatencySeries::default(),
+        }
+    }
+
+    /// Returns when the client event at `event_index` selected this client.
+    pub fn find_selection(&self, event_index: usize) -> Option<u64> {
+        self.selections.iter().find(|&&(index, _)| index == event_index).map(|&(_, time_us)| time_us)
+    }
+
+    /// Returns the absence that the client event at `event_index` began or extended.
+    pub fn find_event_absence(&self, event_index: usize) -> Option<&Absence> {
+        let selected_us = self.find_selection(event_index)?;
+        let mut absences = self.absences.iter().filter(|absence| absence.start_us <= selected_us);
+        absences.find(|absence| absence.restored_us.is_none_or(|restored_us| restored_us > selected_us))
+    }
+}

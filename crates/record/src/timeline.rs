@@ -1,0 +1,78 @@
+//! What the runner or the simulator did to the servers and measured on them. Times are on the clock of the events.
+
+use std::net::SocketAddr;
+
+use framelog_scenario::{Expectation, FaultOccurrence, FaultPlan};
+use serde::{Deserialize, Serialize};
+
+/// The server side of a run.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Timeline {
+    /// Every server, spares included. Faults name servers by their index here.
+    pub servers: Vec<ServerRecord>,
+    /// One record for each injection: each repeat and each batch has its own.
+    pub faults: Vec<FaultRecord>,
+    /// A bound on the difference between the clocks of the fault injector and the load generators.
+    pub clock_tolerance_us: u64,
+    /// Failures that only the harness can see, such as a violated simulator invariant. Any of them fails the run.
+    pub harness_failures: Vec<String>,
+}
+
+impl Timeline {
+    /// Returns what `plan` has done to `servers`, whose `isolations` it fills in.
+    pub fn from_fault_plan(plan: &FaultPlan, mut servers: Vec<ServerRecord>) -> Self {
+        for (server_index, server) in servers.iter_mut().enumerate() {
+            server.isolations = plan.get_isolations(server_index).to_vec();
+        }
+        Self {
+            servers,
+            faults: plan.get_occurrences().iter().cloned().map(FaultRecord::from).collect(),
+            ..Self::default()
+        }
+    }
+
+    /// Returns the index of the server whose packets come from `address`.
+    pub(crate) fn find_server(&self, address: SocketAddr) -> Option<usize> {
+        self.servers.iter().position(|server| server.client_addresses.contains(&address))
+    }
+}
+
+/// One server.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ServerRecord {
+    /// The source addresses of this server's packets as clients see them, one for each thread.
+    pub client_addresses: Vec<SocketAddr>,
+    /// The `(start_us, end_us)` intervals in which the server certainly exchanged nothing with any other server: it
+    /// was down, paused, not yet started, or partitioned from all of them in both directions. `start_us` is taken
+    /// after the injection took effect, and `end_us` before the heal began.
+    pub isolations: Vec<(u64, u64)>,
+    /// User and system time of all threads during the measured time. `None` in a simulation.
+    pub cpu_time_us: Option<u64>,
+    /// `(time_us, resident_bytes)`, about once a second. Empty in a simulation.
+    pub rss_samples: Vec<(u64, u64)>,
+    /// A description of each exit that no fault asked for.
+    pub unplanned_exits: Vec<String>,
+}
+
+/// One injected fault.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FaultRecord {
+    /// The fault's `kind` in the scenario.
+    pub kind: String,
+    pub expect: Expectation,
+    /// Indices into [`Timeline::servers`].
+    pub targets: Vec<usize>,
+    /// Taken before the injection began.
+    pub start_us: u64,
+    /// When the fault was lifted or the last target was started again. `None` if that never happened.
+    pub heal_us: Option<u64>,
+    /// The fault drops packets between its targets and clients.
+    pub drops_client_packets: bool,
+}
+
+impl From<FaultOccurrence> for FaultRecord {
+    fn from(occurrence: FaultOccurrence) -> Self {
+        let FaultOccurrence { kind, expect, targets, start_us, heal_us, drops_client_packets } = occurrence;
+        Self { kind: kind.into(), expect, targets, start_us, heal_us, drops_client_packets }
+    }
+}
