@@ -1,0 +1,65 @@
+//! The orders of leaders and of logs.
+
+use framelog_protocol::{DecodeError, Reader, Writer};
+
+/// Identifies one leader. Ballots compare by epoch, then by term.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ballot {
+    /// 0 until the first recovery. The high 32 bits count recovery attempts. The low 32 bits are random, because a
+    /// node with an old disk has forgotten its promises and could otherwise take part in one epoch twice.
+    pub epoch: u64,
+    /// The Raft term within the epoch. Term 0 belongs to the coordinator of the recovery that started the epoch.
+    pub term: u32,
+}
+
+impl Ballot {
+    pub(crate) const FIRST: Self = Self { epoch: 0, term: 1 };
+
+    pub(crate) fn get_next_term(self) -> Option<Self> {
+        Some(Self { epoch: self.epoch, term: self.term.checked_add(1)? })
+    }
+
+    pub(crate) fn get_next_epoch(self, random: u64) -> Option<Self> {
+        let attempt = ((self.epoch >> 32) as u32).checked_add(1)?;
+        Some(Self { epoch: u64::from(attempt) << 32 | u64::from(random as u32), term: 0 })
+    }
+
+    pub(crate) fn is_recovery(self) -> bool {
+        self.term == 0
+    }
+
+    #[inline]
+    pub(crate) fn encode(self, writer: &mut impl Writer) {
+        writer.write_varint(u64::from(self.term) << 1 | u64::from(self.epoch != 0));
+        if self.epoch != 0 {
+            writer.write_varint(self.epoch);
+        }
+    }
+
+    #[inline]
+    pub(crate) fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let header: u64 = reader.read_varint()?;
+        let term = u32::try_from(header >> 1).map_err(|_| DecodeError::Invalid("term"))?;
+        let epoch = if header & 1 == 1 { reader.read_varint()? } else { 0 };
+        Ok(Self { epoch, term })
+    }
+}
+
+/// The end of a log prefix. Of two logs, the one with the greater position is the better one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Position {
+    /// The ballot of the leader that appended the last entry of the prefix.
+    pub ballot: Ballot,
+    pub length: u32,
+}
+
+impl Position {
+    pub fn encode(self, writer: &mut impl Writer) {
+        self.ballot.encode(writer);
+        writer.write_varint(self.length);
+    }
+
+    pub fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self { ballot: Ballot::decode(reader)?, length: reader.read_varint()? })
+    }
+}

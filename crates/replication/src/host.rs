@@ -1,0 +1,39 @@
+//! What a replica needs from the node that runs it.
+
+use framelog_protocol::{Member, MemberId};
+
+/// The network, WAL and failure detector of a node, scoped to one room.
+pub trait Host {
+    /// Returns this node's identity, with its current boot id.
+    fn get_local(&self) -> &Member;
+
+    /// Sends at most [`MAX_MESSAGE_BYTES`](crate::MAX_MESSAGE_BYTES) to the node of `recipient`, whichever boot of it
+    /// is running. The message may be lost, duplicated or reordered.
+    fn send(&mut self, recipient: &Member, bytes: &[u8]);
+
+    /// Appends a record to the WAL and returns the sequence of its batch. Sequences start at 1 and never decrease.
+    fn write_record(&mut self, bytes: &[u8]) -> u64;
+
+    /// Returns the sequence up to which all batches are durable.
+    fn get_synced_sequence(&self) -> u64;
+
+    /// Returns whether `member_id` is silent or its node has restarted. A wrong answer costs only time.
+    fn is_suspected(&self, member_id: MemberId) -> bool;
+
+    /// Charges `byte_count` to the catch-up budget. Returns false, charging nothing, if the budget is exhausted.
+    fn take_catch_up_budget(&mut self, byte_count: usize) -> bool;
+
+    /// Returns uniformly random bits.
+    fn get_random(&mut self) -> u64;
+}
+
+/// A message from another node.
+#[derive(Clone, Copy, Debug)]
+pub struct Envelope<'a> {
+    /// The authenticated sender.
+    pub sender: &'a Member,
+    /// Whether the sender addressed this boot of the node. Polls and vote requests are for any boot, an append for
+    /// another boot is answered with a status, and every other message for another boot is dropped.
+    pub is_for_this_boot: bool,
+    pub bytes: &'a [u8],
+}

@@ -1,0 +1,44 @@
+//! One replicated log: Raft with three voters, plus recovery from restarts with old or empty disks. No I/O.
+//!
+//! A voter is a [`MemberId`](framelog_protocol::MemberId), which includes the boot id. A restarted node is therefore a
+//! new member: its WAL is a source of entries, never of votes, and ordinary votes need no disk write.
+//!
+//! The owner of a [`Replica`] passes a [`Host`] to each call, and calls [`Replica::advance`] after a proposal, after a
+//! WAL sync if [`Replica::is_waiting_for_sync`], and at [`Replica::get_next_deadline_us`]. It calls
+//! [`Replica::handle_liveness_change`] when it starts or stops suspecting one of [`Replica::get_contacts`].
+//!
+//! Positions in the log are lengths: `commit_length` entries are committed. `docs/replication.md` has the protocol.
+
+mod ballot;
+mod configuration;
+mod deadline;
+mod host;
+mod log;
+mod message;
+mod persistent_state;
+mod quorum;
+mod record;
+mod replica;
+mod segment;
+mod status;
+mod tombstone;
+
+pub use ballot::Ballot;
+pub use host::{Envelope, Host};
+pub use log::Log;
+pub use quorum::RecoveryRule;
+pub use record::{Restored, Restorer};
+pub use replica::{MembershipError, ProposeError, Recovery, Replica, Role, WitnessOutcome, WitnessReport};
+pub use tombstone::Tombstone;
+
+/// The size limit of a message and of a WAL record.
+pub const MAX_MESSAGE_BYTES: usize = 1120;
+
+/// The size limit of an entry's payload.
+pub const MAX_PAYLOAD_BYTES: usize = 1060;
+
+/// The size limit of entry 0's payload, which shares a message with the first configuration.
+pub const MAX_FIRST_PAYLOAD_BYTES: usize = 700;
+
+/// The size limit of a log, including the length prefixes.
+pub const MAX_LOG_BYTES: usize = 1 << 31;

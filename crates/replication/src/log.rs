@@ -1,0 +1,302 @@
+//! The entries of one room, stored as the byte stream that clients receive: `varint(size) ++ payload`, back to back.
+//!
+//! The index has two levels. A ring covers the last 32 entries, which is where live traffic reads. A checkpoint every
+//! 16 entries covers the rest, at 0.75 bytes an entry and a scan of at most 15 entries a lookup.
+
+use std::borrow::Cow;
+use std::hash::{Hash, Hasher};
+
+use framelog_protocol::{INITIAL_CHAIN_HASH, Reader, Writer, extend_chain_hash};
+
+use crate::ballot::Position;
+use crate::configuration::Configuration;
+use crate::segment::{Control, Segment};
+use crate::{Ballot, MAX_LOG_BYTES, MAX_PAYLOAD_BYTES};
+
+const CHECKPOINT_INTERVAL: u32 = 16;
+const RECENT_COUNT: u32 = 32;
+
+/// The entry bytes that fit a message: the largest payload with its prefix.
+const MAX_SEGMENT_BYTES: usize = MAX_PAYLOAD_BYTES + 2;
+/// The entry bytes that fit a message beside the largest joint configuration.
+const MAX_CONTROL_SEGMENT_BYTES: usize = 400;
+
+/// The byte offset and chain hash after some number of entries.
+#[derive(Clone, Copy, Debug)]
+#[repr(C, packed(4))]
+struct Boundary {
+    hash: u64,
+    offset: u32,
+}
+
+impl Boundary {
+    const INITIAL: Self = Self { hash: INITIAL_CHAIN_HASH, offset: 0 };
+}
+
+/// What [`Log::merge`] did.
+pub(crate) struct Merge {
+    /// The index of the first appended entry, or the segment's end if the log had all of them.
+    pub first_new_index: u32,
+    /// Whether entries from `first_new_index` on conflicted with the segment and were removed.
+    pub is_truncated: bool,
+}
+
+/// The entries of one replica. Those beyond its commit length may still be replaced.
+#[derive(Clone, Debug)]
+#[repr(C)]
+pub struct Log {
+    bytes: Vec<u8>,
+    length: u32,
+    /// The index and ballot of the last element of `controls`, kept here to spare the hot path a cache line.
+    last_control_index: u32,
+    last_ballot: Ballot,
+    /// The boundary at each multiple of `CHECKPOINT_INTERVAL`.
+    checkpoints: Vec<Boundary>,
+    /// The control entries and their indices, in order.
+    controls: Vec<(u32, Control)>,
+    /// The boundary at each recent length, indexed by that length modulo `RECENT_COUNT`.
+    recent: [Boundary; RECENT_COUNT as usize],
+}
+
+impl Default for Log {
+    fn default() -> Self {
+        Self {
+            bytes: Vec::new(),
+            length: 0,
+            last_control_index: 0,
+            last_ballot: Ballot::default(),
+            checkpoints: vec![Boundary::INITIAL],
+            controls: Vec::new(),
+            recent: [Boundary::INITIAL; RECENT_COUNT as usize],
+        }
+    }
+}
+
+impl Hash for Log {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        (&self.bytes, &self.controls).hash(hasher);
+    }
+}
+
+impl Log {
+    /// Returns the number of entries.
+    #[inline]
+    pub fn get_length(&self) -> u32 {
+        self.length
+    }
+
+    /// Returns the size of all entries with their length prefixes.
+    #[inline]
+    pub fn get_byte_count(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// Returns the chain hash of the first `length` entries, or `None` if the log is shorter.
+    #[inline]
+    pub fn get_hash(&self, length: u32) -> Option<u64> {
+        (length <= self.length).then(|| self.get_boundary(length).hash)
+    }
+
+    /// Returns the longest run of whole entries from `start`, up to `end`, that fits `max_bytes`: its end and its
+    /// length-prefixed payloads. `end` is clamped to the log's length, and `start` to `end`.
+    #[inline]
+    pub fn get_span(&self, start: u32, end: u32, max_bytes: usize) -> (u32, &[u8]) {
+        let end = end.min(self.length);
+        let start = start.min(end);
+        let bytes = &self.bytes[self.get_offset(start)..self.get_offset(end)];
+        if bytes.len() <= max_bytes {
+            return (end, bytes);
+        }
+        let mut reader = Reader::new(&bytes[..max_bytes]);
+        let (mut span_end, mut byte_count) = (start, 0);
+        while reader.read_prefixed().is_ok() {
+            span_end += 1;
+            byte_count = max_bytes - reader.get_remaining().len();
+        }
+        (span_end, &bytes[..byte_count])
+    }
+
+    /// Iterates over the payloads of the entries `start..end`, clamped as in [`Self::get_span`]. Replication's own
+    /// entries have empty payloads.
+    #[inline]
+    pub fn get_payloads(&self, start: u32, end: u32) -> impl Iterator<Item = &[u8]> {
+        iterate_payloads(self.get_span(start, end, usize::MAX).1)
+    }
+
+    /// Returns the ballot of the last of the first `length` entries.
+    #[inline]
+    pub fn get_ballot(&self, length: u32) -> Ballot {
+        if length > self.last_control_index {
+            return self.last_ballot;
+        }
+        self.get_controls(length).next().map_or_else(Ballot::default, |(_, control)| control.ballot)
+    }
+
+    /// Returns the size of the first `length` entries.
+    #[inline]
+    pub(crate) fn get_offset(&self, length: u32) -> usize {
+        if self.length - length < RECENT_COUNT {
+            return self.recent[(length % RECENT_COUNT) as usize].offset as usize;
+        }
+        let checkpoint = self.checkpoints[(length / CHECKPOINT_INTERVAL) as usize];
+        let mut reader = Reader::new(&self.bytes[checkpoint.offset as usize..]);
+        for _ in 0..length % CHECKPOINT_INTERVAL {
+            reader.read_prefixed().expect("the log holds whole entries");
+        }
+        self.bytes.len() - reader.get_remaining().len()
+    }
+
+    #[inline]
+    fn get_boundary(&self, length: u32) -> Boundary {
+        if self.length - length < RECENT_COUNT {
+            return self.recent[(length % RECENT_COUNT) as usize];
+        }
+        self.compute_boundary(length)
+    }
+
+    fn compute_boundary(&self, length: u32) -> Boundary {
+        let Boundary { mut hash, offset } = self.checkpoints[(length / CHECKPOINT_INTERVAL) as usize];
+        let mut reader = Reader::new(&self.bytes[offset as usize..]);
+        for _ in 0..length % CHECKPOINT_INTERVAL {
+            hash = extend_chain_hash(hash, reader.read_prefixed().expect("the log holds whole entries"));
+        }
+        Boundary { hash, offset: (self.bytes.len() - reader.get_remaining().len()) as u32 }
+    }
+
+    #[inline]
+    pub(crate) fn get_position(&self, length: u32) -> Position {
+        Position { ballot: self.get_ballot(length), length }
+    }
+
+    #[inline]
+    pub(crate) fn get_last_position(&self) -> Position {
+        Position { ballot: self.last_ballot, length: self.length }
+    }
+
+    #[inline]
+    pub(crate) fn get_last_control_index(&self) -> u32 {
+        self.last_control_index
+    }
+
+    /// Iterates over the control entries among the first `length` entries, newest first, each with its position.
+    pub(crate) fn get_controls(&self, length: u32) -> impl Iterator<Item = (Position, &Control)> {
+        let controls = self.controls.iter().rev().filter(move |(index, _)| *index < length);
+        controls.map(|(index, control)| (Position { ballot: control.ballot, length: index + 1 }, control))
+    }
+
+    /// Iterates over the configurations among the first `length` entries, newest first.
+    pub(crate) fn get_configurations(&self, length: u32) -> impl Iterator<Item = (Position, &Configuration)> {
+        self.get_controls(length).filter_map(|(position, control)| Some((position, control.configuration.as_deref()?)))
+    }
+
+    /// Returns the newest configuration, which is in force whether or not it is committed.
+    pub(crate) fn get_configuration(&self) -> Option<&Configuration> {
+        self.get_configurations(self.length).next().map(|(_, configuration)| configuration)
+    }
+
+    /// Returns an upper bound on the length of the prefix that this log shares with one that contains `position`.
+    #[inline]
+    pub(crate) fn get_match_bound(&self, position: Position) -> u32 {
+        let mut length = self.length;
+        if self.last_ballot > position.ballot {
+            let newer = self.controls.iter().find(|(_, control)| control.ballot > position.ballot);
+            length = newer.map_or(length, |(index, _)| *index);
+        }
+        length.min(position.length)
+    }
+
+    /// Returns the entries from `start` that fit one message or record.
+    #[inline]
+    pub(crate) fn get_segment(&self, start: u32, commit_length: u32) -> Segment<'_> {
+        let (mut control, mut end, mut max_bytes) = (None, self.length, MAX_SEGMENT_BYTES);
+        if start <= self.last_control_index {
+            let mut controls = self.controls.iter().skip_while(|(index, _)| *index < start).peekable();
+            if let Some((_, first)) = controls.next_if(|(index, _)| *index == start) {
+                control = Some(Cow::Borrowed(first));
+                max_bytes = MAX_CONTROL_SEGMENT_BYTES.max(self.get_offset(start + 1) - self.get_offset(start));
+            }
+            end = controls.next().map_or(end, |(index, _)| *index);
+        }
+        let (end, bytes) = self.get_span(start, end, max_bytes);
+        Segment { start, end, commit_length: commit_length.min(end), control, bytes }
+    }
+
+    #[inline]
+    pub(crate) fn has_capacity(&self, byte_count: usize) -> bool {
+        self.bytes.len() + byte_count <= MAX_LOG_BYTES
+    }
+
+    #[inline]
+    pub(crate) fn push(&mut self, payload: &[u8]) {
+        // Doubling would leave a third of all log memory unused on average.
+        if self.bytes.capacity() - self.bytes.len() < payload.len() + 2 {
+            self.bytes.reserve_exact(self.bytes.len() / 4 + 2 * MAX_SEGMENT_BYTES);
+        }
+        self.bytes.write_prefixed(payload);
+        let hash = extend_chain_hash(self.recent[(self.length % RECENT_COUNT) as usize].hash, payload);
+        let boundary = Boundary { hash, offset: self.bytes.len() as u32 };
+        self.length += 1;
+        self.recent[(self.length % RECENT_COUNT) as usize] = boundary;
+        if self.length.is_multiple_of(CHECKPOINT_INTERVAL) {
+            self.checkpoints.push(boundary);
+        }
+    }
+
+    pub(crate) fn push_control(&mut self, control: Control, payload: &[u8]) {
+        (self.last_control_index, self.last_ballot) = (self.length, control.ballot);
+        self.controls.push((self.length, control));
+        self.push(payload);
+    }
+
+    fn truncate(&mut self, length: u32) {
+        self.bytes.truncate(self.get_offset(length));
+        self.length = length;
+        self.checkpoints.truncate((length / CHECKPOINT_INTERVAL) as usize + 1);
+        self.controls.retain(|(index, _)| *index < length);
+        (self.last_control_index, self.last_ballot) =
+            self.controls.last().map(|(index, control)| (*index, control.ballot)).unwrap_or_default();
+        for recent_length in length.saturating_sub(RECENT_COUNT - 1)..=length {
+            self.recent[(recent_length % RECENT_COUNT) as usize] = self.compute_boundary(recent_length);
+        }
+    }
+
+    /// Makes the log contain `segment`, whose writer's log agrees with this one up to `segment.start`.
+    ///
+    /// Returns `None`, changing nothing, if the segment leaves a gap, lowers the ballot, does not fit, or conflicts
+    /// with one of the first `protected_length` entries.
+    #[inline]
+    pub(crate) fn merge(&mut self, segment: &Segment, protected_length: u32) -> Option<Merge> {
+        let previous_ballot = self.get_ballot(segment.start);
+        let ballot = segment.control.as_ref().map_or(previous_ballot, |control| control.ballot);
+        if segment.start > self.length || ballot < previous_ballot || !self.has_capacity(segment.bytes.len()) {
+            return None;
+        }
+        // Entries with equal indices and ballots are equal.
+        let mut first_new_index = segment.start;
+        if first_new_index < self.length && self.get_ballot(first_new_index + 1) == ballot {
+            first_new_index = self.get_match_bound(Position { ballot, length: segment.end });
+        }
+        if first_new_index == segment.end {
+            return Some(Merge { first_new_index, is_truncated: false });
+        }
+        let is_truncated = first_new_index < self.length;
+        if is_truncated {
+            if first_new_index < protected_length {
+                return None;
+            }
+            self.truncate(first_new_index);
+        }
+        let mut payloads = iterate_payloads(segment.bytes).skip((first_new_index - segment.start) as usize);
+        if let Some(control) = segment.control.as_deref().filter(|_| first_new_index == segment.start) {
+            self.push_control(control.clone(), payloads.next().unwrap_or_default());
+        }
+        payloads.for_each(|payload| self.push(payload));
+        Some(Merge { first_new_index, is_truncated })
+    }
+}
+
+#[inline]
+fn iterate_payloads(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let mut reader = Reader::new(bytes);
+    std::iter::from_fn(move || reader.read_prefixed().ok())
+}

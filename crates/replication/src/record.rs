@@ -1,0 +1,90 @@
+//! The WAL records of one room, and their replay. The WAL that holds them has the format version.
+//!
+//! Replay of an entries record is the same merge as a follower's append: it skips what the log has and truncates only
+//! on a conflict. A snapshot is therefore ordinary records from entry 0 on, and a partial one changes nothing.
+
+use framelog_protocol::{DecodeError, Reader, Writer};
+
+use crate::message::Buffer;
+use crate::persistent_state::PersistentState;
+use crate::segment::Segment;
+use crate::status::read_variant;
+use crate::{Host, Log, Replica, Tombstone};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum RecordType {
+    Entries,
+    ReplicaState,
+    Tombstone,
+    EndedTombstone,
+}
+
+#[inline]
+pub(crate) fn write_entries(segment: &Segment, host: &mut impl Host) -> u64 {
+    let mut buffer = Buffer::new();
+    buffer.write_u8(RecordType::Entries as u8);
+    segment.encode(&mut buffer);
+    host.write_record(&buffer.0)
+}
+
+pub(crate) fn write_state(record_type: RecordType, state: &PersistentState, host: &mut impl Host) -> u64 {
+    let mut buffer = Buffer::new();
+    buffer.write_u8(record_type as u8);
+    state.encode(&mut buffer);
+    host.write_record(&buffer.0)
+}
+
+/// What a restarted node has of a room.
+#[derive(Debug)]
+pub enum Restored {
+    /// A replica that is no voter, since the node has a new boot id. Advance it, and it contacts the members it knew.
+    Replica(Box<Replica>),
+    Tombstone(Tombstone),
+}
+
+/// Rebuilds one room from its records. The oldest may have been deleted and the newest lost.
+#[derive(Debug, Default)]
+pub struct Restorer {
+    state: Option<(RecordType, PersistentState)>,
+    log: Log,
+    commit_length: u32,
+}
+
+impl Restorer {
+    /// Applies the room's next record.
+    pub fn apply_record(&mut self, bytes: &[u8]) -> Result<(), DecodeError> {
+        use RecordType::{EndedTombstone, Entries, ReplicaState, Tombstone};
+        let mut reader = Reader::new(bytes);
+        match read_variant(&mut reader, &[Entries, ReplicaState, Tombstone, EndedTombstone], "record type")? {
+            Entries => {
+                let segment = Segment::decode(&mut reader)?;
+                // A gap means that earlier batches were deleted, so a later snapshot repeats these entries.
+                if let Some(merge) = self.log.merge(&segment, 0) {
+                    if merge.is_truncated {
+                        self.commit_length = self.commit_length.min(merge.first_new_index);
+                    }
+                    self.commit_length = self.commit_length.max(segment.commit_length);
+                }
+            }
+            record_type => {
+                let state = PersistentState::decode(&mut reader)?;
+                if record_type != ReplicaState {
+                    *self = Self::default();
+                }
+                self.state = Some((record_type, state));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the room's state, or `None` if only fragments of a deleted room were left.
+    pub fn finish(self, now_us: u64) -> Option<Restored> {
+        let (record_type, state) = self.state?;
+        Some(match record_type {
+            RecordType::ReplicaState => {
+                Restored::Replica(Box::new(Replica::from_parts(now_us, state, self.log, self.commit_length)))
+            }
+            _ => Restored::Tombstone(Tombstone::new(state, record_type == RecordType::EndedTombstone)),
+        })
+    }
+}

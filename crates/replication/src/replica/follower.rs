@@ -1,0 +1,118 @@
+//! Following a leader, as a voter or a learner.
+
+use framelog_protocol::Member;
+
+use super::{Replica, RoleState};
+use crate::ballot::Position;
+use crate::deadline::Deadline;
+use crate::message::Message;
+use crate::segment::Segment;
+use crate::{Ballot, Host};
+
+/// A follower that has had no append for this long polls its leader. Peer liveness cannot reveal that a running node
+/// has dropped the room, or dropped this follower from it.
+const IDLE_CHECK_INTERVAL_US: u64 = 1_000_000;
+
+/// How long a follower stays with a leader that was already suspected when its append arrived.
+const SUSPECTED_LEADER_TIMEOUT_US: u64 = 10_000;
+
+#[derive(Clone, Debug, Hash)]
+pub(super) struct Follower {
+    /// The length of the prefix known to equal this leader's log.
+    matched_length: u32,
+    acknowledged_length: u32,
+    /// Set by an append without new entries: the leader lacks an acknowledgement.
+    is_acknowledgement_requested: bool,
+    has_recent_append: bool,
+    idle_check: Deadline,
+    pub leader: Member,
+}
+
+impl Follower {
+    #[inline]
+    pub fn get_deadline(&self) -> Deadline {
+        self.idle_check
+    }
+}
+
+impl Replica {
+    /// Handles an append whose `ballot` is at least this replica's.
+    #[inline]
+    pub(super) fn handle_append(
+        &mut self,
+        now_us: u64,
+        sender: &Member,
+        ballot: Ballot,
+        previous_ballot: Ballot,
+        segment: &Segment,
+        host: &mut impl Host,
+    ) {
+        if ballot > self.state.ballot || matches!(self.role, RoleState::Candidate(_)) {
+            self.become_follower(now_us, sender, ballot, host);
+        }
+        let RoleState::Follower(follower) = &mut self.role else { return };
+        follower.has_recent_append = true;
+        if segment.start > self.log.get_length() || self.log.get_ballot(segment.start) != previous_ballot {
+            let bound = self.log.get_match_bound(Position { ballot: previous_ballot, length: segment.start });
+            Message::Reject { ballot, start: segment.start, hint: self.log.get_position(bound) }.send(sender, host);
+            return;
+        }
+        // Only a recovery by witnesses, which starts an epoch, can have dropped committed entries.
+        let is_same_epoch = self.log.get_ballot(self.commit_length).epoch == ballot.epoch;
+        let Some(merge) = self.log.merge(segment, if is_same_epoch { self.commit_length } else { 0 }) else { return };
+        follower.matched_length = follower.matched_length.max(segment.end).min(self.log.get_length());
+        follower.is_acknowledgement_requested |= merge.first_new_index == segment.end;
+        if merge.is_truncated {
+            self.handle_truncation(merge.first_new_index);
+        }
+        self.commit_length = self.commit_length.max(segment.commit_length);
+        if merge.first_new_index < segment.end {
+            self.write_new_entries(merge.first_new_index, host);
+        }
+    }
+
+    fn become_follower(&mut self, now_us: u64, leader: &Member, ballot: Ballot, host: &mut impl Host) {
+        if ballot > self.state.ballot {
+            self.raise_ballot(ballot, host);
+        }
+        let delay_us = if host.is_suspected(leader.id) { SUSPECTED_LEADER_TIMEOUT_US } else { IDLE_CHECK_INTERVAL_US };
+        self.role = RoleState::Follower(Follower {
+            matched_length: 0,
+            acknowledged_length: 0,
+            is_acknowledgement_requested: false,
+            has_recent_append: false,
+            idle_check: Deadline::after(now_us, delay_us),
+            leader: *leader,
+        });
+    }
+
+    #[inline]
+    pub(super) fn advance_follower(&mut self, now_us: u64, host: &mut impl Host) {
+        let RoleState::Follower(follower) = &mut self.role else { return };
+        let length = follower.matched_length.min(self.storage.get_durable_length());
+        if length > follower.acknowledged_length || follower.is_acknowledgement_requested {
+            follower.acknowledged_length = length;
+            follower.is_acknowledgement_requested = false;
+            let commit_length = self.commit_length.min(follower.matched_length);
+            Message::Acknowledge { ballot: self.state.ballot, length, commit_length }.send(&follower.leader, host);
+        }
+        if follower.idle_check.is_due(now_us) {
+            follower.idle_check = Deadline::after(now_us, IDLE_CHECK_INTERVAL_US);
+            let (leader, is_idle) = (follower.leader, !std::mem::take(&mut follower.has_recent_append));
+            if self.check_leader_liveness(now_us, host) {
+                self.advance_election(now_us, host);
+            } else if is_idle {
+                self.send_poll(&leader, host);
+            }
+        }
+    }
+
+    /// Makes a follower whose leader is suspected a candidate, and returns whether it did.
+    pub(super) fn check_leader_liveness(&mut self, now_us: u64, host: &impl Host) -> bool {
+        let is_lost = matches!(&self.role, RoleState::Follower(follower) if host.is_suspected(follower.leader.id));
+        if is_lost {
+            self.become_candidate(now_us);
+        }
+        is_lost
+    }
+}

@@ -1,0 +1,216 @@
+//! Leading: proposals, replication and commit.
+
+use framelog_protocol::{Member, MemberId};
+
+use super::membership::{Replacement, Transfer};
+use super::progress::{Progress, Source};
+use super::{ProposeError, Replica, RoleState};
+use crate::ballot::Position;
+use crate::deadline::Deadline;
+use crate::quorum::Answer;
+use crate::segment::Control;
+use crate::{Ballot, Host, MAX_PAYLOAD_BYTES};
+
+/// How long a leader suspects a majority before it steps down. Followers that still hear it wait for that.
+const QUORUM_LOSS_TIMEOUT_US: u64 = 50_000;
+
+/// The part of a leader's state that the hot path does not read.
+#[derive(Clone, Debug, Hash)]
+pub(super) struct Administration {
+    pub local: Member,
+    pub replacement: Option<Replacement>,
+    pub transfer: Option<Transfer>,
+    pub quorum_loss: Deadline,
+}
+
+#[derive(Clone, Debug, Hash)]
+pub(super) struct Leader {
+    /// The other voters, the learner, and a departing member until its removal is committed.
+    pub peers: Vec<Progress>,
+    /// The log length that includes this leader's first entry. Nothing shorter is committed by counting copies.
+    pub first_length: u32,
+    /// As `Progress::half_mask`. A leader that is no voter hands over once its configuration is committed.
+    pub local_half_mask: u8,
+    pub half_count: u8,
+    /// Whether a voter is suspected.
+    is_degraded: bool,
+    /// Whether a membership change, a transfer or a loss of quorum may need attention.
+    pub needs_administration: bool,
+    pub administration: Box<Administration>,
+}
+
+impl Leader {
+    pub fn get_local(&self) -> &Member {
+        &self.administration.local
+    }
+
+    #[inline]
+    pub fn find_peer(&mut self, member_id: MemberId) -> Option<&mut Progress> {
+        self.peers.iter_mut().find(|peer| peer.member.id == member_id)
+    }
+
+    #[inline]
+    pub fn get_deadline(&self) -> Deadline {
+        let mut deadline = self.peers.iter().map(|peer| peer.deadline).min().unwrap_or(Deadline::NEVER);
+        if self.needs_administration {
+            let transfer = self.administration.transfer.as_ref().map_or(Deadline::NEVER, Transfer::get_deadline);
+            deadline = deadline.min(transfer).min(self.administration.quorum_loss);
+        }
+        deadline
+    }
+
+    /// Returns the greatest length that is durable on a majority of each half.
+    #[inline]
+    fn get_majority_length(&self, local_length: u32) -> u32 {
+        let get_half_length = |half_bit: u8| {
+            let (mut highest, mut second) = (if self.local_half_mask & half_bit != 0 { local_length } else { 0 }, 0);
+            for peer in self.peers.iter().filter(|peer| peer.half_mask & half_bit != 0) {
+                second = second.max(highest.min(peer.matched_length));
+                highest = highest.max(peer.matched_length);
+            }
+            second
+        };
+        if self.half_count == 2 { get_half_length(1).min(get_half_length(2)) } else { get_half_length(1) }
+    }
+}
+
+impl Replica {
+    /// Returns whether [`Self::propose`] accepts entries: this replica leads and is not handing over.
+    #[inline]
+    pub fn can_propose(&self) -> bool {
+        matches!(&self.role, RoleState::Leader(leader)
+            if !leader.needs_administration || leader.administration.transfer.is_none())
+    }
+
+    /// Appends an entry and returns the new log length. The next [`Self::advance`] sends it, without waiting for the
+    /// local sync. `payload` has 1 to [`MAX_PAYLOAD_BYTES`] bytes.
+    #[inline]
+    pub fn propose(&mut self, payload: &[u8], host: &mut impl Host) -> Result<u32, ProposeError> {
+        if !self.can_propose() {
+            return Err(if self.is_leader() { ProposeError::Transferring } else { ProposeError::NotLeader });
+        }
+        if !(1..=MAX_PAYLOAD_BYTES).contains(&payload.len()) {
+            return Err(ProposeError::InvalidPayload);
+        }
+        // The margin leaves room for control entries, so that a full log can still change its leader.
+        if !self.log.has_capacity(payload.len() + (1 << 16)) {
+            return Err(ProposeError::LogFull);
+        }
+        self.log.push(payload);
+        self.write_new_entries(self.log.get_length() - 1, host);
+        Ok(self.log.get_length())
+    }
+
+    /// Takes over with `control` as the first entry. `answers` tell how much of the log each peer has.
+    pub(super) fn become_leader(
+        &mut self,
+        now_us: u64,
+        control: Control,
+        payload: &[u8],
+        answers: &[Answer],
+        host: &mut impl Host,
+    ) {
+        let (local, start) = (*host.get_local(), self.log.get_length());
+        self.log.push_control(control, payload);
+        self.write_new_entries(start, host);
+        let create_progress = |member: &Member| {
+            let answer = answers.iter().find(|answer| answer.member.id == member.id);
+            Progress::new(*member, answer.map_or(start, |answer| self.log.get_match_bound(answer.status.position)))
+        };
+        let administration = Administration { local, replacement: None, transfer: None, quorum_loss: Deadline::NEVER };
+        self.role = RoleState::Leader(Leader {
+            peers: self.get_members().filter(|member| member.id != local.id).map(create_progress).collect(),
+            first_length: start + 1,
+            local_half_mask: 0,
+            half_count: 1,
+            is_degraded: false,
+            needs_administration: true,
+            administration: Box::new(administration),
+        });
+        self.apply_configuration(now_us, host);
+        self.advance_leader(now_us, host);
+    }
+
+    #[inline]
+    pub(super) fn handle_acknowledgement(
+        &mut self,
+        sender_id: MemberId,
+        ballot: Ballot,
+        length: u32,
+        commit_length: u32,
+    ) {
+        let log_length = self.log.get_length();
+        if let Some(peer) = self.find_peer_in_ballot(sender_id, ballot).filter(|_| length <= log_length) {
+            peer.handle_acknowledgement(length, commit_length);
+        }
+    }
+
+    pub(super) fn handle_rejection(&mut self, sender_id: MemberId, ballot: Ballot, start: u32, hint: Position) {
+        let RoleState::Leader(leader) = &mut self.role else { return };
+        if let Some(peer) = leader.find_peer(sender_id).filter(|_| ballot == self.state.ballot) {
+            peer.handle_rejection(start, hint, &self.log);
+        }
+    }
+
+    #[inline]
+    fn find_peer_in_ballot(&mut self, member_id: MemberId, ballot: Ballot) -> Option<&mut Progress> {
+        match &mut self.role {
+            RoleState::Leader(leader) if ballot == self.state.ballot => leader.find_peer(member_id),
+            _ => None,
+        }
+    }
+
+    #[inline]
+    pub(super) fn advance_leader(&mut self, now_us: u64, host: &mut impl Host) {
+        let RoleState::Leader(leader) = &self.role else { return };
+        let majority_length = leader.get_majority_length(self.storage.get_durable_length());
+        if majority_length >= leader.first_length {
+            self.commit_length = self.commit_length.max(majority_length);
+        }
+        let needs_administration = leader.needs_administration;
+        if leader.get_deadline().is_due(now_us) {
+            self.update_peer_liveness(now_us, host);
+        }
+        if needs_administration {
+            self.administer(now_us, host);
+        }
+        let RoleState::Leader(leader) = &mut self.role else { return self.advance_election(now_us, host) };
+        let (ballot, commit_length, is_degraded) = (self.state.ballot, self.commit_length, leader.is_degraded);
+        let source = Source { log: &self.log, ballot, commit_length, is_degraded };
+        for peer in &mut leader.peers {
+            peer.replicate(now_us, &source, host);
+        }
+    }
+
+    fn administer(&mut self, now_us: u64, host: &mut impl Host) {
+        let is_membership_settled = self.advance_membership(now_us, host);
+        self.advance_transfer(now_us, host);
+        let RoleState::Leader(leader) = &mut self.role else { return };
+        let Administration { transfer, quorum_loss, .. } = &*leader.administration;
+        if quorum_loss.is_due(now_us) {
+            return self.become_candidate(now_us);
+        }
+        leader.needs_administration = !is_membership_settled || transfer.is_some() || quorum_loss.is_armed();
+    }
+
+    pub(super) fn update_peer_liveness(&mut self, now_us: u64, host: &impl Host) {
+        let (RoleState::Leader(leader), Some(configuration)) = (&mut self.role, self.log.get_configuration()) else {
+            return;
+        };
+        for peer in &mut leader.peers {
+            let was_suspected = std::mem::replace(&mut peer.is_suspected, host.is_suspected(peer.member.id));
+            if was_suspected && !peer.is_suspected {
+                peer.request_append();
+            }
+        }
+        leader.is_degraded = leader.peers.iter().any(|peer| peer.is_suspected && peer.half_mask != 0);
+        let is_suspected = |member_id| leader.peers.iter().any(|peer| peer.member.id == member_id && peer.is_suspected);
+        let quorum_loss = &mut leader.administration.quorum_loss;
+        if configuration.has_majority(|member_id| !is_suspected(member_id)) {
+            *quorum_loss = Deadline::NEVER;
+        } else if !quorum_loss.is_armed() {
+            *quorum_loss = Deadline::after(now_us, QUORUM_LOSS_TIMEOUT_US);
+            leader.needs_administration = true;
+        }
+    }
+}

@@ -1,0 +1,259 @@
+//! Replacing a voter and transferring leadership.
+//!
+//! A replacement has four steps: the new member catches up as a learner, the joint configuration commits, the final
+//! configuration commits, and the old member is told. Only the first step is the leader's private state, so a new
+//! leader finishes a change that reached the log and forgets one that did not.
+
+use std::sync::Arc;
+
+use framelog_protocol::{Member, MemberId};
+
+use super::progress::Progress;
+use super::{Replica, RoleState};
+use crate::Host;
+use crate::configuration::{Configuration, Voters, has_distinct_servers};
+use crate::deadline::Deadline;
+use crate::message::Message;
+use crate::segment::Control;
+
+/// A learner is promoted once it is at most this many entries behind the commit length.
+const MAX_PROMOTION_LAG: u32 = 16;
+/// How long a transfer blocks proposals before the leader resumes.
+const TRANSFER_TIMEOUT_US: u64 = 40_000;
+const TRANSFER_RETRY_US: u64 = 10_000;
+/// The highest lag, in entries, of a transfer's target. Proposals are blocked while it catches up.
+const MAX_TRANSFER_LAG: u32 = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MembershipError {
+    #[error("this replica is not the leader")]
+    NotLeader,
+    #[error("the member is not a voter of this room")]
+    NotVoter,
+    #[error("the new member is a voter already, or on the server of a remaining voter")]
+    ServerInUse,
+    #[error("another membership change is not yet committed")]
+    ChangeInProgress,
+    #[error("no target is live and caught up")]
+    NoTarget,
+}
+
+/// A replacement whose new member is still a learner.
+#[derive(Clone, Debug, Hash)]
+pub(super) struct Replacement {
+    old_id: MemberId,
+    new: Member,
+}
+
+impl Replacement {
+    fn apply(&self, voters: &Voters) -> Voters {
+        voters.map(|voter| if voter.id == self.old_id { self.new } else { voter })
+    }
+}
+
+#[derive(Clone, Debug, Hash)]
+pub(super) struct Transfer {
+    target_id: MemberId,
+    /// When to repeat the order to campaign. It is not armed until the target has the whole log.
+    retry: Deadline,
+    timeout: Deadline,
+}
+
+impl Transfer {
+    pub fn get_deadline(&self) -> Deadline {
+        self.retry.min(self.timeout)
+    }
+}
+
+impl Replica {
+    /// Starts replacing the voter `old_id`, which may be the leader itself, with `new`.
+    ///
+    /// Repeating a call has no effect. A different call retargets a replacement whose new member is still a learner.
+    /// The leader makes this call by itself when a voter's node answers under a new boot id.
+    pub fn replace_member(
+        &mut self,
+        now_us: u64,
+        old_id: MemberId,
+        new: Member,
+        host: &mut impl Host,
+    ) -> Result<(), MembershipError> {
+        let configuration = self.log.get_configuration().filter(|_| self.is_leader());
+        let voters = configuration.ok_or(MembershipError::NotLeader)?.get_final_voters();
+        let is_final_voter = |member_id| voters.iter().any(|voter| voter.id == member_id);
+        let is_repeated = self.get_replacement().is_some_and(|(old, learner)| (old, learner.id) == (old_id, new.id));
+        if is_repeated || (is_final_voter(new.id) && !is_final_voter(old_id)) {
+            return Ok(());
+        }
+        if !self.is_configuration_settled() {
+            return Err(MembershipError::ChangeInProgress);
+        }
+        if !is_final_voter(old_id) {
+            return Err(MembershipError::NotVoter);
+        }
+        let replacement = Replacement { old_id, new };
+        if new.id == old_id || !has_distinct_servers(&replacement.apply(voters)) {
+            return Err(MembershipError::ServerInUse);
+        }
+        self.abort_replacement();
+        let RoleState::Leader(leader) = &mut self.role else { return Err(MembershipError::NotLeader) };
+        // A leader that is no voter can add itself. It has no progress to track.
+        if new.id != leader.get_local().id {
+            leader.peers.push(Progress::new(new, self.log.get_length()));
+        }
+        leader.administration.replacement = Some(replacement);
+        leader.needs_administration = true;
+        self.handle_liveness_change(now_us, host);
+        Ok(())
+    }
+
+    /// Drops the learner, if there is one. A change that has reached the log cannot be aborted.
+    pub fn abort_replacement(&mut self) {
+        if let RoleState::Leader(leader) = &mut self.role
+            && let Some(replacement) = leader.administration.replacement.take()
+        {
+            leader.peers.retain(|peer| peer.member.id != replacement.new.id);
+        }
+    }
+
+    /// Returns the voter being replaced and the learner that replaces it, until the joint configuration is appended.
+    pub fn get_replacement(&self) -> Option<(MemberId, &Member)> {
+        let RoleState::Leader(leader) = &self.role else { return None };
+        leader.administration.replacement.as_ref().map(|replacement| (replacement.old_id, &replacement.new))
+    }
+
+    /// Returns whether there is a learner, or a configuration that is joint or not known to be committed.
+    pub fn is_changing_membership(&self) -> bool {
+        self.get_replacement().is_some() || !self.is_configuration_settled()
+    }
+
+    /// Returns how many of this leader's entries the peer has not acknowledged.
+    pub fn get_peer_lag(&self, member_id: MemberId) -> Option<u32> {
+        let RoleState::Leader(leader) = &self.role else { return None };
+        let peer = leader.peers.iter().find(|peer| peer.member.id == member_id)?;
+        Some(self.log.get_length() - peer.matched_length)
+    }
+
+    /// Hands leadership to `target_id`, or to the highest-ranked voter that is live and caught up. Proposals are
+    /// refused until the target takes over, for about two round trips, or until a timeout of 40 ms.
+    pub fn transfer_leadership(
+        &mut self,
+        now_us: u64,
+        target_id: Option<MemberId>,
+        host: &mut impl Host,
+    ) -> Result<(), MembershipError> {
+        self.begin_transfer(now_us, target_id)?;
+        self.advance(now_us, host);
+        Ok(())
+    }
+
+    fn begin_transfer(&mut self, now_us: u64, target_id: Option<MemberId>) -> Result<(), MembershipError> {
+        let (RoleState::Leader(leader), Some(configuration)) = (&mut self.role, self.log.get_configuration()) else {
+            return Err(MembershipError::NotLeader);
+        };
+        if leader.administration.transfer.is_some() {
+            return Ok(());
+        }
+        let min_length = self.log.get_length().saturating_sub(MAX_TRANSFER_LAG).max(leader.first_length);
+        let is_ready = |peer: &Progress| !peer.is_suspected && peer.matched_length >= min_length;
+        let mut voter_ids = configuration.get_final_voters().iter().map(|voter| voter.id);
+        let target_id = voter_ids.find(|&voter_id| {
+            target_id.is_none_or(|target_id| target_id == voter_id)
+                && leader.peers.iter().any(|peer| peer.member.id == voter_id && is_ready(peer))
+        });
+        leader.administration.transfer = Some(Transfer {
+            target_id: target_id.ok_or(MembershipError::NoTarget)?,
+            retry: Deadline::NEVER,
+            timeout: Deadline::after(now_us, TRANSFER_TIMEOUT_US),
+        });
+        leader.needs_administration = true;
+        Ok(())
+    }
+
+    pub(super) fn advance_transfer(&mut self, now_us: u64, host: &mut impl Host) {
+        let RoleState::Leader(leader) = &mut self.role else { return };
+        let Some(transfer) = &mut leader.administration.transfer else { return };
+        let target = leader.peers.iter().find(|peer| peer.member.id == transfer.target_id);
+        let Some(target) = target.filter(|_| !transfer.timeout.is_due(now_us)) else {
+            leader.administration.transfer = None;
+            return;
+        };
+        if transfer.retry.is_due(now_us) {
+            transfer.retry = Deadline::NEVER;
+        }
+        if target.matched_length == self.log.get_length() && !transfer.retry.is_armed() {
+            transfer.retry = Deadline::after(now_us, TRANSFER_RETRY_US);
+            Message::Transfer { position: self.log.get_last_position() }.send(&target.member, host);
+        }
+    }
+
+    /// Recovery rule 1: adds `sender` as a learner if it is a new boot of a voter's node.
+    pub(super) fn rejoin_restarted_node(&mut self, now_us: u64, sender: &Member, host: &mut impl Host) {
+        let is_previous_boot = |member: &&Member| member.id.node_id == sender.id.node_id && member.id != sender.id;
+        let Some(old_id) = self.get_members().find(is_previous_boot).map(|member| member.id) else { return };
+        let has_live_learner = self.get_replacement().is_some_and(|(_, learner)| !host.is_suspected(learner.id));
+        if !has_live_learner && host.is_suspected(old_id) && !host.is_suspected(sender.id) {
+            // After a refusal the sender polls again.
+            let _ = self.replace_member(now_us, old_id, *sender, host);
+        }
+    }
+
+    fn is_configuration_settled(&self) -> bool {
+        let newest = self.log.get_configurations(self.log.get_length()).next();
+        newest
+            .is_some_and(|(position, configuration)| position.length <= self.commit_length && !configuration.is_joint())
+    }
+
+    /// Takes the next step of a membership change. Returns true if there is none left.
+    pub(super) fn advance_membership(&mut self, now_us: u64, host: &mut impl Host) -> bool {
+        let RoleState::Leader(leader) = &mut self.role else { return true };
+        let Some((position, configuration)) = self.log.get_configurations(self.log.get_length()).next() else {
+            return true;
+        };
+        // Until it commits an entry of its own, a leader cannot rule out a competing change by a predecessor.
+        if self.commit_length < position.length.max(leader.first_length) {
+            return false;
+        }
+        let voters = *configuration.get_final_voters();
+        if configuration.is_joint() {
+            self.append_configuration(now_us, Configuration::new(voters), host);
+            return false;
+        }
+        if let Some(replacement) = &leader.administration.replacement {
+            let min_length = self.commit_length.saturating_sub(MAX_PROMOTION_LAG).max(1);
+            let learner = leader.peers.iter().find(|peer| peer.member.id == replacement.new.id);
+            if learner.is_none_or(|learner| !learner.is_suspected && learner.matched_length >= min_length) {
+                let joint = Configuration::new_joint(voters, replacement.apply(&voters));
+                leader.administration.replacement = None;
+                self.append_configuration(now_us, joint, host);
+            }
+            return false;
+        }
+        let is_voter = leader.local_half_mask != 0;
+        let departed: Vec<Progress> = leader.peers.extract_if(.., |peer| peer.half_mask == 0).collect();
+        departed.iter().for_each(|peer| self.send_status(&peer.member, host));
+        if !is_voter {
+            // Without a target, the next acknowledgement leads to another attempt.
+            let _ = self.begin_transfer(now_us, None);
+        }
+        is_voter
+    }
+
+    fn append_configuration(&mut self, now_us: u64, configuration: Configuration, host: &mut impl Host) {
+        let configuration = Some(Arc::new(configuration));
+        self.log.push_control(Control { ballot: self.state.ballot, configuration, recovery_rule: None }, &[]);
+        self.write_new_entries(self.log.get_length() - 1, host);
+        self.apply_configuration(now_us, host);
+    }
+
+    /// Makes the leader count the voters of the newest configuration.
+    pub(super) fn apply_configuration(&mut self, now_us: u64, host: &impl Host) {
+        if let (RoleState::Leader(leader), Some(configuration)) = (&mut self.role, self.log.get_configuration()) {
+            leader.half_count = configuration.get_halves().len() as u8;
+            leader.local_half_mask = configuration.get_half_mask(leader.get_local().id);
+            for peer in &mut leader.peers {
+                peer.half_mask = configuration.get_half_mask(peer.member.id);
+            }
+        }
+        self.update_peer_liveness(now_us, host);
+    }
+}

@@ -1,0 +1,283 @@
+//! One node's copy of a room's log, and the dispatch of its events to the module of its role.
+
+mod election;
+mod follower;
+mod leader;
+mod membership;
+mod polling;
+mod progress;
+mod recovery;
+mod storage;
+
+use std::sync::Arc;
+
+use framelog_protocol::{Member, MemberId};
+
+use self::election::Election;
+use self::follower::Follower;
+use self::leader::Leader;
+pub use self::membership::MembershipError;
+pub use self::recovery::{Recovery, WitnessOutcome, WitnessReport};
+use self::storage::Storage;
+use crate::ballot::Position;
+use crate::configuration::{Configuration, has_distinct_servers};
+use crate::deadline::Deadline;
+use crate::message::Message;
+use crate::persistent_state::PersistentState;
+use crate::segment::Control;
+use crate::{Ballot, Envelope, Host, Log, MAX_FIRST_PAYLOAD_BYTES, Tombstone};
+
+/// What a replica is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Leader,
+    /// It has a live leader, as a voter or as a learner.
+    Follower,
+    /// It has no leader, and polls the other members.
+    Candidate,
+    /// The room has ended or gone on without this node. Call [`Replica::retire`].
+    Removed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProposeError {
+    #[error("this replica is not the leader")]
+    NotLeader,
+    #[error("a leadership transfer is in progress")]
+    Transferring,
+    #[error("the payload is empty or exceeds its size limit")]
+    InvalidPayload,
+    #[error("the log has reached MAX_LOG_BYTES")]
+    LogFull,
+    #[error("members must be on three different servers and include the local node")]
+    InvalidMembers,
+}
+
+#[derive(Clone, Debug, Hash)]
+enum RoleState {
+    Leader(Leader),
+    Follower(Follower),
+    Candidate(Box<Election>),
+    Removed { is_ended: bool },
+}
+
+/// One node's copy of a room's log. Its hash ignores the times of its timers.
+#[derive(Clone, Debug, Hash)]
+#[repr(C)] // Keeps the fields of the hot path together.
+pub struct Replica {
+    commit_length: u32,
+    /// The shortest length that the log was truncated to since `take_truncated_length`.
+    truncated_length: Option<u32>,
+    storage: Storage,
+    role: RoleState,
+    log: Log,
+    state: PersistentState,
+    /// The candidate that has this replica's vote in `state.ballot`.
+    voted_for: Option<MemberId>,
+    /// The highest ballot that another node or a witness has reported. This replica's next campaign exceeds it.
+    highest_reported_ballot: Ballot,
+}
+
+impl Replica {
+    /// Creates a log with `first_payload` as entry 0, led by the local node, and sends that entry to the other two
+    /// `members`. One of them suffices to commit. Their order is the order of succession. Call it once per room id.
+    pub fn create(
+        now_us: u64,
+        members: [Member; 3],
+        first_payload: &[u8],
+        host: &mut impl Host,
+    ) -> Result<Self, ProposeError> {
+        let local_id = host.get_local().id;
+        let configuration = Configuration::new(members);
+        if !has_distinct_servers(&members) || !configuration.contains(local_id) {
+            return Err(ProposeError::InvalidMembers);
+        }
+        if first_payload.len() > MAX_FIRST_PAYLOAD_BYTES {
+            return Err(ProposeError::InvalidPayload);
+        }
+        let state = PersistentState { ballot: Ballot::FIRST, ..PersistentState::new(local_id.boot_id) };
+        let mut replica = Self::start(now_us, state, host);
+        let control =
+            Control { ballot: Ballot::FIRST, configuration: Some(Arc::new(configuration)), recovery_rule: None };
+        replica.become_leader(now_us, control, first_payload, &[], host);
+        Ok(replica)
+    }
+
+    /// Handles a message for a room of which this node has nothing. Returns a replica if the node must keep state.
+    /// That replica's log may still be empty.
+    pub fn handle_unknown_room(now_us: u64, envelope: Envelope, host: &mut impl Host) -> Option<Self> {
+        let state = PersistentState::new(host.get_local().id.boot_id);
+        Tombstone::new(state, false).handle_message(now_us, envelope, host)
+    }
+
+    pub(crate) fn from_parts(now_us: u64, mut state: PersistentState, log: Log, commit_length: u32) -> Self {
+        state.ballot = state.ballot.max(log.get_last_position().ballot);
+        Self {
+            commit_length,
+            truncated_length: None,
+            storage: Storage::new(log.get_length()),
+            role: RoleState::Candidate(Election::new(now_us)),
+            log,
+            state,
+            voted_for: None,
+            highest_reported_ballot: Ballot::default(),
+        }
+    }
+
+    /// Returns a replica with an empty log, having written `state`.
+    pub(crate) fn start(now_us: u64, state: PersistentState, host: &mut impl Host) -> Self {
+        let replica = Self::from_parts(now_us, state, Log::default(), 0);
+        replica.write_state(host);
+        replica
+    }
+
+    /// Handles a message from another node and then advances. Malformed messages are dropped.
+    pub fn handle_message(&mut self, now_us: u64, envelope: Envelope, host: &mut impl Host) {
+        let Some(message) = Message::open(&envelope).filter(|_| !self.is_removed()) else { return };
+        let sender = envelope.sender;
+        match message {
+            Message::Append { ballot, previous_ballot, segment } => {
+                if envelope.is_for_this_boot && ballot >= self.state.ballot {
+                    self.handle_append(now_us, sender, ballot, previous_ballot, &segment, host);
+                } else {
+                    self.send_status(sender, host);
+                }
+            }
+            Message::Acknowledge { ballot, length, commit_length } => {
+                self.handle_acknowledgement(sender.id, ballot, length, commit_length);
+            }
+            Message::Reject { ballot, start, hint } => self.handle_rejection(sender.id, ballot, start, hint),
+            Message::Poll(status) => self.handle_poll(now_us, sender, status, host),
+            Message::Status(status) => self.handle_status(now_us, sender, status, host),
+            Message::RequestVote { ballot, position, is_transfer } => {
+                self.handle_vote_request(now_us, sender, ballot, position, is_transfer, host);
+            }
+            Message::Transfer { position } => self.handle_transfer(now_us, position, host),
+        }
+        self.advance(now_us, host);
+    }
+
+    /// Takes note of completed syncs, runs the timers that are due and sends what is pending.
+    #[inline]
+    pub fn advance(&mut self, now_us: u64, host: &mut impl Host) {
+        self.storage.update(host.get_synced_sequence());
+        match self.role {
+            RoleState::Leader(_) => self.advance_leader(now_us, host),
+            RoleState::Follower(_) => self.advance_follower(now_us, host),
+            RoleState::Candidate(_) => self.advance_election(now_us, host),
+            RoleState::Removed { .. } => {}
+        }
+    }
+
+    /// Reads [`Host::is_suspected`] again and then advances. [`Self::advance`] alone reads it only at timeouts.
+    pub fn handle_liveness_change(&mut self, now_us: u64, host: &mut impl Host) {
+        self.update_peer_liveness(now_us, host);
+        self.check_leader_liveness(now_us, host);
+        self.advance(now_us, host);
+    }
+
+    /// Returns when [`Self::advance`] is next due. While entries flow at 30 Hz or more, a leader's deadline keeps
+    /// moving ahead of its next proposal, and a follower's comes once a second.
+    #[inline]
+    pub fn get_next_deadline_us(&self) -> Option<u64> {
+        let deadline = match &self.role {
+            RoleState::Leader(leader) => leader.get_deadline(),
+            RoleState::Follower(follower) => follower.get_deadline(),
+            RoleState::Candidate(election) => election.get_deadline(),
+            RoleState::Removed { .. } => Deadline::NEVER,
+        };
+        deadline.get_time_us()
+    }
+
+    #[inline]
+    pub fn get_role(&self) -> Role {
+        match self.role {
+            RoleState::Leader(_) => Role::Leader,
+            RoleState::Follower(_) => Role::Follower,
+            RoleState::Candidate(_) => Role::Candidate,
+            RoleState::Removed { .. } => Role::Removed,
+        }
+    }
+
+    #[inline]
+    pub fn is_leader(&self) -> bool {
+        self.get_role() == Role::Leader
+    }
+
+    #[inline]
+    pub fn is_removed(&self) -> bool {
+        self.get_role() == Role::Removed
+    }
+
+    /// Returns the live leader, which is the local node if this replica leads.
+    pub fn get_leader(&self) -> Option<&Member> {
+        match &self.role {
+            RoleState::Leader(leader) => Some(leader.get_local()),
+            RoleState::Follower(follower) => Some(&follower.leader),
+            _ => None,
+        }
+    }
+
+    /// Returns the voter that takes over from the leader if the followers' logs are equal.
+    pub fn get_successor(&self) -> Option<&Member> {
+        let leader_id = self.get_leader()?.id;
+        self.get_members().find(|member| member.id != leader_id)
+    }
+
+    /// Iterates over the voters of the newest configuration in rank order: three, or four during a change.
+    pub fn get_members(&self) -> impl Iterator<Item = &Member> {
+        self.log.get_configuration().into_iter().flat_map(Configuration::get_members)
+    }
+
+    /// Iterates over every member whose liveness matters to this replica. It may repeat some, and the local node.
+    pub fn get_contacts(&self) -> impl Iterator<Item = &Member> {
+        let (peers, answers): (&[_], &[_]) = match &self.role {
+            RoleState::Leader(leader) => (&leader.peers, &[]),
+            RoleState::Candidate(election) => (&[], &election.answers),
+            _ => (&[], &[]),
+        };
+        let others = peers.iter().map(|peer| &peer.member).chain(answers.iter().map(|answer| &answer.member));
+        self.get_members().chain(self.get_leader()).chain(others)
+    }
+
+    pub fn is_voter(&self, member_id: MemberId) -> bool {
+        self.get_members().any(|member| member.id == member_id)
+    }
+
+    /// Returns the highest ballot that this replica has voted for or followed. A leader's is its own.
+    #[inline]
+    pub fn get_ballot(&self) -> Ballot {
+        self.state.ballot
+    }
+
+    /// Returns the epoch of the last committed entry, which is the epoch to label committed entries with for clients.
+    #[inline]
+    pub fn get_committed_epoch(&self) -> u64 {
+        self.log.get_ballot(self.commit_length).epoch
+    }
+
+    /// Returns the number of entries known to be committed. It decreases only after a recovery by witnesses.
+    #[inline]
+    pub fn get_commit_length(&self) -> u32 {
+        self.commit_length
+    }
+
+    #[inline]
+    pub fn get_log(&self) -> &Log {
+        &self.log
+    }
+
+    /// Returns the shortest length that the log was truncated to since the last call.
+    ///
+    /// After a recovery by witnesses that length can be below an earlier commit length: the entries removed were
+    /// committed but reached no player. State derived from them must be rebuilt.
+    #[inline]
+    pub fn take_truncated_length(&mut self) -> Option<u32> {
+        self.truncated_length.take()
+    }
+
+    /// Returns the position that a candidate's log must reach to get this replica's vote.
+    fn get_effective_position(&self) -> Position {
+        self.log.get_last_position().max(self.state.floor)
+    }
+}

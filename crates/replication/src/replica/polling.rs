@@ -1,0 +1,136 @@
+//! The exchange of statuses, by which replicas learn of a lost leader, a restarted node or their own removal.
+
+use framelog_protocol::{Member, MemberId};
+
+use super::{Replica, RoleState};
+use crate::Host;
+use crate::configuration::CommittedNodes;
+use crate::message::Message;
+use crate::quorum::Answer;
+use crate::status::{Activity, Status, Vote};
+
+impl Replica {
+    pub(super) fn send_poll(&self, recipient: &Member, host: &mut impl Host) {
+        Message::Poll(self.get_status(recipient.id, host)).send(recipient, host);
+    }
+
+    pub(super) fn send_status(&self, recipient: &Member, host: &mut impl Host) {
+        Message::Status(self.get_status(recipient.id, host)).send(recipient, host);
+    }
+
+    pub(super) fn get_status(&self, recipient_id: MemberId, host: &impl Host) -> Status {
+        let vote = match (self.voted_for == Some(recipient_id), self.storage.is_promise_durable()) {
+            (false, _) => Vote::None,
+            (true, false) => Vote::Pending,
+            (true, true) => Vote::Granted,
+        };
+        // A learner is outside the committed configuration, and must not take that for its removal.
+        let is_peer = self.get_peer_lag(recipient_id).is_some();
+        Status {
+            position: self.get_effective_position(),
+            vote,
+            committed_nodes: if is_peer { None } else { self.get_committed_nodes() },
+            ..Status::from_state(&self.state, self.get_activity(host))
+        }
+    }
+
+    fn get_activity(&self, host: &impl Host) -> Activity {
+        let local_id = host.get_local().id;
+        let is_live = |member_id| member_id == local_id || !host.is_suspected(member_id);
+        match (&self.role, self.get_candidate_configuration()) {
+            (RoleState::Leader(_), _) => Activity::Leading,
+            (RoleState::Follower(_), _) => Activity::Following,
+            (RoleState::Removed { is_ended: true }, _) => Activity::Ended,
+            (RoleState::Removed { .. }, _) | (_, None) => Activity::Empty,
+            (_, Some(voters)) if voters.contains(local_id) && voters.has_majority(is_live) => Activity::Electable,
+            _ => Activity::Waiting,
+        }
+    }
+
+    fn get_committed_nodes(&self) -> Option<CommittedNodes> {
+        let position = self.log.get_position(self.commit_length);
+        let from_log = self.log.get_configurations(self.commit_length).next().map(|(_, configuration)| {
+            CommittedNodes { position, node_ids: configuration.get_members().map(|member| member.id.node_id).collect() }
+        });
+        from_log.into_iter().chain(self.state.removal.clone()).max_by_key(|nodes| nodes.position)
+    }
+
+    pub(super) fn handle_poll(&mut self, now_us: u64, sender: &Member, status: Status, host: &mut impl Host) {
+        let is_leaderless = status.activity != Activity::Following;
+        self.handle_status(now_us, sender, status, host);
+        if let RoleState::Leader(leader) = &mut self.role
+            && let Some(peer) = leader.find_peer(sender.id).filter(|_| is_leaderless)
+        {
+            peer.request_append();
+        }
+        self.send_status(sender, host);
+    }
+
+    pub(super) fn handle_status(&mut self, now_us: u64, sender: &Member, status: Status, host: &mut impl Host) {
+        self.check_leader_liveness(now_us, host);
+        if self.check_removal(sender.id, &status, host) {
+            return;
+        }
+        let has_leader_resigned = matches!(&self.role, RoleState::Follower(follower) if follower.leader.id == sender.id)
+            && status.activity != Activity::Leading
+            && status.ballot >= self.state.ballot;
+        // A member or learner with a higher ballot refuses this leader's appends.
+        let is_outvoted = self.is_leader()
+            && status.ballot > self.state.ballot
+            && self.get_contacts().any(|contact| contact.id.node_id == sender.id.node_id);
+        if has_leader_resigned || is_outvoted {
+            self.become_candidate(now_us);
+        }
+        match &mut self.role {
+            RoleState::Leader(leader) => match leader.find_peer(sender.id) {
+                // A peer that acknowledged entries and now has not even a tombstone has outlived the room.
+                Some(peer) if status.activity == Activity::Empty => {
+                    if peer.matched_length == 0 || status.position.length > 0 {
+                        peer.restart();
+                    }
+                }
+                Some(_) => {}
+                None => self.rejoin_restarted_node(now_us, sender, host),
+            },
+            RoleState::Candidate(election) => {
+                self.highest_reported_ballot = self.highest_reported_ballot.max(status.ballot);
+                if !host.is_suspected(sender.id) && sender.id.node_id != host.get_local().id.node_id {
+                    election.add_answer(Answer { member: *sender, status });
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Enters the role `Removed`, and returns true, if `status` shows that the room no longer needs this replica.
+    fn check_removal(&mut self, sender_id: MemberId, status: &Status, host: &impl Host) -> bool {
+        let position = self.log.get_last_position();
+        if status.activity == Activity::Ended && status.position.ballot.epoch >= position.ballot.epoch {
+            self.state.floor = self.state.floor.max(status.position);
+            self.role = RoleState::Removed { is_ended: true };
+            return true;
+        }
+        let node_id = host.get_local().id.node_id;
+        let Some(removal) = status.committed_nodes.as_ref().filter(|nodes| !nodes.node_ids.contains(&node_id)) else {
+            return false;
+        };
+        let is_current = match &self.role {
+            // Only the leader knows whether this replica is its learner.
+            RoleState::Follower(follower) => follower.leader.id == sender_id,
+            // A leader that has removed itself hands over first.
+            RoleState::Leader(_) => removal.position > position,
+            _ => true,
+        };
+        let mut configurations = self.log.get_configurations(position.length);
+        let is_added_again =
+            configurations.any(|(position, voters)| position > removal.position && voters.contains_node(node_id));
+        if !is_current || is_added_again {
+            return false;
+        }
+        self.state.floor = self.state.floor.max(removal.position);
+        self.state.ballot = self.state.ballot.max(removal.position.ballot);
+        self.state.removal = Some(removal.clone());
+        self.role = RoleState::Removed { is_ended: false };
+        true
+    }
+}

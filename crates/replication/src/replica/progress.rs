@@ -1,0 +1,166 @@
+//! The leader's record of one follower or learner, and the choice of what to send it.
+//!
+//! While little is unacknowledged, each append repeats all of it, so a lost datagram costs one tick. Beyond that,
+//! appends are pipelined within a window. After a rejection or a timeout one append probes until it is acknowledged.
+
+use framelog_protocol::Member;
+
+use crate::ballot::Position;
+use crate::deadline::Deadline;
+use crate::message::Message;
+use crate::{Ballot, Host, Log, MAX_MESSAGE_BYTES};
+
+/// Longer than a tick at 30 Hz, so that a running room's commit length travels with its next entry.
+const RETRANSMIT_TIMEOUT_US: u64 = 40_000;
+const MAX_BACKOFF_EXPONENT: u8 = 3;
+const BUDGET_RETRY_US: u64 = 5_000;
+const MAX_REPEATED_BYTES: usize = 256;
+const MAX_IN_FLIGHT_BYTES: usize = 16 * 1024;
+
+/// The leader's state that an append depends on.
+pub(super) struct Source<'a> {
+    pub log: &'a Log,
+    pub ballot: Ballot,
+    pub commit_length: u32,
+    /// Whether a voter is suspected, so that commits may be waiting for another voter's catch-up.
+    pub is_degraded: bool,
+}
+
+#[derive(Clone, Debug, Hash)]
+#[repr(C)] // Keeps the fields of the hot path together.
+pub(super) struct Progress {
+    /// The length of the leader's log that is durable at the peer.
+    pub matched_length: u32,
+    /// Where a retransmission starts: `matched_length`, or an estimate above it that is not yet confirmed.
+    base_length: u32,
+    sent_length: u32,
+    acknowledged_commit_length: u32,
+    pub deadline: Deadline,
+    /// A bit for each half of the configuration in which the peer votes. 0 for a learner or a departing member.
+    pub half_mask: u8,
+    pub is_suspected: bool,
+    is_probing: bool,
+    /// Send one append, even to a suspected peer and even without entries.
+    is_append_forced: bool,
+    /// `deadline` is for the catch-up budget, not for an acknowledgement.
+    is_throttled: bool,
+    backoff_exponent: u8,
+    pub member: Member,
+}
+
+impl Progress {
+    /// Returns the progress of a peer whose log is assumed to match up to `base_length`.
+    pub fn new(member: Member, base_length: u32) -> Self {
+        Self {
+            matched_length: 0,
+            base_length,
+            sent_length: base_length,
+            acknowledged_commit_length: 0,
+            deadline: Deadline::NEVER,
+            half_mask: 0,
+            is_suspected: false,
+            is_probing: false,
+            is_append_forced: true,
+            is_throttled: false,
+            backoff_exponent: 0,
+            member,
+        }
+    }
+
+    #[inline]
+    pub fn handle_acknowledgement(&mut self, length: u32, commit_length: u32) {
+        self.acknowledged_commit_length = self.acknowledged_commit_length.max(commit_length);
+        self.matched_length = self.matched_length.max(length);
+        if length >= self.base_length {
+            self.base_length = length;
+            self.sent_length = self.sent_length.max(length);
+            self.is_probing = false;
+            self.backoff_exponent = 0;
+        }
+    }
+
+    pub fn handle_rejection(&mut self, start: u32, hint: Position, log: &Log) {
+        let is_stale = start <= self.matched_length || (self.is_probing && start != self.base_length);
+        if !is_stale {
+            self.probe_from(log.get_match_bound(hint).clamp(self.matched_length, start - 1));
+        }
+    }
+
+    /// Starts again from entry 0 for a peer that has no log.
+    pub fn restart(&mut self) {
+        if !(self.is_probing && self.base_length == 0) {
+            (self.matched_length, self.acknowledged_commit_length) = (0, 0);
+            self.probe_from(0);
+        }
+    }
+
+    /// Sends the peer an append now, unless its catch-up is waiting for the budget.
+    pub fn request_append(&mut self) {
+        if !self.is_throttled {
+            self.backoff_exponent = 0;
+            self.probe_from(self.base_length);
+        }
+    }
+
+    fn probe_from(&mut self, length: u32) {
+        (self.base_length, self.sent_length) = (length, length);
+        (self.is_probing, self.is_append_forced) = (true, true);
+    }
+
+    /// Sends the appends that are due.
+    #[inline]
+    pub fn replicate(&mut self, now_us: u64, source: &Source, host: &mut impl Host) {
+        let is_current =
+            self.matched_length == source.log.get_length() && self.acknowledged_commit_length >= source.commit_length;
+        if self.deadline.is_due(now_us) {
+            self.deadline = Deadline::NEVER;
+            if !std::mem::take(&mut self.is_throttled) && !is_current {
+                self.backoff_exponent = (self.backoff_exponent + 1).min(MAX_BACKOFF_EXPONENT);
+                self.probe_from(self.base_length);
+            }
+        }
+        while let Some(start) = self.choose_start(source.log) {
+            self.send_append(now_us, start, source, host);
+        }
+        if !is_current && !self.deadline.is_armed() {
+            self.deadline = Deadline::after(now_us, RETRANSMIT_TIMEOUT_US << self.backoff_exponent);
+        }
+    }
+
+    #[inline]
+    fn choose_start(&self, log: &Log) -> Option<u32> {
+        let has_work = self.is_append_forced || (self.sent_length < log.get_length() && !self.is_suspected);
+        if !has_work || self.is_throttled {
+            return None;
+        }
+        if self.sent_length == self.base_length {
+            return Some(self.base_length);
+        }
+        let base_offset = log.get_offset(self.base_length);
+        if log.get_byte_count() - base_offset <= MAX_REPEATED_BYTES && log.get_last_control_index() <= self.base_length
+        {
+            return Some(self.base_length);
+        }
+        let is_window_open = !self.is_probing && log.get_offset(self.sent_length) - base_offset < MAX_IN_FLIGHT_BYTES;
+        is_window_open.then_some(self.sent_length)
+    }
+
+    #[inline]
+    fn send_append(&mut self, now_us: u64, start: u32, source: &Source, host: &mut impl Host) {
+        let segment = source.log.get_segment(start, source.commit_length);
+        // Catch-up is what no commit waits for: committed entries, far from the end, to a peer that is not needed.
+        let is_catch_up = segment.end < source.commit_length
+            && source.log.get_byte_count() - source.log.get_offset(start) > MAX_MESSAGE_BYTES
+            && (self.half_mask == 0 || self.is_suspected || !source.is_degraded);
+        if is_catch_up && !host.take_catch_up_budget(segment.bytes.len()) {
+            self.is_throttled = true;
+            self.deadline = Deadline::after(now_us, BUDGET_RETRY_US);
+            return;
+        }
+        self.sent_length = self.sent_length.max(segment.end);
+        self.is_append_forced = false;
+        self.deadline = Deadline::after(now_us, RETRANSMIT_TIMEOUT_US << self.backoff_exponent);
+        let previous_ballot = source.log.get_ballot(start);
+        Message::Append { ballot: source.ballot, previous_ballot, segment }.send(&self.member, host);
+    }
+}

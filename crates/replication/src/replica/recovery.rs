@@ -1,0 +1,92 @@
+//! The room layer's part in recovery rule 3: collecting the players' reports, and holding frames afterwards.
+
+use super::election::Phase;
+use super::{Replica, RoleState};
+use crate::{Ballot, Host, RecoveryRule};
+
+/// A recovery entry in the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Recovery {
+    /// The log length that includes the entry.
+    pub length: u32,
+    pub epoch: u64,
+    pub rule: RecoveryRule,
+}
+
+/// What one player has received.
+///
+/// A player records the proposed epoch before it reports, and discards entries of lower epochs from then on. Otherwise
+/// a node that did not answer could still extend its history, and a later recovery could choose a lower epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WitnessReport {
+    pub length: u32,
+    /// The chain hash of the first `length` entries.
+    pub chain_hash: u64,
+    /// The highest epoch that the player has received entries of or been asked to witness, this request included.
+    pub highest_epoch: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WitnessOutcome {
+    /// The recovery proceeds.
+    Accepted,
+    /// A player has entries that this log lacks. The request stays open, and the room waits for the third node.
+    HistoryMissing,
+    /// The request is no longer current, or a player has seen a higher epoch. A new request may follow.
+    Superseded,
+}
+
+impl Replica {
+    /// Returns the proposed epoch while a recovery of this replica's log needs witnesses.
+    ///
+    /// The witnesses are all seats that have not left or expired within the commit length, each on the connection that
+    /// its latest claim names. Two nodes have already promised the epoch, so no lower one can resume.
+    pub fn get_witness_request(&self) -> Option<u64> {
+        let is_waiting =
+            matches!(&self.role, RoleState::Candidate(election) if election.phase == Phase::AwaitingWitnesses);
+        is_waiting.then_some(self.state.ballot.epoch)
+    }
+
+    /// Answers the request for `epoch` with the reports of all its witnesses.
+    pub fn submit_witness_reports(
+        &mut self,
+        now_us: u64,
+        epoch: u64,
+        reports: &[WitnessReport],
+        host: &mut impl Host,
+    ) -> WitnessOutcome {
+        let is_current = self.get_witness_request() == Some(epoch);
+        let (RoleState::Candidate(election), true) = (&mut self.role, is_current) else {
+            return WitnessOutcome::Superseded;
+        };
+        if reports.iter().any(|report| self.log.get_hash(report.length) != Some(report.chain_hash)) {
+            return WitnessOutcome::HistoryMissing;
+        }
+        let highest_epoch = reports.iter().map(|report| report.highest_epoch).fold(epoch, u64::max);
+        if highest_epoch > epoch {
+            self.highest_reported_ballot = self.highest_reported_ballot.max(Ballot { epoch: highest_epoch, term: 0 });
+            election.abandon_campaign(now_us, host);
+            return WitnessOutcome::Superseded;
+        }
+        election.phase = Phase::Witnessed;
+        self.advance(now_us, host);
+        WitnessOutcome::Accepted
+    }
+
+    /// Returns the newest recovery entry, committed or not.
+    pub fn get_last_recovery(&self) -> Option<Recovery> {
+        self.get_recoveries().next()
+    }
+
+    /// Returns the log length that includes the newest recovery by witnesses. No frame may follow that entry until
+    /// every remaining seat has acknowledged it. A frame after it in the log shows that they have.
+    pub fn get_witness_barrier(&self) -> Option<u32> {
+        self.get_recoveries().find(|recovery| recovery.rule == RecoveryRule::Witnesses).map(|recovery| recovery.length)
+    }
+
+    fn get_recoveries(&self) -> impl Iterator<Item = Recovery> {
+        self.log.get_controls(self.log.get_length()).filter_map(|(position, control)| {
+            Some(Recovery { length: position.length, epoch: position.ballot.epoch, rule: control.recovery_rule? })
+        })
+    }
+}

@@ -1,0 +1,162 @@
+//! Writing a replica to the WAL, and tracking what is durable.
+
+use arrayvec::ArrayVec;
+
+use super::{Replica, RoleState};
+use crate::message::Message;
+use crate::record::{RecordType, write_entries, write_state};
+use crate::{Ballot, Host, Tombstone};
+
+#[derive(Clone, Copy, Debug, Hash)]
+#[repr(C, packed(4))]
+struct PendingWrite {
+    sequence: u64,
+    /// The log length that is durable once batch `sequence` is.
+    length: u32,
+}
+
+#[derive(Clone, Copy, Debug, Hash)]
+struct SnapshotCursor {
+    first_sequence: u64,
+    written_length: u32,
+}
+
+#[derive(Clone, Debug, Hash)]
+pub(super) struct Storage {
+    durable_length: u32,
+    /// Group commit has one batch on its way to the disk and one open. Any further batch extends the last element.
+    pending_writes: ArrayVec<PendingWrite, 2>,
+    /// The batch with the promise of the current epoch, or 0 once it is durable.
+    promise_sequence: u64,
+    snapshot: Option<Box<SnapshotCursor>>,
+}
+
+impl Storage {
+    pub fn new(durable_length: u32) -> Self {
+        Self { durable_length, pending_writes: ArrayVec::new(), promise_sequence: 0, snapshot: None }
+    }
+
+    #[inline]
+    pub fn get_durable_length(&self) -> u32 {
+        self.durable_length
+    }
+
+    pub fn is_promise_durable(&self) -> bool {
+        self.promise_sequence == 0
+    }
+
+    #[inline]
+    pub fn update(&mut self, synced_sequence: u64) {
+        while let Some(&write) = self.pending_writes.first().filter(|write| write.sequence <= synced_sequence) {
+            self.durable_length = write.length;
+            self.pending_writes.swap_remove(0);
+        }
+        if self.promise_sequence <= synced_sequence {
+            self.promise_sequence = 0;
+        }
+    }
+
+    #[inline]
+    fn add_write(&mut self, write: PendingWrite) {
+        if self.pending_writes.is_full()
+            || self.pending_writes.last().is_some_and(|last| last.sequence == write.sequence)
+        {
+            self.pending_writes.pop();
+        }
+        self.pending_writes.push(write);
+    }
+
+    fn truncate(&mut self, length: u32) {
+        self.durable_length = self.durable_length.min(length);
+        for write in &mut self.pending_writes {
+            write.length = length.min(write.length);
+        }
+        if let Some(snapshot) = &mut self.snapshot {
+            snapshot.written_length = snapshot.written_length.min(length);
+        }
+    }
+}
+
+impl Replica {
+    /// Returns whether [`Self::advance`] has something to do after a WAL sync.
+    #[inline]
+    pub fn is_waiting_for_sync(&self) -> bool {
+        !self.storage.pending_writes.is_empty() || !self.storage.is_promise_durable()
+    }
+
+    /// Writes the whole replica to the WAL again, about `max_bytes` and at least one record in each call.
+    ///
+    /// The call that finishes returns the sequence of the snapshot's first batch. Once everything written so far is
+    /// durable, the room needs no batch before that one. A crash before then loses nothing.
+    pub fn write_snapshot(&mut self, max_bytes: usize, host: &mut impl Host) -> Option<u64> {
+        let mut cursor = match self.storage.snapshot.take() {
+            Some(cursor) => *cursor,
+            None => SnapshotCursor { first_sequence: self.write_state(host), written_length: 0 },
+        };
+        let mut byte_count = 0;
+        while cursor.written_length < self.log.get_length() {
+            if byte_count >= max_bytes.max(1) {
+                self.storage.snapshot = Some(Box::new(cursor));
+                return None;
+            }
+            let segment = self.log.get_segment(cursor.written_length, self.commit_length);
+            write_entries(&segment, host);
+            byte_count += segment.bytes.len();
+            cursor.written_length = segment.end;
+        }
+        Some(cursor.first_sequence)
+    }
+
+    /// Discards the log and writes a tombstone. The room's earlier batches are needed until that record is durable.
+    ///
+    /// Pass `is_ended` only if the entry that ends the room is committed: the other replicas retire on hearing it.
+    /// Without it, retiring is safe at any time, and costs the room this copy of its log.
+    pub fn retire(mut self, is_ended: bool, host: &mut impl Host) -> Tombstone {
+        let is_ended = is_ended || matches!(self.role, RoleState::Removed { is_ended: true });
+        // A removal has set the floor already: what the log has beyond it was never acknowledged as a voter.
+        if is_ended || !self.is_removed() {
+            self.state.floor = self.get_effective_position();
+        }
+        let tombstone = Tombstone::new(self.state, is_ended);
+        tombstone.write_snapshot(host);
+        if let RoleState::Leader(leader) = &self.role {
+            leader.peers.iter().for_each(|peer| Message::Status(tombstone.get_status()).send(&peer.member, host));
+        }
+        tombstone
+    }
+
+    pub(super) fn write_state(&self, host: &mut impl Host) -> u64 {
+        write_state(RecordType::ReplicaState, &self.state, host)
+    }
+
+    /// Moves to a higher `ballot`. A new epoch is a promise that must survive a restart.
+    pub(super) fn raise_ballot(&mut self, ballot: Ballot, host: &mut impl Host) {
+        let is_new_epoch = ballot.epoch > self.state.ballot.epoch;
+        self.state.ballot = ballot;
+        self.voted_for = None;
+        if is_new_epoch {
+            self.storage.promise_sequence = self.write_state(host);
+        }
+    }
+
+    /// Writes the entries from `start` on, which have just been appended.
+    #[inline]
+    pub(super) fn write_new_entries(&mut self, mut start: u32, host: &mut impl Host) {
+        let has_control = start <= self.log.get_last_control_index();
+        while start < self.log.get_length() {
+            let segment = self.log.get_segment(start, self.commit_length);
+            self.storage.add_write(PendingWrite { sequence: write_entries(&segment, host), length: segment.end });
+            start = segment.end;
+        }
+        if has_control && !self.state.provenance.has_joined && self.is_voter(host.get_local().id) {
+            self.state.provenance.has_joined = true;
+            self.write_state(host);
+        }
+    }
+
+    pub(super) fn handle_truncation(&mut self, length: u32) {
+        self.storage.truncate(length);
+        self.commit_length = self.commit_length.min(length);
+        self.truncated_length = Some(self.truncated_length.map_or(length, |earlier| earlier.min(length)));
+    }
+}

@@ -1,0 +1,92 @@
+//! A run of entries with one ballot: the body of an append message and of a WAL record.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use framelog_protocol::{DecodeError, Reader, Writer};
+
+use crate::configuration::Configuration;
+use crate::{Ballot, MAX_FIRST_PAYLOAD_BYTES, MAX_PAYLOAD_BYTES, RecoveryRule};
+
+/// The content of one of replication's own entries. Every leader's first entry is one.
+///
+/// Its payload in the log is empty, except for entry 0, and no other payload is.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Control {
+    /// The ballot of this entry and of those that follow it, up to the next control entry.
+    pub ballot: Ballot,
+    pub configuration: Option<Arc<Configuration>>,
+    /// Set on the entry that starts an epoch.
+    pub recovery_rule: Option<RecoveryRule>,
+}
+
+impl Control {
+    fn encode(&self, writer: &mut impl Writer) {
+        self.ballot.encode(writer);
+        RecoveryRule::encode_optional(self.recovery_rule, writer);
+        writer.write_bool(self.configuration.is_some());
+        if let Some(configuration) = &self.configuration {
+            configuration.encode(writer);
+        }
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let ballot = Ballot::decode(reader)?;
+        let recovery_rule = RecoveryRule::decode_optional(reader)?;
+        let configuration = if reader.read_bool()? { Some(Arc::new(Configuration::decode(reader)?)) } else { None };
+        Ok(Self { ballot, configuration, recovery_rule })
+    }
+}
+
+/// The entries `start..end`, of which only the first may be a control entry.
+#[derive(Clone, Debug)]
+pub(crate) struct Segment<'a> {
+    pub start: u32,
+    pub end: u32,
+    /// The writer's commit length, at most `end`.
+    pub commit_length: u32,
+    pub control: Option<Cow<'a, Control>>,
+    /// The length-prefixed payloads.
+    pub bytes: &'a [u8],
+}
+
+impl<'a> Segment<'a> {
+    #[inline]
+    pub fn encode(&self, writer: &mut impl Writer) {
+        writer.write_varint(self.start);
+        writer.write_varint(u64::from(self.end - self.commit_length) << 1 | u64::from(self.control.is_some()));
+        if let Some(control) = &self.control {
+            control.encode(writer);
+        }
+        writer.write_bytes(self.bytes);
+    }
+
+    /// Reads the rest of `reader` and validates every entry.
+    #[inline]
+    pub fn decode(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
+        let start: u32 = reader.read_varint()?;
+        let header: u64 = reader.read_varint()?;
+        let control = if header & 1 == 1 { Some(Cow::<Control>::Owned(Control::decode(reader)?)) } else { None };
+        let bytes = reader.get_remaining();
+        let mut end = u64::from(start);
+        if let Some(control) = &control {
+            let (payload_bytes, has_configuration) = (reader.read_prefixed()?.len(), control.configuration.is_some());
+            let is_valid_first = has_configuration && payload_bytes <= MAX_FIRST_PAYLOAD_BYTES;
+            if !(if start == 0 { is_valid_first } else { payload_bytes == 0 }) {
+                return Err(DecodeError::Invalid("control entry"));
+            }
+            end += 1;
+        } else if start == 0 {
+            return Err(DecodeError::Invalid("entry 0: it has no configuration"));
+        }
+        while !reader.is_empty() {
+            if !(1..=MAX_PAYLOAD_BYTES).contains(&reader.read_prefixed()?.len()) {
+                return Err(DecodeError::Invalid("payload size"));
+            }
+            end += 1;
+        }
+        let commit_length = end.checked_sub(header >> 1).ok_or(DecodeError::Invalid("commit length"))? as u32;
+        let end = u32::try_from(end).map_err(|_| DecodeError::Invalid("log length"))?;
+        Ok(Self { start, end, commit_length, control, bytes })
+    }
+}

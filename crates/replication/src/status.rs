@@ -1,0 +1,87 @@
+//! A node's description of its own state for a room: the content of polls, of their answers and of votes.
+
+use framelog_protocol::{DecodeError, Reader, Writer};
+
+use crate::Ballot;
+use crate::ballot::Position;
+use crate::configuration::CommittedNodes;
+use crate::persistent_state::{PersistentState, Provenance};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Activity {
+    Leading,
+    Following,
+    /// It has no leader, and hears enough voters to become one.
+    Electable,
+    /// It has no leader, and cannot win an election.
+    Waiting,
+    /// It has no leader and no usable log: none at all, or one below its floor.
+    Empty,
+    /// The room has ended.
+    Ended,
+}
+
+/// The sender's vote for the recipient in the sender's ballot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Vote {
+    None,
+    /// Granted once the promise of the new epoch is durable.
+    Pending,
+    Granted,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Status {
+    pub ballot: Ballot,
+    /// The end of the log, or the floor if that is greater.
+    pub position: Position,
+    pub provenance: Provenance,
+    pub activity: Activity,
+    pub vote: Vote,
+    pub committed_nodes: Option<CommittedNodes>,
+}
+
+impl Status {
+    /// Returns the status of a node that has `state` and no log.
+    pub fn from_state(state: &PersistentState, activity: Activity) -> Self {
+        Self {
+            ballot: state.ballot,
+            position: state.floor,
+            provenance: state.provenance,
+            activity,
+            vote: Vote::None,
+            committed_nodes: state.removal.clone(),
+        }
+    }
+
+    /// Returns whether the sender has a leader that a candidate whose log ends at `position` must leave alone.
+    pub fn has_leader(&self, position: Position) -> bool {
+        matches!(self.activity, Activity::Leading | Activity::Following) && self.ballot.epoch >= position.ballot.epoch
+    }
+
+    pub fn encode(&self, writer: &mut impl Writer) {
+        self.ballot.encode(writer);
+        self.position.encode(writer);
+        self.provenance.encode(writer);
+        writer.write_u8(self.activity as u8);
+        writer.write_u8(self.vote as u8);
+        CommittedNodes::encode_optional(self.committed_nodes.as_ref(), writer);
+    }
+
+    pub fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        use Activity::{Electable, Empty, Ended, Following, Leading, Waiting};
+        Ok(Self {
+            ballot: Ballot::decode(reader)?,
+            position: Position::decode(reader)?,
+            provenance: Provenance::decode(reader)?,
+            activity: read_variant(reader, &[Leading, Following, Electable, Waiting, Empty, Ended], "activity")?,
+            vote: read_variant(reader, &[Vote::None, Vote::Pending, Vote::Granted], "vote")?,
+            committed_nodes: CommittedNodes::decode_optional(reader)?,
+        })
+    }
+}
+
+/// Reads one byte as an index into `variants`.
+pub(crate) fn read_variant<T: Copy>(reader: &mut Reader, variants: &[T], name: &'static str) -> Result<T, DecodeError> {
+    variants.get(usize::from(reader.read_u8()?)).copied().ok_or(DecodeError::Invalid(name))
+}
