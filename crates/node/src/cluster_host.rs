@@ -1,0 +1,73 @@
+//! The node as its control plane sees it.
+
+use std::net::SocketAddr;
+
+use framelog_cluster::LocalRoom;
+use framelog_protocol::{Creation, Entry, Grant, Member, MemberId, RoomId, RoomSettings};
+use framelog_replication::Replica;
+
+use crate::context::Context;
+use crate::peer_message::PeerMessage;
+use crate::room_table::RoomTable;
+
+pub(crate) struct ClusterHost<'a> {
+    pub context: &'a mut Context,
+    pub rooms: &'a mut RoomTable,
+}
+
+impl framelog_cluster::Host for ClusterHost<'_> {
+    fn send_message(&mut self, peer_address: SocketAddr, message: &[u8]) {
+        self.context.transport.send(self.context.now_us, peer_address, None, PeerMessage::Cluster(message));
+    }
+
+    fn create_room(&mut self, room_id: RoomId, members: [Member; 3], creation: &Creation) {
+        if self.rooms.is_full() || self.rooms.find_index(room_id).is_some() || self.rooms.tombstones.contains_key(&room_id) {
+            return;
+        }
+        let mut payload = Vec::new();
+        Entry::Created(creation.clone()).encode(&mut payload);
+        let (now_us, base_sequence) = (self.context.now_us, self.context.wal.get_open_sequence());
+        match Replica::create(now_us, members, &payload, &mut self.context.get_host(room_id)) {
+            Ok(replica) => self.rooms.insert_room(self.context, room_id, replica, base_sequence),
+            Err(error) => tracing::error!(room = %room_id, %error, "could not create the room's log"),
+        }
+    }
+
+    fn get_room(&self, room_id: RoomId) -> Option<LocalRoom<'_>> {
+        let room = self.rooms.find_room(room_id)?;
+        let replica = room.get_replica();
+        Some(LocalRoom {
+            history: room.get_history()?,
+            replicas: replica.get_members().copied().collect(),
+            leader: replica.get_leader().map(|leader| leader.id),
+        })
+    }
+
+    fn end_room(&mut self, room_id: RoomId) {
+        if let Some(index) = self.rooms.find_index(room_id)
+            && let Some(slot) = self.rooms.get_slot(index)
+        {
+            slot.room.end(&mut self.context.get_host(room_id));
+            self.rooms.mark_pending(index);
+        }
+    }
+
+    fn encode_replay(&self, room_id: RoomId) -> Option<Vec<u8>> {
+        self.rooms.find_room(room_id)?.encode_replay(room_id)
+    }
+
+    fn issue_token(&self, room_id: RoomId, grant: Grant, settings: &RoomSettings, addresses: &[SocketAddr]) -> String {
+        self.context.key_ring.issue_token(room_id, grant, *settings, addresses.iter().copied()).to_string()
+    }
+
+    fn is_suspected(&self, member_id: MemberId) -> bool {
+        self.context.detector.is_suspected(member_id)
+    }
+
+    /// A slow disk or network bars new rooms only while peers are better off. If all are slow, that is the norm.
+    fn can_accept_rooms(&self) -> bool {
+        let Context { now_us, health, detector, .. } = &*self.context;
+        let has_better_peers = || detector.get_peers().filter(|peer| peer.is_available()).count() >= 2;
+        !(health.is_overloaded(*now_us) || health.is_unhealthy(*now_us) && has_better_peers())
+    }
+}

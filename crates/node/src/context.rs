@@ -1,0 +1,138 @@
+//! The services that all rooms of a node share, and their presentation to one room.
+
+use framelog_protocol::{DatagramQueue, KeyRing, Member, MemberId, RoomId};
+use framelog_room::{RoomCounters, TICK_PHASE_COUNT, TrafficClass};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::failure_detector::FailureDetector;
+use crate::health::Health;
+use crate::peer_message::PeerMessage;
+use crate::peer_transport::PeerTransport;
+use crate::token_bucket::TokenBucket;
+use crate::wal_batches::WalBatches;
+use crate::{NodeConfig, NodeCounters};
+
+// Background traffic is limited in proportion to the node's capacity, each kind to about a tenth of its CPU.
+const REPLICA_CATCH_UP_BYTES_PER_ROOM_S: u64 = 50_000;
+const BACKGROUND_DATAGRAMS_PER_ROOM_S: u64 = 50;
+const MIN_BUDGET_ROOM_COUNT: u64 = 100;
+
+pub(crate) struct Context {
+    /// The time of the call in progress.
+    pub now_us: u64,
+    pub key_ring: KeyRing,
+    /// A cryptographic generator: it draws handshake nonces.
+    pub random: StdRng,
+    pub transport: PeerTransport,
+    pub detector: FailureDetector,
+    pub health: Health,
+    pub wal: WalBatches,
+    pub client_datagrams: DatagramQueue,
+    pub counters: NodeCounters,
+    pub room_counters: RoomCounters,
+    replica_catch_up_budget: TokenBucket,
+    client_catch_up_budget: TokenBucket,
+    spectator_budget: TokenBucket,
+}
+
+impl Context {
+    pub fn new(config: &NodeConfig, now_us: u64) -> Self {
+        let mut random = StdRng::from_seed(config.random_seed);
+        let room_count = u64::from(config.cluster.room_capacity).max(MIN_BUDGET_ROOM_COUNT);
+        Self {
+            now_us,
+            key_ring: config.key_ring.clone(),
+            transport: PeerTransport::new(config.local, config.key_ring.clone(), random.random()),
+            random,
+            detector: FailureDetector::default(),
+            health: Health::default(),
+            wal: WalBatches::new(),
+            client_datagrams: DatagramQueue::default(),
+            counters: NodeCounters::default(),
+            room_counters: RoomCounters::default(),
+            replica_catch_up_budget: TokenBucket::new(room_count * REPLICA_CATCH_UP_BYTES_PER_ROOM_S),
+            client_catch_up_budget: TokenBucket::new(room_count * BACKGROUND_DATAGRAMS_PER_ROOM_S),
+            spectator_budget: TokenBucket::new(room_count * BACKGROUND_DATAGRAMS_PER_ROOM_S),
+        }
+    }
+
+    #[inline]
+    pub fn get_local(&self) -> &Member {
+        &self.transport.local
+    }
+
+    #[inline]
+    pub fn get_host(&mut self, room_id: RoomId) -> RoomHost<'_> {
+        RoomHost { context: self, room_id }
+    }
+}
+
+pub(crate) struct RoomHost<'a> {
+    context: &'a mut Context,
+    room_id: RoomId,
+}
+
+impl framelog_replication::Host for RoomHost<'_> {
+    #[inline]
+    fn send(&mut self, to: &Member, bytes: &[u8]) {
+        let message = PeerMessage::Log(self.room_id, bytes);
+        self.context.transport.send(self.context.now_us, to.peer_address, Some(to.id), message);
+    }
+
+    #[inline]
+    fn write_record(&mut self, record: &[u8]) -> u64 {
+        self.context.wal.write_record(self.room_id, record)
+    }
+
+    #[inline]
+    fn get_synced_sequence(&self) -> u64 {
+        self.context.wal.get_synced_sequence()
+    }
+
+    fn is_suspected(&self, member_id: MemberId) -> bool {
+        self.context.detector.is_suspected(member_id)
+    }
+
+    fn take_catch_up_budget(&mut self, byte_count: usize) -> bool {
+        self.context.replica_catch_up_budget.take(self.context.now_us, byte_count as u64)
+    }
+
+    fn get_random(&mut self) -> u64 {
+        self.context.random.random()
+    }
+
+    #[inline]
+    fn get_local(&self) -> &Member {
+        self.context.get_local()
+    }
+}
+
+impl framelog_room::Host for RoomHost<'_> {
+    fn send_room_message(&mut self, to: &Member, bytes: &[u8]) {
+        let message = PeerMessage::Room(self.room_id, bytes);
+        self.context.transport.send(self.context.now_us, to.peer_address, Some(to.id), message);
+    }
+
+    #[inline]
+    fn get_client_datagrams(&mut self) -> &mut DatagramQueue {
+        &mut self.context.client_datagrams
+    }
+
+    fn take_datagram_budget(&mut self, class: TrafficClass) -> bool {
+        let budget = match class {
+            TrafficClass::CatchUp => &mut self.context.client_catch_up_budget,
+            TrafficClass::Spectator => &mut self.context.spectator_budget,
+        };
+        budget.take(self.context.now_us, 1)
+    }
+
+    fn get_tick_phase(&self, members: &[Member]) -> u32 {
+        framelog_cluster::get_tick_phase(members, TICK_PHASE_COUNT)
+    }
+
+    #[inline]
+    fn get_counters(&mut self) -> &mut RoomCounters {
+        &mut self.context.room_counters
+    }
+}

@@ -1,0 +1,163 @@
+//! Liveness per peer, shared by all rooms. It only starts elections; no safety property depends on it.
+//!
+//! A peer is live while its heartbeats echo ours, so a link that works in one direction fails on both sides.
+//! A restarted peer is a new member: its old boot id falls silent and stays suspected.
+
+use framelog_protocol::{Member, MemberId};
+use rustc_hash::FxHashMap;
+
+use crate::NodeCounters;
+use crate::peer_message::{Condition, Heartbeat};
+use crate::peer_transport::PeerTransport;
+
+const MIN_SUSPICION_TIMEOUT_US: u64 = 50_000;
+/// With a tick and an election, this keeps a failover under 300 ms even after false alarms.
+const MAX_SUSPICION_TIMEOUT_US: u64 = 150_000;
+/// A peer that is heard again after less silence than this was suspected in error.
+const FALSE_ALARM_SILENCE_US: u64 = 300_000;
+/// A raised timeout falls by one microsecond in this many.
+const TIMEOUT_DECAY_DIVISOR: u64 = 500;
+/// The time that a newly monitored peer gets to start its echoes.
+const FIRST_CONTACT_GRACE_US: u64 = 100_000;
+/// How long heartbeats continue after a room last named the peer, or the peer last asked for them.
+const INTEREST_TIMEOUT_US: u64 = 3_000_000;
+
+#[derive(Debug)]
+pub(crate) struct Peer {
+    member: Member,
+    /// When a heartbeat last showed that the link works both ways, moved forward by this node's own stalls.
+    last_live_us: u64,
+    timeout_us: u64,
+    pub suspected_since_us: Option<u64>,
+    pub condition: Condition,
+    /// Since when `condition` is not fit.
+    pub unfit_since_us: Option<u64>,
+    pub round_trip_us: u64,
+    monitored_until_us: u64,
+    requested_until_us: u64,
+}
+
+impl Peer {
+    pub fn is_available(&self) -> bool {
+        self.suspected_since_us.is_none() && self.condition.is_fit()
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct FailureDetector {
+    peers: FxHashMap<MemberId, Peer>,
+    /// The peers whose suspicion began or ended, until the node has told their rooms.
+    pub changed_peers: Vec<MemberId>,
+    next_deadline_us: Option<u64>,
+    last_advance_us: u64,
+}
+
+impl FailureDetector {
+    fn get_or_insert_peer(&mut self, now_us: u64, member: &Member) -> &mut Peer {
+        self.peers.entry(member.id).or_insert_with(|| {
+            self.next_deadline_us = Some(now_us);
+            Peer {
+                member: *member,
+                last_live_us: now_us + FIRST_CONTACT_GRACE_US,
+                timeout_us: MIN_SUSPICION_TIMEOUT_US,
+                suspected_since_us: None,
+                condition: Condition::default(),
+                unfit_since_us: None,
+                round_trip_us: 0,
+                monitored_until_us: 0,
+                requested_until_us: 0,
+            }
+        })
+    }
+
+    /// Monitors `member` for the next few seconds.
+    pub fn monitor(&mut self, now_us: u64, member: &Member) {
+        self.get_or_insert_peer(now_us, member).monitored_until_us = now_us + INTEREST_TIMEOUT_US;
+    }
+
+    pub fn get_peer(&self, member_id: MemberId) -> Option<&Peer> {
+        self.peers.get(&member_id)
+    }
+
+    pub fn get_peers(&self) -> impl Iterator<Item = &Peer> + Clone {
+        self.peers.values()
+    }
+
+    pub fn is_suspected(&self, member_id: MemberId) -> bool {
+        self.get_peer(member_id).is_some_and(|peer| peer.suspected_since_us.is_some())
+    }
+
+    #[inline]
+    pub fn handle_heartbeat(&mut self, now_us: u64, local: &Member, heartbeat: &Heartbeat, counters: &mut NodeCounters) {
+        let sender = &heartbeat.sender;
+        if heartbeat.is_monitoring {
+            self.get_or_insert_peer(now_us, sender).requested_until_us = now_us + INTEREST_TIMEOUT_US;
+        }
+        let Some(peer) = self.peers.get_mut(&sender.id) else { return };
+        peer.condition = heartbeat.condition;
+        peer.unfit_since_us = if heartbeat.condition.is_fit() { None } else { peer.unfit_since_us.or(Some(now_us)) };
+        let Some(echo) = heartbeat.echo.filter(|echo| echo.boot_id == local.id.boot_id) else { return };
+        let round_trip_us = ((now_us as u32).wrapping_sub(echo.clock_us) as i32).clamp(0, 1_000_000) as u64;
+        // It rises slowly and falls at once, so that only a lasting delay shows, and no stall of this node.
+        peer.round_trip_us = round_trip_us.min(peer.round_trip_us + 200);
+        if peer.suspected_since_us.take().is_some() {
+            let silence_us = now_us.saturating_sub(peer.last_live_us);
+            tracing::info!(peer = %sender.id.node_id, silence_ms = silence_us / 1000, "a suspected peer is live again");
+            if silence_us < FALSE_ALARM_SILENCE_US {
+                peer.timeout_us = (peer.timeout_us * 3 / 2).min(MAX_SUSPICION_TIMEOUT_US);
+                counters.false_suspicion_total += 1;
+            }
+            self.changed_peers.push(sender.id);
+        }
+        peer.last_live_us = now_us;
+    }
+
+    /// Discounts a time in which this node did not run, and so could neither hear nor be echoed.
+    pub fn handle_local_stall(&mut self, now_us: u64, stall_us: u64) {
+        for peer in self.peers.values_mut().filter(|peer| peer.suspected_since_us.is_none()) {
+            peer.last_live_us = (peer.last_live_us + stall_us).min(now_us).max(peer.last_live_us);
+        }
+    }
+
+    /// Sends the heartbeats that are due, and suspects the peers that are overdue.
+    #[inline]
+    pub fn advance(&mut self, now_us: u64, transport: &mut PeerTransport, counters: &mut NodeCounters) {
+        if self.next_deadline_us.take_if(|deadline_us| now_us >= *deadline_us).is_none() {
+            return;
+        }
+        let decay_us = (now_us - std::mem::replace(&mut self.last_advance_us, now_us)) / TIMEOUT_DECAY_DIVISOR;
+        self.peers.retain(|_, peer| {
+            let is_needed = now_us < peer.monitored_until_us.max(peer.requested_until_us);
+            if now_us >= peer.monitored_until_us {
+                transport.stop_monitoring(peer.member.peer_address);
+            }
+            is_needed
+        });
+        let mut deadline_us = u64::MAX;
+        // Two boots of one node share an address, so the monitored peers go last and decide the link's flag.
+        for is_monitored in [false, true] {
+            for peer in self.peers.values_mut().filter(|peer| (now_us < peer.monitored_until_us) == is_monitored) {
+                deadline_us = deadline_us.min(transport.send_heartbeat(now_us, peer.member.peer_address, is_monitored));
+                peer.timeout_us = peer.timeout_us.saturating_sub(decay_us).max(MIN_SUSPICION_TIMEOUT_US);
+                if peer.suspected_since_us.is_some() {
+                    continue;
+                }
+                if now_us < peer.last_live_us + peer.timeout_us {
+                    deadline_us = deadline_us.min(peer.last_live_us + peer.timeout_us);
+                } else {
+                    peer.suspected_since_us = Some(now_us);
+                    self.changed_peers.push(peer.member.id);
+                    if is_monitored {
+                        tracing::warn!(peer = %peer.member.id.node_id, timeout_ms = peer.timeout_us / 1000, "suspecting a silent peer");
+                        counters.suspicion_total += 1;
+                    }
+                }
+            }
+        }
+        self.next_deadline_us = (deadline_us != u64::MAX).then_some(deadline_us);
+    }
+
+    pub fn get_next_deadline_us(&self) -> u64 {
+        self.next_deadline_us.unwrap_or(u64::MAX)
+    }
+}

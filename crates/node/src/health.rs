@@ -1,0 +1,82 @@
+//! A node's diagnosis of itself. An unhealthy node hands its rooms to healthy peers, before it has to be suspected.
+
+use crate::failure_detector::FailureDetector;
+
+/// Lateness beyond this is a stall; less is ordinary scheduling and batching.
+const STALL_THRESHOLD_US: u64 = 15_000;
+const WINDOW_US: u64 = 500_000;
+/// A window is bad if this much of it was stalled, or spent in slow syncs.
+const BAD_DURATION_US: u64 = WINDOW_US / 4;
+const SLOW_SYNC_US: u64 = 40_000;
+const SLOW_ROUND_TRIP_US: u64 = 30_000;
+/// This many consecutive bad windows make a node unhealthy, so that one pause does not.
+const BAD_WINDOW_LIMIT: u32 = 3;
+/// A node stays unhealthy this long after its last bad window, so that rooms do not oscillate.
+const RECOVERY_DELAY_US: u64 = 5_000_000;
+
+#[derive(Debug, Default)]
+struct Symptom {
+    bad_window_count: u32,
+    present_until_us: u64,
+}
+
+impl Symptom {
+    fn add_window(&mut self, now_us: u64, is_bad: bool) {
+        self.bad_window_count = if is_bad { self.bad_window_count + 1 } else { 0 };
+        if self.bad_window_count >= BAD_WINDOW_LIMIT {
+            self.present_until_us = now_us + RECOVERY_DELAY_US;
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Health {
+    window_end_us: u64,
+    stalled_us: u64,
+    slow_sync_us: u64,
+    /// When the batch that is being written was handed to the disk.
+    sync_start_us: Option<u64>,
+    stalls: Symptom,
+    slow_io: Symptom,
+}
+
+impl Health {
+    /// Notes that the node runs `lateness_us` after its deadline, and returns the part that is a stall.
+    #[inline]
+    pub fn add_lateness(&mut self, lateness_us: u64) -> u64 {
+        let stall_us = lateness_us.saturating_sub(STALL_THRESHOLD_US);
+        self.stalled_us += stall_us;
+        stall_us
+    }
+
+    pub fn start_sync(&mut self, now_us: u64) {
+        self.sync_start_us.get_or_insert(now_us);
+    }
+
+    pub fn finish_sync(&mut self, now_us: u64) {
+        let duration_us = self.sync_start_us.take().map_or(0, |start_us| now_us.saturating_sub(start_us));
+        self.slow_sync_us += if duration_us > SLOW_SYNC_US { duration_us } else { 0 };
+    }
+
+    pub fn advance(&mut self, now_us: u64, detector: &FailureDetector) {
+        if now_us < self.window_end_us {
+            return;
+        }
+        self.window_end_us = now_us + WINDOW_US;
+        let is_sync_stuck = self.sync_start_us.is_some_and(|start_us| now_us > start_us + BAD_DURATION_US);
+        let has_slow_disk = std::mem::take(&mut self.slow_sync_us) > BAD_DURATION_US || is_sync_stuck;
+        // One slow link may be the peer's fault; all of them are this node's.
+        let mut live_peers = detector.get_peers().filter(|peer| peer.suspected_since_us.is_none());
+        let has_slow_links = live_peers.clone().count() >= 2 && live_peers.all(|peer| peer.round_trip_us > SLOW_ROUND_TRIP_US);
+        self.slow_io.add_window(now_us, has_slow_disk || has_slow_links);
+        self.stalls.add_window(now_us, std::mem::take(&mut self.stalled_us) > BAD_DURATION_US);
+    }
+
+    pub fn is_overloaded(&self, now_us: u64) -> bool {
+        now_us < self.stalls.present_until_us
+    }
+
+    pub fn is_unhealthy(&self, now_us: u64) -> bool {
+        self.is_overloaded(now_us) || now_us < self.slow_io.present_until_us
+    }
+}

@@ -1,0 +1,17 @@
+//! The state machine of one server thread: its rooms, its links to peers, its WAL batches and its part in the
+//! cluster. No I/O: the server and the simulator both drive it through `handle_*` and `poll_*`.
+
+mod cluster_host;
+mod context;
+mod failure_detector;
+mod health;
+mod metrics;
+mod node;
+mod peer_message;
+mod peer_transport;
+mod room_table;
+mod token_bucket;
+mod wal_batches;
+
+pub use metrics::{NodeCounters, NodeMetrics};
+pub use node::{Node, NodeConfig};

@@ -1,0 +1,45 @@
+//! What a node reports about itself.
+
+use framelog_cluster::ClusterMetrics;
+use framelog_room::RoomCounters;
+
+/// Totals since the node started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct NodeCounters {
+    pub rejected_client_datagram_total: u64,
+    pub rejected_peer_datagram_total: u64,
+    /// Peer datagrams of another wire version or with an unknown cluster secret.
+    pub incompatible_peer_datagram_total: u64,
+    pub suspicion_total: u64,
+    /// Suspicions of a peer that was heard again shortly afterwards.
+    pub false_suspicion_total: u64,
+    pub replacement_total: u64,
+    pub leadership_transfer_total: u64,
+    /// Replicas that were given up after a long time without a leader.
+    pub abandoned_replica_total: u64,
+    pub wal_byte_total: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct NodeMetrics {
+    /// Rooms that have not ended and that this node leads.
+    pub led_room_count: usize,
+    /// Replicas of rooms that have not ended, the led ones included.
+    pub live_replica_count: usize,
+    /// Replicas of rooms that have not ended and that know no leader.
+    pub leaderless_room_count: usize,
+    /// Led rooms with a suspected voter.
+    pub under_replicated_room_count: usize,
+    pub ended_room_count: usize,
+    pub tombstone_count: usize,
+    pub connection_count: usize,
+    pub log_byte_count: usize,
+    pub monitored_peer_count: usize,
+    pub suspected_peer_count: usize,
+    /// The node stalls, or its disk or its links are slow.
+    pub is_unhealthy: bool,
+    pub is_draining: bool,
+    pub counters: NodeCounters,
+    pub room_counters: RoomCounters,
+    pub cluster: ClusterMetrics,
+}

@@ -1,0 +1,262 @@
+//! The node's interface to its driver, and the order of its work within one turn.
+
+mod client_input;
+mod maintenance;
+mod peer_input;
+mod repair;
+
+use framelog_cluster::{ApiRequest, ApiResponse, Cluster, ClusterConfig};
+use framelog_protocol::{DatagramQueue, DecodeError, KeyRing, Member, RoomId};
+use framelog_replication::{Replica, Restored, Restorer};
+use framelog_room::Room;
+use rand::Rng;
+use rustc_hash::FxHashMap;
+
+use self::client_input::RoomLocations;
+use self::maintenance::Maintenance;
+use self::repair::Repair;
+use crate::NodeMetrics;
+use crate::cluster_host::ClusterHost;
+use crate::context::Context;
+use crate::room_table::{RoomTable, SlotIndex};
+
+#[derive(Clone, Debug)]
+pub struct NodeConfig {
+    /// This node, with a boot id that is new for every start.
+    pub local: Member,
+    pub key_ring: KeyRing,
+    /// The seed of all nonces and ids. Outside a simulation it must come from the operating system.
+    pub random_seed: [u8; 32],
+    pub cluster: ClusterConfig,
+}
+
+/// One server thread. `now_us` is monotonic in every call.
+///
+/// In each turn a driver hands over peer datagrams, completed syncs and client datagrams, calls [`Node::advance`],
+/// sends both datagram queues, and passes a WAL batch to the disk if that is idle.
+pub struct Node {
+    context: Context,
+    rooms: RoomTable,
+    cluster: Cluster,
+    /// The rooms in the WAL, each with its first batch, until the first call after [`Node::restore_batch`].
+    restorers: FxHashMap<RoomId, (u64, Restorer)>,
+    locations: RoomLocations,
+    repair: Repair,
+    maintenance: Maintenance,
+    /// The deadline that the previous `advance` left, against which stalls are measured.
+    expected_advance_us: u64,
+}
+
+impl Node {
+    pub fn new(config: NodeConfig, now_us: u64) -> Self {
+        let mut context = Context::new(&config, now_us);
+        Self {
+            cluster: Cluster::new(config.cluster, config.local, context.random.random(), now_us),
+            context,
+            rooms: RoomTable::default(),
+            restorers: FxHashMap::default(),
+            locations: RoomLocations::default(),
+            repair: Repair::default(),
+            maintenance: Maintenance::default(),
+            expected_advance_us: u64::MAX,
+        }
+    }
+
+    /// Reads one durable WAL batch. All of them are given in order, before any other call.
+    pub fn restore_batch(&mut self, sequence: u64, bytes: &[u8]) -> Result<(), DecodeError> {
+        self.context.wal.restore_batch(sequence, bytes, |room_id, record| {
+            self.restorers.entry(room_id).or_insert_with(|| (sequence, Restorer::default())).1.apply_record(record)
+        })
+    }
+
+    #[inline]
+    fn begin_call(&mut self, now_us: u64) {
+        self.context.now_us = now_us;
+        if !self.restorers.is_empty() {
+            self.finish_restore();
+        }
+    }
+
+    #[cold]
+    fn finish_restore(&mut self) {
+        let Self { context, rooms, .. } = self;
+        for (room_id, (base_sequence, restorer)) in std::mem::take(&mut self.restorers) {
+            match restorer.finish(context.now_us) {
+                Some(Restored::Replica(replica)) => rooms.insert_room(context, room_id, *replica, base_sequence),
+                Some(Restored::Tombstone(tombstone)) => rooms.insert_tombstone(context, room_id, tombstone, base_sequence),
+                None => {}
+            }
+        }
+    }
+
+    /// Notes that all batches up to `sequence` are durable.
+    pub fn handle_wal_synced(&mut self, now_us: u64, sequence: u64) {
+        self.begin_call(now_us);
+        self.context.wal.handle_synced(sequence);
+        self.context.health.finish_sync(now_us);
+        self.rooms.handle_wal_synced();
+    }
+
+    pub fn handle_api_request(&mut self, now_us: u64, request_id: u64, request: ApiRequest) {
+        self.begin_call(now_us);
+        let (cluster, mut host) = self.split_cluster();
+        cluster.handle_api_request(now_us, &mut host, request_id, request);
+    }
+
+    pub fn poll_api_response(&mut self) -> Option<(u64, ApiResponse)> {
+        self.cluster.poll_api_response()
+    }
+
+    /// Runs due timers and everything that the handlers have made pending.
+    pub fn advance(&mut self, now_us: u64) {
+        self.begin_call(now_us);
+        let context = &mut self.context;
+        let stall_us = context.health.add_lateness(now_us.saturating_sub(self.expected_advance_us));
+        if stall_us > 0 {
+            context.detector.handle_local_stall(now_us, stall_us);
+        }
+        context.detector.advance(now_us, &mut context.transport, &mut context.counters);
+        self.notify_liveness_changes();
+        self.rooms.fire_timers(now_us);
+        self.run_maintenance();
+        // Each can make work for the other: a creation adds a room, and a commit answers a request.
+        loop {
+            while let Some(index) = self.rooms.advance_next_room(&mut self.context) {
+                self.report_room_change(index);
+            }
+            let (cluster, mut host) = self.split_cluster();
+            cluster.advance(now_us, &mut host);
+            if self.rooms.get_next_deadline_us() > now_us {
+                break;
+            }
+        }
+        self.locations.collect(now_us, &mut self.cluster);
+        let context = &mut self.context;
+        context.detector.advance(now_us, &mut context.transport, &mut context.counters);
+        context.transport.flush();
+        self.expected_advance_us = self.get_next_deadline_us();
+    }
+
+    /// Returns when [`Node::advance`] must run next if nothing arrives. It is later than the latest call.
+    pub fn get_next_deadline_us(&self) -> u64 {
+        let deadlines_us = [
+            self.rooms.get_next_deadline_us(),
+            self.context.detector.get_next_deadline_us(),
+            self.cluster.get_next_deadline_us(),
+            self.maintenance.get_next_deadline_us(),
+        ];
+        deadlines_us.into_iter().fold(u64::MAX, u64::min).max(self.context.now_us + 1)
+    }
+
+    fn notify_liveness_changes(&mut self) {
+        let (now_us, changed_peers) = (self.context.now_us, std::mem::take(&mut self.context.detector.changed_peers));
+        if changed_peers.is_empty() {
+            return;
+        }
+        for index in 0..self.rooms.get_index_limit() {
+            if let Some(slot) = self.rooms.get_slot(index)
+                && slot.room.get_replica().get_contacts().any(|member| changed_peers.contains(&member.id))
+            {
+                let host = &mut self.context.get_host(slot.room_id);
+                slot.room.update_replica(now_us, host, |replica, host| replica.handle_liveness_change(now_us, host));
+                self.rooms.mark_pending(index);
+            }
+        }
+    }
+
+    #[inline]
+    fn report_room_change(&mut self, index: SlotIndex) {
+        let Some(slot) = self.rooms.get_slot(index) else { return };
+        let status_version = Some(slot.room.get_status_version());
+        if slot.reported_status_version != status_version {
+            slot.reported_status_version = status_version;
+            self.cluster.mark_room_changed(slot.room_id);
+            monitor_contacts(&mut self.context, slot.room.get_replica());
+            if slot.room.get_replica().is_removed() {
+                self.rooms.retire(&mut self.context, index);
+            }
+        }
+    }
+
+    fn split_cluster(&mut self) -> (&mut Cluster, ClusterHost<'_>) {
+        (&mut self.cluster, ClusterHost { context: &mut self.context, rooms: &mut self.rooms })
+    }
+
+    /// Returns the datagrams for the client socket. The driver sends and clears them.
+    pub fn get_client_datagrams(&mut self) -> &mut DatagramQueue {
+        &mut self.context.client_datagrams
+    }
+
+    /// Returns the datagrams for the peer socket. The driver sends and clears them.
+    pub fn get_peer_datagrams(&mut self) -> &mut DatagramQueue {
+        &mut self.context.transport.datagrams
+    }
+
+    /// Moves the open WAL batch into `buffer` and returns its sequence. Call it only while the disk is idle, so that
+    /// everything written during one sync shares the next.
+    pub fn poll_wal_batch(&mut self, buffer: &mut Vec<u8>) -> Option<u64> {
+        let context = &mut self.context;
+        context.wal.poll_batch(buffer).inspect(|_| context.health.start_sync(context.now_us))
+    }
+
+    /// Returns the sequence below which WAL batches may be deleted.
+    pub fn get_wal_release_sequence(&self) -> u64 {
+        self.context.wal.get_release_sequence()
+    }
+
+    /// Returns whether the disk has fallen so far behind that the process must exit.
+    pub fn has_failed(&self) -> bool {
+        self.context.wal.has_failed()
+    }
+
+    /// Returns the control plane, for its archive requests and readiness.
+    pub fn get_cluster(&mut self) -> &mut Cluster {
+        &mut self.cluster
+    }
+
+    pub fn get_rooms(&self) -> impl Iterator<Item = (RoomId, &Room)> {
+        self.rooms.iter().map(|slot| (slot.room_id, &slot.room))
+    }
+
+    pub fn get_room(&self, room_id: RoomId) -> Option<&Room> {
+        self.rooms.find_room(room_id)
+    }
+
+    /// Walks all rooms, so it is meant for a scrape and not for every turn.
+    pub fn get_metrics(&self) -> NodeMetrics {
+        let Context { detector, transport, wal, counters, room_counters, .. } = &self.context;
+        let mut metrics = NodeMetrics {
+            tombstone_count: self.rooms.tombstones.len(),
+            monitored_peer_count: detector.get_peers().count(),
+            suspected_peer_count: detector.get_peers().filter(|peer| peer.suspected_since_us.is_some()).count(),
+            is_unhealthy: transport.condition.is_unhealthy,
+            is_draining: transport.condition.is_draining,
+            counters: crate::NodeCounters { wal_byte_total: wal.byte_total, ..*counters },
+            room_counters: *room_counters,
+            cluster: self.cluster.get_metrics(),
+            ..NodeMetrics::default()
+        };
+        for (_, room) in self.get_rooms() {
+            let replica = room.get_replica();
+            metrics.connection_count += room.get_connection_count();
+            metrics.log_byte_count += replica.get_log().get_byte_count();
+            if room.get_ended_us().is_some() {
+                metrics.ended_room_count += 1;
+                continue;
+            }
+            let has_suspected_voter = || replica.get_members().any(|member| detector.is_suspected(member.id));
+            metrics.live_replica_count += 1;
+            metrics.led_room_count += usize::from(replica.is_leader());
+            metrics.leaderless_room_count += usize::from(replica.get_leader().is_none());
+            metrics.under_replicated_room_count += usize::from(replica.is_leader() && has_suspected_voter());
+        }
+        metrics
+    }
+}
+
+fn monitor_contacts(context: &mut Context, replica: &Replica) {
+    let local_id = context.get_local().id;
+    for member in replica.get_contacts().filter(|member| member.id != local_id) {
+        context.detector.monitor(context.now_us, member);
+    }
+}

@@ -1,0 +1,87 @@
+//! Datagrams from the client socket.
+
+use std::net::SocketAddr;
+
+use framelog_cluster::Cluster;
+use framelog_protocol::{
+    AddressList, ConnectionId, DecodeError, Hello, HelloReply, OpenError, PacketKind, Refusal, RoomId,
+    encode_version_mismatch,
+};
+use framelog_room::CONNECTION_SERIAL_BITS;
+use rand::Rng;
+use rustc_hash::FxHashMap;
+
+use super::Node;
+
+const LOCATION_LIFETIME_US: u64 = 2_000_000;
+const MAX_LOCATION_COUNT: usize = 8192;
+
+/// Where rooms are that clients asked this node for, each with its expiry. A client's retry finds the answer here.
+#[derive(Debug, Default)]
+pub(super) struct RoomLocations(FxHashMap<RoomId, (AddressList, u64)>);
+
+impl RoomLocations {
+    #[inline]
+    pub fn collect(&mut self, now_us: u64, cluster: &mut Cluster) {
+        while let Some((room_id, addresses)) = cluster.poll_room_location() {
+            if self.0.len() < MAX_LOCATION_COUNT {
+                self.0.insert(room_id, (addresses.into_iter().collect(), now_us + LOCATION_LIFETIME_US));
+            }
+        }
+    }
+
+    pub fn remove_expired(&mut self, now_us: u64) {
+        self.0.retain(|_, (_, expiry_us)| now_us < *expiry_us);
+    }
+}
+
+impl Node {
+    /// Takes in a datagram from the client socket, which it may decrypt in place.
+    #[inline]
+    pub fn handle_client_datagram(&mut self, now_us: u64, source: SocketAddr, datagram: &mut [u8]) {
+        self.begin_call(now_us);
+        let result = match PacketKind::from_datagram(datagram) {
+            Some(PacketKind::Hello) => self.handle_hello(now_us, source, datagram),
+            _ => self.handle_upstream(now_us, source, datagram),
+        };
+        self.context.counters.rejected_client_datagram_total += u64::from(result.is_err());
+    }
+
+    #[inline]
+    fn handle_upstream(&mut self, now_us: u64, source: SocketAddr, datagram: &mut [u8]) -> Result<(), OpenError> {
+        let connection_id = ConnectionId::from_datagram(datagram)?;
+        let index = connection_id.0 >> CONNECTION_SERIAL_BITS;
+        let slot = self.rooms.get_slot(index).ok_or(OpenError::UnknownKey)?;
+        if slot.room.handle_upstream(now_us, source, connection_id, datagram, &mut self.context.get_host(slot.room_id))? {
+            self.rooms.mark_pending(index);
+        }
+        Ok(())
+    }
+
+    fn handle_hello(&mut self, now_us: u64, source: SocketAddr, datagram: &[u8]) -> Result<(), OpenError> {
+        let hello = Hello::open(&self.context.key_ring, datagram).inspect_err(|error| {
+            if matches!(error, OpenError::Malformed(DecodeError::UnsupportedVersion { .. })) {
+                self.context.client_datagrams.push(source, &encode_version_mismatch());
+            }
+        })?;
+        let room_id = hello.room_id;
+        if let Some(index) = self.rooms.find_index(room_id)
+            && let Some(slot) = self.rooms.get_slot(index)
+        {
+            let id_prefix = index << CONNECTION_SERIAL_BITS;
+            slot.room.handle_hello(now_us, source, &hello, id_prefix, &mut self.context.get_host(room_id));
+            return Ok(());
+        }
+        let reply = if self.rooms.tombstones.get(&room_id).is_some_and(|slot| slot.tombstone.is_ended()) {
+            HelloReply::Refused(Refusal::RoomEnded)
+        } else if let Some((addresses, _)) = self.locations.0.get(&room_id) {
+            HelloReply::Redirect(addresses.clone())
+        } else {
+            self.cluster.locate_room(room_id);
+            HelloReply::Redirect(AddressList::default())
+        };
+        let server_nonce = self.context.random.random();
+        self.context.client_datagrams.push_with(source, |buffer| hello.seal_reply(&server_nonce, &reply, buffer));
+        Ok(())
+    }
+}

@@ -1,0 +1,128 @@
+//! Periodic work, spread over many turns: expiry of connections, rooms and tombstones, and WAL reclamation.
+
+use framelog_protocol::RoomId;
+
+use super::{Node, monitor_contacts};
+use crate::room_table::SlotIndex;
+
+const STEP_INTERVAL_US: u64 = 20_000;
+/// Every room is visited once in this many steps, which is once a second.
+const STEPS_PER_CYCLE: u32 = 50;
+/// How long an ended room keeps serving its players.
+const ENDED_ROOM_LIFETIME_US: u64 = 60_000_000;
+/// Delayed spectators keep an ended room for at most this long.
+const MAX_ENDED_ROOM_LIFETIME_US: u64 = 3_600_000_000;
+/// A replica without a leader is given up after this long. Its players have ended the match well before.
+const LEADERLESS_LIFETIME_US: u64 = 900_000_000;
+/// The room state that one step writes again, and the WAL backlog above which it writes none.
+const REWRITE_STEP_BYTES: usize = 128 << 10;
+/// The size in the WAL of a tombstone, or of a replica beside its entries.
+const FIXED_STATE_BYTES: u64 = 256;
+
+#[derive(Debug, Default)]
+pub(super) struct Maintenance {
+    next_step_us: u64,
+    step_index: u32,
+    /// The size of all rooms' state, as of the previous cycle.
+    state_bytes: Option<u64>,
+    /// The same for the rooms visited so far in this cycle.
+    visited_state_bytes: u64,
+}
+
+impl Maintenance {
+    pub fn get_next_deadline_us(&self) -> u64 {
+        self.next_step_us
+    }
+}
+
+impl Node {
+    #[inline]
+    pub(super) fn run_maintenance(&mut self) {
+        let now_us = self.context.now_us;
+        if now_us < self.maintenance.next_step_us {
+            return;
+        }
+        self.maintenance.next_step_us = now_us + STEP_INTERVAL_US;
+        for index in (self.maintenance.step_index..self.rooms.get_index_limit()).step_by(STEPS_PER_CYCLE as usize) {
+            self.maintain_room(index);
+        }
+        self.maintenance.step_index = (self.maintenance.step_index + 1) % STEPS_PER_CYCLE;
+        if self.maintenance.step_index == 0 {
+            self.finish_cycle();
+        }
+        self.update_condition();
+        self.repair_rooms();
+        self.reclaim_wal();
+    }
+
+    fn maintain_room(&mut self, index: SlotIndex) {
+        let now_us = self.context.now_us;
+        let Some(slot) = self.rooms.get_slot(index) else { return };
+        let room = &mut slot.room;
+        room.remove_idle_connections(now_us);
+        monitor_contacts(&mut self.context, room.get_replica());
+        self.maintenance.visited_state_bytes += room.get_replica().get_log().get_byte_count() as u64 + FIXED_STATE_BYTES;
+        let lifetime_us = if room.has_active_spectators() { MAX_ENDED_ROOM_LIFETIME_US } else { ENDED_ROOM_LIFETIME_US };
+        let is_abandoned = room.get_leaderless_since_us().is_some_and(|since_us| now_us > since_us + LEADERLESS_LIFETIME_US);
+        if room.get_ended_us().map_or(is_abandoned, |ended_us| now_us > ended_us + lifetime_us) {
+            if room.get_ended_us().is_none() {
+                tracing::warn!(room = %slot.room_id, "giving up a replica that has had no leader for 15 minutes");
+                self.context.counters.abandoned_replica_total += 1;
+            }
+            self.cluster.mark_room_changed(slot.room_id);
+            self.rooms.retire(&mut self.context, index);
+        }
+    }
+
+    fn finish_cycle(&mut self) {
+        let context = &mut self.context;
+        self.rooms.tombstones.retain(|room_id, slot| {
+            let is_expired = context.now_us >= slot.expiry_us;
+            if is_expired {
+                context.wal.move_base(*room_id, Some(slot.wal_base_sequence), None);
+            }
+            !is_expired
+        });
+        context.transport.remove_idle_links(context.now_us);
+        self.locations.remove_expired(context.now_us);
+        let tombstone_bytes = self.rooms.tombstones.len() as u64 * FIXED_STATE_BYTES;
+        self.maintenance.state_bytes = Some(std::mem::take(&mut self.maintenance.visited_state_bytes) + tombstone_bytes);
+    }
+
+    fn update_condition(&mut self) {
+        let context = &mut self.context;
+        context.health.advance(context.now_us, &context.detector);
+        let is_unhealthy = context.health.is_unhealthy(context.now_us);
+        if std::mem::replace(&mut context.transport.condition.is_unhealthy, is_unhealthy) != is_unhealthy {
+            let is_overloaded = context.health.is_overloaded(context.now_us);
+            tracing::warn!(is_unhealthy, is_overloaded, "this node's health changed");
+        }
+    }
+
+    fn reclaim_wal(&mut self) {
+        while let Some(budget_bytes) = REWRITE_STEP_BYTES.checked_sub(self.context.wal.get_backlog_bytes())
+            && let Some(state_bytes) = self.maintenance.state_bytes
+            && let Some(room_id) = self.context.wal.find_room_to_rewrite(state_bytes)
+            && self.rewrite_room(room_id, budget_bytes)
+        {}
+        self.context.wal.advance_release();
+    }
+
+    /// Writes about `budget_bytes` of a room's state again. Returns whether that completed it and moved its base.
+    fn rewrite_room(&mut self, room_id: RoomId, budget_bytes: usize) -> bool {
+        let now_us = self.context.now_us;
+        let host = &mut self.context.get_host(room_id);
+        let (base_sequence, new_sequence) = if let Some(slot) = self.rooms.tombstones.get_mut(&room_id) {
+            (&mut slot.wal_base_sequence, Some(slot.tombstone.write_snapshot(host)))
+        } else {
+            let slot = self.rooms.find_index(room_id).and_then(|index| self.rooms.get_slot(index));
+            let slot = slot.expect("every WAL base belongs to a room or a tombstone");
+            let new_sequence = slot.room.update_replica(now_us, host, |replica, host| replica.write_snapshot(budget_bytes, host));
+            (&mut slot.wal_base_sequence, new_sequence)
+        };
+        let Some(new_sequence) = new_sequence else { return false };
+        let old_sequence = std::mem::replace(base_sequence, new_sequence);
+        self.context.wal.move_base(room_id, Some(old_sequence), Some(new_sequence));
+        new_sequence > old_sequence
+    }
+}

@@ -1,0 +1,87 @@
+//! Datagrams from the peer socket.
+
+use std::net::SocketAddr;
+
+use framelog_protocol::{DecodeError, Member, MemberId, OpenError, Reader, RoomId};
+use framelog_replication::{Envelope, Replica};
+
+use super::Node;
+use crate::peer_message::PeerMessage;
+
+impl Node {
+    /// Takes in a datagram from the peer socket, which it decrypts in place.
+    pub fn handle_peer_datagram(&mut self, now_us: u64, source: SocketAddr, datagram: &mut [u8]) {
+        self.begin_call(now_us);
+        let Err(error) = self.handle_peer_messages(now_us, datagram) else { return };
+        let counters = &mut self.context.counters;
+        counters.rejected_peer_datagram_total += 1;
+        if matches!(error, OpenError::UnknownKey | OpenError::Malformed(DecodeError::UnsupportedVersion { .. })) {
+            counters.incompatible_peer_datagram_total += 1;
+            if counters.incompatible_peer_datagram_total.is_power_of_two() {
+                tracing::warn!(%source, %error, total = counters.incompatible_peer_datagram_total, "discarding a peer's datagram");
+            }
+        }
+    }
+
+    fn handle_peer_messages(&mut self, now_us: u64, datagram: &mut [u8]) -> Result<(), OpenError> {
+        let (link_id, mut sender, plaintext) = self.context.transport.open(now_us, datagram)?;
+        let local = *self.context.get_local();
+        let mut reader = Reader::new(plaintext);
+        let mut target: Option<MemberId> = None;
+        while !reader.is_empty() {
+            match (PeerMessage::decode(&mut reader)?, &sender, target) {
+                (PeerMessage::Heartbeat(heartbeat), ..) => {
+                    let context = &mut self.context;
+                    context.transport.handle_heartbeat(now_us, &link_id, &heartbeat);
+                    context.detector.handle_heartbeat(now_us, &local, &heartbeat, &mut context.counters);
+                    sender = Some(heartbeat.sender);
+                    self.notify_liveness_changes();
+                }
+                // An address may have passed to another node, which must not answer for this one.
+                (PeerMessage::Target(member_id), ..) => target = (member_id.node_id == local.id.node_id).then_some(member_id),
+                (PeerMessage::Log(room_id, bytes), Some(sender), Some(target)) => {
+                    self.handle_log_message(now_us, room_id, Envelope { sender, is_for_this_boot: target == local.id, bytes });
+                }
+                (PeerMessage::Room(room_id, bytes), Some(sender), Some(_)) => self.handle_room_message(now_us, room_id, sender, bytes)?,
+                (PeerMessage::Cluster(bytes), Some(sender), _) => {
+                    let (cluster, mut host) = self.split_cluster();
+                    cluster.handle_message(now_us, &mut host, sender, bytes);
+                }
+                // The link's first heartbeat was lost, or the message is for another node.
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn handle_log_message(&mut self, now_us: u64, room_id: RoomId, envelope: Envelope) {
+        let base_sequence = self.context.wal.get_open_sequence();
+        let host = &mut self.context.get_host(room_id);
+        if let Some(index) = self.rooms.find_index(room_id)
+            && let Some(slot) = self.rooms.get_slot(index)
+        {
+            let _span = tracing::debug_span!("room", id = %room_id).entered();
+            slot.room.update_replica(now_us, host, |replica, host| replica.handle_message(now_us, envelope, host));
+            self.rooms.mark_pending(index);
+        } else if !self.rooms.is_full() {
+            let replica = match self.rooms.tombstones.get_mut(&room_id) {
+                Some(slot) => slot.tombstone.handle_message(now_us, envelope, host),
+                None => Replica::handle_unknown_room(now_us, envelope, host),
+            };
+            if let Some(replica) = replica {
+                self.rooms.insert_room(&mut self.context, room_id, replica, base_sequence);
+            }
+        }
+    }
+
+    fn handle_room_message(&mut self, now_us: u64, room_id: RoomId, sender: &Member, bytes: &[u8]) -> Result<(), DecodeError> {
+        if let Some(index) = self.rooms.find_index(room_id)
+            && let Some(slot) = self.rooms.get_slot(index)
+        {
+            slot.room.handle_room_message(now_us, sender, bytes, &mut self.context.get_host(room_id))?;
+            self.rooms.mark_pending(index);
+        }
+        Ok(())
+    }
+}

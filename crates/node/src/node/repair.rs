@@ -1,0 +1,164 @@
+//! Moving leadership and replicas off dead, unhealthy and draining nodes, a few rooms at a time.
+//!
+//! The leader of each room decides. Leadership moves only to a peer that reports itself fit, so it does not cascade.
+
+use framelog_protocol::{Member, MemberId};
+use framelog_replication::Replica;
+
+use super::{Node, monitor_contacts};
+use crate::failure_detector::{FailureDetector, Peer};
+use crate::room_table::SlotIndex;
+
+/// A silent voter is replaced after this long. A restarted one rejoins at once, and needs little of its log.
+const ABSENCE_TIMEOUT_US: u64 = 3_000_000;
+const UNHEALTHY_TIMEOUT_US: u64 = 10_000_000;
+const LEARNER_TIMEOUT_US: u64 = 500_000;
+/// The rooms that one node re-replicates at a time. They share its catch-up budget.
+const MAX_REPLACEMENT_COUNT: usize = 48;
+/// The transfers in one maintenance step. 500 rooms take 0.6 s, and an unhealthy node sheds half as fast.
+const DRAIN_TRANSFERS_PER_STEP: usize = 16;
+const UNHEALTHY_TRANSFERS_PER_STEP: usize = 8;
+/// A draining node whose replica count has not fallen for this long has nowhere to move the rest.
+const DRAIN_SETTLE_US: u64 = 1_000_000;
+
+#[derive(Debug, Default)]
+pub(super) struct Repair {
+    /// The slot at which the next step starts, so that rooms that cannot be repaired do not starve the others.
+    next_index: SlotIndex,
+    /// While draining: the lowest count of live replicas so far, and since when.
+    drain_progress: Option<(usize, u64)>,
+    is_drained: bool,
+}
+
+fn needs_replacement(now_us: u64, peer: &Peer) -> bool {
+    peer.condition.is_draining
+        || peer.suspected_since_us.is_some_and(|since_us| now_us > since_us + ABSENCE_TIMEOUT_US)
+        || peer.unfit_since_us.is_some_and(|since_us| now_us > since_us + UNHEALTHY_TIMEOUT_US)
+}
+
+/// Returns the voter to replace: a suspected one before a live one, which still counts toward the majority.
+fn find_leaving_member(now_us: u64, detector: &FailureDetector, replica: &Replica) -> Option<Member> {
+    let peers = replica.get_members().filter_map(|member| Some((member, detector.get_peer(member.id)?)));
+    let leaving = peers.filter(|(_, peer)| needs_replacement(now_us, peer));
+    leaving.max_by_key(|(_, peer)| peer.suspected_since_us.is_some()).map(|(member, _)| *member)
+}
+
+fn find_transfer_target(detector: &FailureDetector, replica: &Replica) -> Option<MemberId> {
+    let mut candidates = replica.get_successor().into_iter().chain(replica.get_members()).map(|member| member.id);
+    candidates.find(|member_id| detector.get_peer(*member_id).is_some_and(Peer::is_available))
+}
+
+impl Node {
+    /// Starts to move leadership and replicas away, and takes no new rooms.
+    pub fn begin_drain(&mut self, now_us: u64) {
+        self.begin_call(now_us);
+        self.context.transport.condition.is_draining = true;
+        self.cluster.begin_drain();
+    }
+
+    /// Returns whether the node can exit without interrupting a match: it leads nothing, and each replica that
+    /// could not move away has two other live voters.
+    pub fn is_drained(&self) -> bool {
+        self.repair.is_drained
+    }
+
+    /// Announces the exit of a drained node. The driver then sends the peer datagrams.
+    pub fn leave(&mut self, now_us: u64) {
+        self.begin_call(now_us);
+        let (cluster, mut host) = self.split_cluster();
+        cluster.leave(now_us, &mut host);
+        self.context.transport.flush();
+    }
+
+    pub(super) fn repair_rooms(&mut self) {
+        let (now_us, condition) = (self.context.now_us, self.context.transport.condition);
+        let is_troubled = |peer: &Peer| peer.suspected_since_us.is_some() || needs_replacement(now_us, peer);
+        if condition.is_fit() && !self.context.detector.get_peers().any(is_troubled) {
+            return;
+        }
+        let mut transfer_budget = match condition {
+            _ if condition.is_draining => DRAIN_TRANSFERS_PER_STEP,
+            _ if condition.is_unhealthy => UNHEALTHY_TRANSFERS_PER_STEP,
+            _ => 0,
+        };
+        let replacement_count = self.rooms.iter().filter(|slot| slot.room.get_replica().get_replacement().is_some()).count();
+        let mut replacement_budget = MAX_REPLACEMENT_COUNT.saturating_sub(replacement_count);
+        let (first_index, index_limit) = (self.repair.next_index, self.rooms.get_index_limit());
+        for index in (first_index..index_limit).chain(0..first_index) {
+            let is_led = |slot: &mut crate::room_table::Slot| slot.room.get_replica().is_leader() && slot.room.get_ended_us().is_none();
+            if !self.rooms.get_slot(index).is_some_and(is_led) {
+                continue;
+            }
+            if transfer_budget > 0 && self.transfer_leadership(index) {
+                transfer_budget -= 1;
+            } else if self.replace_member(index, replacement_budget > 0) {
+                replacement_budget -= 1;
+                self.repair.next_index = index + 1;
+            }
+        }
+        if condition.is_draining {
+            self.update_drain_progress();
+        }
+    }
+
+    fn transfer_leadership(&mut self, index: SlotIndex) -> bool {
+        let now_us = self.context.now_us;
+        let Some(slot) = self.rooms.get_slot(index).filter(|slot| slot.room.get_replica().can_propose()) else { return false };
+        let Some(target) = find_transfer_target(&self.context.detector, slot.room.get_replica()) else { return false };
+        let host = &mut self.context.get_host(slot.room_id);
+        let result = slot.room.update_replica(now_us, host, |replica, host| replica.transfer_leadership(now_us, Some(target), host));
+        self.context.counters.leadership_transfer_total += u64::from(result.is_ok());
+        self.rooms.mark_pending(index);
+        result.is_ok()
+    }
+
+    /// Drops a learner that has failed. If `may_start`, it then looks for a voter to replace, and returns whether
+    /// it asked placement for a replacement.
+    fn replace_member(&mut self, index: SlotIndex, may_start: bool) -> bool {
+        let now_us = self.context.now_us;
+        let Some(slot) = self.rooms.get_slot(index) else { return false };
+        let (room_id, detector, replica) = (slot.room_id, &self.context.detector, slot.room.get_replica());
+        if let Some((_, learner)) = replica.get_replacement() {
+            let has_failed = detector.get_peer(learner.id).is_some_and(|peer| {
+                peer.condition.is_draining || peer.suspected_since_us.is_some_and(|since_us| now_us > since_us + LEARNER_TIMEOUT_US)
+            });
+            if has_failed {
+                slot.room.update_replica(now_us, &mut self.context.get_host(room_id), |replica, _| replica.abort_replacement());
+            }
+            return false;
+        }
+        let leaving = find_leaving_member(now_us, detector, replica);
+        let Some(leaving) = leaving.filter(|_| may_start && !replica.is_changing_membership()) else { return false };
+        let members: Vec<Member> = replica.get_members().copied().collect();
+        let (cluster, host) = self.split_cluster();
+        if let Some(replacement) = cluster.choose_replacement(&host, room_id, &members, &leaving)
+            && let Some(slot) = self.rooms.get_slot(index)
+        {
+            let host = &mut self.context.get_host(room_id);
+            let result = slot.room.update_replica(now_us, host, |replica, host| replica.replace_member(now_us, leaving.id, replacement, host));
+            tracing::debug!(room = %room_id, leaving = %leaving.id.node_id, replacement = %replacement.id.node_id, ?result, "replacing a voter");
+            self.context.counters.replacement_total += u64::from(result.is_ok());
+            monitor_contacts(&mut self.context, slot.room.get_replica());
+            self.rooms.mark_pending(index);
+        }
+        true
+    }
+
+    fn update_drain_progress(&mut self) {
+        let (now_us, detector, local_id) = (self.context.now_us, &self.context.detector, self.context.get_local().id);
+        let live_rooms = || self.rooms.iter().filter(|slot| slot.room.get_ended_us().is_none());
+        let replica_count = live_rooms().count();
+        let progress = self.repair.drain_progress.filter(|(lowest_count, _)| *lowest_count <= replica_count);
+        let (_, since_us) = *self.repair.drain_progress.insert(progress.unwrap_or((replica_count, now_us)));
+        let is_dispensable = |replica: &Replica| {
+            let mut other_voters = replica.get_members().filter(|member| member.id != local_id);
+            !replica.is_voter(local_id)
+                || !replica.is_leader()
+                    && !replica.is_changing_membership()
+                    && other_voters.all(|member| detector.get_peer(member.id).is_some_and(|peer| peer.suspected_since_us.is_none() && !peer.condition.is_draining))
+        };
+        // A room that was placed here just before the drain began may still be on its way.
+        let settle_us = if replica_count == 0 { DRAIN_SETTLE_US / 10 } else { DRAIN_SETTLE_US };
+        self.repair.is_drained = now_us >= since_us + settle_us && live_rooms().all(|slot| is_dispensable(slot.room.get_replica()));
+    }
+}

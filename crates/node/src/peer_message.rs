@@ -1,0 +1,106 @@
+//! The plaintext of a peer datagram: a sequence of messages for any rooms that the two nodes share.
+
+use framelog_protocol::{BootId, DecodeError, Member, MemberId, Reader, RoomId, Writer};
+
+const HEARTBEAT: u8 = 0;
+const TARGET: u8 = 1;
+const LOG: u8 = 2;
+const ROOM: u8 = 3;
+const CLUSTER: u8 = 4;
+
+/// What a node says about its own fitness to hold rooms.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Condition {
+    pub is_draining: bool,
+    pub is_unhealthy: bool,
+}
+
+impl Condition {
+    pub fn is_fit(self) -> bool {
+        self == Self::default()
+    }
+}
+
+/// Proof that the sender hears the receiver, from which the receiver also gets the round trip.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Echo {
+    pub boot_id: BootId,
+    /// The `clock_us` of the receiver's latest heartbeat, plus the time since it arrived.
+    pub clock_us: u32,
+}
+
+/// The first message of each round of datagrams, and the only one when there is nothing else to send.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Heartbeat {
+    pub sender: Member,
+    pub condition: Condition,
+    /// The sender shares rooms with the receiver, and needs its heartbeats.
+    pub is_monitoring: bool,
+    /// The low bits of the sender's clock.
+    pub clock_us: u32,
+    pub echo: Option<Echo>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum PeerMessage<'a> {
+    Heartbeat(Heartbeat),
+    /// The member that the following `Log` and `Room` messages of this datagram are for.
+    Target(MemberId),
+    Log(RoomId, &'a [u8]),
+    Room(RoomId, &'a [u8]),
+    Cluster(&'a [u8]),
+}
+
+impl<'a> PeerMessage<'a> {
+    #[inline]
+    pub fn encode(&self, writer: &mut impl Writer) {
+        match *self {
+            Self::Heartbeat(Heartbeat { sender, condition, is_monitoring, clock_us, echo }) => {
+                writer.write_u8(HEARTBEAT);
+                writer.write_flags([(condition.is_draining, 1), (condition.is_unhealthy, 2), (is_monitoring, 4), (echo.is_some(), 8)]);
+                sender.encode(writer);
+                writer.write_u32(clock_us);
+                if let Some(echo) = echo {
+                    writer.write_u64(echo.boot_id.0);
+                    writer.write_u32(echo.clock_us);
+                }
+            }
+            Self::Target(member_id) => {
+                writer.write_u8(TARGET);
+                member_id.encode(writer);
+            }
+            Self::Log(room_id, bytes) | Self::Room(room_id, bytes) => {
+                writer.write_u8(if matches!(self, Self::Log(..)) { LOG } else { ROOM });
+                writer.write_u64(room_id.0);
+                writer.write_prefixed(bytes);
+            }
+            Self::Cluster(bytes) => {
+                writer.write_u8(CLUSTER);
+                writer.write_prefixed(bytes);
+            }
+        }
+    }
+
+    #[inline]
+    pub fn decode(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
+        Ok(match reader.read_u8()? {
+            HEARTBEAT => {
+                let flags = reader.read_u8()?;
+                Self::Heartbeat(Heartbeat {
+                    condition: Condition { is_draining: flags & 1 != 0, is_unhealthy: flags & 2 != 0 },
+                    is_monitoring: flags & 4 != 0,
+                    sender: Member::decode(reader)?,
+                    clock_us: reader.read_u32()?,
+                    echo: reader.read_if(flags & 8 != 0, |reader| {
+                        Ok(Echo { boot_id: BootId(reader.read_u64()?), clock_us: reader.read_u32()? })
+                    })?,
+                })
+            }
+            TARGET => Self::Target(MemberId::decode(reader)?),
+            LOG => Self::Log(RoomId(reader.read_u64()?), reader.read_prefixed()?),
+            ROOM => Self::Room(RoomId(reader.read_u64()?), reader.read_prefixed()?),
+            CLUSTER => Self::Cluster(reader.read_prefixed()?),
+            _ => return Err(DecodeError::Invalid("peer message kind")),
+        })
+    }
+}

@@ -1,0 +1,178 @@
+//! Encrypted datagrams between nodes. The messages of all rooms that share a peer fill the same datagrams.
+
+use std::collections::hash_map::Entry;
+use std::net::SocketAddr;
+
+use framelog_protocol::{
+    BootId, DatagramQueue, KeyRing, LinkId, MAX_PEER_MESSAGE_BYTES, Member, MemberId, OpenError, PeerHeader,
+    PeerOpener, PeerSealer,
+};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use rustc_hash::FxHashMap;
+
+use crate::peer_message::{Condition, Echo, Heartbeat, PeerMessage};
+
+pub(crate) const HEARTBEAT_INTERVAL_US: u64 = 10_000;
+/// A heartbeat is echoed for this long. Afterwards the peer learns that this node does not hear it.
+const ECHO_LIFETIME_US: u64 = 50_000;
+const OUTBOUND_IDLE_TIMEOUT_US: u64 = 30_000_000;
+/// Longer than the sender keeps its end, so that a link in use never loses its replay window.
+const INBOUND_IDLE_TIMEOUT_US: u64 = 90_000_000;
+
+struct OutboundLink {
+    /// The open datagram; empty between rounds.
+    plaintext: Vec<u8>,
+    /// The latest `Target` in the open datagram.
+    target: Option<MemberId>,
+    last_sent_us: u64,
+    is_monitoring: bool,
+    /// The boot id and clock of the latest heartbeat from this address, and when it arrived.
+    heard: Option<(BootId, u32, u64)>,
+    sealer: PeerSealer,
+}
+
+struct InboundLink {
+    /// Known from the link's first heartbeat on.
+    sender: Option<Member>,
+    last_received_us: u64,
+    opener: PeerOpener,
+}
+
+pub(crate) struct PeerTransport {
+    pub local: Member,
+    pub condition: Condition,
+    pub datagrams: DatagramQueue,
+    key_ring: KeyRing,
+    random: StdRng,
+    outbound: FxHashMap<SocketAddr, Box<OutboundLink>>,
+    inbound: FxHashMap<LinkId, Box<InboundLink>>,
+    /// The links with an open datagram.
+    open_addresses: Vec<SocketAddr>,
+}
+
+impl PeerTransport {
+    pub fn new(local: Member, key_ring: KeyRing, random_seed: [u8; 32]) -> Self {
+        Self {
+            local,
+            condition: Condition::default(),
+            datagrams: DatagramQueue::default(),
+            key_ring,
+            random: StdRng::from_seed(random_seed),
+            outbound: FxHashMap::default(),
+            inbound: FxHashMap::default(),
+            open_addresses: Vec::new(),
+        }
+    }
+
+    /// Returns the link to `address`, with an open datagram that starts with a heartbeat.
+    #[inline]
+    fn open_link(&mut self, now_us: u64, address: SocketAddr) -> (&mut OutboundLink, &mut DatagramQueue) {
+        let link = self.outbound.entry(address).or_insert_with(|| {
+            let sealer = PeerSealer::new(&self.key_ring, self.random.random());
+            Box::new(OutboundLink { plaintext: Vec::new(), target: None, last_sent_us: 0, is_monitoring: false, heard: None, sealer })
+        });
+        if link.plaintext.is_empty() {
+            if link.sealer.is_exhausted() {
+                link.sealer = PeerSealer::new(&self.key_ring, self.random.random());
+            }
+            let recent = link.heard.filter(|(_, _, heard_us)| now_us < heard_us + ECHO_LIFETIME_US);
+            let heartbeat = Heartbeat {
+                sender: self.local,
+                condition: self.condition,
+                is_monitoring: link.is_monitoring,
+                clock_us: now_us as u32,
+                echo: recent.map(|(boot_id, clock_us, heard_us)| Echo { boot_id, clock_us: clock_us.wrapping_add((now_us - heard_us) as u32) }),
+            };
+            PeerMessage::Heartbeat(heartbeat).encode(&mut link.plaintext);
+            link.last_sent_us = now_us;
+            self.open_addresses.push(address);
+        }
+        (link, &mut self.datagrams)
+    }
+
+    /// Adds `message` to the open datagram for `address`. A room's message names its `target`.
+    #[inline]
+    pub fn send(&mut self, now_us: u64, address: SocketAddr, target: Option<MemberId>, message: PeerMessage) {
+        let (link, datagrams) = self.open_link(now_us, address);
+        let append_message = |link: &mut OutboundLink| {
+            if let Some(target) = target.filter(|target| link.target.replace(*target) != Some(*target)) {
+                PeerMessage::Target(target).encode(&mut link.plaintext);
+            }
+            message.encode(&mut link.plaintext);
+        };
+        let old_length = link.plaintext.len();
+        append_message(link);
+        if link.plaintext.len() > MAX_PEER_MESSAGE_BYTES {
+            link.plaintext.truncate(old_length);
+            link.seal(address, datagrams);
+            append_message(link);
+        }
+    }
+
+    /// Sends a heartbeat unless a datagram went to `address` recently, and returns when the next one is due.
+    pub fn send_heartbeat(&mut self, now_us: u64, address: SocketAddr, is_monitoring: bool) -> u64 {
+        if let Some(link) = self.outbound.get_mut(&address) {
+            link.is_monitoring = is_monitoring;
+            // Heartbeats that are nearly due go along with this one, which saves wake-ups.
+            if now_us < link.last_sent_us + HEARTBEAT_INTERVAL_US * 3 / 4 {
+                return link.last_sent_us + HEARTBEAT_INTERVAL_US;
+            }
+        }
+        self.open_link(now_us, address).0.is_monitoring = is_monitoring;
+        now_us + HEARTBEAT_INTERVAL_US
+    }
+
+    /// Notes that no heartbeats are needed from `address` any more.
+    pub fn stop_monitoring(&mut self, address: SocketAddr) {
+        self.outbound.get_mut(&address).into_iter().for_each(|link| link.is_monitoring = false);
+    }
+
+    /// Seals every open datagram.
+    pub fn flush(&mut self) {
+        for address in self.open_addresses.drain(..) {
+            self.outbound.get_mut(&address).expect("an open link is not idle").seal(address, &mut self.datagrams);
+        }
+    }
+
+    /// Decrypts `datagram` in place, and returns its link, the link's sender if known, and its messages.
+    #[inline]
+    pub fn open<'a>(&mut self, now_us: u64, datagram: &'a mut [u8]) -> Result<(LinkId, Option<Member>, &'a [u8]), OpenError> {
+        let header = PeerHeader::decode(datagram)?;
+        let (link, plaintext) = match self.inbound.entry(header.link_id) {
+            Entry::Occupied(entry) => {
+                let link = entry.into_mut();
+                let plaintext = link.opener.open(&header, datagram)?;
+                (link, plaintext)
+            }
+            Entry::Vacant(entry) => {
+                let mut opener = PeerOpener::new(&self.key_ring, &header)?;
+                let plaintext = opener.open(&header, datagram)?;
+                (entry.insert(Box::new(InboundLink { sender: None, last_received_us: 0, opener })), plaintext)
+            }
+        };
+        link.last_received_us = now_us;
+        Ok((header.link_id, link.sender, plaintext))
+    }
+
+    #[inline]
+    pub fn handle_heartbeat(&mut self, now_us: u64, link_id: &LinkId, heartbeat: &Heartbeat) {
+        self.inbound.get_mut(link_id).into_iter().for_each(|link| link.sender = Some(heartbeat.sender));
+        if let Some(link) = self.outbound.get_mut(&heartbeat.sender.peer_address) {
+            link.heard = Some((heartbeat.sender.id.boot_id, heartbeat.clock_us, now_us));
+        }
+    }
+
+    pub fn remove_idle_links(&mut self, now_us: u64) {
+        self.outbound.retain(|_, link| !link.plaintext.is_empty() || now_us < link.last_sent_us + OUTBOUND_IDLE_TIMEOUT_US);
+        self.inbound.retain(|_, link| now_us < link.last_received_us + INBOUND_IDLE_TIMEOUT_US);
+    }
+}
+
+impl OutboundLink {
+    fn seal(&mut self, address: SocketAddr, datagrams: &mut DatagramQueue) {
+        datagrams.push_with(address, |buffer| self.sealer.seal(&self.plaintext, buffer));
+        self.plaintext.clear();
+        self.target = None;
+    }
+}

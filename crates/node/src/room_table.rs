@@ -1,0 +1,166 @@
+//! The rooms and tombstones of one node, and which rooms have work to do.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+
+use framelog_protocol::RoomId;
+use framelog_replication::{Replica, Tombstone};
+use framelog_room::{CONNECTION_SERIAL_BITS, Room};
+use rustc_hash::FxHashMap;
+
+use crate::context::Context;
+
+/// A connection id has this many values for the slot of its room.
+const MAX_SLOT_COUNT: usize = 1 << (u32::BITS - CONNECTION_SERIAL_BITS);
+/// How long a removed or ended replica vetoes recoveries and answers its players.
+const TOMBSTONE_LIFETIME_US: u64 = 1_800_000_000;
+
+pub(crate) type SlotIndex = u32;
+
+pub(crate) struct Slot {
+    pub room_id: RoomId,
+    pub room: Room,
+    /// The room's status version that the cluster was last told of.
+    pub reported_status_version: Option<u32>,
+    pub wal_base_sequence: u64,
+    /// The earliest time for which the timer heap holds this room.
+    timer_us: u64,
+    is_pending: bool,
+    is_waiting_for_sync: bool,
+}
+
+pub(crate) struct TombstoneSlot {
+    pub tombstone: Tombstone,
+    pub wal_base_sequence: u64,
+    pub expiry_us: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct RoomTable {
+    slots: Vec<Option<Box<Slot>>>,
+    free_indices: Vec<SlotIndex>,
+    indices: FxHashMap<RoomId, SlotIndex>,
+    pub tombstones: BTreeMap<RoomId, TombstoneSlot>,
+    /// Entries that a room has outlived stay until they fire, and then do nothing.
+    timers: BinaryHeap<Reverse<(u64, SlotIndex)>>,
+    pending: Vec<SlotIndex>,
+    waiting_for_sync: Vec<SlotIndex>,
+}
+
+impl RoomTable {
+    #[inline]
+    pub fn find_index(&self, room_id: RoomId) -> Option<SlotIndex> {
+        self.indices.get(&room_id).copied()
+    }
+
+    pub fn find_room(&self, room_id: RoomId) -> Option<&Room> {
+        Some(&self.slots[self.find_index(room_id)? as usize].as_ref()?.room)
+    }
+
+    #[inline]
+    pub fn get_slot(&mut self, index: SlotIndex) -> Option<&mut Slot> {
+        self.slots.get_mut(index as usize)?.as_deref_mut()
+    }
+
+    /// Returns one more than the highest index in use.
+    pub fn get_index_limit(&self) -> SlotIndex {
+        self.slots.len() as SlotIndex
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Slot> {
+        self.slots.iter().flatten().map(Box::as_ref)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.indices.len() >= MAX_SLOT_COUNT
+    }
+
+    /// Adds a replica whose records start at `wal_base_sequence`, in the stead of its tombstone if there is one.
+    pub fn insert_room(&mut self, context: &mut Context, room_id: RoomId, replica: Replica, wal_base_sequence: u64) {
+        // The old base stays: the replica may rest on what the tombstone recorded.
+        let old_base = self.tombstones.remove(&room_id).map(|slot| slot.wal_base_sequence);
+        let wal_base_sequence = old_base.unwrap_or(wal_base_sequence);
+        context.wal.move_base(room_id, None, Some(wal_base_sequence));
+        let index = self.free_indices.pop().unwrap_or_else(|| {
+            self.slots.push(None);
+            self.get_index_limit() - 1
+        });
+        self.slots[index as usize] = Some(Box::new(Slot {
+            room_id,
+            room: Room::new(context.now_us, replica),
+            reported_status_version: None,
+            wal_base_sequence,
+            timer_us: u64::MAX,
+            is_pending: false,
+            is_waiting_for_sync: false,
+        }));
+        assert!(self.indices.insert(room_id, index).is_none(), "room {room_id} already has a replica on this node");
+        self.mark_pending(index);
+    }
+
+    pub fn insert_tombstone(&mut self, context: &mut Context, room_id: RoomId, tombstone: Tombstone, wal_base_sequence: u64) {
+        context.wal.move_base(room_id, None, Some(wal_base_sequence));
+        let expiry_us = context.now_us + TOMBSTONE_LIFETIME_US;
+        self.tombstones.insert(room_id, TombstoneSlot { tombstone, wal_base_sequence, expiry_us });
+    }
+
+    /// Replaces the room in slot `index` by its tombstone.
+    pub fn retire(&mut self, context: &mut Context, index: SlotIndex) {
+        let Some(slot) = self.slots[index as usize].take() else { return };
+        let Slot { room_id, room, wal_base_sequence, .. } = *slot;
+        self.indices.remove(&room_id);
+        self.free_indices.push(index);
+        let is_ended = room.get_ended_us().is_some();
+        tracing::debug!(room = %room_id, is_ended, "retiring the replica");
+        let tombstone = room.into_replica().retire(is_ended, &mut context.get_host(room_id));
+        self.insert_tombstone(context, room_id, tombstone, wal_base_sequence);
+    }
+
+    /// Schedules the room's next step for the node's next `advance`.
+    #[inline]
+    pub fn mark_pending(&mut self, index: SlotIndex) {
+        if self.get_slot(index).is_some_and(|slot| !std::mem::replace(&mut slot.is_pending, true)) {
+            self.pending.push(index);
+        }
+    }
+
+    pub fn handle_wal_synced(&mut self) {
+        while let Some(index) = self.waiting_for_sync.pop() {
+            if self.get_slot(index).is_some_and(|slot| std::mem::take(&mut slot.is_waiting_for_sync)) {
+                self.mark_pending(index);
+            }
+        }
+    }
+
+    pub fn fire_timers(&mut self, now_us: u64) {
+        while let Some(&Reverse((timer_us, index))) = self.timers.peek().filter(|timer| timer.0.0 <= now_us) {
+            self.timers.pop();
+            if let Some(slot) = self.get_slot(index).filter(|slot| slot.timer_us == timer_us) {
+                slot.timer_us = u64::MAX;
+                self.mark_pending(index);
+            }
+        }
+    }
+
+    /// Advances one pending room, and returns its index.
+    #[inline]
+    pub fn advance_next_room(&mut self, context: &mut Context) -> Option<SlotIndex> {
+        let (index, now_us) = (self.pending.pop()?, context.now_us);
+        let Some(slot) = &mut self.slots[index as usize] else { return Some(index) };
+        let _span = tracing::debug_span!("room", id = %slot.room_id).entered();
+        slot.is_pending = false;
+        let deadline_us = slot.room.advance(now_us, &mut context.get_host(slot.room_id)).max(now_us + 1);
+        if deadline_us < slot.timer_us {
+            slot.timer_us = deadline_us;
+            self.timers.push(Reverse((deadline_us, index)));
+        }
+        if slot.room.get_replica().is_waiting_for_sync() && !std::mem::replace(&mut slot.is_waiting_for_sync, true) {
+            self.waiting_for_sync.push(index);
+        }
+        Some(index)
+    }
+
+    pub fn get_next_deadline_us(&self) -> u64 {
+        if self.pending.is_empty() { self.timers.peek().map_or(u64::MAX, |timer| timer.0.0) } else { 0 }
+    }
+}

@@ -1,0 +1,146 @@
+//! The WAL as the node sees it: batches of room records, and the oldest batch that any room still needs.
+//!
+//! Each room has a base: the batch from which its records suffice to restore it. When the WAL since the oldest base
+//! outgrows the state that it holds, that room is written again, so long matches do not pin old segments.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use framelog_protocol::{DecodeError, Reader, RoomId, Writer};
+
+const BATCH_VERSION: u8 = 1;
+/// A disk that falls this far behind has failed.
+const MAX_BATCH_BYTES: usize = 48 << 20;
+/// The WAL may hold this many times the rooms' state. Rewriting then at most doubles the bytes written.
+const RETAINED_SIZE_FACTOR: u64 = 2;
+const MIN_RETAINED_BYTES: u64 = 64 << 10;
+/// The WAL's size is sampled at this granularity.
+const SAMPLE_INTERVAL_BYTES: u64 = 16 << 10;
+
+#[derive(Debug)]
+pub(crate) struct WalBatches {
+    open_batch: Vec<u8>,
+    open_sequence: u64,
+    synced_sequence: u64,
+    /// The bytes of all closed batches.
+    pub byte_total: u64,
+    /// The sequences of some batches, each with `byte_total` before it.
+    size_samples: VecDeque<(u64, u64)>,
+    bases: BTreeSet<(u64, RoomId)>,
+    /// A batch, and the release sequence that holds once it is durable.
+    pending_release: Option<(u64, u64)>,
+    release_sequence: u64,
+}
+
+impl WalBatches {
+    pub fn new() -> Self {
+        Self {
+            open_batch: Vec::new(),
+            open_sequence: 1,
+            synced_sequence: 0,
+            byte_total: 0,
+            size_samples: VecDeque::new(),
+            bases: BTreeSet::new(),
+            pending_release: None,
+            release_sequence: 0,
+        }
+    }
+
+    /// Continues after a batch from the disk, and gives each of its records to `restore_record`.
+    pub fn restore_batch(
+        &mut self,
+        sequence: u64,
+        bytes: &[u8],
+        mut restore_record: impl FnMut(RoomId, &[u8]) -> Result<(), DecodeError>,
+    ) -> Result<(), DecodeError> {
+        self.open_sequence = sequence;
+        self.synced_sequence = sequence;
+        self.close_batch(bytes.len());
+        let mut reader = Reader::new(bytes);
+        reader.read_version("WAL batch", BATCH_VERSION)?;
+        while !reader.is_empty() {
+            restore_record(RoomId(reader.read_u64()?), reader.read_prefixed()?)?;
+        }
+        Ok(())
+    }
+
+    /// Adds a record to the open batch, and returns that batch's sequence.
+    #[inline]
+    pub fn write_record(&mut self, room_id: RoomId, record: &[u8]) -> u64 {
+        if self.open_batch.is_empty() {
+            self.open_batch.write_u8(BATCH_VERSION);
+        }
+        self.open_batch.write_u64(room_id.0);
+        self.open_batch.write_prefixed(record);
+        self.open_sequence
+    }
+
+    pub fn poll_batch(&mut self, buffer: &mut Vec<u8>) -> Option<u64> {
+        if self.open_batch.is_empty() {
+            return None;
+        }
+        buffer.clear();
+        std::mem::swap(&mut self.open_batch, buffer);
+        Some(self.close_batch(buffer.len()))
+    }
+
+    fn close_batch(&mut self, byte_count: usize) -> u64 {
+        if self.size_samples.back().is_none_or(|(_, byte_total)| self.byte_total >= byte_total + SAMPLE_INTERVAL_BYTES) {
+            self.size_samples.push_back((self.open_sequence, self.byte_total));
+        }
+        self.byte_total += byte_count as u64;
+        self.open_sequence += 1;
+        self.open_sequence - 1
+    }
+
+    pub fn handle_synced(&mut self, sequence: u64) {
+        self.synced_sequence = self.synced_sequence.max(sequence);
+    }
+
+    #[inline]
+    pub fn get_synced_sequence(&self) -> u64 {
+        self.synced_sequence
+    }
+
+    pub fn get_open_sequence(&self) -> u64 {
+        self.open_sequence
+    }
+
+    pub fn get_backlog_bytes(&self) -> usize {
+        self.open_batch.len()
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.open_batch.len() > MAX_BATCH_BYTES
+    }
+
+    /// Moves the base of `room_id`. `None` stands for a room that is not, or no longer, known.
+    pub fn move_base(&mut self, room_id: RoomId, old_sequence: Option<u64>, new_sequence: Option<u64>) {
+        old_sequence.inspect(|sequence| _ = self.bases.remove(&(*sequence, room_id)));
+        self.bases.extend(new_sequence.map(|sequence| (sequence, room_id)));
+    }
+
+    /// Returns the room to write again, if the WAL is too large for `state_bytes` of room state.
+    pub fn find_room_to_rewrite(&mut self, state_bytes: u64) -> Option<RoomId> {
+        let oldest_sequence = self.bases.first().map_or(self.open_sequence, |(sequence, _)| *sequence);
+        while self.size_samples.front().is_some_and(|(sequence, _)| *sequence < oldest_sequence) {
+            self.size_samples.pop_front();
+        }
+        let retained_bytes = self.byte_total - self.size_samples.front()?.1;
+        let (_, room_id) = self.bases.first()?;
+        (retained_bytes > MIN_RETAINED_BYTES + RETAINED_SIZE_FACTOR * state_bytes).then_some(*room_id)
+    }
+
+    /// Advances the release sequence to the oldest base, once the records that moved that base are durable.
+    pub fn advance_release(&mut self) {
+        if let Some((_, sequence)) = self.pending_release.take_if(|(sequence, _)| *sequence <= self.synced_sequence) {
+            self.release_sequence = self.release_sequence.max(sequence);
+        }
+        let newest_sequence = self.open_sequence - u64::from(self.open_batch.is_empty());
+        let oldest_base = self.bases.first().map_or(newest_sequence, |(sequence, _)| newest_sequence.min(*sequence));
+        self.pending_release.get_or_insert((newest_sequence, oldest_base));
+    }
+
+    pub fn get_release_sequence(&self) -> u64 {
+        self.release_sequence
+    }
+}

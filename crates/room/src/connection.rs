@@ -1,0 +1,199 @@
+//! One client's connection to this replica: what it last said, and the datagrams that answer it.
+
+use std::net::SocketAddr;
+
+use framelog_protocol::{
+    Channel, Downstream, EntrySpan, Grant, HandshakeNonce, Hello, RoomSettings, SessionId, Timing, Upstream,
+};
+use framelog_replication::Log;
+
+use crate::path::Path;
+use crate::schedule::Schedule;
+use crate::seats::get_presence_timeout_us;
+use crate::send_window::SendWindow;
+use crate::{Host, TrafficClass};
+
+/// A message that arrives this long after the last datagram to its client is answered, even with nothing new. It
+/// exceeds a 60 Hz tick, so live frames suppress answers, and it keeps a waiting leader from looking dead.
+const ANSWER_INTERVAL_US: u64 = 21_000;
+/// Spectators get frames in batches, which saves two datagrams in three.
+const SPECTATOR_INTERVAL_US: u64 = 45_000;
+/// The pause between the datagrams of a backlog.
+const CATCH_UP_INTERVAL_US: u64 = 500;
+/// The bytes of a typical datagram that are not entries. An unvalidated path's credit must cover them too.
+const DOWNSTREAM_OVERHEAD_BYTES: usize = 52;
+
+/// What a connection may be sent now.
+pub(crate) struct Offer<'a> {
+    /// The fields that depend on the room and on the client's standing in it.
+    pub status: Downstream<'static>,
+    pub log: &'a Log,
+    /// The entries that this client may see; zero unless this replica streams to it.
+    pub visible_length: u32,
+    pub schedule: Option<Schedule>,
+    pub redundancy_bytes: usize,
+}
+
+/// Returns how many bytes of entries a live datagram may carry, repeats included.
+#[inline]
+pub(crate) fn get_redundancy_bytes(settings: &RoomSettings) -> usize {
+    (8 * settings.seat_count * settings.input_bytes).max(256)
+}
+
+#[derive(Debug)]
+pub(crate) struct Connection {
+    pub grant: Grant,
+    pub session_id: SessionId,
+    /// Whether an upstream message has proved that the hello was not a replay.
+    pub is_established: bool,
+    pub wants_relay: bool,
+    pub needs_answer: bool,
+    pub replica_list_version: u8,
+    /// When the newest message, or else the hello, arrived.
+    pub last_received_us: u64,
+    stream_until_us: u64,
+    last_sent_us: u64,
+    checksum_acknowledgement: Option<u32>,
+    window: SendWindow,
+    path: Path,
+    pub channel: Channel,
+    pub client_nonce: HandshakeNonce,
+    pub server_nonce: HandshakeNonce,
+}
+
+impl Connection {
+    pub fn new(now_us: u64, source: SocketAddr, hello: &Hello, server_nonce: HandshakeNonce, channel: Channel) -> Self {
+        Self {
+            grant: hello.grant,
+            session_id: hello.session_id,
+            is_established: false,
+            wants_relay: false,
+            needs_answer: false,
+            replica_list_version: 0,
+            last_received_us: now_us,
+            stream_until_us: 0,
+            last_sent_us: 0,
+            checksum_acknowledgement: None,
+            window: SendWindow::new(),
+            path: Path::new(source),
+            channel,
+            client_nonce: hello.client_nonce,
+            server_nonce,
+        }
+    }
+
+    #[inline]
+    pub fn is_spectator(&self) -> bool {
+        matches!(self.grant, Grant::Spectator { .. })
+    }
+
+    #[inline]
+    pub fn wants_entries(&self, now_us: u64) -> bool {
+        now_us < self.stream_until_us
+    }
+
+    /// Returns whether [`Self::send`] would have anything to say.
+    #[inline]
+    pub fn has_work(&self, visible_length: u32) -> bool {
+        self.needs_answer || self.window.has_unsent_entries(visible_length)
+    }
+
+    /// Takes in the newest message, which came in a datagram of `byte_count` bytes.
+    #[inline]
+    pub fn handle_upstream(
+        &mut self,
+        now_us: u64,
+        (source, byte_count): (SocketAddr, usize),
+        upstream: &Upstream,
+        settings: Option<&RoomSettings>,
+        host: &mut impl Host,
+    ) {
+        let draw_challenge = || host.get_random() as u32;
+        let is_new_path = self.path.handle_datagram(source, byte_count, upstream.path_response, draw_challenge);
+        self.window.handle_acknowledgement(now_us, upstream.acknowledged_length);
+        if is_new_path || !self.wants_entries(now_us) {
+            self.window.restart();
+        }
+        let answer_interval_us = if self.is_spectator() { 2 * SPECTATOR_INTERVAL_US } else { ANSWER_INTERVAL_US };
+        self.needs_answer |= is_new_path || !self.is_established || now_us >= self.last_sent_us + answer_interval_us;
+        self.is_established = true;
+        self.last_received_us = now_us;
+        self.wants_relay = upstream.wants_relay;
+        self.replica_list_version = upstream.replica_list_version;
+        let timeout_us = settings.filter(|_| upstream.wants_entries).map_or(0, get_presence_timeout_us);
+        self.stream_until_us = now_us + timeout_us;
+        if let Some(batch) = upstream.checksums {
+            self.checksum_acknowledgement = Some(batch.first_frame.saturating_add(batch.checksums.len() as u32));
+        }
+    }
+
+    /// Sends at most one datagram, and returns when to try again if entries remain that time alone holds back.
+    #[inline]
+    pub fn send(&mut self, now_us: u64, offer: Offer, host: &mut impl Host) -> Option<u64> {
+        let Offer { status, log, visible_length, schedule, redundancy_bytes } = offer;
+        let credit_bytes = self.path.get_credit_bytes().saturating_sub(DOWNSTREAM_OVERHEAD_BYTES);
+        let capacity_bytes = status.get_stream_capacity().min(credit_bytes);
+        let mut selection = self.window.select(log, visible_length, capacity_bytes, redundancy_bytes);
+        let is_catch_up = selection.is_some_and(|span| span.is_catch_up);
+        let (class, interval_us) = match (self.is_spectator(), is_catch_up) {
+            (true, true) => (Some(TrafficClass::Spectator), CATCH_UP_INTERVAL_US),
+            (true, false) => (Some(TrafficClass::Spectator), SPECTATOR_INTERVAL_US),
+            (false, true) => (Some(TrafficClass::CatchUp), CATCH_UP_INTERVAL_US),
+            (false, false) => (None, 0),
+        };
+        let mut retry_us = None;
+        if selection.is_some()
+            && let Some(class) = class
+            && (now_us < self.last_sent_us + interval_us || !host.take_datagram_budget(class))
+        {
+            retry_us = Some((self.last_sent_us + interval_us).max(now_us + CATCH_UP_INTERVAL_US));
+            selection = None;
+        }
+        if !std::mem::take(&mut self.needs_answer) && selection.is_none() {
+            return retry_us;
+        }
+        let message = Downstream {
+            timing: schedule.map(|schedule| Timing {
+                echoed_sequence: self.channel.get_highest_received_sequence() as u16,
+                schedule_id: schedule.id,
+                arrival_room_time_us: schedule.get_room_time_us(self.last_received_us),
+                hold_time_us: now_us - self.last_received_us,
+            }),
+            checksum_acknowledgement: self.checksum_acknowledgement.take(),
+            path_challenge: self.path.get_challenge(),
+            entries: selection.map(|span| EntrySpan {
+                first_index: span.start,
+                backlog_count: visible_length - span.end,
+                end_hash: log.get_hash(span.end).expect("a selected span lies within the log") as u32,
+                stream: span.stream,
+            }),
+            ..status
+        };
+        if !self.seal(message, host) {
+            return None;
+        }
+        self.last_sent_us = now_us;
+        selection.inspect(|span| self.window.handle_sent(now_us, span));
+        retry_us.or(is_catch_up.then_some(now_us + CATCH_UP_INTERVAL_US))
+    }
+
+    /// Queues `message` unless the path lacks the credit.
+    #[inline]
+    fn seal(&mut self, message: Downstream, host: &mut impl Host) -> bool {
+        let (channel, path) = (&mut self.channel, &mut self.path);
+        let byte_count = host.get_client_datagrams().push_with(path.address, |buffer| {
+            let start = buffer.len();
+            channel.seal(buffer, |buffer| message.encode(buffer));
+            if !path.take_credit(buffer.len() - start) {
+                buffer.truncate(start);
+            }
+        });
+        byte_count > 0
+    }
+
+    /// Returns whether the client's address is validated, so that large optional fields fit its credit.
+    #[inline]
+    pub fn is_path_validated(&self) -> bool {
+        self.path.get_challenge().is_none()
+    }
+}

@@ -1,0 +1,118 @@
+//! The connections of one replica, with bounds that neither a replayed hello nor a buggy client can exceed.
+
+use std::net::SocketAddr;
+
+use framelog_protocol::{ConnectionId, Grant, HandshakeNonce, Hello, HelloReply};
+
+use crate::Host;
+use crate::connection::Connection;
+
+/// The low bits of a connection id, which a room assigns. The node assigns the rest, to find the room.
+pub const CONNECTION_SERIAL_BITS: u32 = 14;
+const SERIAL_MASK: u32 = (1 << CONNECTION_SERIAL_BITS) - 1;
+/// The limit for one player's token, on established and on other connections separately.
+const MAX_PLAYER_CONNECTION_COUNT: usize = 4;
+/// The same limit for all spectators together.
+const MAX_SPECTATOR_CONNECTION_COUNT: usize = 1024;
+const HANDSHAKE_TIMEOUT_US: u64 = 5_000_000;
+const IDLE_TIMEOUT_US: u64 = 30_000_000;
+
+#[derive(Debug, Default)]
+pub(crate) struct ConnectionTable {
+    /// The id of each connection, apart from it so that a search reads few cache lines.
+    ids: Vec<ConnectionId>,
+    /// Players first, then spectators.
+    connections: Vec<Connection>,
+    player_count: usize,
+}
+
+impl ConnectionTable {
+    pub fn get_count(&self) -> usize {
+        self.ids.len()
+    }
+
+    #[inline]
+    pub fn get_players(&mut self) -> &mut [Connection] {
+        &mut self.connections[..self.player_count]
+    }
+
+    #[inline]
+    pub fn get_spectators(&mut self) -> &mut [Connection] {
+        &mut self.connections[self.player_count..]
+    }
+
+    #[inline]
+    pub fn find_index(&self, id: ConnectionId) -> Option<usize> {
+        self.ids.iter().position(|other| *other == id)
+    }
+
+    #[inline]
+    pub fn get(&mut self, index: usize) -> &mut Connection {
+        &mut self.connections[index]
+    }
+
+    /// Welcomes `hello`, with the same reply as before if it is a repeat.
+    pub fn accept(&mut self, now_us: u64, source: SocketAddr, hello: &Hello, id_prefix: u32, host: &mut impl Host) {
+        let is_repeat = |connection: &Connection| {
+            (connection.client_nonce, connection.session_id, connection.grant)
+                == (hello.client_nonce, hello.session_id, hello.grant)
+        };
+        let index = match self.connections.iter().position(is_repeat) {
+            Some(index) if self.connections[index].is_established => return,
+            Some(index) => index,
+            None => self.insert(now_us, source, hello, id_prefix, host),
+        };
+        let (reply, server_nonce) = (HelloReply::Welcome(self.ids[index]), &self.connections[index].server_nonce);
+        host.get_client_datagrams().push_with(source, |buffer| hello.seal_reply(server_nonce, &reply, buffer));
+    }
+
+    fn insert(&mut self, now_us: u64, source: SocketAddr, hello: &Hello, id_prefix: u32, host: &mut impl Host) -> usize {
+        self.enforce_limit(hello.grant, true, 0);
+        self.enforce_limit(hello.grant, false, 1);
+        let id = std::iter::repeat_with(|| ConnectionId(id_prefix | host.get_random() as u32 & SERIAL_MASK))
+            .find(|id| self.find_index(*id).is_none())
+            .expect("the iterator is endless");
+        let server_nonce: HandshakeNonce = (u128::from(host.get_random()) << 64 | u128::from(host.get_random())).to_le_bytes();
+        let connection = Connection::new(now_us, source, hello, server_nonce, hello.create_server_channel(&server_nonce, id));
+        let index = if connection.is_spectator() { self.ids.len() } else { self.player_count };
+        self.player_count += usize::from(!connection.is_spectator());
+        self.ids.insert(index, id);
+        self.connections.insert(index, connection);
+        index
+    }
+
+    /// Removes the least recently heard connections of one kind until `spare_count` more fit the limit of `grant`.
+    /// A hello, which may be a replay, thereby never displaces an established connection within the limit.
+    fn enforce_limit(&mut self, grant: Grant, is_established: bool, spare_count: usize) {
+        let seats = grant.get_seats();
+        let limit = if seats.is_empty() { MAX_SPECTATOR_CONNECTION_COUNT } else { MAX_PLAYER_CONNECTION_COUNT };
+        loop {
+            let same_kind = self.connections.iter().enumerate().filter(|(_, connection)| {
+                connection.grant.get_seats() == seats && connection.is_established == is_established
+            });
+            if same_kind.clone().count() + spare_count <= limit {
+                return;
+            }
+            let oldest = same_kind.min_by_key(|(_, connection)| connection.last_received_us);
+            self.remove(oldest.expect("the count is above the limit").0);
+        }
+    }
+
+    pub fn remove_idle(&mut self, now_us: u64) {
+        for index in (0..self.ids.len()).rev() {
+            let connection = &self.connections[index];
+            let timeout_us = if connection.is_established { IDLE_TIMEOUT_US } else { HANDSHAKE_TIMEOUT_US };
+            if now_us > connection.last_received_us + timeout_us {
+                self.remove(index);
+            }
+        }
+        if self.ids.is_empty() {
+            *self = Self::default();
+        }
+    }
+
+    fn remove(&mut self, index: usize) {
+        self.ids.remove(index);
+        self.player_count -= usize::from(!self.connections.remove(index).is_spectator());
+    }
+}

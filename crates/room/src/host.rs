@@ -1,0 +1,43 @@
+//! What a room needs from the node that holds it.
+
+use framelog_protocol::{DatagramQueue, Member};
+
+/// Downstream traffic that yields to live frames, each kind under its own per-thread budget.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TrafficClass {
+    CatchUp,
+    Spectator,
+}
+
+/// Totals over all of a node's rooms.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RoomCounters {
+    pub sequenced_frame_total: u64,
+    /// Slots of connected players that were marked missed.
+    pub late_input_total: u64,
+    pub expired_seat_total: u64,
+    pub desync_total: u64,
+    pub rebase_total: u64,
+    pub relayed_message_total: u64,
+    /// Elections won after the leader was lost or handed over; a room's first term is not counted.
+    pub takeover_total: u64,
+    /// Takeovers that followed a suspicion of the previous leader.
+    pub failover_total: u64,
+    pub recovery_by_all_replicas_total: u64,
+    pub recovery_by_witnesses_total: u64,
+}
+
+pub trait Host: framelog_replication::Host {
+    /// Sends a message to [`Room::handle_room_message`](crate::Room::handle_room_message) on another replica.
+    fn send_room_message(&mut self, to: &Member, bytes: &[u8]);
+
+    fn get_client_datagrams(&mut self) -> &mut DatagramQueue;
+
+    /// Returns whether one more datagram of `class` may be sent now, and counts it if so.
+    fn take_datagram_budget(&mut self, class: TrafficClass) -> bool;
+
+    /// Returns the tick phase of a replica set, below [`TICK_PHASE_COUNT`](crate::TICK_PHASE_COUNT).
+    fn get_tick_phase(&self, members: &[Member]) -> u32;
+
+    fn get_counters(&mut self) -> &mut RoomCounters;
+}

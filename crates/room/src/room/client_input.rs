@@ -1,0 +1,114 @@
+//! Datagrams from clients.
+
+use std::net::SocketAddr;
+
+use framelog_protocol::{ConnectionId, Hello, History, MemberId, OpenError, SeatSet, SessionId, Upstream};
+use framelog_replication::WitnessReport;
+
+use super::Room;
+use crate::Host;
+use crate::access::{Access, extend_access, get_access};
+use crate::message::RoomMessage;
+
+/// No stream outlasts its latest request by this long, at any tick rate.
+pub(super) const ACTIVITY_TIMEOUT_US: u64 = 2_500_000;
+
+impl Room {
+    /// Answers an authentic hello. `id_prefix` holds the high bits of the connection's id.
+    pub fn handle_hello(&mut self, now_us: u64, source: SocketAddr, hello: &Hello, id_prefix: u32, host: &mut impl Host) {
+        self.connections.accept(now_us, source, hello, id_prefix, host);
+    }
+
+    /// Takes in an upstream datagram, and returns whether the room needs [`Room::advance`].
+    #[inline]
+    pub fn handle_upstream(
+        &mut self,
+        now_us: u64,
+        source: SocketAddr,
+        connection_id: ConnectionId,
+        datagram: &mut [u8],
+        host: &mut impl Host,
+    ) -> Result<bool, OpenError> {
+        let byte_count = datagram.len();
+        let index = self.connections.find_index(connection_id).ok_or(OpenError::UnknownKey)?;
+        let connection = self.connections.get(index);
+        let (sequence, message) = connection.channel.open(datagram)?;
+        let upstream = Upstream::decode(message)?;
+        // A reordered message may hold inputs that no later one repeats, but the rest of it is stale.
+        if sequence == connection.channel.get_highest_received_sequence() {
+            let settings = self.committed.as_ref().map(History::get_settings);
+            connection.handle_upstream(now_us, (source, byte_count), &upstream, settings, host);
+        }
+        let (seats, session_id) = (connection.grant.get_seats(), connection.session_id);
+        let (needs_answer, has_backlog) = (connection.needs_answer, connection.has_work(self.replica.get_commit_length()));
+        if seats.is_empty() {
+            self.spectator_deadline_us = self.spectator_deadline_us.min(now_us + super::delivery::SPECTATOR_ROUND_US);
+            self.subscribe_to_progress(now_us, host);
+            return Ok(true);
+        }
+        let is_streaming = upstream.wants_entries && has_backlog;
+        let timeout_us = if upstream.wants_entries { ACTIVITY_TIMEOUT_US } else { 1 };
+        self.players_active_until_us = self.players_active_until_us.max(now_us + timeout_us);
+        let has_changed = self.handle_player_message(now_us, seats, session_id, &upstream, None, host);
+        Ok(has_changed || needs_answer || is_streaming)
+    }
+
+    /// Takes in a player's message, direct or from the follower `relay`. Returns whether the log may now advance.
+    #[inline]
+    pub(super) fn handle_player_message(
+        &mut self,
+        now_us: u64,
+        seats: SeatSet,
+        session_id: SessionId,
+        upstream: &Upstream,
+        relay: Option<MemberId>,
+        host: &mut impl Host,
+    ) -> bool {
+        let mut has_changed = upstream.witness.is_some() && self.store_witness_report(seats, session_id, upstream);
+        if let Some((sequencer, mut context)) = self.get_sequencer(now_us) {
+            has_changed |= sequencer.handle_upstream(&mut context, seats, session_id, upstream, host) || sequencer.is_waiting;
+        }
+        let Some(history) = &self.committed else { return has_changed };
+        let access = get_access(now_us, history, &self.seats, seats, session_id);
+        if access == Access::Seated
+            && let Some(player) = self.seats.find_player(history, seats)
+        {
+            let acknowledged_length = &mut self.spectator_limit.player_acknowledged_length;
+            *acknowledged_length = upstream.acknowledged_length.min(history.get_length()).max(*acknowledged_length);
+            // A client that asks for a relay and still gets through has lost only the leader's datagrams.
+            match relay.filter(|_| upstream.wants_relay) {
+                Some(relay) => _ = player.relay.get_or_insert((relay, now_us)),
+                None if !upstream.wants_relay && relay.is_none() && player.is_playing => player.relay = None,
+                None => {}
+            }
+            match self.ending {
+                Some(ending) => extend_access(now_us, player, upstream, ending.length),
+                None if self.sequencer.is_none() => self.seats.handle_upstream(now_us, history, seats, session_id, upstream),
+                None => {}
+            }
+        }
+        // An absent player may have returned just before its seat expires, and does not yet know who leads.
+        let is_absent = || history.get_group_state(seats).is_some_and(|state| state.absent_frame_count > 0);
+        if self.sequencer.is_none()
+            && relay.is_none()
+            && self.ending.is_none()
+            && !matches!(access, Access::Refused(_))
+            && (upstream.wants_relay || now_us < self.handover_until_us || is_absent())
+            && let Some(leader) = self.replica.get_leader()
+        {
+            host.get_counters().relayed_message_total += 1;
+            super::peer_input::send_message(leader, RoomMessage::Relay { seats, session_id, upstream: *upstream }, host);
+        }
+        has_changed
+    }
+
+    /// Keeps the testimony of the session that the latest claim in the log names.
+    fn store_witness_report(&mut self, seats: SeatSet, session_id: SessionId, upstream: &Upstream) -> bool {
+        let (Some(witness), Some(history)) = (upstream.witness, self.get_witness_history()) else { return false };
+        let is_holder = history.get_group_state(seats).is_some_and(|state| state.session_id == Some(session_id));
+        let Some(player) = self.seats.find_player(&history, seats).filter(|_| is_holder) else { return false };
+        let report = WitnessReport { length: upstream.acknowledged_length, chain_hash: witness.hash, highest_epoch: upstream.epoch };
+        player.witness = Some((witness.nonce, report));
+        true
+    }
+}

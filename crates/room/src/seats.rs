@@ -1,0 +1,104 @@
+//! What one replica has heard from each token's holder. It is soft state, which a successor rebuilds from resends.
+
+use framelog_protocol::{History, MemberId, RoomSettings, SeatSet, SessionId, SlotKind, Upstream};
+use framelog_replication::WitnessReport;
+
+use crate::deadline::LatenessBudget;
+use crate::input_buffer::InputBuffer;
+
+/// Returns how long a client may be silent before it counts as absent and its stream stops.
+#[inline]
+pub(crate) fn get_presence_timeout_us(settings: &RoomSettings) -> u64 {
+    if settings.tick_hz >= 10 { 250_000 } else { 2_500_000 / u64::from(settings.tick_hz) }
+}
+
+/// The state of the seats of one token.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Player {
+    pub seats: SeatSet,
+    /// The session whose inputs are in the buffer.
+    session_id: Option<SessionId>,
+    /// The player counts as heard before this time.
+    pub present_until_us: u64,
+    pub is_playing: bool,
+    pub wait_tolerance_us: u64,
+    pub lateness_budget: LatenessBudget,
+    /// The follower that relays this player's messages and since when, while no message arrives directly.
+    pub relay: Option<(MemberId, u64)>,
+    /// The epoch that the latest testimony was asked for, and the testimony.
+    pub witness: Option<(u64, WitnessReport)>,
+    /// In an ended room: the time from which the token is refused.
+    pub access_deadline_us: u64,
+    /// In an ended room: a session has acknowledged the end.
+    pub has_finished: bool,
+}
+
+impl Player {
+    #[inline]
+    pub fn is_present(&self, now_us: u64) -> bool {
+        now_us < self.present_until_us
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Seats {
+    /// One for each seat group, from the time that entry 0 is known.
+    pub players: Vec<Player>,
+    /// Allocated by the first input, which a follower seldom gets.
+    pub inputs: Option<Box<InputBuffer>>,
+}
+
+impl Seats {
+    /// Returns the player of `seats`, or `None` if the room has no such seat group.
+    #[inline]
+    pub fn find_player(&mut self, history: &History, seats: SeatSet) -> Option<&mut Player> {
+        self.initialize(history);
+        self.players.iter_mut().find(|player| player.seats == seats)
+    }
+
+    #[inline]
+    pub fn initialize(&mut self, history: &History) {
+        if self.players.is_empty() {
+            let groups = history.get_creation().seat_groups.iter();
+            self.players = groups.map(|&seats| Player { seats, ..Player::default() }).collect();
+        }
+    }
+
+    /// Takes in a message from the session that holds `seats` in `history`.
+    #[inline]
+    pub fn handle_upstream(
+        &mut self,
+        now_us: u64,
+        history: &History,
+        seats: SeatSet,
+        session_id: SessionId,
+        upstream: &Upstream,
+    ) {
+        let settings = history.get_settings();
+        let Some(player) = self.find_player(history, seats) else { return };
+        player.present_until_us = now_us + get_presence_timeout_us(settings);
+        player.is_playing = upstream.is_playing;
+        player.wait_tolerance_us = u64::from(upstream.wait_tolerance_2ms) * 2000;
+        if player.session_id.replace(session_id) != Some(session_id) {
+            self.inputs.iter_mut().for_each(|inputs| inputs.clear(seats));
+        }
+        if let Some(runs) = upstream.inputs {
+            let inputs = self.inputs.get_or_insert_with(|| Box::new(InputBuffer::new(settings)));
+            inputs.insert(seats, runs, history.get_frame_count());
+        }
+    }
+
+    /// Counts every player whom `history` last showed as connected as heard at `now_us`. A leader that was not
+    /// sequencing, or not leading, has no evidence of an absence.
+    pub fn assume_presence(&mut self, now_us: u64, history: &History) {
+        self.initialize(history);
+        for player in &mut self.players {
+            let Some(seat) = player.seats.iter().next() else { continue };
+            let kind = history.get_slot_kinds().get(seat);
+            if history.get_seats()[seat].session_id.is_some() && matches!(kind, SlotKind::Input | SlotKind::Late) {
+                player.is_playing |= kind == SlotKind::Input && !player.is_present(now_us);
+                player.present_until_us = now_us + get_presence_timeout_us(history.get_settings());
+            }
+        }
+    }
+}

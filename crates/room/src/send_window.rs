@@ -1,0 +1,121 @@
+//! Which entries go into a client's next datagram.
+//!
+//! While a client is live, each datagram repeats everything unacknowledged, so a loss costs one tick. A larger
+//! backlog is sent once, within a window of bytes in flight, and again from the acknowledgement after a timeout.
+//! Repeating a large backlog each tick would fill a thin downlink and keep the client behind.
+
+use framelog_replication::Log;
+
+/// An 18 s absence from a four-seat room takes one round trip.
+const INITIAL_WINDOW_BYTES: usize = 9_000;
+const MIN_WINDOW_BYTES: usize = 2_000;
+const MAX_WINDOW_BYTES: usize = 128_000;
+const INITIAL_ROUND_TRIP_US: u64 = 120_000;
+const MAX_ROUND_TRIP_US: u64 = 600_000;
+/// Covers the client's tick, with which it acknowledges.
+const TIMEOUT_MARGIN_US: u64 = 40_000;
+
+/// Consecutive entries chosen for one datagram.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Selection<'a> {
+    pub start: u32,
+    pub end: u32,
+    pub stream: &'a [u8],
+    /// The span is part of a backlog, and yields to live frames.
+    pub is_catch_up: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct SendWindow {
+    acknowledged_length: u32,
+    sent_length: u32,
+    window_bytes: usize,
+    /// When the acknowledgement last advanced, or the oldest unacknowledged entry was sent.
+    progress_us: u64,
+    round_trip_us: u64,
+    /// A length that was sent for the first time, and when.
+    timed_length: Option<(u32, u64)>,
+    highest_sent_length: u32,
+}
+
+impl SendWindow {
+    pub fn new() -> Self {
+        Self {
+            acknowledged_length: 0,
+            sent_length: 0,
+            window_bytes: INITIAL_WINDOW_BYTES,
+            progress_us: 0,
+            round_trip_us: INITIAL_ROUND_TRIP_US,
+            timed_length: None,
+            highest_sent_length: 0,
+        }
+    }
+
+    /// Starts again from the acknowledgement, after a silence or on a new path.
+    pub fn restart(&mut self) {
+        self.sent_length = self.acknowledged_length;
+        self.window_bytes = INITIAL_WINDOW_BYTES;
+        self.timed_length = None;
+    }
+
+    /// Takes in the acknowledgement of the client's newest message.
+    #[inline]
+    pub fn handle_acknowledgement(&mut self, now_us: u64, length: u32) {
+        if length > self.acknowledged_length {
+            self.progress_us = now_us;
+            if let Some((_, sent_us)) = self.timed_length.take_if(|(timed_length, _)| length >= *timed_length) {
+                self.round_trip_us = ((3 * self.round_trip_us + now_us - sent_us) / 4).min(MAX_ROUND_TRIP_US);
+                self.window_bytes = (self.window_bytes * 2).min(MAX_WINDOW_BYTES);
+            }
+        } else if now_us > self.progress_us + self.round_trip_us * 3 / 2 + TIMEOUT_MARGIN_US && length < self.sent_length {
+            self.sent_length = length;
+            self.window_bytes = MIN_WINDOW_BYTES;
+            self.round_trip_us = (self.round_trip_us * 5 / 4).min(MAX_ROUND_TRIP_US);
+            self.timed_length = None;
+        }
+        self.acknowledged_length = length;
+        self.sent_length = self.sent_length.max(length);
+    }
+
+    #[inline]
+    pub fn has_unsent_entries(&self, visible_length: u32) -> bool {
+        self.sent_length < visible_length
+    }
+
+    /// Chooses entries below `visible_length`. At most `redundancy_bytes` are sent when they include repeats.
+    #[inline]
+    pub fn select<'a>(
+        &self,
+        log: &'a Log,
+        visible_length: u32,
+        capacity_bytes: usize,
+        redundancy_bytes: usize,
+    ) -> Option<Selection<'a>> {
+        let (acknowledged, sent) = (self.acknowledged_length, self.sent_length.min(visible_length));
+        let select_from = |start: u32, max_bytes: usize| {
+            let (end, stream) = log.get_span(start, visible_length, max_bytes.min(capacity_bytes));
+            (end > start).then_some(Selection { start, end, stream, is_catch_up: end < visible_length })
+        };
+        let select_live_from = |start: u32| select_from(start, redundancy_bytes).filter(|span| !span.is_catch_up);
+        if acknowledged >= visible_length {
+            return None;
+        }
+        select_live_from(acknowledged).or_else(|| {
+            let is_window_open = log.get_span(acknowledged, sent, self.window_bytes).0 >= sent;
+            let mut starts = [8, 2, 1].into_iter().map(|repeat_count| sent.saturating_sub(repeat_count).max(acknowledged));
+            is_window_open.then(|| starts.find_map(select_live_from).or_else(|| select_from(sent, usize::MAX)))?
+        })
+    }
+
+    #[inline]
+    pub fn handle_sent(&mut self, now_us: u64, selection: &Selection) {
+        if self.sent_length == self.acknowledged_length {
+            self.progress_us = now_us;
+        }
+        self.sent_length = self.sent_length.max(selection.end);
+        if selection.end > self.highest_sent_length {
+            self.highest_sent_length = selection.end;
+            self.timed_length.get_or_insert((selection.end, now_us));
+        }
+    }
+}

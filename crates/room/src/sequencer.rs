@@ -1,0 +1,296 @@
+//! The leader's part: it turns claims, inputs and the passage of time into log entries.
+//!
+//! It works on the history at the end of the log, committed or not, and lives for one term.
+
+use arrayvec::ArrayVec;
+use framelog_protocol::{
+    End, EndReason, Entry, FrameDelta, History, MAX_FRAME_INPUT_BYTES, Member, Phase, RECONNECT_WINDOW_MS, SeatSet,
+    SeatStatus, SessionId, SlotKind, SlotKinds, Upstream,
+};
+use framelog_replication::{Ballot, Replica};
+
+use crate::Host;
+use crate::checksums::ChecksumComparer;
+use crate::deadline::DeadlinePolicy;
+use crate::input_buffer::FrameArrivals;
+use crate::schedule::Schedule;
+use crate::seats::{Seats, get_presence_timeout_us};
+
+/// The time from the start entry until frame 0 is due, in which clients align their clocks.
+const START_LEAD_US: u64 = 400_000;
+/// A frame that lacks inputs this long after it was due follows a pause, and gets a new schedule.
+const REBASE_THRESHOLD_US: u64 = 400_000;
+/// The time from a rebase until the next frame is due.
+const REBASE_LEAD_US: u64 = 100_000;
+/// The sequencer stops when this much of the match is uncommitted, because a majority is then missing.
+const MAX_UNCOMMITTED_US: u64 = 300_000;
+
+/// The parts of a room that the sequencer works on.
+pub(crate) struct SequencerContext<'a> {
+    pub now_us: u64,
+    pub replica: &'a mut Replica,
+    pub seats: &'a mut Seats,
+    pub schedule: &'a mut Option<Schedule>,
+    pub committed_frame_count: u32,
+}
+
+#[derive(Debug)]
+pub(crate) struct Sequencer {
+    pub ballot: Ballot,
+    /// The state after the whole log, except for internal entries appended since the takeover.
+    pub tail: History,
+    /// Whether the next frame is due and waits for inputs, so that any arrival may close it.
+    pub is_waiting: bool,
+    is_stalled: bool,
+    join_deadline_us: u64,
+    deadline_policy: DeadlinePolicy,
+    checksums: Option<Box<ChecksumComparer>>,
+}
+
+impl Sequencer {
+    pub fn new(context: &mut SequencerContext, tail: History, created_us: u64) -> Self {
+        let (now_us, settings) = (context.now_us, tail.get_settings());
+        context.seats.assume_presence(now_us, &tail);
+        // An inherited schedule that is far ahead comes from a report that was delayed.
+        let latest_due_us = now_us + if tail.get_frame_count() == 0 { START_LEAD_US } else { REBASE_LEAD_US };
+        let previous_frame = tail.get_frame_count().saturating_sub(1);
+        context.schedule.take_if(|schedule| schedule.get_due_us(settings, previous_frame) > latest_due_us);
+        Self {
+            ballot: context.replica.get_ballot(),
+            join_deadline_us: created_us + u64::from(settings.join_timeout_ms) * 1000,
+            tail,
+            is_waiting: false,
+            is_stalled: false,
+            deadline_policy: DeadlinePolicy::resume(now_us),
+            checksums: None,
+        }
+    }
+
+    /// Takes in a message from a client with the token for `seats`. Returns whether it appended an entry.
+    #[inline]
+    pub fn handle_upstream(
+        &mut self,
+        context: &mut SequencerContext,
+        seats: SeatSet,
+        session_id: SessionId,
+        upstream: &Upstream,
+        host: &mut impl Host,
+    ) -> bool {
+        let tail = &self.tail;
+        if tail.has_ended()
+            || tail.get_refusal(seats, session_id).is_some()
+            || context.seats.find_player(tail, seats).is_none()
+        {
+            return false;
+        }
+        let old_length = tail.get_length();
+        let is_holder = tail.get_group_state(seats).is_some_and(|state| state.session_id == Some(session_id));
+        let is_claiming = upstream.wants_entries || upstream.is_leaving;
+        if is_holder || (is_claiming && self.propose(context.replica, Entry::Claimed { seats, session_id }, host)) {
+            context.seats.handle_upstream(context.now_us, &self.tail, seats, session_id, upstream);
+            if upstream.is_leaving {
+                self.propose(context.replica, Entry::Left { seats }, host);
+            }
+            self.compare_checksums(context, seats, upstream, host);
+        }
+        self.tail.get_length() != old_length
+    }
+
+    fn compare_checksums(&mut self, context: &mut SequencerContext, seats: SeatSet, upstream: &Upstream, host: &mut impl Host) {
+        let Some(batch) = upstream.checksums else { return };
+        let frame_count = context.committed_frame_count;
+        let present_players = context.seats.players.iter().filter(|player| player.is_present(context.now_us));
+        let expected_seats = present_players.flat_map(|player| player.seats.iter()).collect();
+        let groups = &self.tail.get_creation().seat_groups;
+        let comparer = self.checksums.get_or_insert_with(|| Box::new(ChecksumComparer::new(groups, frame_count)));
+        comparer.insert(seats, batch, frame_count, expected_seats);
+        self.propose_desync(context.replica, host);
+    }
+
+    fn propose_desync(&mut self, replica: &mut Replica, host: &mut impl Host) {
+        if let Some(desync) = self.checksums.as_ref().and_then(|comparer| comparer.desync)
+            && self.tail.get_desync().is_none()
+            && self.propose(replica, Entry::Desync(desync), host)
+        {
+            host.get_counters().desync_total += 1;
+        }
+    }
+
+    pub fn end(&mut self, replica: &mut Replica, reason: EndReason, host: &mut impl Host) {
+        if self.tail.has_ended() {
+            return;
+        }
+        let last_agreed_frame = self.checksums.as_mut().and_then(|comparer| {
+            comparer.compare_until(self.tail.get_frame_count());
+            comparer.last_agreed_frame
+        });
+        self.propose_desync(replica, host);
+        self.propose(replica, Entry::Ended(End { reason, last_agreed_frame }), host);
+    }
+
+    /// Appends whatever is due, and returns when it must run again, a commit or an input aside.
+    #[inline]
+    pub fn advance(&mut self, context: &mut SequencerContext, host: &mut impl Host) -> u64 {
+        self.is_waiting = false;
+        loop {
+            let seat_states = self.tail.get_seats();
+            let has_status = |status| seat_states.iter().any(|state| state.status == status);
+            let uncommitted_frame_count = self.tail.get_frame_count().saturating_sub(context.committed_frame_count);
+            let settings = self.tail.get_settings();
+            if !context.replica.can_propose() || uncommitted_frame_count > settings.count_frames(MAX_UNCOMMITTED_US) {
+                self.is_stalled = true;
+                return u64::MAX;
+            }
+            let old_length = self.tail.get_length();
+            match self.tail.get_phase() {
+                Phase::Ended(_) => {}
+                Phase::Waiting if has_status(SeatStatus::Unclaimed) && context.now_us < self.join_deadline_us => {
+                    return self.join_deadline_us;
+                }
+                _ if !has_status(SeatStatus::Claimed) && !self.can_seat_latecomer() => {
+                    self.end(context.replica, EndReason::Abandoned, host);
+                }
+                Phase::Waiting => {
+                    if self.propose(context.replica, Entry::Started, host) {
+                        self.replace_schedule(context, START_LEAD_US, host);
+                    }
+                }
+                Phase::Running if self.tail.get_frame_count() >= settings.frame_limit => {
+                    self.end(context.replica, EndReason::FrameLimit, host);
+                }
+                Phase::Running => {
+                    if let Some(deadline_us) = self.advance_frame(context, host) {
+                        return deadline_us;
+                    }
+                }
+            }
+            if self.tail.get_length() == old_length {
+                return u64::MAX;
+            }
+        }
+    }
+
+    fn can_seat_latecomer(&self) -> bool {
+        self.tail.get_phase() == Phase::Running && self.tail.get_seats().iter().any(|state| !state.is_closed())
+    }
+
+    /// Closes the next frame, or returns the time until which it stays open.
+    #[inline]
+    fn advance_frame(&mut self, context: &mut SequencerContext, host: &mut impl Host) -> Option<u64> {
+        let (now_us, frame) = (context.now_us, self.tail.get_frame_count());
+        if std::mem::take(&mut self.is_stalled) {
+            self.deadline_policy = DeadlinePolicy::resume(now_us);
+        }
+        let due_us = match *context.schedule {
+            Some(schedule) => schedule.get_due_us(self.tail.get_settings(), frame),
+            None => return Some(self.rebase(context, host)),
+        };
+        if now_us < due_us {
+            return Some(due_us);
+        }
+        let arrivals = context.seats.inputs.as_ref().map(|inputs| inputs.get_arrivals(frame)).unwrap_or_default();
+        let (mut awaited, mut lacks_input) = (SeatSet::EMPTY, arrivals.received.is_empty());
+        for player in context.seats.players.iter().filter(|player| !player.seats.is_subset(arrivals.received)) {
+            let state = self.tail.get_group_state(player.seats).copied().unwrap_or_default();
+            if state.status == SeatStatus::Claimed && !player.seats.is_subset(arrivals.skipped) {
+                lacks_input |= state.absent_frame_count == 0;
+                awaited.0 |= if player.is_playing && player.is_present(now_us) { player.seats.0 } else { 0 };
+            }
+        }
+        if lacks_input && now_us - due_us > REBASE_THRESHOLD_US {
+            return Some(self.rebase(context, host));
+        }
+        let deadline_us = self.deadline_policy.get_deadline_us(now_us, due_us, &mut context.seats.players, awaited);
+        self.is_waiting = deadline_us.is_some();
+        if deadline_us.is_none() {
+            self.close_frame(context, arrivals, host);
+        }
+        deadline_us
+    }
+
+    #[inline]
+    fn close_frame(&mut self, context: &mut SequencerContext, arrivals: FrameArrivals, host: &mut impl Host) {
+        let frame = self.tail.get_frame_count();
+        let (mut kinds, mut changed_seats) = (SlotKinds::default(), SeatSet::EMPTY);
+        let mut changed_inputs = ArrayVec::<u8, MAX_FRAME_INPUT_BYTES>::new();
+        let mut present_seats = SeatSet::EMPTY;
+        for player in context.seats.players.iter().filter(|player| player.is_present(context.now_us)) {
+            present_seats.0 |= player.seats.0;
+        }
+        for (seat, state) in self.tail.get_seats().iter().enumerate() {
+            match &context.seats.inputs {
+                _ if state.is_closed() => kinds.set(seat, SlotKind::Left),
+                _ if state.status == SeatStatus::Unclaimed => kinds.set(seat, SlotKind::Absent),
+                Some(inputs) if arrivals.received.contains(seat) => {
+                    let input = inputs.get_input(frame, seat);
+                    if input != self.tail.get_latest_input(seat) {
+                        changed_seats.insert(seat);
+                        changed_inputs.extend(input.iter().copied());
+                    }
+                }
+                _ if present_seats.contains(seat) => {
+                    kinds.set(seat, SlotKind::Late);
+                    host.get_counters().late_input_total += 1;
+                }
+                _ => kinds.set(seat, SlotKind::Absent),
+            }
+        }
+        let changed_kinds = (kinds != self.tail.get_slot_kinds()).then_some(kinds);
+        let delta = FrameDelta { kinds: changed_kinds, changed_seats, changed_inputs: &changed_inputs };
+        if self.propose(context.replica, Entry::Frame(delta), host) {
+            host.get_counters().sequenced_frame_total += 1;
+            if kinds != SlotKinds::default() {
+                self.expire_seats(context, host);
+            }
+        }
+    }
+
+    /// Expires the seats that have been silent for the reconnect window, of which the presence timeout had passed
+    /// by their first absent frame.
+    fn expire_seats(&mut self, context: &mut SequencerContext, host: &mut impl Host) {
+        let settings = *self.tail.get_settings();
+        let absence_limit_us = u64::from(RECONNECT_WINDOW_MS) * 1000 - get_presence_timeout_us(&settings);
+        for player in &context.seats.players {
+            let absent_frame_count = self.tail.get_group_state(player.seats).map_or(0, |state| state.absent_frame_count);
+            if settings.get_frame_time_us(absent_frame_count.saturating_sub(1)) >= absence_limit_us
+                && self.propose(context.replica, Entry::Expired { seats: player.seats }, host)
+            {
+                host.get_counters().expired_seat_total += 1;
+            }
+        }
+    }
+
+    /// Moves the schedule past a pause, and returns when the next frame is due.
+    fn rebase(&mut self, context: &mut SequencerContext, host: &mut impl Host) -> u64 {
+        tracing::debug!(frame = self.tail.get_frame_count(), "rebasing the schedule");
+        host.get_counters().rebase_total += 1;
+        let due_us = self.replace_schedule(context, REBASE_LEAD_US, host);
+        context.seats.assume_presence(due_us, &self.tail);
+        self.deadline_policy = DeadlinePolicy::resume(due_us);
+        due_us
+    }
+
+    fn replace_schedule(&mut self, context: &mut SequencerContext, lead_us: u64, host: &mut impl Host) -> u64 {
+        let id_step = 1 + (host.get_random() % 255) as u8;
+        let id = context.schedule.map_or(0, |schedule| schedule.id).wrapping_add(id_step);
+        let members: Vec<Member> = context.replica.get_members().copied().collect();
+        let (settings, frame) = (self.tail.get_settings(), self.tail.get_frame_count());
+        let schedule = Schedule::align(id, settings, frame, context.now_us + lead_us, host.get_tick_phase(&members));
+        context.schedule.insert(schedule).get_due_us(settings, frame)
+    }
+
+    /// Appends `entry` to the log and the tail. Returns `false` if the log accepts no entry now.
+    #[inline]
+    fn propose(&mut self, replica: &mut Replica, entry: Entry, host: &mut impl Host) -> bool {
+        let mut payload = ArrayVec::<u8, { MAX_FRAME_INPUT_BYTES + 16 }>::new();
+        entry.encode(&mut payload);
+        let is_appended = replica.propose(&payload, host).is_ok();
+        if is_appended {
+            self.tail.apply(&payload).expect("the sequencer proposes only entries that its history accepts");
+            if !matches!(entry, Entry::Frame(_)) {
+                tracing::debug!(?entry, frame_count = self.tail.get_frame_count(), "proposed");
+            }
+        }
+        is_appended
+    }
+}
