@@ -21,7 +21,10 @@ impl framelog_cluster::Host for ClusterHost<'_> {
     }
 
     fn create_room(&mut self, room_id: RoomId, members: [Member; 3], creation: &Creation) {
-        if self.rooms.is_full() || self.rooms.find_index(room_id).is_some() || self.rooms.tombstones.contains_key(&room_id) {
+        if self.rooms.is_full()
+            || self.rooms.find_index(room_id).is_some()
+            || self.rooms.tombstones.contains_key(&room_id)
+        {
             return;
         }
         let mut payload = Vec::new();

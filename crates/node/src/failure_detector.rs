@@ -88,7 +88,13 @@ impl FailureDetector {
     }
 
     #[inline]
-    pub fn handle_heartbeat(&mut self, now_us: u64, local: &Member, heartbeat: &Heartbeat, counters: &mut NodeCounters) {
+    pub fn handle_heartbeat(
+        &mut self,
+        now_us: u64,
+        local: &Member,
+        heartbeat: &Heartbeat,
+        counters: &mut NodeCounters,
+    ) {
         let sender = &heartbeat.sender;
         if heartbeat.is_monitoring {
             self.get_or_insert_peer(now_us, sender).requested_until_us = now_us + INTEREST_TIMEOUT_US;

@@ -67,7 +67,8 @@ impl Health {
         let has_slow_disk = std::mem::take(&mut self.slow_sync_us) > BAD_DURATION_US || is_sync_stuck;
         // One slow link may be the peer's fault; all of them are this node's.
         let mut live_peers = detector.get_peers().filter(|peer| peer.suspected_since_us.is_none());
-        let has_slow_links = live_peers.clone().count() >= 2 && live_peers.all(|peer| peer.round_trip_us > SLOW_ROUND_TRIP_US);
+        let has_slow_links =
+            live_peers.clone().count() >= 2 && live_peers.all(|peer| peer.round_trip_us > SLOW_ROUND_TRIP_US);
         self.slow_io.add_window(now_us, has_slow_disk || has_slow_links);
         self.stalls.add_window(now_us, std::mem::take(&mut self.stalled_us) > BAD_DURATION_US);
     }

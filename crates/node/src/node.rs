@@ -83,7 +83,9 @@ impl Node {
         for (room_id, (base_sequence, restorer)) in std::mem::take(&mut self.restorers) {
             match restorer.finish(context.now_us) {
                 Some(Restored::Replica(replica)) => rooms.insert_room(context, room_id, *replica, base_sequence),
-                Some(Restored::Tombstone(tombstone)) => rooms.insert_tombstone(context, room_id, tombstone, base_sequence),
+                Some(Restored::Tombstone(tombstone)) => {
+                    rooms.insert_tombstone(context, room_id, tombstone, base_sequence)
+                }
                 None => {}
             }
         }

@@ -57,7 +57,12 @@ impl<'a> PeerMessage<'a> {
         match *self {
             Self::Heartbeat(Heartbeat { sender, condition, is_monitoring, clock_us, echo }) => {
                 writer.write_u8(HEARTBEAT);
-                writer.write_flags([(condition.is_draining, 1), (condition.is_unhealthy, 2), (is_monitoring, 4), (echo.is_some(), 8)]);
+                writer.write_flags([
+                    (condition.is_draining, 1),
+                    (condition.is_unhealthy, 2),
+                    (is_monitoring, 4),
+                    (echo.is_some(), 8),
+                ]);
                 sender.encode(writer);
                 writer.write_u32(clock_us);
                 if let Some(echo) = echo {

@@ -70,7 +70,14 @@ impl PeerTransport {
     fn open_link(&mut self, now_us: u64, address: SocketAddr) -> (&mut OutboundLink, &mut DatagramQueue) {
         let link = self.outbound.entry(address).or_insert_with(|| {
             let sealer = PeerSealer::new(&self.key_ring, self.random.random());
-            Box::new(OutboundLink { plaintext: Vec::new(), target: None, last_sent_us: 0, is_monitoring: false, heard: None, sealer })
+            Box::new(OutboundLink {
+                plaintext: Vec::new(),
+                target: None,
+                last_sent_us: 0,
+                is_monitoring: false,
+                heard: None,
+                sealer,
+            })
         });
         if link.plaintext.is_empty() {
             if link.sealer.is_exhausted() {
@@ -82,7 +89,10 @@ impl PeerTransport {
                 condition: self.condition,
                 is_monitoring: link.is_monitoring,
                 clock_us: now_us as u32,
-                echo: recent.map(|(boot_id, clock_us, heard_us)| Echo { boot_id, clock_us: clock_us.wrapping_add((now_us - heard_us) as u32) }),
+                echo: recent.map(|(boot_id, clock_us, heard_us)| Echo {
+                    boot_id,
+                    clock_us: clock_us.wrapping_add((now_us - heard_us) as u32),
+                }),
             };
             PeerMessage::Heartbeat(heartbeat).encode(&mut link.plaintext);
             link.last_sent_us = now_us;
@@ -137,7 +147,11 @@ impl PeerTransport {
 
     /// Decrypts `datagram` in place, and returns its link, the link's sender if known, and its messages.
     #[inline]
-    pub fn open<'a>(&mut self, now_us: u64, datagram: &'a mut [u8]) -> Result<(LinkId, Option<Member>, &'a [u8]), OpenError> {
+    pub fn open<'a>(
+        &mut self,
+        now_us: u64,
+        datagram: &'a mut [u8],
+    ) -> Result<(LinkId, Option<Member>, &'a [u8]), OpenError> {
         let header = PeerHeader::decode(datagram)?;
         let (link, plaintext) = match self.inbound.entry(header.link_id) {
             Entry::Occupied(entry) => {
@@ -164,7 +178,8 @@ impl PeerTransport {
     }
 
     pub fn remove_idle_links(&mut self, now_us: u64) {
-        self.outbound.retain(|_, link| !link.plaintext.is_empty() || now_us < link.last_sent_us + OUTBOUND_IDLE_TIMEOUT_US);
+        self.outbound
+            .retain(|_, link| !link.plaintext.is_empty() || now_us < link.last_sent_us + OUTBOUND_IDLE_TIMEOUT_US);
         self.inbound.retain(|_, link| now_us < link.last_received_us + INBOUND_IDLE_TIMEOUT_US);
     }
 }

@@ -98,7 +98,13 @@ impl RoomTable {
         self.mark_pending(index);
     }
 
-    pub fn insert_tombstone(&mut self, context: &mut Context, room_id: RoomId, tombstone: Tombstone, wal_base_sequence: u64) {
+    pub fn insert_tombstone(
+        &mut self,
+        context: &mut Context,
+        room_id: RoomId,
+        tombstone: Tombstone,
+        wal_base_sequence: u64,
+    ) {
         context.wal.move_base(room_id, None, Some(wal_base_sequence));
         let expiry_us = context.now_us + TOMBSTONE_LIFETIME_US;
         self.tombstones.insert(room_id, TombstoneSlot { tombstone, wal_base_sequence, expiry_us });

@@ -84,7 +84,8 @@ impl WalBatches {
     }
 
     fn close_batch(&mut self, byte_count: usize) -> u64 {
-        if self.size_samples.back().is_none_or(|(_, byte_total)| self.byte_total >= byte_total + SAMPLE_INTERVAL_BYTES) {
+        if self.size_samples.back().is_none_or(|(_, byte_total)| self.byte_total >= byte_total + SAMPLE_INTERVAL_BYTES)
+        {
             self.size_samples.push_back((self.open_sequence, self.byte_total));
         }
         self.byte_total += byte_count as u64;

@@ -18,7 +18,13 @@ pub(crate) enum Access {
 /// An ended log takes no claim, yet a player who was away at the end still needs the last frames, even from a
 /// relaunched app. So a token stays valid within its reconnect window, until one session has received the end.
 #[inline]
-pub(crate) fn get_access(now_us: u64, history: &History, table: &Seats, seats: SeatSet, session_id: SessionId) -> Access {
+pub(crate) fn get_access(
+    now_us: u64,
+    history: &History,
+    table: &Seats,
+    seats: SeatSet,
+    session_id: SessionId,
+) -> Access {
     if let Some(refusal) = history.get_refusal(seats, session_id) {
         return Access::Refused(refusal);
     }

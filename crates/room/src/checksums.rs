@@ -30,7 +30,13 @@ impl ChecksumComparer {
     }
 
     /// Stores the checksums of confirmed frames, and compares each frame that all `expected_seats` have reported.
-    pub fn insert(&mut self, seats: SeatSet, batch: ChecksumBatch, confirmed_frame_count: u32, expected_seats: SeatSet) {
+    pub fn insert(
+        &mut self,
+        seats: SeatSet,
+        batch: ChecksumBatch,
+        confirmed_frame_count: u32,
+        expected_seats: SeatSet,
+    ) {
         let Some(group_index) = self.groups.iter().position(|group| *group == seats) else { return };
         self.compare_until(confirmed_frame_count.saturating_sub(FRAME_CAPACITY));
         for (frame, checksum) in (batch.first_frame..confirmed_frame_count).zip(batch.checksums) {

@@ -66,14 +66,23 @@ impl ConnectionTable {
         host.get_client_datagrams().push_with(source, |buffer| hello.seal_reply(server_nonce, &reply, buffer));
     }
 
-    fn insert(&mut self, now_us: u64, source: SocketAddr, hello: &Hello, id_prefix: u32, host: &mut impl Host) -> usize {
+    fn insert(
+        &mut self,
+        now_us: u64,
+        source: SocketAddr,
+        hello: &Hello,
+        id_prefix: u32,
+        host: &mut impl Host,
+    ) -> usize {
         self.enforce_limit(hello.grant, true, 0);
         self.enforce_limit(hello.grant, false, 1);
         let id = std::iter::repeat_with(|| ConnectionId(id_prefix | host.get_random() as u32 & SERIAL_MASK))
             .find(|id| self.find_index(*id).is_none())
             .expect("the iterator is endless");
-        let server_nonce: HandshakeNonce = (u128::from(host.get_random()) << 64 | u128::from(host.get_random())).to_le_bytes();
-        let connection = Connection::new(now_us, source, hello, server_nonce, hello.create_server_channel(&server_nonce, id));
+        let server_nonce: HandshakeNonce =
+            (u128::from(host.get_random()) << 64 | u128::from(host.get_random())).to_le_bytes();
+        let connection =
+            Connection::new(now_us, source, hello, server_nonce, hello.create_server_channel(&server_nonce, id));
         let index = if connection.is_spectator() { self.ids.len() } else { self.player_count };
         self.player_count += usize::from(!connection.is_spectator());
         self.ids.insert(index, id);

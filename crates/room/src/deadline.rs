@@ -49,7 +49,13 @@ impl DeadlinePolicy {
 
     /// Returns the time until which the frame due at `due_us` waits for `awaited`, or `None` if it closes now.
     #[inline]
-    pub fn get_deadline_us(&mut self, now_us: u64, due_us: u64, players: &mut [Player], awaited: SeatSet) -> Option<u64> {
+    pub fn get_deadline_us(
+        &mut self,
+        now_us: u64,
+        due_us: u64,
+        players: &mut [Player],
+        awaited: SeatSet,
+    ) -> Option<u64> {
         if let Some((seats, since_us)) = self.wait.take() {
             let waited_us = now_us.saturating_sub(since_us.max(self.grace_end_us));
             for player in players.iter_mut().filter(|player| player.seats.is_subset(seats)) {

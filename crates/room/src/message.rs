@@ -30,7 +30,10 @@ impl<'a> RoomMessage<'a> {
                 writer.write_u16(seats.0);
                 writer.write_u64(session_id.0);
                 // The leader ignores a run that is cut short, and the client repeats it.
-                let cut_runs = |runs: InputRuns<'a>| InputRuns { bytes: &runs.bytes[..runs.bytes.len().min(MAX_RELAYED_BYTES)], ..runs };
+                let cut_runs = |runs: InputRuns<'a>| InputRuns {
+                    bytes: &runs.bytes[..runs.bytes.len().min(MAX_RELAYED_BYTES)],
+                    ..runs
+                };
                 upstream.inputs = upstream.inputs.map(cut_runs);
                 let spare_bytes = MAX_RELAYED_BYTES - upstream.inputs.map_or(0, |runs| runs.bytes.len());
                 upstream.checksums.take_if(|batch| batch.checksums.as_flattened().len() > spare_bytes);

@@ -6,7 +6,7 @@ mod peer_input;
 mod witnesses;
 
 use framelog_protocol::{EndReason, Entry, History, MemberId, Replay, RoomId};
-use framelog_replication::{Ballot, Log, Replica, Role};
+use framelog_replication::{Ballot, Log, RecoveryRule, Replica, Role};
 
 use crate::Host;
 use crate::access::start_access_deadlines;
@@ -56,8 +56,6 @@ pub struct Room {
     subscribed_until_us: u64,
     spectator_limit: SpectatorLimit,
     schedule_estimator: ScheduleEstimator,
-    /// The length that every player must acknowledge after a recovery by witnesses, before the next frame.
-    witness_barrier: Option<u32>,
     /// Until this time a former leader keeps serving and relaying the players who have not yet switched.
     handover_until_us: u64,
     /// The latest leader other than this replica.
@@ -84,7 +82,6 @@ impl Room {
             subscribed_until_us: 0,
             spectator_limit: SpectatorLimit::default(),
             schedule_estimator: ScheduleEstimator::default(),
-            witness_barrier: None,
             handover_until_us: 0,
             previous_leader: None,
             ending: None,
@@ -100,7 +97,12 @@ impl Room {
 
     /// Gives the log a message, a liveness change or a membership change. Call [`Room::advance`] afterwards.
     #[inline]
-    pub fn update_replica<H: Host, T>(&mut self, now_us: u64, host: &mut H, update: impl FnOnce(&mut Replica, &mut H) -> T) -> T {
+    pub fn update_replica<H: Host, T>(
+        &mut self,
+        now_us: u64,
+        host: &mut H,
+        update: impl FnOnce(&mut Replica, &mut H) -> T,
+    ) -> T {
         let result = update(&mut self.replica, host);
         self.follow_log(now_us, host);
         result
@@ -158,9 +160,7 @@ impl Room {
         self.consult_witnesses(now_us, host);
         let mut deadline_us = u64::MAX;
         let old_schedule = self.schedule;
-        if self.witness_barrier.is_none()
-            && let Some((sequencer, mut context)) = self.get_sequencer(now_us)
-        {
+        if let Some((sequencer, mut context)) = self.get_sequencer(now_us) {
             deadline_us = sequencer.advance(&mut context, host);
         }
         self.replica.advance(now_us, host);
@@ -183,7 +183,11 @@ impl Room {
     #[inline]
     fn follow_log(&mut self, now_us: u64, host: &mut impl Host) {
         let truncated_length = self.replica.take_truncated_length();
-        if self.committed.take_if(|history| truncated_length.is_some_and(|length| length < history.get_length())).is_some() {
+        if self
+            .committed
+            .take_if(|history| truncated_length.is_some_and(|length| length < history.get_length()))
+            .is_some()
+        {
             (self.ending, self.spectator_limit) = (None, SpectatorLimit::default());
         }
         if self.committed.as_ref().map_or(0, History::get_length) < self.replica.get_commit_length() {
@@ -222,12 +226,16 @@ impl Room {
         tracing::debug!(?standing, commit_length = self.replica.get_commit_length(), "standing changed");
         let is_first_standing = self.standing.replace(standing).is_none();
         self.status_version += 1;
-        self.leaderless_since_us = if standing.leader.is_some() { None } else { self.leaderless_since_us.or(Some(now_us)) };
-        if self.sequencer.take_if(|sequencer| standing.role != Role::Leader || sequencer.ballot != standing.ballot).is_some() {
+        self.leaderless_since_us =
+            if standing.leader.is_some() { None } else { self.leaderless_since_us.or(Some(now_us)) };
+        if self
+            .sequencer
+            .take_if(|sequencer| standing.role != Role::Leader || sequencer.ballot != standing.ballot)
+            .is_some()
+        {
             self.handover_until_us = now_us + HANDOVER_DURATION_US;
         }
         if standing.role != Role::Leader {
-            self.witness_barrier = None;
             self.previous_leader = standing.leader.or(self.previous_leader);
         } else if self.sequencer.is_none() {
             if !is_first_standing {
@@ -238,7 +246,6 @@ impl Room {
             let Self { replica, seats, schedule, .. } = self;
             let mut context = SequencerContext { now_us, replica, seats, schedule, committed_frame_count: 0 };
             self.sequencer = Some(Box::new(Sequencer::new(&mut context, tail, self.created_us)));
-            self.witness_barrier = self.find_witness_barrier();
             self.next_progress_us = 0;
             self.notify_players(now_us);
         }
@@ -246,14 +253,14 @@ impl Room {
 
     fn count_takeover(&mut self, host: &mut impl Host) {
         let is_failover = self.previous_leader.take().is_some_and(|leader| host.is_suspected(leader));
-        let is_recovery = self.replica.get_ballot().epoch != self.replica.get_committed_epoch();
-        let barrier = self.replica.get_witness_barrier();
-        let is_witnessed = self.replica.get_last_recovery().is_some_and(|recovery| Some(recovery.length) == barrier);
+        let recovery =
+            self.replica.get_last_recovery().filter(|recovery| recovery.length > self.replica.get_commit_length());
+        let rule = recovery.map(|recovery| recovery.rule);
         let counters = host.get_counters();
         counters.takeover_total += 1;
         counters.failover_total += u64::from(is_failover);
-        counters.recovery_by_all_replicas_total += u64::from(is_recovery && !is_witnessed);
-        counters.recovery_by_witnesses_total += u64::from(is_recovery && is_witnessed);
+        counters.recovery_by_all_replicas_total += u64::from(rule == Some(RecoveryRule::AllNodes));
+        counters.recovery_by_witnesses_total += u64::from(rule == Some(RecoveryRule::Witnesses));
     }
 }
 

@@ -67,7 +67,9 @@ impl SendWindow {
                 self.round_trip_us = ((3 * self.round_trip_us + now_us - sent_us) / 4).min(MAX_ROUND_TRIP_US);
                 self.window_bytes = (self.window_bytes * 2).min(MAX_WINDOW_BYTES);
             }
-        } else if now_us > self.progress_us + self.round_trip_us * 3 / 2 + TIMEOUT_MARGIN_US && length < self.sent_length {
+        } else if now_us > self.progress_us + self.round_trip_us * 3 / 2 + TIMEOUT_MARGIN_US
+            && length < self.sent_length
+        {
             self.sent_length = length;
             self.window_bytes = MIN_WINDOW_BYTES;
             self.round_trip_us = (self.round_trip_us * 5 / 4).min(MAX_ROUND_TRIP_US);
@@ -102,7 +104,8 @@ impl SendWindow {
         }
         select_live_from(acknowledged).or_else(|| {
             let is_window_open = log.get_span(acknowledged, sent, self.window_bytes).0 >= sent;
-            let mut starts = [8, 2, 1].into_iter().map(|repeat_count| sent.saturating_sub(repeat_count).max(acknowledged));
+            let mut starts =
+                [8, 2, 1].into_iter().map(|repeat_count| sent.saturating_sub(repeat_count).max(acknowledged));
             is_window_open.then(|| starts.find_map(select_live_from).or_else(|| select_from(sent, usize::MAX)))?
         })
     }

@@ -96,7 +96,13 @@ impl Sequencer {
         self.tail.get_length() != old_length
     }
 
-    fn compare_checksums(&mut self, context: &mut SequencerContext, seats: SeatSet, upstream: &Upstream, host: &mut impl Host) {
+    fn compare_checksums(
+        &mut self,
+        context: &mut SequencerContext,
+        seats: SeatSet,
+        upstream: &Upstream,
+        host: &mut impl Host,
+    ) {
         let Some(batch) = upstream.checksums else { return };
         let frame_count = context.committed_frame_count;
         let present_players = context.seats.players.iter().filter(|player| player.is_present(context.now_us));
@@ -251,7 +257,8 @@ impl Sequencer {
         let settings = *self.tail.get_settings();
         let absence_limit_us = u64::from(RECONNECT_WINDOW_MS) * 1000 - get_presence_timeout_us(&settings);
         for player in &context.seats.players {
-            let absent_frame_count = self.tail.get_group_state(player.seats).map_or(0, |state| state.absent_frame_count);
+            let absent_frame_count =
+                self.tail.get_group_state(player.seats).map_or(0, |state| state.absent_frame_count);
             if settings.get_frame_time_us(absent_frame_count.saturating_sub(1)) >= absence_limit_us
                 && self.propose(context.replica, Entry::Expired { seats: player.seats }, host)
             {

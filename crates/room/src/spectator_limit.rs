@@ -23,7 +23,8 @@ impl SpectatorLimit {
             Some(started_length) if delay_us > 0 => {
                 // At most this many of the withheld entries are not frames.
                 let other_entry_count = length - started_length - history.get_frame_count();
-                let withheld_count = history.get_settings().count_frames(delay_us).saturating_add(other_entry_count + 1);
+                let withheld_count =
+                    history.get_settings().count_frames(delay_us).saturating_add(other_entry_count + 1);
                 released_length.saturating_sub(withheld_count).max(started_length.min(released_length))
             }
             _ => released_length,

@@ -52,7 +52,13 @@ impl Node {
         let connection_id = ConnectionId::from_datagram(datagram)?;
         let index = connection_id.0 >> CONNECTION_SERIAL_BITS;
         let slot = self.rooms.get_slot(index).ok_or(OpenError::UnknownKey)?;
-        if slot.room.handle_upstream(now_us, source, connection_id, datagram, &mut self.context.get_host(slot.room_id))? {
+        if slot.room.handle_upstream(
+            now_us,
+            source,
+            connection_id,
+            datagram,
+            &mut self.context.get_host(slot.room_id),
+        )? {
             self.rooms.mark_pending(index);
         }
         Ok(())

@@ -61,9 +61,12 @@ impl Node {
         let room = &mut slot.room;
         room.remove_idle_connections(now_us);
         monitor_contacts(&mut self.context, room.get_replica());
-        self.maintenance.visited_state_bytes += room.get_replica().get_log().get_byte_count() as u64 + FIXED_STATE_BYTES;
-        let lifetime_us = if room.has_active_spectators() { MAX_ENDED_ROOM_LIFETIME_US } else { ENDED_ROOM_LIFETIME_US };
-        let is_abandoned = room.get_leaderless_since_us().is_some_and(|since_us| now_us > since_us + LEADERLESS_LIFETIME_US);
+        self.maintenance.visited_state_bytes +=
+            room.get_replica().get_log().get_byte_count() as u64 + FIXED_STATE_BYTES;
+        let lifetime_us =
+            if room.has_active_spectators() { MAX_ENDED_ROOM_LIFETIME_US } else { ENDED_ROOM_LIFETIME_US };
+        let is_abandoned =
+            room.get_leaderless_since_us().is_some_and(|since_us| now_us > since_us + LEADERLESS_LIFETIME_US);
         if room.get_ended_us().map_or(is_abandoned, |ended_us| now_us > ended_us + lifetime_us) {
             if room.get_ended_us().is_none() {
                 tracing::warn!(room = %slot.room_id, "giving up a replica that has had no leader for 15 minutes");
@@ -86,7 +89,8 @@ impl Node {
         context.transport.remove_idle_links(context.now_us);
         self.locations.remove_expired(context.now_us);
         let tombstone_bytes = self.rooms.tombstones.len() as u64 * FIXED_STATE_BYTES;
-        self.maintenance.state_bytes = Some(std::mem::take(&mut self.maintenance.visited_state_bytes) + tombstone_bytes);
+        self.maintenance.state_bytes =
+            Some(std::mem::take(&mut self.maintenance.visited_state_bytes) + tombstone_bytes);
     }
 
     fn update_condition(&mut self) {
@@ -117,7 +121,8 @@ impl Node {
         } else {
             let slot = self.rooms.find_index(room_id).and_then(|index| self.rooms.get_slot(index));
             let slot = slot.expect("every WAL base belongs to a room or a tombstone");
-            let new_sequence = slot.room.update_replica(now_us, host, |replica, host| replica.write_snapshot(budget_bytes, host));
+            let new_sequence =
+                slot.room.update_replica(now_us, host, |replica, host| replica.write_snapshot(budget_bytes, host));
             (&mut slot.wal_base_sequence, new_sequence)
         };
         let Some(new_sequence) = new_sequence else { return false };

@@ -38,11 +38,19 @@ impl Node {
                     self.notify_liveness_changes();
                 }
                 // An address may have passed to another node, which must not answer for this one.
-                (PeerMessage::Target(member_id), ..) => target = (member_id.node_id == local.id.node_id).then_some(member_id),
-                (PeerMessage::Log(room_id, bytes), Some(sender), Some(target)) => {
-                    self.handle_log_message(now_us, room_id, Envelope { sender, is_for_this_boot: target == local.id, bytes });
+                (PeerMessage::Target(member_id), ..) => {
+                    target = (member_id.node_id == local.id.node_id).then_some(member_id)
                 }
-                (PeerMessage::Room(room_id, bytes), Some(sender), Some(_)) => self.handle_room_message(now_us, room_id, sender, bytes)?,
+                (PeerMessage::Log(room_id, bytes), Some(sender), Some(target)) => {
+                    self.handle_log_message(
+                        now_us,
+                        room_id,
+                        Envelope { sender, is_for_this_boot: target == local.id, bytes },
+                    );
+                }
+                (PeerMessage::Room(room_id, bytes), Some(sender), Some(_)) => {
+                    self.handle_room_message(now_us, room_id, sender, bytes)?
+                }
                 (PeerMessage::Cluster(bytes), Some(sender), _) => {
                     let (cluster, mut host) = self.split_cluster();
                     cluster.handle_message(now_us, &mut host, sender, bytes);
@@ -75,7 +83,13 @@ impl Node {
         }
     }
 
-    fn handle_room_message(&mut self, now_us: u64, room_id: RoomId, sender: &Member, bytes: &[u8]) -> Result<(), DecodeError> {
+    fn handle_room_message(
+        &mut self,
+        now_us: u64,
+        room_id: RoomId,
+        sender: &Member,
+        bytes: &[u8],
+    ) -> Result<(), DecodeError> {
         if let Some(index) = self.rooms.find_index(room_id)
             && let Some(slot) = self.rooms.get_slot(index)
         {

@@ -81,11 +81,14 @@ impl Node {
             _ if condition.is_unhealthy => UNHEALTHY_TRANSFERS_PER_STEP,
             _ => 0,
         };
-        let replacement_count = self.rooms.iter().filter(|slot| slot.room.get_replica().get_replacement().is_some()).count();
+        let replacement_count =
+            self.rooms.iter().filter(|slot| slot.room.get_replica().get_replacement().is_some()).count();
         let mut replacement_budget = MAX_REPLACEMENT_COUNT.saturating_sub(replacement_count);
         let (first_index, index_limit) = (self.repair.next_index, self.rooms.get_index_limit());
         for index in (first_index..index_limit).chain(0..first_index) {
-            let is_led = |slot: &mut crate::room_table::Slot| slot.room.get_replica().is_leader() && slot.room.get_ended_us().is_none();
+            let is_led = |slot: &mut crate::room_table::Slot| {
+                slot.room.get_replica().is_leader() && slot.room.get_ended_us().is_none()
+            };
             if !self.rooms.get_slot(index).is_some_and(is_led) {
                 continue;
             }
@@ -103,10 +106,14 @@ impl Node {
 
     fn transfer_leadership(&mut self, index: SlotIndex) -> bool {
         let now_us = self.context.now_us;
-        let Some(slot) = self.rooms.get_slot(index).filter(|slot| slot.room.get_replica().can_propose()) else { return false };
+        let Some(slot) = self.rooms.get_slot(index).filter(|slot| slot.room.get_replica().can_propose()) else {
+            return false;
+        };
         let Some(target) = find_transfer_target(&self.context.detector, slot.room.get_replica()) else { return false };
         let host = &mut self.context.get_host(slot.room_id);
-        let result = slot.room.update_replica(now_us, host, |replica, host| replica.transfer_leadership(now_us, Some(target), host));
+        let result = slot
+            .room
+            .update_replica(now_us, host, |replica, host| replica.transfer_leadership(now_us, Some(target), host));
         self.context.counters.leadership_transfer_total += u64::from(result.is_ok());
         self.rooms.mark_pending(index);
         result.is_ok()
@@ -120,10 +127,13 @@ impl Node {
         let (room_id, detector, replica) = (slot.room_id, &self.context.detector, slot.room.get_replica());
         if let Some((_, learner)) = replica.get_replacement() {
             let has_failed = detector.get_peer(learner.id).is_some_and(|peer| {
-                peer.condition.is_draining || peer.suspected_since_us.is_some_and(|since_us| now_us > since_us + LEARNER_TIMEOUT_US)
+                peer.condition.is_draining
+                    || peer.suspected_since_us.is_some_and(|since_us| now_us > since_us + LEARNER_TIMEOUT_US)
             });
             if has_failed {
-                slot.room.update_replica(now_us, &mut self.context.get_host(room_id), |replica, _| replica.abort_replacement());
+                slot.room.update_replica(now_us, &mut self.context.get_host(room_id), |replica, _| {
+                    replica.abort_replacement()
+                });
             }
             return false;
         }
@@ -135,7 +145,9 @@ impl Node {
             && let Some(slot) = self.rooms.get_slot(index)
         {
             let host = &mut self.context.get_host(room_id);
-            let result = slot.room.update_replica(now_us, host, |replica, host| replica.replace_member(now_us, leaving.id, replacement, host));
+            let result = slot.room.update_replica(now_us, host, |replica, host| {
+                replica.replace_member(now_us, leaving.id, replacement, host)
+            });
             tracing::debug!(room = %room_id, leaving = %leaving.id.node_id, replacement = %replacement.id.node_id, ?result, "replacing a voter");
             self.context.counters.replacement_total += u64::from(result.is_ok());
             monitor_contacts(&mut self.context, slot.room.get_replica());
@@ -155,10 +167,15 @@ impl Node {
             !replica.is_voter(local_id)
                 || !replica.is_leader()
                     && !replica.is_changing_membership()
-                    && other_voters.all(|member| detector.get_peer(member.id).is_some_and(|peer| peer.suspected_since_us.is_none() && !peer.condition.is_draining))
+                    && other_voters.all(|member| {
+                        detector
+                            .get_peer(member.id)
+                            .is_some_and(|peer| peer.suspected_since_us.is_none() && !peer.condition.is_draining)
+                    })
         };
         // A room that was placed here just before the drain began may still be on its way.
         let settle_us = if replica_count == 0 { DRAIN_SETTLE_US / 10 } else { DRAIN_SETTLE_US };
-        self.repair.is_drained = now_us >= since_us + settle_us && live_rooms().all(|slot| is_dispensable(slot.room.get_replica()));
+        self.repair.is_drained =
+            now_us >= since_us + settle_us && live_rooms().all(|slot| is_dispensable(slot.room.get_replica()));
     }
 }

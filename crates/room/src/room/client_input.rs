@@ -15,7 +15,14 @@ pub(super) const ACTIVITY_TIMEOUT_US: u64 = 2_500_000;
 
 impl Room {
     /// Answers an authentic hello. `id_prefix` holds the high bits of the connection's id.
-    pub fn handle_hello(&mut self, now_us: u64, source: SocketAddr, hello: &Hello, id_prefix: u32, host: &mut impl Host) {
+    pub fn handle_hello(
+        &mut self,
+        now_us: u64,
+        source: SocketAddr,
+        hello: &Hello,
+        id_prefix: u32,
+        host: &mut impl Host,
+    ) {
         self.connections.accept(now_us, source, hello, id_prefix, host);
     }
 
@@ -40,7 +47,8 @@ impl Room {
             connection.handle_upstream(now_us, (source, byte_count), &upstream, settings, host);
         }
         let (seats, session_id) = (connection.grant.get_seats(), connection.session_id);
-        let (needs_answer, has_backlog) = (connection.needs_answer, connection.has_work(self.replica.get_commit_length()));
+        let (needs_answer, has_backlog) =
+            (connection.needs_answer, connection.has_work(self.replica.get_commit_length()));
         if seats.is_empty() {
             self.spectator_deadline_us = self.spectator_deadline_us.min(now_us + super::delivery::SPECTATOR_ROUND_US);
             self.subscribe_to_progress(now_us, host);
@@ -66,7 +74,8 @@ impl Room {
     ) -> bool {
         let mut has_changed = upstream.witness.is_some() && self.store_witness_report(seats, session_id, upstream);
         if let Some((sequencer, mut context)) = self.get_sequencer(now_us) {
-            has_changed |= sequencer.handle_upstream(&mut context, seats, session_id, upstream, host) || sequencer.is_waiting;
+            has_changed |=
+                sequencer.handle_upstream(&mut context, seats, session_id, upstream, host) || sequencer.is_waiting;
         }
         let Some(history) = &self.committed else { return has_changed };
         let access = get_access(now_us, history, &self.seats, seats, session_id);
@@ -83,7 +92,9 @@ impl Room {
             }
             match self.ending {
                 Some(ending) => extend_access(now_us, player, upstream, ending.length),
-                None if self.sequencer.is_none() => self.seats.handle_upstream(now_us, history, seats, session_id, upstream),
+                None if self.sequencer.is_none() => {
+                    self.seats.handle_upstream(now_us, history, seats, session_id, upstream)
+                }
                 None => {}
             }
         }
@@ -97,7 +108,11 @@ impl Room {
             && let Some(leader) = self.replica.get_leader()
         {
             host.get_counters().relayed_message_total += 1;
-            super::peer_input::send_message(leader, RoomMessage::Relay { seats, session_id, upstream: *upstream }, host);
+            super::peer_input::send_message(
+                leader,
+                RoomMessage::Relay { seats, session_id, upstream: *upstream },
+                host,
+            );
         }
         has_changed
     }
@@ -107,7 +122,11 @@ impl Room {
         let (Some(witness), Some(history)) = (upstream.witness, self.get_witness_history()) else { return false };
         let is_holder = history.get_group_state(seats).is_some_and(|state| state.session_id == Some(session_id));
         let Some(player) = self.seats.find_player(&history, seats).filter(|_| is_holder) else { return false };
-        let report = WitnessReport { length: upstream.acknowledged_length, chain_hash: witness.hash, highest_epoch: upstream.epoch };
+        let report = WitnessReport {
+            length: upstream.acknowledged_length,
+            chain_hash: witness.hash,
+            highest_epoch: upstream.epoch,
+        };
         player.witness = Some((witness.nonce, report));
         true
     }

@@ -43,7 +43,7 @@ impl Room {
 
     #[inline]
     fn deliver_to_players(&mut self, now_us: u64, host: &mut impl Host) -> u64 {
-        let (history, witness_request) = (self.committed.as_ref(), self.get_witness_request());
+        let (history, witness_request) = (self.committed.as_ref(), self.replica.get_witness_request());
         let committed_length = history.map_or(0, |history| history.get_length());
         let is_source = self.sequencer.is_some() || self.ending.is_some() || now_us < self.handover_until_us;
         let mut deadline_us = u64::MAX;
@@ -53,7 +53,8 @@ impl Room {
                 continue;
             }
             let (seats, session_id) = (connection.grant.get_seats(), connection.session_id);
-            let access = history.map_or(Access::Pending, |history| get_access(now_us, history, &self.seats, seats, session_id));
+            let access =
+                history.map_or(Access::Pending, |history| get_access(now_us, history, &self.seats, seats, session_id));
             let status = Downstream {
                 is_seated: access == Access::Seated,
                 refusal: if let Access::Refused(refusal) = access { Some(refusal) } else { None },
@@ -82,12 +83,16 @@ impl Room {
             let mut visible_length = 0;
             if connection.wants_entries(now_us) {
                 deadline_us = deadline_us.min(now_us + SPECTATOR_ROUND_US);
-                let get_visible_length = |history| self.spectator_limit.get_visible_length(history, delay_ms, ended_duration_us);
+                let get_visible_length =
+                    |history| self.spectator_limit.get_visible_length(history, delay_ms, ended_duration_us);
                 visible_length = history.map_or(0, get_visible_length);
             }
             if connection.has_work(visible_length) {
                 let offer = Offer {
-                    status: Downstream { is_seated: true, ..build_status(&self.replica, self.status_version, connection) },
+                    status: Downstream {
+                        is_seated: true,
+                        ..build_status(&self.replica, self.status_version, connection)
+                    },
                     log: self.replica.get_log(),
                     visible_length,
                     schedule: self.schedule,

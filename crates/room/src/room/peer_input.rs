@@ -21,7 +21,13 @@ pub(super) fn send_message(to: &Member, message: RoomMessage, host: &mut impl Ho
 
 impl Room {
     /// Takes in a message from another replica's [`Host::send_room_message`]. Call [`Room::advance`] afterwards.
-    pub fn handle_room_message(&mut self, now_us: u64, sender: &Member, bytes: &[u8], host: &mut impl Host) -> Result<(), DecodeError> {
+    pub fn handle_room_message(
+        &mut self,
+        now_us: u64,
+        sender: &Member,
+        bytes: &[u8],
+        host: &mut impl Host,
+    ) -> Result<(), DecodeError> {
         match RoomMessage::decode(bytes)? {
             RoomMessage::Progress { schedule_id, room_time_us, player_acknowledged_length } => {
                 if self.sequencer.is_none() && self.replica.get_leader().is_some_and(|leader| leader.id == sender.id) {
@@ -60,14 +66,18 @@ impl Room {
     pub(super) fn report_progress(&mut self, now_us: u64, host: &mut impl Host) {
         let Some(schedule) = self.schedule.filter(|_| self.ending.is_none()) else { return };
         let is_subscribed = now_us < self.subscribed_until_us;
-        self.next_progress_us = now_us + if is_subscribed { SUBSCRIBED_PROGRESS_INTERVAL_US } else { PROGRESS_INTERVAL_US };
+        self.next_progress_us =
+            now_us + if is_subscribed { SUBSCRIBED_PROGRESS_INTERVAL_US } else { PROGRESS_INTERVAL_US };
         let message = RoomMessage::Progress {
             schedule_id: schedule.id,
             room_time_us: schedule.get_room_time_us(now_us),
             player_acknowledged_length: self.spectator_limit.player_acknowledged_length,
         };
         let local_id = host.get_local().id;
-        self.replica.get_contacts().filter(|member| member.id != local_id).for_each(|member| send_message(member, message, host));
+        self.replica
+            .get_contacts()
+            .filter(|member| member.id != local_id)
+            .for_each(|member| send_message(member, message, host));
     }
 
     pub(super) fn subscribe_to_progress(&mut self, now_us: u64, host: &mut impl Host) {

@@ -1,51 +1,31 @@
 //! The players' part in a recovery from two logs, one of which may be an old copy.
 //!
 //! Every seat that is not committed as left or expired must show that the candidate log contains its history.
-//! After the recovery entry, no frame follows until the same seats have received that entry.
+//! A witness discards lower epochs from then on, so no delayed datagram can extend its history afterwards.
 
-use framelog_protocol::{Entry, History};
+use framelog_protocol::History;
 use framelog_replication::{WitnessOutcome, WitnessReport};
 
 use super::{Room, decode_history};
 use crate::Host;
 
 impl Room {
-    /// Returns the epoch for which this replica needs testimony, if it does.
-    #[inline]
-    pub(super) fn get_witness_request(&self) -> Option<u64> {
-        self.replica.get_witness_request().or_else(|| self.witness_barrier.map(|_| self.replica.get_ballot().epoch))
-    }
-
     /// Returns the state after the whole log, whose latest claims name the witnesses, while testimony is needed.
     pub(super) fn get_witness_history(&self) -> Option<History> {
         let log = self.replica.get_log();
-        self.get_witness_request().map(|_| decode_history(log, self.committed.clone(), log.get_length()))
-    }
-
-    /// Returns the length of the latest recovery by witnesses, unless a frame or the end follows it.
-    pub(super) fn find_witness_barrier(&self) -> Option<u32> {
-        let (barrier, log) = (self.replica.get_witness_barrier()?, self.replica.get_log());
-        let mut entries = log.get_payloads(barrier, log.get_length()).map(Entry::decode);
-        (!entries.any(|entry| matches!(entry, Ok(Entry::Frame(_) | Entry::Ended(_))))).then_some(barrier)
+        self.replica.get_witness_request().map(|_| decode_history(log, self.committed.clone(), log.get_length()))
     }
 
     #[inline]
     pub(super) fn consult_witnesses(&mut self, now_us: u64, host: &mut impl Host) {
-        let Some(epoch) = self.get_witness_request() else { return };
+        let Some(epoch) = self.replica.get_witness_request() else { return };
         let Some(reports) = self.collect_reports(epoch) else { return };
-        if let Some(barrier) = self.witness_barrier {
-            let log = self.replica.get_log();
-            let has_recovery_entry =
-                |report: &WitnessReport| report.length >= barrier && log.get_hash(report.length) == Some(report.chain_hash);
-            self.witness_barrier.take_if(|_| reports.iter().all(has_recovery_entry));
-        } else {
-            let outcome = self.replica.submit_witness_reports(now_us, epoch, &reports, host);
-            tracing::debug!(epoch, ?outcome, "submitted witness reports");
-            if !matches!(outcome, WitnessOutcome::Accepted) {
-                self.seats.players.iter_mut().for_each(|player| player.witness = None);
-            }
-            self.follow_log(now_us, host);
+        let outcome = self.replica.submit_witness_reports(now_us, epoch, &reports, host);
+        tracing::debug!(epoch, ?outcome, "submitted witness reports");
+        if !matches!(outcome, WitnessOutcome::Accepted) {
+            self.seats.players.iter_mut().for_each(|player| player.witness = None);
         }
+        self.follow_log(now_us, host);
     }
 
     /// Returns the testimony for `epoch` of every seat that must give one, or `None` while one is missing.
@@ -61,6 +41,8 @@ impl Room {
             })
         };
         let witnesses = self.seats.players.iter().filter(|player| !is_excused(player.seats));
-        witnesses.map(|player| player.witness.filter(|(asked_epoch, _)| *asked_epoch == epoch).map(|(_, report)| report)).collect()
+        witnesses
+            .map(|player| player.witness.filter(|(asked_epoch, _)| *asked_epoch == epoch).map(|(_, report)| report))
+            .collect()
     }
 }
