@@ -129,8 +129,8 @@ impl PlayerTracker {
         self.count_freezes(now_us);
         self.has_simulated_last_frame = is_last_frame;
         if let Some(online) = &mut self.online {
-            // Running ahead earns no credit against later freezes.
-            online.frame_due_us = online.frame_due_us.min(now_us) + self.period_us;
+            // Running ahead earns no credit against later freezes, beyond the tolerance for jitter.
+            online.frame_due_us = online.frame_due_us.min(now_us + self.period_us / 4) + self.period_us;
         } else if self.summary.absences.is_empty() {
             self.go_online(now_us);
         }
