@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use framelog_protocol::SeatSet;
+use framelog_protocol::{Refusal, SeatSet, WIRE_VERSION};
 
 /// The phase of a session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,19 +44,6 @@ pub enum Event {
     Failed(SessionError),
 }
 
-/// Why the service refused a session. A refusal is final.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Refusal {
-    #[error("the seat expired because its player was absent for longer than the reconnect window")]
-    SeatExpired,
-    #[error("the player has left this seat")]
-    SeatLeft,
-    #[error("a newer session with the same token holds the seat")]
-    Superseded,
-    #[error("the match has ended")]
-    RoomEnded,
-}
-
 /// Why a session ended before the match did.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SessionError {
@@ -64,4 +51,45 @@ pub enum SessionError {
     Refused(Refusal),
     #[error("the room made no progress within pause_timeout_ms = {timeout_ms}")]
     TimedOut { timeout_ms: u32 },
+    #[error("the servers use wire version {server_version}, but this client uses version {WIRE_VERSION}")]
+    VersionMismatch { server_version: u8 },
+}
+
+/// The facts that events report. Events are the differences between the current facts and those last reported, so
+/// there is no queue to overflow when a game does not poll.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct EventFacts {
+    pub has_joined: bool,
+    pub has_started: bool,
+    pub leader: Option<SocketAddr>,
+    pub is_interrupted: bool,
+    pub desync: Option<Event>,
+    /// `Event::Ended` or `Event::Failed`.
+    pub outcome: Option<Event>,
+}
+
+impl EventFacts {
+    /// Returns the first difference from `current` as an event, and records it as reported.
+    pub fn poll_difference(&mut self, current: &Self) -> Option<Event> {
+        fn update<T: PartialEq + Copy>(reported: &mut T, current: T) -> bool {
+            std::mem::replace(reported, current) != current
+        }
+        if update(&mut self.has_joined, current.has_joined) {
+            Some(Event::Joined)
+        } else if update(&mut self.has_started, current.has_started) {
+            Some(Event::Started)
+        } else if let Some(address) = current.leader
+            && update(&mut self.leader, current.leader)
+        {
+            Some(Event::LeaderChanged { address })
+        } else if update(&mut self.is_interrupted, current.is_interrupted) {
+            Some(if current.is_interrupted { Event::Interrupted } else { Event::Resumed })
+        } else if update(&mut self.desync, current.desync) {
+            current.desync
+        } else if update(&mut self.outcome, current.outcome) {
+            current.outcome
+        } else {
+            None
+        }
+    }
 }

@@ -1,24 +1,8 @@
 //! The inputs of all seats for one frame.
 
-use framelog_protocol::SeatSet;
+use framelog_protocol::{History, SeatSet, SlotKind, SlotKinds};
 
-/// Why a seat has no input in a frame.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum MissedReason {
-    /// The player is connected, but the input arrived after the frame's deadline.
-    Late,
-    /// The player has not joined, or is disconnected and may return.
-    Absent,
-    /// The player has left for good.
-    Left,
-}
-
-/// One seat's part of a frame.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum SeatInput<'a> {
-    Input(&'a [u8]),
-    Missed(MissedReason),
-}
+use crate::{MissedReason, SeatInput};
 
 /// The seats without an input in one frame, by reason. The sets are disjoint.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -29,6 +13,23 @@ pub struct MissedSeats {
 }
 
 impl MissedSeats {
+    #[inline]
+    fn from_kinds(kinds: SlotKinds, seat_count: usize) -> Self {
+        let mut missed = Self::default();
+        if kinds != SlotKinds::default() {
+            for seat in 0..seat_count {
+                match kinds.get(seat) {
+                    SlotKind::Input => {}
+                    SlotKind::Late => missed.late.insert(seat),
+                    SlotKind::Absent => missed.absent.insert(seat),
+                    SlotKind::Left => missed.left.insert(seat),
+                }
+            }
+        }
+        missed
+    }
+
+    #[inline]
     pub fn get_all(self) -> SeatSet {
         SeatSet(self.late.0 | self.absent.0 | self.left.0)
     }
@@ -46,6 +47,19 @@ impl<'a> FrameInputs<'a> {
     /// `bytes` holds `input_bytes` for each seat in order. The bytes of missed seats are ignored.
     pub fn new(bytes: &'a [u8], input_bytes: usize, missed: MissedSeats) -> Self {
         Self { bytes, input_bytes, missed }
+    }
+
+    /// Returns the newest frame of `history`.
+    #[inline]
+    pub(crate) fn from_history(history: &'a History) -> Self {
+        let settings = history.get_settings();
+        let missed = MissedSeats::from_kinds(history.get_slot_kinds(), settings.seat_count);
+        Self::new(history.get_latest_inputs(), settings.input_bytes, missed)
+    }
+
+    /// Returns the inputs of all seats, concatenated. The bytes of a missed seat have no meaning.
+    pub fn get_bytes(&self) -> &'a [u8] {
+        self.bytes
     }
 
     pub fn get_seat_count(&self) -> usize {
@@ -80,6 +94,6 @@ impl<'a> FrameInputs<'a> {
 
 impl PartialEq for FrameInputs<'_> {
     fn eq(&self, other: &Self) -> bool {
-        self.missed == other.missed && self.iter().eq(other.iter())
+        self.missed == other.missed && (self.bytes == other.bytes || self.iter().eq(other.iter()))
     }
 }

@@ -1,16 +1,41 @@
 //! The framelog client: joins a room with a token, predicts, rolls back and follows failover.
+//!
+//! [`Session`] is the core. It does no I/O and reads no clock, so it also runs in WebAssembly and on virtual time.
+//! `UdpSession` (feature `udp`, on by default) adds a socket and a clock. [`ReplaySession`] and [`SyncTestSession`]
+//! drive a game through the same [`Request`]s offline.
 
+mod checkpoint;
+mod checksums;
+mod clock;
 mod config;
+mod connections;
 mod event;
 mod inputs;
+mod link;
+mod local_inputs;
+mod log;
 mod observer;
+mod replay;
 mod request;
+mod rollback;
 mod session;
+mod sync_test;
+#[cfg(feature = "udp")]
+mod udp;
 
+pub use checkpoint::Checkpoint;
 pub use config::{ConfigError, SessionConfig};
-pub use event::{Event, Refusal, SessionError, SessionState};
-pub use framelog_protocol::{DatagramQueue, MAX_DATAGRAM_BYTES, RoomId, RoomSettings, SeatSet};
-pub use inputs::{FrameInputs, MissedReason, MissedSeats, SeatInput};
+pub use event::{Event, SessionError, SessionState};
+pub use framelog_protocol::{
+    DatagramQueue, DecodeError, MAX_DATAGRAM_BYTES, MissReason as MissedReason, Refusal, RoomId, RoomSettings, SeatSet,
+    Slot as SeatInput,
+};
+pub use inputs::{FrameInputs, MissedSeats};
+pub use local_inputs::InputError;
 pub use observer::Observer;
+pub use replay::ReplaySession;
 pub use request::{AdvanceReport, Request, RequestSource};
-pub use session::{Checkpoint, InputError, JoinError, Session};
+pub use session::{JoinError, NetworkStats, Session};
+pub use sync_test::{SyncTestError, SyncTestSession};
+#[cfg(feature = "udp")]
+pub use udp::{ConnectError, UdpSession};

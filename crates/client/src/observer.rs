@@ -2,6 +2,8 @@
 
 use std::net::SocketAddr;
 
+use framelog_protocol::Upstream;
+
 use crate::FrameInputs;
 
 /// Sees a session's traffic. Pass it to the `*_observed` methods of [`Session`](crate::Session); `()` observes nothing.
@@ -10,8 +12,11 @@ pub trait Observer {
     /// A local input was bound to `frame`. It is sent, unchanged, by the next `transmit` and until it is acknowledged.
     fn on_input_sampled(&mut self, frame: u32, seat: usize, input: &[u8]) {}
 
-    /// A confirmed frame was decoded from a datagram, before de-duplication.
-    fn on_frame_received(&mut self, source: SocketAddr, frame: u32, inputs: FrameInputs<'_>, is_duplicate: bool) {}
+    /// A datagram held log entry `index`. This precedes de-duplication and the check of the hash chain.
+    fn on_entry_received(&mut self, source: SocketAddr, index: u32, payload: &[u8]) {}
+
+    /// An entry extended the session's history by a confirmed frame.
+    fn on_frame_received(&mut self, source: SocketAddr, frame: u32, inputs: FrameInputs<'_>) {}
 
     /// A datagram acknowledged the first `frame_count` frames.
     fn on_acknowledgement_sent(&mut self, destination: SocketAddr, frame_count: u32) {}
@@ -21,6 +26,12 @@ pub trait Observer {
 
     /// An authentic datagram was received.
     fn on_datagram_received(&mut self, source: SocketAddr) {}
+
+    /// Appends `message` to `buffer`, where it is then encrypted. A misbehaving client encodes an edited copy instead,
+    /// of at most `MAX_MESSAGE_BYTES`.
+    fn encode_upstream(&mut self, message: &Upstream<'_>, buffer: &mut Vec<u8>) {
+        message.encode(buffer);
+    }
 }
 
 impl Observer for () {}

@@ -1,6 +1,6 @@
 //! The ordered requests through which every kind of session drives a game.
 
-use crate::FrameInputs;
+use crate::{FrameInputs, MissedSeats};
 
 /// A step that the game must perform, in order.
 ///
@@ -48,4 +48,85 @@ pub struct AdvanceReport {
     pub skipped_frame_count: u32,
     /// A new frame was due, but the prediction window is full.
     pub is_frozen: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum RequestKind {
+    Save,
+    Load,
+    Advance,
+    Confirm,
+    Checksum,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct QueuedRequest {
+    kind: RequestKind,
+    frame: u32,
+    missed: MissedSeats,
+    /// Where the request's inputs end in `RequestQueue::bytes`.
+    bytes_end: u32,
+}
+
+/// Requests and copies of their inputs, in buffers that are reused.
+#[derive(Debug)]
+pub(crate) struct RequestQueue {
+    requests: Vec<QueuedRequest>,
+    next_index: usize,
+    bytes: Vec<u8>,
+    input_bytes: usize,
+    frame_bytes: usize,
+    slot_count: u32,
+}
+
+impl RequestQueue {
+    pub fn new(seat_count: usize, input_bytes: usize, slot_count: usize) -> Self {
+        let (frame_bytes, slot_count) = (seat_count * input_bytes, slot_count as u32);
+        Self { requests: Vec::new(), next_index: 0, bytes: Vec::new(), input_bytes, frame_bytes, slot_count }
+    }
+
+    /// Empties the buffers for new requests. Returns false, and keeps them, if the game has not polled them all.
+    pub fn begin_batch(&mut self) -> bool {
+        let is_drained = self.is_drained();
+        if is_drained {
+            self.requests.clear();
+            self.bytes.clear();
+            self.next_index = 0;
+        }
+        is_drained
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.next_index == self.requests.len()
+    }
+
+    #[inline]
+    pub fn push(&mut self, kind: RequestKind, frame: u32) {
+        self.requests.push(QueuedRequest { kind, frame, missed: MissedSeats::default(), bytes_end: 0 });
+    }
+
+    #[inline]
+    pub fn push_with_inputs(&mut self, kind: RequestKind, frame: u32, inputs: FrameInputs<'_>) {
+        self.bytes.extend_from_slice(inputs.get_bytes());
+        let (missed, bytes_end) = (inputs.get_missed_seats(), self.bytes.len() as u32);
+        self.requests.push(QueuedRequest { kind, frame, missed, bytes_end });
+    }
+
+    #[inline]
+    pub fn poll(&mut self) -> Option<Request<'_>> {
+        let QueuedRequest { kind, frame, missed, bytes_end } = *self.requests.get(self.next_index)?;
+        self.next_index += 1;
+        let get_slot = |state_frame: u32| (state_frame % self.slot_count) as usize;
+        let get_inputs = || {
+            let bytes_end = bytes_end as usize;
+            FrameInputs::new(&self.bytes[bytes_end - self.frame_bytes..bytes_end], self.input_bytes, missed)
+        };
+        Some(match kind {
+            RequestKind::Save => Request::SaveState { frame, slot: get_slot(frame) },
+            RequestKind::Load => Request::LoadState { frame, slot: get_slot(frame) },
+            RequestKind::Advance => Request::AdvanceFrame { frame, inputs: get_inputs() },
+            RequestKind::Confirm => Request::ConfirmFrame { frame, inputs: get_inputs(), slot: get_slot(frame + 1) },
+            RequestKind::Checksum => Request::ReportChecksum { frame, slot: get_slot(frame + 1) },
+        })
+    }
 }

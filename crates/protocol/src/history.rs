@@ -1,5 +1,7 @@
 //! The state of a room after a prefix of its log. Servers, clients and replays all decode entries through it.
 
+mod snapshot;
+
 use arrayvec::ArrayVec;
 
 use crate::{
@@ -228,6 +230,12 @@ impl History {
     pub fn get_latest_input(&self, seat: usize) -> &[u8] {
         let input_bytes = self.creation.settings.input_bytes;
         &self.inputs[seat * input_bytes..][..input_bytes]
+    }
+
+    /// Returns the latest inputs of all seats, concatenated in seat order.
+    #[inline]
+    pub fn get_latest_inputs(&self) -> &[u8] {
+        &self.inputs
     }
 
     /// Returns the slot of `seat` in the newest frame.

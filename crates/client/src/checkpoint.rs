@@ -1,0 +1,41 @@
+//! A position in a room's history, from which a relaunched app continues.
+
+use framelog_protocol::{DecodeError, History, Reader, RoomId, Writer, extend_chain_hash};
+
+const CHECKPOINT_VERSION: u8 = 1;
+
+/// A position in the confirmed history. With the game's state at that frame, a relaunched app continues from it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Checkpoint {
+    pub(crate) room_id: RoomId,
+    pub(crate) history: Option<History>,
+}
+
+impl Checkpoint {
+    /// Returns the frame that the game's state must be at: the first frame that a resumed session confirms.
+    pub fn get_frame(&self) -> u32 {
+        self.history.as_ref().map_or(0, History::get_frame_count)
+    }
+
+    /// Returns a versioned, checksummed encoding, for storing beside the game's state.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes = vec![CHECKPOINT_VERSION];
+        bytes.write_u64(self.room_id.0);
+        if let Some(history) = &self.history {
+            history.encode(&mut bytes);
+        }
+        bytes.write_u64(extend_chain_hash(0, &bytes));
+        bytes
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let (content, checksum) = bytes.split_last_chunk().ok_or(DecodeError::Truncated)?;
+        let reader = &mut Reader::new(content);
+        reader.read_version("checkpoint", CHECKPOINT_VERSION)?;
+        if extend_chain_hash(0, content) != u64::from_le_bytes(*checksum) {
+            return Err(DecodeError::Invalid("checkpoint checksum: the data is corrupt or truncated"));
+        }
+        let room_id = RoomId(reader.read_u64()?);
+        Ok(Self { room_id, history: if reader.is_empty() { None } else { Some(History::decode(reader)?) } })
+    }
+}

@@ -1,0 +1,153 @@
+//! The connection to one replica: its handshake, its channel, and when it last answered.
+
+use std::net::SocketAddr;
+
+use framelog_protocol::{Channel, DatagramQueue, Hello, Upstream};
+
+use crate::Observer;
+
+const MIN_HELLO_INTERVAL_US: u64 = 100_000;
+const MAX_HELLO_INTERVAL_US: u64 = 400_000;
+/// A replica that leaves messages unanswered for this long may have restarted and forgotten the connection.
+const CHANNEL_TIMEOUT_US: u64 = 600_000;
+/// Keeps the NAT mapping and the server's connection alive.
+const KEEPALIVE_INTERVAL_US: u64 = 3_000_000;
+const KEEPALIVE_RETRY_US: u64 = 250_000;
+/// The message size that lets a server answer an address which it has not validated.
+const PADDED_MESSAGE_BYTES: usize = 100;
+/// Timing reports for older datagrams are ignored.
+const SEND_TIME_COUNT: usize = 64;
+
+#[derive(Debug)]
+struct OpenChannel {
+    channel: Channel,
+    sent_sequence: u32,
+    /// The low 32 bits of each recent datagram's scheduled time, indexed by sequence number.
+    scheduled_times_us: [u32; SEND_TIME_COUNT],
+    echoed_sequence: Option<u16>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Link {
+    pub address: SocketAddr,
+    pub last_received_us: u64,
+    pub last_sent_us: u64,
+    /// The replica waits for a message: its first one, a path response or a witness report.
+    pub is_reply_due: bool,
+    pub replica_list_version: u8,
+    pub path_challenge: Option<u32>,
+    pub witness_request: Option<u64>,
+    /// When the oldest message since the latest answer was sent.
+    unanswered_since_us: Option<u64>,
+    next_hello_us: u64,
+    hello_interval_us: u64,
+    /// The hello in flight. It is discarded with its first accepted reply, so that it opens at most one channel.
+    pub hello: Option<Box<Hello>>,
+    channel: Option<Box<OpenChannel>>,
+}
+
+impl Link {
+    pub fn new(address: SocketAddr) -> Self {
+        Self {
+            address,
+            last_received_us: 0,
+            last_sent_us: 0,
+            is_reply_due: false,
+            replica_list_version: 0,
+            path_challenge: None,
+            witness_request: None,
+            unanswered_since_us: None,
+            next_hello_us: 0,
+            hello_interval_us: MIN_HELLO_INTERVAL_US,
+            hello: None,
+            channel: None,
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.channel.is_some()
+    }
+
+    /// Replaces the channel, and with it all that the server knew about this client.
+    pub fn open_channel(&mut self, channel: Channel) {
+        let channel =
+            OpenChannel { channel, sent_sequence: 0, scheduled_times_us: [0; SEND_TIME_COUNT], echoed_sequence: None };
+        *self = Self { channel: Some(Box::new(channel)), is_reply_due: true, ..Self::new(self.address) };
+    }
+
+    pub fn is_keepalive_due(&self, now_us: u64) -> bool {
+        let interval_us = if self.unanswered_since_us.is_some() { KEEPALIVE_RETRY_US } else { KEEPALIVE_INTERVAL_US };
+        now_us >= self.last_sent_us + interval_us
+    }
+
+    /// Sends a hello if the link has no channel, or one that is not answered, and the retry interval has passed.
+    pub fn send_hello_if_due(
+        &mut self,
+        now_us: u64,
+        create_hello: impl FnOnce() -> Hello,
+        datagrams: &mut DatagramQueue,
+        observer: &mut impl Observer,
+    ) {
+        let is_unanswered = self.unanswered_since_us.is_some_and(|since_us| now_us >= since_us + CHANNEL_TIMEOUT_US);
+        if (self.is_open() && !is_unanswered) || now_us < self.next_hello_us {
+            return;
+        }
+        let hello = self.hello.get_or_insert_with(|| Box::new(create_hello()));
+        datagrams.push_with(self.address, |buffer| hello.seal(buffer));
+        observer.on_handshake_sent(self.address);
+        self.next_hello_us = now_us + self.hello_interval_us;
+        self.hello_interval_us = (self.hello_interval_us * 5 / 4).min(MAX_HELLO_INTERVAL_US);
+    }
+
+    pub fn send(
+        &mut self,
+        now_us: u64,
+        scheduled_us: u64,
+        message: &Upstream<'_>,
+        is_padded: bool,
+        datagrams: &mut DatagramQueue,
+        observer: &mut impl Observer,
+    ) {
+        let Some(open) = &mut self.channel else { return };
+        datagrams.push_with(self.address, |buffer| {
+            open.sent_sequence = open.channel.seal(buffer, |buffer| {
+                let padded_length = buffer.len() + PADDED_MESSAGE_BYTES;
+                observer.encode_upstream(message, buffer);
+                if is_padded && buffer.len() < padded_length {
+                    buffer.resize(padded_length, 0);
+                }
+            });
+        });
+        open.scheduled_times_us[open.sent_sequence as usize % SEND_TIME_COUNT] = scheduled_us as u32;
+        self.last_sent_us = now_us;
+        self.is_reply_due = false;
+        self.unanswered_since_us.get_or_insert(now_us);
+    }
+
+    /// Decrypts a datagram in place. Returns its message, and whether it is the newest one received.
+    pub fn receive<'a>(&mut self, now_us: u64, datagram: &'a mut [u8]) -> Option<(&'a [u8], bool)> {
+        let channel = &mut self.channel.as_mut()?.channel;
+        let (sequence, message) = channel.open(datagram).ok()?;
+        self.last_received_us = now_us;
+        self.unanswered_since_us = None;
+        self.hello = None;
+        Some((message, sequence == channel.get_highest_received_sequence()))
+    }
+
+    /// Records `echoed_sequence`, and returns whether the replica has received a datagram since its previous report.
+    pub fn update_echo(&mut self, echoed_sequence: u16) -> bool {
+        self.channel.as_mut().is_some_and(|open| open.echoed_sequence.replace(echoed_sequence) != Some(echoed_sequence))
+    }
+
+    /// Returns the scheduled time of the datagram with `echoed_sequence`, if it is recent.
+    pub fn get_scheduled_time_us(&self, now_us: u64, echoed_sequence: u16) -> Option<u64> {
+        let open = self.channel.as_ref()?;
+        let age = (open.sent_sequence as u16).wrapping_sub(echoed_sequence);
+        if usize::from(age) >= SEND_TIME_COUNT || u32::from(age) >= open.sent_sequence {
+            return None;
+        }
+        let elapsed_us =
+            (now_us as u32).wrapping_sub(open.scheduled_times_us[usize::from(echoed_sequence) % SEND_TIME_COUNT]);
+        now_us.checked_sub(elapsed_us.into())
+    }
+}

@@ -1,0 +1,151 @@
+//! The client's copy of the room's log.
+//!
+//! Entries are decoded twice: on receipt, to check and acknowledge them, and when the game is ready for them. In
+//! between they stay delta-coded, so a backlog of minutes takes a few bytes per frame.
+
+use std::net::SocketAddr;
+
+use framelog_protocol::{
+    DecodeError, Entry, EntrySpan, History, INITIAL_CHAIN_HASH, Phase, Reader, RoomSettings, Writer, extend_chain_hash,
+    split_entries,
+};
+
+use crate::{FrameInputs, Observer};
+
+/// The capacity that the stream keeps once a backlog is consumed.
+const RETAINED_STREAM_BYTES: usize = 2048;
+
+/// Valid entries that the game has not been given yet.
+#[derive(Debug, Default)]
+pub(crate) struct FrameQueue {
+    /// The state after the entries consumed so far. `None` before entry 0.
+    history: Option<History>,
+    stream: Vec<u8>,
+    offset: usize,
+}
+
+impl FrameQueue {
+    /// `stream` must hold the valid entries that follow `history`.
+    pub fn new(history: Option<History>, stream: Vec<u8>) -> Self {
+        Self { history, stream, offset: 0 }
+    }
+
+    pub fn get_history(&self) -> Option<&History> {
+        self.history.as_ref()
+    }
+
+    /// Consumes the entries up to and including the next frame.
+    #[inline]
+    pub fn pop_frame(&mut self) -> Option<FrameInputs<'_>> {
+        let mut is_frame = false;
+        while !is_frame && self.offset < self.stream.len() {
+            let mut reader = Reader::new(&self.stream[self.offset..]);
+            let result = reader.read_prefixed().and_then(|payload| apply_entry(&mut self.history, payload));
+            is_frame = result.expect("entries are validated before they are queued");
+            self.offset = self.stream.len() - reader.get_remaining().len();
+        }
+        // Compacting at the midpoint moves each byte at most once on average.
+        if self.offset >= self.stream.len() / 2 {
+            self.stream.drain(..self.offset);
+            self.stream.shrink_to(RETAINED_STREAM_BYTES.max(2 * self.stream.len()));
+            self.offset = 0;
+        }
+        self.history.as_ref().filter(|_| is_frame).map(FrameInputs::from_history)
+    }
+}
+
+/// Applies one entry and returns whether it is a frame.
+#[inline]
+fn apply_entry(history: &mut Option<History>, payload: &[u8]) -> Result<bool, DecodeError> {
+    match history {
+        Some(history) => Ok(matches!(history.apply(payload)?, Entry::Frame(_))),
+        None => {
+            *history = Some(History::from_first_entry(payload)?);
+            Ok(false)
+        }
+    }
+}
+
+/// The committed entries received so far.
+#[derive(Debug)]
+pub(crate) struct ReceivedLog {
+    history: Option<History>,
+    /// The number of entries that the server had beyond the ones received, when it sent its latest span.
+    backlog_count: u32,
+    pub queue: FrameQueue,
+}
+
+impl ReceivedLog {
+    pub fn new(history: Option<History>) -> Self {
+        Self { queue: FrameQueue::new(history.clone(), Vec::new()), history, backlog_count: 0 }
+    }
+
+    pub fn get_history(&self) -> Option<&History> {
+        self.history.as_ref()
+    }
+
+    pub fn get_length(&self) -> u32 {
+        self.history.as_ref().map_or(0, History::get_length)
+    }
+
+    pub fn get_hash(&self) -> u64 {
+        self.history.as_ref().map_or(INITIAL_CHAIN_HASH, History::get_hash)
+    }
+
+    pub fn get_frame_count(&self) -> u32 {
+        self.history.as_ref().map_or(0, History::get_frame_count)
+    }
+
+    pub fn get_phase(&self) -> Phase {
+        self.history.as_ref().map_or(Phase::Waiting, History::get_phase)
+    }
+
+    pub fn has_ended(&self) -> bool {
+        matches!(self.get_phase(), Phase::Ended(_))
+    }
+
+    pub fn get_backlog_count(&self) -> u32 {
+        self.backlog_count
+    }
+
+    /// Appends the new entries of `span` if they continue this log's hash chain. Returns whether the log grew.
+    pub fn append_span(
+        &mut self,
+        source: SocketAddr,
+        span: &EntrySpan<'_>,
+        settings: &RoomSettings,
+        observer: &mut impl Observer,
+    ) -> bool {
+        let length = self.get_length();
+        let (mut end_index, mut hash) = (span.first_index, self.get_hash());
+        for payload in split_entries(span.stream) {
+            let Ok(payload) = payload else { return false };
+            observer.on_entry_received(source, end_index, payload);
+            if end_index >= length {
+                hash = extend_chain_hash(hash, payload);
+            }
+            end_index = end_index.saturating_add(1);
+        }
+        let available_length = end_index.saturating_add(span.backlog_count);
+        if span.first_index <= length && end_index > length && hash as u32 == span.end_hash {
+            for payload in split_entries(span.stream).flatten().skip((length - span.first_index) as usize) {
+                let Ok(is_frame) = apply_entry(&mut self.history, payload) else { break };
+                // Buffers are sized by the token's settings, so a log with other settings is not this room's.
+                let Some(history) = self.history.as_ref().filter(|history| history.get_settings() == settings) else {
+                    self.history = None;
+                    break;
+                };
+                self.queue.stream.write_prefixed(payload);
+                if is_frame {
+                    observer.on_frame_received(
+                        source,
+                        history.get_frame_count() - 1,
+                        FrameInputs::from_history(history),
+                    );
+                }
+            }
+        }
+        self.backlog_count = available_length.saturating_sub(self.get_length());
+        self.get_length() > length
+    }
+}

@@ -1,0 +1,68 @@
+//! Plays a replay file through the same requests as a live session.
+
+use framelog_protocol::{DecodeError, Replay, RoomId, RoomSettings, SeatSet};
+
+use crate::local_inputs::LocalInputs;
+use crate::log::FrameQueue;
+use crate::rollback::{Rollback, StepLimits};
+use crate::{AdvanceReport, Request, RequestSource};
+
+/// The most frames that one `advance` call queues.
+const MAX_STEP_FRAME_COUNT: u32 = 10_000;
+
+/// A finished match. It never rolls back, and uses only state slot 0.
+#[derive(Debug)]
+pub struct ReplaySession {
+    room_id: RoomId,
+    settings: RoomSettings,
+    frame_count: u32,
+    frames: FrameQueue,
+    rollback: Rollback,
+}
+
+impl ReplaySession {
+    /// Verifies the digest and every entry of a replay file.
+    pub fn new(file: &[u8]) -> Result<Self, DecodeError> {
+        let replay = Replay::decode(file)?;
+        let settings = *replay.history.get_settings();
+        Ok(Self {
+            room_id: replay.room_id,
+            settings,
+            frame_count: replay.history.get_frame_count(),
+            frames: FrameQueue::new(None, replay.stream.to_vec()),
+            rollback: Rollback::new(&settings, 0, 0, false),
+        })
+    }
+
+    pub fn get_room_id(&self) -> RoomId {
+        self.room_id
+    }
+
+    pub fn get_settings(&self) -> &RoomSettings {
+        &self.settings
+    }
+
+    /// Returns the number of frames in the match.
+    pub fn get_frame_count(&self) -> u32 {
+        self.frame_count
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.rollback.get_frame() == self.frame_count
+    }
+
+    /// Queues the requests for the next `frame_count` frames, at most 10,000. The caller sets the pace.
+    pub fn advance(&mut self, frame_count: u32) -> AdvanceReport {
+        let confirmed_end = self.rollback.get_frame() + frame_count.min(MAX_STEP_FRAME_COUNT);
+        let limits = StepLimits { confirmed_end, predicted_end: 0, match_end: self.frame_count };
+        self.rollback.step(&mut self.frames, &LocalInputs::new(SeatSet::EMPTY, self.settings.input_bytes, 0), limits)
+    }
+}
+
+impl RequestSource for ReplaySession {
+    fn poll_request(&mut self) -> Option<Request<'_>> {
+        self.rollback.requests.poll()
+    }
+
+    fn report_checksum(&mut self, _frame: u32, _checksum: u64) {}
+}

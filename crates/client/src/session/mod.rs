@@ -1,0 +1,264 @@
+//! A live session: the public face of the connections, the clock, the log and the rollback state.
+
+mod network;
+mod ticks;
+
+use std::net::SocketAddr;
+
+use framelog_protocol::{DecodeError, History, InputRunsWriter, Phase, RoomId, RoomSettings, SeatSet, Token};
+
+use crate::checksums::ChecksumQueue;
+use crate::clock::TickClock;
+use crate::connections::Connections;
+use crate::event::EventFacts;
+use crate::local_inputs::LocalInputs;
+use crate::log::ReceivedLog;
+use crate::rollback::Rollback;
+use crate::{
+    Checkpoint, ConfigError, Event, InputError, Request, RequestSource, SessionConfig, SessionError, SessionState,
+};
+
+/// Inputs are sampled this far past the newest confirmed frame even when the prediction window is shorter, so that a
+/// stall freezes the picture but loses no input.
+const MIN_INPUT_QUEUE_US: u64 = 750_000;
+
+/// Why a session could not be created.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum JoinError {
+    #[error("the token cannot be read: {0}")]
+    InvalidToken(DecodeError),
+    #[error(transparent)]
+    InvalidConfig(#[from] ConfigError),
+    #[error("the checkpoint belongs to room {checkpoint_room_id}, but the token to room {token_room_id}")]
+    WrongRoom { checkpoint_room_id: RoomId, token_room_id: RoomId },
+}
+
+/// Measurements of a session's connection, for display.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NetworkStats {
+    /// The smoothed round-trip time, once the match has a schedule.
+    pub rtt_us: Option<u64>,
+    /// How much earlier than necessary inputs are sent, to cover jitter.
+    pub margin_us: u64,
+    pub leader: Option<SocketAddr>,
+    /// The leader is unreachable, and a follower forwards this session's traffic.
+    pub is_relayed: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Lifecycle {
+    Active,
+    /// The goodbye is repeated until the server confirms it, for at most this many more rounds.
+    Leaving {
+        remaining_round_count: u32,
+    },
+    Left,
+    /// The game has all frames, and the last acknowledgement and checksums are yet to be sent.
+    Ending,
+    Ended,
+    Failed(SessionError),
+}
+
+/// One client's participation in one room, without I/O. Times are microseconds on any monotonic clock.
+///
+/// On a datagram, call `handle_datagram`. On each rendered frame, or at `get_next_deadline_us`, call
+/// `add_local_input`, `advance`, `poll_request` until it is empty, `transmit`, and `poll_event` until it is empty.
+#[derive(Debug)]
+pub struct Session {
+    settings: RoomSettings,
+    config: SessionConfig,
+    lifecycle: Lifecycle,
+    is_seated: bool,
+    /// The time of the latest `advance`.
+    now_us: u64,
+    /// The time without progress in the room. Time in which the app did not run is not counted.
+    stalled_us: u64,
+    /// When the oldest tick that no message has followed was due.
+    unsent_tick_us: Option<u64>,
+    last_round_us: u64,
+    next_round_us: u64,
+    /// When confirmed frames are next handed to a game that no tick drives.
+    next_playback_us: u64,
+    clock: TickClock,
+    local_inputs: LocalInputs,
+    rollback: Rollback,
+    connections: Connections,
+    checksums: ChecksumQueue,
+    runs_writer: InputRunsWriter,
+    reported_facts: EventFacts,
+    log: ReceivedLog,
+}
+
+impl Session {
+    /// Joins from frame 0. `random_seed` must be unpredictable and differ for each session.
+    pub fn new(token: &str, config: SessionConfig, random_seed: [u8; 32], now_us: u64) -> Result<Self, JoinError> {
+        Self::create(token.parse().map_err(JoinError::InvalidToken)?, None, config, random_seed, now_us)
+    }
+
+    /// Joins from `checkpoint`. The game's current state must be the confirmed state at `checkpoint.get_frame()`.
+    pub fn resume(
+        token: &str,
+        checkpoint: &Checkpoint,
+        config: SessionConfig,
+        random_seed: [u8; 32],
+        now_us: u64,
+    ) -> Result<Self, JoinError> {
+        let token: Token = token.parse().map_err(JoinError::InvalidToken)?;
+        let has_other_settings =
+            checkpoint.history.as_ref().is_some_and(|history| *history.get_settings() != token.settings);
+        if token.room_id != checkpoint.room_id || has_other_settings {
+            return Err(JoinError::WrongRoom { checkpoint_room_id: checkpoint.room_id, token_room_id: token.room_id });
+        }
+        Self::create(token, checkpoint.history.clone(), config, random_seed, now_us)
+    }
+
+    fn create(
+        token: Token,
+        history: Option<History>,
+        config: SessionConfig,
+        random_seed: [u8; 32],
+        now_us: u64,
+    ) -> Result<Self, JoinError> {
+        config.validate()?;
+        let (settings, seats) = (token.settings, token.grant.get_seats());
+        let log = ReceivedLog::new(history);
+        let window_frames = if seats.is_empty() { 0 } else { config.prediction_window_frames };
+        let queue_frames = window_frames.max(settings.count_frames(MIN_INPUT_QUEUE_US) + 2) + config.input_delay_frames;
+        Ok(Self {
+            settings,
+            config,
+            lifecycle: Lifecycle::Active,
+            is_seated: false,
+            now_us,
+            stalled_us: 0,
+            unsent_tick_us: None,
+            last_round_us: now_us,
+            next_round_us: now_us,
+            next_playback_us: now_us,
+            clock: TickClock::new(settings),
+            local_inputs: LocalInputs::new(seats, settings.input_bytes, queue_frames),
+            rollback: Rollback::new(&settings, log.get_frame_count(), window_frames, !seats.is_empty()),
+            connections: Connections::new(token, random_seed, now_us),
+            checksums: ChecksumQueue::default(),
+            runs_writer: InputRunsWriter::default(),
+            reported_facts: EventFacts::default(),
+            log,
+        })
+    }
+
+    pub fn get_room_id(&self) -> RoomId {
+        self.connections.get_token().room_id
+    }
+
+    pub fn get_settings(&self) -> &RoomSettings {
+        &self.settings
+    }
+
+    pub fn get_config(&self) -> &SessionConfig {
+        &self.config
+    }
+
+    /// Returns the seats that this session plays; none for a spectator.
+    pub fn get_local_seats(&self) -> SeatSet {
+        self.local_inputs.get_seats()
+    }
+
+    pub fn get_state(&self) -> SessionState {
+        match self.lifecycle {
+            Lifecycle::Leaving { .. } | Lifecycle::Left => SessionState::Left,
+            Lifecycle::Ending | Lifecycle::Ended => SessionState::Ended,
+            Lifecycle::Failed(error) => SessionState::Failed(error),
+            Lifecycle::Active if !self.is_seated => SessionState::Joining,
+            Lifecycle::Active if self.is_interrupted() => SessionState::Interrupted,
+            Lifecycle::Active if self.is_catching_up() => SessionState::CatchingUp,
+            Lifecycle::Active if self.log.get_phase() == Phase::Waiting => SessionState::Waiting,
+            Lifecycle::Active => SessionState::Playing,
+        }
+    }
+
+    pub fn get_network_stats(&self) -> NetworkStats {
+        NetworkStats {
+            rtt_us: self.clock.get_rtt_us(),
+            margin_us: self.clock.get_margin_us(),
+            leader: self.connections.get_leader(),
+            is_relayed: self.connections.is_relayed(),
+        }
+    }
+
+    /// Returns true when the session has ended, left or failed and has nothing more to send. It can then be dropped.
+    pub fn is_closed(&self) -> bool {
+        matches!(self.lifecycle, Lifecycle::Left | Lifecycle::Ended | Lifecycle::Failed(_))
+    }
+
+    fn is_spectator(&self) -> bool {
+        self.get_local_seats().is_empty()
+    }
+
+    fn is_interrupted(&self) -> bool {
+        self.is_seated && !self.log.has_ended() && self.connections.is_interrupted(self.now_us)
+    }
+
+    /// Sets the input of a local seat for all following ticks, until the next call.
+    pub fn add_local_input(&mut self, seat: usize, input: &[u8]) -> Result<(), InputError> {
+        self.local_inputs.set_current(seat, input)
+    }
+
+    /// Returns when `advance` and `transmit` next have work to do, or `u64::MAX` once the session is closed.
+    pub fn get_next_deadline_us(&self) -> u64 {
+        match self.lifecycle {
+            _ if self.is_closed() => u64::MAX,
+            _ if self.connections.is_reply_due() => self.now_us,
+            Lifecycle::Active => self.next_round_us.min(self.get_next_step_us()).max(self.now_us),
+            _ => self.next_round_us,
+        }
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        let desync = self.log.get_history().and_then(History::get_desync);
+        let current = EventFacts {
+            has_joined: self.is_seated,
+            has_started: self.is_seated && (self.log.get_phase() == Phase::Running || self.log.get_frame_count() > 0),
+            leader: self.connections.get_leader(),
+            is_interrupted: match self.lifecycle {
+                Lifecycle::Active => self.is_interrupted(),
+                _ => self.reported_facts.is_interrupted,
+            },
+            desync: desync.map(|desync| Event::Desync { frame: desync.frame, minority_seats: desync.minority }),
+            outcome: match self.lifecycle {
+                Lifecycle::Ending | Lifecycle::Ended => Some(Event::Ended { frame_count: self.log.get_frame_count() }),
+                Lifecycle::Failed(error) => Some(Event::Failed(error)),
+                _ => None,
+            },
+        };
+        self.reported_facts.poll_difference(&current)
+    }
+
+    /// Returns the position after the last [`Request::ConfirmFrame`]. Call it when no request is pending.
+    pub fn create_checkpoint(&self) -> Checkpoint {
+        Checkpoint { room_id: self.get_room_id(), history: self.log.queue.get_history().cloned() }
+    }
+
+    /// Gives up the local seats for good. Keep calling `transmit` until `is_closed`.
+    pub fn leave(&mut self) {
+        if self.lifecycle == Lifecycle::Active {
+            self.next_round_us = self.now_us;
+            self.lifecycle = match self.is_spectator() || self.log.has_ended() {
+                true => Lifecycle::Left,
+                false => Lifecycle::Leaving { remaining_round_count: network::MAX_GOODBYE_ROUND_COUNT },
+            };
+        }
+    }
+}
+
+impl RequestSource for Session {
+    #[inline]
+    fn poll_request(&mut self) -> Option<Request<'_>> {
+        self.rollback.requests.poll()
+    }
+
+    fn report_checksum(&mut self, frame: u32, checksum: u64) {
+        if frame < self.rollback.get_confirmed_frame_count() && !self.is_spectator() {
+            self.checksums.push(frame, checksum);
+        }
+    }
+}

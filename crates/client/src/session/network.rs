@@ -1,0 +1,150 @@
+//! The network's side of a session: what each round of messages holds, and what a received message changes.
+
+use std::net::SocketAddr;
+
+use framelog_protocol::{DatagramQueue, MAX_MESSAGE_BYTES, Phase, Refusal, ReplicaRole, Upstream};
+
+use super::{Lifecycle, Session};
+use crate::connections::{Received, Round};
+use crate::{Observer, SessionError};
+
+/// The interval between rounds that no tick causes. It keeps the server's 250 ms subscription alive through loss.
+const IDLE_ROUND_INTERVAL_US: u64 = 50_000;
+const SPECTATOR_ROUND_INTERVAL_US: u64 = 80_000;
+/// The interval between acknowledgements during catch-up, which the server's send window waits for.
+const CATCH_UP_ROUND_INTERVAL_US: u64 = 20_000;
+/// The silence after which a player hedges: just over two ticks at 60 Hz, so that one lost datagram does not cause it.
+const MIN_SILENCE_TIMEOUT_US: u64 = 35_000;
+const IDLE_SILENCE_TIMEOUT_US: u64 = 300_000;
+/// The most messages that one round of a long input queue takes.
+const MAX_MESSAGES_PER_ROUND: usize = 16;
+pub(super) const MAX_GOODBYE_ROUND_COUNT: u32 = 20;
+
+impl Session {
+    /// Processes a received datagram, decrypting it in place. It can bring `get_next_deadline_us` forward.
+    pub fn handle_datagram(&mut self, now_us: u64, source: SocketAddr, datagram: &mut [u8]) {
+        self.handle_datagram_observed(now_us, source, datagram, &mut ());
+    }
+
+    pub fn handle_datagram_observed(
+        &mut self,
+        now_us: u64,
+        source: SocketAddr,
+        datagram: &mut [u8],
+        observer: &mut impl Observer,
+    ) {
+        if self.is_closed() {
+            return;
+        }
+        let previous_leader = self.connections.get_leader();
+        let Some(Received { message, scheduled_us }) = self.connections.receive(now_us, source, datagram, observer)
+        else {
+            return;
+        };
+        if let Some(refusal) = message.refusal {
+            return self.handle_refusal(refusal);
+        }
+        self.is_seated |= message.is_seated;
+        if self.connections.get_leader() != previous_leader {
+            self.checksums.set_acknowledged(0);
+        }
+        if let Some(frame_count) = message.checksum_acknowledgement {
+            self.checksums.set_acknowledged(frame_count);
+        }
+        if let Some((scheduled_us, timing)) = scheduled_us.zip(message.timing) {
+            self.clock.handle_timing(now_us, scheduled_us, &timing);
+        }
+        let has_grown =
+            message.entries.is_some_and(|span| self.log.append_span(source, &span, &self.settings, observer));
+        // Before the start, and during a spectator's delay, a healthy room has no entries to send.
+        let may_be_idle = self.log.get_phase() == Phase::Waiting || self.is_spectator();
+        if has_grown || (may_be_idle && message.is_seated && message.role != ReplicaRole::Leaderless) {
+            self.stalled_us = 0;
+        }
+        // A replica serves an ended room's log without a claim.
+        self.is_seated |= self.log.has_ended();
+        if self.log.get_backlog_count() > 0 {
+            self.next_round_us = self.next_round_us.min(self.last_round_us + CATCH_UP_ROUND_INTERVAL_US);
+        }
+    }
+
+    fn handle_refusal(&mut self, refusal: Refusal) {
+        match self.lifecycle {
+            Lifecycle::Leaving { .. } => self.lifecycle = Lifecycle::Left,
+            Lifecycle::Active if !self.log.has_ended() => {
+                self.lifecycle = Lifecycle::Failed(SessionError::Refused(refusal));
+            }
+            _ => {}
+        }
+    }
+
+    /// Appends the datagrams that are due to `datagrams`. Call it after `advance`.
+    pub fn transmit(&mut self, now_us: u64, datagrams: &mut DatagramQueue) {
+        self.transmit_observed(now_us, datagrams, &mut ());
+    }
+
+    pub fn transmit_observed(&mut self, now_us: u64, datagrams: &mut DatagramQueue, observer: &mut impl Observer) {
+        let is_round_due = self.unsent_tick_us.is_some() || now_us >= self.next_round_us;
+        if self.is_closed() || !(is_round_due || self.connections.is_reply_due()) {
+            return;
+        }
+        let is_ticking = self.clock.get_tick_count() > 0 && !self.log.has_ended();
+        let round = Round {
+            now_us,
+            scheduled_us: self.unsent_tick_us.take().unwrap_or(now_us),
+            silence_timeout_us: match is_ticking {
+                true => MIN_SILENCE_TIMEOUT_US.max(2 * self.clock.get_tick_us()).min(IDLE_SILENCE_TIMEOUT_US),
+                false => IDLE_SILENCE_TIMEOUT_US,
+            },
+            log_hash: self.log.get_hash(),
+            frame_count: self.log.get_frame_count(),
+            is_reply_only: !is_round_due,
+        };
+        if self.lifecycle == Lifecycle::Ending {
+            self.connections.broadcast_next_round();
+        }
+        self.send_round(&round, datagrams, observer);
+        if !is_round_due {
+            return;
+        }
+        self.last_round_us = now_us;
+        self.next_round_us =
+            now_us + if self.is_spectator() { SPECTATOR_ROUND_INTERVAL_US } else { IDLE_ROUND_INTERVAL_US };
+        self.lifecycle = match self.lifecycle {
+            Lifecycle::Ending if self.rollback.requests.is_drained() => Lifecycle::Ended,
+            Lifecycle::Leaving { remaining_round_count: 0 } => Lifecycle::Left,
+            Lifecycle::Leaving { remaining_round_count: count } => {
+                Lifecycle::Leaving { remaining_round_count: count - 1 }
+            }
+            lifecycle => lifecycle,
+        };
+    }
+
+    fn send_round(&mut self, round: &Round, datagrams: &mut DatagramQueue, observer: &mut impl Observer) {
+        let is_active = self.lifecycle == Lifecycle::Active;
+        let budget_frames = self.config.prediction_window_frames + self.config.input_delay_frames;
+        let next_input_frame = self.local_inputs.get_next_frame();
+        let base_message = Upstream {
+            wants_entries: is_active && !self.log.has_ended(),
+            is_playing: is_active && self.is_seated && !self.is_spectator() && next_input_frame >= round.frame_count,
+            is_leaving: matches!(self.lifecycle, Lifecycle::Leaving { .. }),
+            acknowledged_length: self.log.get_length(),
+            wait_tolerance_2ms: u8::try_from(self.clock.get_wait_tolerance_us(budget_frames) / 2000).unwrap_or(u8::MAX),
+            ..Upstream::default()
+        };
+        let max_bytes = MAX_MESSAGE_BYTES - Upstream::MAX_FIXED_BYTES;
+        let mut start_frame = self.local_inputs.get_oldest_frame(round.frame_count);
+        for _ in 0..MAX_MESSAGES_PER_ROUND {
+            let next_start_frame = self.local_inputs.encode_runs(start_frame, max_bytes, &mut self.runs_writer);
+            let inputs = self.runs_writer.get_runs().filter(|_| is_active);
+            let free_bytes = max_bytes - inputs.map_or(0, |runs| runs.bytes.len());
+            let checksums = match next_start_frame.is_none() && !round.is_reply_only {
+                true => self.checksums.poll_batch(round.now_us, free_bytes, self.lifecycle == Lifecycle::Ending),
+                false => None,
+            };
+            self.connections.send(round, &Upstream { inputs, checksums, ..base_message }, datagrams, observer);
+            let Some(frame) = next_start_frame else { break };
+            start_frame = frame;
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! The game's side of a session: which frames get a local input, and how far the game simulates.
+
+use super::{Lifecycle, Session};
+use crate::rollback::StepLimits;
+use crate::{AdvanceReport, Observer, SessionError};
+
+/// A longer interval between two `advance` calls means that the app was suspended.
+const MAX_CALL_INTERVAL_US: u64 = 1_000_000;
+/// After a hitch, frames that are overdue by more than this are skipped, since no server waits that long.
+const MAX_BACKFILL_US: u64 = 400_000;
+/// A join fails after this long if servers answer only with another wire version.
+const VERSION_MISMATCH_TIMEOUT_US: u64 = 3_000_000;
+/// A spectator plays two frames per tick while it has buffered more than the first duration, and catches up at full
+/// speed above the second. The buffer thereby settles at the size that the link's jitter needs.
+const SPECTATOR_BUFFER_US: u64 = 100_000;
+const CATCH_UP_THRESHOLD_US: u64 = 500_000;
+
+impl Session {
+    /// Runs the ticks that are due and queues their requests. It may be called at any rate.
+    pub fn advance(&mut self, now_us: u64) -> AdvanceReport {
+        self.advance_observed(now_us, &mut ())
+    }
+
+    pub fn advance_observed(&mut self, now_us: u64, observer: &mut impl Observer) -> AdvanceReport {
+        self.check_timeout(now_us);
+        let frame = self.rollback.get_frame();
+        if self.lifecycle != Lifecycle::Active || !self.is_seated {
+            let confirmed_frame_count = self.rollback.get_confirmed_frame_count();
+            return AdvanceReport { frame, confirmed_frame_count, ..AdvanceReport::default() };
+        }
+
+        let (mut tick_count, mut skipped_frame_count) = (0, 0);
+        let received_count = self.log.get_frame_count();
+        let target_frame = if self.is_spectator() {
+            tick_count = self.run_playback_ticks(now_us);
+            self.get_spectator_target(tick_count)
+        } else {
+            if let Some(scheduled_us) = self.clock.get_next_tick_us() {
+                tick_count = self.clock.run_ticks(now_us);
+                if tick_count > 0 {
+                    skipped_frame_count = self.sample_inputs(now_us, scheduled_us, observer);
+                }
+            }
+            self.next_playback_us = now_us + self.clock.get_tick_us();
+            let delay_frames = if self.log.has_ended() { 0 } else { self.config.input_delay_frames };
+            self.clock.get_tick_count().max(received_count.saturating_sub(delay_frames))
+        };
+
+        let confirmed_end = target_frame.min(frame.saturating_add(self.config.catch_up_frames_per_advance));
+        let has_backlog = confirmed_end < target_frame.min(received_count) || self.log.get_backlog_count() > 0;
+        let limits = StepLimits {
+            confirmed_end,
+            predicted_end: if has_backlog { 0 } else { confirmed_end },
+            match_end: if self.log.has_ended() { received_count } else { self.settings.frame_limit },
+        };
+        let report = self.rollback.step(&mut self.log.queue, &self.local_inputs, limits);
+        if self.log.has_ended() && (report.confirmed_frame_count, report.frame) == (received_count, received_count) {
+            self.lifecycle = Lifecycle::Ending;
+            self.next_round_us = now_us;
+        }
+        let is_frozen = tick_count > 0 && report.new_frame_count == 0 && report.frame < limits.match_end;
+        AdvanceReport { tick_count, skipped_frame_count, is_frozen, ..report }
+    }
+
+    fn check_timeout(&mut self, now_us: u64) {
+        self.stalled_us += now_us.saturating_sub(self.now_us).min(MAX_CALL_INTERVAL_US);
+        self.now_us = self.now_us.max(now_us);
+        if self.stalled_us < VERSION_MISMATCH_TIMEOUT_US.min(u64::from(self.config.pause_timeout_ms) * 1000)
+            || self.lifecycle != Lifecycle::Active
+            || self.log.has_ended()
+        {
+            return;
+        }
+        if let Some(server_version) = self.connections.get_mismatched_version() {
+            self.lifecycle = Lifecycle::Failed(SessionError::VersionMismatch { server_version });
+        } else if self.stalled_us >= u64::from(self.config.pause_timeout_ms) * 1000 {
+            self.lifecycle = Lifecycle::Failed(SessionError::TimedOut { timeout_ms: self.config.pause_timeout_ms });
+        }
+    }
+
+    /// Binds the current input to the frames that are due, and returns the number of frames skipped.
+    fn sample_inputs(&mut self, now_us: u64, scheduled_us: u64, observer: &mut impl Observer) -> u32 {
+        self.unsent_tick_us.get_or_insert(scheduled_us.clamp(now_us.saturating_sub(MAX_BACKFILL_US), now_us));
+        let received_count = self.log.get_frame_count();
+        let due_end = self.clock.get_tick_count().saturating_add(self.config.input_delay_frames);
+        let room_frame_count = received_count.saturating_add(self.log.get_backlog_count());
+        let queue_end = room_frame_count.saturating_add(self.local_inputs.get_capacity_frames());
+        // The room may be paused, and its schedule rebased afterwards, so inputs must not run further ahead.
+        if due_end > queue_end || self.log.has_ended() {
+            return 0;
+        }
+        let backfill_frames = self.settings.count_frames(MAX_BACKFILL_US) + 1 + self.config.input_delay_frames;
+        let was_playing = self.local_inputs.get_next_frame() > 0;
+        let skipped_count = self.local_inputs.skip_to(received_count.max(due_end.saturating_sub(backfill_frames)));
+        self.local_inputs.sample_until(due_end.min(self.settings.frame_limit), observer);
+        if was_playing { skipped_count } else { 0 }
+    }
+
+    /// Returns the number of ticks that elapsed on a clock that is not synchronized with the room.
+    fn run_playback_ticks(&mut self, now_us: u64) -> u32 {
+        let Some(overdue_us) = now_us.checked_sub(self.next_playback_us) else { return 0 };
+        let tick_count = overdue_us / self.clock.get_tick_us() + 1;
+        self.next_playback_us += tick_count * self.clock.get_tick_us();
+        u32::try_from(tick_count).unwrap_or(u32::MAX)
+    }
+
+    fn get_spectator_target(&self, tick_count: u32) -> u32 {
+        let (frame, received_count) = (self.rollback.get_frame(), self.log.get_frame_count());
+        let buffered_count = (received_count - frame).saturating_sub(tick_count);
+        if self.is_catching_up() {
+            received_count
+        } else if buffered_count > self.settings.count_frames(SPECTATOR_BUFFER_US) {
+            frame + tick_count + tick_count.min(1)
+        } else {
+            frame.saturating_add(tick_count).min(received_count)
+        }
+    }
+
+    pub(super) fn is_catching_up(&self) -> bool {
+        let pending_count = self.log.get_frame_count() - self.rollback.get_confirmed_frame_count();
+        let threshold_count = self.settings.count_frames(CATCH_UP_THRESHOLD_US) + 1 + self.config.input_delay_frames;
+        pending_count.saturating_add(self.log.get_backlog_count()) > threshold_count
+    }
+
+    /// Returns when `advance` next has a tick to run or confirmed frames to hand over.
+    pub(super) fn get_next_step_us(&self) -> u64 {
+        if !self.is_seated {
+            return u64::MAX;
+        }
+        let has_pending_frames = self.log.get_frame_count() > self.rollback.get_confirmed_frame_count();
+        let playback_us = if has_pending_frames || self.log.has_ended() { self.next_playback_us } else { u64::MAX };
+        match self.clock.get_next_tick_us() {
+            // A stretched tick is waited for, but not one that a rebased schedule has postponed.
+            Some(tick_us) if !self.is_spectator() => tick_us.min(playback_us.saturating_add(self.clock.get_tick_us())),
+            _ if self.is_spectator() && self.log.get_frame_count() > 0 => self.next_playback_us,
+            _ => playback_us,
+        }
+    }
+}
