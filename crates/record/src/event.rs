@@ -162,7 +162,13 @@ pub enum ClientEvent<'a> {
         rollback_depth: u32,
         confirmed_frame_count: u32,
     },
-    /// The client decoded a confirmed frame from a packet of `source`. Record it before de-duplication.
+    /// A packet held the room's log entry `index`, which may be a frame. Record it before de-duplication.
+    EntryReceived {
+        index: u32,
+        #[serde(with = "crate::hex_bytes")]
+        payload: &'a [u8],
+    },
+    /// The client decoded a confirmed frame from a packet of `source`. Duplicates are allowed.
     FrameReceived {
         frame: u32,
         #[serde(borrow)]

@@ -30,6 +30,7 @@ pub(crate) struct StreamTotals {
     pub delivered_frame_count: u64,
     /// Frame receipts compared with the room's history, duplicates and warm-up included.
     pub checked_receipt_count: u64,
+    pub checked_entry_count: u64,
     pub checked_state_hash_count: u64,
     pub knockout_count: u64,
 }
@@ -40,6 +41,7 @@ merge_fields!(StreamTotals {
     confirmed_frame_count,
     delivered_frame_count,
     checked_receipt_count,
+    checked_entry_count,
     checked_state_hash_count,
     knockout_count
 });

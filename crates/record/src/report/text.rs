@@ -20,7 +20,7 @@ const SECTIONS: [(&str, &[&str]); 5] = [
             "knockouts",
         ],
     ),
-    ("Checked", &["checked_frame_receipts", "checked_state_hashes"]),
+    ("Checked", &["checked_frame_receipts", "checked_entry_receipts", "checked_state_hashes"]),
     (
         "Probe players",
         &[

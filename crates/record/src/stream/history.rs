@@ -3,17 +3,22 @@
 
 use framelog_arena::Arena;
 use framelog_client::{MissedReason, SeatInput};
+use framelog_protocol::{MAX_MATCH_DURATION_S, MAX_TICK_HZ};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{FrameInputs, RoomInfo};
 
-/// Stands for a frame that a gap skipped. No digest has this value.
+/// Stands for a frame or an entry that a gap skipped. No digest has this value.
 const UNKNOWN_DIGEST: u32 = 0;
+/// Twice the frames of the longest match.
+const MAX_ENTRY_COUNT: u32 = 2 * MAX_MATCH_DURATION_S * MAX_TICK_HZ;
 
 pub(super) struct History {
     input_bytes: usize,
     seat_count: usize,
     frame_digests: Vec<u32>,
+    /// The log entries as opaque bytes, for comparing duplicates, which a client does not decode.
+    entry_digests: Vec<u32>,
     replay: Arena,
     /// The digest of the replay's state after each frame.
     state_digests: Vec<u32>,
@@ -29,6 +34,7 @@ impl History {
             input_bytes: info.input_bytes,
             seat_count: info.seat_count,
             frame_digests: Vec::new(),
+            entry_digests: Vec::new(),
             replay: Arena::new(info.seat_count),
             state_digests: Vec::new(),
         }
@@ -66,6 +72,20 @@ impl History {
     pub fn is_conflicting(&self, frame: u32, inputs: &FrameInputs) -> bool {
         let digest = self.frame_digests[frame as usize];
         digest != self.compute_digest(inputs) && digest != UNKNOWN_DIGEST
+    }
+
+    /// Stores the first value of entry `index`. Returns `false` if that is not `payload`, or if no log is that long.
+    #[inline]
+    pub fn merge_entry(&mut self, index: u32, payload: &[u8]) -> bool {
+        if (self.entry_digests.len() as u32..MAX_ENTRY_COUNT).contains(&index) {
+            self.entry_digests.resize(index as usize + 1, UNKNOWN_DIGEST);
+        }
+        let Some(first_digest) = self.entry_digests.get_mut(index as usize) else { return false };
+        let digest = fold_hash(xxh3_64_with_seed(payload, 0));
+        if *first_digest == UNKNOWN_DIGEST {
+            *first_digest = digest;
+        }
+        *first_digest == digest
     }
 
     /// Returns whether the replay has reached `frame` and had a state with `hash` after it.

@@ -68,6 +68,17 @@ fn a_duplicate_with_other_bytes_conflicts_however_late_it_comes() {
 }
 
 #[test]
+fn an_entry_that_a_client_discards_must_still_agree() {
+    let mut run = create_run();
+    run.rooms[0].add_step(SECOND_US, 0, ClientEvent::EntryReceived { index: 9, payload: &[1] });
+    run.rooms[0].add_step(SECOND_US, 1, ClientEvent::EntryReceived { index: 8, payload: &[2] });
+    run.rooms[0].add_step(SECOND_US, 1, ClientEvent::EntryReceived { index: 9, payload: &[1] });
+    assert_clean(&run);
+    run.rooms[0].add_step(SECOND_US, 2, ClientEvent::EntryReceived { index: 8, payload: &[] });
+    assert_violation(&run, ConflictingFrames, "seat 2, at 1.000 s: log entry 8 differs");
+}
+
+#[test]
 fn a_missed_marker_conflicts_with_an_input_of_zeros() {
     let mut run = create_run();
     let spectator = run.rooms[0].add_client(Role::Spectator);

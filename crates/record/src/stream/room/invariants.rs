@@ -37,6 +37,29 @@ impl RoomChecker {
         true
     }
 
+    /// P1: every copy of a log entry is the same, those that the client discards included.
+    #[inline]
+    pub(super) fn check_entry(
+        &mut self,
+        context: &mut StreamContext,
+        now_us: u64,
+        index: usize,
+        entry_index: u32,
+        payload: &[u8],
+    ) {
+        context.totals.checked_entry_count += 1;
+        if self.clients[index].role == Role::Intruder {
+            self.report(context, now_us, index, SeatViolations, format_args!("received log entry {entry_index}"));
+        }
+        if !self.history.merge_entry(entry_index, payload) {
+            let frame_count = self.summary.frame_count;
+            let detail = format_args!(
+                "log entry {entry_index} differs from its first copy, at {frame_count} frames: {payload:02x?}"
+            );
+            self.report(context, now_us, index, ConflictingFrames, detail);
+        }
+    }
+
     /// P3: each input of a new frame is what its seat sent for that frame. Returns when the newest one was sent.
     pub(super) fn check_inputs(
         &mut self,

@@ -165,6 +165,9 @@ impl RoomChecker {
                     self.report(context, now_us, index, PredictionWindowViolations, detail);
                 }
             }
+            ClientEvent::EntryReceived { index: entry_index, payload } => {
+                self.check_entry(context, now_us, index, entry_index, payload)
+            }
             ClientEvent::FrameReceived { frame, inputs, source } => {
                 self.handle_frame_received(context, now_us, index, frame, &inputs, source);
             }
