@@ -199,7 +199,7 @@ impl Replica {
         };
         for peer in &mut leader.peers {
             let was_suspected = std::mem::replace(&mut peer.is_suspected, host.is_suspected(peer.member.id));
-            if was_suspected && !peer.is_suspected {
+            if was_suspected != peer.is_suspected {
                 peer.request_append();
             }
         }

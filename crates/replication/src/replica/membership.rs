@@ -186,13 +186,17 @@ impl Replica {
         }
     }
 
-    /// Recovery rule 1: adds `sender` as a learner if it is a new boot of a voter's node.
+    /// Recovery rule 1: adds `sender` as a learner if it is a new boot of a voter's node, or of the learner's.
     pub(super) fn rejoin_restarted_node(&mut self, now_us: u64, sender: &Member, host: &mut impl Host) {
-        let is_previous_boot = |member: &&Member| member.id.node_id == sender.id.node_id && member.id != sender.id;
-        let Some(old_id) = self.get_members().find(is_previous_boot).map(|member| member.id) else { return };
-        let has_live_learner = self.get_replacement().is_some_and(|(_, learner)| !host.is_suspected(learner.id));
-        if !has_live_learner && host.is_suspected(old_id) && !host.is_suspected(sender.id) {
-            // After a refusal the sender polls again.
+        let replacement = self.get_replacement();
+        if host.is_suspected(sender.id) || replacement.is_some_and(|(_, learner)| !host.is_suspected(learner.id)) {
+            return;
+        }
+        let is_previous_boot = |member: &Member| member.id.node_id == sender.id.node_id && host.is_suspected(member.id);
+        let voter_id = self.get_members().find(|voter| is_previous_boot(voter)).map(|voter| voter.id);
+        let replaced_id = replacement.filter(|(_, learner)| is_previous_boot(learner)).map(|(old_id, _)| old_id);
+        if let Some(old_id) = voter_id.or(replaced_id) {
+            // After a refusal the next poll or probe leads here again.
             let _ = self.replace_member(now_us, old_id, *sender, host);
         }
     }

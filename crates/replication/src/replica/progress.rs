@@ -8,6 +8,7 @@ use framelog_protocol::Member;
 use crate::ballot::Position;
 use crate::deadline::Deadline;
 use crate::message::Message;
+use crate::segment::Segment;
 use crate::{Ballot, Host, Log, MAX_MESSAGE_BYTES};
 
 /// Longer than a tick at 30 Hz, so that a running room's commit length travels with its next entry.
@@ -110,8 +111,8 @@ impl Progress {
     /// Sends the appends that are due.
     #[inline]
     pub fn replicate(&mut self, now_us: u64, source: &Source, host: &mut impl Host) {
-        let is_current =
-            self.matched_length == source.log.get_length() && self.acknowledged_commit_length >= source.commit_length;
+        // A suspected peer is probed even in an idle room: if its node restarts with an empty disk, it cannot poll.
+        let is_current = self.matched_length == source.log.get_length() && self.acknowledged_commit_length >= source.commit_length && !self.is_suspected;
         if self.deadline.is_due(now_us) {
             self.deadline = Deadline::NEVER;
             if !std::mem::take(&mut self.is_throttled) && !is_current {
@@ -147,11 +148,15 @@ impl Progress {
 
     #[inline]
     fn send_append(&mut self, now_us: u64, start: u32, source: &Source, host: &mut impl Host) {
-        let segment = source.log.get_segment(start, source.commit_length);
+        let segment = if self.is_suspected && start > 0 {
+            Segment { start, end: start, commit_length: source.commit_length.min(start), control: None, bytes: &[] }
+        } else {
+            source.log.get_segment(start, source.commit_length)
+        };
         // Catch-up is what no commit waits for: committed entries, far from the end, to a peer that is not needed.
         let is_catch_up = segment.end < source.commit_length
             && source.log.get_byte_count() - source.log.get_offset(start) > MAX_MESSAGE_BYTES
-            && (self.half_mask == 0 || self.is_suspected || !source.is_degraded);
+            && (self.half_mask == 0 || !source.is_degraded) && !self.is_suspected;
         if is_catch_up && !host.take_catch_up_budget(segment.bytes.len()) {
             self.is_throttled = true;
             self.deadline = Deadline::after(now_us, BUDGET_RETRY_US);

@@ -84,7 +84,8 @@ impl Replica {
         self.get_recoveries().find(|recovery| recovery.rule == RecoveryRule::Witnesses).map(|recovery| recovery.length)
     }
 
-    fn get_recoveries(&self) -> impl Iterator<Item = Recovery> {
+    /// Iterates over the recovery entries, newest first.
+    pub fn get_recoveries(&self) -> impl Iterator<Item = Recovery> {
         self.log.get_controls(self.log.get_length()).filter_map(|(position, control)| {
             Some(Recovery { length: position.length, epoch: position.ballot.epoch, rule: control.recovery_rule? })
         })
