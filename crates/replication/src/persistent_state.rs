@@ -13,6 +13,8 @@ use crate::configuration::CommittedNodes;
 pub(crate) struct Provenance {
     /// The boot in which the copy started from nothing.
     pub origin: BootId,
+    /// The last boot in which the copy followed a leader before it joined.
+    pub learner_boot: BootId,
     /// Whether the copy has reached an entry that made this node a voter, and so everything committed before it.
     pub has_joined: bool,
 }
@@ -20,16 +22,21 @@ pub(crate) struct Provenance {
 impl Provenance {
     /// Returns whether the copy received everything that `voter`, a boot of the same node, has acknowledged.
     pub fn covers(self, voter: MemberId) -> bool {
-        self.has_joined || self.origin == voter.boot_id
+        self.has_joined || self.origin == voter.boot_id || self.learner_boot == voter.boot_id
     }
 
     pub fn encode(self, writer: &mut impl Writer) {
         writer.write_u64(self.origin.0);
+        writer.write_u64(self.learner_boot.0);
         writer.write_bool(self.has_joined);
     }
 
     pub fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        Ok(Self { origin: BootId(reader.read_u64()?), has_joined: reader.read_bool()? })
+        Ok(Self {
+            origin: BootId(reader.read_u64()?),
+            learner_boot: BootId(reader.read_u64()?),
+            has_joined: reader.read_bool()?,
+        })
     }
 }
 
@@ -47,7 +54,7 @@ pub(crate) struct PersistentState {
 
 impl PersistentState {
     pub fn new(origin: BootId) -> Self {
-        let provenance = Provenance { origin, has_joined: false };
+        let provenance = Provenance { origin, learner_boot: origin, has_joined: false };
         Self { ballot: Ballot::default(), floor: Position::default(), provenance, removal: None }
     }
 

@@ -81,10 +81,16 @@ impl Progress {
     }
 
     pub fn handle_rejection(&mut self, start: u32, hint: Position, log: &Log) {
-        let is_stale = start <= self.matched_length || (self.is_probing && start != self.base_length);
-        if !is_stale {
-            self.probe_from(log.get_match_bound(hint).clamp(self.matched_length, start - 1));
+        if start == 0 || start < self.base_length || (self.is_probing && start != self.base_length) {
+            return;
         }
+        let bound = log.get_match_bound(hint).min(start - 1);
+        if start == self.matched_length {
+            // A peer that was removed and added again has discarded entries whose acknowledgement arrived late.
+            self.matched_length = bound;
+            self.acknowledged_commit_length = 0;
+        }
+        self.probe_from(bound.max(self.matched_length));
     }
 
     /// Starts again from entry 0 for a peer that has no log.
@@ -112,7 +118,9 @@ impl Progress {
     #[inline]
     pub fn replicate(&mut self, now_us: u64, source: &Source, host: &mut impl Host) {
         // A suspected peer is probed even in an idle room: if its node restarts with an empty disk, it cannot poll.
-        let is_current = self.matched_length == source.log.get_length() && self.acknowledged_commit_length >= source.commit_length && !self.is_suspected;
+        let is_current = self.matched_length == source.log.get_length()
+            && self.acknowledged_commit_length >= source.commit_length
+            && !self.is_suspected;
         if self.deadline.is_due(now_us) {
             self.deadline = Deadline::NEVER;
             if !std::mem::take(&mut self.is_throttled) && !is_current {
@@ -156,7 +164,8 @@ impl Progress {
         // Catch-up is what no commit waits for: committed entries, far from the end, to a peer that is not needed.
         let is_catch_up = segment.end < source.commit_length
             && source.log.get_byte_count() - source.log.get_offset(start) > MAX_MESSAGE_BYTES
-            && (self.half_mask == 0 || !source.is_degraded) && !self.is_suspected;
+            && (self.half_mask == 0 || !source.is_degraded)
+            && !self.is_suspected;
         if is_catch_up && !host.take_catch_up_budget(segment.bytes.len()) {
             self.is_throttled = true;
             self.deadline = Deadline::after(now_us, BUDGET_RETRY_US);
