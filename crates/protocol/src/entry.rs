@@ -16,6 +16,9 @@ const EXPIRED: u32 = 8;
 const DESYNC: u32 = 10;
 const ENDED: u32 = 12;
 
+/// The first byte of an [`Entry::Internal`]. The rest of its payload is opaque.
+pub const INTERNAL_ENTRY_TAG: u8 = 14;
+
 /// The content of entry 0.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub struct Creation {
@@ -127,7 +130,7 @@ pub struct End {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Entry<'a> {
-    /// An entry of the replication layer. Its payload is empty, and it may also follow `Ended`.
+    /// An entry of the replication layer. It may also follow `Ended`.
     Internal,
     Created(Creation),
     /// `session_id` now holds `seats`. The session that held them before is refused from here on.
@@ -153,7 +156,7 @@ impl<'a> Entry<'a> {
     #[inline]
     pub fn encode(&self, writer: &mut impl Writer) {
         match self {
-            Self::Internal => {}
+            Self::Internal => writer.write_u8(INTERNAL_ENTRY_TAG),
             Self::Frame(delta) => {
                 writer.write_varint(u32::from(delta.changed_seats.0) << 2 | u32::from(delta.kinds.is_some()) << 1 | 1);
                 if let Some(kinds) = delta.kinds {
@@ -194,7 +197,7 @@ impl<'a> Entry<'a> {
 
     #[inline]
     pub fn decode(payload: &'a [u8]) -> Result<Self, DecodeError> {
-        if payload.is_empty() {
+        if payload.first().is_none_or(|tag| *tag == INTERNAL_ENTRY_TAG) {
             return Ok(Self::Internal);
         }
         let reader = &mut Reader::new(payload);

@@ -26,7 +26,9 @@ pub use cipher::OpenError;
 pub use codec::{DecodeError, Reader, Writer, get_varint_size};
 pub use datagram_queue::{DatagramQueue, MAX_DATAGRAM_BYTES};
 pub use downstream::{Downstream, EntrySpan, Refusal, ReplicaList, ReplicaRole, Timing};
-pub use entry::{Creation, Desync, End, EndReason, Entry, FrameDelta, SlotKind, SlotKinds, split_entries};
+pub use entry::{
+    Creation, Desync, End, EndReason, Entry, FrameDelta, INTERNAL_ENTRY_TAG, SlotKind, SlotKinds, split_entries,
+};
 pub use handshake::{HELLO_BYTES, HandshakeNonce, Hello, HelloReply, decode_version_mismatch, encode_version_mismatch};
 pub use history::{History, MAX_CLAIM_COUNT, MissReason, Phase, SeatState, SeatStatus, Slot};
 pub use identity::{BootId, Grant, Member, MemberId, NodeId, RoomId, SeatSet, ServerId, SessionId, Zone};

@@ -36,6 +36,12 @@ impl Configuration {
         self.halves.len() == 2
     }
 
+    /// Returns whether the halves differ in their nodes, not only in boot ids.
+    pub fn is_move(&self) -> bool {
+        let get_node_ids = |voters: &Voters| voters.each_ref().map(|voter| voter.id.node_id);
+        get_node_ids(&self.halves[0]) != get_node_ids(self.get_final_voters())
+    }
+
     /// Returns the voters that remain once any change is complete.
     pub fn get_final_voters(&self) -> &Voters {
         &self.halves[self.halves.len() - 1]

@@ -117,7 +117,7 @@ impl Log {
     }
 
     /// Iterates over the payloads of the entries `start..end`, clamped as in [`Self::get_span`]. Replication's own
-    /// entries have empty payloads.
+    /// entries start with [`INTERNAL_ENTRY_TAG`](framelog_protocol::INTERNAL_ENTRY_TAG).
     #[inline]
     pub fn get_payloads(&self, start: u32, end: u32) -> impl Iterator<Item = &[u8]> {
         iterate_payloads(self.get_span(start, end, usize::MAX).1)

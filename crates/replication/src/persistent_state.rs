@@ -1,46 +1,74 @@
 //! What a node remembers about a room besides its entries. It outlives the log, in a tombstone.
 
+use arrayvec::ArrayVec;
 use framelog_protocol::{BootId, DecodeError, MemberId, Reader, Writer};
 
 use crate::Ballot;
 use crate::ballot::Position;
 use crate::configuration::CommittedNodes;
 
+const MAX_BOOT_COUNT: usize = 8;
+
 /// How far back a node's copy of a room goes.
 ///
 /// A node that lost its disk and has copied only part of the log again must not count as a node "with a log".
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct Provenance {
-    /// The boot in which the copy started from nothing.
-    pub origin: BootId,
-    /// The last boot in which the copy followed a leader before it joined.
-    pub learner_boot: BootId,
-    /// Whether the copy has reached an entry that made this node a voter, and so everything committed before it.
-    pub has_joined: bool,
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Provenance {
+    /// The copy has reached an entry that made this node a voter, and so everything committed before it.
+    Joined,
+    /// The copy existed in these boots, in each of which the node may have been made a voter without hearing of it.
+    Partial(ArrayVec<BootId, MAX_BOOT_COUNT>),
 }
 
 impl Provenance {
     /// Returns whether the copy received everything that `voter`, a boot of the same node, has acknowledged.
-    pub fn covers(self, voter: MemberId) -> bool {
-        self.has_joined || self.origin == voter.boot_id || self.learner_boot == voter.boot_id
+    pub fn covers(&self, voter: MemberId) -> bool {
+        match self {
+            Self::Joined => true,
+            Self::Partial(boot_ids) => boot_ids.contains(&voter.boot_id),
+        }
     }
 
-    pub fn encode(self, writer: &mut impl Writer) {
-        writer.write_u64(self.origin.0);
-        writer.write_u64(self.learner_boot.0);
-        writer.write_bool(self.has_joined);
+    /// Notes that the copy exists in `boot_id`, and returns whether that is new.
+    pub fn add_boot(&mut self, boot_id: BootId) -> bool {
+        let Self::Partial(boot_ids) = self else { return false };
+        let is_new = !boot_ids.contains(&boot_id);
+        if is_new {
+            if boot_ids.is_full() {
+                boot_ids.remove(MAX_BOOT_COUNT / 2);
+            }
+            boot_ids.push(boot_id);
+        }
+        is_new
+    }
+
+    pub fn encode(&self, writer: &mut impl Writer) {
+        writer.write_bool(*self == Self::Joined);
+        if let Self::Partial(boot_ids) = self {
+            writer.write_u8(boot_ids.len() as u8);
+            boot_ids.iter().for_each(|boot_id| writer.write_u64(boot_id.0));
+        }
     }
 
     pub fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        Ok(Self {
-            origin: BootId(reader.read_u64()?),
-            learner_boot: BootId(reader.read_u64()?),
-            has_joined: reader.read_bool()?,
-        })
+        if reader.read_bool()? {
+            return Ok(Self::Joined);
+        }
+        let mut boot_ids = ArrayVec::new();
+        for _ in 0..reader.read_u8()? {
+            boot_ids.try_push(BootId(reader.read_u64()?)).map_err(|_| DecodeError::Invalid("boot count"))?;
+        }
+        Ok(Self::Partial(boot_ids))
     }
 }
 
-#[derive(Clone, Debug, Hash)]
+impl Default for Provenance {
+    fn default() -> Self {
+        Self::Partial(ArrayVec::new())
+    }
+}
+
+#[derive(Clone, Debug, Default, Hash)]
 #[repr(C)]
 pub(crate) struct PersistentState {
     /// The highest ballot voted for or followed. Only a new epoch is written before it takes effect.
@@ -53,11 +81,6 @@ pub(crate) struct PersistentState {
 }
 
 impl PersistentState {
-    pub fn new(origin: BootId) -> Self {
-        let provenance = Provenance { origin, learner_boot: origin, has_joined: false };
-        Self { ballot: Ballot::default(), floor: Position::default(), provenance, removal: None }
-    }
-
     pub fn encode(&self, writer: &mut impl Writer) {
         self.ballot.encode(writer);
         self.floor.encode(writer);

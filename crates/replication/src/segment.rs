@@ -3,14 +3,13 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use framelog_protocol::{DecodeError, Reader, Writer};
+use framelog_protocol::{DecodeError, INTERNAL_ENTRY_TAG, Reader, Writer};
 
 use crate::configuration::Configuration;
 use crate::{Ballot, MAX_FIRST_PAYLOAD_BYTES, MAX_PAYLOAD_BYTES, RecoveryRule};
 
 /// The content of one of replication's own entries. Every leader's first entry is one.
-///
-/// Its payload in the log is empty, except for entry 0, and no other payload is.
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Control {
     /// The ballot of this entry and of those that follow it, up to the next control entry.
@@ -21,6 +20,13 @@ pub(crate) struct Control {
 }
 
 impl Control {
+    /// Returns the entry's payload, unless it is entry 0. It holds the ballot so that equal chain hashes mean equal
+    /// logs: otherwise a witness could not tell a configuration entry from another leader's first entry.
+    pub fn get_payload(&self) -> Vec<u8> {
+        let mut payload = vec![INTERNAL_ENTRY_TAG];
+        self.ballot.encode(&mut payload);
+        payload
+    }
     fn encode(&self, writer: &mut impl Writer) {
         self.ballot.encode(writer);
         RecoveryRule::encode_optional(self.recovery_rule, writer);
@@ -70,9 +76,9 @@ impl<'a> Segment<'a> {
         let bytes = reader.get_remaining();
         let mut end = u64::from(start);
         if let Some(control) = &control {
-            let (payload_bytes, has_configuration) = (reader.read_prefixed()?.len(), control.configuration.is_some());
-            let is_valid_first = has_configuration && payload_bytes <= MAX_FIRST_PAYLOAD_BYTES;
-            if !(if start == 0 { is_valid_first } else { payload_bytes == 0 }) {
+            let payload = reader.read_prefixed()?;
+            let is_valid_first = control.configuration.is_some() && payload.len() <= MAX_FIRST_PAYLOAD_BYTES;
+            if !(if start == 0 { is_valid_first } else { payload == control.get_payload() }) {
                 return Err(DecodeError::Invalid("control entry"));
             }
             end += 1;

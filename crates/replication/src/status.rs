@@ -47,7 +47,7 @@ impl Status {
         Self {
             ballot: state.ballot,
             position: state.floor,
-            provenance: state.provenance,
+            provenance: state.provenance.clone(),
             activity,
             vote: Vote::None,
             committed_nodes: state.removal.clone(),

@@ -163,6 +163,7 @@ impl Room {
         if let Some((sequencer, mut context)) = self.get_sequencer(now_us) {
             deadline_us = sequencer.advance(&mut context, host);
         }
+        self.confirm_receipt();
         self.replica.advance(now_us, host);
         self.follow_log(now_us, host);
         if self.sequencer.is_some() && (now_us >= self.next_progress_us || self.schedule != old_schedule) {

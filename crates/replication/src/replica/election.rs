@@ -303,6 +303,7 @@ impl Replica {
             return;
         }
         let answers = std::mem::take(&mut election.answers);
-        self.become_leader(now_us, control, &[], &answers, host);
+        let payload = control.get_payload();
+        self.become_leader(now_us, control, &payload, &answers, host);
     }
 }

@@ -75,9 +75,7 @@ impl Replica {
         if ballot > self.state.ballot {
             self.raise_ballot(ballot, host);
         }
-        let (provenance, boot_id) = (&mut self.state.provenance, host.get_local().id.boot_id);
-        if !provenance.has_joined && provenance.learner_boot != boot_id {
-            provenance.learner_boot = boot_id;
+        if self.state.provenance.add_boot(host.get_local().id.boot_id) {
             self.write_state(host);
         }
         let delay_us = if host.is_suspected(leader.id) { SUSPECTED_LEADER_TIMEOUT_US } else { IDLE_CHECK_INTERVAL_US };

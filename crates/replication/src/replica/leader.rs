@@ -19,6 +19,8 @@ const QUORUM_LOSS_TIMEOUT_US: u64 = 50_000;
 pub(super) struct Administration {
     pub local: Member,
     pub replacement: Option<Replacement>,
+    /// The length passed to `confirm_receipt`.
+    pub receipt_length: u32,
     pub transfer: Option<Transfer>,
     pub quorum_loss: Deadline,
 }
@@ -117,7 +119,13 @@ impl Replica {
             let answer = answers.iter().find(|answer| answer.member.id == member.id);
             Progress::new(*member, answer.map_or(start, |answer| self.log.get_match_bound(answer.status.position)))
         };
-        let administration = Administration { local, replacement: None, transfer: None, quorum_loss: Deadline::NEVER };
+        let administration = Administration {
+            local,
+            replacement: None,
+            receipt_length: 0,
+            transfer: None,
+            quorum_loss: Deadline::NEVER,
+        };
         self.role = RoleState::Leader(Leader {
             peers: self.get_members().filter(|member| member.id != local.id).map(create_progress).collect(),
             first_length: start + 1,

@@ -1,8 +1,8 @@
 //! Replacing a voter and transferring leadership.
 //!
-//! A replacement has four steps: the new member catches up as a learner, the joint configuration commits, the final
-//! configuration commits, and the old member is told. Only the first step is the leader's private state, so a new
-//! leader finishes a change that reached the log and forgets one that did not.
+//! A replacement has five steps: the new member catches up as a learner, the joint configuration commits, a witness
+//! receives it, the final configuration commits, and the old member is told. A new leader finishes a change that
+//! reached the log and forgets one that did not.
 
 use std::sync::Arc;
 
@@ -126,6 +126,27 @@ impl Replica {
         self.get_replacement().is_some() || !self.is_configuration_settled()
     }
 
+    /// Returns the log length that a player must receive before this leader completes a move to another node.
+    ///
+    /// The two nodes that miss a move, one cut off and one restored from an old disk, could otherwise recover the room
+    /// by witnesses while the other two carry on. A player who has the joint configuration refuses their logs.
+    #[inline]
+    pub fn get_awaited_receipt(&self) -> Option<u32> {
+        let RoleState::Leader(leader) = &self.role else { return None };
+        if leader.half_count < 2 {
+            return None;
+        }
+        let (position, configuration) = self.log.get_configurations(self.log.get_length()).next()?;
+        (configuration.is_move() && leader.administration.receipt_length < position.length).then_some(position.length)
+    }
+
+    /// Reports that a player has acknowledged `length` entries, or that this room cannot recover by witnesses.
+    pub fn confirm_receipt(&mut self, length: u32) {
+        if let RoleState::Leader(leader) = &mut self.role {
+            leader.administration.receipt_length = length;
+        }
+    }
+
     /// Returns how many of this leader's entries the peer has not acknowledged.
     pub fn get_peer_lag(&self, member_id: MemberId) -> Option<u32> {
         let RoleState::Leader(leader) = &self.role else { return None };
@@ -219,7 +240,9 @@ impl Replica {
         }
         let voters = *configuration.get_final_voters();
         if configuration.is_joint() {
-            self.append_configuration(now_us, Configuration::new(voters), host);
+            if self.get_awaited_receipt().is_none() {
+                self.append_configuration(now_us, Configuration::new(voters), host);
+            }
             return false;
         }
         if let Some(replacement) = &leader.administration.replacement {
@@ -244,7 +267,9 @@ impl Replica {
 
     fn append_configuration(&mut self, now_us: u64, configuration: Configuration, host: &mut impl Host) {
         let configuration = Some(Arc::new(configuration));
-        self.log.push_control(Control { ballot: self.state.ballot, configuration, recovery_rule: None }, &[]);
+        let control = Control { ballot: self.state.ballot, configuration, recovery_rule: None };
+        let payload = control.get_payload();
+        self.log.push_control(control, &payload);
         self.write_new_entries(self.log.get_length() - 1, host);
         self.apply_configuration(now_us, host);
     }

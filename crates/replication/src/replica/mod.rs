@@ -95,7 +95,7 @@ impl Replica {
         if first_payload.len() > MAX_FIRST_PAYLOAD_BYTES {
             return Err(ProposeError::InvalidPayload);
         }
-        let state = PersistentState { ballot: Ballot::FIRST, ..PersistentState::new(local_id.boot_id) };
+        let state = PersistentState { ballot: Ballot::FIRST, ..PersistentState::default() };
         let mut replica = Self::start(now_us, state, host);
         let control =
             Control { ballot: Ballot::FIRST, configuration: Some(Arc::new(configuration)), recovery_rule: None };
@@ -106,8 +106,7 @@ impl Replica {
     /// Handles a message for a room of which this node has nothing. Returns a replica if the node must keep state.
     /// That replica's log may still be empty.
     pub fn handle_unknown_room(now_us: u64, envelope: Envelope, host: &mut impl Host) -> Option<Self> {
-        let state = PersistentState::new(host.get_local().id.boot_id);
-        Tombstone::new(state, false).handle_message(now_us, envelope, host)
+        Tombstone::new(PersistentState::default(), false).handle_message(now_us, envelope, host)
     }
 
     pub(crate) fn from_parts(now_us: u64, mut state: PersistentState, log: Log, commit_length: u32) -> Self {
@@ -125,7 +124,8 @@ impl Replica {
     }
 
     /// Returns a replica with an empty log, having written `state`.
-    pub(crate) fn start(now_us: u64, state: PersistentState, host: &mut impl Host) -> Self {
+    pub(crate) fn start(now_us: u64, mut state: PersistentState, host: &mut impl Host) -> Self {
+        state.provenance.add_boot(host.get_local().id.boot_id);
         let replica = Self::from_parts(now_us, state, Log::default(), 0);
         replica.write_state(host);
         replica

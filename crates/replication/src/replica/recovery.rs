@@ -1,4 +1,4 @@
-//! The room layer's part in recovery rule 3: collecting the players' reports, and holding frames afterwards.
+//! The room layer's part in recovery rule 3: collecting the players' reports.
 
 use super::election::Phase;
 use super::{Replica, RoleState};
@@ -76,12 +76,6 @@ impl Replica {
     /// Returns the newest recovery entry, committed or not.
     pub fn get_last_recovery(&self) -> Option<Recovery> {
         self.get_recoveries().next()
-    }
-
-    /// Returns the log length that includes the newest recovery by witnesses. No frame may follow that entry until
-    /// every remaining seat has acknowledged it. A frame after it in the log shows that they have.
-    pub fn get_witness_barrier(&self) -> Option<u32> {
-        self.get_recoveries().find(|recovery| recovery.rule == RecoveryRule::Witnesses).map(|recovery| recovery.length)
     }
 
     /// Iterates over the recovery entries, newest first.

@@ -4,6 +4,7 @@ use arrayvec::ArrayVec;
 
 use super::{Replica, RoleState};
 use crate::message::Message;
+use crate::persistent_state::Provenance;
 use crate::record::{RecordType, write_entries, write_state};
 use crate::{Ballot, Host, Tombstone};
 
@@ -135,6 +136,7 @@ impl Replica {
         self.state.ballot = ballot;
         self.voted_for = None;
         if is_new_epoch {
+            self.state.provenance.add_boot(host.get_local().id.boot_id);
             self.storage.promise_sequence = self.write_state(host);
         }
     }
@@ -148,8 +150,8 @@ impl Replica {
             self.storage.add_write(PendingWrite { sequence: write_entries(&segment, host), length: segment.end });
             start = segment.end;
         }
-        if has_control && !self.state.provenance.has_joined && self.is_voter(host.get_local().id) {
-            self.state.provenance.has_joined = true;
+        if has_control && self.state.provenance != Provenance::Joined && self.is_voter(host.get_local().id) {
+            self.state.provenance = Provenance::Joined;
             self.write_state(host);
         }
     }

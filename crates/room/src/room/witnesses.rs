@@ -28,6 +28,17 @@ impl Room {
         self.follow_log(now_us, host);
     }
 
+    /// Lets a move to another node finish once a recovery from the nodes that missed it would lack a witness.
+    #[inline]
+    pub(super) fn confirm_receipt(&mut self) {
+        let (Some(length), Some(history)) = (self.replica.get_awaited_receipt(), &self.committed) else { return };
+        // A seat that is open and unclaimed here is so in every older log, where it is a missing witness.
+        let has_unclaimed_seat = history.get_seats().iter().any(|seat| seat.session_id.is_none() && !seat.is_closed());
+        if self.spectator_limit.player_acknowledged_length >= length || has_unclaimed_seat || history.has_ended() {
+            self.replica.confirm_receipt(length);
+        }
+    }
+
     /// Returns the testimony for `epoch` of every seat that must give one, or `None` while one is missing.
     fn collect_reports(&mut self, epoch: u64) -> Option<Vec<WitnessReport>> {
         if self.seats.players.is_empty() {

@@ -1,0 +1,15 @@
+//! Tests of the replicated log through its public API, on virtual time.
+
+mod checker;
+mod election;
+mod hostile_input;
+mod log;
+mod membership;
+mod model;
+mod node;
+mod random;
+mod recovery;
+mod replication;
+mod simulation;
+mod storage;
+mod world;

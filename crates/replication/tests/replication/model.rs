@@ -1,0 +1,336 @@
+//! The model check: `stateright` explores every execution of the production code within a budget of faults.
+//!
+//! Without a fault the scheduler is deterministic: it updates failure detectors, delivers the oldest message, syncs a
+//! disk, serves the player, and only then expires one node's timers. Each kind of fault has a budget and may strike
+//! between any two of those steps. `reordering_count` lets any message, sync or timeout overtake or any message vanish.
+//!
+//! The larger configurations are ignored tests: `cargo test --release -p framelog-replication -- --ignored model`.
+
+use std::hash::{Hash, Hasher};
+
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+use crate::node::get_node_index;
+use crate::world::{World, compute_hash};
+
+/// Longer than every timeout, so that a node's armed timers expire together.
+const CLOCK_STEP_US: u64 = 10_000_000;
+/// How many times each node's timers expire after a fault.
+const TIMEOUT_ROUND_COUNT: usize = 8;
+
+#[derive(Clone, Copy, Debug, Default, Hash)]
+struct Budget {
+    proposal_count: u8,
+    /// Changes of how the network is split in two, healing included.
+    partition_count: u8,
+    restart_count: u8,
+    /// How many of the restarts may be with an old or empty disk.
+    disk_fault_count: u8,
+    replacement_count: u8,
+    transfer_count: u8,
+    reordering_count: u8,
+    /// Changes of whether the player receives entries. It always answers as a witness.
+    player_outage_count: u8,
+    /// Faults that are in force from the start, for configurations too large to try them at every step.
+    starts_without_player: bool,
+    initial_side_mask: u8,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+enum Step {
+    DetectLiveness { node: usize },
+    Deliver { packet_index: usize },
+    Sync { node: usize },
+    ServePlayer { node: usize },
+    Testify { node: usize },
+    ExpireTimers { node: usize },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+enum Action {
+    Run(Step),
+    RunEarly(Step),
+    Drop { packet_index: usize },
+    Propose { node: usize },
+    Partition { side_mask: u8 },
+    Restart { node: usize, record_count: usize },
+    Replace { leader: usize, old: usize, new: usize },
+    Transfer { leader: usize },
+    TogglePlayer,
+}
+
+#[derive(Clone, Debug)]
+struct State {
+    world: World,
+    budget: Budget,
+    /// A bit for each node that is cut off from node 0's side.
+    side_mask: u8,
+    is_player_receiving: bool,
+    /// The number of `ExpireTimers` steps since the last fault.
+    timeout_count: usize,
+}
+
+impl Hash for State {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        (&self.world, self.budget, self.side_mask, self.is_player_receiving, self.timeout_count).hash(hasher);
+    }
+}
+
+impl PartialEq for State {
+    fn eq(&self, other: &Self) -> bool {
+        compute_hash(self) == compute_hash(other)
+    }
+}
+
+fn spend(count: &mut u8) {
+    *count -= 1;
+}
+
+impl State {
+    fn get_nodes(&self) -> std::ops::Range<usize> {
+        0..self.world.get_node_count()
+    }
+
+    fn is_connected(&self, (first, second): (usize, usize)) -> bool {
+        self.side_mask >> first & 1 == self.side_mask >> second & 1
+    }
+
+    fn detect_liveness(&self, node: usize) -> Option<crate::world::Liveness> {
+        let is_connected = |peer| self.is_connected((node, peer));
+        self.world.detect_liveness(node, is_connected, is_connected)
+    }
+
+    /// Iterates over the enabled steps other than timeouts, in the scheduler's order.
+    fn get_steps(&self) -> impl Iterator<Item = Step> {
+        let (world, player) = (&self.world, &self.world.checker.player);
+        let detections = self.get_nodes().filter(|&node| self.detect_liveness(node).is_some());
+        let syncs = self.get_nodes().filter(|&node| world.get_node(node).host.has_unsynced_records());
+        let replicas = || self.get_nodes().filter_map(|node| Some((node, world.find_replica(node)?)));
+        let servers = replicas().filter(|(_, replica)| {
+            self.is_player_receiving && (player.can_receive(replica) || player.find_receipt(replica).is_some())
+        });
+        let requests = replicas().filter(|(_, replica)| replica.get_witness_request().is_some());
+        let requests = requests.filter(|(_, replica)| player.has_testimony(replica));
+        (detections.map(|node| Step::DetectLiveness { node }))
+            .chain(servers.map(|(node, _)| Step::ServePlayer { node }))
+            .chain((0..world.packets.len()).map(|packet_index| Step::Deliver { packet_index }))
+            .chain(syncs.map(|node| Step::Sync { node }))
+            .chain(requests.map(|(node, _)| Step::Testify { node }))
+    }
+
+    fn get_next_step(&self) -> Option<Step> {
+        self.get_steps().next().or_else(|| {
+            let node_count = self.world.get_node_count();
+            let is_finished = self.timeout_count == TIMEOUT_ROUND_COUNT * node_count || self.is_settled();
+            (!is_finished).then_some(Step::ExpireTimers { node: self.timeout_count % node_count })
+        })
+    }
+
+    fn is_fully_connected(&self) -> bool {
+        self.side_mask == 0
+    }
+
+    fn is_settled(&self) -> bool {
+        self.is_fully_connected() && self.world.find_settled_leader().is_some()
+    }
+
+    fn run_step(&mut self, step: Step) {
+        match step {
+            Step::DetectLiveness { node } => {
+                let liveness = self.detect_liveness(node).expect("the step is enabled");
+                self.world.set_liveness(node, liveness);
+            }
+            Step::Deliver { packet_index } => {
+                let packet = self.world.packets.remove(packet_index);
+                self.world.deliver(&packet);
+            }
+            Step::Sync { node } => self.world.sync(node, self.world.get_node(node).host.records.len()),
+            Step::ServePlayer { node } => self.world.deliver_to_player(node),
+            Step::Testify { node } => drop(self.world.testify(node)),
+            Step::ExpireTimers { node } => {
+                self.timeout_count += 1;
+                self.world.set_time(node, self.world.get_node(node).now_us + CLOCK_STEP_US);
+                self.world.advance(node);
+            }
+        }
+    }
+
+    /// Applies `action`. Returns `None` if the replica refuses it.
+    fn apply(&mut self, action: Action) -> Option<()> {
+        let (world, budget) = (&mut self.world, &mut self.budget);
+        let (is_fault, mut old_packet_count) = (!matches!(action, Action::Run(_)), world.packets.len());
+        if let Action::Run(Step::Deliver { .. }) | Action::RunEarly(Step::Deliver { .. }) | Action::Drop { .. } = action
+        {
+            old_packet_count -= 1;
+        }
+        match action {
+            Action::Run(step) => self.run_step(step),
+            Action::RunEarly(step) => {
+                spend(&mut budget.reordering_count);
+                self.run_step(step);
+            }
+            Action::Drop { packet_index } => {
+                spend(&mut budget.reordering_count);
+                world.packets.remove(packet_index);
+            }
+            Action::Propose { node } => {
+                world.propose(node, &[budget.proposal_count])?;
+                spend(&mut budget.proposal_count);
+            }
+            Action::Partition { side_mask } => {
+                spend(&mut budget.partition_count);
+                (self.side_mask, old_packet_count) = (side_mask, 0);
+            }
+            Action::Restart { node, record_count } => {
+                spend(&mut budget.restart_count);
+                if record_count < world.get_node(node).host.synced_count {
+                    spend(&mut budget.disk_fault_count);
+                }
+                world.restart(node, record_count);
+                world.advance(node);
+            }
+            Action::Replace { leader, old, new } => {
+                spend(&mut budget.replacement_count);
+                world.replace_member(leader, old, new).then_some(())?;
+            }
+            Action::Transfer { leader } => {
+                spend(&mut budget.transfer_count);
+                world.call(leader, |replica, now_us, host| replica.transfer_leadership(now_us, None, host))?.ok()?;
+            }
+            Action::TogglePlayer => {
+                spend(&mut budget.player_outage_count);
+                self.is_player_receiving ^= true;
+            }
+        }
+        let mut new_packets = self.world.packets.split_off(old_packet_count);
+        new_packets.retain(|packet| self.is_connected(packet.get_link()));
+        self.world.packets.append(&mut new_packets);
+        if is_fault {
+            self.timeout_count = 0;
+        }
+        Some(())
+    }
+
+    fn add_faults(&self, actions: &mut Vec<Action>) {
+        let (world, budget) = (&self.world, self.budget);
+        if budget.reordering_count > 0 {
+            let timeouts = self.get_nodes().map(|node| Step::ExpireTimers { node });
+            actions.extend(self.get_steps().skip(1).chain(timeouts).map(Action::RunEarly));
+            actions.extend((0..world.packets.len()).map(|packet_index| Action::Drop { packet_index }));
+        }
+        if budget.partition_count > 0 {
+            let masks = (0..1u8 << world.get_node_count()).step_by(2).filter(|mask| *mask != self.side_mask);
+            actions.extend(masks.map(|side_mask| Action::Partition { side_mask }));
+        }
+        if budget.player_outage_count > 0 {
+            actions.push(Action::TogglePlayer);
+        }
+        for node in self.get_nodes().filter(|_| budget.restart_count > 0) {
+            let host = &world.get_node(node).host;
+            let min_count = if budget.disk_fault_count > 0 { 0 } else { host.synced_count };
+            actions.extend((min_count..=host.records.len()).map(|record_count| Action::Restart { node, record_count }));
+        }
+        for leader in world.get_leaders() {
+            actions.extend((budget.proposal_count > 0).then_some(Action::Propose { node: leader }));
+            actions.extend((budget.transfer_count > 0).then_some(Action::Transfer { leader }));
+            let members = world.find_replica(leader).into_iter().flat_map(|replica| replica.get_members());
+            let voters: Vec<usize> = members.map(|member| get_node_index(member.id)).collect();
+            for new in self.get_nodes().filter(|node| budget.replacement_count > 0 && !voters.contains(node)) {
+                actions.extend(voters.iter().map(|&old| Action::Replace { leader, old, new }));
+            }
+        }
+    }
+}
+
+struct ReplicationModel {
+    node_count: usize,
+    budget: Budget,
+}
+
+impl Model for ReplicationModel {
+    type State = State;
+    type Action = Action;
+
+    /// Starts with entry 0 committed on three nodes.
+    fn init_states(&self) -> Vec<State> {
+        let (world, side_mask) = (World::new(self.node_count), 0);
+        let mut state = State { world, budget: self.budget, side_mask, is_player_receiving: true, timeout_count: 0 };
+        while let Some(step) = state.get_next_step() {
+            state.apply(Action::Run(step));
+        }
+        state.timeout_count = 0;
+        state.is_player_receiving = !self.budget.starts_without_player;
+        state.side_mask = self.budget.initial_side_mask;
+        vec![state]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        state.add_faults(actions);
+        actions.extend(state.get_next_step().map(Action::Run));
+    }
+
+    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+        let mut state = state.clone();
+        state.apply(action)?;
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("safety", |_, state: &State| state.world.checker.violation.is_none()),
+            Property::always("a connected room settles", |_, state: &State| {
+                !(state.is_fully_connected() && state.is_player_receiving)
+                    || state.get_next_step().is_some()
+                    || state.is_settled()
+            }),
+        ]
+    }
+}
+
+/// Explores the whole state space, and panics with a trace if a property fails.
+fn check_model(node_count: usize, budget: Budget) {
+    let thread_count = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    let checker = ReplicationModel { node_count, budget }.checker().threads(thread_count);
+    let checker = checker.finish_when(HasDiscoveries::Any).spawn_dfs().join();
+    if let Some((property, path)) = checker.discoveries().into_iter().next() {
+        let mut trace = String::new();
+        for (state, action) in path.into_vec().iter().filter(|(_, action)| !matches!(action, Some(Action::Run(_)))) {
+            trace += &format!("{}{action:?} {:?}\n", state.world.describe(), state.world.checker.violation);
+        }
+        panic!("the property \"{property}\" failed:\n{trace}");
+    }
+    println!("{node_count} nodes, {budget:?}: {} states, depth {}", checker.unique_state_count(), checker.max_depth());
+}
+
+/// Defines a test for each configuration: its node count and its budgets that are not zero.
+macro_rules! define_checks {
+    ($($(#[$attribute:meta])* $name:ident: $node_count:literal, { $($field:ident: $count:literal),* };)*) => {
+        $(
+            #[test]
+            $(#[$attribute])*
+            fn $name() {
+                check_model($node_count, Budget { $($field: $count,)* ..Budget::default() });
+            }
+        )*
+    };
+}
+
+define_checks! {
+    election: 3, { proposal_count: 1, partition_count: 2 };
+    reordering: 3, { proposal_count: 1, transfer_count: 1, reordering_count: 1 };
+    membership: 4, { replacement_count: 1, partition_count: 1, proposal_count: 1 };
+    recovery: 3, { restart_count: 2, disk_fault_count: 1, proposal_count: 1 };
+    witnesses: 3, { restart_count: 1, disk_fault_count: 1, proposal_count: 1, partition_count: 1 };
+    #[ignore = "minutes"]
+    deep_stale_configuration: 4, { replacement_count: 1, restart_count: 1, disk_fault_count: 1, partition_count: 1, proposal_count: 1, starts_without_player: true, initial_side_mask: 0b0010 };
+    #[ignore = "minutes"]
+    deep_election: 3, { proposal_count: 2, partition_count: 3 };
+    #[ignore = "minutes"]
+    deep_reordering: 3, { proposal_count: 1, partition_count: 1, reordering_count: 2 };
+    #[ignore = "minutes"]
+    deep_power_loss: 3, { restart_count: 3, disk_fault_count: 1, proposal_count: 1 };
+    #[ignore = "minutes"]
+    deep_witnesses: 3, { restart_count: 1, disk_fault_count: 1, proposal_count: 1, partition_count: 2, player_outage_count: 1 };
+    #[ignore = "minutes"]
+    deep_membership_recovery: 4, { replacement_count: 1, restart_count: 1, disk_fault_count: 1, partition_count: 2 };
+}

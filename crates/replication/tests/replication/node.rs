@@ -1,0 +1,176 @@
+//! One simulated node: a `Host` with an in-memory WAL, and what it holds of the room.
+
+use std::hash::{Hash, Hasher};
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use framelog_protocol::{BootId, Member, MemberId, NodeId, ServerId, Zone};
+use framelog_replication::{Envelope, Host, MAX_MESSAGE_BYTES, Replica, Restored, Restorer, Tombstone};
+
+pub const MAX_NODE_COUNT: usize = 6;
+
+pub fn create_member(node_index: usize, boot: u64) -> Member {
+    let node_id = NodeId { server_id: ServerId(node_index as u32), thread_index: 0 };
+    let address = SocketAddr::from(([127, 0, 0, 1], 7000 + node_index as u16));
+    let id = MemberId { node_id, boot_id: BootId(boot) };
+    Member { id, zone: Zone::new(), peer_address: address, client_address: address }
+}
+
+pub fn get_node_index(member_id: MemberId) -> usize {
+    member_id.node_id.server_id.0 as usize
+}
+
+#[derive(Clone, Debug, Hash)]
+pub struct TestHost {
+    pub local: Member,
+    /// Every record ever written, one in each batch.
+    pub records: Vec<Arc<[u8]>>,
+    pub synced_count: usize,
+    /// The number of records at the start of `records` that have been deleted.
+    pub deleted_count: usize,
+    pub is_silent: [bool; MAX_NODE_COUNT],
+    /// The newest boot of each node that the failure detector has noticed.
+    pub known_boots: [u64; MAX_NODE_COUNT],
+    pub catch_up_budget_bytes: Option<usize>,
+    pub outbox: Vec<(MemberId, Arc<[u8]>)>,
+}
+
+impl TestHost {
+    pub fn new(local: Member) -> Self {
+        Self {
+            local,
+            records: Vec::new(),
+            synced_count: 0,
+            deleted_count: 0,
+            is_silent: [false; MAX_NODE_COUNT],
+            known_boots: [1; MAX_NODE_COUNT],
+            catch_up_budget_bytes: None,
+            outbox: Vec::new(),
+        }
+    }
+
+    pub fn has_unsynced_records(&self) -> bool {
+        self.synced_count < self.records.len()
+    }
+}
+
+impl Host for TestHost {
+    fn get_local(&self) -> &Member {
+        &self.local
+    }
+
+    fn send(&mut self, recipient: &Member, bytes: &[u8]) {
+        assert!(bytes.len() <= MAX_MESSAGE_BYTES);
+        self.outbox.push((recipient.id, bytes.into()));
+    }
+
+    fn write_record(&mut self, bytes: &[u8]) -> u64 {
+        self.records.push(bytes.into());
+        self.records.len() as u64
+    }
+
+    fn get_synced_sequence(&self) -> u64 {
+        self.synced_count as u64
+    }
+
+    fn is_suspected(&self, member_id: MemberId) -> bool {
+        let index = get_node_index(member_id);
+        index >= MAX_NODE_COUNT || self.is_silent[index] || member_id.boot_id.0 < self.known_boots[index]
+    }
+
+    fn take_catch_up_budget(&mut self, byte_count: usize) -> bool {
+        let Some(budget) = &mut self.catch_up_budget_bytes else { return true };
+        budget.checked_sub(byte_count).map(|remaining| *budget = remaining).is_some()
+    }
+
+    /// Unique to the boot, and lower for later boots, so that no epoch is higher than a forgotten one by luck.
+    fn get_random(&mut self) -> u64 {
+        u64::from(u32::MAX) - (self.local.id.boot_id.0 * 8 + get_node_index(self.local.id) as u64) * 1009
+    }
+}
+
+#[derive(Clone, Debug, Hash)]
+pub enum Slot {
+    Empty,
+    Replica(Box<Replica>),
+    Tombstone(Tombstone),
+}
+
+#[derive(Clone, Debug)]
+pub struct Node {
+    pub host: TestHost,
+    pub slot: Slot,
+    pub now_us: u64,
+}
+
+impl Hash for Node {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        (&self.host, &self.slot).hash(hasher);
+    }
+}
+
+impl Node {
+    pub fn new(node_index: usize) -> Self {
+        Self { host: TestHost::new(create_member(node_index, 1)), slot: Slot::Empty, now_us: 0 }
+    }
+
+    pub fn get_replica(&self) -> Option<&Replica> {
+        if let Slot::Replica(replica) = &self.slot { Some(replica) } else { None }
+    }
+
+    pub fn describe(&self) -> String {
+        let format_id = |id: MemberId| format!("{}/{}", get_node_index(id), id.boot_id.0);
+        let content = match &self.slot {
+            Slot::Replica(replica) => format!(
+                "{:?}, {:x?}, commit {} of {} ending in {:x?}, voters {:?}",
+                replica.get_role(),
+                replica.get_ballot(),
+                replica.get_commit_length(),
+                replica.get_log().get_length(),
+                replica.get_log().get_ballot(replica.get_log().get_length()),
+                replica.get_members().map(|member| format_id(member.id)).collect::<Vec<_>>(),
+            ),
+            other => format!("{other:x?}"),
+        };
+        format!("  {}: {content}", format_id(self.host.local.id))
+    }
+
+    pub fn receive(&mut self, sender: &Member, recipient_id: MemberId, bytes: &[u8]) {
+        let envelope = Envelope { sender, is_for_this_boot: recipient_id == self.host.local.id, bytes };
+        let created = match &mut self.slot {
+            Slot::Empty => Replica::handle_unknown_room(self.now_us, envelope, &mut self.host),
+            Slot::Tombstone(tombstone) => tombstone.handle_message(self.now_us, envelope, &mut self.host),
+            Slot::Replica(replica) => return replica.handle_message(self.now_us, envelope, &mut self.host),
+        };
+        if let Some(replica) = created {
+            self.slot = Slot::Replica(Box::new(replica));
+        }
+    }
+
+    pub fn retire(&mut self, is_ended: bool) {
+        self.slot = match std::mem::replace(&mut self.slot, Slot::Empty) {
+            Slot::Replica(replica) => Slot::Tombstone(replica.retire(is_ended, &mut self.host)),
+            other => other,
+        };
+    }
+
+    /// Restarts under a new boot id, with the disk as it was after `record_count` records.
+    pub fn restart(&mut self, record_count: usize) {
+        let host = &mut self.host;
+        host.local.id.boot_id.0 += 1;
+        host.records.truncate(record_count);
+        host.synced_count = record_count;
+        if record_count < host.deleted_count {
+            host.deleted_count = 0;
+        }
+        let mut restorer = Restorer::default();
+        for record in &host.records[host.deleted_count..] {
+            restorer.apply_record(record).expect("the replica wrote a valid record");
+        }
+        self.slot = match restorer.finish(self.now_us) {
+            None => Slot::Empty,
+            Some(Restored::Replica(replica)) => Slot::Replica(replica),
+            Some(Restored::Tombstone(tombstone)) => Slot::Tombstone(tombstone),
+        };
+    }
+}

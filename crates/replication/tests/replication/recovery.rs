@@ -1,0 +1,208 @@
+//! Restarts with intact, old and empty disks.
+
+use framelog_replication::{RecoveryRule, Role, WitnessOutcome};
+
+use crate::node::Slot;
+use crate::simulation::Simulation;
+
+fn get_rule(simulation: &Simulation, index: usize) -> Option<RecoveryRule> {
+    simulation.get_replica(index).get_last_recovery().map(|recovery| recovery.rule)
+}
+
+fn assert_paused(simulation: &mut Simulation, indices: [usize; 2]) {
+    simulation.run_for(3000);
+    assert!(simulation.world.get_leaders().all(|leader| !indices.contains(&leader)), "{}", simulation.world.describe());
+}
+
+/// Commits five frames on nodes 0 and 2 only. Then node 0 restarts without them, and reaches node 1 but not node 2.
+fn create_old_disk_and_lagging_follower(is_player_connected: bool) -> Simulation {
+    let mut simulation = Simulation::start(3);
+    let record_count = simulation.get_record_count(0);
+    simulation.is_player_connected = is_player_connected;
+    simulation.isolate(1);
+    simulation.play_frames(5);
+    simulation.isolate(2);
+    simulation.restart(0, record_count);
+    simulation.set_link_down(0, 1, false);
+    simulation
+}
+
+#[test]
+fn rule_1_a_restarted_follower_rejoins_and_reuses_its_log() {
+    let mut simulation = Simulation::start(3);
+    simulation.play_frames(500);
+    simulation.cut_power(1);
+    let record_count = simulation.get_record_count(1);
+    assert!(simulation.wait_until(|simulation| simulation.get_replica(0).get_commit_length() == 513) < 20);
+    assert_eq!(simulation.wait_until_settled(), 0);
+    assert_eq!(simulation.get_record_count(1) - record_count, 2, "only the two configurations are written");
+    assert_eq!(get_rule(&simulation, 0), None);
+}
+
+#[test]
+fn rule_1_any_node_rejoins_an_idle_room_with_any_old_disk() {
+    for (index, record_count) in (0..3).flat_map(|index| (0..13).map(move |record_count| (index, record_count))) {
+        let mut simulation = Simulation::start(3);
+        simulation.restart(index, record_count);
+        let leader = simulation.wait_until_settled();
+        assert_ne!(leader, index);
+        assert_eq!(get_rule(&simulation, leader), None);
+    }
+}
+
+#[test]
+fn rule_2_total_power_loss_with_any_one_old_or_empty_disk_keeps_every_frame() {
+    for (index, record_count) in (0..3).flat_map(|index| (0..13).map(move |record_count| (index, record_count))) {
+        let mut simulation = Simulation::start(3);
+        simulation.is_player_connected = false;
+        simulation.isolate(1);
+        simulation.play_frames(5);
+        (0..3).for_each(|index| simulation.cut_power(index));
+        simulation.restart(index, record_count);
+        simulation.reconnect(1);
+        assert!(simulation.wait_until(|simulation| simulation.world.get_leaders().next().is_some()) < 50);
+        let leader = simulation.wait_until_settled();
+        assert_eq!(simulation.get_replica(leader).get_commit_length(), 17);
+        assert_eq!(get_rule(&simulation, leader), Some(RecoveryRule::AllNodes));
+    }
+}
+
+#[test]
+fn rule_3_two_logs_recover_only_once_the_player_testifies() {
+    let mut simulation = Simulation::start(3);
+    simulation.is_player_connected = false;
+    simulation.isolate(0);
+    simulation.cut_power(1);
+    assert_paused(&mut simulation, [1, 2]);
+    simulation.is_player_connected = true;
+    assert!(simulation.wait_until(|simulation| simulation.world.checker.player.length == 12) < 10);
+    assert_eq!(get_rule(&simulation, 1), Some(RecoveryRule::Witnesses));
+    simulation.reconnect(0);
+    simulation.wait_until_settled();
+}
+
+#[test]
+fn rule_3_a_restarted_node_does_not_vote_away_frames_that_the_player_has() {
+    let mut simulation = create_old_disk_and_lagging_follower(true);
+    assert_paused(&mut simulation, [0, 1]);
+    assert_eq!(simulation.world.testify(1), Some(WitnessOutcome::HistoryMissing));
+    simulation.reconnect(2);
+    assert_eq!(simulation.wait_until_settled(), 2);
+    assert_eq!(simulation.get_replica(2).get_commit_length(), 17);
+}
+
+#[test]
+fn rule_3_drops_committed_entries_that_no_player_received_also_at_the_third_node() {
+    let mut simulation = create_old_disk_and_lagging_follower(false);
+    simulation.wait_until(|simulation| simulation.get_replica(1).get_witness_request().is_some());
+    assert_eq!(simulation.world.testify(1), Some(WitnessOutcome::Accepted));
+    simulation.is_player_connected = true;
+    simulation.run_for(100);
+    assert_eq!(simulation.get_replica(2).get_commit_length(), 15);
+    assert_eq!(simulation.world.checker.player.length, 12);
+    simulation.reconnect(2);
+    simulation.wait_until_settled();
+    assert_eq!(simulation.get_replica(2).get_commit_length(), 12);
+}
+
+#[test]
+fn a_new_epoch_exceeds_one_that_only_the_witness_remembers() {
+    let mut simulation = Simulation::start(3);
+    let forgotten_epoch = 7 << 32;
+    simulation.world.checker.player.testify(forgotten_epoch);
+    simulation.isolate(0);
+    simulation.cut_power(1);
+    simulation.wait_until(|simulation| simulation.world.checker.player.length == 12);
+    assert!(simulation.get_replica(2).get_ballot().epoch > forgotten_epoch);
+}
+
+#[test]
+fn two_running_voters_resume_without_witnesses_after_an_unfinished_recovery() {
+    let mut simulation = Simulation::start(3);
+    simulation.is_player_connected = false;
+    simulation.isolate(0);
+    simulation.cut_power(1);
+    simulation.wait_until(|simulation| simulation.get_replica(2).get_witness_request().is_some());
+    simulation.isolate(1);
+    simulation.set_link_down(0, 2, false);
+    simulation.wait_until(|simulation| simulation.get_replica(2).get_commit_length() == 12);
+    assert_eq!(get_rule(&simulation, 2), Some(RecoveryRule::Majority));
+}
+
+#[test]
+fn rule_4_one_log_is_not_enough() {
+    let mut simulation = Simulation::start(3);
+    simulation.restart(0, 0);
+    simulation.restart(1, 0);
+    assert_paused(&mut simulation, [0, 2]);
+}
+
+#[test]
+fn rule_4_a_partial_copy_on_a_wiped_disk_is_not_a_log() {
+    let mut simulation = Simulation::start(3);
+    (0..50).for_each(|_| simulation.propose_frame(1000));
+    simulation.wait_until_settled();
+    simulation.world.update_node(0, |node| node.host.catch_up_budget_bytes = Some(5000));
+    simulation.restart(1, 0);
+    simulation.run_for(100);
+    assert!(simulation.get_replica(1).get_log().get_length() > 11);
+    simulation.restart(0, 0);
+    assert_paused(&mut simulation, [1, 2]);
+}
+
+#[test]
+fn a_tombstone_vetoes_recovery_under_the_older_configuration() {
+    let mut simulation = Simulation::start(4);
+    let record_count = simulation.get_record_count(0);
+    simulation.isolate(1);
+    assert!(simulation.world.replace_member(0, 2, 3));
+    simulation.play_frames(10);
+    assert!(matches!(simulation.world.get_node(2).slot, Slot::Tombstone(_)));
+    simulation.is_player_connected = false;
+    simulation.reconnect(1);
+    simulation.isolate(3);
+    simulation.restart(0, record_count);
+    simulation.cut_power(2);
+    assert_paused(&mut simulation, [0, 1]);
+    simulation.reconnect(3);
+    assert_eq!(simulation.wait_until_settled(), 3);
+}
+
+/// The model check found this trace. Without the receipt of the joint configuration both pairs of nodes commit.
+#[test]
+fn nodes_that_missed_a_move_do_not_run_beside_those_that_made_it() {
+    let mut simulation = Simulation::start(4);
+    let record_count = simulation.get_record_count(2);
+    simulation.is_player_connected = false;
+    simulation.isolate(1);
+    assert!(simulation.world.replace_member(0, 2, 3));
+    simulation.play_frames(10);
+    simulation.isolate(2);
+    simulation.restart(2, record_count);
+    simulation.set_link_down(1, 2, false);
+    simulation.wait_until(|simulation| simulation.get_replica(1).get_witness_request().is_some());
+    assert_eq!(simulation.world.testify(1), Some(WitnessOutcome::Accepted));
+    simulation.play_frames(20);
+    assert_eq!(simulation.world.get_leaders().collect::<Vec<_>>(), [1]);
+}
+
+#[test]
+fn an_ended_room_is_not_revived_by_an_old_disk() {
+    let mut simulation = Simulation::start(3);
+    let record_count = simulation.get_record_count(0);
+    (0..3).for_each(|index| simulation.world.update_node(index, |node| node.retire(true)));
+    simulation.restart(0, record_count);
+    simulation.cut_power(1);
+    simulation.wait_until(
+        |simulation| matches!(&simulation.world.get_node(0).slot, Slot::Tombstone(tombstone) if tombstone.is_ended()),
+    );
+}
+
+#[test]
+fn an_old_disk_does_not_revive_a_room_whose_tombstones_have_expired() {
+    let mut simulation = Simulation::start(3);
+    (1..3).for_each(|index| simulation.world.update_node(index, |node| node.slot = Slot::Empty));
+    simulation.cut_power(0);
+    simulation.run_for(3000);
+    assert_eq!([0, 1, 2].map(|index| simulation.get_role(index)), [Some(Role::Candidate), None, None]);
+}

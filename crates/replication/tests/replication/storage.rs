@@ -1,0 +1,54 @@
+//! Snapshots and replay.
+
+use crate::node::{Node, Slot};
+use crate::simulation::Simulation;
+
+/// Returns the length and chain hash of the log that `node` restores from its first `record_count` records.
+fn restore(node: &Node, record_count: usize) -> (u32, Option<u64>) {
+    let mut node = node.clone();
+    node.restart(record_count);
+    let log = node.get_replica().expect("the records hold a replica").get_log();
+    (log.get_length(), log.get_hash(log.get_length()))
+}
+
+#[test]
+fn a_snapshot_interleaved_with_appends_and_a_truncation_is_safe_at_every_record() {
+    let mut simulation = Simulation::start(3);
+    simulation.isolate(0);
+    (0..20).for_each(|_| simulation.propose_frame(600));
+    simulation.play_frames(10);
+    let (start_count, mut first_sequence) = (simulation.get_record_count(0), None);
+    for step in 0.. {
+        let node = simulation.world.get_node(0);
+        let log = node.get_replica().expect("node 0 has a replica").get_log();
+        assert_eq!(restore(node, node.host.records.len()), (log.get_length(), log.get_hash(log.get_length())));
+        if first_sequence.is_some() {
+            assert!(step > 10);
+            break;
+        }
+        if step == 10 {
+            simulation.reconnect(0);
+        }
+        simulation.play_frames(1);
+        first_sequence = simulation.world.call(0, |replica, _, host| replica.write_snapshot(1, host)).flatten();
+    }
+    assert_eq!(first_sequence, Some(start_count as u64 + 1));
+    simulation.play_frames(3);
+
+    // Deleting any number of the older records changes nothing.
+    let mut node = simulation.world.get_node(0).clone();
+    let expected = restore(&node, node.host.records.len());
+    assert_eq!(expected.0, simulation.get_replica(1).get_log().get_length());
+    for deleted_count in 0..=start_count {
+        node.host.deleted_count = deleted_count;
+        assert_eq!(restore(&node, node.host.records.len()), expected);
+    }
+}
+
+#[test]
+fn the_remains_of_a_deleted_room_restore_nothing() {
+    let mut node = Simulation::start(3).world.get_node(1).clone();
+    node.host.deleted_count = 5;
+    node.restart(node.host.records.len());
+    assert!(matches!(node.slot, Slot::Empty));
+}
