@@ -10,13 +10,13 @@ use crate::{Envelope, Host, Replica};
 /// A retired replica. Keep it for as long as a past member of the room could still poll.
 #[derive(Clone, Debug, Hash)]
 pub struct Tombstone {
-    state: PersistentState,
+    state: Box<PersistentState>,
     is_ended: bool,
 }
 
 impl Tombstone {
     pub(crate) fn new(state: PersistentState, is_ended: bool) -> Self {
-        Self { state, is_ended }
+        Self { state: Box::new(state), is_ended }
     }
 
     /// Returns whether the room is known to have ended, rather than to have gone on without this node.
@@ -38,7 +38,7 @@ impl Tombstone {
             Message::Status(self.get_status()).send(envelope.sender, host);
             return None;
         }
-        let mut replica = Replica::start(now_us, self.state.clone(), host);
+        let mut replica = Replica::start(now_us, (*self.state).clone(), host);
         replica.handle_message(now_us, envelope, host);
         Some(replica)
     }
