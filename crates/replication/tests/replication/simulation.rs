@@ -165,9 +165,10 @@ impl Simulation {
                 self.world.set_liveness(index, liveness);
             }
         }
-        let due = ..(self.now_ms + 1, 0);
-        for (_, packet) in self.in_flight.extract_if(due, |_, packet| !self.is_paused[packet.get_link().1]) {
-            self.world.deliver(&packet);
+        let due =
+            self.in_flight.range(..(self.now_ms + 1, 0)).filter(|(_, packet)| !self.is_paused[packet.get_link().1]);
+        for key in due.map(|(key, _)| *key).collect::<Vec<_>>() {
+            self.world.deliver(&self.in_flight.remove(&key).expect("the key was just read"));
         }
         running.into_iter().for_each(|index| self.run_node(index));
     }
