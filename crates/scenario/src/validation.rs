@@ -159,8 +159,8 @@ impl Scenario {
 
     fn validate_client(&self) -> Validation {
         let table = Table::new("client");
-        table.check_number("prediction_window_frames", f64::from(self.client.prediction_window_frames), 0.0..=600.0)?;
-        table.check_number("input_delay_frames", f64::from(self.client.input_delay_frames), 0.0..=60.0)?;
+        table.check_number("prediction_window_frames", f64::from(self.client.prediction_window_frames), 0.0..=240.0)?;
+        table.check_number("input_delay_frames", f64::from(self.client.input_delay_frames), 0.0..=30.0)?;
         table.check_number("reference_deadline_ms", self.client.reference_deadline_ms, NON_NEGATIVE)
     }
 

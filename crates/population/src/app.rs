@@ -1,0 +1,189 @@
+//! One run of the game on a client: a session, the arena and a source of random inputs.
+
+use std::net::SocketAddr;
+
+use framelog_arena::{Arena, ArenaGame};
+use framelog_client::{Checkpoint, DatagramQueue, Event, Refusal, Session, SessionConfig, SessionError};
+use framelog_record::{ClientEvent, RefusalReason};
+use framelog_scenario::{IP_UDP_HEADER_BYTES, RandomStream};
+use rand::RngCore;
+
+use crate::Progress;
+use crate::observer::{ClientLog, SessionObserver, convert_inputs};
+use crate::tampering::Tampering;
+
+/// What an app keeps on disk across a restart.
+#[derive(Clone, Debug)]
+pub(crate) struct SavedGame {
+    checkpoint: Checkpoint,
+    state: Arena,
+}
+
+impl SavedGame {
+    pub fn get_frame(&self) -> u32 {
+        self.checkpoint.get_frame()
+    }
+}
+
+/// How a match ended for one client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Outcome {
+    Ended { knockout_count: u32 },
+    Refused(RefusalReason),
+    Aborted,
+    Quit,
+}
+
+/// What is needed to start an app.
+#[derive(Clone, Debug)]
+pub(crate) struct AppConfig {
+    pub token: String,
+    pub session_config: SessionConfig,
+    pub input_changes_per_s: f64,
+    /// Keeps a copy of the last confirmed state, which `save_game` needs.
+    pub is_saving_enabled: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct App {
+    session: Session,
+    game: ArenaGame,
+    seat: Option<usize>,
+    input: Box<[u8]>,
+    input_stream: RandomStream,
+    change_probability: f64,
+    confirmed_state: Option<Box<Arena>>,
+    knockout_count: u32,
+    pub outcome: Option<Outcome>,
+}
+
+impl App {
+    pub fn new(
+        config: &AppConfig,
+        saved_game: Option<&SavedGame>,
+        input_stream: RandomStream,
+        mut session_stream: RandomStream,
+        local_us: u64,
+    ) -> Self {
+        let mut random_seed = [0; 32];
+        session_stream.fill_bytes(&mut random_seed);
+        let session = match saved_game {
+            Some(saved) => {
+                Session::resume(&config.token, &saved.checkpoint, config.session_config, random_seed, local_us)
+            }
+            None => Session::new(&config.token, config.session_config, random_seed, local_us),
+        };
+        let session = session.expect("the room has parsed the token, and the scenario limits the session config");
+        let settings = *session.get_settings();
+        let state = saved_game.map_or_else(|| Arena::new(settings.seat_count), |saved| saved.state.clone());
+        let mut app = Self {
+            seat: session.get_local_seats().iter().next(),
+            session,
+            input: vec![0; settings.input_bytes].into(),
+            input_stream,
+            change_probability: config.input_changes_per_s / f64::from(settings.tick_hz),
+            confirmed_state: config.is_saving_enabled.then(|| Box::new(state.clone())),
+            knockout_count: state.count_knockouts(),
+            game: ArenaGame::new(state, config.session_config.get_slot_count()),
+            outcome: None,
+        };
+        app.change_input();
+        app
+    }
+
+    fn change_input(&mut self) {
+        if let Some(seat) = self.seat {
+            self.input_stream.fill_bytes(&mut self.input);
+            self.session.add_local_input(seat, &self.input).expect("the seat and the input size come from the session");
+        }
+    }
+
+    #[inline]
+    pub fn handle_datagram(&mut self, local_us: u64, source: SocketAddr, payload: &mut [u8], log: &mut ClientLog) {
+        log.record(ClientEvent::PacketReceived { wire_bytes: (payload.len() + IP_UDP_HEADER_BYTES) as u32 });
+        self.session.handle_datagram_observed(local_us, source, payload, &mut SessionObserver::new(log, None));
+        // Join latency is measured at the datagram, not at the next tick.
+        self.handle_events(log);
+    }
+
+    /// Runs one iteration of the game loop, and appends its datagrams to `datagrams`.
+    #[inline]
+    pub fn run_game_loop(
+        &mut self,
+        local_us: u64,
+        tampering: Option<&mut Tampering>,
+        datagrams: &mut DatagramQueue,
+        progress: &mut Progress,
+        log: &mut ClientLog,
+    ) {
+        let mut observer = SessionObserver::new(log, tampering);
+        let report = self.session.advance_observed(local_us, &mut observer);
+        self.game.handle_requests(&mut self.session, |frame, inputs, state| {
+            observer.log.record(ClientEvent::FrameDelivered { frame, inputs: convert_inputs(inputs) });
+            observer.log.record(ClientEvent::StateHashed { frame, hash: state.compute_hash() });
+            progress.delivered_frame_count += 1;
+            self.knockout_count = state.count_knockouts();
+            if let Some(confirmed_state) = &mut self.confirmed_state {
+                confirmed_state.as_mut().clone_from(state);
+            }
+        });
+        let mut rollback_depth = report.rollback_depth_frames;
+        for frame in report.frame - report.new_frame_count..report.frame {
+            let (rollback_depth, confirmed_frame_count) =
+                (std::mem::take(&mut rollback_depth), report.confirmed_frame_count);
+            observer.log.record(ClientEvent::FrameSimulated { frame, rollback_depth, confirmed_frame_count });
+        }
+        self.session.transmit_observed(local_us, datagrams, &mut observer);
+        if observer.has_sampled_input && self.input_stream.draw_bool(self.change_probability) {
+            self.change_input();
+        }
+        self.handle_events(log);
+    }
+
+    #[inline]
+    fn handle_events(&mut self, log: &mut ClientLog) {
+        while let Some(event) = self.session.poll_event() {
+            let (client_event, outcome) = match event {
+                _ if self.outcome.is_some() => continue,
+                Event::Joined => (ClientEvent::Joined { seat: self.seat }, None),
+                Event::Ended { frame_count } => (
+                    ClientEvent::MatchEnded { frame_count },
+                    Some(Outcome::Ended { knockout_count: self.knockout_count }),
+                ),
+                Event::Failed(SessionError::Refused(refusal)) => {
+                    let reason = match refusal {
+                        Refusal::SeatExpired => RefusalReason::SeatExpired,
+                        Refusal::SeatLeft => RefusalReason::SeatLeft,
+                        Refusal::Superseded => RefusalReason::Superseded,
+                        _ => RefusalReason::Other,
+                    };
+                    (ClientEvent::Refused { reason }, Some(Outcome::Refused(reason)))
+                }
+                Event::Failed(_) => (ClientEvent::Aborted, Some(Outcome::Aborted)),
+                _ => continue,
+            };
+            log.record(client_event);
+            self.outcome = outcome;
+        }
+    }
+
+    pub fn leave(&mut self) {
+        self.session.leave();
+        self.outcome = Some(Outcome::Quit);
+    }
+
+    pub fn save_game(&self) -> Option<SavedGame> {
+        let state = self.confirmed_state.as_deref()?.clone();
+        Some(SavedGame { checkpoint: self.session.create_checkpoint(), state })
+    }
+
+    #[inline]
+    pub fn get_next_deadline_us(&self) -> u64 {
+        self.session.get_next_deadline_us()
+    }
+
+    #[inline]
+    pub fn is_closed(&self) -> bool {
+        self.session.is_closed()
+    }
+}

@@ -1,0 +1,72 @@
+//! Translates a session's traffic into record events.
+
+use std::net::SocketAddr;
+
+use framelog_client::{FrameInputs, Observer};
+use framelog_protocol::Upstream;
+use framelog_record::{ClientEvent, ClientHandle, Recorder};
+
+use crate::tampering::Tampering;
+
+/// The recorder, bound to one client and one instant.
+pub(crate) struct ClientLog<'a> {
+    pub recorder: &'a mut Recorder,
+    pub handle: ClientHandle,
+    pub now_us: u64,
+}
+
+impl ClientLog<'_> {
+    #[inline]
+    pub fn record(&mut self, event: ClientEvent) {
+        self.recorder.record(self.now_us, self.handle, event);
+    }
+}
+
+pub(crate) struct SessionObserver<'a, 'b> {
+    pub log: &'a mut ClientLog<'b>,
+    pub tampering: Option<&'a mut Tampering>,
+    pub has_sampled_input: bool,
+}
+
+impl<'a, 'b> SessionObserver<'a, 'b> {
+    pub fn new(log: &'a mut ClientLog<'b>, tampering: Option<&'a mut Tampering>) -> Self {
+        Self { log, tampering, has_sampled_input: false }
+    }
+}
+
+impl Observer for SessionObserver<'_, '_> {
+    #[inline]
+    fn on_input_sampled(&mut self, frame: u32, _seat: usize, input: &[u8]) {
+        self.has_sampled_input = true;
+        self.log.record(ClientEvent::InputSampled { frame, bytes: input });
+    }
+
+    #[inline]
+    fn on_frame_received(&mut self, source: SocketAddr, frame: u32, inputs: FrameInputs<'_>) {
+        self.log.record(ClientEvent::FrameReceived { frame, inputs: convert_inputs(inputs), source });
+    }
+
+    #[inline]
+    fn on_entry_received(&mut self, _source: SocketAddr, index: u32, payload: &[u8]) {
+        self.log.record(ClientEvent::EntryReceived { index, payload });
+    }
+
+    #[inline]
+    fn encode_upstream(&mut self, upstream: &Upstream<'_>, buffer: &mut Vec<u8>) {
+        match &mut self.tampering {
+            Some(tampering) => tampering.encode_upstream(*upstream, buffer, self.log),
+            None => upstream.encode(buffer),
+        }
+    }
+}
+
+#[inline]
+pub(crate) fn convert_inputs(inputs: FrameInputs<'_>) -> framelog_record::FrameInputs<'_> {
+    let missed = inputs.get_missed_seats();
+    framelog_record::FrameInputs {
+        bytes: inputs.get_bytes(),
+        late_mask: missed.late.0,
+        absent_mask: missed.absent.0,
+        left_mask: missed.left.0,
+    }
+}
