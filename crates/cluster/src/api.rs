@@ -1,7 +1,9 @@
 //! The requests that any node answers on behalf of the whole cluster, and their responses.
 
-use framelog_protocol::{EndReason, Member, MemberId, RoomId, RoomSettings, SeatSet};
+use framelog_protocol::{EndReason, Member, MemberId, Phase, RoomId, RoomSettings, SeatSet};
 use serde::{Deserialize, Serialize};
+
+use crate::LocalRoom;
 
 pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 256;
 pub const MAX_SPECTATOR_DELAY_MS: u32 = 3_600_000;
@@ -61,6 +63,12 @@ pub enum ApiError {
     Unavailable { reason: UnavailableReason, retry_after_s: u32 },
 }
 
+impl From<UnavailableReason> for ApiError {
+    fn from(reason: UnavailableReason) -> Self {
+        Self::Unavailable { reason, retry_after_s: if reason == UnavailableReason::AtCapacity { 2 } else { 1 } }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum UnavailableReason {
     #[error("the cluster is at its room capacity")]
@@ -102,6 +110,50 @@ pub struct RoomInfo {
     /// The voters; at most six. Empty once the room is archived.
     pub replicas: Vec<Member>,
     pub desync: Option<DesyncInfo>,
+}
+
+impl RoomInfo {
+    pub(crate) fn new(room_id: RoomId, room: LocalRoom) -> Self {
+        use framelog_protocol::SeatStatus as LoggedStatus;
+
+        let history = room.history;
+        let desync =
+            history.get_desync().map(|found| DesyncInfo { frame: found.frame, minority_seats: found.minority });
+        let state = match history.get_phase() {
+            Phase::Waiting => RoomState::Waiting,
+            Phase::Running => RoomState::Running,
+            Phase::Ended(end) => RoomState::Ended(RoomResult {
+                last_frame: history.get_frame_count().checked_sub(1),
+                reason: end.reason,
+                history_hash: history.get_hash(),
+                checksum_agreement: match (desync, end.last_agreed_frame) {
+                    (Some(_), _) => ChecksumAgreement::Disagreed,
+                    (None, Some(frame)) => ChecksumAgreement::Agreed { frame },
+                    (None, None) => ChecksumAgreement::Unreported,
+                },
+            }),
+        };
+        let seats = history.get_seats().iter().map(|seat| match seat.status {
+            LoggedStatus::Unclaimed => SeatStatus::Unclaimed,
+            LoggedStatus::Claimed => SeatStatus::Claimed,
+            LoggedStatus::Left => SeatStatus::Left,
+            LoggedStatus::Expired => SeatStatus::Expired,
+        });
+        Self {
+            room_id,
+            settings: *history.get_settings(),
+            state,
+            seats: seats.collect(),
+            frame_count: history.get_frame_count(),
+            leader: room.leader,
+            replicas: room.replicas,
+            desync,
+        }
+    }
+
+    pub fn has_ended(&self) -> bool {
+        matches!(self.state, RoomState::Ended(_))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

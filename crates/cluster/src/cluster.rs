@@ -1,47 +1,104 @@
-//! The control plane of one node. Signatures only: the implementation follows.
-#![allow(unused_variables)]
+//! The interface between a node and its control plane.
 
 use std::net::SocketAddr;
 
 use framelog_protocol::{Member, NodeId, RoomId};
+use rand::RngExt;
 
-use crate::{ApiRequest, ApiResponse, ArchiveRequest, ClusterConfig, Host};
+use crate::message::{Context, Outbox};
+use crate::operation::{CreationRequest, QueryKind, RoomQuery, StatusQuery, validate_creation};
+use crate::state::{MAX_OPERATION_COUNT, State};
+use crate::{
+    ApiError, ApiRequest, ApiResponse, ArchiveRequest, ClusterConfig, ClusterStatus, Host, MAX_SPECTATOR_DELAY_MS,
+    NodeState, NodeStatus, UnavailableReason,
+};
+
+const MAX_LOCATING_ROOM_COUNT: usize = 256;
 
 /// Gauges and counters of one node's control plane.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ClusterMetrics {
+    /// Nodes that are neither down nor draining, the local one included.
     pub alive_node_count: usize,
     pub down_node_count: usize,
     pub copyset_count: usize,
+    /// Nodes that share a copyset with the local one.
     pub peer_count: usize,
     pub directory_record_count: usize,
     pub archived_room_count: usize,
+    /// Rooms of which the local node was the first leader.
     pub created_room_total: u64,
+    /// Creation requests that the local node coordinated and refused.
     pub refused_room_total: u64,
     pub archive_error_total: u64,
     pub sent_message_total: u64,
 }
 
-pub struct Cluster {}
+/// The control plane of one node.
+pub struct Cluster {
+    state: State,
+    outbox: Outbox,
+}
 
 impl Cluster {
     pub fn new(config: ClusterConfig, local: Member, random_seed: [u8; 32], now_us: u64) -> Self {
-        Self {}
+        Self { state: State::new(config, local, random_seed, now_us), outbox: Outbox::default() }
     }
-    pub fn handle_message(&mut self, now_us: u64, host: &mut dyn Host, sender: &Member, bytes: &[u8]) {}
-    pub fn handle_api_request(&mut self, now_us: u64, host: &mut dyn Host, request_id: u64, request: ApiRequest) {}
+
+    /// Runs `action`, and then the messages that the node sends to itself.
+    fn run_action(&mut self, now_us: u64, host: &mut dyn Host, action: impl FnOnce(&mut State, &mut Context)) {
+        let local = self.state.local;
+        let mut context = Context { now_us, local, host, outbox: &mut self.outbox };
+        self.state.now_us = now_us;
+        action(&mut self.state, &mut context);
+        while let Some(message) = context.outbox.loopback.pop_front() {
+            self.state.handle_message(&mut context, &local, message);
+        }
+    }
+
+    /// Handles what `sender` passed to [`Host::send_message`].
+    pub fn handle_message(&mut self, now_us: u64, host: &mut dyn Host, sender: &Member, bytes: &[u8]) {
+        match postcard::from_bytes(bytes) {
+            Ok(message) => self.run_action(now_us, host, |state, context| {
+                state.membership.observe_sender(sender);
+                state.handle_message(context, sender, message);
+            }),
+            Err(error) => tracing::debug!(%error, sender = %sender.id.node_id, "a control message is malformed"),
+        }
+    }
+
+    /// Starts `request`. [`Self::poll_api_response`] later returns its response with `request_id`.
+    pub fn handle_api_request(&mut self, now_us: u64, host: &mut dyn Host, request_id: u64, request: ApiRequest) {
+        self.run_action(now_us, host, |state, context| {
+            if let Err(error) = state.start_api_request(context, request_id, request) {
+                state.api_responses.push_back((request_id, ApiResponse::Error(error)));
+            }
+        });
+    }
+
     pub fn poll_api_response(&mut self) -> Option<(u64, ApiResponse)> {
-        None
+        self.state.api_responses.pop_front()
     }
+
     /// Runs due timers and queued work. It returns at once before [`Self::get_next_deadline_us`].
-    pub fn advance(&mut self, now_us: u64, host: &mut dyn Host) {}
-    /// Returns 0 while work is queued.
-    pub fn get_next_deadline_us(&self) -> u64 {
-        u64::MAX
+    pub fn advance(&mut self, now_us: u64, host: &mut dyn Host) {
+        if now_us >= self.get_next_deadline_us() {
+            self.run_action(now_us, host, State::advance);
+        }
     }
+
+    /// Returns a time in the past while work is queued.
+    pub fn get_next_deadline_us(&self) -> u64 {
+        self.state.get_next_deadline_us()
+    }
+
     /// Notes that a local replica committed entry 0, changed leader or members, ended or was dropped.
-    pub fn mark_room_changed(&mut self, room_id: RoomId) {}
-    /// Chooses a member to take over the replica of `leaving`, which is one of `members`.
+    pub fn mark_room_changed(&mut self, room_id: RoomId) {
+        self.state.changed_rooms.insert(room_id);
+    }
+
+    /// Chooses a member to take over the replica of `leaving`, which is one of `members`. It prefers a new run of the
+    /// same node, then a lightly loaded peer in the zone that the remaining members lack.
     pub fn choose_replacement(
         &mut self,
         host: &dyn Host,
@@ -49,40 +106,125 @@ impl Cluster {
         members: &[Member],
         leaving: &Member,
     ) -> Option<Member> {
-        None
+        self.state.create_planner(host).choose_replacement(room_id, members, leaving)
     }
-    /// Returns the current run of a node that gossip reports as alive.
+
+    /// Returns the current run of a node that gossip reports as running.
     pub fn get_member(&self, node_id: NodeId) -> Option<Member> {
-        None
+        let entry = self.state.membership.get_view().get_entry(node_id)?;
+        (entry.state != NodeState::Down).then_some(entry.member)
     }
+
     /// Starts a search for a room's replicas. Repeated calls are coalesced and bounded.
-    pub fn locate_room(&mut self, room_id: RoomId) {}
+    pub fn locate_room(&mut self, room_id: RoomId) {
+        let state = &mut self.state;
+        if state.locating_rooms.len() < MAX_LOCATING_ROOM_COUNT && state.locating_rooms.insert(room_id) {
+            state.unstarted_locations.push(room_id);
+        }
+    }
+
     /// Returns the client addresses of a located room's replicas, leader first. A failed search yields nothing.
     pub fn poll_room_location(&mut self) -> Option<(RoomId, Vec<SocketAddr>)> {
-        None
+        self.state.room_locations.pop_front()
     }
+
     /// Tells the cluster to put no more replicas on this node.
-    pub fn begin_drain(&mut self) {}
+    pub fn begin_drain(&mut self) {
+        self.state.membership.begin_drain();
+    }
+
     /// Announces that this node is about to exit.
-    pub fn leave(&mut self, now_us: u64, host: &mut dyn Host) {}
+    pub fn leave(&mut self, now_us: u64, host: &mut dyn Host) {
+        self.begin_drain();
+        self.run_action(now_us, host, |state, context| state.membership.leave(context));
+    }
+
     /// Returns whether this node knows enough running servers to create rooms and is not draining.
     pub fn is_ready(&self) -> bool {
-        false
+        self.state.is_ready()
     }
+
     pub fn get_metrics(&self) -> ClusterMetrics {
-        ClusterMetrics::default()
+        let state = &self.state;
+        let view = state.membership.get_view();
+        ClusterMetrics {
+            alive_node_count: view.iter_alive().len(),
+            down_node_count: view.get_entries().iter().filter(|entry| entry.state == NodeState::Down).count(),
+            copyset_count: state.copysets.get_copyset_count(),
+            peer_count: state.copysets.get_peer_members().len(),
+            directory_record_count: state.directory.get_record_count(),
+            archived_room_count: state.archive.get_room_count(),
+            created_room_total: state.created_room_total,
+            refused_room_total: state.refused_room_total,
+            archive_error_total: state.archive.error_total,
+            sent_message_total: self.outbox.sent_total,
+        }
     }
+
     /// Registers an archive file found at start-up, which was written `age_us` ago.
-    pub fn restore_archived_room(&mut self, now_us: u64, room_id: RoomId, age_us: u64) {}
-    pub fn poll_archive_request(&mut self) -> Option<ArchiveRequest> {
-        None
+    pub fn restore_archived_room(&mut self, now_us: u64, room_id: RoomId, age_us: u64) {
+        let state = &mut self.state;
+        state.archive.restore_room(room_id);
+        state.holdings.insert_ended_room(room_id, now_us + state.get_retention_us().saturating_sub(age_us));
     }
-    pub fn handle_archive_written(&mut self, room_id: RoomId, is_successful: bool) {}
+
+    pub fn poll_archive_request(&mut self) -> Option<ArchiveRequest> {
+        self.state.archive.poll_request()
+    }
+
+    /// Completes [`ArchiveRequest::Write`].
+    pub fn handle_archive_written(&mut self, room_id: RoomId, is_successful: bool) {
+        self.state.archive.handle_written(room_id, is_successful);
+    }
+
     /// Completes [`ArchiveRequest::Read`]. `bytes` is `None` if the read failed.
-    pub fn handle_archive_read(&mut self, read_id: u64, bytes: Option<Vec<u8>>) {}
+    pub fn handle_archive_read(&mut self, read_id: u64, bytes: Option<Vec<u8>>) {
+        self.state.archive.handle_read(read_id, bytes);
+    }
 }
 
-/// Returns the tick phase of a replica set, in `0..phase_count`. It does not depend on the order of `members`.
-pub fn get_tick_phase(members: &[Member], phase_count: u32) -> u32 {
-    0
+impl State {
+    fn is_ready(&self) -> bool {
+        let view = self.membership.get_view();
+        !self.is_draining() && view.alive_server_count >= 2 && view.known_server_count >= 3
+    }
+
+    fn start_api_request(
+        &mut self,
+        context: &mut Context,
+        request_id: u64,
+        request: ApiRequest,
+    ) -> Result<(), ApiError> {
+        // Half of the operations are left to other nodes' requests and to publications.
+        if self.operations.len() >= MAX_OPERATION_COUNT / 2 {
+            return Err(UnavailableReason::TooManyRequests.into());
+        }
+        let bootstrap_address = self.config.bootstrap_address;
+        let (room_id, kind) = match request {
+            ApiRequest::CreateRoom { settings, seat_groups, idempotency_key } => {
+                let creation = validate_creation(settings, seat_groups, idempotency_key.as_deref(), self.rng.random())?;
+                self.start_operation(context, CreationRequest { request_id, creation, bootstrap_address });
+                return Ok(());
+            }
+            ApiRequest::GetStatus => {
+                let entries = self.membership.get_view().get_entries().iter();
+                let nodes = entries.map(|entry| NodeStatus { member: entry.member, state: entry.state, load: None });
+                let status = ClusterStatus { local: self.local, is_ready: self.is_ready(), nodes: nodes.collect() };
+                self.start_operation(context, StatusQuery::new(request_id, status));
+                return Ok(());
+            }
+            ApiRequest::InspectRoom { room_id } => (room_id, QueryKind::Inspect),
+            ApiRequest::EndRoom { room_id } => (room_id, QueryKind::End),
+            ApiRequest::ReadReplay { room_id, offset } => (room_id, QueryKind::Replay { offset }),
+            ApiRequest::CreateSpectatorToken { delay_ms, .. } if delay_ms > MAX_SPECTATOR_DELAY_MS => {
+                let message = format!("delay_ms must be at most {MAX_SPECTATOR_DELAY_MS}, but is {delay_ms}");
+                return Err(ApiError::InvalidRequest { field: "delay_ms", message });
+            }
+            ApiRequest::CreateSpectatorToken { room_id, delay_ms } => {
+                (room_id, QueryKind::SpectatorToken { delay_ms, bootstrap_address })
+            }
+        };
+        self.start_operation(context, RoomQuery::new(context.now_us, request_id, room_id, kind));
+        Ok(())
+    }
 }

@@ -42,3 +42,10 @@ pub trait Host {
     /// Returns false while the node is overloaded or unhealthy, so that it gets no new replicas.
     fn can_accept_rooms(&self) -> bool;
 }
+
+/// Returns the client addresses of `replicas`, the leader's first, in an order on which all replicas agree.
+pub(crate) fn list_client_addresses(replicas: &[Member], leader: Option<MemberId>) -> Vec<SocketAddr> {
+    let mut replicas: Vec<&Member> = replicas.iter().collect();
+    replicas.sort_unstable_by_key(|replica| (Some(replica.id) != leader, replica.id));
+    replicas.iter().map(|replica| replica.client_address).collect()
+}

@@ -1,0 +1,268 @@
+//! Copysets: the triples of nodes on which rooms are placed. Each node is in six to eight, and so has 12 to 16 peers at
+//! any cluster size.
+//!
+//! Triples are negotiated, not computed from the member list, so a membership change alters only those that contain the
+//! changed node. A node with too few proposes one to two random nodes, which join it unless they have too many. A
+//! copyset lasts while its members keep naming it in their load reports. Nothing here affects safety.
+
+use std::collections::BTreeMap;
+
+use framelog_protocol::{Member, MemberId};
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+
+use crate::NodeLoad;
+use crate::message::{Context, Message};
+use crate::view::{View, count_zones, hash_member_id, hash_members, mix_bits};
+
+const MIN_COPYSET_COUNT: usize = 6;
+const MAX_COPYSET_COUNT: usize = 8;
+/// The limit for proposals from nodes that can find no other copyset, as when thread counts differ widely.
+const MAX_FORCED_COPYSET_COUNT: usize = 64;
+/// After this many failed proposals in a row, a node with few copysets also tries triples that span one zone less.
+const FAILURE_COUNT_FOR_FEWER_ZONES: u32 = 10;
+const FAILURE_COUNT_FOR_FORCE: u32 = 16;
+const REPORT_INTERVAL_US: u64 = 250_000;
+const REPORT_TIMEOUT_US: u64 = 800_000;
+const COPYSET_TIMEOUT_US: u64 = 4_000_000;
+const PROPOSAL_TIMEOUT_US: u64 = 600_000;
+const PROPOSAL_INTERVAL_US: u64 = 100_000;
+const IDLE_PROPOSAL_INTERVAL_US: u64 = 2_000_000;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum CopysetMessage {
+    Propose {
+        members: Box<[Member; 3]>,
+        is_forced: bool,
+    },
+    Dissolve {
+        copyset_id: u64,
+    },
+    /// `copyset_ids` are those that the sender shares with the receiver.
+    Report {
+        load: NodeLoad,
+        copyset_ids: Vec<u64>,
+    },
+}
+
+struct Copyset {
+    id: u64,
+    zone_count: usize,
+    created_us: u64,
+    peers: [Member; 2],
+    /// When each of `peers` last named this copyset.
+    confirmed_us: [Option<u64>; 2],
+}
+
+impl Copyset {
+    fn is_usable(&self, now_us: u64) -> bool {
+        self.confirmed_us.iter().all(|time_us| time_us.is_some_and(|time_us| now_us < time_us + REPORT_TIMEOUT_US))
+    }
+
+    fn has_expired(&self, now_us: u64) -> bool {
+        let proposal_deadline_us = self.created_us + PROPOSAL_TIMEOUT_US;
+        let get_deadline_us = |time_us: Option<u64>| time_us.map_or(proposal_deadline_us, |t| t + COPYSET_TIMEOUT_US);
+        self.confirmed_us.iter().any(|time_us| now_us >= get_deadline_us(*time_us))
+    }
+}
+
+/// A node that reports its load to the local node.
+pub(crate) struct Peer {
+    pub member: Member,
+    /// The last report, plus an estimate for the replicas that the local node has placed since.
+    pub load: NodeLoad,
+    reported_us: u64,
+}
+
+impl Peer {
+    pub fn is_reporting(&self, now_us: u64) -> bool {
+        now_us < self.reported_us + REPORT_TIMEOUT_US
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Copysets {
+    copysets: Vec<Copyset>,
+    pub peers: BTreeMap<MemberId, Peer>,
+    next_report_us: u64,
+    next_proposal_us: u64,
+    /// The id of the local node's proposal that is not yet accepted or refused.
+    open_proposal: Option<u64>,
+    failure_count: u32,
+    view_fingerprint: u64,
+}
+
+impl Copysets {
+    pub fn get_copyset_count(&self) -> usize {
+        self.copysets.len()
+    }
+
+    /// Returns the other two members of each copyset that both have confirmed recently.
+    pub fn iter_usable(&self, now_us: u64) -> impl Iterator<Item = &[Member; 2]> {
+        self.copysets.iter().filter(move |copyset| copyset.is_usable(now_us)).map(|copyset| &copyset.peers)
+    }
+
+    pub fn get_peer_members(&self) -> Vec<Member> {
+        let mut members: Vec<Member> = self.copysets.iter().flat_map(|copyset| copyset.peers).collect();
+        members.sort_unstable_by_key(|member| member.id);
+        members.dedup_by_key(|member| member.id);
+        members
+    }
+
+    pub fn handle_message(&mut self, context: &mut Context, sender: &Member, message: CopysetMessage, load: NodeLoad) {
+        match message {
+            CopysetMessage::Propose { members, is_forced } => self.handle_proposal(context, &members, is_forced, load),
+            CopysetMessage::Dissolve { copyset_id } => self.copysets.retain(|copyset| copyset.id != copyset_id),
+            CopysetMessage::Report { load, copyset_ids } => {
+                for copyset in self.copysets.iter_mut().filter(|copyset| copyset_ids.contains(&copyset.id)) {
+                    if let Some(index) = copyset.peers.iter().position(|peer| peer.id == sender.id) {
+                        copyset.confirmed_us[index] = Some(context.now_us);
+                        self.peers.insert(sender.id, Peer { member: *sender, load, reported_us: context.now_us });
+                    }
+                }
+            }
+        }
+    }
+
+    fn handle_proposal(&mut self, context: &mut Context, members: &[Member; 3], is_forced: bool, load: NodeLoad) {
+        let copyset_id = hash_members(members);
+        if self.copysets.iter().any(|copyset| copyset.id == copyset_id) {
+            return;
+        }
+        let others: Vec<Member> = members.iter().filter(|member| member.id != context.local.id).copied().collect();
+        let limit = if is_forced { MAX_FORCED_COPYSET_COUNT } else { MAX_COPYSET_COUNT };
+        if self.copysets.len() >= limit {
+            let zone_count = count_zones(members);
+            if let Some(index) = self.copysets.iter().position(|copyset| copyset.zone_count < zone_count) {
+                self.dissolve_copyset(context, index);
+            }
+        }
+        match <[Member; 2]>::try_from(others.as_slice()) {
+            Ok(peers) if self.copysets.len() < limit => self.join_copyset(context, peers, load),
+            _ => send_to_all(context, &others, CopysetMessage::Dissolve { copyset_id }),
+        }
+    }
+
+    fn join_copyset(&mut self, context: &mut Context, peers: [Member; 2], load: NodeLoad) {
+        let members = [context.local, peers[0], peers[1]];
+        self.copysets.push(Copyset {
+            id: hash_members(&members),
+            zone_count: count_zones(&members),
+            created_us: context.now_us,
+            peers,
+            confirmed_us: [None; 2],
+        });
+        self.send_reports(context, &peers, load);
+    }
+
+    fn dissolve_copyset(&mut self, context: &mut Context, index: usize) {
+        let copyset = self.copysets.remove(index);
+        send_to_all(context, &copyset.peers, CopysetMessage::Dissolve { copyset_id: copyset.id });
+    }
+
+    fn send_reports(&self, context: &mut Context, peers: &[Member], load: NodeLoad) {
+        for peer in peers {
+            let shared = self.copysets.iter().filter(|copyset| copyset.peers.iter().any(|other| other.id == peer.id));
+            let report = CopysetMessage::Report { load, copyset_ids: shared.map(|copyset| copyset.id).collect() };
+            context.send_message(peer.peer_address, Message::Copyset(report));
+        }
+    }
+
+    pub fn advance(&mut self, context: &mut Context, view: &View, rng: &mut impl Rng, load: NodeLoad) {
+        let now_us = context.now_us;
+        self.copysets.retain(|copyset| {
+            !copyset.has_expired(now_us) && !copyset.peers.iter().any(|peer| view.is_departed(peer.id))
+        });
+        // A silent peer stays listed until gossip has had time to declare it down, so that placement avoids it.
+        self.peers.retain(|_, peer| now_us < peer.reported_us + COPYSET_TIMEOUT_US);
+        if now_us >= self.next_report_us {
+            self.next_report_us = now_us + REPORT_INTERVAL_US;
+            self.send_reports(context, &self.get_peer_members(), load);
+        }
+        if std::mem::replace(&mut self.view_fingerprint, view.fingerprint) != view.fingerprint {
+            self.next_proposal_us = self.next_proposal_us.min(now_us + PROPOSAL_INTERVAL_US);
+        }
+        if now_us >= self.next_proposal_us && !view.is_departed(context.local.id) && self.resolve_proposal(now_us) {
+            self.next_proposal_us = now_us + self.propose_copyset(context, view, rng.next_u64(), load);
+        }
+    }
+
+    /// Returns false while the last proposal awaits its answers.
+    fn resolve_proposal(&mut self, now_us: u64) -> bool {
+        let Some(copyset_id) = self.open_proposal else { return true };
+        match self.copysets.iter().find(|copyset| copyset.id == copyset_id) {
+            Some(copyset) if !copyset.is_usable(now_us) => return false,
+            Some(_) => self.failure_count = 0,
+            None => self.failure_count = self.failure_count.saturating_add(1),
+        }
+        self.open_proposal = None;
+        true
+    }
+
+    /// Proposes a copyset if the node has too few that span all available zones. Returns the delay until the next call.
+    fn propose_copyset(&mut self, context: &mut Context, view: &View, salt: u64, load: NodeLoad) -> u64 {
+        let max_zone_count = view.alive_zone_count.min(3);
+        if self.copysets.iter().filter(|copyset| copyset.zone_count >= max_zone_count).count() >= MIN_COPYSET_COUNT {
+            if let Some(index) = self.copysets.iter().position(|copyset| copyset.zone_count < max_zone_count) {
+                self.dissolve_copyset(context, index);
+            }
+            return PROPOSAL_INTERVAL_US;
+        }
+        let has_few_copysets = self.copysets.len() < MIN_COPYSET_COUNT / 2;
+        let is_odd_attempt = self.failure_count % 2 == 1;
+        let accepts_fewer_zones =
+            has_few_copysets && is_odd_attempt && self.failure_count > FAILURE_COUNT_FOR_FEWER_ZONES;
+        let Some(peers) = self.choose_peers(context, view, salt, accepts_fewer_zones) else {
+            return if view.alive_server_count < 3 { IDLE_PROPOSAL_INTERVAL_US } else { 2 * PROPOSAL_INTERVAL_US };
+        };
+        let members = [context.local, peers[0], peers[1]];
+        if self.copysets.len() >= MAX_COPYSET_COUNT {
+            let Some(index) = self.copysets.iter().position(|copyset| copyset.zone_count < count_zones(&members))
+            else {
+                return IDLE_PROPOSAL_INTERVAL_US;
+            };
+            self.dissolve_copyset(context, index);
+        }
+        let is_forced = self.copysets.is_empty() && self.failure_count >= FAILURE_COUNT_FOR_FORCE;
+        send_to_all(context, &peers, CopysetMessage::Propose { members: Box::new(members), is_forced });
+        self.join_copyset(context, peers, load);
+        self.open_proposal = Some(hash_members(&members));
+        if self.failure_count > 2 * FAILURE_COUNT_FOR_FORCE { IDLE_PROPOSAL_INTERVAL_US } else { PROPOSAL_INTERVAL_US }
+    }
+
+    /// Chooses two random nodes on other servers, preferring other zones and then nodes that are not yet peers.
+    fn choose_peers(&self, context: &Context, view: &View, salt: u64, ignores_zone: bool) -> Option<[Member; 2]> {
+        let known_peers = self.get_peer_members();
+        // In a small cluster the few nodes that are not yet peers may be full, so some attempts consider all nodes.
+        let prefers_new_peers = self.failure_count % 4 != 2;
+        let mut members = [context.local; 3];
+        for index in 1..3 {
+            let chosen = &members[..index];
+            let best = view
+                .iter_alive()
+                .filter(|candidate| is_on_other_server(candidate, chosen) && !context.host.is_suspected(candidate.id))
+                .max_by_key(|candidate| {
+                    let is_new_zone = (ignores_zone && index == 2) || is_in_other_zone(candidate, chosen);
+                    let is_new_peer = known_peers.binary_search_by_key(&candidate.id, |peer| peer.id).is_err();
+                    (is_new_zone, prefers_new_peers && is_new_peer, mix_bits(hash_member_id(candidate.id) ^ salt))
+                });
+            members[index] = *best?;
+        }
+        let copyset_id = hash_members(&members);
+        self.copysets.iter().all(|copyset| copyset.id != copyset_id).then_some([members[1], members[2]])
+    }
+}
+
+pub(crate) fn is_on_other_server(candidate: &Member, members: &[Member]) -> bool {
+    members.iter().all(|member| member.id.node_id.server_id != candidate.id.node_id.server_id)
+}
+
+pub(crate) fn is_in_other_zone(candidate: &Member, members: &[Member]) -> bool {
+    members.iter().all(|member| member.zone != candidate.zone)
+}
+
+fn send_to_all(context: &mut Context, members: &[Member], message: CopysetMessage) {
+    for member in members {
+        context.send_message(member.peer_address, Message::Copyset(message.clone()));
+    }
+}

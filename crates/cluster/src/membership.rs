@@ -1,0 +1,355 @@
+//! Gossip membership. `foca` (SWIM) detects failures and spreads changes. A pull-based anti-entropy exchange adds what
+//! SWIM lacks: a complete member list for a joining node, and repair after lost updates and partitions.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::num::{NonZeroU8, NonZeroUsize};
+use std::time::Duration;
+
+use foca::{AccumulatingRuntime, Foca, Identity as _, NoCustomBroadcast, PeriodicParams, PostcardCodec, State, Timer};
+use framelog_protocol::{Member, NodeId};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rand::seq::IteratorRandom;
+use serde::{Deserialize, Serialize};
+
+use crate::message::{Context, Message};
+use crate::view::{View, ViewEntry, hash_member_id, hash_node_id, mix_bits};
+use crate::{MAX_MESSAGE_BYTES, NodeState};
+
+const MAX_PAYLOAD_BYTES: usize = MAX_MESSAGE_BYTES - 8;
+const BUCKET_COUNT: usize = 32;
+const MIN_SYNC_INTERVAL_US: u64 = 100_000;
+const MAX_SYNC_INTERVAL_US: u64 = 2_000_000;
+/// Longer than a 2 s pause, which must not change the membership.
+const SUSPICION_TIMEOUT: Duration = Duration::from_secs(3);
+const DOWN_RECORD_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+
+/// A node as gossip knows it. Of two identities of one node the higher `generation` wins. A node raises its generation
+/// above any that it hears of, so a restart needs neither a clock nor a disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Identity {
+    member: Member,
+    generation: u32,
+    is_draining: bool,
+}
+
+impl foca::Identity for Identity {
+    type Addr = NodeId;
+
+    fn renew(&self) -> Option<Self> {
+        Some(Self { generation: self.generation.checked_add(1)?, ..*self })
+    }
+
+    fn addr(&self) -> NodeId {
+        self.member.id.node_id
+    }
+
+    fn win_addr_conflict(&self, other: &Self) -> bool {
+        (self.generation, self.member.id.boot_id) > (other.generation, other.member.id.boot_id)
+    }
+}
+
+type Record = foca::Member<Identity>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum MembershipMessage {
+    Swim(Vec<u8>),
+    /// Asks for the records of every bucket whose hash over the running nodes differs.
+    Digest {
+        sender: Record,
+        bucket_hashes: [u32; BUCKET_COUNT],
+    },
+    Records(Vec<Record>),
+}
+
+pub(crate) struct Membership {
+    foca: Foca<Identity, PostcardCodec, SmallRng, NoCustomBroadcast>,
+    runtime: AccumulatingRuntime<Identity>,
+    /// Keyed by due time and insertion order.
+    timers: BTreeMap<(u64, u64), Timer<Identity>>,
+    timer_count: u64,
+    /// Nodes that run according to the local list and are down according to another's, with the time until which they
+    /// may refute it. After a partition, each side holds such records for the whole other side.
+    disputed_records: BTreeMap<NodeId, (Record, u64)>,
+    seed_addresses: Vec<SocketAddr>,
+    rng: SmallRng,
+    view: View,
+    is_view_stale: bool,
+    last_sync_us: Option<u64>,
+    sync_interval_us: u64,
+    /// The latest sender of a message that `view` does not list as running.
+    unknown_sender: Option<SocketAddr>,
+    has_left: bool,
+}
+
+impl Membership {
+    pub fn new(local: Member, mut seed_addresses: Vec<SocketAddr>, random_seed: u64) -> Self {
+        let fanout = NonZeroUsize::new(3).expect("3 is not zero");
+        let config = foca::Config {
+            probe_period: Duration::from_millis(500),
+            probe_rtt: Duration::from_millis(200),
+            num_indirect_probes: fanout,
+            max_transmissions: NonZeroU8::new(10).expect("10 is not zero"),
+            suspect_to_down_after: SUSPICION_TIMEOUT,
+            remove_down_after: Some(DOWN_RECORD_LIFETIME),
+            max_packet_size: NonZeroUsize::new(MAX_PAYLOAD_BYTES).expect("MAX_PAYLOAD_BYTES is not zero"),
+            notify_down_members: true,
+            periodic_announce: None,
+            periodic_announce_to_down_members: None,
+            periodic_gossip: Some(PeriodicParams { frequency: Duration::from_millis(200), num_members: fanout }),
+        };
+        seed_addresses.retain(|address| *address != local.peer_address);
+        let identity = Identity { member: local, generation: 0, is_draining: false };
+        let mut membership = Self {
+            foca: Foca::new(identity, config, SmallRng::seed_from_u64(random_seed), PostcardCodec),
+            runtime: AccumulatingRuntime::new(),
+            timers: BTreeMap::new(),
+            timer_count: 0,
+            disputed_records: BTreeMap::new(),
+            seed_addresses,
+            rng: SmallRng::seed_from_u64(!random_seed),
+            view: View::default(),
+            is_view_stale: true,
+            last_sync_us: None,
+            sync_interval_us: MIN_SYNC_INTERVAL_US,
+            unknown_sender: None,
+            has_left: false,
+        };
+        membership.refresh_view();
+        membership
+    }
+
+    /// Returns the membership as of the last [`Self::advance`].
+    pub fn get_view(&self) -> &View {
+        &self.view
+    }
+
+    pub fn begin_drain(&mut self) {
+        let local = *self.foca.identity();
+        if !local.is_draining {
+            self.supersede_identity(Identity { is_draining: true, ..local });
+            self.refresh_view();
+        }
+    }
+
+    pub fn leave(&mut self, context: &mut Context) {
+        log_error(self.foca.leave_cluster(&mut self.runtime));
+        self.flush_runtime(context);
+        self.has_left = true;
+    }
+
+    /// Notes the sender of any control message. This is how a restarted node without a live seed finds the cluster.
+    pub fn observe_sender(&mut self, sender: &Member) {
+        let entry = self.view.get_entry(sender.id.node_id);
+        if entry.is_none_or(|entry| entry.member.id != sender.id || entry.state == NodeState::Down) {
+            self.unknown_sender = Some(sender.peer_address);
+        }
+    }
+
+    pub fn handle_message(&mut self, context: &mut Context, sender: &Member, message: MembershipMessage) {
+        if self.has_left || sender.id == context.local.id {
+            return;
+        }
+        match message {
+            MembershipMessage::Swim(bytes) => log_error(self.foca.handle_data(&bytes, &mut self.runtime)),
+            MembershipMessage::Digest { sender: record, bucket_hashes } => {
+                self.apply_record(context, sender, record);
+                let local_hashes = self.compute_bucket_hashes();
+                let is_different = |record: &Record| {
+                    let bucket = get_bucket(record.id());
+                    local_hashes[bucket] != bucket_hashes[bucket]
+                };
+                // A node that knows too few servers to place a room also needs to hear of those that are down.
+                let is_needed =
+                    |record: &Record| is_different(record) || (self.view.alive_server_count < 3 && is_down(record));
+                let records: Vec<Record> = self.iter_records().filter(is_needed).collect();
+                send_records(context, sender.peer_address, records);
+            }
+            MembershipMessage::Records(records) => {
+                for record in records {
+                    self.apply_record(context, sender, record);
+                }
+            }
+        }
+        self.flush_runtime(context);
+    }
+
+    pub fn advance(&mut self, context: &mut Context) {
+        if self.has_left {
+            return;
+        }
+        let now_us = context.now_us;
+        while let Some(timer) = self.timers.first_entry().filter(|timer| timer.key().0 <= now_us).map(|e| e.remove()) {
+            if matches!(timer, Timer::RemoveDown(_)) && self.view.alive_server_count < 3 {
+                // New rooms name a server that is down as their third member.
+                self.schedule_timer(now_us, DOWN_RECORD_LIFETIME, timer);
+                continue;
+            }
+            self.is_view_stale |= matches!(timer, Timer::RemoveDown(_));
+            log_error(self.foca.handle_timer(timer, &mut self.runtime));
+        }
+        let unrefuted = self.disputed_records.extract_if(.., |_, (_, deadline_us)| *deadline_us <= now_us);
+        log_error(self.foca.apply_many(unrefuted.map(|(_, (record, _))| record), false, &mut self.runtime));
+        self.flush_runtime(context);
+        self.refresh_view();
+
+        let interval_us = if self.unknown_sender.is_some() { MIN_SYNC_INTERVAL_US } else { self.sync_interval_us };
+        if self.last_sync_us.is_none_or(|last_sync_us| now_us >= last_sync_us + interval_us) {
+            self.last_sync_us = Some(now_us);
+            self.send_digests(context);
+            let max_interval_us = if self.view.alive_server_count < 3 { 250_000 } else { MAX_SYNC_INTERVAL_US };
+            self.sync_interval_us = (self.sync_interval_us * 2).min(max_interval_us);
+        }
+    }
+
+    /// Pulls from one running node, and from one seed and one failed node that the view does not list as running.
+    fn send_digests(&mut self, context: &mut Context) {
+        let remote_entries = || self.view.get_entries().iter().filter(|entry| entry.member.id != context.local.id);
+        let get_address = |entry: &ViewEntry| entry.member.peer_address;
+        let running_addresses = || remote_entries().filter(|entry| entry.state != NodeState::Down).map(get_address);
+        let absent_seeds = self.seed_addresses.iter().filter(|seed| running_addresses().all(|known| known != **seed));
+        let targets = [
+            self.unknown_sender.take().or_else(|| running_addresses().choose(&mut self.rng)),
+            absent_seeds.copied().choose(&mut self.rng),
+            remote_entries().filter(|entry| entry.has_failed).map(get_address).choose(&mut self.rng),
+        ];
+        let digest =
+            MembershipMessage::Digest { sender: self.get_local_record(), bucket_hashes: self.compute_bucket_hashes() };
+        for target in targets.into_iter().flatten() {
+            context.send_message(target, Message::Membership(digest.clone()));
+        }
+    }
+
+    fn apply_record(&mut self, context: &mut Context, sender: &Member, record: Record) {
+        let (local, identity) = (*self.foca.identity(), *record.id());
+        if identity.addr() == local.addr() {
+            if identity == local && !is_down(&record) {
+                return;
+            }
+            if !local.win_addr_conflict(&identity) {
+                if identity.member.peer_address != local.member.peer_address && !is_down(&record) {
+                    let other_address = identity.member.peer_address;
+                    tracing::warn!(node_id = %local.addr(), %other_address, "another address has used this server id");
+                }
+                self.supersede_identity(Identity { generation: identity.generation, ..local });
+            }
+            return send_records(context, sender.peer_address, vec![self.get_local_record()]);
+        }
+        let known = self.foca.iter_membership_state().find(|known| known.id().addr() == identity.addr());
+        let is_news = match known {
+            Some(known) if *known.id() == identity => {
+                if is_down(&record) && !is_down(known) && !self.disputed_records.contains_key(&identity.addr()) {
+                    let deadline_us = context.now_us + SUSPICION_TIMEOUT.as_micros() as u64;
+                    self.disputed_records.insert(identity.addr(), (record.clone(), deadline_us));
+                    send_records(context, identity.member.peer_address, vec![record]);
+                }
+                return;
+            }
+            Some(known) => identity.win_addr_conflict(known.id()),
+            None => !is_down(&record) || self.view.known_server_count < 3,
+        };
+        if is_news {
+            self.is_view_stale = true;
+            self.sync_interval_us = MIN_SYNC_INTERVAL_US;
+            // Only a node's own announcement is spread further: every other record already was.
+            let is_announcement = identity.member.id == sender.id;
+            log_error(self.foca.apply_many([record].into_iter(), is_announcement, &mut self.runtime));
+        }
+    }
+
+    /// Adopts `identity` in the generation after its own.
+    fn supersede_identity(&mut self, identity: Identity) {
+        if let Some(renewed) = identity.renew() {
+            log_error(self.foca.change_identity(renewed, &mut self.runtime));
+            // A new identity starts disconnected; an empty update restarts probing.
+            log_error(self.foca.apply_many(std::iter::empty(), false, &mut self.runtime));
+            self.is_view_stale = true;
+        }
+    }
+
+    fn get_local_record(&self) -> Record {
+        Record::alive(*self.foca.identity())
+    }
+
+    fn iter_records(&self) -> impl Iterator<Item = Record> {
+        let local_node_id = self.foca.identity().addr();
+        let remote_records =
+            self.foca.iter_membership_state().filter(move |record| record.id().addr() != local_node_id);
+        remote_records.cloned().chain([self.get_local_record()])
+    }
+
+    fn compute_bucket_hashes(&self) -> [u32; BUCKET_COUNT] {
+        let mut bucket_hashes = [0; BUCKET_COUNT];
+        for identity in self.foca.iter_members().map(Record::id).chain([self.foca.identity()]) {
+            let hash = mix_bits(hash_member_id(identity.member.id) ^ u64::from(identity.generation));
+            bucket_hashes[get_bucket(identity)] ^= hash as u32;
+        }
+        bucket_hashes
+    }
+
+    fn refresh_view(&mut self) {
+        if !std::mem::take(&mut self.is_view_stale) {
+            return;
+        }
+        let entries = self.iter_records().map(|record| {
+            let Identity { member, is_draining, .. } = *record.id();
+            let state = match (is_down(&record), is_draining) {
+                (true, _) => NodeState::Down,
+                (false, true) => NodeState::Draining,
+                (false, false) => NodeState::Alive,
+            };
+            ViewEntry { member, state, has_failed: state == NodeState::Down && !is_draining }
+        });
+        self.view = View::new(entries.collect());
+    }
+
+    fn schedule_timer(&mut self, now_us: u64, delay: Duration, timer: Timer<Identity>) {
+        self.timer_count += 1;
+        self.timers.insert((now_us + delay.as_micros() as u64, self.timer_count), timer);
+    }
+
+    fn flush_runtime(&mut self, context: &mut Context) {
+        while let Some((target, bytes)) = self.runtime.to_send() {
+            context
+                .send_message(target.member.peer_address, Message::Membership(MembershipMessage::Swim(bytes.into())));
+        }
+        while let Some((delay, timer)) = self.runtime.to_schedule() {
+            self.schedule_timer(context.now_us, delay, timer);
+        }
+        while let Some(notification) = self.runtime.to_notify() {
+            if let foca::OwnedNotification::MemberDown(identity) = notification {
+                tracing::info!(node_id = %identity.addr(), has_drained = identity.is_draining, "a node is down");
+            }
+            self.is_view_stale = true;
+        }
+    }
+}
+
+fn is_down(record: &Record) -> bool {
+    record.state() == State::Down
+}
+
+fn get_bucket(identity: &Identity) -> usize {
+    hash_node_id(identity.addr()) as usize % BUCKET_COUNT
+}
+
+fn send_records(context: &mut Context, peer_address: SocketAddr, records: Vec<Record>) {
+    let mut records = records.into_iter().peekable();
+    while records.peek().is_some() {
+        let mut page_bytes = 0;
+        let mut is_within_page = |record: &Record| {
+            page_bytes += postcard::to_slice(record, &mut [0; 256]).expect("a record is under 256 bytes").len();
+            page_bytes <= MAX_PAYLOAD_BYTES
+        };
+        let page = std::iter::from_fn(|| records.next_if(&mut is_within_page)).collect();
+        context.send_message(peer_address, Message::Membership(MembershipMessage::Records(page)));
+    }
+}
+
+/// Errors of `foca` report malformed input or late timers, and leave it usable.
+fn log_error(result: Result<(), foca::Error>) {
+    if let Err(error) = result {
+        tracing::debug!(%error, "gossip input was rejected");
+    }
+}

@@ -1,0 +1,138 @@
+//! The messages between control planes, and the context through which they are sent.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use arrayvec::ArrayVec;
+use framelog_protocol::{Creation, Member, NodeId, RoomId};
+use serde::{Deserialize, Serialize};
+
+use crate::copysets::CopysetMessage;
+use crate::directory::{Ballot, KeyBinding, MAX_HOLDER_COUNT};
+use crate::membership::MembershipMessage;
+use crate::placement::Placement;
+use crate::{Host, MAX_MESSAGE_BYTES, NodeLoad, RoomInfo, UnavailableReason};
+
+pub(crate) const REPLAY_PIECE_BYTES: usize = 1024;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    Membership(MembershipMessage),
+    Copyset(CopysetMessage),
+    Request(CallId, Request),
+    Reply(CallId, Reply),
+}
+
+/// Identifies one request and its retransmissions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct CallId {
+    pub operation_id: u64,
+    pub call_index: u32,
+}
+
+/// The destination of a reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Caller {
+    pub peer_address: SocketAddr,
+    pub call_id: CallId,
+}
+
+/// Requests are retransmitted until they are answered, so each is idempotent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// To a directory owner: find or create the room of this idempotency hash.
+    Coordinate(Creation),
+    /// Paxos phase 1 for an idempotency hash. The reply also suggests a placement for a room of `cost`.
+    Prepare {
+        idempotency_hash: u128,
+        ballot: Ballot,
+        cost: u32,
+    },
+    /// Paxos phase 2.
+    Accept {
+        ballot: Ballot,
+        binding: KeyBinding,
+    },
+    /// To `members[0]`: mint a room id and start its log.
+    CreateRoom {
+        creation: Creation,
+        members: Box<[Member; 3]>,
+    },
+    /// The sender holds the room for `lifetime_s` more; 0 withdraws it.
+    Publish {
+        room_id: RoomId,
+        lifetime_s: u32,
+        binding: Option<KeyBinding>,
+    },
+    FindHolders(RoomId),
+    DescribeRoom {
+        room_id: RoomId,
+        should_end: bool,
+    },
+    ReadReplay {
+        room_id: RoomId,
+        offset: u64,
+    },
+    GetLoad,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Reply {
+    /// The request was received and its final reply follows.
+    InProgress,
+    Done,
+    Refused(UnavailableReason),
+    Bound(KeyBinding),
+    Promised {
+        accepted: Option<(Ballot, KeyBinding)>,
+        placement: Result<Box<Placement>, UnavailableReason>,
+    },
+    Preempted(Ballot),
+    /// `is_complete` is false while the owner has run too briefly to have received all publications.
+    Holders {
+        node_ids: ArrayVec<NodeId, MAX_HOLDER_COUNT>,
+        is_complete: bool,
+    },
+    Room {
+        info: Box<RoomInfo>,
+        replay_size: Option<u64>,
+    },
+    ReplayPiece(Vec<u8>),
+    UnknownRoom,
+    /// The room's archive file cannot be read.
+    Unreadable,
+    Load(NodeLoad),
+}
+
+/// The sending state that outlives a [`Context`].
+#[derive(Default)]
+pub(crate) struct Outbox {
+    /// Messages from the local node to itself.
+    pub loopback: VecDeque<Message>,
+    pub sent_total: u64,
+}
+
+/// What one call into the control plane may use besides its own state.
+pub(crate) struct Context<'a> {
+    pub now_us: u64,
+    pub local: Member,
+    pub host: &'a mut dyn Host,
+    pub outbox: &'a mut Outbox,
+}
+
+impl Context<'_> {
+    pub fn send_message(&mut self, peer_address: SocketAddr, message: Message) {
+        if peer_address == self.local.peer_address {
+            return self.outbox.loopback.push_back(message);
+        }
+        match postcard::to_slice(&message, &mut [0; MAX_MESSAGE_BYTES]) {
+            Ok(bytes) => self.host.send_message(peer_address, bytes),
+            Err(error) => tracing::error!(%error, "a control message exceeds {MAX_MESSAGE_BYTES} bytes"),
+        }
+        self.outbox.sent_total += 1;
+    }
+
+    pub fn send_reply(&mut self, caller: Caller, reply: Reply) {
+        self.send_message(caller.peer_address, Message::Reply(caller.call_id, reply));
+    }
+}

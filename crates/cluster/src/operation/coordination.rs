@@ -1,0 +1,194 @@
+//! Binds an idempotency hash to one room, by single-decree Paxos among the owners of its shard.
+//!
+//! The room is created between the two phases, so a bound room always has a committed entry 0 and no room id is ever
+//! created twice. If another coordinator's room wins, this one's is ended; nobody has tokens for it.
+
+use framelog_protocol::{Creation, Member};
+
+use super::{Operation, Outcome, Round, SILENCE_TIMEOUT_US, STRAGGLER_TIMEOUT_US};
+use crate::UnavailableReason;
+use crate::directory::{Ballot, KeyBinding};
+use crate::message::{Context, Reply, Request};
+use crate::placement::{Placement, get_room_cost};
+use crate::view::{Shard, View, mix_bits};
+
+const QUORUM_SIZE: usize = 2;
+const TIMEOUT_US: u64 = 3_000_000;
+/// How long a phase waits for a quorum before it starts over with the current owners.
+const PHASE_TIMEOUT_US: u64 = 500_000;
+/// How long a leader may take to commit entry 0 before another placement is tried.
+const COMMIT_TIMEOUT_US: u64 = 1_000_000;
+const MAX_BACKOFF_US: u64 = 100_000;
+
+enum Step {
+    Wait { until_us: u64 },
+    Prepare,
+    Create,
+    Accept(KeyBinding),
+}
+
+pub(crate) struct Coordination {
+    creation: Creation,
+    deadline_us: u64,
+    ballot: Ballot,
+    step: Step,
+    /// The owners that were asked to promise `ballot`.
+    owners: Vec<Member>,
+    /// The untried suggestions, best last.
+    placements: Vec<Placement>,
+    /// Why the latest placement failed.
+    refusal: UnavailableReason,
+    /// The room that this coordinator created, and its first leader.
+    created_room: Option<(KeyBinding, Member)>,
+}
+
+type Decision = Option<Result<KeyBinding, UnavailableReason>>;
+
+impl Coordination {
+    pub fn new(now_us: u64, creation: Creation, coordinator_id: u64) -> Self {
+        Self {
+            creation,
+            deadline_us: now_us + TIMEOUT_US,
+            ballot: Ballot { round: 0, coordinator_id },
+            step: Step::Wait { until_us: now_us },
+            owners: Vec::new(),
+            placements: Vec::new(),
+            refusal: UnavailableReason::TooFewServers,
+            created_room: None,
+        }
+    }
+
+    fn begin_prepare(&mut self, round: &mut Round, context: &mut Context, view: &View) -> Decision {
+        let idempotency_hash = self.creation.idempotency_hash;
+        self.owners = view.get_owners(Shard::from_idempotency_hash(idempotency_hash)).to_vec();
+        if self.owners.len() < QUORUM_SIZE {
+            return Some(Err(UnavailableReason::TooFewServers));
+        }
+        self.ballot.round = self.ballot.round.saturating_add(1);
+        let cost = get_room_cost(&self.creation.settings);
+        round.broadcast_request(
+            context,
+            &self.owners,
+            Request::Prepare { idempotency_hash, ballot: self.ballot, cost },
+        );
+        self.step = Step::Prepare;
+        None
+    }
+
+    /// Returns whether a quorum has granted the current phase. Starts over if it cannot.
+    fn check_quorum(&mut self, round: &mut Round, context: &Context) -> bool {
+        let mut preempting_round = None;
+        let mut grant_count = 0;
+        for (_, reply) in round.iter_replies() {
+            match reply {
+                Reply::Preempted(ballot) => preempting_round = preempting_round.max(Some(ballot.round)),
+                Reply::Promised { .. } | Reply::Done => grant_count += 1,
+                _ => {}
+            }
+        }
+        let has_quorum = grant_count >= QUORUM_SIZE;
+        // An owner that refuses a ballot also withholds its accepted value, which may be the only remaining copy.
+        let is_preempted = preempting_round.is_some() && (!has_quorum || matches!(self.step, Step::Prepare));
+        if is_preempted || (!has_quorum && round.is_older_than(context, PHASE_TIMEOUT_US)) {
+            // A first preemption usually comes from a coordinator that has long finished.
+            let random_delay_us = mix_bits(self.ballot.coordinator_id ^ context.now_us) % MAX_BACKOFF_US;
+            let is_first_attempt = self.ballot.round == 1 && self.created_room.is_none();
+            self.step = Step::Wait { until_us: context.now_us + if is_first_attempt { 0 } else { random_delay_us } };
+            self.ballot.round = self.ballot.round.max(preempting_round.unwrap_or(0));
+            round.restart(context.now_us);
+            return false;
+        }
+        has_quorum
+    }
+
+    fn poll_prepare(&mut self, round: &mut Round, context: &mut Context) -> Decision {
+        // Owners lose their state in a restart, so all that can answer are heard, not only a quorum.
+        if !self.check_quorum(round, context) || !round.is_settled(context, STRAGGLER_TIMEOUT_US) {
+            return None;
+        }
+        let mut newest: Option<&(Ballot, KeyBinding)> = None;
+        self.placements.clear();
+        for (_, reply) in round.iter_replies() {
+            let Reply::Promised { accepted, placement } = reply else { continue };
+            newest = newest.into_iter().chain(accepted).max_by_key(|(ballot, _)| *ballot);
+            match placement {
+                Ok(placement) => self.placements.push(Placement::clone(placement)),
+                Err(UnavailableReason::AtCapacity) => self.refusal = UnavailableReason::AtCapacity,
+                Err(_) => {}
+            }
+        }
+        self.placements.sort_by_key(|placement| std::cmp::Reverse(placement.get_rank()));
+        match newest.map(|(_, binding)| binding).or(self.created_room.as_ref().map(|(binding, _)| binding)).cloned() {
+            Some(binding) => self.begin_accept(round, context, binding),
+            None => self.begin_create(round, context),
+        }
+    }
+
+    fn begin_create(&mut self, round: &mut Round, context: &mut Context) -> Decision {
+        let Some(Placement { members, .. }) = self.placements.pop() else {
+            if self.refusal != UnavailableReason::Timeout {
+                return Some(Err(self.refusal));
+            }
+            self.step = Step::Wait { until_us: context.now_us };
+            return None;
+        };
+        let request = Request::CreateRoom { creation: self.creation.clone(), members: Box::new(members) };
+        round.broadcast_request(context, &members[..1], request);
+        self.step = Step::Create;
+        None
+    }
+
+    fn poll_create(&mut self, round: &mut Round, context: &mut Context) -> Decision {
+        let leader = round.calls[0].target;
+        match round.calls[0].reply.clone() {
+            Some(Reply::Bound(binding)) => {
+                self.created_room = Some((binding.clone(), leader));
+                return self.begin_accept(round, context, binding);
+            }
+            Some(Reply::Refused(reason)) => self.refusal = reason,
+            _ if round.is_settled(context, SILENCE_TIMEOUT_US) || round.is_older_than(context, COMMIT_TIMEOUT_US) => {
+                self.refusal = UnavailableReason::Timeout;
+                self.placements.retain(|placement| placement.members[0].id != leader.id);
+            }
+            _ => return None,
+        }
+        self.begin_create(round, context)
+    }
+
+    fn begin_accept(&mut self, round: &mut Round, context: &mut Context, binding: KeyBinding) -> Decision {
+        round.broadcast_request(
+            context,
+            &self.owners,
+            Request::Accept { ballot: self.ballot, binding: binding.clone() },
+        );
+        self.step = Step::Accept(binding);
+        None
+    }
+
+    fn finish_binding(&mut self, round: &mut Round, context: &mut Context, binding: KeyBinding) -> Decision {
+        if let Some((unused, leader)) = self.created_room.take().filter(|(own, _)| own.room_id != binding.room_id) {
+            // If this request is lost, the room ends at its join timeout.
+            round.send_request(context, leader, Request::DescribeRoom { room_id: unused.room_id, should_end: true });
+        }
+        Some(Ok(binding))
+    }
+}
+
+impl Operation for Coordination {
+    fn poll(&mut self, round: &mut Round, context: &mut Context, view: &View) -> Option<Outcome> {
+        let mut decision = match &self.step {
+            _ if context.now_us >= self.deadline_us => Some(Err(UnavailableReason::Timeout)),
+            Step::Wait { .. } => None,
+            Step::Prepare => self.poll_prepare(round, context),
+            Step::Create => self.poll_create(round, context),
+            Step::Accept(binding) => {
+                let binding = binding.clone();
+                if self.check_quorum(round, context) { self.finish_binding(round, context, binding) } else { None }
+            }
+        };
+        if decision.is_none() && matches!(self.step, Step::Wait { until_us } if until_us <= context.now_us) {
+            decision = self.begin_prepare(round, context, view);
+        }
+        Some(Outcome::Coordinated { idempotency_hash: self.creation.idempotency_hash, result: decision? })
+    }
+}

@@ -1,0 +1,102 @@
+//! A creation request on the node that received it: validation, forwarding to a coordinator, and the tokens.
+
+use std::net::SocketAddr;
+
+use framelog_protocol::{Creation, Grant, RoomSettings, SeatSet};
+
+use super::{Operation, Outcome, Round, SILENCE_TIMEOUT_US};
+use crate::directory::KeyBinding;
+use crate::message::{Context, Reply, Request};
+use crate::view::{Shard, View};
+use crate::{ApiError, ApiResponse, CreatedRoom, MAX_IDEMPOTENCY_KEY_BYTES, SeatToken, UnavailableReason};
+
+const TIMEOUT_US: u64 = 3_500_000;
+
+/// Returns entry 0 for a request, in a canonical form. `random_hash` stands in for a missing key.
+pub(crate) fn validate_creation(
+    settings: RoomSettings,
+    mut seat_groups: Vec<SeatSet>,
+    idempotency_key: Option<&str>,
+    random_hash: u128,
+) -> Result<Creation, ApiError> {
+    let reject = |field, message| Err(ApiError::InvalidRequest { field, message });
+    if let Err(error) = settings.validate() {
+        return reject(error.field, error.to_string());
+    }
+    if let Some(length) = idempotency_key.map(str::len).filter(|n| !(1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(n)) {
+        let message = format!("idempotency_key must have 1 to {MAX_IDEMPOTENCY_KEY_BYTES} bytes, but has {length}");
+        return reject("idempotency_key", message);
+    }
+    let mut grouped_seats = SeatSet::EMPTY;
+    for group in &seat_groups {
+        if group.is_empty() {
+            return reject("seat_groups", "seat_groups contains an empty group".to_owned());
+        }
+        for seat in group.iter() {
+            if seat >= settings.seat_count {
+                let message = format!("seat_groups contains seat {seat}, but seat_count is {}", settings.seat_count);
+                return reject("seat_groups", message);
+            }
+            if grouped_seats.contains(seat) {
+                return reject("seat_groups", format!("seat_groups contains seat {seat} more than once"));
+            }
+            grouped_seats.insert(seat);
+        }
+    }
+    seat_groups.extend((0..settings.seat_count).filter(|&seat| !grouped_seats.contains(seat)).map(SeatSet::from_seat));
+    seat_groups.sort_unstable_by_key(|group| group.iter().next());
+    let idempotency_hash = idempotency_key.map_or(random_hash, |key| xxhash_rust::xxh3::xxh3_128(key.as_bytes()));
+    Ok(Creation { settings, idempotency_hash, seat_groups: seat_groups.into_iter().collect() })
+}
+
+pub(crate) struct CreationRequest {
+    pub request_id: u64,
+    pub creation: Creation,
+    pub bootstrap_address: Option<SocketAddr>,
+}
+
+impl CreationRequest {
+    fn issue_tokens(&self, context: &Context, binding: &KeyBinding) -> Result<ApiResponse, ApiError> {
+        if binding.creation != self.creation {
+            return Err(ApiError::IdempotencyConflict);
+        }
+        let (room_id, settings) = (binding.room_id, self.creation.settings);
+        let addresses: Vec<_> =
+            binding.client_addresses.iter().copied().take(3).chain(self.bootstrap_address).collect();
+        let tokens = self.creation.seat_groups.iter().map(|&seats| SeatToken {
+            seats,
+            token: context.host.issue_token(room_id, Grant::Player { seats }, &settings, &addresses),
+        });
+        Ok(ApiResponse::Created(CreatedRoom { room_id, settings, tokens: tokens.collect() }))
+    }
+
+    /// Asks the shard's owners one at a time, so that concurrent retries normally meet at one coordinator.
+    fn ask_coordinator(&self, round: &mut Round, context: &mut Context, view: &View) -> Result<(), UnavailableReason> {
+        if round.is_older_than(context, TIMEOUT_US) {
+            return Err(UnavailableReason::Timeout);
+        }
+        if round.is_settled(context, SILENCE_TIMEOUT_US) {
+            let owners = view.get_owners(Shard::from_idempotency_hash(self.creation.idempotency_hash));
+            if owners.len() < 2 {
+                return Err(UnavailableReason::TooFewServers);
+            }
+            let untried = owners.iter().filter(|owner| round.calls.iter().all(|call| call.target.id != owner.id));
+            if let Some(owner) = untried.min_by_key(|owner| context.host.is_suspected(owner.id)) {
+                round.send_request(context, *owner, Request::Coordinate(self.creation.clone()));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Operation for CreationRequest {
+    fn poll(&mut self, round: &mut Round, context: &mut Context, view: &View) -> Option<Outcome> {
+        let answer = round.iter_replies().find_map(|(_, reply)| match reply {
+            Reply::Bound(binding) => Some(self.issue_tokens(context, binding)),
+            Reply::Refused(reason) => Some(Err((*reason).into())),
+            _ => None,
+        });
+        let result = answer.or_else(|| Some(Err(self.ask_coordinator(round, context, view).err()?.into())))?;
+        Some(Outcome::Response { request_id: self.request_id, response: result.unwrap_or_else(ApiResponse::Error) })
+    }
+}

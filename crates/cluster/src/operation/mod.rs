@@ -1,0 +1,132 @@
+//! Multi-step exchanges with other nodes. An operation is a state machine that sends a round of requests and is polled
+//! whenever a reply arrives or a tick passes.
+
+mod coordination;
+mod creation;
+mod publication;
+mod query;
+mod status;
+
+use std::net::SocketAddr;
+
+pub(crate) use coordination::Coordination;
+pub(crate) use creation::{CreationRequest, validate_creation};
+use framelog_protocol::{Member, RoomId};
+pub(crate) use publication::Publication;
+pub(crate) use query::{QueryKind, RoomQuery};
+pub(crate) use status::StatusQuery;
+
+use crate::directory::KeyBinding;
+use crate::message::{CallId, Context, Message, Reply, Request};
+use crate::view::View;
+use crate::{ApiResponse, UnavailableReason};
+
+const RETRANSMIT_INTERVAL_US: u64 = 40_000;
+/// How long a round waits for the remaining nodes once it has enough replies to continue.
+const STRAGGLER_TIMEOUT_US: u64 = 60_000;
+/// How long a node may be silent, despite retransmissions, before an operation turns to another.
+const SILENCE_TIMEOUT_US: u64 = 150_000;
+
+pub(crate) enum Outcome {
+    Response { request_id: u64, response: ApiResponse },
+    Coordinated { idempotency_hash: u128, result: Result<KeyBinding, UnavailableReason> },
+    Located { room_id: RoomId, client_addresses: Vec<SocketAddr> },
+    Published { room_id: RoomId, is_acknowledged: bool },
+}
+
+pub(crate) trait Operation: Send {
+    /// Returns `None` until the operation is finished, which must happen within a bounded time.
+    fn poll(&mut self, round: &mut Round, context: &mut Context, view: &View) -> Option<Outcome>;
+}
+
+struct Call {
+    target: Member,
+    request: Request,
+    reply: Option<Reply>,
+    sent_us: u64,
+    /// The time of the first transmission or of the last [`Reply::InProgress`].
+    heard_us: u64,
+}
+
+/// The requests of an operation's current step, retransmitted until they are answered.
+pub(crate) struct Round {
+    operation_id: u64,
+    /// The call index of `calls[0]`. Replies to earlier rounds have lower indices.
+    first_call_index: u32,
+    calls: Vec<Call>,
+    started_us: u64,
+}
+
+impl Round {
+    pub fn new(operation_id: u64, now_us: u64) -> Self {
+        Self { operation_id, first_call_index: 0, calls: Vec::new(), started_us: now_us }
+    }
+
+    /// Abandons the current calls.
+    fn restart(&mut self, now_us: u64) {
+        self.first_call_index += self.calls.len() as u32;
+        self.calls.clear();
+        self.started_us = now_us;
+    }
+
+    /// Abandons the current calls and sends `request` to each of `targets`.
+    fn broadcast_request(&mut self, context: &mut Context, targets: &[Member], request: Request) {
+        self.restart(context.now_us);
+        for target in targets {
+            self.send_request(context, *target, request.clone());
+        }
+    }
+
+    fn send_request(&mut self, context: &mut Context, target: Member, request: Request) {
+        self.calls.push(Call { target, request, reply: None, sent_us: 0, heard_us: context.now_us });
+        self.transmit_call(context, self.calls.len() - 1);
+    }
+
+    fn transmit_call(&mut self, context: &mut Context, index: usize) {
+        let call_id = CallId { operation_id: self.operation_id, call_index: self.first_call_index + index as u32 };
+        let call = &mut self.calls[index];
+        call.sent_us = context.now_us;
+        context.send_message(call.target.peer_address, Message::Request(call_id, call.request.clone()));
+    }
+
+    pub fn retransmit_requests(&mut self, context: &mut Context) {
+        for index in 0..self.calls.len() {
+            let call = &self.calls[index];
+            // The interval grows with the age of the round, so that an overloaded node is not flooded.
+            let interval_us = RETRANSMIT_INTERVAL_US.max(call.sent_us.saturating_sub(call.heard_us) / 2);
+            if call.reply.is_none() && context.now_us >= call.sent_us + interval_us {
+                self.transmit_call(context, index);
+            }
+        }
+    }
+
+    pub fn handle_reply(&mut self, now_us: u64, call_index: u32, reply: Reply) {
+        let index = call_index.checked_sub(self.first_call_index);
+        match (index.and_then(|index| self.calls.get_mut(index as usize)), reply) {
+            (Some(call), Reply::InProgress) => call.heard_us = now_us,
+            (Some(call), reply) => _ = call.reply.get_or_insert(reply),
+            (None, _) => {}
+        }
+    }
+
+    fn iter_replies(&self) -> impl Iterator<Item = (&Member, &Reply)> {
+        self.calls.iter().filter_map(|call| Some((&call.target, call.reply.as_ref()?)))
+    }
+
+    fn is_complete(&self) -> bool {
+        self.calls.iter().all(|call| call.reply.is_some())
+    }
+
+    fn is_older_than(&self, context: &Context, duration_us: u64) -> bool {
+        context.now_us >= self.started_us + duration_us
+    }
+
+    /// Returns whether every target has answered, is suspected, or has been silent for `timeout_us`.
+    fn is_settled(&self, context: &Context, timeout_us: u64) -> bool {
+        self.calls.iter().all(|call| {
+            call.reply.is_some()
+                || context.now_us >= call.heard_us + timeout_us
+                || context.host.is_suspected(call.target.id)
+        })
+    }
+}

@@ -1,0 +1,199 @@
+//! Requests about an existing room: ask the directory for its holders, then ask the holders.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
+use framelog_protocol::{Grant, Member, MemberId, RoomId};
+
+use super::{Operation, Outcome, Round, SILENCE_TIMEOUT_US, STRAGGLER_TIMEOUT_US};
+use crate::host::list_client_addresses;
+use crate::message::{Context, REPLAY_PIECE_BYTES, Reply, Request};
+use crate::view::{Shard, View};
+use crate::{ApiError, ApiResponse, NodeState, RoomInfo, UnavailableReason};
+
+const TIMEOUT_US: u64 = 3_000_000;
+const RETRY_DELAY_US: u64 = 20_000;
+/// How long a room must be unknown before it is reported as missing. Its publication may be in flight.
+const NOT_FOUND_DELAY_US: u64 = 100_000;
+const READ_TIMEOUT_US: u64 = 1_000_000;
+const REPLAY_CHUNK_BYTES: u64 = 32 * REPLAY_PIECE_BYTES as u64;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum QueryKind {
+    Inspect,
+    End,
+    SpectatorToken {
+        delay_ms: u32,
+        bootstrap_address: Option<SocketAddr>,
+    },
+    Replay {
+        offset: u64,
+    },
+    /// On behalf of a client. The outcome is [`Outcome::Located`].
+    Locate,
+}
+
+enum Step {
+    Wait {
+        until_us: u64,
+    },
+    FindHolders,
+    /// `is_exhaustive`: the directory's answer was complete and all of the holders in it were asked.
+    Describe {
+        is_exhaustive: bool,
+    },
+    ReadReplay {
+        chunk_bytes: u64,
+        total_bytes: u64,
+    },
+}
+
+pub(crate) struct RoomQuery {
+    request_id: u64,
+    room_id: RoomId,
+    kind: QueryKind,
+    started_us: u64,
+    step: Step,
+    /// Holders from which reading the replay failed.
+    failed_holders: Vec<MemberId>,
+}
+
+impl RoomQuery {
+    pub fn new(now_us: u64, request_id: u64, room_id: RoomId, kind: QueryKind) -> Self {
+        let step = Step::Wait { until_us: now_us };
+        Self { request_id, room_id, kind, started_us: now_us, step, failed_holders: Vec::new() }
+    }
+
+    fn respond(&self, result: Result<ApiResponse, ApiError>) -> Option<Outcome> {
+        Some(match self.kind {
+            QueryKind::Locate => Outcome::Located { room_id: self.room_id, client_addresses: Vec::new() },
+            _ => Outcome::Response { request_id: self.request_id, response: result.unwrap_or_else(ApiResponse::Error) },
+        })
+    }
+
+    fn retry_later(&mut self, round: &mut Round, context: &Context) -> Option<Outcome> {
+        round.restart(context.now_us);
+        let elapsed_us = context.now_us.saturating_sub(self.started_us);
+        self.step = Step::Wait { until_us: context.now_us + RETRY_DELAY_US.max(elapsed_us / 4) };
+        None
+    }
+
+    fn poll_holders(&mut self, round: &mut Round, context: &mut Context, view: &View) -> Option<Outcome> {
+        let mut node_ids = BTreeSet::new();
+        let mut complete_reply_count = 0;
+        for (_, reply) in round.iter_replies() {
+            if let Reply::Holders { node_ids: listed, is_complete } = reply {
+                node_ids.extend(listed.iter().copied());
+                complete_reply_count += usize::from(*is_complete);
+            }
+        }
+        let reply_count = round.iter_replies().count();
+        let timeout_us = if reply_count == 0 { READ_TIMEOUT_US } else { STRAGGLER_TIMEOUT_US };
+        if !(reply_count >= 2 && node_ids.len() >= 3 || round.is_settled(context, timeout_us)) {
+            return None;
+        }
+        let entries = node_ids.iter().filter_map(|&node_id| view.get_entry(node_id));
+        let holders: Vec<Member> = entries.filter(|e| e.state != NodeState::Down).map(|entry| entry.member).collect();
+        self.step = Step::Describe { is_exhaustive: complete_reply_count >= 2 && holders.len() == node_ids.len() };
+        let request = Request::DescribeRoom { room_id: self.room_id, should_end: self.kind == QueryKind::End };
+        round.broadcast_request(context, &holders, request);
+        None
+    }
+
+    fn poll_descriptions(&mut self, round: &mut Round, context: &mut Context, is_exhaustive: bool) -> Option<Outcome> {
+        let descriptions = round.iter_replies().filter_map(|(holder, reply)| match reply {
+            Reply::Room { info, replay_size } if !self.failed_holders.contains(&holder.id) => {
+                Some((*holder, info, *replay_size))
+            }
+            _ => None,
+        });
+        let is_leader = |holder: &Member, info: &RoomInfo| info.leader == Some(holder.id);
+        let best = descriptions.max_by_key(|(holder, info, replay_size)| {
+            (info.has_ended(), replay_size.is_some(), is_leader(holder, info), info.frame_count, info.replicas.len())
+        });
+        let Some((holder, info, replay_size)) = best else {
+            let is_unknown = round.iter_replies().all(|(_, reply)| matches!(reply, Reply::UnknownRoom));
+            let is_late_enough = context.now_us >= self.started_us + NOT_FOUND_DELAY_US;
+            if is_exhaustive && round.is_complete() && is_unknown && is_late_enough {
+                return self.respond(Err(ApiError::RoomNotFound));
+            }
+            return round.is_settled(context, READ_TIMEOUT_US).then(|| self.retry_later(round, context)).flatten();
+        };
+        // A follower's state is committed too, but it may lag.
+        if !(info.has_ended() || is_leader(&holder, info) || round.is_settled(context, SILENCE_TIMEOUT_US)) {
+            return None;
+        }
+        let info = info.clone();
+        let client_addresses = list_client_addresses(&info.replicas, info.leader);
+        match (self.kind, replay_size) {
+            (QueryKind::End, _) if !info.has_ended() => self.retry_later(round, context),
+            (QueryKind::Inspect | QueryKind::End, _) => self.respond(Ok(ApiResponse::Room(info))),
+            (QueryKind::Locate, _) => Some(Outcome::Located { room_id: self.room_id, client_addresses }),
+            (QueryKind::SpectatorToken { .. }, _) if info.has_ended() => self.respond(Err(ApiError::InvalidRequest {
+                field: "room_id",
+                message: format!("room_id {} names a room that has ended; download its replay", self.room_id),
+            })),
+            (QueryKind::SpectatorToken { delay_ms, bootstrap_address }, _) => {
+                let addresses: Vec<_> = client_addresses.into_iter().take(3).chain(bootstrap_address).collect();
+                let grant = Grant::Spectator { delay_ms };
+                let token = context.host.issue_token(self.room_id, grant, &info.settings, &addresses);
+                self.respond(Ok(ApiResponse::SpectatorToken(token)))
+            }
+            (QueryKind::Replay { .. }, _) if !info.has_ended() => self.respond(Err(ApiError::RoomNotEnded)),
+            (QueryKind::Replay { .. }, None) => {
+                round.is_settled(context, SILENCE_TIMEOUT_US).then(|| self.retry_later(round, context)).flatten()
+            }
+            (QueryKind::Replay { offset }, Some(total_bytes)) => {
+                let chunk_bytes = total_bytes.saturating_sub(offset).min(REPLAY_CHUNK_BYTES);
+                self.step = Step::ReadReplay { chunk_bytes, total_bytes };
+                round.restart(context.now_us);
+                for offset in (offset..offset + chunk_bytes).step_by(REPLAY_PIECE_BYTES) {
+                    round.send_request(context, holder, Request::ReadReplay { room_id: self.room_id, offset });
+                }
+                None
+            }
+        }
+    }
+
+    fn poll_pieces(
+        &mut self,
+        round: &mut Round,
+        context: &Context,
+        chunk_bytes: u64,
+        total_bytes: u64,
+    ) -> Option<Outcome> {
+        if !round.is_settled(context, READ_TIMEOUT_US) {
+            return None;
+        }
+        let mut bytes = Vec::with_capacity(chunk_bytes as usize);
+        for (_, reply) in round.iter_replies() {
+            if let Reply::ReplayPiece(piece) = reply {
+                bytes.extend_from_slice(piece);
+            }
+        }
+        if bytes.len() as u64 == chunk_bytes {
+            return self.respond(Ok(ApiResponse::ReplayChunk { bytes, total_bytes }));
+        }
+        self.failed_holders.extend(round.calls.first().map(|call| call.target.id));
+        self.retry_later(round, context)
+    }
+}
+
+impl Operation for RoomQuery {
+    fn poll(&mut self, round: &mut Round, context: &mut Context, view: &View) -> Option<Outcome> {
+        match self.step {
+            _ if context.now_us >= self.started_us + TIMEOUT_US => self.respond(Err(UnavailableReason::Timeout.into())),
+            Step::Wait { until_us } => {
+                if context.now_us >= until_us {
+                    let owners = view.get_owners(Shard::from_room_id(self.room_id));
+                    round.broadcast_request(context, &owners, Request::FindHolders(self.room_id));
+                    self.step = Step::FindHolders;
+                }
+                None
+            }
+            Step::FindHolders => self.poll_holders(round, context, view),
+            Step::Describe { is_exhaustive } => self.poll_descriptions(round, context, is_exhaustive),
+            Step::ReadReplay { chunk_bytes, total_bytes } => self.poll_pieces(round, context, chunk_bytes, total_bytes),
+        }
+    }
+}

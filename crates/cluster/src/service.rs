@@ -1,0 +1,191 @@
+//! Answers to other nodes' requests, in the roles of coordinator, directory owner, first leader and holder.
+
+use std::collections::BTreeMap;
+
+use framelog_protocol::{Creation, Member, RoomId};
+use rand::Rng;
+
+use crate::archive::ArchivePart;
+use crate::directory::KeyBinding;
+use crate::message::{Caller, Context, Reply, Request};
+use crate::operation::Coordination;
+use crate::placement::get_room_cost;
+use crate::state::{MAX_OPERATION_COUNT, State};
+use crate::view::Shard;
+use crate::{RoomInfo, UnavailableReason};
+
+/// How long after its start a node may still lack publications for its shards.
+const DIRECTORY_WARMUP_US: u64 = 2_000_000;
+/// How long a first leader maps repeated requests to the same room. It exceeds the life of any coordinator.
+const CREATION_LIFETIME_US: u64 = 5_000_000;
+const MAX_CALLER_COUNT: usize = 64;
+
+struct RecentCreation {
+    room_id: RoomId,
+    expiry_us: u64,
+    /// The room's cost and the waiting callers, until entry 0 is committed.
+    uncommitted: Option<(u32, Vec<Caller>)>,
+}
+
+/// The rooms that the local node has minted in the last seconds, by idempotency hash.
+#[derive(Default)]
+pub(crate) struct RecentCreations {
+    creations: BTreeMap<u128, RecentCreation>,
+    pub uncommitted_cost: u32,
+}
+
+impl RecentCreations {
+    /// Answers the callers that wait for the room of `binding`, if there are any.
+    pub fn complete_creation(&mut self, context: &mut Context, binding: &KeyBinding) {
+        let creation = self.creations.get_mut(&binding.creation.idempotency_hash);
+        let creation = creation.filter(|creation| creation.room_id == binding.room_id);
+        if let Some((cost, callers)) = creation.and_then(|creation| creation.uncommitted.take()) {
+            self.uncommitted_cost -= cost;
+            for caller in callers {
+                context.send_reply(caller, Reply::Bound(binding.clone()));
+            }
+        }
+    }
+
+    pub fn remove_expired(&mut self, now_us: u64) {
+        self.creations.retain(|_, creation| now_us < creation.expiry_us);
+        let costs = self.creations.values().filter_map(|creation| Some(creation.uncommitted.as_ref()?.0));
+        self.uncommitted_cost = costs.sum();
+    }
+}
+
+/// A caller that does not fit gets its answer by retransmitting.
+fn add_caller(callers: &mut Vec<Caller>, caller: Caller) -> Reply {
+    if callers.len() < MAX_CALLER_COUNT && !callers.contains(&caller) {
+        callers.push(caller);
+    }
+    Reply::InProgress
+}
+
+fn is_valid_creation(creation: &Creation) -> bool {
+    creation.settings.validate().is_ok() && creation.has_valid_seat_groups()
+}
+
+impl State {
+    /// Returns the reply, unless it is sent later.
+    pub fn serve_request(
+        &mut self,
+        context: &mut Context,
+        sender: &Member,
+        caller: Caller,
+        request: Request,
+    ) -> Option<Reply> {
+        let now_us = context.now_us;
+        Some(match request {
+            Request::Coordinate(creation) | Request::CreateRoom { creation, .. } if !is_valid_creation(&creation) => {
+                return None;
+            }
+            Request::Coordinate(creation) => return self.coordinate_creation(context, caller, creation),
+            Request::CreateRoom { creation, members } => return self.create_room(context, caller, creation, *members),
+            Request::Prepare { idempotency_hash, ballot, cost } => {
+                match self.directory.promise_ballot(now_us, idempotency_hash, ballot) {
+                    Ok(accepted) => {
+                        let salt = self.rng.next_u64();
+                        let placement = self.create_planner(context.host).suggest_placement(cost, salt);
+                        Reply::Promised { accepted, placement: placement.map(Box::new) }
+                    }
+                    Err(promised) => Reply::Preempted(promised),
+                }
+            }
+            Request::Accept { ballot, binding } => {
+                self.directory.accept_binding(now_us, ballot, binding).map_or_else(Reply::Preempted, |()| Reply::Done)
+            }
+            Request::Publish { room_id, lifetime_s, binding } => {
+                self.directory.publish_holder(now_us, room_id, sender.id.node_id, lifetime_s);
+                if let Some(binding) = binding {
+                    self.directory.publish_binding(now_us, binding);
+                }
+                Reply::Done
+            }
+            Request::FindHolders(room_id) => Reply::Holders {
+                node_ids: self.directory.find_holders(room_id),
+                is_complete: now_us >= self.started_us + DIRECTORY_WARMUP_US,
+            },
+            Request::DescribeRoom { room_id, should_end } => {
+                return self.describe_room(context, caller, room_id, should_end);
+            }
+            Request::ReadReplay { room_id, offset } => {
+                return self.archive.read_part(caller, room_id, ArchivePart::Replay { offset });
+            }
+            Request::GetLoad => Reply::Load(self.get_load(context.host)),
+        })
+    }
+
+    fn coordinate_creation(&mut self, context: &mut Context, caller: Caller, creation: Creation) -> Option<Reply> {
+        if let Some(callers) = self.coordination_callers.get_mut(&creation.idempotency_hash) {
+            return Some(add_caller(callers, caller));
+        }
+        if self.operations.len() >= MAX_OPERATION_COUNT {
+            return Some(Reply::Refused(UnavailableReason::TooManyRequests));
+        }
+        self.coordination_callers.insert(creation.idempotency_hash, vec![caller]);
+        let coordination = Coordination::new(context.now_us, creation, self.rng.next_u64());
+        self.start_operation(context, coordination);
+        None
+    }
+
+    fn create_room(
+        &mut self,
+        context: &mut Context,
+        caller: Caller,
+        creation: Creation,
+        members: [Member; 3],
+    ) -> Option<Reply> {
+        if let Some(recent) = self.recent_creations.creations.get_mut(&creation.idempotency_hash) {
+            return Some(match (&mut recent.uncommitted, self.holdings.get_binding(recent.room_id)) {
+                (Some((_, callers)), _) => add_caller(callers, caller),
+                (None, Some(binding)) => Reply::Bound(binding.clone()),
+                (None, None) => Reply::Refused(UnavailableReason::Timeout),
+            });
+        }
+        if members[0].id != self.local.id {
+            // The placement names an earlier run of this node.
+            return Some(Reply::Refused(UnavailableReason::Timeout));
+        }
+        let cost = get_room_cost(&creation.settings);
+        if !self.get_load(context.host).can_lead(cost, self.membership.get_view()) {
+            let reason = if self.is_draining() { UnavailableReason::Timeout } else { UnavailableReason::AtCapacity };
+            return Some(Reply::Refused(reason));
+        }
+        let room_id = Shard::from_idempotency_hash(creation.idempotency_hash).mint_room_id(self.rng.next_u64());
+        let expiry_us = context.now_us + CREATION_LIFETIME_US;
+        let recent = RecentCreation { room_id, expiry_us, uncommitted: Some((cost, vec![caller])) };
+        self.recent_creations.creations.insert(creation.idempotency_hash, recent);
+        self.recent_creations.uncommitted_cost += cost;
+        self.created_room_total += 1;
+        context.host.create_room(room_id, members, &creation);
+        None
+    }
+
+    fn describe_room(
+        &mut self,
+        context: &mut Context,
+        caller: Caller,
+        room_id: RoomId,
+        should_end: bool,
+    ) -> Option<Reply> {
+        if self.changed_rooms.remove(&room_id) {
+            self.synchronize_room(context, room_id);
+        }
+        // After a restart, the WAL may hold an earlier state of a room than the archive does.
+        let room = context.host.get_room(room_id);
+        let room = room.filter(|room| room.history.has_ended() || !self.archive.contains_room(room_id));
+        let Some(mut info) = room.map(|room| RoomInfo::new(room_id, room)) else {
+            return self.archive.read_part(caller, room_id, ArchivePart::Header);
+        };
+        if should_end && !info.has_ended() && info.leader == Some(self.local.id) {
+            context.host.end_room(room_id);
+        }
+        let replay_size = self.archive.get_replay_size(room_id);
+        if replay_size.is_none() && self.archive.contains_room(room_id) {
+            return self.archive.read_part(caller, room_id, ArchivePart::Header);
+        }
+        info.replicas.truncate(crate::directory::MAX_HOLDER_COUNT);
+        Some(Reply::Room { info: Box::new(info), replay_size })
+    }
+}

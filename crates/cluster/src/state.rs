@@ -1,0 +1,252 @@
+//! The state of one node's control plane: dispatch of messages, timers, operations and changes of local rooms.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::SocketAddr;
+
+use framelog_protocol::{Member, RoomId};
+use rand::rngs::StdRng;
+use rand::{Rng, RngExt, SeedableRng};
+use rustc_hash::FxHashMap;
+
+use crate::archive::Archive;
+use crate::copysets::Copysets;
+use crate::directory::Directory;
+use crate::holdings::{DueWork, Holdings};
+use crate::membership::Membership;
+use crate::message::{Caller, Context, Message, Reply};
+use crate::operation::{Operation, Outcome, Publication, QueryKind, RoomQuery, Round};
+use crate::placement::Planner;
+use crate::service::RecentCreations;
+use crate::{ApiResponse, ClusterConfig, Host, NodeLoad, RoomInfo};
+
+const MAINTENANCE_INTERVAL_US: u64 = 50_000;
+/// The timer resolution while operations or publications are pending.
+const TICK_INTERVAL_US: u64 = 10_000;
+/// How many renewals, hand-overs and expiries of directory records one tick may start.
+const PUBLICATION_BATCH_SIZE: usize = 16;
+/// Renewals wait while this many operations are pending, which leaves the rest to requests.
+const BACKGROUND_OPERATION_LIMIT: usize = 256;
+pub(crate) const MAX_OPERATION_COUNT: usize = 4096;
+const MIN_RETENTION_S: u32 = 60;
+
+pub(crate) struct State {
+    pub config: ClusterConfig,
+    pub local: Member,
+    pub started_us: u64,
+    /// The time of the latest call that was given one.
+    pub now_us: u64,
+    pub rng: StdRng,
+    pub membership: Membership,
+    pub copysets: Copysets,
+    pub directory: Directory,
+    pub holdings: Holdings,
+    pub archive: Archive,
+    pub recent_creations: RecentCreations,
+    pub operations: BTreeMap<u64, (Round, Box<dyn Operation>)>,
+    next_operation_id: u64,
+    /// The callers that wait for the local coordinator of each idempotency hash.
+    pub coordination_callers: FxHashMap<u128, Vec<Caller>>,
+    pub changed_rooms: BTreeSet<RoomId>,
+    /// The rooms being located for clients, and those among them whose query has not started.
+    pub locating_rooms: BTreeSet<RoomId>,
+    pub unstarted_locations: Vec<RoomId>,
+    pub room_locations: VecDeque<(RoomId, Vec<SocketAddr>)>,
+    pub api_responses: VecDeque<(u64, ApiResponse)>,
+    pub created_room_total: u64,
+    pub refused_room_total: u64,
+    next_maintenance_us: u64,
+    next_tick_us: u64,
+}
+
+impl State {
+    pub fn new(mut config: ClusterConfig, local: Member, random_seed: [u8; 32], now_us: u64) -> Self {
+        let mut rng = StdRng::from_seed(random_seed);
+        Self {
+            membership: Membership::new(local, std::mem::take(&mut config.seed_addresses), rng.next_u64()),
+            // Random, so that a late reply to an earlier run matches no operation.
+            next_operation_id: rng.random_range(0..1 << 48),
+            config,
+            local,
+            started_us: now_us,
+            now_us,
+            rng,
+            copysets: Copysets::default(),
+            directory: Directory::default(),
+            holdings: Holdings::default(),
+            archive: Archive::default(),
+            recent_creations: RecentCreations::default(),
+            operations: BTreeMap::new(),
+            coordination_callers: FxHashMap::default(),
+            changed_rooms: BTreeSet::new(),
+            locating_rooms: BTreeSet::new(),
+            unstarted_locations: Vec::new(),
+            room_locations: VecDeque::new(),
+            api_responses: VecDeque::new(),
+            created_room_total: 0,
+            refused_room_total: 0,
+            next_maintenance_us: now_us,
+            next_tick_us: now_us,
+        }
+    }
+
+    pub fn get_retention_us(&self) -> u64 {
+        u64::from(self.config.replay_retention_s.max(MIN_RETENTION_S)) * 1_000_000
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.membership.get_view().is_departed(self.local.id)
+    }
+
+    pub fn get_load(&self, host: &dyn Host) -> NodeLoad {
+        NodeLoad {
+            led_cost: self.holdings.load.led_cost + self.recent_creations.uncommitted_cost,
+            room_capacity: self.config.room_capacity,
+            is_accepting_rooms: !self.is_draining() && host.can_accept_rooms(),
+            ..self.holdings.load
+        }
+    }
+
+    pub fn create_planner<'a>(&'a mut self, host: &'a dyn Host) -> Planner<'a> {
+        let local_load = self.get_load(host);
+        let view = self.membership.get_view();
+        Planner { now_us: self.now_us, local: self.local, local_load, view, copysets: &mut self.copysets, host }
+    }
+
+    pub fn handle_message(&mut self, context: &mut Context, sender: &Member, message: Message) {
+        match message {
+            Message::Membership(message) => self.membership.handle_message(context, sender, message),
+            Message::Copyset(_) if self.is_draining() => {}
+            Message::Copyset(message) => {
+                let load = self.get_load(context.host);
+                self.copysets.handle_message(context, sender, message, load);
+            }
+            Message::Request(call_id, request) => {
+                let caller = Caller { peer_address: sender.peer_address, call_id };
+                if let Some(reply) = self.serve_request(context, sender, caller, request) {
+                    context.send_reply(caller, reply);
+                }
+            }
+            Message::Reply(call_id, reply) => {
+                if let Some((round, _)) = self.operations.get_mut(&call_id.operation_id) {
+                    round.handle_reply(context.now_us, call_id.call_index, reply);
+                    self.poll_operation(context, call_id.operation_id);
+                }
+            }
+        }
+    }
+
+    pub fn start_operation(&mut self, context: &mut Context, operation: impl Operation + 'static) {
+        self.next_operation_id += 1;
+        let operation_id = self.next_operation_id;
+        self.operations.insert(operation_id, (Round::new(operation_id, context.now_us), Box::new(operation)));
+        self.next_tick_us = self.next_tick_us.min(context.now_us + TICK_INTERVAL_US);
+        self.poll_operation(context, operation_id);
+    }
+
+    fn poll_operation(&mut self, context: &mut Context, operation_id: u64) {
+        let Some((round, operation)) = self.operations.get_mut(&operation_id) else { return };
+        let Some(outcome) = operation.poll(round, context, self.membership.get_view()) else { return };
+        self.operations.remove(&operation_id);
+        match outcome {
+            Outcome::Response { request_id, response } => self.api_responses.push_back((request_id, response)),
+            Outcome::Coordinated { idempotency_hash, result } => {
+                self.refused_room_total += u64::from(result.is_err());
+                let reply = result.map_or_else(Reply::Refused, Reply::Bound);
+                for caller in self.coordination_callers.remove(&idempotency_hash).unwrap_or_default() {
+                    context.send_reply(caller, reply.clone());
+                }
+            }
+            Outcome::Located { room_id, client_addresses } => {
+                self.locating_rooms.remove(&room_id);
+                if !client_addresses.is_empty() {
+                    self.room_locations.push_back((room_id, client_addresses));
+                }
+            }
+            Outcome::Published { is_acknowledged: true, .. } => {}
+            Outcome::Published { room_id, .. } => self.holdings.retry_publication(context.now_us, room_id),
+        }
+    }
+
+    pub fn get_next_deadline_us(&self) -> u64 {
+        let has_work = !self.changed_rooms.is_empty() || !self.unstarted_locations.is_empty();
+        if has_work || self.archive.has_replies() { self.now_us } else { self.next_tick_us }
+    }
+
+    pub fn advance(&mut self, context: &mut Context) {
+        let now_us = context.now_us;
+        while let Some(room_id) = self.changed_rooms.pop_first() {
+            self.synchronize_room(context, room_id);
+        }
+        while let Some(room_id) = self.unstarted_locations.pop() {
+            self.start_operation(context, RoomQuery::new(now_us, 0, room_id, QueryKind::Locate));
+        }
+        while let Some((caller, reply)) = self.archive.poll_reply() {
+            context.send_reply(caller, reply);
+        }
+        if now_us < self.next_tick_us {
+            return;
+        }
+        if now_us >= self.next_maintenance_us {
+            self.next_maintenance_us = now_us + MAINTENANCE_INTERVAL_US;
+            self.membership.advance(context);
+            let load = self.get_load(context.host);
+            self.copysets.advance(context, self.membership.get_view(), &mut self.rng, load);
+            self.directory.remove_expired(now_us);
+            self.recent_creations.remove_expired(now_us);
+        }
+        for operation_id in self.operations.keys().copied().collect::<Vec<_>>() {
+            self.poll_operation(context, operation_id);
+            if let Some((round, _)) = self.operations.get_mut(&operation_id) {
+                round.retransmit_requests(context);
+            }
+        }
+        self.maintain_holdings(context);
+        let is_idle = self.operations.is_empty() && !self.holdings.has_backlog(now_us);
+        self.next_tick_us = if is_idle { self.next_maintenance_us } else { now_us + TICK_INTERVAL_US };
+    }
+
+    fn maintain_holdings(&mut self, context: &mut Context) {
+        self.holdings.scan_owners(context.now_us, self.membership.get_view());
+        for _ in 0..PUBLICATION_BATCH_SIZE.min(BACKGROUND_OPERATION_LIMIT.saturating_sub(self.operations.len())) {
+            match self.holdings.get_due_work(context.now_us) {
+                Some(DueWork::Publish(room_id)) => self.publish_room(context, room_id),
+                Some(DueWork::Expire(room_id)) => {
+                    self.holdings.remove_room(room_id);
+                    self.archive.remove_room(room_id);
+                }
+                None => break,
+            }
+        }
+    }
+
+    fn publish_room(&mut self, context: &mut Context, room_id: RoomId) {
+        let (owners, request) = self.holdings.prepare_publication(context.now_us, self.membership.get_view(), room_id);
+        self.start_operation(context, Publication::new(room_id, owners, request));
+    }
+
+    /// Brings the load, the archive and the directory up to date with a local replica.
+    pub fn synchronize_room(&mut self, context: &mut Context, room_id: RoomId) {
+        let needs_publication = match context.host.get_room(room_id) {
+            _ if self.holdings.has_ended(room_id) => false,
+            Some(room) if room.history.has_ended() => {
+                if let Some(replay) = context.host.encode_replay(room_id) {
+                    self.archive.insert_room(RoomInfo::new(room_id, room), &replay);
+                }
+                self.holdings.insert_ended_room(room_id, context.now_us + self.get_retention_us());
+                true
+            }
+            Some(room) => self.holdings.update_live_room(room_id, &room, self.local.id),
+            None => {
+                let was_held = self.holdings.get_binding(room_id).is_some();
+                self.holdings.remove_room(room_id);
+                was_held
+            }
+        };
+        if needs_publication {
+            self.publish_room(context, room_id);
+        }
+        if let Some(binding) = self.holdings.get_binding(room_id) {
+            self.recent_creations.complete_creation(context, binding);
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! A snapshot of the membership, indexed for placement and rendezvous hashing.
+
+use std::collections::BTreeMap;
+
+use arrayvec::ArrayVec;
+use framelog_protocol::{Member, MemberId, NodeId, RoomId, ServerId, Zone};
+
+use crate::NodeState;
+
+/// The nodes that hold one directory shard, in order of preference.
+pub(crate) type Owners = ArrayVec<Member, 3>;
+
+/// A part of the directory: the top 16 bits of a room id, which equal those of its idempotency hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Shard(u16);
+
+impl Shard {
+    pub fn from_room_id(room_id: RoomId) -> Self {
+        Self((room_id.0 >> 48) as u16)
+    }
+
+    pub fn from_idempotency_hash(idempotency_hash: u128) -> Self {
+        Self((idempotency_hash >> 112) as u16)
+    }
+
+    pub fn mint_room_id(self, random_bits: u64) -> RoomId {
+        RoomId(u64::from(self.0) << 48 | random_bits >> 16)
+    }
+}
+
+/// The SplitMix64 finalizer.
+pub(crate) fn mix_bits(value: u64) -> u64 {
+    let value = (value ^ value >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let value = (value ^ value >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    value ^ value >> 31
+}
+
+pub(crate) fn hash_node_id(node_id: NodeId) -> u64 {
+    mix_bits((u64::from(node_id.server_id.0) << 16 | u64::from(node_id.thread_index)) + 1)
+}
+
+pub(crate) fn hash_member_id(member_id: MemberId) -> u64 {
+    mix_bits(hash_node_id(member_id.node_id) ^ member_id.boot_id.0)
+}
+
+/// Returns a hash that does not depend on the order of `members`.
+pub(crate) fn hash_members(members: &[Member]) -> u64 {
+    members.iter().fold(0, |sum, member| sum.wrapping_add(hash_member_id(member.id)))
+}
+
+pub(crate) fn count_zones<'a>(members: impl IntoIterator<Item = &'a Member> + Clone) -> usize {
+    let zones = || members.clone().into_iter().map(|member| &member.zone);
+    zones().enumerate().filter(|(index, zone)| !zones().take(*index).any(|earlier| earlier == *zone)).count()
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct ViewEntry {
+    pub member: Member,
+    pub state: NodeState,
+    /// Down without having drained, so its rooms burden the others.
+    pub has_failed: bool,
+}
+
+/// An alive node, in the compact form that rendezvous hashing scans.
+struct Candidate {
+    node_hash: u64,
+    server_id: ServerId,
+    zone_index: u32,
+    entry_index: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct View {
+    /// Ordered by node id.
+    entries: Vec<ViewEntry>,
+    candidates: Vec<Candidate>,
+    pub alive_zone_count: usize,
+    pub alive_server_count: usize,
+    pub known_server_count: usize,
+    /// The share of its capacity up to which a node takes new rooms.
+    pub admission_share: f32,
+    /// Changes when the set of alive members does.
+    pub fingerprint: u64,
+}
+
+impl View {
+    pub fn new(mut entries: Vec<ViewEntry>) -> Self {
+        entries.sort_unstable_by_key(|entry| entry.member.id.node_id);
+        let mut zone_indices = BTreeMap::<Zone, u32>::new();
+        let mut view = Self::default();
+        for (entry_index, entry) in entries.iter().enumerate().filter(|(_, entry)| entry.state == NodeState::Alive) {
+            let node_id = entry.member.id.node_id;
+            let next_zone_index = zone_indices.len() as u32;
+            view.candidates.push(Candidate {
+                node_hash: hash_node_id(node_id),
+                server_id: node_id.server_id,
+                zone_index: *zone_indices.entry(entry.member.zone).or_insert(next_zone_index),
+                entry_index: entry_index as u32,
+            });
+            view.fingerprint = view.fingerprint.wrapping_add(hash_member_id(entry.member.id));
+        }
+        view.alive_zone_count = zone_indices.len();
+        view.alive_server_count = view.candidates.chunk_by(|left, right| left.server_id == right.server_id).count();
+        view.known_server_count = entries.chunk_by(is_same_server).count();
+        view.admission_share = compute_admission_share(&entries, view.candidates.len());
+        view.entries = entries;
+        view
+    }
+
+    pub fn get_entries(&self) -> &[ViewEntry] {
+        &self.entries
+    }
+
+    pub fn get_entry(&self, node_id: NodeId) -> Option<&ViewEntry> {
+        let index = self.entries.binary_search_by_key(&node_id, |entry| entry.member.id.node_id).ok()?;
+        Some(&self.entries[index])
+    }
+
+    /// Returns the nodes that are neither down nor draining.
+    pub fn iter_alive(&self) -> impl ExactSizeIterator<Item = &Member> {
+        self.candidates.iter().map(|candidate| &self.entries[candidate.entry_index as usize].member)
+    }
+
+    /// Returns whether `member_id` is known to be down, draining or replaced by another run of its node.
+    pub fn is_departed(&self, member_id: MemberId) -> bool {
+        let entry = self.get_entry(member_id.node_id);
+        entry.is_some_and(|entry| entry.state != NodeState::Alive || entry.member.id != member_id)
+    }
+
+    /// Returns up to three alive nodes by rendezvous hash, on different servers and in as many zones as possible.
+    pub fn get_owners(&self, shard: Shard) -> Owners {
+        let shard_hash = mix_bits(u64::from(shard.0) | 1 << 63);
+        let mut chosen = ArrayVec::<&Candidate, 3>::new();
+        while !chosen.is_full() {
+            let best = self
+                .candidates
+                .iter()
+                .filter(|candidate| chosen.iter().all(|owner| owner.server_id != candidate.server_id))
+                .max_by_key(|candidate| {
+                    let is_new_zone = chosen.iter().all(|owner| owner.zone_index != candidate.zone_index);
+                    u64::from(is_new_zone) << 63 | mix_bits(candidate.node_hash ^ shard_hash) >> 1
+                });
+            let Some(best) = best else { break };
+            chosen.push(best);
+        }
+        chosen.iter().map(|owner| self.entries[owner.entry_index as usize].member).collect()
+    }
+}
+
+fn is_same_server(left: &ViewEntry, right: &ViewEntry) -> bool {
+    left.member.id.node_id.server_id == right.member.id.node_id.server_id
+}
+
+/// Reserves the capacity of the largest zone, or of the largest server with fewer than three zones, and releases that
+/// reserve as nodes fail.
+fn compute_admission_share(entries: &[ViewEntry], alive_count: usize) -> f32 {
+    let is_counted = |entry: &&ViewEntry| entry.state != NodeState::Down || entry.has_failed;
+    let mut zone_sizes = BTreeMap::<Zone, usize>::new();
+    for entry in entries.iter().filter(is_counted) {
+        *zone_sizes.entry(entry.member.zone).or_default() += 1;
+    }
+    let total_count = zone_sizes.values().sum::<usize>().max(1) as f32;
+    let largest_domain_size = match zone_sizes.len() {
+        3.. => zone_sizes.into_values().max(),
+        _ => entries.chunk_by(is_same_server).map(|server| server.iter().filter(is_counted).count()).max(),
+    };
+    let share = (1.0 - largest_domain_size.unwrap_or(0) as f32 / total_count).clamp(0.5, 0.9);
+    (share * total_count / alive_count.max(1) as f32).min(1.0)
+}
