@@ -7,6 +7,7 @@ mod failure_detector;
 mod health;
 mod metrics;
 mod node;
+mod pacing;
 mod peer_message;
 mod peer_transport;
 mod room_table;
@@ -15,3 +16,4 @@ mod wal_batches;
 
 pub use metrics::{NodeCounters, NodeMetrics};
 pub use node::{Node, NodeConfig};
+pub use pacing::Pacing;

@@ -178,6 +178,10 @@ impl App {
     }
 
     #[inline]
+    pub fn get_session(&self) -> &Session {
+        &self.session
+    }
+
     pub fn get_next_deadline_us(&self) -> u64 {
         self.session.get_next_deadline_us()
     }

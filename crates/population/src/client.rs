@@ -239,6 +239,10 @@ impl Client {
         context.datagrams.clear();
     }
 
+    pub fn get_session(&self) -> Option<&framelog_client::Session> {
+        self.app.as_ref().map(App::get_session)
+    }
+
     pub fn retire_sockets(&mut self, network: &mut Network, io: &mut impl PopulationIo) {
         self.retire_old_path(network, io);
         network.retire_socket(self.socket_id, io);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use framelog_client::{DatagramQueue, SessionConfig};
+use framelog_client::{DatagramQueue, Session, SessionConfig};
 use framelog_cluster::{ApiRequest, ApiResponse};
 use framelog_protocol::Token;
 use framelog_record::{ClientInfo, Recorder, RefusalReason, Role, RoomInfo, ShardRecord};
@@ -157,6 +157,20 @@ impl Population {
             live_room_count: self.rooms.len() as u64,
             client_count: self.clients.len() as u64,
             ..self.context.progress
+        }
+    }
+
+    /// Iterates over the sessions of the running apps.
+    pub fn get_sessions(&self) -> impl Iterator<Item = &Session> {
+        self.clients.iter().filter_map(|(_, client)| client.get_session())
+    }
+
+    /// Stops the arrivals, and ends every match through the API as soon as its room exists.
+    pub fn end_matches(&mut self, now_us: u64) {
+        self.pending_arrivals.clear();
+        for room_index in Vec::from_iter(self.rooms.iter().map(|(room_index, _)| room_index)) {
+            self.rooms[room_index].forced_end_us = now_us;
+            self.schedule_room_wake(room_index as u32, now_us);
         }
     }
 

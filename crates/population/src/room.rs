@@ -48,7 +48,7 @@ pub(crate) struct Room {
     /// Pairs of time and index in `plan.clients`, the earliest last.
     pending_joins: Vec<(u64, usize)>,
     /// When the match is ended through the API if it is still running.
-    forced_end_us: u64,
+    pub forced_end_us: u64,
 }
 
 impl Room {

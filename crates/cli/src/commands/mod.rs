@@ -2,6 +2,7 @@
 
 mod check;
 mod run;
+mod simulate;
 
 use std::process::ExitCode;
 
@@ -9,6 +10,8 @@ use std::process::ExitCode;
 pub enum Command {
     /// Run a scenario on real server processes and check every frame.
     Run(run::Arguments),
+    /// Run a scenario, or random clusters and faults, deterministically on virtual time.
+    Simulate(simulate::Arguments),
     /// Check a record that a run saved, or export it for other checkers.
     Check(check::Arguments),
 }
@@ -16,6 +19,7 @@ pub enum Command {
 pub fn execute_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Run(arguments) => run::execute_command(arguments),
+        Command::Simulate(arguments) => simulate::execute_command(arguments),
         Command::Check(arguments) => check::execute_command(arguments),
     }
 }

@@ -154,6 +154,11 @@ impl Session {
         &self.settings
     }
 
+    /// Returns the received part of the room's log, once its first entry has arrived.
+    pub fn get_history(&self) -> Option<&History> {
+        self.log.get_history()
+    }
+
     pub fn get_config(&self) -> &SessionConfig {
         &self.config
     }

@@ -1,0 +1,261 @@
+//! White-box safety checks on every replica after every turn of its node.
+//!
+//! Durability is judged from the simulated disk and not from what a node believes: the entries that a node has when it
+//! hands over a batch become durable when that batch's sync completes.
+
+use std::collections::BTreeMap;
+
+use framelog_node::Node;
+use framelog_population::Population;
+use framelog_protocol::{History, MemberId, NodeId, RoomId};
+use framelog_replication::{Ballot, RecoveryRule, Replica};
+use rustc_hash::FxHashMap;
+
+use crate::coverage::Coverage;
+use crate::trace::format_trace_context;
+
+/// The most servers that a run with invariants may have: one bit each.
+pub(crate) const MAX_CHECKED_SERVER_COUNT: usize = u64::BITS as usize;
+
+/// A state change at which a fault is most likely to find a bug.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Transition {
+    pub room_id: RoomId,
+    pub server: usize,
+}
+
+/// The parts of a replica's state whose changes are transitions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct ReplicaPhase {
+    ballot: Ballot,
+    is_leader: bool,
+    has_learner: bool,
+    is_changing_membership: bool,
+    is_awaiting_witnesses: bool,
+    has_ended: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct ObservedReplica {
+    member_id: MemberId,
+    phase: ReplicaPhase,
+    /// The commit length and its chain hash at the last check.
+    commit: (u32, u64),
+    log_length: u32,
+}
+
+/// All that is known of one room.
+#[derive(Debug, Default)]
+pub(crate) struct ObservedRoom {
+    /// For each epoch, the chain hash at each committed length from 1 on.
+    committed_hashes: BTreeMap<u64, Vec<u64>>,
+    /// For each chain hash, the servers that have ever had that prefix on disk.
+    durable_servers: FxHashMap<u64, u64>,
+    leaders: BTreeMap<Ballot, MemberId>,
+    /// A recovery by witnesses from an old disk may drop entries that were committed and reached no player.
+    may_have_lost_entries: bool,
+    replicas: Vec<ObservedReplica>,
+    /// The servers of the members that the newest leader last named.
+    pub servers: Vec<usize>,
+    pub frame_count: u32,
+    /// When the committed frame count last rose.
+    pub last_frame_us: u64,
+    pub has_ended: bool,
+}
+
+impl ObservedRoom {
+    /// Returns the chain hashes of the committed entries in the newest epoch.
+    pub fn get_committed_hashes(&self) -> &[u64] {
+        self.committed_hashes.values().next_back().map_or(&[], Vec::as_slice)
+    }
+
+    pub fn is_durable_on(&self, chain_hash: u64, server: usize) -> bool {
+        self.durable_servers.get(&chain_hash).is_some_and(|servers| servers >> server & 1 == 1)
+    }
+
+    /// Checks the entries that `replica` has committed beyond `checked_length`.
+    fn check_commit(&mut self, replica: &Replica, checked_length: u32) -> Result<(), String> {
+        let (epoch, log) = (replica.get_committed_epoch(), replica.get_log());
+        let known_length = self.committed_hashes.entry(epoch).or_default().len() as u32;
+        // Chain hashes are equal only if the prefixes are, so the last of the known entries stands for all of them.
+        let commit_length = replica.get_commit_length();
+        for length in known_length.min(commit_length).max(1)..=commit_length {
+            let hash = log.get_hash(length).ok_or_else(|| format!("commit length {commit_length} exceeds the log"))?;
+            for (other_epoch, hashes) in &self.committed_hashes {
+                let is_excused = *other_epoch != epoch && self.may_have_lost_entries;
+                if hashes.get(length as usize - 1).is_some_and(|other_hash| *other_hash != hash) && !is_excused {
+                    return Err(format!(
+                        "the prefix of length {length} committed in epoch {epoch:#x} differs from the one committed \
+                         in epoch {other_epoch:#x}; the previous commit length was {checked_length}"
+                    ));
+                }
+            }
+            if length > known_length {
+                let server_count = self.durable_servers.get(&hash).map_or(0, |servers| servers.count_ones());
+                if server_count < 2 {
+                    return Err(format!("length {length} is committed, but durable on {server_count} servers"));
+                }
+                self.committed_hashes.entry(epoch).or_default().push(hash);
+            }
+        }
+        Ok(())
+    }
+
+    fn check_leader(&mut self, member_id: MemberId, replica: &Replica) -> Result<(), String> {
+        let ballot = replica.get_ballot();
+        let first_leader = *self.leaders.entry(ballot).or_insert(member_id);
+        if first_leader != member_id {
+            return Err(format!("a second leader in {ballot:?}; the first was node {}", first_leader.node_id));
+        }
+        if self.leaders.keys().next_back() == Some(&ballot) {
+            self.servers = replica.get_members().map(|member| member.id.node_id.server_id.0 as usize).collect();
+        }
+        Ok(())
+    }
+
+    fn record_progress(&mut self, now_us: u64, history: &History) {
+        if history.get_frame_count() > self.frame_count {
+            (self.frame_count, self.last_frame_us) = (history.get_frame_count(), now_us);
+        }
+        self.has_ended |= history.has_ended();
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Invariants {
+    pub rooms: BTreeMap<RoomId, ObservedRoom>,
+    /// For each node, its current boot and the chain hashes that its pending sync makes durable.
+    nodes: FxHashMap<NodeId, (MemberId, Vec<(RoomId, u64)>)>,
+    /// Set once any disk has lost synchronized data.
+    pub has_damaged_disk: bool,
+    /// Collected only if it is `Some`.
+    pub transitions: Option<Vec<Transition>>,
+    pub coverage: Coverage,
+    /// The first violation. Later ones are mostly its consequences.
+    pub violation: Option<String>,
+}
+
+impl Invariants {
+    /// Checks all replicas of `node` after a turn, in which it may have handed a batch to its disk.
+    pub fn check_node(&mut self, now_us: u64, member_id: MemberId, node: &Node, has_written_batch: bool) {
+        if self.nodes.get(&member_id.node_id).is_none_or(|(known_id, _)| *known_id != member_id) {
+            // Opening a WAL makes all that it restores durable.
+            self.nodes.insert(member_id.node_id, (member_id, Vec::new()));
+            self.record_write(member_id, node);
+            self.record_sync(member_id);
+        }
+        if has_written_batch {
+            self.record_write(member_id, node);
+        }
+        for (room_id, room) in node.get_rooms() {
+            if let Err(message) = self.check_replica(now_us, member_id, room_id, room.get_replica(), room.get_history())
+            {
+                self.report_violation(room_id, &message);
+            }
+        }
+    }
+
+    /// Checks that the history that each client holds is committed, and therefore durable on a majority.
+    pub fn check_clients(&mut self, population: &Population) {
+        for session in population.get_sessions() {
+            if let Some(history) = session.get_history() {
+                self.check_client(session.get_room_id(), history.get_length(), history.get_hash());
+            }
+        }
+    }
+
+    fn check_client(&mut self, room_id: RoomId, length: u32, chain_hash: u64) {
+        let Some(last_index) = (length as usize).checked_sub(1) else { return };
+        let committed_hashes = self.rooms.get(&room_id).map_or(&[][..], ObservedRoom::get_committed_hashes);
+        if committed_hashes.get(last_index) != Some(&chain_hash) {
+            let committed_length = committed_hashes.len();
+            let message = format!("a client's {length} entries are no prefix of the {committed_length} committed ones");
+            self.report_violation(room_id, &message);
+        }
+    }
+
+    /// Notes that the pending sync of `member_id` has completed.
+    pub fn record_sync(&mut self, member_id: MemberId) {
+        let (_, pending_hashes) = self.nodes.get_mut(&member_id.node_id).expect("a turn precedes every sync");
+        for (room_id, hash) in pending_hashes.drain(..) {
+            let servers = self.rooms.entry(room_id).or_default().durable_servers.entry(hash).or_default();
+            *servers |= 1 << member_id.node_id.server_id.0;
+        }
+    }
+
+    fn record_write(&mut self, member_id: MemberId, node: &Node) {
+        let server = member_id.node_id.server_id.0 as usize;
+        let (_, pending_hashes) = self.nodes.get_mut(&member_id.node_id).expect("the node is registered");
+        for (room_id, room) in node.get_rooms() {
+            let (observed, log) = (self.rooms.entry(room_id).or_default(), room.get_replica().get_log());
+            let hashes = (1..=log.get_length()).rev().filter_map(|length| log.get_hash(length));
+            pending_hashes
+                .extend(hashes.take_while(|hash| !observed.is_durable_on(*hash, server)).map(|hash| (room_id, hash)));
+        }
+    }
+
+    fn check_replica(
+        &mut self,
+        now_us: u64,
+        member_id: MemberId,
+        room_id: RoomId,
+        replica: &Replica,
+        history: Option<&History>,
+    ) -> Result<(), String> {
+        let room = self.rooms.entry(room_id).or_default();
+        let (commit_length, log) = (replica.get_commit_length(), replica.get_log());
+        let current = ObservedReplica {
+            member_id,
+            phase: ReplicaPhase {
+                ballot: replica.get_ballot(),
+                is_leader: replica.is_leader(),
+                has_learner: replica.get_replacement().is_some(),
+                is_changing_membership: replica.is_leader() && replica.is_changing_membership(),
+                is_awaiting_witnesses: replica.get_witness_request().is_some(),
+                has_ended: history.is_some_and(History::has_ended),
+            },
+            commit: (commit_length, log.get_hash(commit_length).unwrap_or(0)),
+            log_length: log.get_length(),
+        };
+        let previous = match room.replicas.iter_mut().find(|observed| observed.member_id == member_id) {
+            Some(observed) => std::mem::replace(observed, current),
+            None => {
+                room.replicas.push(current);
+                ObservedReplica { phase: ReplicaPhase::default(), commit: (0, 0), log_length: 0, member_id }
+            }
+        };
+        if current.phase != previous.phase {
+            let members =
+                || replica.get_members().map(|member| member.id.node_id.to_string()).collect::<Vec<_>>().join(" ");
+            tracing::debug!(room = %room_id, members = members(), length = current.log_length, commit_length, "{:x?}", current.phase);
+            self.coverage.add_count("log.witness_requests", current.phase.is_awaiting_witnesses.into());
+            self.coverage.add_count("log.joint_configurations", (replica.get_members().count() > 3).into());
+            let server = member_id.node_id.server_id.0 as usize;
+            self.transitions.iter_mut().for_each(|transitions| transitions.push(Transition { room_id, server }));
+            if current.phase.is_leader {
+                room.check_leader(member_id, replica)?;
+            }
+        }
+        self.coverage.add_count("log.truncations", (current.log_length < previous.log_length).into());
+        self.coverage.add_count("log.commit_length_decreases", (commit_length < previous.commit.0).into());
+        if current.commit != previous.commit {
+            room.may_have_lost_entries |= self.has_damaged_disk
+                && replica.get_recoveries().any(|recovery| recovery.rule == RecoveryRule::Witnesses);
+            room.check_commit(replica, previous.commit.0)?;
+            if let Some(history) = history {
+                if log.get_hash(history.get_length()) != Some(history.get_hash())
+                    || history.get_length() > commit_length
+                {
+                    return Err(format!("the {} applied entries are not the committed ones", history.get_length()));
+                }
+                room.record_progress(now_us, history);
+            }
+        }
+        Ok(())
+    }
+
+    #[cold]
+    fn report_violation(&mut self, room_id: RoomId, message: &str) {
+        self.violation.get_or_insert_with(|| format!("{}: room {room_id}: {message}", format_trace_context()));
+    }
+}

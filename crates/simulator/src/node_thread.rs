@@ -1,0 +1,189 @@
+//! One running node with its sockets and WAL: the counterpart of a server's event loop and WAL writer.
+
+use std::collections::VecDeque;
+use std::io;
+
+use framelog_cluster::{ApiRequest, ArchiveRequest};
+use framelog_node::{Node, NodeConfig, Pacing};
+use framelog_protocol::{Member, RoomId};
+use framelog_wal::Wal;
+use rustc_hash::FxHashMap;
+
+use crate::address::SocketKind;
+use crate::cpu::Work;
+use crate::disk::Disk;
+use crate::network::{ApiCaller, Datagram};
+
+/// What a queued datagram costs the kernel besides its payload.
+const DATAGRAM_OVERHEAD_BYTES: usize = 700;
+const MAX_CLIENT_DATAGRAMS_PER_TURN: usize = 1024;
+
+/// A socket's receive buffer.
+#[derive(Debug, Default)]
+struct SocketQueue {
+    datagrams: VecDeque<Datagram>,
+    used_bytes: usize,
+}
+
+impl SocketQueue {
+    fn pop_datagram(&mut self, work: &mut Work) -> Option<Datagram> {
+        let datagram = self.datagrams.pop_front()?;
+        self.used_bytes -= datagram.payload.len() + DATAGRAM_OVERHEAD_BYTES;
+        work.received_datagram_count += 1;
+        work.byte_count += datagram.payload.len() as u64;
+        Some(datagram)
+    }
+}
+
+/// The files of one node.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct NodeFiles {
+    pub wal_disk: Disk,
+    /// The time at which each replay file was written, and its content.
+    pub archive: FxHashMap<RoomId, (u64, Vec<u8>)>,
+}
+
+/// A batch that is written and not yet synchronized.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct PendingSync {
+    pub completion_us: u64,
+    sequence: u64,
+    release_sequence: u64,
+}
+
+pub(crate) struct NodeThread {
+    pub node: Node,
+    pub member: Member,
+    pub wal: Wal<Disk>,
+    pub pending_sync: Option<PendingSync>,
+    /// When the thread next has work. It may be in the past.
+    pub wake_us: u64,
+    /// The earliest start of the next turn.
+    pub busy_until_us: u64,
+    pub pacing: Pacing,
+    /// The node is drained and its loop has ended, while other threads of the process may still run.
+    pub has_left: bool,
+    pub api_requests: Vec<(u64, ApiRequest)>,
+    pub api_callers: FxHashMap<u64, ApiCaller>,
+    archive: FxHashMap<RoomId, (u64, Vec<u8>)>,
+    peer_socket: SocketQueue,
+    client_socket: SocketQueue,
+    synced_sequence: Option<u64>,
+    batch: Vec<u8>,
+}
+
+impl NodeThread {
+    /// Starts a node from `files`. `wall_time_us` dates the archive files. It panics if the WAL cannot be restored,
+    /// because no fault may have that effect.
+    pub fn start(config: NodeConfig, files: NodeFiles, segment_bytes: usize, local_us: u64, wall_time_us: u64) -> Self {
+        let member = config.local;
+        let mut node = Node::new(config, local_us);
+        let (wal, report) =
+            Wal::open(files.wal_disk, segment_bytes, |sequence, bytes| node.restore_batch(sequence, bytes))
+                .unwrap_or_else(|error| panic!("node {} cannot open its WAL: {error}", member.id.node_id));
+        tracing::info!(boot_id = format_args!("{:x}", member.id.boot_id.0), ?report, "started");
+        for (room_id, (written_us, _)) in &files.archive {
+            node.get_cluster().restore_archived_room(local_us, *room_id, wall_time_us.saturating_sub(*written_us));
+        }
+        Self {
+            node,
+            member,
+            wal,
+            pending_sync: None,
+            wake_us: 0,
+            busy_until_us: 0,
+            pacing: Pacing::default(),
+            has_left: false,
+            api_requests: Vec::new(),
+            api_callers: FxHashMap::default(),
+            archive: files.archive,
+            peer_socket: SocketQueue::default(),
+            client_socket: SocketQueue::default(),
+            synced_sequence: None,
+            batch: Vec::new(),
+        }
+    }
+
+    pub fn into_files(self) -> NodeFiles {
+        NodeFiles { wal_disk: self.wal.into_storage(), archive: self.archive }
+    }
+
+    pub fn copy_files(&mut self) -> NodeFiles {
+        NodeFiles { wal_disk: self.wal.get_storage().clone(), archive: self.archive.clone() }
+    }
+
+    /// Queues a datagram on a socket. Returns false if the socket's buffer of `buffer_bytes` is full.
+    pub fn queue_datagram(&mut self, now_us: u64, kind: SocketKind, datagram: Datagram, buffer_bytes: usize) -> bool {
+        let socket = if kind == SocketKind::Peer { &mut self.peer_socket } else { &mut self.client_socket };
+        if socket.used_bytes >= buffer_bytes {
+            return false;
+        }
+        socket.used_bytes += datagram.payload.len() + DATAGRAM_OVERHEAD_BYTES;
+        socket.datagrams.push_back(datagram);
+        self.wake_us = self.wake_us.min(now_us);
+        true
+    }
+
+    /// Passes the queued input to the node and runs its timers. Returns whether input is left for the next turn.
+    pub fn handle_input(&mut self, local_us: u64, work: &mut Work) -> bool {
+        while let Some(mut datagram) = self.peer_socket.pop_datagram(work) {
+            self.node.handle_peer_datagram(local_us, datagram.source.into(), &mut datagram.payload);
+        }
+        for _ in 0..MAX_CLIENT_DATAGRAMS_PER_TURN {
+            let Some(mut datagram) = self.client_socket.pop_datagram(work) else { break };
+            self.node.handle_client_datagram(local_us, datagram.source.into(), &mut datagram.payload);
+        }
+        for (request_id, request) in self.api_requests.drain(..) {
+            self.node.handle_api_request(local_us, request_id, request);
+        }
+        if let Some(sequence) = self.synced_sequence.take() {
+            self.node.handle_wal_synced(local_us, sequence);
+        }
+        self.node.advance(local_us);
+        !self.client_socket.datagrams.is_empty()
+    }
+
+    /// If the disk is idle, writes the node's open batch, whose sync then completes at `get_completion_us()`.
+    /// Returns the size of the batch.
+    pub fn write_batch(&mut self, get_completion_us: impl FnOnce() -> u64) -> io::Result<Option<usize>> {
+        if self.pending_sync.is_some() {
+            return Ok(None);
+        }
+        self.batch.clear();
+        let Some(sequence) = self.node.poll_wal_batch(&mut self.batch) else { return Ok(None) };
+        let release_sequence = self.node.get_wal_release_sequence();
+        self.wal.append(sequence, &self.batch)?;
+        self.pending_sync = Some(PendingSync { completion_us: get_completion_us(), sequence, release_sequence });
+        Ok(Some(self.batch.len()))
+    }
+
+    pub fn complete_sync(&mut self) -> io::Result<()> {
+        let sync = self.pending_sync.take().expect("a sync is pending");
+        self.wal.sync()?;
+        self.synced_sequence = Some(sync.sequence);
+        self.wake_us = self.wake_us.min(sync.completion_us);
+        self.wal.release(sync.release_sequence)
+    }
+
+    /// Performs the node's file requests, which take no virtual time.
+    pub fn serve_archive(&mut self, wall_time_us: u64) {
+        let cluster = self.node.get_cluster();
+        while let Some(request) = cluster.poll_archive_request() {
+            match request {
+                ArchiveRequest::Write { room_id, bytes } => {
+                    let is_successful = self.wal.get_storage().errno.is_none();
+                    if is_successful {
+                        self.archive.insert(room_id, (wall_time_us, bytes));
+                    }
+                    cluster.handle_archive_written(room_id, is_successful);
+                }
+                ArchiveRequest::Read { read_id, room_id, offset, byte_count } => {
+                    let read_range =
+                        |file: &[u8]| file.iter().skip(offset as usize).take(byte_count).copied().collect();
+                    cluster.handle_archive_read(read_id, self.archive.get(&room_id).map(|(_, file)| read_range(file)));
+                }
+                ArchiveRequest::Delete { room_id } => drop(self.archive.remove(&room_id)),
+            }
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! The checks after the heal: every room confirms again, regains three copies, and survives one more death.
+
+use framelog_protocol::{Phase, RoomId};
+use framelog_scenario::{DiskState, FaultKind};
+
+use super::faults::create_fault;
+use super::random::DrawExt;
+use crate::simulation::Simulation;
+
+const POLL_INTERVAL_US: u64 = 10_000;
+/// A room that has not confirmed this long after a majority's return is stuck.
+const RESUME_TIMEOUT_US: u64 = 5_000_000;
+const REDUNDANCY_TIMEOUT_US: u64 = 15_000_000;
+/// Long enough for a client to return from its longest absence.
+const FINISH_TIMEOUT_US: u64 = 45_000_000;
+
+impl Simulation {
+    /// Runs until `is_satisfied` has held for each room that is live now, or the room has ended. Returns the time taken.
+    fn wait_for_rooms(
+        &mut self,
+        timeout_us: u64,
+        problem: &str,
+        is_satisfied: impl Fn(&Self, RoomId, usize) -> bool,
+    ) -> Result<u64, String> {
+        let start_us = self.now_us;
+        let mut waiting_rooms: Vec<_> =
+            self.get_live_rooms().map(|(room_id, room)| (room_id, room.get_committed_hashes().len())).collect();
+        loop {
+            let rooms = &self.get_invariants().rooms;
+            waiting_rooms
+                .retain(|(room_id, length)| !rooms[room_id].has_ended && !is_satisfied(self, *room_id, *length));
+            let Some((room_id, _)) = waiting_rooms.first() else { return Ok(self.now_us - start_us) };
+            if self.now_us >= start_us + timeout_us {
+                let (timeout_s, start_s) = (timeout_us as f64 / 1e6, start_us as f64 / 1e6);
+                let replicas = self.describe_room(*room_id);
+                return Err(format!("{problem} within {timeout_s} s from {start_s:.3}: room {room_id}{replicas}"));
+            }
+            self.run_checked(self.now_us + POLL_INTERVAL_US)?;
+        }
+    }
+
+    /// Returns how long the slowest room takes to confirm a frame, or to have a leader if its match has not started.
+    pub(super) fn wait_for_resumption(&mut self) -> Result<u64, String> {
+        let start_us = self.now_us;
+        self.wait_for_rooms(RESUME_TIMEOUT_US, "no confirmation", |simulation, room_id, _| {
+            let is_waiting_for_players = |(leader_id, _)| {
+                let history = simulation.find_history(leader_id, room_id);
+                history.is_some_and(|history| history.get_phase() == Phase::Waiting)
+            };
+            simulation.get_invariants().rooms[&room_id].last_frame_us > start_us
+                || simulation.find_leader(room_id).is_some_and(is_waiting_for_players)
+        })
+    }
+
+    pub(super) fn wait_for_redundancy(&mut self) -> Result<u64, String> {
+        self.wait_for_rooms(REDUNDANCY_TIMEOUT_US, "redundancy is not restored", Self::is_redundant)
+    }
+
+    /// Powers off one server of a room for good. With `restarts_second_server`, another one crashes and returns, which
+    /// leaves the players as the only witnesses. Returns the time to resume.
+    pub(super) fn lose_server(&mut self, restarts_second_server: bool) -> Result<Option<u64>, String> {
+        let mut random = self.scenario.derive_stream("lost_server", 0);
+        let is_redundant = |simulation: &Self| {
+            let mut rooms = simulation.get_live_rooms();
+            rooms.all(|(room_id, room)| room.frame_count > 0 && simulation.is_redundant(room_id, usize::MAX))
+        };
+        let Some(mut servers) = self.get_live_rooms().next().map(|(_, room)| room.servers.clone()) else {
+            return Ok(None);
+        };
+        if !is_redundant(self) {
+            return Ok(None);
+        }
+        let kind = FaultKind::PowerLoss { restart_after_s: None, disk: DiskState::Intact, snapshot_age_s: None };
+        let lost_server = servers.swap_remove(random.draw_index(servers.len()));
+        self.plan.inject_fault(self.now_us, &create_fault(kind.clone(), None), vec![lost_server], None);
+        let down_us = 20_000 + random.draw_below(300_000);
+        if restarts_second_server {
+            let fault = create_fault(kind, Some(down_us as f64 / 1e6));
+            self.plan.inject_fault(self.now_us, &fault, vec![random.choose(&servers)], None);
+        }
+        self.run_checked(self.now_us + if restarts_second_server { down_us } else { 20_000 })?;
+        self.wait_for_resumption().map(Some)
+    }
+
+    /// Ends every match through the API, and runs until all clients are done.
+    pub(super) fn finish_matches(&mut self) -> Result<(), String> {
+        let end_us = self.now_us + FINISH_TIMEOUT_US;
+        self.shards.iter_mut().for_each(|shard| shard.end_matches(self.now_us));
+        while self.shards.iter().any(|shard| shard.population.get_progress().live_room_count > 0) {
+            if self.now_us >= end_us {
+                let rooms: String =
+                    self.get_live_rooms().map(|(id, _)| format!("\n  room {id}{}", self.describe_room(id))).collect();
+                return Err(format!(
+                    "clients are still waiting {} s after the end was requested{rooms}",
+                    FINISH_TIMEOUT_US / 1_000_000
+                ));
+            }
+            self.run_checked(self.now_us + POLL_INTERVAL_US)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,122 @@
+//! One randomized run: a phase of faults under the invariants, a heal, the liveness checks and the clients' record.
+
+mod faults;
+mod health;
+mod liveness;
+mod random;
+mod shape;
+mod summary;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use framelog_scenario::{Scenario, SizeName};
+
+use self::faults::FaultGenerator;
+use self::shape::Shape;
+pub use self::summary::{SeedSummary, run_seeds};
+use crate::coverage::Coverage;
+use crate::simulation::Simulation;
+use crate::trace::format_trace_context;
+
+/// How often the fault generator looks at the rooms if nothing else happens.
+const GENERATOR_INTERVAL_US: u64 = 50_000;
+/// The faults that end with the heal have certainly been lifted this much later.
+const HEAL_MARGIN_US: u64 = 2_000;
+
+/// The result of one seed. Two runs of a seed have equal results.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SeedOutcome {
+    pub seed: u64,
+    /// The first broken invariant, liveness check or promise, or the message of a panic.
+    pub failure: Option<String>,
+    pub coverage: Coverage,
+    pub duration_us: u64,
+    /// From the heal until the slowest room confirmed a frame.
+    pub resume_us: Option<u64>,
+    /// From then until every room had three current voters.
+    pub redundancy_us: Option<u64>,
+    /// From the permanent loss of a server, or the return of a second one, until the slowest room confirmed a frame.
+    pub resume_after_loss_us: Option<u64>,
+}
+
+/// Returns the cluster, rooms and players of `seed`. Its faults depend on the course of the run and are not included.
+pub fn draw_scenario(seed: u64) -> Scenario {
+    Shape::draw(seed).scenario
+}
+
+pub fn run_seed(seed: u64) -> SeedOutcome {
+    let mut outcome = SeedOutcome { seed, ..SeedOutcome::default() };
+    outcome.failure = match catch_unwind(AssertUnwindSafe(|| check_seed(&mut outcome))) {
+        Ok(result) => result.err(),
+        Err(payload) => {
+            let message =
+                payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref::<&str>().copied());
+            Some(format!("{}: panic: {}", format_trace_context(), message.unwrap_or("no message")))
+        }
+    };
+    outcome
+}
+
+fn check_seed(outcome: &mut SeedOutcome) -> Result<(), String> {
+    let Shape { scenario, thread_counts, settings, heal_us, has_reliable_players } = Shape::draw(outcome.seed);
+    scenario.validate().map_err(|error| format!("the drawn scenario is invalid: {error}"))?;
+    tracing::info!(
+        ?thread_counts,
+        heal_us,
+        has_reliable_players,
+        settings.min_turn_interval_us,
+        "seed {}",
+        outcome.seed
+    );
+    let size = scenario.get_size(SizeName::SingleMachine);
+    let mut simulation =
+        Simulation::new(Arc::new(scenario), size, &thread_counts, settings, None).map_err(|error| error.to_string())?;
+    let result = run_phases(&mut simulation, heal_us, has_reliable_players, outcome);
+    (outcome.coverage, outcome.duration_us) = (simulation.get_coverage(), simulation.now_us);
+    result?;
+    let report = simulation.into_report(None).map_err(|error| error.to_string())?;
+    outcome
+        .coverage
+        .add_count("client.checked_frame_receipts", report.metrics.get("checked_frame_receipts").unwrap_or(0.0) as u64);
+    match report.violations.iter().find_map(|(kind, list)| Some((kind, list.messages.first()?))) {
+        Some((kind, message)) => Err(format!("{kind:?}: {message}")),
+        None => Ok(()),
+    }
+}
+
+fn run_phases(
+    simulation: &mut Simulation,
+    heal_us: u64,
+    has_reliable_players: bool,
+    outcome: &mut SeedOutcome,
+) -> Result<(), String> {
+    simulation.boot_cluster(0);
+    let mut generator = FaultGenerator::new(simulation, heal_us);
+    while simulation.now_us < heal_us {
+        generator.advance(simulation);
+        simulation.run_checked(
+            generator.get_next_deadline_us().min(simulation.now_us + GENERATOR_INTERVAL_US).min(heal_us),
+        )?;
+    }
+    simulation.get_invariants_mut().transitions = None;
+    simulation.run_checked(heal_us + HEAL_MARGIN_US)?;
+    tracing::info!("HEALED");
+    outcome.resume_us = Some(simulation.wait_for_resumption()?);
+    outcome.redundancy_us = Some(simulation.wait_for_redundancy()?);
+    let mut random = simulation.scenario.derive_stream("ending", 0);
+    if random.draw_bool(0.4) {
+        let restarts_second_server = has_reliable_players && random.draw_bool(0.7);
+        outcome.resume_after_loss_us = simulation.lose_server(restarts_second_server)?;
+    }
+    tracing::info!("ENDING the matches");
+    simulation.finish_matches()
+}
+
+impl Simulation {
+    /// Like [`Self::run_until`], with a violated invariant as the error.
+    fn run_checked(&mut self, end_us: u64) -> Result<(), String> {
+        self.run_until(end_us);
+        self.get_violation().map_or(Ok(()), |violation| Err(violation.to_owned()))
+    }
+}

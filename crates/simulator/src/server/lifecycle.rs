@@ -1,0 +1,195 @@
+//! Starting and stopping a server's process, and the other fault actions.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use framelog_cluster::ClusterConfig;
+use framelog_node::NodeConfig;
+use framelog_protocol::{BootId, Member, MemberId, NodeId, ServerId, Zone};
+use framelog_scenario::{DiskState, Impairments, RandomStream, RestartDisk, ServerAction};
+use rand::Rng;
+
+use super::{Exit, Pause, Server, ServerLink, ServerSettings};
+use crate::address::{Owner, SocketKind, get_node_address};
+use crate::clock::Clock;
+use crate::coverage::Coverage;
+use crate::cpu::Throttle;
+use crate::network::{Endpoint, Network};
+use crate::node_thread::{NodeFiles, NodeThread};
+use crate::trace::set_trace_context;
+use crate::usage::ServerUsage;
+
+impl Server {
+    /// Returns a server whose process is not yet started.
+    pub fn new(
+        index: usize,
+        thread_count: usize,
+        settings: Arc<ServerSettings>,
+        network: &Network,
+        mut stream: RandomStream,
+    ) -> Self {
+        let infrastructure = &network.infrastructure;
+        Self {
+            index,
+            threads: Vec::new(),
+            files: vec![NodeFiles::default(); thread_count],
+            exit: None,
+            usage: ServerUsage::default(),
+            coverage: Coverage::default(),
+            settings,
+            clock: Clock::default(),
+            drift_ppm: infrastructure.server_clock_drift_ppm.sample(&mut stream),
+            wall_clock_offset_us: (infrastructure.server_clock_offset_ms.sample(&mut stream) * 1e3) as i64,
+            link: ServerLink {
+                endpoint: Endpoint::new(network, Owner::Server(index)),
+                impairments: Impairments::default(),
+                stream,
+            },
+            snapshots: BTreeMap::new(),
+            pause: None,
+            is_powered_off: false,
+            is_draining: false,
+            throttle: Throttle::default(),
+            runnable_us: 0,
+            next_request_id: 0,
+            next_event_us: u64::MAX,
+        }
+    }
+
+    pub fn execute_action(&mut self, network: &Network, now_us: u64, action: ServerAction) {
+        self.runnable_us = self.runnable_us.max(now_us);
+        match action {
+            ServerAction::Start { disk } => {
+                self.prepare_disk(disk);
+                self.start_process(network, now_us);
+            }
+            ServerAction::Kill => self.stop_process(),
+            ServerAction::PowerOff => {
+                self.stop_process();
+                self.is_powered_off = true;
+            }
+            ServerAction::Terminate => {
+                self.is_draining = true;
+                if self.pause.is_none() {
+                    self.begin_drain(now_us);
+                }
+            }
+            ServerAction::Pause { freeze_monotonic_clock } => {
+                self.pause = Some(Pause { start_us: now_us, freezes_clock: freeze_monotonic_clock });
+            }
+            ServerAction::Resume => {
+                if let Some(pause) = self.pause.take().filter(|pause| pause.freezes_clock) {
+                    self.clock.skip_interval(pause.start_us, now_us);
+                }
+                if self.is_draining {
+                    self.begin_drain(now_us);
+                }
+            }
+            ServerAction::SnapshotDisk { snapshot_id } => {
+                let files = self.threads.iter_mut().map(NodeThread::copy_files).chain(self.files.iter().cloned());
+                self.snapshots.insert(snapshot_id, files.collect());
+            }
+            ServerAction::SetImpairments(impairments) => {
+                for thread in &mut self.threads {
+                    thread.wal.get_storage().errno = impairments.get_disk_errno();
+                }
+                self.link.impairments = impairments;
+            }
+            ServerAction::StepClock { step_us } => self.wall_clock_offset_us += step_us,
+        }
+        self.next_event_us = self.find_next_event().0;
+    }
+
+    /// Renumbers virtual time so that `origin_us` becomes 0.
+    pub fn move_origin(&mut self, origin_us: u64) {
+        self.clock.move_origin(origin_us);
+        self.runnable_us = 0;
+        for thread in &mut self.threads {
+            let sync_us = thread.pending_sync.as_mut().map(|sync| &mut sync.completion_us);
+            for time_us in [&mut thread.wake_us, &mut thread.busy_until_us].into_iter().chain(sync_us) {
+                *time_us = time_us.saturating_sub(origin_us);
+            }
+        }
+        self.next_event_us = self.find_next_event().0;
+    }
+
+    /// Advances the monotonic clock, as when a virtual machine is migrated.
+    pub fn jump_monotonic_clock(&mut self, now_us: u64, step_us: u64) {
+        self.clock.jump_forward(step_us);
+        self.threads.iter_mut().for_each(|thread| thread.wake_us = thread.wake_us.min(now_us));
+        self.next_event_us = self.find_next_event().0;
+    }
+
+    /// Returns the event counts of all processes so far.
+    pub fn get_coverage(&self) -> Coverage {
+        let mut coverage = self.coverage.clone();
+        self.threads.iter().for_each(|thread| coverage.add_node_metrics(&thread.node.get_metrics()));
+        coverage
+    }
+
+    /// Changes the files of a stopped server. It may be called again before the start.
+    pub fn prepare_disk(&mut self, disk: RestartDisk) {
+        let has_lost_power = std::mem::take(&mut self.is_powered_off);
+        let empty_files = vec![NodeFiles::default(); self.files.len()];
+        match disk.state {
+            DiskState::Intact if has_lost_power => {
+                self.files.iter_mut().for_each(|files| files.wal_disk.drop_unsynced_writes());
+            }
+            DiskState::Intact => {}
+            DiskState::TornTail => {
+                self.files.iter_mut().for_each(|files| files.wal_disk.tear_unsynced_writes(&mut self.link.stream));
+            }
+            DiskState::Empty => self.files = empty_files,
+            DiskState::Snapshot => self.files = self.snapshots.get(&disk.snapshot_id).cloned().unwrap_or(empty_files),
+        }
+    }
+
+    pub(super) fn stop_process(&mut self) {
+        self.coverage = self.get_coverage();
+        self.files.extend(self.threads.drain(..).map(NodeThread::into_files));
+        (self.pause, self.is_draining) = (None, false);
+    }
+
+    fn start_process(&mut self, network: &Network, now_us: u64) {
+        if let Some(errno) = self.link.impairments.get_disk_errno() {
+            self.exit = Some(Exit { time_us: now_us, reason: format!("cannot open the WAL: error number {errno}") });
+            return;
+        }
+        // A monotonic clock has no defined origin, so no two runs may depend on each other's readings.
+        let local_us = self.link.stream.draw_below(1_000_000);
+        self.clock = Clock::new(now_us, local_us, self.drift_ppm);
+        for (thread_index, mut files) in std::mem::take(&mut self.files).into_iter().enumerate() {
+            let config = self.create_node_config(network, thread_index);
+            set_trace_context(now_us, Some(config.local.id.node_id));
+            files.wal_disk.errno = None;
+            let wall_time_us = self.get_wall_time_us(now_us);
+            self.threads.push(NodeThread::start(config, files, self.settings.segment_bytes, local_us, wall_time_us));
+        }
+    }
+
+    fn create_node_config(&mut self, network: &Network, thread_index: usize) -> NodeConfig {
+        let node_id = NodeId { server_id: ServerId(self.index as u32), thread_index: thread_index as u16 };
+        let zone = format!("zone-{}", self.index % network.infrastructure.zones);
+        let local = Member {
+            id: MemberId { node_id, boot_id: BootId(self.link.stream.draw_u64().max(1)) },
+            zone: Zone::from(&zone).expect("the zone name is short"),
+            peer_address: get_node_address(self.index, thread_index, SocketKind::Peer).into(),
+            client_address: get_node_address(self.index, thread_index, SocketKind::Client).into(),
+        };
+        let seed_servers = 0..self.settings.seed_server_count;
+        let cluster = ClusterConfig {
+            seed_addresses: seed_servers.map(|server| get_node_address(server, 0, SocketKind::Peer).into()).collect(),
+            room_capacity: self.settings.room_capacity,
+            ..ClusterConfig::default()
+        };
+        NodeConfig { local, key_ring: self.settings.key_ring.clone(), random_seed: self.link.stream.random(), cluster }
+    }
+
+    fn begin_drain(&mut self, now_us: u64) {
+        for thread in &mut self.threads {
+            set_trace_context(now_us, Some(thread.member.id.node_id));
+            thread.node.begin_drain(self.clock.get_local_time_us(now_us));
+            thread.wake_us = thread.wake_us.min(now_us);
+        }
+    }
+}

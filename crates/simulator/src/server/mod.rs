@@ -1,0 +1,313 @@
+//! One simulated machine and the server process on it.
+
+mod lifecycle;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Instant;
+
+use framelog_cluster::ClusterConfig;
+use framelog_protocol::{DatagramQueue, KeyRing};
+use framelog_scenario::{FaultDirection, Impairments, RandomStream, Remote};
+use framelog_wal::DEFAULT_SEGMENT_BYTES;
+
+use crate::address::{Owner, SocketKind, expect_ipv4, find_node_socket, get_node_address, get_owner};
+use crate::clock::Clock;
+use crate::coverage::Coverage;
+use crate::cpu::{Throttle, Work};
+use crate::invariants::Invariants;
+use crate::network::{Datagram, Endpoint, Envelope, Message, Network};
+use crate::node_thread::{NodeFiles, NodeThread};
+use crate::trace::set_trace_context;
+use crate::usage::ServerUsage;
+
+/// The sync latency of a scenario without `fsync_ms`.
+const DEFAULT_FSYNC_US: u64 = 200;
+
+/// What all servers of a run have in common, besides the scenario's `infrastructure`.
+#[derive(Clone, Debug)]
+pub(crate) struct ServerSettings {
+    pub key_ring: KeyRing,
+    pub seed_server_count: usize,
+    pub room_capacity: u32,
+    pub segment_bytes: usize,
+    pub socket_buffer_bytes: usize,
+    /// A lower bound on the time between the turns of a node, which makes each turn handle more input.
+    pub min_turn_interval_us: u64,
+    /// The share of datagrams between servers that arrive twice.
+    pub duplicate_probability: f64,
+    /// Whether to measure the real time spent in each server.
+    pub measures_host_time: bool,
+}
+
+impl ServerSettings {
+    /// Returns the settings of a production server in a cluster that starts with `server_count` servers.
+    pub fn new(server_count: usize) -> Self {
+        Self {
+            key_ring: KeyRing::new(["the secret of a simulated cluster"]).expect("the secret is long enough"),
+            seed_server_count: server_count.min(3),
+            room_capacity: ClusterConfig::default().room_capacity,
+            segment_bytes: DEFAULT_SEGMENT_BYTES,
+            socket_buffer_bytes: 8 << 20,
+            min_turn_interval_us: 0,
+            duplicate_probability: 0.0,
+            measures_host_time: false,
+        }
+    }
+}
+
+/// Why a process ended by itself.
+#[derive(Clone, Debug)]
+pub(crate) struct Exit {
+    pub time_us: u64,
+    pub reason: String,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Pause {
+    start_us: u64,
+    freezes_clock: bool,
+}
+
+pub(crate) struct Server {
+    pub index: usize,
+    /// Empty while the process is down.
+    pub threads: Vec<NodeThread>,
+    /// The files of each thread while the process is down.
+    pub files: Vec<NodeFiles>,
+    pub exit: Option<Exit>,
+    pub usage: ServerUsage,
+    /// The counters of the processes that have ended.
+    coverage: Coverage,
+    settings: Arc<ServerSettings>,
+    link: ServerLink,
+    clock: Clock,
+    drift_ppm: f64,
+    wall_clock_offset_us: i64,
+    snapshots: BTreeMap<usize, Vec<NodeFiles>>,
+    pause: Option<Pause>,
+    is_powered_off: bool,
+    is_draining: bool,
+    throttle: Throttle,
+    /// No thread starts a turn before this time.
+    runnable_us: u64,
+    next_request_id: u64,
+    next_event_us: u64,
+}
+
+/// A server's network interface.
+struct ServerLink {
+    endpoint: Endpoint,
+    impairments: Impairments,
+    stream: RandomStream,
+}
+
+fn get_remote(address: std::net::SocketAddrV4) -> Remote {
+    match get_owner(address) {
+        Owner::Server(server) => Remote::Server(server),
+        Owner::Shard(_) => Remote::Client { key: address.ip().to_bits().into() },
+    }
+}
+
+impl ServerLink {
+    fn send_datagram(&mut self, network: &Network, now_us: u64, server: usize, datagram: Datagram) {
+        let (recipient, wire_bytes) = (get_owner(datagram.destination), datagram.get_wire_bytes());
+        let remote = get_remote(datagram.destination);
+        let added_delay_us =
+            self.impairments.filter_packet(FaultDirection::Outbound, remote, wire_bytes, &mut self.stream);
+        let path_delay_us = match recipient {
+            Owner::Server(peer) => network.sample_server_delay_us((server, peer), wire_bytes, &mut self.stream),
+            Owner::Shard(_) => Some(0),
+        };
+        if let Some((added_delay_us, path_delay_us)) = added_delay_us.zip(path_delay_us) {
+            let message = Message::Datagram(datagram);
+            self.endpoint.send_message(network, now_us, added_delay_us + path_delay_us, recipient, message);
+        }
+    }
+}
+
+impl Server {
+    pub fn get_next_event_us(&self, network: &Network) -> u64 {
+        self.next_event_us.min(self.link.endpoint.get_next_arrival_us(network))
+    }
+
+    /// Returns whether a load balancer would send API requests here.
+    pub fn is_serving(&self) -> bool {
+        !self.threads.is_empty() && !self.is_draining
+    }
+
+    /// Runs every event before `end_us`.
+    pub fn run_until(&mut self, network: &Network, end_us: u64, mut invariants: Option<&mut Invariants>) {
+        let host_start = self.settings.measures_host_time.then(Instant::now);
+        self.link.endpoint.fetch_arrivals(network, end_us);
+        loop {
+            let (time_us, thread, is_sync) = self.find_next_event();
+            if let Some(envelope) = self.link.endpoint.pop_arrival(time_us) {
+                self.receive_message(network, envelope);
+            } else if time_us >= end_us {
+                self.next_event_us = time_us;
+                break;
+            } else {
+                set_trace_context(time_us, Some(self.threads[thread].member.id.node_id));
+                let result = match is_sync {
+                    true => self.complete_sync(thread, invariants.as_deref_mut()),
+                    false => self.run_turn(network, time_us, thread, invariants.as_deref_mut()),
+                };
+                if let Err(reason) = result {
+                    tracing::info!(reason, "the process exits");
+                    self.stop_process();
+                    self.exit = Some(Exit { time_us, reason });
+                }
+            }
+        }
+        self.usage.host_time_ns += host_start.map_or(0, |start| start.elapsed().as_nanos() as u64);
+    }
+
+    /// Returns the time and the thread of the next turn or completed sync, and whether it is a sync.
+    fn find_next_event(&self) -> (u64, usize, bool) {
+        let mut next_event = (u64::MAX, 0, false);
+        for (index, thread) in self.threads.iter().enumerate() {
+            // The kernel completes a sync even while the process is stopped.
+            if let Some(sync) = thread.pending_sync.filter(|sync| sync.completion_us < next_event.0) {
+                next_event = (sync.completion_us, index, true);
+            }
+            let turn_us = thread.wake_us.max(thread.busy_until_us).max(self.runnable_us);
+            if self.pause.is_none() && !thread.has_left && turn_us < next_event.0 {
+                next_event = (turn_us, index, false);
+            }
+        }
+        next_event
+    }
+
+    fn receive_message(&mut self, network: &Network, Envelope { arrival_us: now_us, message, .. }: Envelope) {
+        let link = &mut self.link;
+        match message {
+            Message::Datagram(datagram) => {
+                let (remote, wire_bytes) = (get_remote(datagram.source), datagram.get_wire_bytes());
+                match link.impairments.filter_packet(FaultDirection::Inbound, remote, wire_bytes, &mut link.stream) {
+                    Some(0) => self.queue_datagram(now_us, datagram),
+                    Some(delay_us) => {
+                        let message = Message::FilteredDatagram(datagram);
+                        link.endpoint.send_message(network, now_us, delay_us, Owner::Server(self.index), message);
+                    }
+                    None => {}
+                }
+            }
+            Message::FilteredDatagram(datagram) => self.queue_datagram(now_us, datagram),
+            Message::ApiRequest(call) if !self.threads.is_empty() => {
+                self.next_request_id += 1;
+                let thread_index = self.next_request_id as usize % self.threads.len();
+                let thread = &mut self.threads[thread_index];
+                thread.api_callers.insert(self.next_request_id, call.0);
+                thread.api_requests.push((self.next_request_id, call.1));
+                thread.wake_us = thread.wake_us.min(now_us);
+            }
+            Message::ApiRequest(_) if self.is_powered_off => {}
+            Message::ApiRequest(call) => {
+                let (shard, request_id) = call.0;
+                let refusal = Message::ApiResponse(Box::new((request_id, None)));
+                link.endpoint.send_message(network, now_us, 0, Owner::Shard(shard), refusal);
+            }
+            Message::ApiResponse(_) => unreachable!("only load shards receive API responses"),
+        }
+    }
+
+    fn queue_datagram(&mut self, now_us: u64, datagram: Datagram) {
+        let Some((thread, kind)) = find_node_socket(datagram.destination.port()) else { return };
+        let Some(thread) = self.threads.get_mut(thread) else { return };
+        self.usage.get_traffic(kind).record_received(datagram.get_wire_bytes());
+        let is_queued = thread.queue_datagram(now_us, kind, datagram, self.settings.socket_buffer_bytes);
+        self.usage.overflow_count += u64::from(!is_queued);
+    }
+
+    fn complete_sync(&mut self, thread_index: usize, invariants: Option<&mut Invariants>) -> Result<(), String> {
+        let thread = &mut self.threads[thread_index];
+        thread.complete_sync().map_err(|error| format!("cannot synchronize the WAL: {error}"))?;
+        if let Some(invariants) = invariants {
+            invariants.record_sync(thread.member.id);
+        }
+        Ok(())
+    }
+
+    /// Runs one turn of a node's event loop. An error ends the process.
+    fn run_turn(
+        &mut self,
+        network: &Network,
+        now_us: u64,
+        thread_index: usize,
+        invariants: Option<&mut Invariants>,
+    ) -> Result<(), String> {
+        let (local_us, wall_time_us) = (self.clock.get_local_time_us(now_us), self.get_wall_time_us(now_us));
+        let (thread, link) = (&mut self.threads[thread_index], &mut self.link);
+        let mut work = Work::default();
+        let has_backlog = thread.handle_input(local_us, &mut work);
+        if self.is_draining && thread.node.is_drained() {
+            thread.node.leave(local_us);
+            thread.has_left = true;
+        }
+        let handled_us = now_us + work.get_cost_us();
+        let batch_bytes = thread.write_batch(|| {
+            let fsync_ms = link.impairments.get_fsync_ms().or(network.infrastructure.fsync_ms.as_ref());
+            handled_us + fsync_ms.map_or(DEFAULT_FSYNC_US, |fsync_ms| fsync_ms.sample_ms_as_us(&mut link.stream))
+        });
+        if let Some(invariants) = invariants {
+            invariants.check_node(now_us, thread.member.id, &thread.node, matches!(batch_bytes, Ok(Some(_))));
+        }
+        if let Some(batch_bytes) = batch_bytes.map_err(|error| format!("cannot write to the WAL: {error}"))? {
+            work.wal_batch_count += 1;
+            work.byte_count += batch_bytes as u64;
+            self.usage.wal_byte_count += batch_bytes as u64;
+        }
+        // Output leaves at the start of the turn plus the time until it is sent, and is past recall from now on.
+        let mut send_queue = |queue: &mut DatagramQueue, kind: SocketKind| {
+            let source = get_node_address(self.index, thread_index, kind);
+            for (destination, payload) in queue.iter() {
+                work.sent_datagram_count += 1;
+                work.byte_count += payload.len() as u64;
+                let datagram = Datagram { source, destination: expect_ipv4(destination), payload: payload.into() };
+                self.usage.get_traffic(kind).record_sent(datagram.get_wire_bytes());
+                let sent_us = now_us + work.get_cost_us();
+                if kind == SocketKind::Peer && link.stream.draw_bool(self.settings.duplicate_probability) {
+                    link.send_datagram(network, sent_us, self.index, datagram.clone());
+                }
+                link.send_datagram(network, sent_us, self.index, datagram);
+            }
+            queue.clear();
+        };
+        send_queue(thread.node.get_peer_datagrams(), SocketKind::Peer);
+        send_queue(thread.node.get_client_datagrams(), SocketKind::Client);
+        let cost_us = work.get_cost_us();
+        while let Some((request_id, response)) = thread.node.poll_api_response() {
+            let (shard, request_id) = thread.api_callers.remove(&request_id).expect("a request has one response");
+            let message = Message::ApiResponse(Box::new((request_id, Some(response))));
+            link.endpoint.send_message(network, now_us + cost_us, 0, Owner::Shard(shard), message);
+        }
+        thread.serve_archive(wall_time_us);
+
+        let mut end_us = now_us + cost_us;
+        if let Some(quota) = link.impairments.get_cpu_quota() {
+            self.runnable_us = self.runnable_us.max(self.throttle.charge_time(quota, now_us, cost_us));
+            end_us = end_us.max(self.runnable_us);
+        }
+        self.usage.model_cpu_time_us += cost_us;
+        thread.pacing.record_turn(local_us, self.clock.get_local_time_us(end_us), work.received_datagram_count);
+        let interval_us = thread.pacing.turn_interval_us.max(self.settings.min_turn_interval_us);
+        thread.busy_until_us = if has_backlog { end_us } else { end_us.max(now_us + interval_us) };
+        thread.wake_us =
+            if has_backlog { now_us } else { self.clock.get_virtual_time_us(thread.node.get_next_deadline_us()) };
+
+        if thread.node.has_failed() {
+            return Err("the backlog of the WAL exceeds its limit".into());
+        }
+        if self.threads.iter().all(|thread| thread.has_left) {
+            return Err("drained".into());
+        }
+        Ok(())
+    }
+
+    fn get_wall_time_us(&self, now_us: u64) -> u64 {
+        /// An arbitrary date, so that a backward step cannot underflow.
+        const START_US: u64 = 1 << 50;
+        (START_US + now_us).saturating_add_signed(self.wall_clock_offset_us)
+    }
+}

@@ -1,0 +1,245 @@
+//! The servers, the load shards and the fault plan of one run, advanced in windows of virtual time.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use framelog_population::{Population, PopulationConfig};
+use framelog_record::{Recorder, Report, ServerRecord, ShardResult, Timeline, write_run_files};
+use framelog_scenario::{DiskState, FaultAction, FaultPlan, RestartDisk, Scenario, ServerAction, Size};
+use rayon::prelude::*;
+
+use crate::address::{MAX_SHARD_COUNT, MAX_THREAD_COUNT, SocketKind, get_node_address};
+use crate::coverage::Coverage;
+use crate::invariants::{Invariants, MAX_CHECKED_SERVER_COUNT};
+use crate::load_shard::LoadShard;
+use crate::network::Network;
+use crate::server::{Server, ServerSettings};
+use crate::trace::set_trace_context;
+
+const BOOT_TIMEOUT_US: u64 = 30_000_000;
+const BOOT_POLL_INTERVAL_US: u64 = 10_000;
+const TRAFFIC_SAMPLE_INTERVAL_US: u64 = 100_000;
+/// The shard count follows from the scenario alone, so that the result does not depend on the machine.
+const ROOMS_PER_SHARD: usize = 500;
+/// The white-box invariants visit every replica of a node after each of its turns, so only small runs afford them.
+const MAX_CHECKED_ROOM_COUNT: usize = 32;
+/// With fewer datagrams per second than about this, a window has too little work to repay waking other threads.
+const MIN_PARALLEL_DATAGRAMS_PER_S: usize = 800_000;
+
+pub(crate) struct Simulation {
+    pub scenario: Arc<Scenario>,
+    pub size: Size,
+    /// Every event before this time has run.
+    pub now_us: u64,
+    pub servers: Vec<Server>,
+    pub shards: Vec<LoadShard>,
+    pub plan: FaultPlan,
+    pub invariants: Option<Invariants>,
+    pub is_parallel: bool,
+    network: Network,
+    server_records: Vec<ServerRecord>,
+    api_servers: Vec<usize>,
+    next_sample_us: u64,
+}
+
+impl Simulation {
+    /// `thread_counts` has one element for each server, spares included.
+    pub fn new(
+        scenario: Arc<Scenario>,
+        size: Size,
+        thread_counts: &[usize],
+        settings: ServerSettings,
+        record_directory: Option<&Path>,
+    ) -> io::Result<Self> {
+        let shard_count = size.rooms.div_ceil(ROOMS_PER_SHARD).clamp(1, MAX_SHARD_COUNT);
+        let path_stream = scenario.derive_stream("server_paths", 0);
+        let network = Network::new(&scenario.infrastructure, thread_counts.len(), shard_count, path_stream);
+        let settings = Arc::new(settings);
+        let (mut servers, mut server_records) = (Vec::new(), Vec::new());
+        for (index, thread_count) in thread_counts.iter().map(|count| MAX_THREAD_COUNT.min(*count)).enumerate() {
+            let stream = scenario.derive_stream("server", index as u64);
+            servers.push(Server::new(index, thread_count, settings.clone(), &network, stream));
+            let addresses = (0..thread_count).map(|thread| get_node_address(index, thread, SocketKind::Client).into());
+            server_records.push(ServerRecord { client_addresses: addresses.collect(), ..ServerRecord::default() });
+        }
+        let create_shard = |shard_index| {
+            let config = PopulationConfig {
+                scenario: scenario.clone(),
+                size,
+                shard_index,
+                shard_count,
+                run_id: 0,
+                server_addresses: server_records.iter().map(|record| record.client_addresses.clone()).collect(),
+            };
+            let recorder = match record_directory {
+                Some(directory) => Recorder::new(&scenario).with_directory(directory, shard_index)?,
+                None => Recorder::new(&scenario),
+            };
+            let stream = scenario.derive_stream("api_servers", shard_index as u64);
+            Ok(LoadShard::new(shard_index, Population::new(config, recorder), &network, stream))
+        };
+        let shards = (0..shard_count).map(create_shard).collect::<io::Result<_>>()?;
+        for server in &mut servers[..size.servers] {
+            server.execute_action(&network, 0, ServerAction::Start { disk: RestartDisk::default() });
+        }
+        let is_checked = size.rooms <= MAX_CHECKED_ROOM_COUNT && servers.len() <= MAX_CHECKED_SERVER_COUNT;
+        // A room has about 500 datagrams per second, and a node about 3,000 heartbeats.
+        let datagrams_per_s = size.rooms * 500 + thread_counts.iter().sum::<usize>() * 3000;
+        Ok(Self {
+            plan: FaultPlan::new(&scenario, &size),
+            scenario,
+            size,
+            now_us: 0,
+            servers,
+            shards,
+            invariants: is_checked.then(Invariants::default),
+            is_parallel: !is_checked && datagrams_per_s >= MIN_PARALLEL_DATAGRAMS_PER_S,
+            network,
+            server_records,
+            api_servers: (0..size.servers).collect(),
+            next_sample_us: 0,
+        })
+    }
+
+    /// Runs the servers alone until all are ready, as a deployment would before it admits players, and for `settle_us`
+    /// more. That instant becomes time 0.
+    pub fn boot_cluster(&mut self, settle_us: u64) {
+        let shards = std::mem::take(&mut self.shards);
+        let run_for = |simulation: &mut Self, duration_us: u64| {
+            let end_us = simulation.now_us + duration_us;
+            while simulation.now_us < end_us {
+                simulation.run_window(end_us);
+            }
+        };
+        while self.now_us < BOOT_TIMEOUT_US
+            && !self.servers.iter_mut().flat_map(|server| &mut server.threads).all(|thread| thread.node.get_cluster().is_ready())
+        {
+            run_for(self, BOOT_POLL_INTERVAL_US);
+        }
+        run_for(self, settle_us);
+        let origin_us = std::mem::take(&mut self.now_us);
+        self.network.move_origin(origin_us);
+        self.servers.iter_mut().for_each(|server| server.move_origin(origin_us));
+        self.shards = shards;
+        tracing::info!("BOOTED; virtual time restarts at 0");
+    }
+
+    /// Runs until `end_us`, or until the invariants have a violation or a transition to report.
+    pub fn run_until(&mut self, end_us: u64) {
+        while self.now_us < end_us && !self.needs_attention() {
+            self.run_control_steps();
+            let control_us = self.plan.get_next_deadline_us().unwrap_or(u64::MAX).min(self.next_sample_us).min(end_us);
+            while self.now_us < control_us && !self.needs_attention() && !self.run_window(control_us) {}
+        }
+    }
+
+    fn needs_attention(&self) -> bool {
+        self.invariants.as_ref().is_some_and(|invariants| {
+            invariants.violation.is_some() || invariants.transitions.as_ref().is_some_and(|list| !list.is_empty())
+        })
+    }
+
+    /// Runs the next window that has events, up to `limit_us`. Returns whether a process exited in it.
+    fn run_window(&mut self, limit_us: u64) -> bool {
+        let Self { network, servers, shards, api_servers, .. } = self;
+        let server_times = servers.iter().map(|server| server.get_next_event_us(network));
+        let start_us =
+            server_times.chain(shards.iter().map(|shard| shard.get_next_event_us(network))).fold(limit_us, u64::min);
+        let end_us = limit_us.min(start_us + network.lookahead_us);
+        self.now_us = end_us;
+        let due_servers = servers.iter_mut().filter(|server| server.get_next_event_us(network) < end_us);
+        let due_shards = shards.iter_mut().filter(|shard| shard.get_next_event_us(network) < end_us);
+        if self.is_parallel {
+            let (due_servers, due_shards) = (Vec::from_iter(due_servers), Vec::from_iter(due_shards));
+            rayon::join(
+                || {
+                    due_servers
+                        .into_par_iter()
+                        .with_max_len(4)
+                        .for_each(|server| server.run_until(network, end_us, None))
+                },
+                || {
+                    due_shards
+                        .into_par_iter()
+                        .with_max_len(2)
+                        .for_each(|shard| shard.run_until(network, api_servers, end_us))
+                },
+            );
+        } else {
+            due_servers.for_each(|server| server.run_until(network, end_us, self.invariants.as_mut()));
+            for shard in due_shards {
+                shard.run_until(network, api_servers, end_us);
+                self.invariants.iter_mut().for_each(|invariants| invariants.check_clients(&shard.population));
+            }
+        }
+        servers.iter().any(|server| server.exit.is_some())
+    }
+
+    /// Reports exits and traffic to the fault plan, and executes its due actions.
+    fn run_control_steps(&mut self) {
+        let now_us = self.now_us;
+        if now_us >= self.next_sample_us {
+            self.next_sample_us = now_us + TRAFFIC_SAMPLE_INTERVAL_US;
+            let totals: Vec<_> = self.servers.iter().map(|server| server.usage.client.sent_count).collect();
+            self.plan.record_client_traffic(now_us, &totals);
+        }
+        (0..self.servers.len()).for_each(|server| self.report_exit(server));
+        while let Some(FaultAction { server, action }) = self.plan.poll_action(now_us) {
+            set_trace_context(now_us, None);
+            tracing::info!("FAULT server {server}: {action:?}");
+            if let ServerAction::Start { disk: RestartDisk { state: DiskState::Empty | DiskState::Snapshot, .. } } =
+                action
+            {
+                self.invariants.iter_mut().for_each(|invariants| invariants.has_damaged_disk = true);
+            }
+            self.servers[server].execute_action(&self.network, now_us, action);
+            self.report_exit(server);
+        }
+        self.api_servers.clear();
+        self.api_servers.extend(self.servers.iter().filter(|server| server.is_serving()).map(|server| server.index));
+    }
+
+    fn report_exit(&mut self, server: usize) {
+        if let Some(exit) = self.servers[server].exit.take()
+            && !self.plan.handle_server_exit(self.now_us, server)
+        {
+            let description = format!("exited at {:.3} s: {}", exit.time_us as f64 / 1e6, exit.reason);
+            self.server_records[server].unplanned_exits.push(description);
+        }
+    }
+
+    pub fn execute_action(&mut self, server: usize, action: ServerAction) {
+        self.servers[server].execute_action(&self.network, self.now_us, action);
+    }
+
+    pub fn get_violation(&self) -> Option<&str> {
+        self.invariants.as_ref()?.violation.as_deref()
+    }
+
+    pub fn get_coverage(&self) -> Coverage {
+        let mut coverage = self.invariants.as_ref().map(|invariants| invariants.coverage.clone()).unwrap_or_default();
+        self.servers.iter().for_each(|server| coverage.merge(&server.get_coverage()));
+        coverage
+    }
+
+    /// Evaluates the clients' record. `record_directory` must be the one that [`Self::new`] got.
+    pub fn into_report(self, record_directory: Option<&Path>) -> io::Result<Report> {
+        let harness_failures = Vec::from_iter(self.get_violation().map(str::to_owned));
+        let Self { scenario, size, now_us, shards, .. } = self;
+        let timeline = Timeline { harness_failures, ..Timeline::from_fault_plan(&self.plan, self.server_records) };
+        if let Some(directory) = record_directory {
+            write_run_files(directory, &scenario, &size, &timeline, shards.len()).map_err(io::Error::other)?;
+        }
+        let evaluate = |shard: LoadShard| Ok(shard.population.finish(now_us)?.evaluate(&scenario, &timeline));
+        let results: io::Result<Vec<ShardResult>> = match self.is_parallel {
+            true => shards.into_par_iter().map(evaluate).collect(),
+            false => shards.into_iter().map(evaluate).collect(),
+        };
+        let result = results?.into_iter().reduce(|mut merged, result| {
+            merged.merge(result);
+            merged
+        });
+        Ok(Report::new(&scenario, &size, &timeline, result.expect("there is at least one shard")))
+    }
+}
