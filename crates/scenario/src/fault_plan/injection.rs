@@ -136,7 +136,7 @@ impl FaultPlan {
             }
             FaultKind::DiskError { restart_after_s, disk, .. } => {
                 let restart = plan_restart(self, restart_after_s, *disk, heal_us);
-                self.servers[server].restart_after_disk_error = Some((occurrence, restart));
+                self.servers[server].disk_errors.push((occurrence, restart));
             }
             FaultKind::Pause { freeze_monotonic_clock } if is_running => {
                 if self.servers[server].pauses.is_empty() {

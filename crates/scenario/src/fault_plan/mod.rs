@@ -55,7 +55,8 @@ struct ServerState {
     start_count: u32,
     /// Set while a fault waits for the process to exit. The inner `None` means that it is not restarted.
     expected_exit: Option<Option<Restart>>,
-    restart_after_disk_error: Option<(usize, Restart)>,
+    /// The current disk errors, each with the restart that follows an exit.
+    disk_errors: Vec<(usize, Restart)>,
     /// The occurrences that heal when the server has been restarted or removed.
     waiting_occurrences: Vec<usize>,
     /// The occurrences that pause the process.
@@ -175,9 +176,9 @@ impl FaultPlan {
             return true;
         }
         self.changed_servers.push(server);
-        let is_planned = state.expected_exit.is_some() || state.restart_after_disk_error.is_some();
+        
         if state.expected_exit.is_none() {
-            if let Some((occurrence, restart)) = &mut state.restart_after_disk_error {
+            if let Some((occurrence, restart)) = state.disk_errors.last_mut() {
                 // The disk is replaced once, however often the process exits during the fault.
                 let (occurrence, restart) =
                     (*occurrence, Restart { disk: std::mem::take(&mut restart.disk), ..*restart });
@@ -190,8 +191,8 @@ impl FaultPlan {
             }
         }
         self.finish_exit(now_us, server);
-        is_planned
-    }
+        true
+}
 
     pub fn get_occurrences(&self) -> &[FaultOccurrence] {
         &self.occurrences
@@ -237,7 +238,7 @@ impl FaultPlan {
             Step::RemoveImpairment { server, occurrence } => {
                 let state = &mut self.servers[server];
                 state.impairments.retain(|(owner, _)| *owner != occurrence);
-                state.restart_after_disk_error.take_if(|(owner, _)| *owner == occurrence);
+                state.disk_errors.retain(|(owner, _)| *owner != occurrence);
                 self.emit_impairments(server);
                 self.close_effect(now_us, occurrence);
             }
