@@ -113,7 +113,11 @@ impl Simulation {
             }
         };
         while self.now_us < BOOT_TIMEOUT_US
-            && !self.servers.iter_mut().flat_map(|server| &mut server.threads).all(|thread| thread.node.get_cluster().is_ready())
+            && !self
+                .servers
+                .iter_mut()
+                .flat_map(|server| &mut server.threads)
+                .all(|thread| thread.node.get_cluster().is_ready())
         {
             run_for(self, BOOT_POLL_INTERVAL_US);
         }

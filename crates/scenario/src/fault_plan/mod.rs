@@ -176,7 +176,7 @@ impl FaultPlan {
             return true;
         }
         self.changed_servers.push(server);
-        
+
         if state.expected_exit.is_none() {
             if let Some((occurrence, restart)) = state.disk_errors.last_mut() {
                 // The disk is replaced once, however often the process exits during the fault.
@@ -192,7 +192,7 @@ impl FaultPlan {
         }
         self.finish_exit(now_us, server);
         true
-}
+    }
 
     pub fn get_occurrences(&self) -> &[FaultOccurrence] {
         &self.occurrences
