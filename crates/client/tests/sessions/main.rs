@@ -1,0 +1,9 @@
+//! Sessions against three production nodes, on virtual time.
+
+mod features;
+mod netcode;
+mod offline;
+mod player;
+mod reconnect;
+mod situations;
+mod world;

@@ -1,0 +1,102 @@
+//! Time sync, the adaptive deadline and traffic volume.
+
+use framelog_client::{RoomSettings, SessionConfig};
+
+use crate::player::Execution;
+use crate::world::{SETTINGS, World};
+
+#[test]
+fn each_player_pays_only_for_its_own_round_trip() {
+    let mut world = World::with_players(SETTINGS, SessionConfig::default());
+    world.players[1].set_rtt_ms(200);
+    world.run_for_ms(4000);
+    world.measure_for_ms(5000);
+    for (player, rtt_us) in world.players.iter().zip([20_000, 200_000]) {
+        player.assert_plays_cleanly(300);
+        assert!(player.stats.max_latency_us < rtt_us + 8000, "{:?}", player.stats);
+    }
+}
+
+#[test]
+fn latency_follows_a_route_change_in_both_directions() {
+    let mut world = World::start_match();
+    world.players[0].set_rtt_ms(140);
+    world.measure_for_ms(1500);
+    assert_eq!(world.players[0].stats.missed_count, 0);
+    world.measure_for_ms(5000);
+    assert!(world.players[1].stats.max_latency_us < 30_000, "{:?}", world.players[1].stats);
+
+    world.players[0].set_rtt_ms(20);
+    world.run_for_ms(10_000);
+    world.measure_for_ms(1000);
+    assert!(world.players[0].stats.max_latency_us < 32_000, "{:?}", world.players[0].stats);
+}
+
+#[test]
+fn own_missed_input_is_rolled_back() {
+    let mut world = World::start_match();
+    world.players[1].change_probability = 0.0;
+    world.run_for_ms(100);
+    world.players[0].uplink.is_blocked = [true; 3];
+    world.measure_for_ms(1000);
+    world.players[0].uplink.is_blocked = [false; 3];
+    world.run_for_ms(1000);
+    let stats = &world.players[0].stats;
+    assert!(stats.missed_count > 20 && stats.rollback_count > 0, "{stats:?}");
+    world.assert_histories_agree();
+}
+
+#[test]
+fn silent_player_does_not_freeze_a_roommate() {
+    for prediction_window_frames in [4, 8, 30] {
+        let mut world = World::with_players(SETTINGS, SessionConfig { prediction_window_frames, ..Default::default() });
+        world.run_for_ms(3000);
+        world.players[0].execution = Execution::Stalled;
+        world.measure_for_ms(3000);
+        world.players[1].assert_plays_cleanly(180);
+    }
+}
+
+#[test]
+fn lag_switch_cannot_hold_a_roommate_in_deep_rollback() {
+    for prediction_window_frames in [8, 30] {
+        let mut world = World::with_players(SETTINGS, SessionConfig { prediction_window_frames, ..Default::default() });
+        world.run_for_ms(3000);
+        world.measure_for_ms(0);
+        for _ in 0..100 {
+            world.players[0].uplink.hold_until_us = world.now_us + 200_000;
+            world.run_for_ms(300);
+        }
+        world.run_for_ms(500);
+        world.players[1].assert_plays_cleanly(1830);
+        assert!(world.players[1].get_mean_latency_us() < 40_000, "{}", world.players[1].get_mean_latency_us());
+    }
+}
+
+#[test]
+fn traffic_stays_under_6_kb_per_second_each_way() {
+    let mut world = World::with_players(RoomSettings { seat_count: 4, ..SETTINGS }, SessionConfig::default());
+    for player in &mut world.players {
+        player.set_rtt_ms(50);
+        player.change_probability = 10.0 / 60.0;
+    }
+    world.run_for_ms(30_000);
+    for player in &world.players {
+        let (uplink_rate, downlink_rate) = (player.uplink.byte_count / 30, player.downlink.byte_count / 30);
+        assert!(uplink_rate <= 6000 && downlink_rate <= 6000, "{uplink_rate} B/s up, {downlink_rate} B/s down");
+    }
+}
+
+#[test]
+fn hedging_is_bounded_while_the_leader_keeps_lagging() {
+    let mut world = World::start_match();
+    let leader = world.get_leader();
+    world.players[0].uplink.datagram_counts = [0; 3];
+    for _ in 0..300 {
+        world.players[0].downlink.hold_until_us = world.now_us + 80_000;
+        world.run_for_ms(100);
+    }
+    let counts = world.players[0].uplink.datagram_counts;
+    let hedge_count = counts.iter().sum::<u32>() - counts[leader];
+    assert!(hedge_count > 0 && hedge_count < counts[leader] / 4, "{counts:?}");
+}

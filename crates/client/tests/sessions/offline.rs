@@ -1,0 +1,49 @@
+//! The synctest session.
+
+use framelog_arena::{Arena, ArenaGame, choose_buttons};
+use framelog_client::{Request, RequestSource, SyncTestError, SyncTestSession};
+
+#[test]
+fn deterministic_game_passes_the_synctest() {
+    let mut session = SyncTestSession::new(4, 1, 7).unwrap();
+    let mut game = ArenaGame::new(Arena::new(4), session.get_slot_count());
+    let mut confirmed_frames = Vec::new();
+    for _ in 0..3000 {
+        (0..4).for_each(|seat| session.add_local_input(seat, &[choose_buttons(game.get_state(), seat, 1)]).unwrap());
+        session.advance().unwrap();
+        game.handle_requests(&mut session, |frame, _, _| confirmed_frames.push(frame));
+    }
+    assert!(confirmed_frames.into_iter().eq(0..3000));
+    assert!(game.get_state().count_knockouts() > 0);
+}
+
+#[test]
+fn state_that_is_not_restored_fails_the_synctest_at_its_frame() {
+    let mut session = SyncTestSession::new(1, 1, 3).unwrap();
+    let (mut state, mut saved_states, mut unsaved_counter) = (0u64, vec![0; session.get_slot_count()], 0);
+    let error = (0..100).find_map(|_| {
+        let error = session.advance().err();
+        while let Some(request) = session.poll_request() {
+            match request {
+                Request::SaveState { slot, .. } => saved_states[slot] = state,
+                Request::LoadState { slot, .. } => state = saved_states[slot],
+                Request::AdvanceFrame { frame, .. } => {
+                    unsaved_counter += u64::from(frame == 40);
+                    state += 1 + if frame == 40 { unsaved_counter } else { 0 };
+                }
+                Request::ConfirmFrame { .. } => {}
+                Request::ReportChecksum { frame, slot } => session.report_checksum(frame, saved_states[slot]),
+            }
+        }
+        error
+    });
+    assert!(matches!(error, Some(SyncTestError::ChecksumMismatch { frame: 40, .. })), "{error:?}");
+}
+
+#[test]
+fn synctest_without_checksums_fails() {
+    let mut session = SyncTestSession::new(1, 1, 3).unwrap();
+    session.advance().unwrap();
+    while session.poll_request().is_some() {}
+    assert_eq!(session.advance(), Err(SyncTestError::MissingChecksum { frame: 0 }));
+}

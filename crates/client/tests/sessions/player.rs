@@ -1,0 +1,271 @@
+//! A client that plays the arena with random inputs, its link, and what it measured.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use framelog_arena::{Arena, ArenaGame};
+use framelog_client::{Checkpoint, DatagramQueue, Event, FrameInputs, Observer, Request, RequestSource, SeatInput, Session, SessionConfig};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+/// One direction of a client's link.
+#[derive(Clone, Debug, Default)]
+pub struct Link {
+    pub delay_us: u64,
+    /// Datagrams to or from these nodes are dropped.
+    pub is_blocked: [bool; 3],
+    /// Datagrams are queued until this time.
+    pub hold_until_us: u64,
+    /// The bandwidth, in front of a 500 ms tail-drop queue.
+    pub kbps: Option<u64>,
+    pub datagram_counts: [u32; 3],
+    pub max_datagram_bytes: usize,
+    /// Includes IP and UDP headers.
+    pub byte_count: usize,
+    busy_until_us: u64,
+}
+
+impl Link {
+    /// Returns when a datagram to or from node `node_index` arrives, or `None` if it is dropped.
+    pub fn transmit(&mut self, now_us: u64, node_index: usize, bytes: &[u8]) -> Option<u64> {
+        let wire_bytes = bytes.len() + 28;
+        self.datagram_counts[node_index] += 1;
+        self.byte_count += wire_bytes;
+        self.max_datagram_bytes = self.max_datagram_bytes.max(bytes.len());
+        if self.is_blocked[node_index] || self.busy_until_us > now_us + 500_000 {
+            return None;
+        }
+        self.busy_until_us = self.busy_until_us.max(now_us) + self.kbps.map_or(0, |kbps| wire_bytes as u64 * 8000 / kbps);
+        Some(self.busy_until_us.max(self.hold_until_us) + self.delay_us)
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Stats {
+    pub new_frame_count: u32,
+    pub confirmed_frame_count: u32,
+    /// Confirmed frames in which a local seat has no input.
+    pub missed_count: u32,
+    pub frozen_count: u32,
+    pub rollback_count: u32,
+    /// Rollbacks while the prediction window was full.
+    pub frozen_rollback_count: u32,
+    pub max_prediction_frames: u32,
+    pub max_step_frames: u32,
+    /// Rendered frames that simulated no new frame, or more than one.
+    pub uneven_step_count: u32,
+    pub max_latency_us: u64,
+    pub total_latency_us: u64,
+    pub max_receipt_gap_us: u64,
+    pub first_receipt_us: Option<u64>,
+    last_receipt_us: Option<u64>,
+}
+
+struct Recorder<'a> {
+    now_us: u64,
+    stats: &'a mut Stats,
+    sample_times_us: &'a mut BTreeMap<u32, u64>,
+}
+
+impl Observer for Recorder<'_> {
+    fn on_input_sampled(&mut self, frame: u32, _seat: usize, _input: &[u8]) {
+        self.sample_times_us.insert(frame, self.now_us);
+    }
+
+    fn on_frame_received(&mut self, _source: SocketAddr, frame: u32, _inputs: FrameInputs<'_>) {
+        let latency_us = self.sample_times_us.remove(&frame).map_or(0, |sampled_us| self.now_us - sampled_us);
+        let gap_us = self.stats.last_receipt_us.replace(self.now_us).map_or(0, |last_us| self.now_us - last_us);
+        self.stats.max_latency_us = self.stats.max_latency_us.max(latency_us);
+        self.stats.total_latency_us += latency_us;
+        self.stats.max_receipt_gap_us = self.stats.max_receipt_gap_us.max(gap_us);
+        self.stats.first_receipt_us.get_or_insert(self.now_us);
+    }
+}
+
+struct DesyncedSession<'a> {
+    session: &'a mut Session,
+    desync_frame: Option<u32>,
+}
+
+impl RequestSource for DesyncedSession<'_> {
+    fn poll_request(&mut self) -> Option<Request<'_>> {
+        self.session.poll_request()
+    }
+
+    fn report_checksum(&mut self, frame: u32, checksum: u64) {
+        self.session.report_checksum(frame, checksum ^ u64::from(self.desync_frame.is_some_and(|first| frame >= first)));
+    }
+}
+
+/// Whether a client's process runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Execution {
+    Running,
+    /// The game loop stops, and the clock continues.
+    Stalled,
+    /// The game loop and the clock stop.
+    Suspended,
+}
+
+pub struct Player {
+    pub session: Session,
+    pub game: ArenaGame,
+    pub address: SocketAddr,
+    pub uplink: Link,
+    pub downlink: Link,
+    pub socket_buffer: Vec<(SocketAddr, Vec<u8>)>,
+    pub execution: Execution,
+    /// The game's frame time. Without one, the game runs at the session's deadlines.
+    pub render_interval_us: Option<u64>,
+    /// A random extra of up to this much on each rendered frame's time.
+    pub render_jitter_us: u64,
+    pub clock_drift_ppm: i64,
+    /// The chance that a tick has a new input.
+    pub change_probability: f64,
+    /// From this frame on, the game reports wrong checksums.
+    pub desync_frame: Option<u32>,
+    pub stats: Stats,
+    pub events: Vec<Event>,
+    /// The state hash after each confirmed frame.
+    pub confirmed_hashes: Vec<(u32, u64)>,
+    pub confirmed_state: Arena,
+    clock_ns: u64,
+    next_render_us: u64,
+    render_delay_us: u64,
+    input: Vec<u8>,
+    sample_times_us: BTreeMap<u32, u64>,
+    rng: SmallRng,
+}
+
+impl Player {
+    pub fn new(
+        index: usize,
+        token: &str,
+        config: SessionConfig,
+        checkpoint: Option<(Checkpoint, Arena)>,
+        now_us: u64,
+    ) -> Self {
+        let mut rng = SmallRng::seed_from_u64(now_us + index as u64);
+        let session = match &checkpoint {
+            Some((checkpoint, _)) => Session::resume(token, checkpoint, config, rng.random(), 0).unwrap(),
+            None => Session::new(token, config, rng.random(), 0).unwrap(),
+        };
+        let settings = *session.get_settings();
+        let state = checkpoint.map_or_else(|| Arena::new(settings.seat_count), |(_, state)| state);
+        let link = Link { delay_us: 10_000, ..Link::default() };
+        Self {
+            session,
+            game: ArenaGame::new(state.clone(), config.get_slot_count()),
+            address: SocketAddr::from(([192, 0, 2, index as u8], rng.random())),
+            uplink: link.clone(),
+            downlink: link,
+            socket_buffer: Vec::new(),
+            execution: Execution::Running,
+            render_interval_us: None,
+            render_jitter_us: 0,
+            clock_drift_ppm: 0,
+            change_probability: 0.2,
+            desync_frame: None,
+            stats: Stats::default(),
+            events: Vec::new(),
+            confirmed_hashes: Vec::new(),
+            confirmed_state: state,
+            clock_ns: 0,
+            next_render_us: 0,
+            render_delay_us: 0,
+            input: vec![0; settings.input_bytes],
+            sample_times_us: BTreeMap::new(),
+            rng,
+        }
+    }
+
+    pub fn set_rtt_ms(&mut self, rtt_ms: u64) {
+        (self.uplink.delay_us, self.downlink.delay_us) = (rtt_ms * 500, rtt_ms * 500);
+    }
+
+    pub fn set_link_up(&mut self, is_up: bool) {
+        (self.uplink.is_blocked, self.downlink.is_blocked) = ([!is_up; 3], [!is_up; 3]);
+    }
+
+    pub fn change_address(&mut self) {
+        self.address.set_port(self.address.port().wrapping_add(1));
+    }
+
+    pub fn get_confirmed_frame_count(&self) -> u32 {
+        self.confirmed_state.get_frame()
+    }
+
+    pub fn get_mean_latency_us(&self) -> u64 {
+        self.stats.total_latency_us / u64::from(self.stats.confirmed_frame_count)
+    }
+
+    pub fn run(&mut self, now_us: u64, step_us: u64, datagrams: &mut DatagramQueue) {
+        if self.execution != Execution::Suspended {
+            self.clock_ns += (step_us * 1000).saturating_add_signed(step_us as i64 * self.clock_drift_ppm / 1000);
+        }
+        let clock_us = self.clock_ns / 1000;
+        let is_rendering = self.render_interval_us.is_none() || clock_us >= self.next_render_us + self.render_delay_us;
+        if self.execution != Execution::Running || !is_rendering {
+            return;
+        }
+        let mut recorder = Recorder { now_us, stats: &mut self.stats, sample_times_us: &mut self.sample_times_us };
+        for (source, mut bytes) in self.socket_buffer.drain(..) {
+            self.session.handle_datagram_observed(clock_us, source, &mut bytes, &mut recorder);
+        }
+        if let Some(interval_us) = self.render_interval_us {
+            self.next_render_us += (clock_us - self.next_render_us) / interval_us * interval_us + interval_us;
+            self.render_delay_us = self.rng.random_range(0..=self.render_jitter_us);
+        } else if clock_us < self.session.get_next_deadline_us() {
+            return;
+        }
+        self.play(now_us, clock_us, datagrams);
+    }
+
+    fn play(&mut self, now_us: u64, clock_us: u64, datagrams: &mut DatagramQueue) {
+        let local_seats = self.session.get_local_seats();
+        for seat in local_seats.iter() {
+            if self.rng.random_bool(self.change_probability) {
+                self.rng.fill(&mut self.input[..]);
+                self.session.add_local_input(seat, &self.input).unwrap();
+            }
+        }
+        let mut recorder = Recorder { now_us, stats: &mut self.stats, sample_times_us: &mut self.sample_times_us };
+        let report = self.session.advance_observed(clock_us, &mut recorder);
+        let stats = &mut self.stats;
+        let was_window_full = self.game.get_state().get_frame() - self.confirmed_state.get_frame()
+            == self.session.get_config().prediction_window_frames;
+        let mut source = DesyncedSession { session: &mut self.session, desync_frame: self.desync_frame };
+self.game.handle_requests(&mut source, |frame, inputs, state| {
+            assert_eq!(frame, self.confirmed_state.get_frame(), "confirmed frames must be consecutive");
+            self.confirmed_state.advance(inputs);
+            assert_eq!(*state, self.confirmed_state, "the state after frame {frame} differs from an offline replay");
+            self.confirmed_hashes.push((frame, state.compute_hash()));
+            stats.confirmed_frame_count += 1;
+            stats.missed_count +=
+                u32::from(local_seats.iter().any(|seat| matches!(inputs.get_input(seat), SeatInput::Missed(_))));
+        });
+        assert_eq!(report.frame, self.game.get_state().get_frame());
+        let prediction_frames = report.frame - report.confirmed_frame_count;
+        assert!(prediction_frames <= self.session.get_config().prediction_window_frames);
+        stats.new_frame_count += report.new_frame_count;
+        stats.frozen_count += u32::from(report.is_frozen);
+        stats.rollback_count += u32::from(report.rollback_depth_frames > 0);
+        stats.frozen_rollback_count += u32::from(report.rollback_depth_frames > 0 && was_window_full);
+        stats.uneven_step_count += u32::from(report.new_frame_count != 1);
+        stats.max_prediction_frames = stats.max_prediction_frames.max(prediction_frames);
+        stats.max_step_frames = stats.max_step_frames.max(report.new_frame_count);
+        self.session.transmit(clock_us, datagrams);
+        self.events.extend(std::iter::from_fn(|| self.session.poll_event()));
+    }
+
+    /// Asserts that, over the `frame_count` frames since the statistics were cleared, the player got the room's full
+    /// rate without a freeze or a miss.
+    #[track_caller]
+    pub fn assert_plays_cleanly(&self, frame_count: u32) {
+        let stats = &self.stats;
+        let tolerance = stats.max_step_frames + 1;
+        assert!(stats.confirmed_frame_count.abs_diff(frame_count) <= tolerance, "{stats:?}");
+        assert!(stats.new_frame_count.abs_diff(frame_count) <= tolerance, "{stats:?}");
+        assert_eq!((stats.missed_count, stats.frozen_count), (0, 0), "{stats:?}");
+    }
+}

@@ -1,0 +1,192 @@
+//! Failover, relay, reconnects, refusals and pauses.
+
+use framelog_client::{Checkpoint, Event, JoinError, Refusal, RoomSettings, Session, SessionConfig, SessionError, SessionState};
+
+use crate::player::Player;
+use crate::world::{SETTINGS, World};
+
+const SEAT_EXPIRED: SessionState = SessionState::Failed(SessionError::Refused(Refusal::SeatExpired));
+
+fn stop_leader(world: &mut World) {
+    let leader = world.get_leader();
+    world.is_running[leader] = false;
+}
+
+/// Takes player 0 offline for `absence_ms`, with `disturb` halfway, and brings it back from a new address.
+fn run_absence(absence_ms: u64, disturb: impl FnOnce(&mut World)) -> World {
+    let mut world = World::start_match();
+    world.players[0].set_link_up(false);
+    world.run_for_ms(absence_ms / 2);
+    disturb(&mut world);
+    world.run_for_ms(absence_ms / 2);
+    world.players[0].set_link_up(true);
+    world.players[0].change_address();
+    world.run_for_ms(500);
+    world.measure_for_ms(1000);
+    world.assert_histories_agree();
+    world
+}
+
+fn pause_majority_for_10_s(world: &mut World) {
+    world.is_running = [false, false, true];
+    world.run_for_ms(10_000);
+    world.is_running = [true; 3];
+}
+
+#[test]
+fn failover_loses_no_input_and_freezes_nobody() {
+    for phase_ms in [0, 4, 8, 12] {
+        let mut world = World::start_match();
+        world.measure_for_ms(100 + phase_ms);
+        stop_leader(&mut world);
+        world.run_for_ms(1900 - phase_ms);
+        for player in &world.players {
+            player.assert_plays_cleanly(120);
+            assert!(player.stats.max_receipt_gap_us <= 100_000, "{:?}", player.stats);
+            assert_eq!(player.events.iter().filter(|event| matches!(event, Event::LeaderChanged { .. })).count(), 2);
+        }
+        world.assert_histories_agree();
+    }
+}
+
+#[test]
+fn follower_relays_while_the_leader_is_unreachable() {
+    for (is_uplink_blocked, is_downlink_blocked) in [(true, true), (true, false), (false, true)] {
+        let settings = RoomSettings { seat_count: 4, ..SETTINGS };
+        let mut world = World::with_players(settings, SessionConfig::default());
+        world.run_for_ms(1500);
+        let leader = world.get_leader();
+        world.players[0].uplink.is_blocked[leader] = is_uplink_blocked;
+        world.players[0].downlink.is_blocked[leader] = is_downlink_blocked;
+        world.measure_for_ms(500);
+        assert!(world.players[0].stats.max_receipt_gap_us < 200_000, "{:?}", world.players[0].stats);
+        assert!(world.players[0].session.get_network_stats().is_relayed || world.get_leader() != leader);
+        world.measure_for_ms(3000);
+        world.players[0].assert_plays_cleanly(180);
+
+        world.players[0].set_link_up(true);
+        world.measure_for_ms(3000);
+        assert!(!world.players[0].session.get_network_stats().is_relayed);
+        world.players[0].assert_plays_cleanly(180);
+    }
+}
+
+#[test]
+fn player_returning_within_the_window_plays_again() {
+    for disturb in [|_: &mut World| {}, stop_leader] {
+        let world = run_absence(19_500, disturb);
+        world.players[0].assert_plays_cleanly(60);
+        assert!(world.players[0].events.contains(&Event::Interrupted) && world.players[0].events.contains(&Event::Resumed));
+    }
+}
+
+#[test]
+fn player_returning_after_the_window_is_refused_for_good() {
+    for disturb in [|_: &mut World| {}, stop_leader] {
+        let mut world = run_absence(20_500, disturb);
+        assert_eq!(world.players[0].session.get_state(), SEAT_EXPIRED);
+        let relaunched = world.add_player(&world.get_token(0), SessionConfig::default());
+        world.run_for_ms(500);
+        assert_eq!(world.players[relaunched].session.get_state(), SEAT_EXPIRED);
+        assert!(world.players[relaunched].confirmed_hashes.is_empty());
+    }
+}
+
+#[test]
+fn pause_of_the_room_does_not_count_toward_the_window() {
+    run_absence(19_000, pause_majority_for_10_s).players[0].assert_plays_cleanly(60);
+    assert_eq!(run_absence(21_500, pause_majority_for_10_s).players[0].session.get_state(), SEAT_EXPIRED);
+}
+
+#[test]
+fn room_resumes_from_a_pause_without_missed_inputs() {
+    let mut world = World::start_match();
+    world.measure_for_ms(100);
+    pause_majority_for_10_s(&mut world);
+    world.run_for_ms(2000);
+    assert!(world.players.iter().all(|player| player.stats.missed_count == 0), "{:?}", world.players[0].stats);
+    world.measure_for_ms(1000);
+    for player in &world.players {
+        player.assert_plays_cleanly(60);
+        assert!(player.stats.max_latency_us < 30_000, "{:?}", player.stats);
+    }
+}
+
+#[test]
+fn endless_pause_ends_with_an_explicit_error() {
+    let mut world = World::with_players(SETTINGS, SessionConfig { pause_timeout_ms: 5000, ..Default::default() });
+    world.run_for_ms(1500);
+    world.is_running = [false, false, true];
+    world.run_for_ms(4900);
+    assert_eq!(world.players[0].session.get_state(), SessionState::Interrupted);
+    world.run_for_ms(200);
+    assert_eq!(world.players[0].events.last(), Some(&Event::Failed(SessionError::TimedOut { timeout_ms: 5000 })));
+    assert!(world.players[0].session.is_closed());
+}
+
+#[test]
+fn absent_player_gets_the_rest_of_a_match_that_ended_meanwhile() {
+    let mut world = World::with_players(RoomSettings { frame_limit: 300, ..SETTINGS }, SessionConfig::default());
+    world.run_for_ms(1500);
+    world.players[0].set_link_up(false);
+    world.run_for_ms(15_000);
+    world.players[0].set_link_up(true);
+    world.run_for_ms(500);
+    for player in &world.players {
+        assert_eq!((player.events.last(), player.session.is_closed()), (Some(&Event::Ended { frame_count: 300 }), true));
+        assert_eq!(player.confirmed_hashes.len(), 300);
+    }
+    world.assert_histories_agree();
+}
+
+#[test]
+fn newer_session_on_one_token_wins() {
+    let mut world = World::start_match();
+    let newer = world.add_player(&world.get_token(0), SessionConfig::default());
+    world.run_for_ms(500);
+    world.measure_for_ms(1000);
+    assert_eq!(world.players[0].session.get_state(), SessionState::Failed(SessionError::Refused(Refusal::Superseded)));
+    world.players[newer].assert_plays_cleanly(60);
+    world.assert_histories_agree();
+}
+
+#[test]
+fn relaunched_app_continues_from_its_checkpoint() {
+    let mut world = World::start_match();
+    let (bytes, state) = (world.players[0].session.create_checkpoint().to_bytes(), world.players[0].confirmed_state.clone());
+    world.run_for_ms(3000);
+    let checkpoint = Checkpoint::from_bytes(&bytes).unwrap();
+    assert_eq!((checkpoint.get_frame(), &checkpoint.to_bytes()), (state.get_frame(), &bytes));
+    let resumed = Some((checkpoint.clone(), state));
+    world.players[0] = Player::new(0, &world.get_token(0), SessionConfig::default(), resumed, world.now_us);
+    world.run_for_ms(500);
+    world.measure_for_ms(1000);
+
+    assert_eq!(world.players[0].confirmed_hashes[0].0, checkpoint.get_frame());
+    world.players[0].assert_plays_cleanly(60);
+    world.assert_histories_agree();
+
+    for index in 0..bytes.len() {
+        let mut corrupt = bytes.clone();
+        corrupt[index] ^= 1;
+        assert!(Checkpoint::from_bytes(&corrupt).is_err() && Checkpoint::from_bytes(&bytes[..index]).is_err());
+    }
+    let other_token = World::with_room(RoomSettings { seat_count: 3, ..SETTINGS }, Vec::new()).get_token(0);
+    let result = Session::resume(&other_token, &checkpoint, SessionConfig::default(), [0; 32], 0);
+    assert!(matches!(result, Err(JoinError::WrongRoom { .. })));
+}
+
+#[test]
+fn catch_up_fits_a_thin_downlink() {
+    let mut world = World::with_players(RoomSettings { seat_count: 4, ..SETTINGS }, SessionConfig::default());
+    world.players[0].set_rtt_ms(80);
+    world.players[0].downlink.kbps = Some(96);
+    world.run_for_ms(2000);
+    world.players[0].set_link_up(false);
+    world.run_for_ms(18_000);
+    world.players[0].set_link_up(true);
+    world.run_for_ms(2000);
+    world.measure_for_ms(2000);
+    world.players[0].assert_plays_cleanly(120);
+    assert!(world.players[0].stats.max_latency_us < 150_000, "{:?}", world.players[0].stats);
+}

@@ -1,0 +1,213 @@
+//! Three nodes with instant disks, one room, its clients, and the links between them.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use framelog_client::{DatagramQueue, RoomSettings, SeatSet, SessionConfig};
+use framelog_cluster::{ApiRequest, ApiResponse, ClusterConfig, CreatedRoom};
+use framelog_node::{Node, NodeConfig};
+use framelog_protocol::{BootId, KeyRing, Member, MemberId, NodeId, ServerId, Zone};
+
+use crate::player::Player;
+
+const STEP_US: u64 = 250;
+const PEER_DELAY_US: u64 = 500;
+const CLIENT_PORT: u16 = 7000;
+const PEER_PORT: u16 = 7100;
+
+pub const SETTINGS: RoomSettings =
+    RoomSettings { seat_count: 2, tick_hz: 60, input_bytes: 8, join_timeout_ms: 5000, frame_limit: 100_000 };
+
+struct Datagram {
+    source: SocketAddr,
+    destination: SocketAddr,
+    bytes: Vec<u8>,
+}
+
+pub struct World {
+    pub now_us: u64,
+    pub players: Vec<Player>,
+    /// A node that is not running receives nothing and sends nothing.
+    pub is_running: [bool; 3],
+    nodes: Vec<Node>,
+    room: Option<CreatedRoom>,
+    /// Keyed by arrival time and send order.
+    in_flight: BTreeMap<(u64, u64), Datagram>,
+    sent_count: u64,
+    wal_buffer: Vec<u8>,
+    client_datagrams: DatagramQueue,
+}
+
+fn get_node_address(index: usize, port: u16) -> SocketAddr {
+    SocketAddr::from(([10, 0, 0, index as u8], port))
+}
+
+fn find_node(address: SocketAddr) -> Option<usize> {
+    (0..3).find(|&index| get_node_address(index, address.port()) == address)
+}
+
+fn create_node(index: usize) -> Node {
+    let node_id = NodeId { server_id: ServerId(index as u32), thread_index: 0 };
+    let local = Member {
+        id: MemberId { node_id, boot_id: BootId(index as u64 + 1) },
+        zone: Zone::from(&index.to_string()).unwrap(),
+        peer_address: get_node_address(index, PEER_PORT),
+        client_address: get_node_address(index, CLIENT_PORT),
+    };
+    let seed_addresses = (0..3).map(|index| get_node_address(index, PEER_PORT)).collect();
+    let cluster = ClusterConfig { seed_addresses, ..ClusterConfig::default() };
+    let key_ring = KeyRing::new([[7; 32]]).unwrap();
+    Node::new(NodeConfig { local, key_ring, random_seed: [index as u8; 32], cluster }, 0)
+}
+
+impl World {
+    /// Returns a cluster with one room that nobody has joined.
+    pub fn with_room(settings: RoomSettings, seat_groups: Vec<SeatSet>) -> Self {
+        let mut world = Self {
+            now_us: 0,
+            players: Vec::new(),
+            is_running: [true; 3],
+            nodes: (0..3).map(create_node).collect(),
+            room: None,
+            in_flight: BTreeMap::new(),
+            sent_count: 0,
+            wal_buffer: Vec::new(),
+            client_datagrams: DatagramQueue::default(),
+        };
+        world.run_for_ms(3000);
+        match world.call_api(ApiRequest::CreateRoom { settings, seat_groups, idempotency_key: None }) {
+            ApiResponse::Created(room) => world.room = Some(room),
+            response => panic!("the room was not created: {response:?}"),
+        }
+        world
+    }
+
+    /// Returns a match with one player per seat at 20 ms RTT. No datagram has been sent yet.
+    pub fn with_players(settings: RoomSettings, config: SessionConfig) -> Self {
+        let mut world = Self::with_room(settings, Vec::new());
+        for seat in 0..settings.seat_count {
+            world.add_player(&world.get_token(seat), config);
+        }
+        world
+    }
+
+    /// Returns a two-seat match with default settings that has run for about a second.
+    pub fn start_match() -> Self {
+        let mut world = Self::with_players(SETTINGS, SessionConfig::default());
+        world.run_for_ms(1500);
+        world
+    }
+
+    pub fn get_room(&self) -> &CreatedRoom {
+        self.room.as_ref().unwrap()
+    }
+
+    pub fn get_token(&self, token_index: usize) -> String {
+        self.get_room().tokens[token_index].token.clone()
+    }
+
+    pub fn add_player(&mut self, token: &str, config: SessionConfig) -> usize {
+        self.players.push(Player::new(self.players.len(), token, config, None, self.now_us));
+        self.players.len() - 1
+    }
+
+    /// Returns the index of the node that the last player takes for the leader.
+    pub fn get_leader(&self) -> usize {
+        let leader = self.players.iter().rev().find_map(|player| player.session.get_network_stats().leader);
+        find_node(leader.expect("a player knows the leader")).unwrap()
+    }
+
+    pub fn call_api(&mut self, request: ApiRequest) -> ApiResponse {
+        let index = self.is_running.iter().position(|is_running| *is_running).unwrap();
+        self.nodes[index].handle_api_request(self.now_us, self.now_us, request);
+        for _ in 0..5000 {
+            self.run_for_ms(1);
+            if let Some((_, response)) = self.nodes[index].poll_api_response() {
+                return response;
+            }
+        }
+        panic!("the API did not answer within 5 s");
+    }
+
+    pub fn run_for_ms(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms * 1000 / STEP_US {
+            self.now_us += STEP_US;
+            self.deliver_datagrams();
+            (0..3).for_each(|index| self.run_node(index));
+            (0..self.players.len()).for_each(|index| self.run_player(index));
+        }
+    }
+
+    /// Clears every player's statistics, and runs.
+    pub fn measure_for_ms(&mut self, duration_ms: u64) {
+        self.players.iter_mut().for_each(|player| player.stats = Default::default());
+        self.run_for_ms(duration_ms);
+    }
+
+    /// Asserts that all players have the same state hash for every frame that they both confirmed.
+    pub fn assert_histories_agree(&self) {
+        let mut hashes = BTreeMap::new();
+        for (frame, hash) in self.players.iter().flat_map(|player| &player.confirmed_hashes) {
+            assert_eq!(hashes.entry(frame).or_insert(hash), &hash, "the state hashes of frame {frame} differ");
+        }
+        assert!(!hashes.is_empty(), "no frame was confirmed");
+    }
+
+    fn send(&mut self, arrival_us: u64, source: SocketAddr, destination: SocketAddr, bytes: &[u8]) {
+        self.sent_count += 1;
+        self.in_flight.insert((arrival_us, self.sent_count), Datagram { source, destination, bytes: bytes.to_vec() });
+    }
+
+    fn deliver_datagrams(&mut self) {
+        while let Some(entry) = self.in_flight.first_entry().filter(|entry| entry.key().0 <= self.now_us) {
+            let Datagram { source, destination, mut bytes } = entry.remove();
+            if let Some(index) = find_node(destination).filter(|index| self.is_running[*index]) {
+                let node = &mut self.nodes[index];
+                match destination.port() {
+                    PEER_PORT => node.handle_peer_datagram(self.now_us, source, &mut bytes),
+                    _ => node.handle_client_datagram(self.now_us, source, &mut bytes),
+                }
+            } else if let Some(player) = self.players.iter_mut().find(|player| player.address == destination) {
+                player.socket_buffer.push((source, bytes));
+            }
+        }
+    }
+
+    fn run_node(&mut self, index: usize) {
+        if !self.is_running[index] {
+            return;
+        }
+        let (node, now_us) = (&mut self.nodes[index], self.now_us);
+        node.advance(now_us);
+        if let Some(sequence) = node.poll_wal_batch(&mut self.wal_buffer) {
+            self.wal_buffer.clear();
+            node.handle_wal_synced(now_us, sequence);
+            node.advance(now_us);
+        }
+        let peer_datagrams = std::mem::take(node.get_peer_datagrams());
+        let client_datagrams = std::mem::take(node.get_client_datagrams());
+        for (destination, bytes) in peer_datagrams.iter() {
+            self.send(now_us + PEER_DELAY_US, get_node_address(index, PEER_PORT), destination, bytes);
+        }
+        for (destination, bytes) in client_datagrams.iter() {
+            let player = self.players.iter_mut().find(|player| player.address == destination);
+            if let Some(arrival_us) = player.and_then(|player| player.downlink.transmit(now_us, index, bytes)) {
+                self.send(arrival_us, get_node_address(index, CLIENT_PORT), destination, bytes);
+            }
+        }
+    }
+
+    fn run_player(&mut self, index: usize) {
+        let mut datagrams = std::mem::take(&mut self.client_datagrams);
+        self.players[index].run(self.now_us, STEP_US, &mut datagrams);
+        for (destination, bytes) in datagrams.iter() {
+            let player = &mut self.players[index];
+            if let Some(arrival_us) = player.uplink.transmit(self.now_us, find_node(destination).unwrap(), bytes) {
+                let source = player.address;
+                self.send(arrival_us, source, destination, bytes);
+            }
+        }
+        datagrams.clear();
+        self.client_datagrams = datagrams;
+    }
+}
