@@ -2,8 +2,8 @@
 
 use framelog_arena::{Arena, ArenaGame};
 use framelog_client::{
-    Event, InputError, JoinError, ReplaySession, RequestSource, RoomSettings, SeatSet, Session,
-    SessionConfig, SessionState,
+    Event, InputError, JoinError, ReplaySession, RequestSource, RoomSettings, SeatSet, Session, SessionConfig,
+    SessionState,
 };
 use framelog_cluster::{ApiRequest, ApiResponse};
 
@@ -41,7 +41,9 @@ fn early_end_discards_the_predicted_frames() {
 
 #[test]
 fn every_tick_rate_and_lockstep_play_cleanly() {
-    for (tick_hz, prediction_window_frames, input_delay_frames) in [(1, 30, 0), (10, 8, 0), (30, 8, 1), (120, 30, 0), (60, 0, 3)] {
+    for (tick_hz, prediction_window_frames, input_delay_frames) in
+        [(1, 30, 0), (10, 8, 0), (30, 8, 1), (120, 30, 0), (60, 0, 3)]
+    {
         let config = SessionConfig { prediction_window_frames, input_delay_frames, ..Default::default() };
         let mut world = World::with_players(RoomSettings { tick_hz, ..SETTINGS }, config);
         world.run_for_ms(4000);
@@ -73,7 +75,10 @@ fn one_client_plays_several_seats() {
     couch.session.add_local_input(0, &[1; 8]).unwrap();
     couch.session.add_local_input(2, &[2; 8]).unwrap();
     assert_eq!(couch.session.add_local_input(1, &[0; 8]), Err(InputError::NotLocalSeat { seat: 1 }));
-    assert_eq!(couch.session.add_local_input(0, &[0; 7]), Err(InputError::WrongSize { actual_bytes: 7, expected_bytes: 8 }));
+    assert_eq!(
+        couch.session.add_local_input(0, &[0; 7]),
+        Err(InputError::WrongSize { actual_bytes: 7, expected_bytes: 8 })
+    );
     world.run_for_ms(1000);
     world.measure_for_ms(1000);
 
@@ -94,8 +99,15 @@ fn spectators_watch_from_frame_zero_with_their_delay_through_any_server_death() 
         world.run_for_ms(3000);
         world.measure_for_ms(2000);
 
-        let get_lag = |index: usize| world.players[0].get_confirmed_frame_count() - world.players[index].get_confirmed_frame_count();
-        assert!(get_lag(live) <= 20 && (120..=145).contains(&get_lag(delayed)), "{} {}", get_lag(live), get_lag(delayed));
+        let get_lag = |index: usize| {
+            world.players[0].get_confirmed_frame_count() - world.players[index].get_confirmed_frame_count()
+        };
+        assert!(
+            get_lag(live) <= 20 && (120..=145).contains(&get_lag(delayed)),
+            "{} {}",
+            get_lag(live),
+            get_lag(delayed)
+        );
         assert_eq!((world.players[live].stats.max_step_frames, world.players[live].stats.frozen_count), (1, 0));
         world.run_for_ms(8000);
         assert!(world.players.iter().all(|player| player.confirmed_hashes.len() == 900 && player.session.is_closed()));

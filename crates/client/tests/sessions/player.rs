@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use framelog_arena::{Arena, ArenaGame};
-use framelog_client::{Checkpoint, DatagramQueue, Event, FrameInputs, Observer, Request, RequestSource, SeatInput, Session, SessionConfig};
+use framelog_client::{
+    Checkpoint, DatagramQueue, Event, FrameInputs, Observer, Request, RequestSource, SeatInput, Session, SessionConfig,
+};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -35,7 +37,8 @@ impl Link {
         if self.is_blocked[node_index] || self.busy_until_us > now_us + 500_000 {
             return None;
         }
-        self.busy_until_us = self.busy_until_us.max(now_us) + self.kbps.map_or(0, |kbps| wire_bytes as u64 * 8000 / kbps);
+        self.busy_until_us =
+            self.busy_until_us.max(now_us) + self.kbps.map_or(0, |kbps| wire_bytes as u64 * 8000 / kbps);
         Some(self.busy_until_us.max(self.hold_until_us) + self.delay_us)
     }
 }
@@ -93,7 +96,8 @@ impl RequestSource for DesyncedSession<'_> {
     }
 
     fn report_checksum(&mut self, frame: u32, checksum: u64) {
-        self.session.report_checksum(frame, checksum ^ u64::from(self.desync_frame.is_some_and(|first| frame >= first)));
+        self.session
+            .report_checksum(frame, checksum ^ u64::from(self.desync_frame.is_some_and(|first| frame >= first)));
     }
 }
 
@@ -235,7 +239,7 @@ impl Player {
         let was_window_full = self.game.get_state().get_frame() - self.confirmed_state.get_frame()
             == self.session.get_config().prediction_window_frames;
         let mut source = DesyncedSession { session: &mut self.session, desync_frame: self.desync_frame };
-self.game.handle_requests(&mut source, |frame, inputs, state| {
+        self.game.handle_requests(&mut source, |frame, inputs, state| {
             assert_eq!(frame, self.confirmed_state.get_frame(), "confirmed frames must be consecutive");
             self.confirmed_state.advance(inputs);
             assert_eq!(*state, self.confirmed_state, "the state after frame {frame} differs from an offline replay");

@@ -1,6 +1,8 @@
 //! Failover, relay, reconnects, refusals and pauses.
 
-use framelog_client::{Checkpoint, Event, JoinError, Refusal, RoomSettings, Session, SessionConfig, SessionError, SessionState};
+use framelog_client::{
+    Checkpoint, Event, JoinError, Refusal, RoomSettings, Session, SessionConfig, SessionError, SessionState,
+};
 
 use crate::player::Player;
 use crate::world::{SETTINGS, World};
@@ -76,7 +78,9 @@ fn player_returning_within_the_window_plays_again() {
     for disturb in [|_: &mut World| {}, stop_leader] {
         let world = run_absence(19_500, disturb);
         world.players[0].assert_plays_cleanly(60);
-        assert!(world.players[0].events.contains(&Event::Interrupted) && world.players[0].events.contains(&Event::Resumed));
+        assert!(
+            world.players[0].events.contains(&Event::Interrupted) && world.players[0].events.contains(&Event::Resumed)
+        );
     }
 }
 
@@ -133,7 +137,10 @@ fn absent_player_gets_the_rest_of_a_match_that_ended_meanwhile() {
     world.players[0].set_link_up(true);
     world.run_for_ms(500);
     for player in &world.players {
-        assert_eq!((player.events.last(), player.session.is_closed()), (Some(&Event::Ended { frame_count: 300 }), true));
+        assert_eq!(
+            (player.events.last(), player.session.is_closed()),
+            (Some(&Event::Ended { frame_count: 300 }), true)
+        );
         assert_eq!(player.confirmed_hashes.len(), 300);
     }
     world.assert_histories_agree();
@@ -153,7 +160,8 @@ fn newer_session_on_one_token_wins() {
 #[test]
 fn relaunched_app_continues_from_its_checkpoint() {
     let mut world = World::start_match();
-    let (bytes, state) = (world.players[0].session.create_checkpoint().to_bytes(), world.players[0].confirmed_state.clone());
+    let (bytes, state) =
+        (world.players[0].session.create_checkpoint().to_bytes(), world.players[0].confirmed_state.clone());
     world.run_for_ms(3000);
     let checkpoint = Checkpoint::from_bytes(&bytes).unwrap();
     assert_eq!((checkpoint.get_frame(), &checkpoint.to_bytes()), (state.get_frame(), &bytes));

@@ -147,7 +147,10 @@ fn any_render_rate_holds_the_tick_rate_without_growing_latency() {
 
         world.players.iter().for_each(|player| player.assert_plays_cleanly(1200));
         let latency_us = world.players[0].get_mean_latency_us();
-        assert!(latency_us < early_latency_us + interval_us / 2, "{frames_per_s} fps: {early_latency_us} then {latency_us}");
+        assert!(
+            latency_us < early_latency_us + interval_us / 2,
+            "{frames_per_s} fps: {early_latency_us} then {latency_us}"
+        );
         assert!(latency_us < 30_000 + 2 * interval_us, "{frames_per_s} fps: {latency_us}");
         assert!(world.players[1].get_mean_latency_us() < 30_000, "{frames_per_s} fps delays the roommate");
     }

@@ -1,0 +1,59 @@
+//! `framelog replay` on files that the test encodes.
+
+use std::process::{Command, Output};
+
+use framelog_protocol::{
+    Creation, End, EndReason, Entry, FrameDelta, Replay, RoomId, RoomSettings, SeatSet, SlotKind, SlotKinds, Writer,
+};
+
+/// Returns a two-frame match in which seat 1 is late for frame 1.
+fn encode_replay() -> Vec<u8> {
+    let settings = RoomSettings { seat_count: 2, tick_hz: 60, input_bytes: 1, join_timeout_ms: 1000, frame_limit: 2 };
+    let mut kinds = SlotKinds::default();
+    kinds.set(1, SlotKind::Late);
+    let entries = [
+        Entry::Created(Creation::new(settings, 0)),
+        Entry::Started,
+        Entry::Frame(FrameDelta { kinds: None, changed_seats: SeatSet::from_count(2), changed_inputs: &[0xab, 2] }),
+        Entry::Frame(FrameDelta { kinds: Some(kinds), changed_seats: SeatSet::EMPTY, changed_inputs: &[] }),
+        Entry::Ended(End { reason: EndReason::FrameLimit, last_agreed_frame: Some(1) }),
+    ];
+    let mut stream = Vec::new();
+    for entry in entries {
+        let mut payload = Vec::new();
+        entry.encode(&mut payload);
+        stream.write_prefixed(&payload);
+    }
+    Replay::encode(RoomId(7), &stream)
+}
+
+fn run_replay(arguments: &[&str], file: &[u8]) -> Output {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("match.replay");
+    std::fs::write(&path, file).unwrap();
+    Command::new(env!("CARGO_BIN_EXE_framelog")).arg("replay").args(arguments).arg(path).output().unwrap()
+}
+
+#[test]
+fn inspect_and_frames_print_the_match() {
+    let summary: serde_json::Value =
+        serde_json::from_slice(&run_replay(&["inspect", "--arena"], &encode_replay()).stdout).unwrap();
+    assert_eq!((&summary["frame_count"], &summary["seats"][1]["late_frame_count"]), (&2.into(), &1.into()));
+    assert_eq!(summary["arena"]["knockout_counts"], serde_json::json!([0, 0]));
+    assert_eq!(
+        String::from_utf8(run_replay(&["frames"], &encode_replay()).stdout).unwrap(),
+        "{\"frame\":0,\"inputs\":[\"ab\",\"02\"]}\n{\"frame\":1,\"inputs\":[\"ab\",{\"missed\":\"late\"}]}\n"
+    );
+}
+
+#[test]
+fn verify_rejects_a_damaged_file_and_another_history() {
+    let mut file = encode_replay();
+    let hash = format!("{:016x}", Replay::decode(&file).unwrap().history.get_hash());
+    assert_eq!(run_replay(&["verify", "--history-hash", &hash], &file).status.code(), Some(0));
+    assert_eq!(run_replay(&["verify", "--history-hash", "1234"], &file).status.code(), Some(1));
+    file[30] ^= 1;
+    let output = run_replay(&["verify"], &file);
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8(output.stderr).unwrap().contains("corrupt or truncated"));
+}
