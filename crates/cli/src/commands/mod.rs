@@ -1,6 +1,7 @@
 //! The subcommands. Each module has an `Arguments` type and an `execute_command` function.
 
 mod check;
+mod replay;
 mod run;
 mod simulate;
 
@@ -14,6 +15,8 @@ pub enum Command {
     Simulate(simulate::Arguments),
     /// Check a record that a run saved, or export it for other checkers.
     Check(check::Arguments),
+    /// Inspect or verify the replay file of an ended room.
+    Replay(replay::Arguments),
 }
 
 pub fn execute_command(command: Command) -> anyhow::Result<ExitCode> {
@@ -21,5 +24,6 @@ pub fn execute_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Run(arguments) => run::execute_command(arguments),
         Command::Simulate(arguments) => simulate::execute_command(arguments),
         Command::Check(arguments) => check::execute_command(arguments),
+        Command::Replay(arguments) => replay::execute_command(arguments),
     }
 }
