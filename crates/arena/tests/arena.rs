@@ -50,7 +50,8 @@ fn every_input_bit_and_missed_marker_affects_the_hash() {
     for bit in 0..128 * 8 {
         let mut bytes = [0; 128];
         bytes[bit / 8] = 1 << (bit % 8);
-        hashes.extend([compute_hash([SeatInput::Input(&bytes), zeros]), compute_hash([zeros, SeatInput::Input(&bytes)])]);
+        hashes
+            .extend([compute_hash([SeatInput::Input(&bytes), zeros]), compute_hash([zeros, SeatInput::Input(&bytes)])]);
     }
     let hash_count = hashes.len();
     hashes.sort_unstable();
