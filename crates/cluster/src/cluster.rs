@@ -128,6 +128,16 @@ impl Cluster {
         self.state.room_locations.pop_front()
     }
 
+    /// Replaces [`ClusterConfig::seed_addresses`], as when their host names resolve differently.
+    pub fn set_seed_addresses(&mut self, seed_addresses: Vec<SocketAddr>) {
+        self.state.membership.seed_addresses = seed_addresses;
+    }
+
+    /// While `is_overloaded`, the node takes no new rooms, whatever its configured capacity.
+    pub fn set_overloaded(&mut self, is_overloaded: bool) {
+        self.state.is_overloaded = is_overloaded;
+    }
+
     /// Tells the cluster to put no more replicas on this node.
     pub fn begin_drain(&mut self) {
         self.state.membership.begin_drain();

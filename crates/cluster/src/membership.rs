@@ -57,7 +57,7 @@ pub(crate) enum MembershipMessage {
     Swim(Vec<u8>),
     /// Asks for the records of every bucket whose hash over the running nodes differs.
     Digest {
-        sender: Record,
+        sender: Box<Record>,
         bucket_hashes: [u32; BUCKET_COUNT],
     },
     Records(Vec<Record>),
@@ -72,7 +72,7 @@ pub(crate) struct Membership {
     /// Nodes that run according to the local list and are down according to another's, with the time until which they
     /// may refute it. After a partition, each side holds such records for the whole other side.
     disputed_records: BTreeMap<NodeId, (Record, u64)>,
-    seed_addresses: Vec<SocketAddr>,
+    pub seed_addresses: Vec<SocketAddr>,
     rng: SmallRng,
     view: View,
     is_view_stale: bool,
@@ -84,7 +84,7 @@ pub(crate) struct Membership {
 }
 
 impl Membership {
-    pub fn new(local: Member, mut seed_addresses: Vec<SocketAddr>, random_seed: u64) -> Self {
+    pub fn new(local: Member, seed_addresses: Vec<SocketAddr>, random_seed: u64) -> Self {
         let fanout = NonZeroUsize::new(3).expect("3 is not zero");
         let config = foca::Config {
             probe_period: Duration::from_millis(500),
@@ -99,7 +99,6 @@ impl Membership {
             periodic_announce_to_down_members: None,
             periodic_gossip: Some(PeriodicParams { frequency: Duration::from_millis(200), num_members: fanout }),
         };
-        seed_addresses.retain(|address| *address != local.peer_address);
         let identity = Identity { member: local, generation: 0, is_draining: false };
         let mut membership = Self {
             foca: Foca::new(identity, config, SmallRng::seed_from_u64(random_seed), PostcardCodec),
@@ -154,7 +153,7 @@ impl Membership {
         match message {
             MembershipMessage::Swim(bytes) => log_error(self.foca.handle_data(&bytes, &mut self.runtime)),
             MembershipMessage::Digest { sender: record, bucket_hashes } => {
-                self.apply_record(context, sender, record);
+                self.apply_record(context, sender, *record);
                 let local_hashes = self.compute_bucket_hashes();
                 let is_different = |record: &Record| {
                     let bucket = get_bucket(record.id());
@@ -189,8 +188,12 @@ impl Membership {
             self.is_view_stale |= matches!(timer, Timer::RemoveDown(_));
             log_error(self.foca.handle_timer(timer, &mut self.runtime));
         }
-        let unrefuted = self.disputed_records.extract_if(.., |_, (_, deadline_us)| *deadline_us <= now_us);
-        log_error(self.foca.apply_many(unrefuted.map(|(_, (record, _))| record), false, &mut self.runtime));
+        self.disputed_records.retain(|_, (record, deadline_us)| {
+            if now_us >= *deadline_us {
+                log_error(self.foca.apply_many([record.clone()].into_iter(), false, &mut self.runtime));
+            }
+            now_us < *deadline_us
+        });
         self.flush_runtime(context);
         self.refresh_view();
 
@@ -208,14 +211,17 @@ impl Membership {
         let remote_entries = || self.view.get_entries().iter().filter(|entry| entry.member.id != context.local.id);
         let get_address = |entry: &ViewEntry| entry.member.peer_address;
         let running_addresses = || remote_entries().filter(|entry| entry.state != NodeState::Down).map(get_address);
-        let absent_seeds = self.seed_addresses.iter().filter(|seed| running_addresses().all(|known| known != **seed));
+        let remote_seeds = self.seed_addresses.iter().filter(|seed| **seed != context.local.peer_address);
+        let absent_seeds = remote_seeds.filter(|seed| running_addresses().all(|known| known != **seed));
         let targets = [
             self.unknown_sender.take().or_else(|| running_addresses().choose(&mut self.rng)),
             absent_seeds.copied().choose(&mut self.rng),
             remote_entries().filter(|entry| entry.has_failed).map(get_address).choose(&mut self.rng),
         ];
-        let digest =
-            MembershipMessage::Digest { sender: self.get_local_record(), bucket_hashes: self.compute_bucket_hashes() };
+        let digest = MembershipMessage::Digest {
+            sender: Box::new(self.get_local_record()),
+            bucket_hashes: self.compute_bucket_hashes(),
+        };
         for target in targets.into_iter().flatten() {
             context.send_message(target, Message::Membership(digest.clone()));
         }

@@ -35,6 +35,7 @@ pub(crate) struct State {
     pub started_us: u64,
     /// The time of the latest call that was given one.
     pub now_us: u64,
+    pub is_overloaded: bool,
     pub rng: StdRng,
     pub membership: Membership,
     pub copysets: Copysets,
@@ -69,6 +70,7 @@ impl State {
             local,
             started_us: now_us,
             now_us,
+            is_overloaded: false,
             rng,
             copysets: Copysets::default(),
             directory: Directory::default(),
@@ -101,7 +103,7 @@ impl State {
         NodeLoad {
             led_cost: self.holdings.load.led_cost + self.recent_creations.uncommitted_cost,
             room_capacity: self.config.room_capacity,
-            is_accepting_rooms: !self.is_draining() && host.can_accept_rooms(),
+            is_accepting_rooms: !self.is_draining() && !self.is_overloaded && host.can_accept_rooms(),
             ..self.holdings.load
         }
     }
