@@ -174,7 +174,11 @@ impl Node {
             slot.reported_status_version = status_version;
             self.cluster.mark_room_changed(slot.room_id);
             monitor_contacts(&mut self.context, slot.room.get_replica());
-            if slot.room.get_replica().is_removed() {
+            let corruption = slot.room.get_corruption();
+            corruption.inspect(
+                |error| tracing::error!(room = %slot.room_id, %error, "discarding a log with an invalid entry"),
+            );
+            if corruption.is_some() || slot.room.get_replica().is_removed() {
                 self.rooms.retire(&mut self.context, index);
             }
         }

@@ -1,6 +1,6 @@
 //! Whether a player's session is served, still waits for its claim, or is refused. Only committed entries decide.
 
-use framelog_protocol::{History, RECONNECT_WINDOW_MS, Refusal, SeatSet, SessionId, Upstream};
+use framelog_protocol::{History, RECONNECT_WINDOW_MS, Refusal, SeatSet, SessionId};
 
 use crate::seats::{Player, Seats, get_presence_timeout_us};
 
@@ -33,7 +33,8 @@ pub(crate) fn get_access(
         return if holder == Some(session_id) { Access::Seated } else { Access::Pending };
     }
     let is_admitted = |player: &Player| {
-        let is_owed_frames = holder == Some(session_id) || (holder.is_some() && !player.has_finished);
+        let has_finished = player.acknowledged_length >= table.ended_length;
+        let is_owed_frames = holder == Some(session_id) || (holder.is_some() && !has_finished);
         player.seats == seats && now_us < player.access_deadline_us && is_owed_frames
     };
     if table.players.iter().any(is_admitted) { Access::Seated } else { Access::Refused(Refusal::RoomEnded) }
@@ -44,6 +45,7 @@ pub(crate) fn start_access_deadlines(now_us: u64, history: &History, table: &mut
     let settings = history.get_settings();
     table.initialize(history);
     table.inputs = None;
+    table.ended_length = history.get_length();
     for player in &mut table.players {
         let absence_us = match history.get_group_state(player.seats).map_or(0, |state| state.absent_frame_count) {
             0 => 0,
@@ -53,8 +55,7 @@ pub(crate) fn start_access_deadlines(now_us: u64, history: &History, table: &mut
     }
 }
 
-/// Notes a message from a seated player of an ended room, whose end is at `ended_length`.
-pub(crate) fn extend_access(now_us: u64, player: &mut Player, upstream: &Upstream, ended_length: u32) {
+/// Notes a message from a seated player of an ended room.
+pub(crate) fn extend_access(now_us: u64, player: &mut Player) {
     player.access_deadline_us = now_us + RECONNECT_WINDOW_US;
-    player.has_finished |= upstream.acknowledged_length >= ended_length;
 }

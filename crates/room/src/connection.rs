@@ -98,6 +98,11 @@ impl Connection {
         self.needs_answer || self.window.has_unsent_entries(visible_length)
     }
 
+    /// Takes in a copy of the connection's hello, which is welcomed at `source`.
+    pub fn handle_hello(&mut self, source: SocketAddr, host: &mut impl Host) {
+        self.path.handle_welcome(source, || host.get_random() as u32);
+    }
+
     /// Takes in the newest message, which came in a datagram of `byte_count` bytes.
     #[inline]
     pub fn handle_upstream(

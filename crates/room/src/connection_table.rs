@@ -62,6 +62,7 @@ impl ConnectionTable {
             Some(index) => index,
             None => self.insert(now_us, source, hello, id_prefix, host),
         };
+        self.connections[index].handle_hello(source, host);
         let (reply, server_nonce) = (HelloReply::Welcome(self.ids[index]), &self.connections[index].server_nonce);
         host.get_client_datagrams().push_with(source, |buffer| hello.seal_reply(server_nonce, &reply, buffer));
     }

@@ -25,6 +25,13 @@ impl Path {
         Self { address, validation: None }
     }
 
+    /// Notes that the welcome also goes to `destination`. If that is another address, a message proves neither.
+    pub fn handle_welcome(&mut self, destination: SocketAddr, draw_challenge: impl FnOnce() -> u32) {
+        if destination != self.address {
+            self.validation = Some(Validation { challenge: draw_challenge(), credit_bytes: 0 });
+        }
+    }
+
     /// Follows the source of the newest authentic datagram. Returns whether the address is new or newly validated.
     #[inline]
     pub fn handle_datagram(

@@ -5,7 +5,7 @@ mod delivery;
 mod peer_input;
 mod witnesses;
 
-use framelog_protocol::{EndReason, Entry, History, MemberId, Replay, RoomId};
+use framelog_protocol::{DecodeError, EndReason, Entry, History, MemberId, Replay, RoomId};
 use framelog_replication::{Ballot, Log, RecoveryRule, Replica, Role};
 
 use crate::Host;
@@ -63,6 +63,8 @@ pub struct Room {
     ending: Option<Ending>,
     created_us: u64,
     leaderless_since_us: Option<u64>,
+    /// Why an entry of the log does not decode. Only a faulty peer or disk can put one there.
+    corruption: Option<DecodeError>,
 }
 
 impl Room {
@@ -87,6 +89,7 @@ impl Room {
             ending: None,
             created_us: now_us,
             leaderless_since_us: None,
+            corruption: None,
         }
     }
 
@@ -131,6 +134,11 @@ impl Room {
     /// Returns since when this replica has known no leader.
     pub fn get_leaderless_since_us(&self) -> Option<u64> {
         self.leaderless_since_us
+    }
+
+    /// Returns why the log is unusable, if it is. The replica must then be retired, and is restored from its peers.
+    pub fn get_corruption(&self) -> Option<DecodeError> {
+        self.corruption
     }
 
     pub fn get_connection_count(&self) -> usize {
@@ -183,6 +191,16 @@ impl Room {
     /// Applies newly committed entries, and starts or stops sequencing as the replica's role has changed.
     #[inline]
     fn follow_log(&mut self, now_us: u64, host: &mut impl Host) {
+        if self.corruption.is_none()
+            && let Err(error) = self.try_follow_log(now_us, host)
+        {
+            (self.corruption, self.sequencer) = (Some(error), None);
+            self.status_version += 1;
+        }
+    }
+
+    #[inline]
+    fn try_follow_log(&mut self, now_us: u64, host: &mut impl Host) -> Result<(), DecodeError> {
         let truncated_length = self.replica.take_truncated_length();
         if self
             .committed
@@ -192,24 +210,28 @@ impl Room {
             (self.ending, self.spectator_limit) = (None, SpectatorLimit::default());
         }
         if self.committed.as_ref().map_or(0, History::get_length) < self.replica.get_commit_length() {
-            self.apply_committed_entries(now_us);
+            self.apply_committed_entries(now_us)?;
         }
         let leader = self.replica.get_leader().map(|leader| leader.id);
         let standing = Standing { ballot: self.replica.get_ballot(), role: self.replica.get_role(), leader };
         if self.standing != Some(standing) {
-            self.handle_standing_change(now_us, standing, host);
+            self.handle_standing_change(now_us, standing, host)?;
         }
+        Ok(())
     }
 
     #[inline]
-    fn apply_committed_entries(&mut self, now_us: u64) {
+    fn apply_committed_entries(&mut self, now_us: u64) -> Result<(), DecodeError> {
         let log = self.replica.get_log();
-        let history = self.committed.get_or_insert_with(|| {
-            self.status_version += 1;
-            decode_history(log, None, 1)
-        });
+        let history = match &mut self.committed {
+            Some(history) => history,
+            absent => {
+                self.status_version += 1;
+                absent.insert(decode_history(log, None, 1)?)
+            }
+        };
         for payload in log.get_payloads(history.get_length(), self.replica.get_commit_length()) {
-            match history.apply(payload).expect(INVALID_LOG) {
+            match history.apply(payload)? {
                 Entry::Frame(_) => continue,
                 Entry::Internal => self.status_version += 1,
                 Entry::Started => self.spectator_limit.started_length = Some(history.get_length()),
@@ -221,9 +243,15 @@ impl Room {
                 _ => {}
             }
         }
+        Ok(())
     }
 
-    fn handle_standing_change(&mut self, now_us: u64, standing: Standing, host: &mut impl Host) {
+    fn handle_standing_change(
+        &mut self,
+        now_us: u64,
+        standing: Standing,
+        host: &mut impl Host,
+    ) -> Result<(), DecodeError> {
         tracing::debug!(?standing, commit_length = self.replica.get_commit_length(), "standing changed");
         let is_first_standing = self.standing.replace(standing).is_none();
         self.status_version += 1;
@@ -243,13 +271,14 @@ impl Room {
                 self.count_takeover(host);
             }
             let log = self.replica.get_log();
-            let tail = decode_history(log, self.committed.clone(), log.get_length());
+            let tail = decode_history(log, self.committed.clone(), log.get_length())?;
             let Self { replica, seats, schedule, .. } = self;
             let mut context = SequencerContext { now_us, replica, seats, schedule, committed_frame_count: 0 };
             self.sequencer = Some(Box::new(Sequencer::new(&mut context, tail, self.created_us)));
             self.next_progress_us = 0;
             self.notify_players(now_us);
         }
+        Ok(())
     }
 
     fn count_takeover(&mut self, host: &mut impl Host) {
@@ -265,16 +294,12 @@ impl Room {
     }
 }
 
-/// Entries come only from a sequencer, through authenticated datagrams and a checksummed WAL.
-const INVALID_LOG: &str = "the log holds only entries that a sequencer's history accepted";
-
 /// Returns the state after the first `length` entries of `log`, continuing from `prefix` if there is one.
-fn decode_history(log: &Log, prefix: Option<History>, length: u32) -> History {
+fn decode_history(log: &Log, prefix: Option<History>, length: u32) -> Result<History, DecodeError> {
     let mut payloads = log.get_payloads(prefix.as_ref().map_or(0, History::get_length), length);
-    let decode_first_entry = || History::from_first_entry(payloads.next().unwrap_or_default()).expect(INVALID_LOG);
-    let mut history = prefix.unwrap_or_else(decode_first_entry);
+    let mut history = prefix.map_or_else(|| History::from_first_entry(payloads.next().unwrap_or_default()), Ok)?;
     for payload in payloads {
-        history.apply(payload).expect(INVALID_LOG);
+        history.apply(payload)?;
     }
-    history
+    Ok(history)
 }

@@ -6,6 +6,11 @@ use framelog_replication::WitnessReport;
 use crate::deadline::LatenessBudget;
 use crate::input_buffer::InputBuffer;
 
+/// Relayed messages share the peer socket with heartbeats, so one token's are limited to this interval on average.
+const RELAY_INTERVAL_US: u64 = 2_000;
+/// Covers the messages that a link releases together after it held them for a second.
+const RELAY_BURST_COUNT: u64 = 64;
+
 /// Returns how long a client may be silent before it counts as absent and its stream stops.
 #[inline]
 pub(crate) fn get_presence_timeout_us(settings: &RoomSettings) -> u64 {
@@ -29,14 +34,25 @@ pub(crate) struct Player {
     pub witness: Option<(u64, WitnessReport)>,
     /// In an ended room: the time from which the token is refused.
     pub access_deadline_us: u64,
-    /// In an ended room: a session has acknowledged the end.
-    pub has_finished: bool,
+    /// The longest log that a session has acknowledged. A follower may get this before it learns of the commit.
+    pub acknowledged_length: u32,
+    /// The time up to which this replica has spent the player's budget of relayed messages.
+    relay_spent_until_us: u64,
 }
 
 impl Player {
     #[inline]
     pub fn is_present(&self, now_us: u64) -> bool {
         now_us < self.present_until_us
+    }
+
+    /// Returns whether one more message may be relayed now, and counts it if so.
+    pub fn take_relay_budget(&mut self, now_us: u64) -> bool {
+        let is_available = self.relay_spent_until_us <= now_us + RELAY_BURST_COUNT * RELAY_INTERVAL_US;
+        if is_available {
+            self.relay_spent_until_us = self.relay_spent_until_us.max(now_us) + RELAY_INTERVAL_US;
+        }
+        is_available
     }
 }
 
@@ -46,6 +62,8 @@ pub(crate) struct Seats {
     pub players: Vec<Player>,
     /// Allocated by the first input, which a follower seldom gets.
     pub inputs: Option<Box<InputBuffer>>,
+    /// In an ended room: the length that includes the last entry.
+    pub ended_length: u32,
 }
 
 impl Seats {

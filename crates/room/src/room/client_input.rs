@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use framelog_protocol::{ConnectionId, Hello, History, MemberId, OpenError, SeatSet, SessionId, Upstream};
+use framelog_protocol::{ConnectionId, Hello, History, MemberId, OpenError, SeatSet, SessionId, Upstream, Witness};
 use framelog_replication::WitnessReport;
 
 use super::Room;
@@ -12,6 +12,9 @@ use crate::message::RoomMessage;
 
 /// No stream outlasts its latest request by this long, at any tick rate.
 pub(super) const ACTIVITY_TIMEOUT_US: u64 = 2_500_000;
+/// The next recovery attempt must exceed the epoch that a witness reports, so a false report could use up all epochs.
+/// A witness that claims a lead of more than 4,096 attempts counts as missing.
+const MAX_EPOCH_LEAD: u64 = 4096 << 32;
 
 impl Room {
     /// Answers an authentic hello. `id_prefix` holds the high bits of the connection's id.
@@ -82,8 +85,14 @@ impl Room {
         if access == Access::Seated
             && let Some(player) = self.seats.find_player(history, seats)
         {
-            let acknowledged_length = &mut self.spectator_limit.player_acknowledged_length;
-            *acknowledged_length = upstream.acknowledged_length.min(history.get_length()).max(*acknowledged_length);
+            player.acknowledged_length = player.acknowledged_length.max(upstream.acknowledged_length);
+            // An acknowledgement from a later epoch, or of entries that are not committed here, is of another log.
+            if upstream.epoch <= self.replica.get_committed_epoch()
+                && upstream.acknowledged_length <= history.get_length()
+            {
+                let acknowledged_length = &mut self.spectator_limit.player_acknowledged_length;
+                *acknowledged_length = upstream.acknowledged_length.max(*acknowledged_length);
+            }
             // A client that asks for a relay and still gets through has lost only the leader's datagrams.
             match relay.filter(|_| upstream.wants_relay) {
                 Some(relay) => _ = player.relay.get_or_insert((relay, now_us)),
@@ -91,7 +100,7 @@ impl Room {
                 None => {}
             }
             match self.ending {
-                Some(ending) => extend_access(now_us, player, upstream, ending.length),
+                Some(_) => extend_access(now_us, player),
                 None if self.sequencer.is_none() => {
                     self.seats.handle_upstream(now_us, history, seats, session_id, upstream)
                 }
@@ -106,6 +115,7 @@ impl Room {
             && !matches!(access, Access::Refused(_))
             && (upstream.wants_relay || now_us < self.handover_until_us || is_absent())
             && let Some(leader) = self.replica.get_leader()
+            && self.seats.find_player(history, seats).is_some_and(|player| player.take_relay_budget(now_us))
         {
             host.get_counters().relayed_message_total += 1;
             super::peer_input::send_message(
@@ -119,7 +129,12 @@ impl Room {
 
     /// Keeps the testimony of the session that the latest claim in the log names.
     fn store_witness_report(&mut self, seats: SeatSet, session_id: SessionId, upstream: &Upstream) -> bool {
-        let (Some(witness), Some(history)) = (upstream.witness, self.get_witness_history()) else { return false };
+        let is_plausible = |witness: &Witness| {
+            self.replica.get_witness_request() == Some(witness.nonce)
+                && upstream.epoch.saturating_sub(witness.nonce) <= MAX_EPOCH_LEAD
+        };
+        let Some(witness) = upstream.witness.filter(is_plausible) else { return false };
+        let Some(history) = self.get_witness_history() else { return false };
         let is_holder = history.get_group_state(seats).is_some_and(|state| state.session_id == Some(session_id));
         let Some(player) = self.seats.find_player(&history, seats).filter(|_| is_holder) else { return false };
         let report = WitnessReport {

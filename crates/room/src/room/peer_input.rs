@@ -32,8 +32,11 @@ impl Room {
             RoomMessage::Progress { schedule_id, room_time_us, player_acknowledged_length } => {
                 if self.sequencer.is_none() && self.replica.get_leader().is_some_and(|leader| leader.id == sender.id) {
                     self.schedule = Some(self.schedule_estimator.add_sample(now_us, schedule_id, room_time_us));
-                    let acknowledged_length = &mut self.spectator_limit.player_acknowledged_length;
-                    *acknowledged_length = player_acknowledged_length.max(*acknowledged_length);
+                    // Until it has committed in the leader's epoch, this log may hold entries that a recovery discarded.
+                    if self.replica.get_committed_epoch() == self.replica.get_ballot().epoch {
+                        let acknowledged_length = &mut self.spectator_limit.player_acknowledged_length;
+                        *acknowledged_length = player_acknowledged_length.max(*acknowledged_length);
+                    }
                 }
             }
             RoomMessage::Subscribe if self.sequencer.is_some() => {

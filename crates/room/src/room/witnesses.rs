@@ -13,7 +13,9 @@ impl Room {
     /// Returns the state after the whole log, whose latest claims name the witnesses, while testimony is needed.
     pub(super) fn get_witness_history(&self) -> Option<History> {
         let log = self.replica.get_log();
-        self.replica.get_witness_request().map(|_| decode_history(log, self.committed.clone(), log.get_length()))
+        self.replica
+            .get_witness_request()
+            .and_then(|_| decode_history(log, self.committed.clone(), log.get_length()).ok())
     }
 
     #[inline]
