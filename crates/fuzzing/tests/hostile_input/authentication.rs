@@ -1,0 +1,252 @@
+//! Only the live holder of a token acts for its seat, and no key and nonce pair repeats.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use framelog_cluster::ApiRequest;
+use framelog_fuzzing::*;
+use framelog_protocol::{Grant, KeyRing, PacketKind, PeerHeader, Refusal, SeatSet, Token, Upstream, Witness};
+
+use crate::send_each_tick;
+
+fn count_rejections(cluster: &TestCluster) -> u64 {
+    let counters = cluster.nodes.iter().flatten().map(|node| node.get_metrics().counters);
+    counters.map(|counters| counters.rejected_client_datagram_total + counters.rejected_peer_datagram_total).sum()
+}
+
+/// Returns what the nodes receive in the next `duration_us`.
+fn capture_traffic(cluster: &mut TestCluster, duration_us: u64) -> Vec<Datagram> {
+    cluster.capture = Some(Vec::new());
+    cluster.run_for_us(duration_us);
+    let is_for_player =
+        |datagram: &Datagram| (0..HOSTILE_SEAT).any(|seat| datagram.destination == get_client_address(seat));
+    cluster.capture.take().into_iter().flatten().filter(|datagram| !is_for_player(datagram)).collect()
+}
+
+#[test]
+fn every_replayed_truncated_or_altered_datagram_is_rejected() {
+    let mut cluster = TestCluster::start();
+    let mut forgeries = Vec::new();
+    for datagram in capture_traffic(&mut cluster, 40_000) {
+        let original = &datagram.bytes;
+        let flip_bit = |bit: usize| {
+            original.iter().zip(0..).map(|(byte, index)| byte ^ u8::from(index == bit / 8) << (bit % 8)).collect()
+        };
+        let variants =
+            (0..=original.len()).map(|length| original[..length].to_vec()).chain((0..original.len() * 8).map(flip_bit));
+        forgeries.extend(variants.map(|bytes| Datagram {
+            source: get_client_address(10),
+            destination: datagram.destination,
+            bytes,
+        }));
+    }
+    let (forgery_count, earlier_count) = (forgeries.len() as u64, count_rejections(&cluster));
+    assert!(forgery_count > 10_000);
+    forgeries.into_iter().for_each(|forgery| cluster.send_datagram(forgery));
+    cluster.assert_undisturbed(300_000);
+    assert_eq!(count_rejections(&cluster) - earlier_count, forgery_count);
+    assert!(
+        cluster.inbox.iter().all(|reply| PacketKind::from_datagram(&reply.bytes) == Some(PacketKind::VersionMismatch))
+    );
+}
+
+#[test]
+fn an_edited_token_opens_nothing() {
+    let mut cluster = TestCluster::start();
+    let (own, other_room) = (cluster.tokens[HOSTILE_SEAT].clone(), cluster.create_room().remove(0));
+    let foreign_ring = KeyRing::new(["the secret of another cluster"]).unwrap();
+    let foreign = foreign_ring.issue_token(own.room_id, own.grant, own.settings, own.addresses.iter().copied());
+    let tokens = [
+        Token { grant: cluster.tokens[0].grant, ..own.clone() },
+        Token { grant: Grant::Player { seats: SeatSet::from_count(3) }, ..own.clone() },
+        Token { grant: Grant::Spectator { delay_ms: 0 }, ..own.clone() },
+        Token { grant: own.grant, ..cluster.create_spectator_token() },
+        Token { room_id: own.room_id, ..other_room },
+        Token { key_id: own.key_id, ..foreign.clone() },
+        foreign,
+    ];
+    for (token, node_index) in tokens.iter().flat_map(|token| (0..3).map(move |node_index| (token, node_index))) {
+        cluster.send_to_client_port(get_client_address(10), node_index, RawClient::new(token, 1, 1).seal_hello());
+    }
+    cluster.assert_undisturbed(200_000);
+    assert_eq!(cluster.inbox, []);
+    assert!(cluster.connect_client(get_client_address(10), 0, &own, 1).is_connected());
+}
+
+#[test]
+fn a_token_places_inputs_in_its_own_seat_and_room_only() {
+    let mut cluster = TestCluster::start();
+    let path = (get_client_address(10), cluster.find_leader().unwrap());
+    for token in [cluster.create_room().remove(HOSTILE_SEAT), cluster.create_spectator_token()] {
+        let mut client = cluster.connect_client(path.0, path.1, &token, 1);
+        send_each_tick(&mut cluster, path, &mut client, 30, |client| client.encode_inputs(&[9; INPUT_BYTES]));
+        assert_eq!(cluster.players[0].hostile_input, None);
+    }
+    let mut client = cluster.connect_client(path.0, path.1, &cluster.tokens[HOSTILE_SEAT].clone(), 1);
+    send_each_tick(&mut cluster, path, &mut client, 30, |client| client.encode_inputs(&[9; 3 * INPUT_BYTES]));
+    assert_eq!(cluster.players[0].hostile_input, Some(vec![9; INPUT_BYTES]));
+    cluster.assert_undisturbed(200_000);
+}
+
+#[test]
+fn the_token_of_an_ended_match_gets_no_frames() {
+    let mut cluster = TestCluster::start();
+    cluster.call_api(ApiRequest::EndRoom { room_id: cluster.room_id });
+    for delay_us in [1_000_000, 70_000_000] {
+        cluster.run_for_us(delay_us);
+        for (seat, node_index) in
+            [0, HOSTILE_SEAT].into_iter().flat_map(|seat| (0..3).map(move |node_index| (seat, node_index)))
+        {
+            let path = (get_client_address(10), node_index);
+            let mut client = cluster.connect_client(path.0, path.1, &cluster.tokens[seat].clone(), 1);
+            if client.is_connected() {
+                send_each_tick(&mut cluster, path, &mut client, 3, |client| client.encode_inputs(&[9; INPUT_BYTES]));
+            }
+            assert_eq!((client.refusal, client.history), (Some(Refusal::RoomEnded), None));
+        }
+    }
+}
+
+#[test]
+fn a_replay_of_an_earlier_session_does_not_take_the_seat_back() {
+    let mut cluster = TestCluster::start();
+    cluster.players[0] = Player::new(&cluster.tokens[0], 50, cluster.now_us);
+    let mut recording = capture_traffic(&mut cluster, 500_000);
+    recording.retain(|datagram| datagram.source == get_client_address(0));
+    cluster.players[0] = Player::new(&cluster.tokens[0], 51, cluster.now_us);
+    // The second replay meets nodes that have forgotten the connection, and with it its replay window.
+    for delay_us in [1_000_000, 32_000_000] {
+        cluster.run_for_us(delay_us);
+        for datagram in &recording {
+            cluster.send_datagram(Datagram { source: get_client_address(10), ..datagram.clone() });
+            cluster.run_for_us(1);
+        }
+        cluster.assert_undisturbed(300_000);
+        assert!(
+            cluster.inbox.iter().all(|reply| PacketKind::from_datagram(&reply.bytes) == Some(PacketKind::HelloReply))
+        );
+    }
+}
+
+#[test]
+fn replayed_peer_traffic_does_not_disturb_a_restarted_node() {
+    let mut cluster = TestCluster::start();
+    let leader_index = cluster.find_leader().unwrap();
+    cluster.nodes[leader_index] = None;
+    let recording = capture_traffic(&mut cluster, 500_000);
+    (0..3).for_each(|index| cluster.start_node(index).unwrap());
+    let frame_count = cluster.players[0].confirmed_frame_count;
+    cluster.run_until(|cluster| cluster.players[0].confirmed_frame_count > frame_count + 120);
+    recording.into_iter().for_each(|datagram| cluster.send_datagram(datagram));
+    cluster.assert_undisturbed(1_000_000);
+}
+
+/// A peer key follows from the link id, and a client key from the server nonce. Both are in the clear, as is the
+/// sequence number that makes the nonce.
+#[test]
+fn no_key_and_nonce_pair_repeats_across_failover_restart_and_an_old_disk() {
+    let mut cluster = TestCluster::start();
+    let (old_disks, hello) = (cluster.disks.clone(), RawClient::new(&cluster.tokens[HOSTILE_SEAT], 1, 1).seal_hello());
+    cluster.capture = Some(Vec::new());
+    for round in 0..6 {
+        let leader_index = cluster.find_leader().unwrap();
+        cluster.nodes[leader_index] = None;
+        cluster.run_for_us(300_000);
+        if round % 2 == 0 {
+            cluster.disks[leader_index].clone_from(&old_disks[leader_index]);
+        }
+        cluster.start_node(leader_index).unwrap();
+        cluster.run_for_us(3_000_000);
+        (0..3).for_each(|node_index| cluster.send_to_client_port(get_client_address(10), node_index, hello.clone()));
+    }
+    cluster.assert_undisturbed(300_000);
+
+    let (mut peer_nonces, mut replies, mut client_nonces) = (BTreeSet::new(), BTreeMap::new(), BTreeSet::new());
+    // For each server and client, the server nonces that a client's sequence numbers have not yet restarted for.
+    let mut welcome_counts = BTreeMap::new();
+    for datagram in cluster.capture.take().unwrap() {
+        let Datagram { source, destination, ref bytes } = datagram;
+        if datagram.get_peer_index().is_some() {
+            let header = PeerHeader::decode(bytes).unwrap();
+            assert!(peer_nonces.insert((header.link_id, header.sequence)), "{header:?} was used twice");
+            continue;
+        }
+        match PacketKind::from_datagram(bytes).unwrap() {
+            PacketKind::HelloReply => match replies.insert(bytes[1..17].to_vec(), bytes.clone()) {
+                Some(earlier) => assert_eq!(earlier, *bytes, "one server nonce sealed two replies"),
+                None => *welcome_counts.entry((source, destination)).or_insert(0) += 1,
+            },
+            PacketKind::Upstream => {
+                assert!(client_nonces.insert((destination, bytes[1..9].to_vec())), "an upstream nonce repeats")
+            }
+            PacketKind::Downstream if bytes[1..5] == 1u32.to_le_bytes() => {
+                let welcome_count = welcome_counts.entry((source, destination)).or_insert(0);
+                *welcome_count -= 1;
+                assert!(*welcome_count >= 0, "downstream sequence numbers restarted without a new key");
+            }
+            _ => {}
+        }
+    }
+    assert!(replies.len() >= 12 && peer_nonces.len() > 5_000 && client_nonces.len() > 2_000);
+}
+
+/// Leaves two restarted nodes, which need the players' testimony. Returns the index of the node that stays down.
+fn lose_majority(cluster: &mut TestCluster) -> usize {
+    cluster.nodes[2] = None;
+    (0..2).for_each(|index| cluster.start_node(index).unwrap());
+    2
+}
+
+#[test]
+fn a_lying_witness_cannot_prevent_recovery_by_all_replicas() {
+    let mut cluster = TestCluster::start();
+    let (address, token) = (get_client_address(10), cluster.tokens[HOSTILE_SEAT].clone());
+    let path = (address, cluster.find_leader().unwrap());
+    let mut player = cluster.connect_client(path.0, path.1, &token, 1);
+    send_each_tick(&mut cluster, path, &mut player, 10, |client| client.encode_inputs(&[9; INPUT_BYTES]));
+    let history = player.history.unwrap();
+    // The node that stays down falls behind, so it cannot lead the recovery when it returns.
+    cluster.nodes[2] = None;
+    cluster.run_for_us(500_000);
+    let absent_index = lose_majority(&mut cluster);
+    let mut clients = [0, 1].map(|node_index| cluster.connect_client(address, node_index, &token, 1));
+    let mut testimony_count = 0;
+    for node_index in [0, 1].repeat(200) {
+        let room_id = cluster.room_id;
+        let request =
+            cluster.get_node(node_index).get_room(room_id).and_then(|room| room.get_replica().get_witness_request());
+        let witness = request.map(|nonce| Witness { nonce, hash: history.get_hash() });
+        testimony_count += usize::from(witness.is_some());
+        let lie =
+            Upstream { epoch: u64::MAX, acknowledged_length: history.get_length(), witness, ..Upstream::default() };
+        send_each_tick(&mut cluster, (address, node_index), &mut clients[node_index], 1, |_| encode_upstream(&lie));
+    }
+    assert!(testimony_count > 0 && cluster.find_leader().is_none());
+    cluster.start_node(absent_index).unwrap();
+    let frame_count = cluster.players[0].confirmed_frame_count;
+    cluster.run_until(|cluster| cluster.players[0].confirmed_frame_count > frame_count + 60);
+}
+
+/// A recovery by witnesses keeps only what players have, so a spectator must not get ahead of them.
+#[test]
+fn only_an_acknowledgement_of_this_log_releases_frames_to_spectators() {
+    let mut cluster = TestCluster::start();
+    let (player_token, spectator_token) = (cluster.tokens[0].clone(), cluster.create_spectator_token());
+    let leader_index = cluster.find_leader().unwrap();
+    let (player_path, spectator_path) =
+        ((get_client_address(10), leader_index), (get_client_address(11), (leader_index + 1) % 3));
+    cluster.players.clear();
+    let mut player = cluster.connect_client(player_path.0, player_path.1, &player_token, 1);
+    let mut spectator = cluster.connect_client(spectator_path.0, spectator_path.1, &spectator_token, 1);
+    let mut count_visible_entries = |epoch, acknowledged_length| {
+        let message = Upstream { wants_entries: true, epoch, acknowledged_length, ..Upstream::default() };
+        send_each_tick(&mut cluster, player_path, &mut player, 60, |_| encode_upstream(&message));
+        send_each_tick(&mut cluster, spectator_path, &mut spectator, 30, |client| {
+            encode_upstream(&client.build_request())
+        });
+        spectator.history.as_ref().unwrap().get_length()
+    };
+    let initial_length = count_visible_entries(0, 0);
+    assert_eq!(count_visible_entries(1 << 32, 50), initial_length);
+    assert_eq!(count_visible_entries(0, u32::MAX), initial_length);
+    assert_eq!(count_visible_entries(0, 50), 50);
+}
