@@ -3,7 +3,9 @@
 mod socket;
 mod udp;
 mod wait;
+mod xdp;
 
 pub use socket::{DatagramSocket, RECEIVE_BATCH_SIZE};
 pub use udp::BatchedUdpSocket;
 pub use wait::{Notifier, Poller, set_timer_slack};
+pub use xdp::{XdpError, XdpSocket, attach_xdp_sockets};

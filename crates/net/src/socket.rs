@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use framelog_protocol::DatagramQueue;
 
-/// The most datagrams that a back end delivers in one call of [`DatagramSocket::receive`].
+/// The most datagrams that one call of [`DatagramSocket::receive`] takes from each of its kernel queues.
 pub const RECEIVE_BATCH_SIZE: usize = 64;
 
 /// A bound datagram endpoint. No method blocks.

@@ -46,7 +46,7 @@ pub enum IoBackend {
     Socket,
     // It bypasses the kernel's UDP stack, which is most of a server's CPU time. It is off by default because it needs
     // privileges and takes the interface's XDP hook. Turn it on for dedicated machines. See journal/af-xdp.md.
-    /// AF_XDP for players' traffic; needs CAP_NET_ADMIN, CAP_NET_RAW and CAP_BPF
+    /// AF_XDP on the interface of --listen; needs CAP_NET_ADMIN, CAP_NET_RAW, CAP_BPF and CAP_IPC_LOCK
     Xdp,
 }
 
@@ -90,6 +90,9 @@ pub struct ServeOptions {
     /// Peer addresses of a few servers of the cluster, separated by commas
     #[arg(long, env = "FRAMELOG_SEEDS", value_name = "HOST:PORT", value_delimiter = ',')]
     pub seeds: Option<Vec<String>>,
+    /// Address that reaches --listen of any running server, such as a load balancer's; tokens carry it as a last resort
+    #[arg(long, env = "FRAMELOG_BOOTSTRAP_ADDRESS", value_name = "IP:PORT")]
+    pub bootstrap_address: Option<SocketAddr>,
     /// Directory for the WALs and replays [default: framelog-data]
     #[arg(long, env = "FRAMELOG_DATA_DIRECTORY", value_name = "DIRECTORY")]
     pub data_directory: Option<PathBuf>,
@@ -108,7 +111,7 @@ pub struct ServeOptions {
     /// File with the API keys, one per line
     #[arg(long, env = "FRAMELOG_API_KEY_FILE", value_name = "FILE")]
     pub api_key_file: Option<PathBuf>,
-    /// Rooms that one thread leads before creation is refused [default: measured at start]
+    /// Four-seat 60 Hz rooms that one thread can lead; admission leaves room for a lost zone [default: by cores and memory]
     #[arg(long, env = "FRAMELOG_MAX_ROOMS_PER_THREAD", value_name = "COUNT")]
     pub max_rooms_per_thread: Option<u32>,
     /// How long results and replays of ended rooms are kept [default: 3600]
@@ -137,6 +140,7 @@ pub struct ServerConfig {
     pub api_listen_address: SocketAddr,
     /// `HOST:PORT` texts. They are resolved again periodically, because a seed may not exist yet or may move.
     pub seeds: Vec<String>,
+    pub bootstrap_address: Option<SocketAddr>,
     pub data_directory: PathBuf,
     pub thread_count: u16,
     pub cluster_secrets: Vec<Secret>,
@@ -212,6 +216,7 @@ impl ServeOptions {
                 .or(file.api_listen)
                 .unwrap_or((Ipv4Addr::LOCALHOST, DEFAULT_API_PORT).into()),
             seeds,
+            bootstrap_address: self.bootstrap_address.or(file.bootstrap_address),
             data_directory: self.data_directory.or(file.data_directory).unwrap_or_else(|| "framelog-data".into()),
             thread_count,
             cluster_secrets,
@@ -240,7 +245,7 @@ fn read_config_file(path: &Path) -> Result<ServeOptions> {
 }
 
 /// Returns the secrets of the first of `sources` that gives a text or a file.
-fn read_secrets(flag: &str, sources: [(Option<Secret>, Option<PathBuf>); 2]) -> Result<Vec<Secret>> {
+pub fn read_secrets(flag: &str, sources: impl IntoIterator<Item = (Option<Secret>, Option<PathBuf>)>) -> Result<Vec<Secret>> {
     let text = match sources.into_iter().find(|source| *source != (None, None)).unwrap_or_default() {
         (Some(_), Some(_)) => bail!("--{flag} and --{flag}-file exclude each other"),
         (Some(secret), None) => secret.0,

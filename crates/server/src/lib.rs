@@ -1,12 +1,19 @@
 //! A framelog server: one event loop per thread around a node, their WALs, and the HTTP API.
 
+pub mod api;
+mod archive;
+mod capacity;
 mod config;
+mod data_directory;
+mod event_loop;
+mod http;
 mod io_factory;
+mod metrics;
+mod startup;
+mod supervisor;
+mod thread_handle;
+mod wal_writer;
 
-pub use config::{IoBackend, LogFormat, Secret, ServeOptions, ServerConfig};
+pub use config::{IoBackend, LogFormat, Secret, ServeOptions, ServerConfig, read_secrets};
 pub use io_factory::{DirectIo, IoFactory, SocketRole};
-
-/// Runs a server until SIGTERM or SIGINT has drained it, or until a socket or a disk fails.
-pub fn run(_config: ServerConfig, _io_factory: std::sync::Arc<dyn IoFactory>) -> anyhow::Result<()> {
-    anyhow::bail!("the event loop is not implemented yet")
-}
+pub use supervisor::{run, serve};

@@ -1,0 +1,12 @@
+//! `framelog serve`
+
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use framelog_server::DirectIo;
+pub use framelog_server::ServeOptions as Arguments;
+
+pub fn execute_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    framelog_server::run(arguments.resolve()?, Arc::new(DirectIo))?;
+    Ok(ExitCode::SUCCESS)
+}

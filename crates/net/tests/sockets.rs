@@ -1,0 +1,167 @@
+//! Both back ends against ordinary kernel sockets, which also verify the checksums that AF_XDP computes.
+
+use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use framelog_net::{BatchedUdpSocket, DatagramSocket, Poller, XdpError, XdpSocket, attach_xdp_sockets};
+use framelog_protocol::{DatagramQueue, MAX_DATAGRAM_BYTES};
+use nix::sched::{CloneFlags, unshare};
+
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+fn bind_client(ip: IpAddr) -> UdpSocket {
+    let socket = UdpSocket::bind((ip, 0)).unwrap();
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+    socket
+}
+
+fn receive_datagrams(server: &mut dyn DatagramSocket, count: usize) -> DatagramQueue {
+    let (mut poller, mut datagrams, start) =
+        (Poller::new(server.get_poll_descriptors()), DatagramQueue::default(), Instant::now());
+    while datagrams.len() < count {
+        assert!(start.elapsed() < TIMEOUT, "received {} of {count} datagrams", datagrams.len());
+        poller.wait(TIMEOUT).unwrap();
+        server.receive(&mut |source, payload| datagrams.push(source, payload)).unwrap();
+    }
+    datagrams
+}
+
+/// Sends a datagram of `payload_bytes` from each client, echoes them all, and compares the replies.
+fn check_echo(server: &mut dyn DatagramSocket, address: SocketAddr, clients: &[UdpSocket], payload_bytes: usize) {
+    let build_payload =
+        |client_index| (0..payload_bytes).map(|index| (index * 7 + client_index) as u8).collect::<Vec<_>>();
+    for (client_index, client) in clients.iter().enumerate() {
+        client.send_to(&build_payload(client_index), address).unwrap();
+    }
+    let datagrams = receive_datagrams(server, clients.len());
+    assert_eq!(server.send(&datagrams), 0);
+    for (client_index, client) in clients.iter().enumerate() {
+        let mut buffer = [0; 2048];
+        let (byte_count, source) = client.recv_from(&mut buffer).unwrap();
+        assert_eq!((&buffer[..byte_count], source), (&build_payload(client_index)[..], address));
+    }
+}
+
+#[test]
+fn udp_socket_echoes_more_than_one_batch_and_drops_oversized_datagrams() {
+    for ip in ["127.0.0.1", "::1"].map(|ip| ip.parse().unwrap()) {
+        if UdpSocket::bind((ip, 0)).is_err() {
+            eprintln!("this host has no {ip}");
+            continue;
+        }
+        let mut server = BatchedUdpSocket::bind(SocketAddr::new(ip, 0)).unwrap();
+        let (address, clients) = (server.get_local_address(), [(); 80].map(|()| bind_client(ip)));
+        clients[0].send_to(&[0; MAX_DATAGRAM_BYTES + 1], address).unwrap();
+        for payload_bytes in [1, 77, MAX_DATAGRAM_BYTES] {
+            check_echo(&mut server, address, &clients, payload_bytes);
+        }
+    }
+}
+
+#[test]
+fn an_invalid_destination_costs_only_its_own_datagram() {
+    let [mut sender, mut receiver] = [(); 2].map(|()| BatchedUdpSocket::bind("127.0.0.1:0".parse().unwrap()).unwrap());
+    let mut datagrams = DatagramQueue::default();
+    datagrams.push(receiver.get_local_address(), b"first");
+    datagrams.push("127.0.0.1:0".parse().unwrap(), b"port 0 is invalid");
+    datagrams.push(receiver.get_local_address(), b"last");
+    assert_eq!(sender.send(&datagrams), 1);
+    let received = receive_datagrams(&mut receiver, 2);
+    assert_eq!(received.iter().map(|(_, payload)| payload).collect::<Vec<_>>(), [&b"first"[..], b"last"]);
+}
+
+#[test]
+fn xdp_refuses_an_address_that_is_not_on_an_ethernet_interface() {
+    let error =
+        attach_xdp_sockets(vec![BatchedUdpSocket::bind("127.0.0.1:0".parse().unwrap()).unwrap()]).err().unwrap();
+    assert!(error.to_string().ends_with("but 127.0.0.1 is not one"), "{error}");
+}
+
+fn run_ip_commands(commands: &str) {
+    for command in commands.split(';') {
+        assert!(Command::new("ip").args(command.split_whitespace()).status().unwrap().success(), "ip {command} failed");
+    }
+}
+
+/// Moves this thread to a new network namespace with a four-queue veth interface, and returns the result of
+/// `create_clients`, which runs in the namespace at the other end. That end is also the gateway to its own loopback
+/// addresses. Returns `None` without root or iproute2.
+fn create_network<T: Send>(create_clients: impl FnOnce() -> T + Send) -> Option<T> {
+    if Command::new("ip").arg("-V").output().is_err() || unshare(CloneFlags::CLONE_NEWNET).is_err() {
+        eprintln!("skipped: AF_XDP tests need root and iproute2");
+        return None;
+    }
+    let thread_path = std::fs::read_link("/proc/thread-self").unwrap();
+    let thread_id = thread_path.file_name().unwrap().display().to_string();
+    let configure_clients = || {
+        unshare(CloneFlags::CLONE_NEWNET).unwrap();
+        run_ip_commands(&format!(
+            "link add client numrxqueues 4 numtxqueues 4 type veth peer name server numrxqueues 4 numtxqueues 4 netns {thread_id};
+             address add 192.0.2.2/24 dev client; address add 2001:db8::2/64 dev client nodad; link set client up;
+             address add 198.51.100.1/32 dev lo; address add 2001:db8:1::1/128 dev lo; link set lo up"
+        ));
+        create_clients()
+    };
+    let clients = std::thread::scope(|scope| scope.spawn(configure_clients).join().unwrap());
+    run_ip_commands(
+        "address add 192.0.2.1/24 dev server; address add 192.0.2.3/24 dev server; address add 2001:db8::1/64 dev server nodad;
+         address add 2001:db8::3/64 dev server nodad; link set server up; link set lo up;
+         route add 198.51.100.0/24 via 192.0.2.2; route add 2001:db8:1::/64 via 2001:db8::2",
+    );
+    Some(clients)
+}
+
+fn attach_ports(ip: IpAddr, ports: &[u16]) -> Result<Vec<XdpSocket>, XdpError> {
+    attach_xdp_sockets(ports.iter().map(|&port| BatchedUdpSocket::bind((ip, port).into()).unwrap()).collect())
+}
+
+fn check_xdp([server_ip, other_server_ip, client_ip, routed_client_ip]: [IpAddr; 4]) {
+    let create_clients =
+        || (0..40).map(|index| bind_client([client_ip, routed_client_ip][index % 2])).collect::<Vec<_>>();
+    let Some(clients) = create_network(create_clients) else { return };
+    let mut servers = attach_ports(server_ip, &[7700, 7701]).unwrap();
+    for server in &mut servers {
+        let (address, start) = (server.get_local_address(), Instant::now());
+        // Every size, until the buffers have been reused and whole rounds bypass the kernel on all queues.
+        let (mut payload_bytes, mut bypassed_round_count) = (0, 0);
+        while bypassed_round_count < MAX_DATAGRAM_BYTES {
+            assert!(start.elapsed() < 3 * TIMEOUT, "only {bypassed_round_count} rounds bypassed the kernel");
+            payload_bytes = payload_bytes % MAX_DATAGRAM_BYTES + 1;
+            let bypassed_count = server.count_bypassed_datagrams();
+            check_echo(server, address, &clients, payload_bytes);
+            bypassed_round_count +=
+                usize::from(server.count_bypassed_datagrams() - bypassed_count == 2 * clients.len() as u64);
+        }
+        check_echo(server, address, &[bind_client(server_ip)], 10);
+    }
+    for address in [(server_ip, 7702), (other_server_ip, 7700)].map(SocketAddr::from) {
+        check_echo(&mut BatchedUdpSocket::bind(address).unwrap(), address, &clients, 10);
+    }
+    assert!(matches!(attach_ports(server_ip, &[7800]), Err(XdpError::InterfaceBusy { .. })));
+    drop(servers);
+    let mut restarted_server = attach_ports(server_ip, &[7703]).unwrap().remove(0);
+    check_echo(&mut restarted_server, (server_ip, 7703).into(), &clients, 10);
+}
+
+#[test]
+fn xdp_takes_only_its_own_ipv4_ports_on_all_queues() {
+    check_xdp(["192.0.2.1", "192.0.2.3", "192.0.2.2", "198.51.100.1"].map(|ip| ip.parse().unwrap()));
+}
+
+#[test]
+fn xdp_takes_only_its_own_ipv6_ports_on_all_queues() {
+    check_xdp(["2001:db8::1", "2001:db8::3", "2001:db8::2", "2001:db8:1::1"].map(|ip| ip.parse().unwrap()));
+}
+
+#[test]
+fn a_flooded_xdp_port_does_not_starve_another() {
+    let Some(clients) = create_network(|| [(); 40].map(|()| bind_client([192, 0, 2, 2].into()))) else { return };
+    let mut servers = attach_ports([192, 0, 2, 1].into(), &[7700, 7701]).unwrap();
+    let addresses = [0, 1].map(|index| servers[index].get_local_address());
+    check_echo(&mut servers[1], addresses[1], &clients, 10);
+    for client in clients.iter().cycle().take(60_000) {
+        client.send_to(b"flood", addresses[0]).unwrap();
+    }
+    check_echo(&mut servers[1], addresses[1], &clients, 10);
+}

@@ -1,0 +1,236 @@
+//! The thread that drives one node: it moves datagrams, WAL batches and commands in and out, in turns.
+
+use std::collections::HashMap;
+use std::os::fd::AsRawFd;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use framelog_cluster::{ApiResponse, ArchiveRequest};
+use framelog_net::{DatagramSocket, Notifier, Poller, set_timer_slack};
+use framelog_node::{Node, Pacing};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::IoFactory;
+use crate::metrics::{LoopMetrics, ThreadSnapshot, WalMetrics};
+use crate::thread_handle::Command;
+use crate::wal_writer::WalHandle;
+
+/// More than a full socket buffer of peer traffic, so that timers run only after every queued heartbeat is read.
+const MAX_PEER_BATCHES_PER_TURN: usize = 256;
+/// About 1 ms of work, so that players' traffic cannot delay heartbeats and replication by more.
+const MAX_CLIENT_BATCHES_PER_TURN: usize = 16;
+const MAX_COMMANDS_PER_TURN: usize = 32;
+/// If a turn has taken this long before its timers run, the peer socket is read again first.
+const STALL_THRESHOLD_US: u64 = 5000;
+const MAX_WAIT_US: u64 = 100_000;
+const TIMER_SLACK: Duration = Duration::from_micros(10);
+
+/// The monotonic time of a server's nodes.
+#[derive(Clone)]
+pub(crate) struct Clock {
+    pub io_factory: Arc<dyn IoFactory>,
+    pub start: Instant,
+}
+
+impl Clock {
+    pub fn get_time_us(&self) -> u64 {
+        self.io_factory.get_time_us(self.start)
+    }
+}
+
+/// What an event loop is connected to.
+pub(crate) struct LoopIo {
+    pub clock: Clock,
+    pub client_socket: Box<dyn DatagramSocket>,
+    pub peer_socket: Box<dyn DatagramSocket>,
+    pub wal: WalHandle,
+    pub wal_metrics: WalMetrics,
+    pub archive_requests: std::sync::mpsc::Sender<ArchiveRequest>,
+    pub commands: mpsc::Receiver<Command>,
+    pub notifier: Arc<Notifier>,
+}
+
+pub(crate) struct EventLoop {
+    node: Node,
+    io: LoopIo,
+    poller: Poller,
+    pacing: Pacing,
+    metrics: LoopMetrics,
+    pending_requests: HashMap<u64, oneshot::Sender<ApiResponse>>,
+    next_request_id: u64,
+    is_draining: bool,
+    is_stopped: bool,
+}
+
+impl EventLoop {
+    pub fn new(node: Node, io: LoopIo) -> Self {
+        let socket_descriptors = [&io.peer_socket, &io.client_socket].map(|socket| socket.get_poll_descriptors());
+        Self {
+            node,
+            poller: Poller::new([io.notifier.as_raw_fd()].into_iter().chain(socket_descriptors.concat())),
+            io,
+            pacing: Pacing::default(),
+            metrics: LoopMetrics::default(),
+            pending_requests: HashMap::new(),
+            next_request_id: 0,
+            is_draining: false,
+            is_stopped: false,
+        }
+    }
+
+    /// Returns when the node is drained or stopped.
+    pub fn run(mut self) -> Result<()> {
+        set_timer_slack(TIMER_SLACK);
+        loop {
+            let start_us = self.io.clock.get_time_us();
+            let received_count = self.metrics.count_received_datagrams();
+            let has_backlog = self.run_turn(start_us)?;
+            ensure!(!self.node.has_failed(), "the disk is too slow: the backlog of the WAL exceeds its limit");
+            let end_us = self.io.clock.get_time_us();
+            if self.is_stopped || self.is_draining && self.node.is_drained() {
+                self.node.leave(end_us);
+                self.emit_output();
+                return Ok(());
+            }
+            self.record_turn(start_us, end_us, self.metrics.count_received_datagrams() - received_count);
+            if !has_backlog {
+                self.wait_for_work(start_us, end_us)?;
+            }
+        }
+    }
+
+    /// Returns whether input was left for the next turn.
+    fn run_turn(&mut self, mut now_us: u64) -> Result<bool> {
+        let mut has_backlog = self.receive_peer_datagrams(now_us)?;
+        has_backlog |= self.receive_client_datagrams(now_us)?;
+        has_backlog |= self.handle_commands(now_us);
+        // Heartbeats that arrived while this thread was stopped must be seen before it suspects their senders.
+        let received_us = std::mem::replace(&mut now_us, self.io.clock.get_time_us());
+        if now_us - received_us > STALL_THRESHOLD_US {
+            has_backlog |= self.receive_peer_datagrams(now_us)?;
+        }
+        if let Some(sequence) = self.io.wal.poll_synced_sequence() {
+            self.node.handle_wal_synced(now_us, sequence);
+        }
+        self.node.advance(now_us);
+        self.emit_output();
+        Ok(has_backlog)
+    }
+
+    fn receive_peer_datagrams(&mut self, now_us: u64) -> Result<bool> {
+        let (node, traffic) = (&mut self.node, &mut self.metrics.peer);
+        receive_batches(&mut *self.io.peer_socket, MAX_PEER_BATCHES_PER_TURN, &mut |source, datagram| {
+            traffic.record_received(datagram.len());
+            node.handle_peer_datagram(now_us, source, datagram);
+        })
+    }
+
+    fn receive_client_datagrams(&mut self, now_us: u64) -> Result<bool> {
+        let (node, traffic) = (&mut self.node, &mut self.metrics.client);
+        receive_batches(&mut *self.io.client_socket, MAX_CLIENT_BATCHES_PER_TURN, &mut |source, datagram| {
+            traffic.record_received(datagram.len());
+            node.handle_client_datagram(now_us, source, datagram);
+        })
+    }
+
+    /// Returns whether commands may be left.
+    fn handle_commands(&mut self, now_us: u64) -> bool {
+        for _ in 0..MAX_COMMANDS_PER_TURN {
+            let Ok(command) = self.io.commands.try_recv() else { return false };
+            match command {
+                Command::CallApi(request, response) => {
+                    self.next_request_id += 1;
+                    self.pending_requests.insert(self.next_request_id, response);
+                    self.node.handle_api_request(now_us, self.next_request_id, request);
+                }
+                Command::TakeSnapshot(response) => _ = response.send(self.take_snapshot()),
+                Command::SetSeedAddresses(addresses) => self.node.get_cluster().set_seed_addresses(addresses),
+                Command::CompleteArchiveWrite { room_id, is_successful } => {
+                    self.node.get_cluster().handle_archive_written(room_id, is_successful);
+                }
+                Command::CompleteArchiveRead { read_id, bytes } => self.node.get_cluster().handle_archive_read(read_id, bytes),
+                Command::Drain => {
+                    self.is_draining = true;
+                    self.node.begin_drain(now_us);
+                }
+                Command::Stop => self.is_stopped = true,
+            }
+        }
+        true
+    }
+
+    /// The WAL and the peers go first, because the next confirmation waits for them.
+    fn emit_output(&mut self) {
+        let node = &mut self.node;
+        self.io.wal.submit_batch(|buffer| Some((node.poll_wal_batch(buffer)?, node.get_wal_release_sequence())));
+        self.metrics.peer.send_and_record(&mut *self.io.peer_socket, node.get_peer_datagrams());
+        self.metrics.client.send_and_record(&mut *self.io.client_socket, node.get_client_datagrams());
+        while let Some((request_id, response)) = node.poll_api_response() {
+            if let Some(sender) = self.pending_requests.remove(&request_id) {
+                // The caller may have disconnected.
+                _ = sender.send(response);
+            }
+        }
+        while let Some(request) = node.get_cluster().poll_archive_request() {
+            // This fails only if the archive thread has panicked, which ends the server.
+            _ = self.io.archive_requests.send(request);
+        }
+    }
+
+    fn record_turn(&mut self, start_us: u64, end_us: u64, datagram_count: u64) {
+        let was_overloaded = self.pacing.is_overloaded;
+        self.pacing.record_turn(start_us, end_us, datagram_count);
+        self.metrics.record_turn(end_us - start_us);
+        if self.pacing.is_overloaded != was_overloaded {
+            self.node.get_cluster().set_overloaded(self.pacing.is_overloaded);
+            tracing::warn!(is_overloaded = self.pacing.is_overloaded, "the event loop's overload state changed");
+        }
+    }
+
+    fn wait_for_work(&mut self, turn_start_us: u64, now_us: u64) -> Result<()> {
+        if self.pacing.turn_interval_us > 0 {
+            // Nothing is polled, so no sender pays for waking this thread.
+            let next_turn_us = turn_start_us + self.pacing.turn_interval_us;
+            std::thread::sleep(Duration::from_micros(next_turn_us.saturating_sub(now_us)));
+            return Ok(());
+        }
+        let mut timeout = Duration::from_micros(self.node.get_next_deadline_us().saturating_sub(now_us).min(MAX_WAIT_US));
+        for deadline in [&self.io.peer_socket, &self.io.client_socket].iter().filter_map(|socket| socket.get_next_deadline()) {
+            timeout = timeout.min(deadline.saturating_duration_since(Instant::now()));
+        }
+        self.io.wal.request_notification(true);
+        if !self.io.wal.has_unreported_sync() && !timeout.is_zero() {
+            self.poller.wait(timeout).context("cannot wait for the sockets")?;
+            if self.poller.is_readable(0) {
+                self.io.notifier.clear();
+            }
+        }
+        self.io.wal.request_notification(false);
+        Ok(())
+    }
+
+    fn take_snapshot(&mut self) -> ThreadSnapshot {
+        ThreadSnapshot {
+            is_ready: self.node.get_cluster().is_ready(),
+            is_overloaded: self.pacing.is_overloaded,
+            node: self.node.get_metrics(),
+            event_loop: self.metrics.clone(),
+            wal: self.io.wal_metrics.clone(),
+        }
+    }
+}
+
+/// Returns whether datagrams may be left after `max_batch_count` batches.
+fn receive_batches(
+    socket: &mut dyn DatagramSocket,
+    max_batch_count: usize,
+    handle_datagram: &mut dyn FnMut(std::net::SocketAddr, &mut [u8]),
+) -> Result<bool> {
+    for _ in 0..max_batch_count {
+        if !socket.receive(handle_datagram).with_context(|| format!("cannot receive on {}", socket.get_local_address()))? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}

@@ -1,0 +1,92 @@
+//! Error responses, and the decoding of request bodies into errors that name the field.
+
+use axum::Json;
+use axum::body::Bytes;
+use axum::extract::rejection::BytesRejection;
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use framelog_cluster::{ApiError, UnavailableReason};
+use serde::de::DeserializeOwned;
+
+use super::MAX_BODY_BYTES;
+use crate::api::{ErrorDetail, ErrorResponse};
+
+#[derive(Debug, thiserror::Error)]
+#[error("{}", detail.message)]
+pub(crate) struct HttpError {
+    status: StatusCode,
+    detail: ErrorDetail,
+    retry_after_s: Option<u32>,
+}
+
+impl HttpError {
+    pub fn new(status: StatusCode, code: &str, message: impl ToString) -> Self {
+        let detail = ErrorDetail { code: code.to_owned(), message: message.to_string(), field: None };
+        Self { status, detail, retry_after_s: None }
+    }
+
+    pub fn from_invalid_field(field: &str, message: impl ToString) -> Self {
+        let mut error = Self::new(StatusCode::BAD_REQUEST, "invalid_request", message);
+        error.detail.field = Some(field.to_owned());
+        error
+    }
+
+    pub fn from_unavailable(code: &str, message: impl ToString, retry_after_s: u32) -> Self {
+        Self { retry_after_s: Some(retry_after_s), ..Self::new(StatusCode::SERVICE_UNAVAILABLE, code, message) }
+    }
+}
+
+impl From<ApiError> for HttpError {
+    fn from(error: ApiError) -> Self {
+        match &error {
+            ApiError::InvalidRequest { field, message } => Self::from_invalid_field(field, message),
+            ApiError::RoomNotFound => Self::new(StatusCode::NOT_FOUND, "room_not_found", error),
+            ApiError::IdempotencyConflict => Self::new(StatusCode::CONFLICT, "idempotency_conflict", error),
+            ApiError::RoomNotEnded => Self::new(StatusCode::CONFLICT, "room_not_ended", error),
+            ApiError::Unavailable { reason, retry_after_s } => {
+                let code = match reason {
+                    UnavailableReason::AtCapacity => "at_capacity",
+                    UnavailableReason::TooFewServers => "too_few_servers",
+                    UnavailableReason::Timeout => "timeout",
+                    UnavailableReason::TooManyRequests => "too_many_requests",
+                };
+                Self::from_unavailable(code, reason, *retry_after_s)
+            }
+        }
+    }
+}
+
+impl IntoResponse for HttpError {
+    fn into_response(self) -> Response {
+        let mut response = (self.status, Json(ErrorResponse { error: self.detail })).into_response();
+        if let Some(retry_after_s) = self.retry_after_s {
+            response.headers_mut().insert(header::RETRY_AFTER, retry_after_s.into());
+        }
+        if self.status == StatusCode::UNAUTHORIZED {
+            response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
+        response
+    }
+}
+
+/// Decodes a JSON object, whatever the `Content-Type` says. An empty body reads as `{}`.
+pub(crate) fn decode_body<T: DeserializeOwned>(body: Result<Bytes, BytesRejection>) -> Result<T, HttpError> {
+    let body = body.map_err(|rejection| match rejection.status() {
+        status @ StatusCode::PAYLOAD_TOO_LARGE => {
+            HttpError::new(status, "body_too_large", format!("the request body exceeds {MAX_BODY_BYTES} bytes"))
+        }
+        status => HttpError::new(status, "invalid_request", rejection.body_text()),
+    })?;
+    let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&body).trim_ascii();
+    let object: serde_json::Map<_, _> = serde_json::from_slice(if body.is_empty() { b"{}" } else { body }).map_err(|error| {
+        HttpError::new(StatusCode::BAD_REQUEST, "invalid_request", format!("the request body is not a JSON object: {error}"))
+    })?;
+    serde_path_to_error::deserialize(serde_json::Value::Object(object)).map_err(|error| {
+        let (path, message) = (error.path().to_string(), error.inner().to_string());
+        // Serde reports a missing field at its parent, and names it only in the message.
+        match message.strip_prefix("missing field `").map(|rest| rest.trim_end_matches('`')) {
+            Some(field) => HttpError::from_invalid_field(field, format!("{field} is required")),
+            None => HttpError::from_invalid_field(&path, format!("{path}: {message}")),
+        }
+    })
+}

@@ -1,0 +1,102 @@
+//! The HTTP API: routes, authentication, and the endpoints for monitoring.
+
+mod error;
+mod rooms;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use axum::Router;
+use axum::extract::{DefaultBodyLimit, Request, State};
+use axum::http::{StatusCode, header};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use subtle::ConstantTimeEq;
+
+use self::error::HttpError;
+use crate::Secret;
+use crate::metrics::{HttpMetrics, ThreadSnapshot, encode_metrics};
+use crate::thread_handle::ThreadHandle;
+
+const MAX_BODY_BYTES: usize = 16 << 10;
+const OPENAPI_DOCUMENT: &str = include_str!("../../openapi.json");
+
+struct ApiState {
+    threads: Vec<ThreadHandle>,
+    api_keys: Vec<Secret>,
+    request_count: AtomicUsize,
+    metrics: HttpMetrics,
+}
+
+impl ApiState {
+    /// Any node answers for the whole cluster, so the threads take turns.
+    fn choose_thread(&self) -> &ThreadHandle {
+        &self.threads[self.request_count.fetch_add(1, Ordering::Relaxed) % self.threads.len()]
+    }
+
+    async fn collect_snapshots(&self) -> Result<Vec<ThreadSnapshot>, HttpError> {
+        let mut snapshots = Vec::new();
+        for (thread_index, thread) in self.threads.iter().enumerate() {
+            snapshots.push(thread.take_snapshot().await.ok_or_else(|| {
+                HttpError::from_unavailable("timeout", format!("the event loop of thread {thread_index} does not respond"), 1)
+            })?);
+        }
+        Ok(snapshots)
+    }
+}
+
+pub(crate) fn build_router(threads: Vec<ThreadHandle>, api_keys: Vec<Secret>) -> Router {
+    let state = Arc::new(ApiState { threads, api_keys, request_count: AtomicUsize::new(0), metrics: HttpMetrics::default() });
+    Router::new()
+        .route("/v1/rooms", post(rooms::create_room))
+        .route("/v1/rooms/{room_id}", get(rooms::inspect_room))
+        .route("/v1/rooms/{room_id}/end", post(rooms::end_room))
+        .route("/v1/rooms/{room_id}/spectator-tokens", post(rooms::create_spectator_token))
+        .route("/v1/rooms/{room_id}/result", get(rooms::get_result))
+        .route("/v1/rooms/{room_id}/replay", get(rooms::download_replay))
+        .route("/v1/status", get(rooms::get_status))
+        .route_layer(middleware::from_fn_with_state(state.clone(), authenticate_and_count))
+        .route("/healthz", get(check_health))
+        .route("/readyz", get(check_readiness))
+        .route("/metrics", get(get_metrics))
+        .route("/openapi.json", get(async || ([(header::CONTENT_TYPE, "application/json")], OPENAPI_DOCUMENT)))
+        .fallback(async || HttpError::new(StatusCode::NOT_FOUND, "unknown_path", "no such path; see /openapi.json"))
+        .method_not_allowed_fallback(async || {
+            HttpError::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", "wrong method for this path; see /openapi.json")
+        })
+        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .with_state(state)
+}
+
+async fn authenticate_and_count(State(state): State<Arc<ApiState>>, request: Request, next: Next) -> Response {
+    let credentials = request.headers().get(header::AUTHORIZATION).and_then(|value| value.as_bytes().split_at_checked(7));
+    let is_authorized = credentials.is_some_and(|(scheme, key)| {
+        let is_known_key = state.api_keys.iter().any(|known| known.get_text().as_bytes().ct_eq(key.trim_ascii()).into());
+        scheme.eq_ignore_ascii_case(b"bearer ") && is_known_key
+    });
+    let response = if is_authorized {
+        next.run(request).await
+    } else {
+        let message = "the Authorization header must be `Bearer` followed by the server's API key";
+        HttpError::new(StatusCode::UNAUTHORIZED, "unauthorized", message).into_response()
+    };
+    state.metrics.count_response(response.status().as_u16());
+    response
+}
+
+async fn check_health(State(state): State<Arc<ApiState>>) -> Result<&'static str, HttpError> {
+    state.collect_snapshots().await.map(|_| "ok\n")
+}
+
+async fn check_readiness(State(state): State<Arc<ApiState>>) -> Result<&'static str, HttpError> {
+    match state.collect_snapshots().await?.iter().all(|snapshot| snapshot.is_ready) {
+        true => Ok("ready\n"),
+        false => Err(HttpError::from_unavailable("not_ready", "the server is draining or knows too few running servers", 1)),
+    }
+}
+
+async fn get_metrics(State(state): State<Arc<ApiState>>) -> Result<impl IntoResponse, HttpError> {
+    let text = encode_metrics(&state.collect_snapshots().await?, &state.metrics);
+    Ok(([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text))
+}

@@ -1,0 +1,151 @@
+//! The handlers under `/v1`. Each validates its request and passes it to one of the server's nodes.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::{Body, Bytes};
+use axum::extract::rejection::{BytesRejection, PathRejection};
+use axum::extract::{Path, State};
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::response::IntoResponse;
+use framelog_cluster::{ApiError, ApiRequest, ApiResponse};
+use framelog_protocol::{DEFAULT_JOIN_TIMEOUT_MS, MAX_MATCH_DURATION_S, RoomId, RoomSettings, SeatSet};
+
+use super::ApiState;
+use super::error::{HttpError, decode_body};
+use crate::api::{
+    CreateRoomRequest, CreateRoomResponse, ResultResponse, RoomResponse, SpectatorTokenRequest, SpectatorTokenResponse,
+    StatusResponse,
+};
+
+type RoomPath = Result<Path<String>, PathRejection>;
+
+fn parse_room_id(path: RoomPath) -> Result<RoomId, HttpError> {
+    let room_id = path.ok().and_then(|Path(text)| text.parse().ok());
+    room_id.ok_or_else(|| HttpError::from_invalid_field("room_id", "room_id must be 16 hexadecimal digits"))
+}
+
+fn convert_to_error(response: ApiResponse) -> HttpError {
+    match response {
+        ApiResponse::Error(error) => error.into(),
+        _ => HttpError::new(StatusCode::INTERNAL_SERVER_ERROR, "internal", "the node's response does not match the request"),
+    }
+}
+
+fn parse_seat_groups(groups: &[Vec<usize>], seat_count: usize) -> Result<Vec<SeatSet>, String> {
+    let mut grouped_seats = SeatSet::EMPTY;
+    for &seat in groups.iter().flatten() {
+        if seat >= seat_count {
+            return Err(format!("seat_groups has seat {seat}, but seat_count is {seat_count}"));
+        }
+        if grouped_seats.contains(seat) {
+            return Err(format!("seat_groups has seat {seat} more than once"));
+        }
+        grouped_seats.insert(seat);
+    }
+    if groups.iter().any(Vec::is_empty) {
+        return Err("seat_groups has an empty group".to_owned());
+    }
+    Ok(groups.iter().map(|group| group.iter().copied().collect()).collect())
+}
+
+pub(super) async fn create_room(
+    State(state): State<Arc<ApiState>>,
+    headers: HeaderMap,
+    body: Result<Bytes, BytesRejection>,
+) -> Result<impl IntoResponse, HttpError> {
+    let request: CreateRoomRequest = decode_body(body)?;
+    let settings = RoomSettings {
+        seat_count: request.seat_count,
+        tick_hz: request.tick_hz,
+        input_bytes: request.input_bytes,
+        join_timeout_ms: request.join_timeout_ms.unwrap_or(DEFAULT_JOIN_TIMEOUT_MS),
+        frame_limit: request.frame_limit.unwrap_or(MAX_MATCH_DURATION_S.saturating_mul(request.tick_hz)),
+    };
+    settings.validate().map_err(|error| HttpError::from_invalid_field(error.field, error))?;
+    let seat_groups = parse_seat_groups(&request.seat_groups, settings.seat_count)
+        .map_err(|message| HttpError::from_invalid_field("seat_groups", message))?;
+    let idempotency_key = headers.get("idempotency-key").map(|value| String::from_utf8(value.as_bytes().to_vec()));
+    let idempotency_key = idempotency_key
+        .transpose()
+        .map_err(|_| HttpError::from_invalid_field("idempotency_key", "the Idempotency-Key header must be UTF-8"))?;
+    match state.choose_thread().call_api(ApiRequest::CreateRoom { settings, seat_groups, idempotency_key }).await {
+        ApiResponse::Created(room) => {
+            let location = [(header::LOCATION, format!("/v1/rooms/{}", room.room_id))];
+            Ok((StatusCode::CREATED, location, Json(CreateRoomResponse::from(room))))
+        }
+        response => Err(convert_to_error(response)),
+    }
+}
+
+async fn request_room(state: &ApiState, request: ApiRequest) -> Result<Json<RoomResponse>, HttpError> {
+    match state.choose_thread().call_api(request).await {
+        ApiResponse::Room(room) => Ok(Json((*room).into())),
+        response => Err(convert_to_error(response)),
+    }
+}
+
+pub(super) async fn inspect_room(State(state): State<Arc<ApiState>>, path: RoomPath) -> Result<Json<RoomResponse>, HttpError> {
+    request_room(&state, ApiRequest::InspectRoom { room_id: parse_room_id(path)? }).await
+}
+
+pub(super) async fn end_room(State(state): State<Arc<ApiState>>, path: RoomPath) -> Result<Json<RoomResponse>, HttpError> {
+    request_room(&state, ApiRequest::EndRoom { room_id: parse_room_id(path)? }).await
+}
+
+pub(super) async fn get_result(state: State<Arc<ApiState>>, path: RoomPath) -> Result<Json<ResultResponse>, HttpError> {
+    let Json(room) = inspect_room(state, path).await?;
+    Ok(Json(room.result.ok_or(ApiError::RoomNotEnded)?))
+}
+
+pub(super) async fn create_spectator_token(
+    State(state): State<Arc<ApiState>>,
+    path: RoomPath,
+    body: Result<Bytes, BytesRejection>,
+) -> Result<impl IntoResponse, HttpError> {
+    let (room_id, SpectatorTokenRequest { delay_ms }) = (parse_room_id(path)?, decode_body(body)?);
+    match state.choose_thread().call_api(ApiRequest::CreateSpectatorToken { room_id, delay_ms }).await {
+        ApiResponse::SpectatorToken(token) => Ok((StatusCode::CREATED, Json(SpectatorTokenResponse { token }))),
+        response => Err(convert_to_error(response)),
+    }
+}
+
+/// Streams the replay chunk by chunk, so that a download holds little memory and goes at the caller's pace.
+pub(super) async fn download_replay(State(state): State<Arc<ApiState>>, path: RoomPath) -> Result<impl IntoResponse, HttpError> {
+    let (room_id, thread) = (parse_room_id(path)?, state.choose_thread().clone());
+    let read_chunk = move |offset| {
+        let thread = thread.clone();
+        async move {
+            match thread.call_api(ApiRequest::ReadReplay { room_id, offset }).await {
+                ApiResponse::ReplayChunk { bytes, total_bytes } => Ok((bytes, total_bytes)),
+                response => Err(convert_to_error(response)),
+            }
+        }
+    };
+    let (first_chunk, total_bytes) = read_chunk(0).await?;
+    let chunks = futures_util::stream::try_unfold((0, Some(first_chunk)), move |(offset, chunk)| {
+        let next_chunk = read_chunk(offset);
+        async move {
+            let chunk = match chunk {
+                Some(chunk) => chunk,
+                None if offset < total_bytes => next_chunk.await?.0,
+                None => Vec::new(),
+            };
+            let next_offset = offset + chunk.len() as u64;
+            Ok::<_, HttpError>((!chunk.is_empty()).then_some((chunk, (next_offset, None))))
+        }
+    });
+    let headers = [
+        (header::CONTENT_TYPE, "application/octet-stream".to_owned()),
+        (header::CONTENT_LENGTH, total_bytes.to_string()),
+        (header::CONTENT_DISPOSITION, format!("attachment; filename=\"{room_id}.replay\"")),
+    ];
+    Ok((headers, Body::from_stream(chunks)))
+}
+
+pub(super) async fn get_status(State(state): State<Arc<ApiState>>) -> Result<Json<StatusResponse>, HttpError> {
+    match state.threads[0].call_api(ApiRequest::GetStatus).await {
+        ApiResponse::Status(status) => Ok(Json((*status).into())),
+        response => Err(convert_to_error(response)),
+    }
+}

@@ -1,0 +1,210 @@
+//! Counters of the server's threads, and their Prometheus encoding. docs/operations.md explains how to use them.
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use framelog_net::DatagramSocket;
+use framelog_node::NodeMetrics;
+use framelog_protocol::DatagramQueue;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+/// Returns a histogram with buckets from 0.25 ms to 1 s.
+fn create_duration_histogram() -> Histogram {
+    Histogram::new(exponential_buckets(0.000_25, 2.0, 13))
+}
+
+/// The UDP payloads that passed through one socket.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct TrafficMetrics {
+    received_datagrams: u64,
+    received_bytes: u64,
+    sent_datagrams: u64,
+    sent_bytes: u64,
+    dropped_datagrams: u64,
+}
+
+impl TrafficMetrics {
+    pub fn record_received(&mut self, byte_count: usize) {
+        self.received_datagrams += 1;
+        self.received_bytes += byte_count as u64;
+    }
+
+    /// Sends and clears `datagrams`.
+    pub fn send_and_record(&mut self, socket: &mut dyn DatagramSocket, datagrams: &mut DatagramQueue) {
+        self.dropped_datagrams += socket.send(datagrams) as u64;
+        self.sent_datagrams += datagrams.len() as u64;
+        self.sent_bytes += datagrams.iter().map(|(_, payload)| payload.len() as u64).sum::<u64>();
+        datagrams.clear();
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct LoopMetrics {
+    pub client: TrafficMetrics,
+    pub peer: TrafficMetrics,
+    turn_duration: Histogram,
+}
+
+impl Default for LoopMetrics {
+    fn default() -> Self {
+        Self { client: TrafficMetrics::default(), peer: TrafficMetrics::default(), turn_duration: create_duration_histogram() }
+    }
+}
+
+impl LoopMetrics {
+    pub fn count_received_datagrams(&self) -> u64 {
+        self.client.received_datagrams + self.peer.received_datagrams
+    }
+
+    pub fn record_turn(&self, duration_us: u64) {
+        self.turn_duration.observe(duration_us as f64 / 1e6);
+    }
+}
+
+/// Clones share their values.
+#[derive(Clone, Debug)]
+pub(crate) struct WalMetrics {
+    written_bytes: Counter,
+    segment_count: Arc<AtomicU64>,
+    sync_duration: Histogram,
+}
+
+impl Default for WalMetrics {
+    fn default() -> Self {
+        Self { written_bytes: Counter::default(), segment_count: Arc::default(), sync_duration: create_duration_histogram() }
+    }
+}
+
+impl WalMetrics {
+    pub fn record_batch(&self, byte_count: usize, duration: Duration, segment_count: usize) {
+        self.written_bytes.inc_by(byte_count as u64);
+        self.segment_count.store(segment_count as u64, Relaxed);
+        self.sync_duration.observe(duration.as_secs_f64());
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct HttpMetrics {
+    responses: Family<[(&'static str, u16); 1], Counter>,
+}
+
+impl HttpMetrics {
+    pub fn count_response(&self, status: u16) {
+        self.responses.get_or_create(&[("status", status)]).inc();
+    }
+}
+
+/// The state of one server thread at one instant.
+#[derive(Clone, Debug)]
+pub(crate) struct ThreadSnapshot {
+    pub is_ready: bool,
+    pub is_overloaded: bool,
+    pub node: NodeMetrics,
+    pub event_loop: LoopMetrics,
+    pub wal: WalMetrics,
+}
+
+/// The name without prefix and suffix, the help text, and the function that reads the value.
+type MetricDefinition<T = u64> = (&'static str, &'static str, fn(&ThreadSnapshot) -> T);
+
+#[rustfmt::skip]
+const GAUGES: &[MetricDefinition] = &[
+    ("ready", "1 if the thread can create rooms", |thread| thread.is_ready.into()),
+    ("draining", "1 after SIGTERM", |thread| thread.node.is_draining.into()),
+    ("overloaded", "1 while the event loop is too busy to accept rooms", |thread| thread.is_overloaded.into()),
+    ("unhealthy", "1 while the thread stalls or its disk or links are slow", |thread| thread.node.is_unhealthy.into()),
+    ("led_rooms", "Live rooms that this thread leads", |thread| thread.node.led_room_count as u64),
+    ("live_replicas", "Replicas of live rooms, the led ones included", |thread| thread.node.live_replica_count as u64),
+    ("leaderless_rooms", "Replicas of live rooms that know no leader", |thread| thread.node.leaderless_room_count as u64),
+    ("under_replicated_rooms", "Led rooms with a suspected voter", |thread| thread.node.under_replicated_room_count as u64),
+    ("ended_rooms", "Ended rooms still in memory", |thread| thread.node.ended_room_count as u64),
+    ("client_connections", "Connections of players and spectators", |thread| thread.node.connection_count as u64),
+    ("log_bytes", "Room history in memory", |thread| thread.node.log_byte_count as u64),
+    ("peers", "Nodes that share a room with this thread", |thread| thread.node.monitored_peer_count as u64),
+    ("suspected_peers", "Peers whose heartbeats have stopped", |thread| thread.node.suspected_peer_count as u64),
+    ("alive_nodes", "Threads in the cluster that gossip reports as alive", |thread| thread.node.cluster.alive_node_count as u64),
+    ("down_nodes", "Threads in the cluster that gossip reports as down", |thread| thread.node.cluster.down_node_count as u64),
+    ("copysets", "Replica sets that include this thread", |thread| thread.node.cluster.copyset_count as u64),
+    ("directory_records", "Rooms that this thread can locate for others", |thread| thread.node.cluster.directory_record_count as u64),
+    ("archived_rooms", "Replays kept by this thread", |thread| thread.node.cluster.archived_room_count as u64),
+    ("wal_segments", "WAL files on disk", |thread| thread.wal.segment_count.load(Relaxed)),
+];
+
+#[rustfmt::skip]
+const COUNTERS: &[MetricDefinition] = &[
+    ("created_rooms", "Rooms created", |thread| thread.node.cluster.created_room_total),
+    ("refused_rooms", "Room creations refused", |thread| thread.node.cluster.refused_room_total),
+    ("archive_errors", "Failed reads and writes of replay files", |thread| thread.node.cluster.archive_error_total),
+    ("client_rejected_datagrams", "Client datagrams that were malformed, forged or replayed", |thread| thread.node.counters.rejected_client_datagram_total),
+    ("peer_rejected_datagrams", "Peer datagrams that were malformed, forged or replayed", |thread| thread.node.counters.rejected_peer_datagram_total),
+    ("peer_incompatible_datagrams", "Peer datagrams of another wire version or cluster secret", |thread| thread.node.counters.incompatible_peer_datagram_total),
+    ("suspicions", "Times that a peer was suspected", |thread| thread.node.counters.suspicion_total),
+    ("false_suspicions", "Suspected peers that were heard again shortly afterwards", |thread| thread.node.counters.false_suspicion_total),
+    ("replica_replacements", "Replacements of replicas that this thread started", |thread| thread.node.counters.replacement_total),
+    ("leadership_transfers", "Leadership transfers that this thread started", |thread| thread.node.counters.leadership_transfer_total),
+    ("abandoned_replicas", "Replicas given up after a long time without a leader", |thread| thread.node.counters.abandoned_replica_total),
+    ("wal_written_bytes", "Bytes of WAL batches made durable", |thread| thread.wal.written_bytes.get()),
+    ("client_received_datagrams", "Datagrams from clients", |thread| thread.event_loop.client.received_datagrams),
+    ("client_received_bytes", "UDP payload bytes from clients", |thread| thread.event_loop.client.received_bytes),
+    ("client_sent_datagrams", "Datagrams to clients", |thread| thread.event_loop.client.sent_datagrams),
+    ("client_sent_bytes", "UDP payload bytes to clients", |thread| thread.event_loop.client.sent_bytes),
+    ("client_dropped_datagrams", "Datagrams to clients that this host could not send", |thread| thread.event_loop.client.dropped_datagrams),
+    ("peer_received_datagrams", "Datagrams from other servers", |thread| thread.event_loop.peer.received_datagrams),
+    ("peer_received_bytes", "UDP payload bytes from other servers", |thread| thread.event_loop.peer.received_bytes),
+    ("peer_sent_datagrams", "Datagrams to other servers", |thread| thread.event_loop.peer.sent_datagrams),
+    ("peer_sent_bytes", "UDP payload bytes to other servers", |thread| thread.event_loop.peer.sent_bytes),
+    ("peer_dropped_datagrams", "Datagrams to other servers that this host could not send", |thread| thread.event_loop.peer.dropped_datagrams),
+];
+
+#[rustfmt::skip]
+const HISTOGRAMS: &[MetricDefinition<Histogram>] = &[
+    ("turn_duration_seconds", "Turns of the event loop; the rate of the sum is its utilization", |thread| thread.event_loop.turn_duration.clone()),
+    ("wal_sync_duration_seconds", "Write and fdatasync of one WAL batch", |thread| thread.wal.sync_duration.clone()),
+];
+
+#[derive(Debug)]
+struct ThreadCollector(Vec<ThreadSnapshot>);
+
+impl ThreadCollector {
+    fn encode_definitions<T, M: EncodeMetric>(
+        &self,
+        encoder: &mut DescriptorEncoder,
+        metric_type: MetricType,
+        definitions: &[MetricDefinition<T>],
+        create_metric: fn(T) -> M,
+    ) -> fmt::Result {
+        for (name, help, read_value) in definitions {
+            let mut family = encoder.encode_descriptor(name, help, None, metric_type)?;
+            for (thread_index, snapshot) in self.0.iter().enumerate() {
+                create_metric(read_value(snapshot)).encode(family.encode_family(&[("thread", thread_index)])?)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Collector for ThreadCollector {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        self.encode_definitions(&mut encoder, MetricType::Gauge, GAUGES, |value| ConstGauge::new(value as i64))?;
+        self.encode_definitions(&mut encoder, MetricType::Counter, COUNTERS, ConstCounter::new)?;
+        self.encode_definitions(&mut encoder, MetricType::Histogram, HISTOGRAMS, |histogram| histogram)
+    }
+}
+
+pub(crate) fn encode_metrics(snapshots: &[ThreadSnapshot], http: &HttpMetrics) -> String {
+    let mut registry = Registry::with_prefix("framelog");
+    registry.register("api_responses", "Responses under /v1 by HTTP status", http.responses.clone());
+    registry.register_collector(Box::new(ThreadCollector(snapshots.to_vec())));
+    let mut output = String::new();
+    text::encode(&mut output, &registry).expect("writing to a String cannot fail");
+    output
+}

@@ -1,0 +1,154 @@
+//! Everything between a configuration and running threads: sockets, WAL replay and the archive.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use framelog_cluster::ClusterConfig;
+use framelog_net::{BatchedUdpSocket, DatagramSocket, attach_xdp_sockets};
+use framelog_node::{Node, NodeConfig};
+use framelog_protocol::{BootId, KeyRing, Member, MemberId, NodeId};
+use framelog_wal::{DEFAULT_SEGMENT_BYTES, FileStorage, Storage, Wal};
+use rand::{TryRngCore, rngs::OsRng};
+use tokio::sync::mpsc;
+
+use crate::archive::Archive;
+use crate::data_directory::DataDirectory;
+use crate::event_loop::{Clock, EventLoop, LoopIo};
+use crate::metrics::WalMetrics;
+use crate::supervisor::Spawner;
+use crate::thread_handle::{Command, ThreadHandle};
+use crate::wal_writer::create_wal_channel;
+use crate::{IoBackend, Secret, ServerConfig, SocketRole};
+
+const MIN_RECEIVE_BUFFER_BYTES: usize = 2 << 20;
+
+/// What all threads of a server share. It holds the lock on the data directory.
+pub(crate) struct ServerContext {
+    pub config: ServerConfig,
+    pub cluster_config: ClusterConfig,
+    pub data_directory: DataDirectory,
+    pub clock: Clock,
+}
+
+fn offset_port(address: SocketAddr, thread_index: u16) -> SocketAddr {
+    let mut address = address;
+    address.set_port(address.port().wrapping_add(thread_index));
+    address
+}
+
+fn bind_udp_socket(flag: &str, address: SocketAddr) -> Result<BatchedUdpSocket> {
+    let socket = BatchedUdpSocket::bind(address).with_context(|| format!("cannot bind UDP address {address} of --{flag}"))?;
+    let buffer_bytes = socket.get_receive_buffer_bytes()?;
+    if buffer_bytes < MIN_RECEIVE_BUFFER_BYTES && !address.ip().is_loopback() {
+        tracing::warn!(%address, buffer_bytes, "the receive buffer overflows under load: set net.core.rmem_max to 8388608");
+    }
+    Ok(socket)
+}
+
+impl ServerContext {
+    /// Returns the client and the peer socket of each thread.
+    pub fn bind_sockets(&self) -> Result<Vec<[Box<dyn DatagramSocket>; 2]>> {
+        let (config, io_factory) = (&self.config, &self.clock.io_factory);
+        let bind_ports = |flag, address| {
+            (0..config.thread_count).map(|thread_index| bind_udp_socket(flag, offset_port(address, thread_index))).collect::<Result<Vec<_>>>()
+        };
+        let mut kernel_sockets = bind_ports("listen", config.client_listen_address)?;
+        kernel_sockets.extend(bind_ports("peer-listen", config.peer_listen_address)?);
+        let mut sockets: Vec<Box<dyn DatagramSocket>> = Vec::new();
+        if config.io_backend == IoBackend::Xdp {
+            // Peer sockets use AF_XDP only if they share the players' IP address.
+            let is_on_client_ip = |socket: &BatchedUdpSocket| socket.get_local_address().ip() == config.client_listen_address.ip();
+            let moved_sockets = kernel_sockets.extract_if(.., |socket| is_on_client_ip(socket)).collect();
+            let xdp_sockets = attach_xdp_sockets(moved_sockets).context("cannot use --io xdp on the address of --listen")?;
+            sockets.extend(xdp_sockets.into_iter().map(|socket| Box::new(socket) as _));
+        }
+        sockets.extend(kernel_sockets.into_iter().map(|socket| Box::new(socket) as _));
+        let peer_sockets = sockets.split_off(config.thread_count.into());
+        let wrap_sockets = |(thread_index, (client_socket, peer_socket))| {
+            [
+                io_factory.wrap_socket(thread_index, SocketRole::Client, client_socket),
+                io_factory.wrap_socket(thread_index, SocketRole::Peer, peer_socket),
+            ]
+        };
+        Ok((0..).zip(sockets.into_iter().zip(peer_sockets)).map(wrap_sockets).collect())
+    }
+
+    /// Refuses to drop a thread whose WAL may hold the only copy of a live room, and adopts the replays of the others.
+    pub fn check_removed_threads(&self) -> Result<()> {
+        let thread_count = self.config.thread_count;
+        for thread_index in self.data_directory.list_removed_threads(thread_count)? {
+            let (mut node, _) = self.restore_node(thread_index)?;
+            node.advance(self.clock.get_time_us());
+            let room_count = node.get_metrics().live_replica_count;
+            ensure!(
+                room_count == 0,
+                "--threads is {thread_count}, but {} holds {room_count} live rooms of thread {thread_index}: start with \
+                 the earlier thread count and stop with SIGTERM, which moves them to other servers",
+                self.data_directory.get_wal_path(thread_index).display()
+            );
+            self.data_directory.move_replays(thread_index, thread_index % thread_count)?;
+        }
+        Ok(())
+    }
+
+    /// Creates a node with a new boot id and replays its WAL into it.
+    fn restore_node(&self, thread_index: u16) -> Result<(Node, Wal<Box<dyn Storage + Send>>)> {
+        let config = &self.config;
+        let mut random_seed = [0; 32];
+        OsRng.try_fill_bytes(&mut random_seed)?;
+        let node_id = NodeId { server_id: config.server_id, thread_index };
+        let local = Member {
+            id: MemberId { node_id, boot_id: BootId(OsRng.try_next_u64()?.max(1)) },
+            zone: config.zone,
+            peer_address: offset_port(config.peer_advertised_address, thread_index),
+            client_address: offset_port(config.client_advertised_address, thread_index),
+        };
+        let key_ring = KeyRing::new(config.cluster_secrets.iter().map(Secret::get_text))?;
+        let node_config = NodeConfig { local, key_ring, random_seed, cluster: self.cluster_config.clone() };
+        let mut node = Node::new(node_config, self.clock.get_time_us());
+
+        let (path, start) = (self.data_directory.get_wal_path(thread_index), Instant::now());
+        let describe_failure = || format!("cannot open the WAL in {}", path.display());
+        let storage = FileStorage::open(&path).with_context(describe_failure)?;
+        let storage = self.clock.io_factory.wrap_storage(thread_index, Box::new(storage));
+        let (wal, report) = Wal::open(storage, DEFAULT_SEGMENT_BYTES, |sequence, batch| node.restore_batch(sequence, batch))
+            .with_context(describe_failure)?;
+        let duration_ms = start.elapsed().as_millis() as u64;
+        tracing::info!(report.batch_count, report.restored_bytes, duration_ms, "replayed the WAL");
+        if report.discarded_bytes > 0 {
+            tracing::warn!(report.discarded_bytes, "discarded the WAL from a torn or corrupt record on; peers restore it");
+        }
+        Ok((node, wal))
+    }
+
+    /// Restores the node of `thread_index`, starts its WAL and archive threads, and runs its event loop.
+    pub fn run_thread(
+        self: Arc<Self>,
+        thread_index: u16,
+        [client_socket, peer_socket]: [Box<dyn DatagramSocket>; 2],
+        (handle, commands): (ThreadHandle, mpsc::Receiver<Command>),
+        spawner: Spawner,
+    ) -> Result<()> {
+        let _span = tracing::info_span!("node", server_id = self.config.server_id.0, thread_index).entered();
+        let (mut node, wal) = self.restore_node(thread_index)?;
+        let replay_path = self.data_directory.get_replay_path(thread_index);
+        let (archive, archived_rooms) =
+            Archive::open(&replay_path).with_context(|| format!("cannot open {}", replay_path.display()))?;
+        for (room_id, age) in archived_rooms {
+            node.get_cluster().restore_archived_room(self.clock.get_time_us(), room_id, age.as_micros() as u64);
+        }
+        let (notifier, wal_metrics) = (handle.notifier.clone(), WalMetrics::default());
+        let (wal, wal_writer) = create_wal_channel(wal, notifier.clone(), wal_metrics.clone());
+        spawner.spawn_thread(format!("wal-{thread_index}"), move || wal_writer.write_batches())?;
+        let (archive_requests, archive_receiver) = std::sync::mpsc::channel();
+        spawner.spawn_thread(format!("archive-{thread_index}"), move || {
+            archive.serve_requests(archive_receiver, &handle);
+            Ok(())
+        })?;
+        let clock = self.clock.clone();
+        let io = LoopIo { clock, client_socket, peer_socket, wal, wal_metrics, archive_requests, commands, notifier };
+        EventLoop::new(node, io).run()
+    }
+}

@@ -1,0 +1,172 @@
+//! The life of a server: start the threads, serve HTTP, drain on request, and end on the first failure.
+
+use std::net::SocketAddr;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow};
+use framelog_cluster::ClusterConfig;
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+
+use crate::capacity::estimate_room_capacity;
+use crate::data_directory::DataDirectory;
+use crate::event_loop::Clock;
+use crate::http::build_router;
+use crate::startup::ServerContext;
+use crate::thread_handle::{Command, ThreadHandle};
+use crate::{IoFactory, LogFormat, ServerConfig};
+
+const SEED_RESOLUTION_INTERVAL: Duration = Duration::from_secs(5);
+/// How long threads get to finish their current write once the server stops.
+const STOP_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Starts threads that report how they ended. The channel closes when all of them have ended.
+#[derive(Clone)]
+pub(crate) struct Spawner(mpsc::UnboundedSender<anyhow::Error>);
+
+impl Spawner {
+    pub fn spawn_thread(&self, name: String, body: impl FnOnce() -> Result<()> + Send + 'static) -> Result<()> {
+        let failures = self.0.clone();
+        std::thread::Builder::new().name(name.clone()).spawn(move || {
+            if let Err(error) = catch_unwind(AssertUnwindSafe(body)).unwrap_or_else(|_| Err(anyhow!("it panicked"))) {
+                _ = failures.send(error.context(format!("thread {name} failed")));
+            }
+        })?;
+        Ok(())
+    }
+}
+
+/// Runs a server until SIGTERM or SIGINT has drained it, or until a socket or a disk fails. A second signal ends the
+/// drain early. The server logs to standard error, at the level in `RUST_LOG`.
+pub fn run(config: ServerConfig, io_factory: Arc<dyn IoFactory>) -> Result<()> {
+    initialize_logging(config.log_format);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(async {
+        let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        let wait_for_signal = async || tokio::select! { _ = terminate.recv() => (), _ = interrupt.recv() => () };
+        serve(config, io_factory, wait_for_signal).await
+    });
+    // A name lookup in progress must not delay the exit.
+    runtime.shutdown_background();
+    result
+}
+
+fn initialize_logging(format: LogFormat) {
+    use std::io::IsTerminal;
+    let level = std::env::var("RUST_LOG").ok().and_then(|level| level.parse().ok()).unwrap_or(tracing::Level::INFO);
+    let builder = tracing_subscriber::fmt().with_max_level(level).with_writer(std::io::stderr).with_target(false);
+    // An error means that the embedding program has installed its own subscriber.
+    _ = match format {
+        LogFormat::Text => builder.with_ansi(std::io::stderr().is_terminal()).try_init(),
+        LogFormat::Json => builder.json().flatten_event(true).with_span_list(false).try_init(),
+    };
+}
+
+/// Like [`run`], on the caller's Tokio runtime, with `wait_for_stop_request` in place of the signals.
+pub async fn serve(
+    config: ServerConfig,
+    io_factory: Arc<dyn IoFactory>,
+    mut wait_for_stop_request: impl AsyncFnMut(),
+) -> Result<()> {
+    let data_directory = DataDirectory::open(&config.data_directory, config.server_id)?;
+    let api_address = config.api_listen_address;
+    let listener =
+        TcpListener::bind(api_address).await.with_context(|| format!("cannot bind TCP address {api_address} of --api-listen"))?;
+    let cluster_config = ClusterConfig {
+        seed_addresses: Vec::new(),
+        room_capacity: config.max_rooms_per_thread.unwrap_or_else(|| estimate_room_capacity(config.thread_count)),
+        replay_retention_s: config.retention.as_secs() as u32,
+        bootstrap_address: config.bootstrap_address,
+    };
+    let clock = Clock { io_factory, start: Instant::now() };
+    let context = Arc::new(ServerContext { config, cluster_config, data_directory, clock });
+    let config = &context.config;
+    context.check_removed_threads()?;
+
+    let (failure_sender, mut failures) = mpsc::unbounded_channel();
+    let threads = start_threads(&context, Spawner(failure_sender))?;
+    tracing::info!(
+        server_id = config.server_id.0,
+        zone = %config.zone,
+        thread_count = config.thread_count,
+        max_rooms_per_thread = context.cluster_config.room_capacity,
+        client_address = %config.client_advertised_address,
+        peer_address = %config.peer_advertised_address,
+        api_address = %listener.local_addr()?,
+        version = env!("CARGO_PKG_VERSION"),
+        "started"
+    );
+    let router = build_router(threads.clone(), config.api_keys.clone());
+    let drain_on_request = async {
+        wait_for_stop_request().await;
+        tracing::info!("draining");
+        broadcast_command(&threads, || Command::Drain).await;
+        _ = timeout(config.drain_timeout, wait_for_stop_request()).await;
+        tracing::warn!("stopping before the drain is complete; the remaining rooms fail over");
+    };
+    let result = tokio::select! {
+        failure = failures.recv() => failure.map_or(Ok(()), Err),
+        () = drain_on_request => Ok(()),
+        result = axum::serve(listener, router) => result.context("the HTTP server failed"),
+        never = resolve_seeds_periodically(config, &threads) => match never {},
+    };
+    let stop_threads = async {
+        broadcast_command(&threads, || Command::Stop).await;
+        while failures.recv().await.is_some() {}
+    };
+    _ = timeout(STOP_TIMEOUT, stop_threads).await;
+    result.inspect(|()| tracing::info!("stopped")).inspect_err(|error| tracing::error!("{error:#}"))
+}
+
+fn start_threads(context: &Arc<ServerContext>, spawner: Spawner) -> Result<Vec<ThreadHandle>> {
+    let mut threads = Vec::new();
+    for (thread_index, sockets) in (0..).zip(context.bind_sockets()?) {
+        let channel = ThreadHandle::create_channel()?;
+        threads.push(channel.0.clone());
+        let (context, thread_spawner) = (context.clone(), spawner.clone());
+        spawner.spawn_thread(format!("node-{thread_index}"), move || {
+            context.run_thread(thread_index, sockets, channel, thread_spawner)
+        })?;
+    }
+    Ok(threads)
+}
+
+async fn broadcast_command(threads: &[ThreadHandle], build_command: impl Fn() -> Command) {
+    for thread in threads {
+        thread.send_command(build_command()).await;
+    }
+}
+
+/// A seed whose name does not resolve keeps its last addresses. Thread 0 is always a seed of its own server's threads.
+async fn resolve_seeds_periodically(config: &ServerConfig, threads: &[ThreadHandle]) -> std::convert::Infallible {
+    let mut addresses_by_seed: Vec<Option<Vec<SocketAddr>>> = vec![None; config.seeds.len()];
+    let mut announced_addresses = Vec::new();
+    loop {
+        for (seed, addresses) in config.seeds.iter().zip(&mut addresses_by_seed) {
+            match tokio::net::lookup_host(seed).await {
+                Ok(found) => {
+                    let is_reachable = |address: &SocketAddr| address.is_ipv4() || config.peer_listen_address.is_ipv6();
+                    *addresses = Some(found.filter(is_reachable).collect());
+                }
+                Err(error) if addresses.is_none() => {
+                    tracing::warn!(seed, %error, "cannot resolve a seed yet");
+                    *addresses = Some(Vec::new());
+                }
+                Err(_) => {}
+            }
+        }
+        let mut addresses: Vec<_> = addresses_by_seed.iter().flatten().flatten().copied().collect();
+        addresses.push(config.peer_advertised_address);
+        addresses.sort_unstable();
+        addresses.dedup();
+        if addresses != announced_addresses {
+            broadcast_command(threads, || Command::SetSeedAddresses(addresses.clone())).await;
+            announced_addresses = addresses;
+        }
+        sleep(SEED_RESOLUTION_INTERVAL).await;
+    }
+}

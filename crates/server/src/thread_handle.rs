@@ -1,0 +1,77 @@
+//! The channel through which other threads reach an event loop.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use framelog_cluster::{ApiError, ApiRequest, ApiResponse, UnavailableReason};
+use framelog_net::Notifier;
+use framelog_protocol::RoomId;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::metrics::ThreadSnapshot;
+
+const COMMAND_QUEUE_CAPACITY: usize = 1024;
+/// A node answers within 4 s, so this expires only if its event loop is stuck.
+const API_TIMEOUT: Duration = Duration::from_secs(5);
+const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(crate) enum Command {
+    CallApi(ApiRequest, oneshot::Sender<ApiResponse>),
+    TakeSnapshot(oneshot::Sender<ThreadSnapshot>),
+    SetSeedAddresses(Vec<SocketAddr>),
+    CompleteArchiveWrite { room_id: RoomId, is_successful: bool },
+    CompleteArchiveRead { read_id: u64, bytes: Option<Vec<u8>> },
+    /// Move the rooms away, then end the event loop.
+    Drain,
+    /// End the event loop at once.
+    Stop,
+}
+
+#[derive(Clone)]
+pub(crate) struct ThreadHandle {
+    commands: mpsc::Sender<Command>,
+    pub notifier: Arc<Notifier>,
+}
+
+impl ThreadHandle {
+    pub fn create_channel() -> std::io::Result<(Self, mpsc::Receiver<Command>)> {
+        let (commands, receiver) = mpsc::channel(COMMAND_QUEUE_CAPACITY);
+        Ok((Self { commands, notifier: Arc::new(Notifier::new()?) }, receiver))
+    }
+
+    /// Waits for space in the queue. The command is dropped if the event loop has ended.
+    pub async fn send_command(&self, command: Command) {
+        if self.commands.send(command).await.is_ok() {
+            self.notifier.notify();
+        }
+    }
+
+    /// Like [`Self::send_command`], for a thread outside the async runtime.
+    pub fn send_command_blocking(&self, command: Command) {
+        if self.commands.blocking_send(command).is_ok() {
+            self.notifier.notify();
+        }
+    }
+
+    pub async fn call_api(&self, request: ApiRequest) -> ApiResponse {
+        let build_error = |reason| ApiResponse::Error(ApiError::Unavailable { reason, retry_after_s: 1 });
+        let (sender, receiver) = oneshot::channel();
+        if let Err(mpsc::error::TrySendError::Full(_)) = self.commands.try_send(Command::CallApi(request, sender)) {
+            return build_error(UnavailableReason::TooManyRequests);
+        }
+        self.notifier.notify();
+        let response = tokio::time::timeout(API_TIMEOUT, receiver).await.ok().and_then(Result::ok);
+        response.unwrap_or_else(|| build_error(UnavailableReason::Timeout))
+    }
+
+    /// Returns `None` if the event loop has ended or is stuck.
+    pub async fn take_snapshot(&self) -> Option<ThreadSnapshot> {
+        let (sender, receiver) = oneshot::channel();
+        let exchange = async {
+            self.send_command(Command::TakeSnapshot(sender)).await;
+            receiver.await.ok()
+        };
+        tokio::time::timeout(SNAPSHOT_TIMEOUT, exchange).await.ok().flatten()
+    }
+}

@@ -1,0 +1,151 @@
+//! Recovery from real files that were torn, corrupted or removed.
+
+use std::convert::Infallible;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use framelog_wal::{FileStorage, RecoveryReport, Storage, Wal};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+const SEGMENT_BYTES: usize = 200;
+
+type Batches = Vec<(u64, Vec<u8>)>;
+
+fn open_wal(directory: &Path) -> (Wal<FileStorage>, Batches, RecoveryReport) {
+    let mut batches = Vec::new();
+    let restore_batch = |sequence, batch: &[u8]| {
+        batches.push((sequence, batch.to_vec()));
+        Ok::<_, Infallible>(())
+    };
+    let (wal, report) = Wal::open(FileStorage::open(directory).unwrap(), SEGMENT_BYTES, restore_batch).unwrap();
+    (wal, batches, report)
+}
+
+fn append_batches(wal: &mut Wal<impl Storage>, count: usize, random: &mut SmallRng) -> Batches {
+    let append_batch = |_| {
+        let (sequence, batch): (_, Vec<u8>) =
+            (wal.get_next_sequence(), (0..random.random_range(0..60)).map(|_| random.random()).collect());
+        wal.append(sequence, &batch).unwrap();
+        (sequence, batch)
+    };
+    let batches = (0..count).map(append_batch).collect();
+    wal.sync().unwrap();
+    batches
+}
+
+fn list_files(directory: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    let mut paths: Vec<_> = paths.filter(|path| path.extension().is_some_and(|extension| extension == "wal")).collect();
+    paths.sort();
+    paths
+}
+
+#[test]
+fn batches_survive_restarts_and_release_keeps_the_unreleased_ones() {
+    let (directory, mut random) = (tempfile::tempdir().unwrap(), SmallRng::seed_from_u64(1));
+    let mut expected = Vec::new();
+    for _ in 0..3 {
+        let (mut wal, batches, report) = open_wal(directory.path());
+        assert_eq!((&batches, report.discarded_bytes), (&expected, 0));
+        expected.extend(append_batches(&mut wal, 20, &mut random));
+    }
+    open_wal(directory.path()).0.release(40).unwrap();
+    let (mut wal, batches, _) = open_wal(directory.path());
+    assert!((30..=40).contains(&batches[0].0) && expected.ends_with(&batches));
+    wal.release(u64::MAX).unwrap();
+    assert_eq!(list_files(directory.path()).len(), 1);
+    assert_eq!(open_wal(directory.path()).0.get_next_sequence(), 61);
+}
+
+#[test]
+fn any_damage_yields_a_prefix_that_later_batches_extend() {
+    let (directory, mut random) = (tempfile::tempdir().unwrap(), SmallRng::seed_from_u64(2));
+    let (mut expected, mut loss_count) = (Vec::new(), 0);
+    for _ in 0..60 {
+        expected.extend(append_batches(&mut open_wal(directory.path()).0, 15, &mut random));
+        let paths = list_files(directory.path());
+        let file_index = random.random_range(0..paths.len());
+        let (path, first_sequence) =
+            (&paths[file_index], paths[file_index].file_stem().unwrap().to_str().unwrap().parse::<usize>().unwrap());
+        let mut bytes = fs::read(path).unwrap();
+        let index = random.random_range(0..=bytes.iter().rposition(|&byte| byte != 0).unwrap());
+        match random.random_range(0..4) {
+            0 => bytes.truncate(index),
+            1 => bytes[index] ^= 1 << random.random_range(0..8),
+            _ => bytes[index..].fill_with(|| random.random()),
+        }
+        fs::write(path, bytes).unwrap();
+        if file_index > 0 && random.random_bool(0.2) {
+            fs::remove_file(path).unwrap();
+        }
+        let (wal, batches, _) = open_wal(directory.path());
+        assert!(expected.starts_with(&batches) && batches.len() + 1 >= first_sequence);
+        assert_eq!(wal.get_next_sequence(), batches.len() as u64 + 1);
+        loss_count += usize::from(batches.len() < expected.len());
+        expected = batches;
+    }
+    assert!(loss_count > 50, "only {loss_count} of the damages were detected");
+}
+
+#[test]
+fn a_record_that_becomes_readable_again_does_not_replace_its_successor() {
+    let (directory, mut random) = (tempfile::tempdir().unwrap(), SmallRng::seed_from_u64(3));
+    let mut expected = append_batches(&mut open_wal(directory.path()).0, 3, &mut random);
+    let path = &list_files(directory.path())[0];
+    let original = fs::read(path).unwrap();
+    fs::write(path, &original[..original.iter().rposition(|&byte| byte != 0).unwrap()]).unwrap();
+    let (mut wal, _, report) = open_wal(directory.path());
+    assert!(report.batch_count == 2 && report.discarded_bytes > 0);
+    expected.splice(2.., append_batches(&mut wal, 2, &mut random));
+    fs::write(path, original).unwrap();
+    assert_eq!(open_wal(directory.path()).1, expected);
+}
+
+#[test]
+fn another_format_version_is_an_error_and_nothing_is_deleted() {
+    let directory = tempfile::tempdir().unwrap();
+    let fields = [b"FRAMEWAL".as_slice(), &9_u32.to_le_bytes()].concat();
+    let checksum = xxhash_rust::xxh3::xxh3_64_with_seed(&fields, 1).to_le_bytes();
+    fs::write(directory.path().join(format!("{:020}.wal", 1)), [fields, checksum.into()].concat()).unwrap();
+    let error = Wal::open(FileStorage::open(directory.path()).unwrap(), SEGMENT_BYTES, |_, _| Ok::<_, Infallible>(()))
+        .unwrap_err();
+    assert_eq!(error.to_string(), "WAL segment 1 has format version 9, but this build reads version 1");
+    assert_eq!(list_files(directory.path()).len(), 1);
+}
+
+/// Fails the first sync only, as Linux does after it has dropped the dirty pages.
+struct FailingStorage {
+    has_failed: bool,
+}
+
+impl Storage for FailingStorage {
+    fn list_segments(&mut self) -> io::Result<Vec<u64>> {
+        Ok(Vec::new())
+    }
+
+    fn read_segment(&mut self, _: u64) -> io::Result<Vec<u8>> {
+        Err(io::ErrorKind::NotFound.into())
+    }
+
+    fn append(&mut self, _: u64, _: &[u8]) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn sync(&mut self, _: u64) -> io::Result<()> {
+        if std::mem::replace(&mut self.has_failed, true) { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
+    }
+
+    fn remove_segment(&mut self, _: u64) -> io::Result<()> {
+        Err(io::ErrorKind::NotFound.into())
+    }
+}
+
+#[test]
+fn a_failed_sync_is_never_followed_by_a_successful_one() {
+    let (mut wal, _) =
+        Wal::open(FailingStorage { has_failed: false }, SEGMENT_BYTES, |_, _| Ok::<_, Infallible>(())).unwrap();
+    wal.append(1, b"batch").unwrap();
+    assert_eq!(wal.sync().unwrap_err().kind(), io::ErrorKind::StorageFull);
+    assert!(wal.sync().is_err() && wal.append(2, b"batch").is_err());
+}
