@@ -122,8 +122,9 @@ pub struct ResultResponse {
 
 impl From<RoomInfo> for RoomResponse {
     fn from(room: RoomInfo) -> Self {
-        let desync =
-            room.desync.map(|desync| Desync { frame: desync.frame, minority_seats: desync.minority_seats.iter().collect() });
+        let desync = room
+            .desync
+            .map(|desync| Desync { frame: desync.frame, minority_seats: desync.minority_seats.iter().collect() });
         let (state, result) = match room.state {
             RoomState::Waiting => (RoomPhase::Waiting, None),
             RoomState::Running => (RoomPhase::Running, None),
@@ -181,7 +182,9 @@ impl From<ClusterStatus> for StatusResponse {
             server_id: status.local.id.node_id.server_id.0,
             version: env!("CARGO_PKG_VERSION").to_owned(),
             is_ready: status.is_ready,
-            nodes: nodes.map(|node| NodeStatus { node: (&node.member).into(), state: node.state, load: node.load }).collect(),
+            nodes: nodes
+                .map(|node| NodeStatus { node: (&node.member).into(), state: node.state, load: node.load })
+                .collect(),
         }
     }
 }

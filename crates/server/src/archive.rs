@@ -27,7 +27,9 @@ impl Archive {
             let path = entry?.path();
             let Some(room_id) = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok()) else { continue };
             match path.extension().and_then(|extension| extension.to_str()) {
-                Some(REPLAY_EXTENSION) => rooms.push((room_id, path.metadata()?.modified()?.elapsed().unwrap_or_default())),
+                Some(REPLAY_EXTENSION) => {
+                    rooms.push((room_id, path.metadata()?.modified()?.elapsed().unwrap_or_default()))
+                }
                 Some(TEMPORARY_EXTENSION) => fs::remove_file(path)?,
                 _ => {}
             }

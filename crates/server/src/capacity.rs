@@ -25,7 +25,9 @@ fn compute_room_capacity(thread_count: u64, core_count: u64, memory_bytes: u64) 
 /// Returns the smaller of the machine's memory and the limits of this process's control groups.
 fn read_memory_limit_bytes() -> u64 {
     let meminfo = fs::read_to_string("/proc/meminfo").unwrap_or_default();
-    let total_kib = meminfo.lines().find_map(|line| line.strip_prefix("MemTotal:")?.trim_end_matches("kB").trim().parse::<u64>().ok());
+    let total_kib = meminfo
+        .lines()
+        .find_map(|line| line.strip_prefix("MemTotal:")?.trim_end_matches("kB").trim().parse::<u64>().ok());
     let cgroups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
     let cgroup = std::path::Path::new(cgroups.lines().find_map(|line| line.strip_prefix("0::")).unwrap_or("/"));
     let limits = cgroup.ancestors().filter_map(|cgroup| {

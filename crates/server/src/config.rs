@@ -245,7 +245,10 @@ fn read_config_file(path: &Path) -> Result<ServeOptions> {
 }
 
 /// Returns the secrets of the first of `sources` that gives a text or a file.
-pub fn read_secrets(flag: &str, sources: impl IntoIterator<Item = (Option<Secret>, Option<PathBuf>)>) -> Result<Vec<Secret>> {
+pub fn read_secrets(
+    flag: &str,
+    sources: impl IntoIterator<Item = (Option<Secret>, Option<PathBuf>)>,
+) -> Result<Vec<Secret>> {
     let text = match sources.into_iter().find(|source| *source != (None, None)).unwrap_or_default() {
         (Some(_), Some(_)) => bail!("--{flag} and --{flag}-file exclude each other"),
         (Some(secret), None) => secret.0,

@@ -34,7 +34,8 @@ pub(crate) struct DataDirectory {
 impl DataDirectory {
     /// Creates the directory if needed, and refuses one that is in use or belongs to another server.
     pub fn open(path: &Path, server_id: ServerId) -> Result<Self> {
-        Self::lock_and_check_owner(path, server_id).with_context(|| format!("cannot use --data-directory {}", path.display()))
+        Self::lock_and_check_owner(path, server_id)
+            .with_context(|| format!("cannot use --data-directory {}", path.display()))
     }
 
     fn lock_and_check_owner(path: &Path, server_id: ServerId) -> Result<Self> {
@@ -48,7 +49,8 @@ impl DataDirectory {
         let identity_path = path.join("identity.toml");
         match fs::read_to_string(&identity_path) {
             Ok(text) => {
-                let Identity { layout_version, server_id: owner_id } = toml::from_str(&text).context("identity.toml is invalid")?;
+                let Identity { layout_version, server_id: owner_id } =
+                    toml::from_str(&text).context("identity.toml is invalid")?;
                 ensure!(
                     layout_version == LAYOUT_VERSION,
                     "it has layout version {layout_version}, but this build reads version {LAYOUT_VERSION}"

@@ -149,7 +149,9 @@ impl EventLoop {
                 Command::CompleteArchiveWrite { room_id, is_successful } => {
                     self.node.get_cluster().handle_archive_written(room_id, is_successful);
                 }
-                Command::CompleteArchiveRead { read_id, bytes } => self.node.get_cluster().handle_archive_read(read_id, bytes),
+                Command::CompleteArchiveRead { read_id, bytes } => {
+                    self.node.get_cluster().handle_archive_read(read_id, bytes)
+                }
                 Command::Drain => {
                     self.is_draining = true;
                     self.node.begin_drain(now_us);
@@ -195,8 +197,11 @@ impl EventLoop {
             std::thread::sleep(Duration::from_micros(next_turn_us.saturating_sub(now_us)));
             return Ok(());
         }
-        let mut timeout = Duration::from_micros(self.node.get_next_deadline_us().saturating_sub(now_us).min(MAX_WAIT_US));
-        for deadline in [&self.io.peer_socket, &self.io.client_socket].iter().filter_map(|socket| socket.get_next_deadline()) {
+        let mut timeout =
+            Duration::from_micros(self.node.get_next_deadline_us().saturating_sub(now_us).min(MAX_WAIT_US));
+        for deadline in
+            [&self.io.peer_socket, &self.io.client_socket].iter().filter_map(|socket| socket.get_next_deadline())
+        {
             timeout = timeout.min(deadline.saturating_duration_since(Instant::now()));
         }
         self.io.wal.request_notification(true);
@@ -228,7 +233,10 @@ fn receive_batches(
     handle_datagram: &mut dyn FnMut(std::net::SocketAddr, &mut [u8]),
 ) -> Result<bool> {
     for _ in 0..max_batch_count {
-        if !socket.receive(handle_datagram).with_context(|| format!("cannot receive on {}", socket.get_local_address()))? {
+        if !socket
+            .receive(handle_datagram)
+            .with_context(|| format!("cannot receive on {}", socket.get_local_address()))?
+        {
             return Ok(false);
         }
     }

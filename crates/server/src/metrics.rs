@@ -56,7 +56,11 @@ pub(crate) struct LoopMetrics {
 
 impl Default for LoopMetrics {
     fn default() -> Self {
-        Self { client: TrafficMetrics::default(), peer: TrafficMetrics::default(), turn_duration: create_duration_histogram() }
+        Self {
+            client: TrafficMetrics::default(),
+            peer: TrafficMetrics::default(),
+            turn_duration: create_duration_histogram(),
+        }
     }
 }
 
@@ -80,7 +84,11 @@ pub(crate) struct WalMetrics {
 
 impl Default for WalMetrics {
     fn default() -> Self {
-        Self { written_bytes: Counter::default(), segment_count: Arc::default(), sync_duration: create_duration_histogram() }
+        Self {
+            written_bytes: Counter::default(),
+            segment_count: Arc::default(),
+            sync_duration: create_duration_histogram(),
+        }
     }
 }
 

@@ -39,7 +39,8 @@ fn offset_port(address: SocketAddr, thread_index: u16) -> SocketAddr {
 }
 
 fn bind_udp_socket(flag: &str, address: SocketAddr) -> Result<BatchedUdpSocket> {
-    let socket = BatchedUdpSocket::bind(address).with_context(|| format!("cannot bind UDP address {address} of --{flag}"))?;
+    let socket =
+        BatchedUdpSocket::bind(address).with_context(|| format!("cannot bind UDP address {address} of --{flag}"))?;
     let buffer_bytes = socket.get_receive_buffer_bytes()?;
     if buffer_bytes < MIN_RECEIVE_BUFFER_BYTES && !address.ip().is_loopback() {
         tracing::warn!(%address, buffer_bytes, "the receive buffer overflows under load: set net.core.rmem_max to 8388608");
@@ -52,16 +53,20 @@ impl ServerContext {
     pub fn bind_sockets(&self) -> Result<Vec<[Box<dyn DatagramSocket>; 2]>> {
         let (config, io_factory) = (&self.config, &self.clock.io_factory);
         let bind_ports = |flag, address| {
-            (0..config.thread_count).map(|thread_index| bind_udp_socket(flag, offset_port(address, thread_index))).collect::<Result<Vec<_>>>()
+            (0..config.thread_count)
+                .map(|thread_index| bind_udp_socket(flag, offset_port(address, thread_index)))
+                .collect::<Result<Vec<_>>>()
         };
         let mut kernel_sockets = bind_ports("listen", config.client_listen_address)?;
         kernel_sockets.extend(bind_ports("peer-listen", config.peer_listen_address)?);
         let mut sockets: Vec<Box<dyn DatagramSocket>> = Vec::new();
         if config.io_backend == IoBackend::Xdp {
             // Peer sockets use AF_XDP only if they share the players' IP address.
-            let is_on_client_ip = |socket: &BatchedUdpSocket| socket.get_local_address().ip() == config.client_listen_address.ip();
+            let is_on_client_ip =
+                |socket: &BatchedUdpSocket| socket.get_local_address().ip() == config.client_listen_address.ip();
             let moved_sockets = kernel_sockets.extract_if(.., |socket| is_on_client_ip(socket)).collect();
-            let xdp_sockets = attach_xdp_sockets(moved_sockets).context("cannot use --io xdp on the address of --listen")?;
+            let xdp_sockets =
+                attach_xdp_sockets(moved_sockets).context("cannot use --io xdp on the address of --listen")?;
             sockets.extend(xdp_sockets.into_iter().map(|socket| Box::new(socket) as _));
         }
         sockets.extend(kernel_sockets.into_iter().map(|socket| Box::new(socket) as _));
@@ -113,12 +118,16 @@ impl ServerContext {
         let describe_failure = || format!("cannot open the WAL in {}", path.display());
         let storage = FileStorage::open(&path).with_context(describe_failure)?;
         let storage = self.clock.io_factory.wrap_storage(thread_index, Box::new(storage));
-        let (wal, report) = Wal::open(storage, DEFAULT_SEGMENT_BYTES, |sequence, batch| node.restore_batch(sequence, batch))
-            .with_context(describe_failure)?;
+        let (wal, report) =
+            Wal::open(storage, DEFAULT_SEGMENT_BYTES, |sequence, batch| node.restore_batch(sequence, batch))
+                .with_context(describe_failure)?;
         let duration_ms = start.elapsed().as_millis() as u64;
         tracing::info!(report.batch_count, report.restored_bytes, duration_ms, "replayed the WAL");
         if report.discarded_bytes > 0 {
-            tracing::warn!(report.discarded_bytes, "discarded the WAL from a torn or corrupt record on; peers restore it");
+            tracing::warn!(
+                report.discarded_bytes,
+                "discarded the WAL from a torn or corrupt record on; peers restore it"
+            );
         }
         Ok((node, wal))
     }

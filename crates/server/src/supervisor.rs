@@ -74,8 +74,9 @@ pub async fn serve(
 ) -> Result<()> {
     let data_directory = DataDirectory::open(&config.data_directory, config.server_id)?;
     let api_address = config.api_listen_address;
-    let listener =
-        TcpListener::bind(api_address).await.with_context(|| format!("cannot bind TCP address {api_address} of --api-listen"))?;
+    let listener = TcpListener::bind(api_address)
+        .await
+        .with_context(|| format!("cannot bind TCP address {api_address} of --api-listen"))?;
     let cluster_config = ClusterConfig {
         seed_addresses: Vec::new(),
         room_capacity: config.max_rooms_per_thread.unwrap_or_else(|| estimate_room_capacity(config.thread_count)),

@@ -20,8 +20,14 @@ pub(crate) enum Command {
     CallApi(ApiRequest, oneshot::Sender<ApiResponse>),
     TakeSnapshot(oneshot::Sender<ThreadSnapshot>),
     SetSeedAddresses(Vec<SocketAddr>),
-    CompleteArchiveWrite { room_id: RoomId, is_successful: bool },
-    CompleteArchiveRead { read_id: u64, bytes: Option<Vec<u8>> },
+    CompleteArchiveWrite {
+        room_id: RoomId,
+        is_successful: bool,
+    },
+    CompleteArchiveRead {
+        read_id: u64,
+        bytes: Option<Vec<u8>>,
+    },
     /// Move the rooms away, then end the event loop.
     Drain,
     /// End the event loop at once.

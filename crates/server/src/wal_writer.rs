@@ -82,7 +82,9 @@ impl WalHandle {
         let Some(mut bytes) = self.idle_buffer.take().or_else(|| self.returned_buffers.try_recv().ok()) else { return };
         match fill_batch(&mut bytes) {
             // This fails only if the writer has ended, and the writer reports that itself.
-            Some((sequence, release_sequence)) => _ = self.batches.try_send(Batch { sequence, release_sequence, bytes }),
+            Some((sequence, release_sequence)) => {
+                _ = self.batches.try_send(Batch { sequence, release_sequence, bytes })
+            }
             None => self.idle_buffer = Some(bytes),
         }
     }

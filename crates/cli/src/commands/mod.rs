@@ -3,12 +3,18 @@
 mod check;
 mod replay;
 mod run;
+mod serve;
 mod simulate;
+mod status;
 
 use std::process::ExitCode;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Run one server of a cluster.
+    Serve(Box<serve::Arguments>),
+    /// Show a cluster's servers and their load.
+    Status(status::Arguments),
     /// Run a scenario on real server processes and check every frame.
     Run(run::Arguments),
     /// Run a scenario, or random clusters and faults, deterministically on virtual time.
@@ -21,6 +27,8 @@ pub enum Command {
 
 pub fn execute_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
+        Command::Serve(arguments) => serve::execute_command(*arguments),
+        Command::Status(arguments) => status::execute_command(arguments),
         Command::Run(arguments) => run::execute_command(arguments),
         Command::Simulate(arguments) => simulate::execute_command(arguments),
         Command::Check(arguments) => check::execute_command(arguments),

@@ -33,12 +33,17 @@ pub fn execute_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let scheme = if arguments.url.contains("://") { "" } else { "http://" };
     let url = format!("{scheme}{}/v1/status", arguments.url.trim_end_matches('/'));
     let config = ureq::config::Config::builder().http_status_as_error(false).timeout_global(Some(TIMEOUT)).proxy(None);
-    let request = config.build().new_agent().get(&url).header("Authorization", format!("Bearer {}", api_keys[0].get_text()));
+    let request =
+        config.build().new_agent().get(&url).header("Authorization", format!("Bearer {}", api_keys[0].get_text()));
     let mut response = request.call().with_context(|| format!("cannot reach {url}"))?;
     let body = response.body_mut().read_to_string()?;
     if !response.status().is_success() {
         let message = serde_json::from_str::<ErrorResponse>(&body).map(|body| body.error.message);
-        bail!("{url} answered {}: {}", response.status(), message.unwrap_or_else(|_| "it is not a framelog API".into()));
+        bail!(
+            "{url} answered {}: {}",
+            response.status(),
+            message.unwrap_or_else(|_| "it is not a framelog API".into())
+        );
     }
     let status: StatusResponse = serde_json::from_str(&body).with_context(|| format!("{url} is not a framelog API"))?;
     // A closed pipe, as with `| head`, is not an error.
@@ -54,7 +59,8 @@ fn format_row(status: &NodeStatus) -> [String; 7] {
         NodeState::Down => "down",
     };
     let counts = status.load.map(|load| [load.led_room_count, load.followed_room_count, load.room_capacity]);
-    let [led, followed, capacity] = counts.map_or(["-"; 3].map(String::from), |counts| counts.map(|count| count.to_string()));
+    let [led, followed, capacity] =
+        counts.map_or(["-"; 3].map(String::from), |counts| counts.map(|count| count.to_string()));
     let node = &status.node;
     let (name, zone) = (format!("{}.{}", node.server_id, node.thread_index), node.zone.escape_debug().to_string());
     [name, zone, node.client_address.to_string(), state.into(), led, followed, capacity]
@@ -63,7 +69,8 @@ fn format_row(status: &NodeStatus) -> [String; 7] {
 fn format_table(status: &StatusResponse) -> String {
     let header = ["NODE", "ZONE", "ADDRESS", "STATE", "LEADS", "FOLLOWS", "CAPACITY"].map(String::from);
     let rows: Vec<_> = [header].into_iter().chain(status.nodes.iter().map(format_row)).collect();
-    let widths: [usize; 7] = std::array::from_fn(|column| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0));
+    let widths: [usize; 7] =
+        std::array::from_fn(|column| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0));
     let format_line = |row: &[String; 7]| {
         let line: String = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  ")).collect();
         line.trim_end().to_owned() + "\n"

@@ -78,9 +78,14 @@ pub(crate) fn decode_body<T: DeserializeOwned>(body: Result<Bytes, BytesRejectio
         status => HttpError::new(status, "invalid_request", rejection.body_text()),
     })?;
     let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&body).trim_ascii();
-    let object: serde_json::Map<_, _> = serde_json::from_slice(if body.is_empty() { b"{}" } else { body }).map_err(|error| {
-        HttpError::new(StatusCode::BAD_REQUEST, "invalid_request", format!("the request body is not a JSON object: {error}"))
-    })?;
+    let object: serde_json::Map<_, _> =
+        serde_json::from_slice(if body.is_empty() { b"{}" } else { body }).map_err(|error| {
+            HttpError::new(
+                StatusCode::BAD_REQUEST,
+                "invalid_request",
+                format!("the request body is not a JSON object: {error}"),
+            )
+        })?;
     serde_path_to_error::deserialize(serde_json::Value::Object(object)).map_err(|error| {
         let (path, message) = (error.path().to_string(), error.inner().to_string());
         // Serde reports a missing field at its parent, and names it only in the message.

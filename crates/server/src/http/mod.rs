@@ -39,7 +39,11 @@ impl ApiState {
         let mut snapshots = Vec::new();
         for (thread_index, thread) in self.threads.iter().enumerate() {
             snapshots.push(thread.take_snapshot().await.ok_or_else(|| {
-                HttpError::from_unavailable("timeout", format!("the event loop of thread {thread_index} does not respond"), 1)
+                HttpError::from_unavailable(
+                    "timeout",
+                    format!("the event loop of thread {thread_index} does not respond"),
+                    1,
+                )
             })?);
         }
         Ok(snapshots)
@@ -47,7 +51,8 @@ impl ApiState {
 }
 
 pub(crate) fn build_router(threads: Vec<ThreadHandle>, api_keys: Vec<Secret>) -> Router {
-    let state = Arc::new(ApiState { threads, api_keys, request_count: AtomicUsize::new(0), metrics: HttpMetrics::default() });
+    let state =
+        Arc::new(ApiState { threads, api_keys, request_count: AtomicUsize::new(0), metrics: HttpMetrics::default() });
     Router::new()
         .route("/v1/rooms", post(rooms::create_room))
         .route("/v1/rooms/{room_id}", get(rooms::inspect_room))
@@ -63,16 +68,22 @@ pub(crate) fn build_router(threads: Vec<ThreadHandle>, api_keys: Vec<Secret>) ->
         .route("/openapi.json", get(async || ([(header::CONTENT_TYPE, "application/json")], OPENAPI_DOCUMENT)))
         .fallback(async || HttpError::new(StatusCode::NOT_FOUND, "unknown_path", "no such path; see /openapi.json"))
         .method_not_allowed_fallback(async || {
-            HttpError::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", "wrong method for this path; see /openapi.json")
+            HttpError::new(
+                StatusCode::METHOD_NOT_ALLOWED,
+                "method_not_allowed",
+                "wrong method for this path; see /openapi.json",
+            )
         })
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .with_state(state)
 }
 
 async fn authenticate_and_count(State(state): State<Arc<ApiState>>, request: Request, next: Next) -> Response {
-    let credentials = request.headers().get(header::AUTHORIZATION).and_then(|value| value.as_bytes().split_at_checked(7));
+    let credentials =
+        request.headers().get(header::AUTHORIZATION).and_then(|value| value.as_bytes().split_at_checked(7));
     let is_authorized = credentials.is_some_and(|(scheme, key)| {
-        let is_known_key = state.api_keys.iter().any(|known| known.get_text().as_bytes().ct_eq(key.trim_ascii()).into());
+        let is_known_key =
+            state.api_keys.iter().any(|known| known.get_text().as_bytes().ct_eq(key.trim_ascii()).into());
         scheme.eq_ignore_ascii_case(b"bearer ") && is_known_key
     });
     let response = if is_authorized {
@@ -92,7 +103,9 @@ async fn check_health(State(state): State<Arc<ApiState>>) -> Result<&'static str
 async fn check_readiness(State(state): State<Arc<ApiState>>) -> Result<&'static str, HttpError> {
     match state.collect_snapshots().await?.iter().all(|snapshot| snapshot.is_ready) {
         true => Ok("ready\n"),
-        false => Err(HttpError::from_unavailable("not_ready", "the server is draining or knows too few running servers", 1)),
+        false => {
+            Err(HttpError::from_unavailable("not_ready", "the server is draining or knows too few running servers", 1))
+        }
     }
 }
 

@@ -28,7 +28,11 @@ fn parse_room_id(path: RoomPath) -> Result<RoomId, HttpError> {
 fn convert_to_error(response: ApiResponse) -> HttpError {
     match response {
         ApiResponse::Error(error) => error.into(),
-        _ => HttpError::new(StatusCode::INTERNAL_SERVER_ERROR, "internal", "the node's response does not match the request"),
+        _ => HttpError::new(
+            StatusCode::INTERNAL_SERVER_ERROR,
+            "internal",
+            "the node's response does not match the request",
+        ),
     }
 }
 
@@ -85,11 +89,17 @@ async fn request_room(state: &ApiState, request: ApiRequest) -> Result<Json<Room
     }
 }
 
-pub(super) async fn inspect_room(State(state): State<Arc<ApiState>>, path: RoomPath) -> Result<Json<RoomResponse>, HttpError> {
+pub(super) async fn inspect_room(
+    State(state): State<Arc<ApiState>>,
+    path: RoomPath,
+) -> Result<Json<RoomResponse>, HttpError> {
     request_room(&state, ApiRequest::InspectRoom { room_id: parse_room_id(path)? }).await
 }
 
-pub(super) async fn end_room(State(state): State<Arc<ApiState>>, path: RoomPath) -> Result<Json<RoomResponse>, HttpError> {
+pub(super) async fn end_room(
+    State(state): State<Arc<ApiState>>,
+    path: RoomPath,
+) -> Result<Json<RoomResponse>, HttpError> {
     request_room(&state, ApiRequest::EndRoom { room_id: parse_room_id(path)? }).await
 }
 
@@ -111,7 +121,10 @@ pub(super) async fn create_spectator_token(
 }
 
 /// Streams the replay chunk by chunk, so that a download holds little memory and goes at the caller's pace.
-pub(super) async fn download_replay(State(state): State<Arc<ApiState>>, path: RoomPath) -> Result<impl IntoResponse, HttpError> {
+pub(super) async fn download_replay(
+    State(state): State<Arc<ApiState>>,
+    path: RoomPath,
+) -> Result<impl IntoResponse, HttpError> {
     let (room_id, thread) = (parse_room_id(path)?, state.choose_thread().clone());
     let read_chunk = move |offset| {
         let thread = thread.clone();
