@@ -1,6 +1,8 @@
 //! The `framelog` binary. Each subcommand has one file in `commands`.
 
 mod commands;
+mod options;
+mod progress;
 
 use std::process::ExitCode;
 

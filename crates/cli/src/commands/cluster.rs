@@ -1,0 +1,58 @@
+//! `framelog cluster`: a local cluster for a developer's own game.
+
+use std::process::ExitCode;
+use std::time::Duration;
+
+use framelog_runner::{ClusterOptions, LocalCluster, check_interruption};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The number of server processes; at least 3.
+    #[arg(long, default_value_t = 3, value_name = "COUNT")]
+    servers: usize,
+    /// More flags of `framelog serve` for each server.
+    #[arg(last = true, value_name = "SERVER_FLAGS")]
+    server_arguments: Vec<String>,
+}
+
+pub fn execute_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    framelog_runner::install_signal_handlers()?;
+    let mut cluster = LocalCluster::start(ClusterOptions {
+        server_arguments: arguments.server_arguments,
+        ..ClusterOptions::new(std::env::current_exe()?, arguments.servers)
+    })?;
+    print_instructions(&cluster);
+    while check_interruption().is_ok() {
+        while let Some((index, status)) = cluster.poll_exit() {
+            println!("Server {index} ended with {status}; starting it again.");
+            // The pause lets a developer watch the failover, and keeps a server that cannot start from spinning.
+            std::thread::sleep(Duration::from_secs(1));
+            cluster.start_server(index, Default::default())?;
+            println!("Server {index} has pid {}.", cluster.get_pid(index).unwrap_or_default());
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn print_instructions(cluster: &LocalCluster) {
+    println!("{:<8}{:<10}{:<25}{:<18}log", "server", "pid", "API", "players (UDP)");
+    for index in 0..cluster.get_server_count() {
+        println!(
+            "{index:<8}{:<10}{:<25}{:<18}{}",
+            cluster.get_pid(index).unwrap_or_default(),
+            cluster.get_api_client(index).get_base_url(),
+            cluster.get_client_addresses(index)[0].to_string(),
+            cluster.get_log_path(index).display()
+        );
+    }
+    let (url, api_key) = (cluster.get_api_client(0).get_base_url(), cluster.get_api_key());
+    let body = r#"{"seat_count":4,"tick_hz":60,"input_bytes":8}"#;
+    println!("\nCreate a room, and give each player one of the tokens in the reply:\n");
+    println!(
+        "curl {url}/v1/rooms -H 'Authorization: Bearer {api_key}' -H 'Content-Type: application/json' -d '{body}'"
+    );
+    println!("\nKill a server to try a failover; it is restarted. Ctrl-C stops the cluster and deletes its data.");
+}

@@ -1,0 +1,8 @@
+//! Tests of the `framelog` binary with real processes, sockets and disks.
+//!
+//! They assert safety and progress, which hold on a machine of any speed. Limits on real time belong in scenarios.
+
+mod cleanup;
+mod commands;
+mod faults;
+mod support;

@@ -1,0 +1,107 @@
+//! A blocking client of the room API.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use framelog_protocol::RoomId;
+use framelog_server::api::{
+    CreateRoomRequest, CreateRoomResponse, ErrorDetail, ErrorResponse, RoomResponse, SpectatorTokenRequest,
+    SpectatorTokenResponse, StatusResponse,
+};
+use serde::de::DeserializeOwned;
+use ureq::http::Response;
+use ureq::{Agent, Body};
+
+/// A server answers every request within 4 s.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Debug, thiserror::Error)]
+pub enum ApiCallError {
+    #[error("the API request failed: {0}")]
+    Transport(#[from] ureq::Error),
+    #[error("the API answered with status {status}: {}", detail.message)]
+    Refused { status: u16, detail: ErrorDetail, retry_after_s: Option<u32> },
+}
+
+/// The room API of one server. Clones share their connections.
+#[derive(Clone)]
+pub struct ApiClient {
+    agent: Agent,
+    base_url: String,
+    authorization: String,
+}
+
+impl ApiClient {
+    pub fn new(address: SocketAddr, api_key: &str) -> Self {
+        let config = Agent::config_builder()
+            .timeout_global(Some(REQUEST_TIMEOUT))
+            .http_status_as_error(false)
+            .proxy(None)
+            .input_buffer_size(16 << 10)
+            .output_buffer_size(16 << 10)
+            .build();
+        Self { agent: config.into(), base_url: format!("http://{address}"), authorization: format!("Bearer {api_key}") }
+    }
+
+    pub fn get_base_url(&self) -> &str {
+        &self.base_url
+    }
+
+    pub fn create_room(
+        &self,
+        request: &CreateRoomRequest,
+        idempotency_key: Option<&str>,
+    ) -> Result<CreateRoomResponse, ApiCallError> {
+        let mut builder = self.build_post("/v1/rooms");
+        if let Some(key) = idempotency_key {
+            builder = builder.header("Idempotency-Key", key);
+        }
+        parse_response(builder.send_json(request)?)
+    }
+
+    pub fn create_spectator_token(&self, room_id: RoomId, delay_ms: u32) -> Result<String, ApiCallError> {
+        let builder = self.build_post(&format!("/v1/rooms/{room_id}/spectator-tokens"));
+        let response: SpectatorTokenResponse = parse_response(builder.send_json(SpectatorTokenRequest { delay_ms })?)?;
+        Ok(response.token)
+    }
+
+    pub fn inspect_room(&self, room_id: &str) -> Result<RoomResponse, ApiCallError> {
+        self.fetch_json(&format!("/v1/rooms/{room_id}"))
+    }
+
+    pub fn end_room(&self, room_id: &str) -> Result<RoomResponse, ApiCallError> {
+        parse_response(self.build_post(&format!("/v1/rooms/{room_id}/end")).send_empty()?)
+    }
+
+    pub fn fetch_status(&self) -> Result<StatusResponse, ApiCallError> {
+        self.fetch_json("/v1/status")
+    }
+
+    /// Returns whether the server reports that it can create rooms.
+    pub fn is_ready(&self) -> bool {
+        self.agent.get(format!("{}/readyz", self.base_url)).call().is_ok_and(|response| response.status().is_success())
+    }
+
+    /// Returns the server's metrics in the Prometheus text format.
+    pub fn fetch_metrics(&self) -> Result<String, ApiCallError> {
+        Ok(self.agent.get(format!("{}/metrics", self.base_url)).call()?.body_mut().read_to_string()?)
+    }
+
+    fn fetch_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ApiCallError> {
+        let builder = self.agent.get(format!("{}{path}", self.base_url));
+        parse_response(builder.header("Authorization", &self.authorization).call()?)
+    }
+
+    fn build_post(&self, path: &str) -> ureq::RequestBuilder<ureq::typestate::WithBody> {
+        self.agent.post(format!("{}{path}", self.base_url)).header("Authorization", &self.authorization)
+    }
+}
+
+fn parse_response<T: DeserializeOwned>(mut response: Response<Body>) -> Result<T, ApiCallError> {
+    if response.status().is_success() {
+        return Ok(response.body_mut().read_json()?);
+    }
+    let retry_after_s = response.headers().get("Retry-After").and_then(|value| value.to_str().ok()?.parse().ok());
+    let detail = response.body_mut().read_json::<ErrorResponse>()?.error;
+    Err(ApiCallError::Refused { status: response.status().as_u16(), detail, retry_after_s })
+}

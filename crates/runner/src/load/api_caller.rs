@@ -1,0 +1,87 @@
+//! Makes a population's API requests over HTTP, off the thread that ticks its clients.
+
+use std::sync::mpsc::{Receiver, Sender, channel};
+
+use framelog_cluster::{ApiError, ApiRequest, ApiResponse, CreatedRoom, SeatToken, UnavailableReason};
+use framelog_protocol::{RoomSettings, SeatSet};
+use framelog_server::api::{CreateRoomRequest, CreateRoomResponse};
+
+use crate::api_client::{ApiCallError, ApiClient};
+
+/// Each request has its own thread, so a silent server delays only the requests that went to it.
+pub struct ApiCaller {
+    requests: Sender<(u64, ApiRequest)>,
+    responses: Receiver<(u64, Option<ApiResponse>)>,
+}
+
+impl ApiCaller {
+    /// Requests go to `clients` in rotation.
+    pub fn start(clients: Vec<ApiClient>) -> Self {
+        let (request_sender, requests) = channel();
+        let (response_sender, responses) = channel();
+        std::thread::spawn(move || {
+            for ((request_id, request), client) in requests.into_iter().zip(clients.into_iter().cycle()) {
+                let response_sender = response_sender.clone();
+                std::thread::spawn(move || response_sender.send((request_id, call_api(&client, request))));
+            }
+        });
+        Self { requests: request_sender, responses }
+    }
+
+    pub fn send_request(&self, request_id: u64, request: ApiRequest) {
+        self.requests.send((request_id, request)).expect("the dispatcher runs until its channel closes");
+    }
+
+    /// A response of `None` is a transport failure.
+    pub fn poll_response(&self) -> Option<(u64, Option<ApiResponse>)> {
+        self.responses.try_recv().ok()
+    }
+}
+
+fn call_api(client: &ApiClient, request: ApiRequest) -> Option<ApiResponse> {
+    let result = match request {
+        ApiRequest::CreateRoom { settings, seat_groups, idempotency_key } => {
+            let body = CreateRoomRequest {
+                seat_count: settings.seat_count,
+                tick_hz: settings.tick_hz,
+                input_bytes: settings.input_bytes,
+                join_timeout_ms: Some(settings.join_timeout_ms),
+                frame_limit: Some(settings.frame_limit),
+                seat_groups: seat_groups.iter().map(|seats| seats.iter().collect()).collect(),
+            };
+            client.create_room(&body, idempotency_key.as_deref()).map(|room| convert_created_room(settings, room))
+        }
+        ApiRequest::CreateSpectatorToken { room_id, delay_ms } => {
+            client.create_spectator_token(room_id, delay_ms).map(|token| Some(ApiResponse::SpectatorToken(token)))
+        }
+        request => unreachable!("a population does not send {request:?}"),
+    };
+    result.unwrap_or_else(|error| convert_error(error).map(ApiResponse::Error))
+}
+
+fn convert_created_room(settings: RoomSettings, room: CreateRoomResponse) -> Option<ApiResponse> {
+    let mut tokens: Vec<SeatToken> = Vec::new();
+    for (seat, token) in room.tokens.into_iter().enumerate() {
+        match tokens.iter_mut().find(|seat_token| seat_token.token == token) {
+            Some(seat_token) => seat_token.seats.insert(seat),
+            None => tokens.push(SeatToken { seats: SeatSet::from_seat(seat), token }),
+        }
+    }
+    Some(ApiResponse::Created(CreatedRoom { room_id: room.room_id.parse().ok()?, settings, tokens }))
+}
+
+fn convert_error(error: ApiCallError) -> Option<ApiError> {
+    let ApiCallError::Refused { status, detail, retry_after_s } = error else { return None };
+    let reason = match detail.code.as_str() {
+        "at_capacity" => UnavailableReason::AtCapacity,
+        "too_few_servers" => UnavailableReason::TooFewServers,
+        "too_many_requests" => UnavailableReason::TooManyRequests,
+        _ => UnavailableReason::Timeout,
+    };
+    Some(match status {
+        404 => ApiError::RoomNotFound,
+        409 => ApiError::IdempotencyConflict,
+        500.. => ApiError::Unavailable { reason, retry_after_s: retry_after_s.unwrap_or(1) },
+        _ => ApiError::InvalidRequest { field: "request", message: detail.message },
+    })
+}

@@ -1,0 +1,176 @@
+//! One shard of the load generator: a population on real sockets and the real clock.
+
+mod api_caller;
+mod sockets;
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use framelog_cluster::ApiRequest;
+use framelog_population::{Population, PopulationConfig, PopulationIo, SocketId};
+use framelog_record::Recorder;
+use serde::{Deserialize, Serialize};
+
+use self::api_caller::ApiCaller;
+use self::sockets::ClientSockets;
+use crate::scenario_clock::ScenarioClock;
+use crate::{ApiClient, RunDescription, ShardFile};
+
+/// The shard never waits on its sockets. It polls them at this interval, so that no server pays for waking it, and
+/// each wake-up serves many clients. See journal/load-generator.md.
+const TURN_INTERVAL_US: u64 = 250;
+/// Bounds a turn, so that the clock and the sockets are read often even when the shard is behind.
+const TIMERS_PER_TURN: usize = 512;
+const PROGRESS_INTERVAL_US: u64 = 500_000;
+/// A shard that starts later than this would create its first rooms in a burst and misreport their times.
+const MAX_START_LATENESS_US: u64 = 2_000_000;
+
+/// One shard of a run.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShardConfig {
+    pub run: RunDescription,
+    pub shard_index: usize,
+    pub api_addresses: Vec<SocketAddr>,
+    pub api_key: String,
+    /// Where every event is written, if anywhere.
+    pub record_directory: Option<PathBuf>,
+    /// Where the [`ShardFile`] is written.
+    pub output_path: PathBuf,
+}
+
+/// Counters of one shard, or their sum over all shards.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct LoadProgress {
+    pub time_us: u64,
+    pub live_room_count: u64,
+    pub finished_room_count: u64,
+    pub client_count: u64,
+    pub delivered_frame_count: u64,
+    pub violation_count: u64,
+}
+
+impl LoadProgress {
+    pub(crate) fn combine(self, other: Self) -> Self {
+        Self {
+            time_us: self.time_us.max(other.time_us),
+            live_room_count: self.live_room_count + other.live_room_count,
+            finished_room_count: self.finished_room_count + other.finished_room_count,
+            client_count: self.client_count + other.client_count,
+            delivered_frame_count: self.delivered_frame_count + other.delivered_frame_count,
+            violation_count: self.violation_count + other.violation_count,
+        }
+    }
+}
+
+struct RealIo {
+    sockets: ClientSockets,
+    api_caller: ApiCaller,
+    socket_error: Option<io::Error>,
+}
+
+impl PopulationIo for RealIo {
+    fn open_socket(&mut self, socket_id: SocketId, public_ip_key: u64) {
+        if let Err(error) = self.sockets.open(socket_id, public_ip_key) {
+            self.socket_error = Some(error);
+        }
+    }
+
+    fn close_socket(&mut self, socket_id: SocketId) {
+        self.sockets.close(socket_id);
+    }
+
+    fn send_datagram(&mut self, socket_id: SocketId, destination: SocketAddr, payload: &[u8]) {
+        self.sockets.send(socket_id, destination, payload);
+    }
+
+    fn send_api_request(&mut self, request_id: u64, request: ApiRequest) {
+        self.api_caller.send_request(request_id, request);
+    }
+}
+
+/// Waits for the run's start time, plays the shard's rooms until they have all ended, and writes its file.
+pub fn run_shard(config: &ShardConfig, mut report_progress: impl FnMut(LoadProgress)) -> Result<()> {
+    let (run, shard_index) = (&config.run, config.shard_index);
+    ensure!(
+        shard_index < run.shard_count,
+        "shard index {shard_index} is not below the shard count {}",
+        run.shard_count
+    );
+    ensure!(!config.api_addresses.is_empty(), "a shard needs at least one API address");
+    let (scenario, clock) = (Arc::new(run.parse_scenario()?), ScenarioClock::new(run.start_unix_us));
+    let mut io = create_io(config)?;
+    let mut recorder = Recorder::new(&scenario);
+    if let Some(directory) = &config.record_directory {
+        let describe_error = || format!("cannot create a record in {}", directory.display());
+        recorder = recorder.with_directory(directory, shard_index).with_context(describe_error)?;
+    }
+    let population_config = PopulationConfig {
+        scenario,
+        size: run.size,
+        shard_index,
+        shard_count: run.shard_count,
+        run_id: run.start_unix_us,
+        server_addresses: Vec::new(),
+    };
+    let mut population = Population::new(population_config, recorder);
+    let lateness_us = clock.get_time_us();
+    ensure!(lateness_us <= MAX_START_LATENESS_US, "the start time passed {:.1} s ago", lateness_us as f64 / 1e6);
+    framelog_net::set_timer_slack(Duration::from_micros(10));
+    clock.sleep_until(0);
+
+    let mut next_progress_us = 0;
+    while !population.is_finished() {
+        let turn_start_us = clock.get_time_us();
+        let has_backlog = run_turn(&mut population, &mut io, &clock)?;
+        if turn_start_us >= next_progress_us {
+            next_progress_us += PROGRESS_INTERVAL_US;
+            report_progress(get_progress(&population, turn_start_us));
+        }
+        if !has_backlog {
+            clock.sleep_until(turn_start_us + TURN_INTERVAL_US);
+        }
+    }
+    let record = population.finish(clock.get_time_us()).context("cannot write the record")?;
+    ShardFile::from_record(run.clone(), shard_index, record).write(&config.output_path)
+}
+
+fn create_io(config: &ShardConfig) -> Result<RealIo> {
+    let addresses = &config.api_addresses;
+    let mut clients: Vec<_> = addresses.iter().map(|address| ApiClient::new(*address, &config.api_key)).collect();
+    clients.rotate_left(config.shard_index % addresses.len());
+    let sockets = ClientSockets::new(addresses.iter().all(|address| address.ip().is_loopback()))?;
+    Ok(RealIo { sockets, api_caller: ApiCaller::start(clients), socket_error: None })
+}
+
+/// Returns whether datagrams or due timers may be left.
+fn run_turn(population: &mut Population, io: &mut RealIo, clock: &ScenarioClock) -> Result<bool> {
+    let now_us = clock.get_time_us();
+    let mut has_backlog = io
+        .sockets
+        .receive(|socket_id, source, payload| population.handle_datagram(now_us, socket_id, source, payload))?;
+    let now_us = clock.get_time_us();
+    while let Some((request_id, response)) = io.api_caller.poll_response() {
+        population.handle_api_response(now_us, request_id, response);
+    }
+    has_backlog |= population.advance_bounded(now_us, TIMERS_PER_TURN, io);
+    match io.socket_error.take() {
+        Some(error) => Err(error).context("cannot open a client socket; use more shards or raise `ulimit -Hn`"),
+        None => Ok(has_backlog),
+    }
+}
+
+fn get_progress(population: &Population, time_us: u64) -> LoadProgress {
+    let progress = population.get_progress();
+    LoadProgress {
+        time_us,
+        live_room_count: progress.live_room_count,
+        finished_room_count: progress.finished_room_count,
+        client_count: progress.client_count,
+        delivered_frame_count: progress.delivered_frame_count,
+        violation_count: population.get_recorder().get_violation_count(),
+    }
+}

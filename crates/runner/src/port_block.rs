@@ -1,0 +1,53 @@
+//! Loopback ports that stay reserved while the server that uses them is down.
+
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+
+use anyhow::Context;
+use rand::Rng;
+
+/// The most threads that a server of a local cluster may have: each takes a client port and a peer port.
+pub const MAX_THREAD_COUNT: u16 = 16;
+const BLOCK_SIZE: u16 = 2 * MAX_THREAD_COUNT;
+/// Blocks lie below Linux's ephemeral range, so no client socket takes the port of a server that is restarting.
+const FIRST_PORT: u16 = 10_240;
+const BLOCK_COUNT: u16 = (32_768 - FIRST_PORT) / BLOCK_SIZE;
+
+/// The ports of one server. A TCP listener on the block's first port excludes other local clusters.
+pub struct PortBlock {
+    first_port: u16,
+    _lock: TcpListener,
+}
+
+impl PortBlock {
+    pub fn reserve() -> anyhow::Result<Self> {
+        let first_index = rand::rng().random_range(0..BLOCK_COUNT);
+        (0..BLOCK_COUNT)
+            .find_map(|offset| Self::try_reserve(FIRST_PORT + (first_index + offset) % BLOCK_COUNT * BLOCK_SIZE))
+            .with_context(|| format!("no block of {BLOCK_SIZE} loopback ports is free in {FIRST_PORT}..32768"))
+    }
+
+    fn try_reserve(first_port: u16) -> Option<Self> {
+        let block = Self { first_port, _lock: TcpListener::bind((Ipv4Addr::LOCALHOST, first_port)).ok()? };
+        TcpListener::bind(block.get_api_address()).ok()?;
+        (0..BLOCK_SIZE).all(|offset| UdpSocket::bind(block.get_address(offset)).is_ok()).then_some(block)
+    }
+
+    /// Returns the UDP address for players of thread 0.
+    pub fn get_client_address(&self) -> SocketAddr {
+        self.get_address(0)
+    }
+
+    /// Returns the UDP address for other servers of thread 0.
+    pub fn get_peer_address(&self) -> SocketAddr {
+        self.get_address(MAX_THREAD_COUNT)
+    }
+
+    /// Returns the TCP address of the HTTP API.
+    pub fn get_api_address(&self) -> SocketAddr {
+        self.get_address(1)
+    }
+
+    fn get_address(&self, offset: u16) -> SocketAddr {
+        (Ipv4Addr::LOCALHOST, self.first_port + offset).into()
+    }
+}

@@ -1,0 +1,60 @@
+//! The load generator's processes on this machine.
+//!
+//! Each shard is a process, not a thread, so that it has its own descriptor table and limit, and so that restarting a
+//! server does not fork a large address space in the middle of a measurement.
+
+use std::io::BufReader;
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::sync::{Arc, Mutex};
+
+use anyhow::{Context, Result, ensure};
+
+use crate::child_process::ChildProcess;
+use crate::json_lines::{read_json_lines, write_json_line};
+use crate::{LoadProgress, ShardConfig, run_shard};
+
+#[derive(Default)]
+pub struct ShardProcesses {
+    shards: Vec<(ChildProcess, Arc<Mutex<LoadProgress>>)>,
+}
+
+impl ShardProcesses {
+    pub fn spawn_shard(&mut self, program: &Path, config: &ShardConfig, cpus: &[usize]) -> Result<()> {
+        let mut command = Command::new(program);
+        command.arg("test-shard").stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut child =
+            ChildProcess::spawn(command, cpus).with_context(|| format!("cannot start {}", program.display()))?;
+        let (stdin, stdout) = child.take_stdin().zip(child.take_stdout()).expect("both are piped");
+        write_json_line(stdin, config).context("cannot configure a load generator shard")?;
+        let progress = Arc::new(Mutex::new(LoadProgress::default()));
+        self.shards.push((child, progress.clone()));
+        std::thread::spawn(move || {
+            read_json_lines(BufReader::new(stdout)).for_each(|latest| *progress.lock().unwrap() = latest)
+        });
+        Ok(())
+    }
+
+    /// Returns whether all shards have finished, or an error if one has failed.
+    pub fn poll_completion(&mut self) -> Result<bool> {
+        let mut is_complete = true;
+        for (index, (child, _)) in self.shards.iter_mut().enumerate() {
+            match child.poll_exit() {
+                Some(status) => ensure!(status.success(), "load generator shard {index} ended with {status}"),
+                None => is_complete = false,
+            }
+        }
+        Ok(is_complete)
+    }
+
+    pub fn get_progress(&self) -> LoadProgress {
+        let progresses = self.shards.iter().map(|(_, progress)| *progress.lock().unwrap());
+        progresses.fold(LoadProgress::default(), LoadProgress::combine)
+    }
+}
+
+/// Runs the shard that standard input describes, and reports its progress on standard output.
+pub fn run_child_shard() -> Result<()> {
+    let config = read_json_lines(std::io::stdin().lock()).next().context("standard input has no configuration line")?;
+    run_shard(&config, |progress| _ = write_json_line(std::io::stdout(), &progress))
+}
