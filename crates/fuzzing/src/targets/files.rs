@@ -11,6 +11,7 @@ use framelog_client::{Checkpoint, ReplaySession, Session, SessionConfig};
 use framelog_cluster::ApiRequest;
 use framelog_protocol::{DatagramQueue, Replay, RoomId, Token, Writer, extend_chain_hash};
 use framelog_wal::{Storage, Wal};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::messages::create_token;
 use crate::TestCluster;
@@ -142,7 +143,12 @@ pub fn fuzz_wal_segment(input: &[u8]) {
     let segment_index = usize::from(selector) % storage.0.len();
     storage.0.values_mut().nth(segment_index).into_iter().for_each(|segment| *segment = content.into());
     let Some((mut wal, mut batches)) = open_wal(storage) else { return };
-    assert!(batches.iter().cloned().eq((1..=batches.len() as u64).map(|sequence| (sequence, build_batch(sequence)))));
+    for (expected_sequence, (sequence, batch)) in (1..).zip(&batches) {
+        // libFuzzer learns checksums from comparisons, and so forges records. Damage does not.
+        let checksum = xxh3_64_with_seed(batch, *sequence).to_le_bytes();
+        let is_forged = content.windows(checksum.len()).any(|bytes| bytes == checksum);
+        assert!(*sequence == expected_sequence && (is_forged || *batch == build_batch(*sequence)));
+    }
     batches.push((wal.get_next_sequence(), b"new".into()));
     wal.append(wal.get_next_sequence(), b"new").and_then(|()| wal.sync()).expect("memory does not fail");
     assert_eq!(open_wal(wal.into_storage()).expect("a repaired log opens").1, batches);
