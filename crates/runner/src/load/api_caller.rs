@@ -54,6 +54,8 @@ fn call_api(client: &ApiClient, request: ApiRequest) -> Option<ApiResponse> {
         ApiRequest::CreateSpectatorToken { room_id, delay_ms } => {
             client.create_spectator_token(room_id, delay_ms).map(|token| Some(ApiResponse::SpectatorToken(token)))
         }
+        // Without an answer, the population repeats this idempotent request until its clients see the end.
+        ApiRequest::EndRoom { room_id } => client.end_room(&room_id.to_string()).map(|_| None),
         request => unreachable!("a population does not send {request:?}"),
     };
     result.unwrap_or_else(|error| convert_error(error).map(ApiResponse::Error))
