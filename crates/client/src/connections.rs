@@ -40,16 +40,14 @@ const BOOTSTRAP_TIMEOUT_US: u64 = 2_000_000;
 #[derive(Debug)]
 pub(crate) struct Received<'a> {
     pub message: Downstream<'a>,
-    /// When the datagram that `message.timing` describes was scheduled, if the report is new and from the primary.
-    pub scheduled_us: Option<u64>,
+    /// When the datagram that `message.timing` describes was sent, if the report is new and from the primary.
+    pub sent_us: Option<u64>,
 }
 
 /// The parameters of one round of sending.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Round {
     pub now_us: u64,
-    /// When the oldest new input was due to be sent; `now_us` without one.
-    pub scheduled_us: u64,
     /// The primary is expected to send something at least this often.
     pub silence_timeout_us: u64,
     /// The chain hash at `Upstream::acknowledged_length`.
@@ -222,8 +220,9 @@ impl Connections {
                 inputs: message.inputs.filter(|_| is_full),
                 ..*message
             };
-            let is_padded = is_primary_silent || !is_primary || link.path_challenge.is_some();
-            link.send(now_us, round.scheduled_us, &message, is_padded, datagrams, observer);
+            let is_padded =
+                is_interrupted || !is_full || (is_primary && is_primary_silent) || link.path_challenge.is_some();
+            link.send(now_us, &message, is_padded, datagrams, observer);
             observer.on_acknowledgement_sent(link.address, round.frame_count);
         }
     }
@@ -246,11 +245,11 @@ impl Connections {
                 if now_us >= previous_received_us + 2 * LEADER_PROBE_INTERVAL_US && Some(source) == self.leader {
                     self.leader_answer_count = 0;
                 }
-                let scheduled_us = if is_newest { self.handle_status(now_us, index, &message) } else { None };
+                let sent_us = if is_newest { self.handle_status(now_us, index, &message) } else { None };
                 if message.epoch < self.epoch {
                     message = Downstream::default();
                 }
-                Some(Received { message, scheduled_us })
+                Some(Received { message, sent_us })
             }
             PacketKind::HelloReply => {
                 let (reply, channel) = self.links[index].hello.as_ref()?.open_reply(datagram).ok()?;
@@ -263,7 +262,7 @@ impl Connections {
                     HelloReply::Redirect(addresses) => self.add_links(&addresses),
                     HelloReply::Refused(refusal) => {
                         let message = Downstream { refusal: Some(refusal), ..Downstream::default() };
-                        return Some(Received { message, scheduled_us: None });
+                        return Some(Received { message, sent_us: None });
                     }
                 }
                 None
@@ -276,7 +275,7 @@ impl Connections {
         }
     }
 
-    /// Handles the newest message of a link. Returns the scheduled time for a new timing report of the primary.
+    /// Handles the newest message of a link. Returns the send time for a new timing report of the primary.
     fn handle_status(&mut self, now_us: u64, index: usize, message: &Downstream<'_>) -> Option<u64> {
         let link = &mut self.links[index];
         let source = link.address;
@@ -287,7 +286,7 @@ impl Connections {
         link.witness_request = message.witness_request;
         let is_reached = message.timing.is_none_or(|timing| link.update_echo(timing.echoed_sequence));
         let echoed_sequence = message.timing.filter(|_| is_reached).map(|timing| timing.echoed_sequence);
-        let scheduled_us = echoed_sequence.and_then(|sequence| link.get_scheduled_time_us(now_us, sequence));
+        let sent_us = echoed_sequence.and_then(|sequence| link.get_send_time_us(now_us, sequence));
         if let Some(replicas) = &message.replicas {
             link.replica_list_version = replicas.version;
             self.add_links(&replicas.addresses);
@@ -320,7 +319,7 @@ impl Connections {
             self.links.retain(|link| link.address == source || get_rank(link).is_some());
             self.links.sort_by_key(get_rank);
         }
-        scheduled_us
+        sent_us
     }
 
     fn update_leader(&mut self, now_us: u64, source: SocketAddr, message: &Downstream<'_>) {

@@ -9,6 +9,7 @@ mod checksums;
 mod clock;
 mod config;
 mod connections;
+mod estimators;
 mod event;
 mod inputs;
 mod link;

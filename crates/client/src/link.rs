@@ -22,8 +22,8 @@ const SEND_TIME_COUNT: usize = 64;
 struct OpenChannel {
     channel: Channel,
     sent_sequence: u32,
-    /// The low 32 bits of each recent datagram's scheduled time, indexed by sequence number.
-    scheduled_times_us: [u32; SEND_TIME_COUNT],
+    /// The low 32 bits of each recent datagram's send time, indexed by sequence number.
+    send_times_us: [u32; SEND_TIME_COUNT],
     echoed_sequence: Option<u16>,
 }
 
@@ -71,7 +71,7 @@ impl Link {
     /// Replaces the channel, and with it all that the server knew about this client.
     pub fn open_channel(&mut self, channel: Channel) {
         let channel =
-            OpenChannel { channel, sent_sequence: 0, scheduled_times_us: [0; SEND_TIME_COUNT], echoed_sequence: None };
+            OpenChannel { channel, sent_sequence: 0, send_times_us: [0; SEND_TIME_COUNT], echoed_sequence: None };
         *self = Self { channel: Some(Box::new(channel)), is_reply_due: true, ..Self::new(self.address) };
     }
 
@@ -102,7 +102,6 @@ impl Link {
     pub fn send(
         &mut self,
         now_us: u64,
-        scheduled_us: u64,
         message: &Upstream<'_>,
         is_padded: bool,
         datagrams: &mut DatagramQueue,
@@ -118,7 +117,7 @@ impl Link {
                 }
             });
         });
-        open.scheduled_times_us[open.sent_sequence as usize % SEND_TIME_COUNT] = scheduled_us as u32;
+        open.send_times_us[open.sent_sequence as usize % SEND_TIME_COUNT] = now_us as u32;
         self.last_sent_us = now_us;
         self.is_reply_due = false;
         self.unanswered_since_us.get_or_insert(now_us);
@@ -139,15 +138,15 @@ impl Link {
         self.channel.as_mut().is_some_and(|open| open.echoed_sequence.replace(echoed_sequence) != Some(echoed_sequence))
     }
 
-    /// Returns the scheduled time of the datagram with `echoed_sequence`, if it is recent.
-    pub fn get_scheduled_time_us(&self, now_us: u64, echoed_sequence: u16) -> Option<u64> {
+    /// Returns the send time of the datagram with `echoed_sequence`, if it is recent.
+    pub fn get_send_time_us(&self, now_us: u64, echoed_sequence: u16) -> Option<u64> {
         let open = self.channel.as_ref()?;
         let age = (open.sent_sequence as u16).wrapping_sub(echoed_sequence);
         if usize::from(age) >= SEND_TIME_COUNT || u32::from(age) >= open.sent_sequence {
             return None;
         }
         let elapsed_us =
-            (now_us as u32).wrapping_sub(open.scheduled_times_us[usize::from(echoed_sequence) % SEND_TIME_COUNT]);
+            (now_us as u32).wrapping_sub(open.send_times_us[usize::from(echoed_sequence) % SEND_TIME_COUNT]);
         now_us.checked_sub(elapsed_us.into())
     }
 }

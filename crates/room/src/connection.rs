@@ -178,7 +178,7 @@ impl Connection {
             return None;
         }
         self.last_sent_us = now_us;
-        selection.inspect(|span| self.window.handle_sent(now_us, span));
+        selection.inspect(|span| self.window.handle_sent(now_us, span, redundancy_bytes));
         retry_us.or(is_catch_up.then_some(now_us + CATCH_UP_INTERVAL_US))
     }
 

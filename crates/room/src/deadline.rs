@@ -1,35 +1,78 @@
 //! How long a due frame waits for late inputs.
 //!
 //! Waiting saves one player's input and deepens every roommate's rollback. So a frame waits only while no roommate
-//! would freeze, and each player's lateness draws on a budget that refills slowly.
+//! would freeze, and each wait draws on the late player's budget, which refills slowly. The budget's size follows the
+//! lateness that the player has recovered from: a jittery link is waited for, whereas silence on a link that has
+//! always been punctual is taken for a disconnect. See `journal/adaptive-deadline.md`.
 
 use framelog_protocol::SeatSet;
 
 use crate::seats::Player;
 
-/// The longest wait after a frame is due. With one tick it keeps the gap between frames under 100 ms.
+/// The longest wait after a frame is due.
 const WAIT_LIMIT_US: u64 = 75_000;
 /// The wait that a roommate must accept even if its own link leaves it no tolerance.
 const MIN_WAIT_US: u64 = 10_000;
-const BUDGET_CAPACITY_US: u64 = 300_000;
-/// The budget refills by one microsecond in this many.
-const BUDGET_REFILL_DIVISOR: u64 = 8;
+/// How long a sequencer that takes over or resumes waits for resends. With one tick it stays under 100 ms.
+const GRACE_US: u64 = 75_000;
+/// The budget of a punctual player covers one lost datagram at 60 Hz, which delays one frame.
+const MIN_BUDGET_US: u64 = 18_000;
+const MAX_BUDGET_US: u64 = 1_500_000;
+/// The budget grows by this multiple of the player's peak lateness above `SCHEDULING_NOISE_US`.
+const BUDGET_PER_PEAK: u64 = 100;
+const SCHEDULING_NOISE_US: u64 = 3000;
+/// The time in which an empty budget refills.
+const BUDGET_REFILL_US: u64 = 5_000_000;
+/// The peak lateness decays by one microsecond in this many.
+const PEAK_DECAY_DIVISOR: u64 = 2000;
+const MAX_PEAK_US: u64 = 60_000;
+/// A longer silence is a disconnect, and says nothing about the link's jitter.
+const MAX_LATENESS_US: u64 = 1_000_000;
+/// A successor has not seen the players' links, and assumes this peak until it has.
+const INHERITED_PEAK_US: u64 = 8000;
 
-/// How much longer the room may be kept waiting for one player.
+/// How much longer the room may be kept waiting for one player, summed over frames.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct LatenessBudget {
-    /// The time at which the budget is full again.
-    full_at_us: u64,
+    spent_us: u64,
+    peak_lateness_us: u64,
+    updated_us: u64,
+    /// The due time of the first frame that was awaited since the player's latest message.
+    late_since_us: Option<u64>,
 }
 
 impl LatenessBudget {
-    fn get_remaining_us(&self, now_us: u64) -> u64 {
-        BUDGET_CAPACITY_US.saturating_sub(self.full_at_us.saturating_sub(now_us) / BUDGET_REFILL_DIVISOR)
+    /// Returns the budget of a player in a match that this leader takes over.
+    pub fn inherit(now_us: u64) -> Self {
+        Self { peak_lateness_us: INHERITED_PEAK_US, updated_us: now_us, ..Self::default() }
     }
 
-    fn charge(&mut self, now_us: u64, waited_us: u64) {
-        let full_at_us = self.full_at_us.max(now_us) + waited_us * BUDGET_REFILL_DIVISOR;
-        self.full_at_us = full_at_us.min(now_us + BUDGET_CAPACITY_US * BUDGET_REFILL_DIVISOR);
+    /// Notes that the player was heard.
+    #[inline]
+    pub fn handle_message(&mut self, now_us: u64) {
+        let lateness_us = self.late_since_us.take().map(|since_us| now_us.saturating_sub(since_us));
+        if let Some(lateness_us) = lateness_us.filter(|lateness_us| *lateness_us < MAX_LATENESS_US) {
+            self.refill(now_us);
+            self.peak_lateness_us = self.peak_lateness_us.max(lateness_us.min(MAX_PEAK_US));
+        }
+    }
+
+    fn get_capacity_us(&self) -> u64 {
+        (MIN_BUDGET_US + self.peak_lateness_us.saturating_sub(SCHEDULING_NOISE_US) * BUDGET_PER_PEAK).min(MAX_BUDGET_US)
+    }
+
+    fn refill(&mut self, now_us: u64) {
+        let elapsed_us = now_us.saturating_sub(std::mem::replace(&mut self.updated_us, now_us));
+        self.spent_us = self.spent_us.saturating_sub(self.get_capacity_us() * elapsed_us / BUDGET_REFILL_US);
+        self.peak_lateness_us = self.peak_lateness_us.saturating_sub(elapsed_us / PEAK_DECAY_DIVISOR);
+    }
+
+    fn get_remaining_us(&self) -> u64 {
+        self.get_capacity_us().saturating_sub(self.spent_us)
+    }
+
+    fn charge(&mut self, lateness_us: u64) {
+        self.spent_us = (self.spent_us + lateness_us).min(self.get_capacity_us());
     }
 }
 
@@ -37,14 +80,14 @@ impl LatenessBudget {
 pub(crate) struct DeadlinePolicy {
     /// Until this time, after a takeover or a stall, resends are awaited whatever the budgets and tolerances.
     grace_end_us: u64,
-    /// The seats that the current frame has been waiting for, and since when.
-    wait: Option<(SeatSet, u64)>,
+    /// The seats that the current frame has been waiting for.
+    awaited: SeatSet,
 }
 
 impl DeadlinePolicy {
     /// Returns the policy of a sequencer that starts or resumes at `now_us`.
     pub fn resume(now_us: u64) -> Self {
-        Self { grace_end_us: now_us + WAIT_LIMIT_US, wait: None }
+        Self { grace_end_us: now_us + GRACE_US, awaited: SeatSet::EMPTY }
     }
 
     /// Returns the time until which the frame due at `due_us` waits for `awaited`, or `None` if it closes now.
@@ -56,28 +99,28 @@ impl DeadlinePolicy {
         players: &mut [Player],
         awaited: SeatSet,
     ) -> Option<u64> {
-        if let Some((seats, since_us)) = self.wait.take() {
-            let waited_us = now_us.saturating_sub(since_us.max(self.grace_end_us));
-            for player in players.iter_mut().filter(|player| player.seats.is_subset(seats)) {
-                player.lateness_budget.charge(now_us, waited_us);
-            }
-        }
-        if awaited.is_empty() {
+        if awaited.is_empty() && self.awaited.is_empty() {
             return None;
+        }
+        let newly_awaited = SeatSet(awaited.0 & !self.awaited.0);
+        for player in players.iter_mut().filter(|player| player.seats.is_subset(newly_awaited)) {
+            player.lateness_budget.refill(now_us);
+            player.lateness_budget.late_since_us.get_or_insert(due_us);
         }
         let get_player_deadline_us = |late: &Player| {
             let roommates = players.iter().filter(|other| other.seats != late.seats);
             let playing = roommates.filter(|other| other.is_playing && other.is_present(now_us));
             let wait_us = playing.map(|other| other.wait_tolerance_us.max(MIN_WAIT_US)).fold(WAIT_LIMIT_US, u64::min);
-            // A remainder under a millisecond would only renew itself while the frame waits.
-            let budget_us = late.lateness_budget.get_remaining_us(now_us) / 1000 * 1000;
-            (due_us + wait_us).min(now_us + budget_us)
+            (due_us + wait_us.min(late.lateness_budget.get_remaining_us())).max(self.grace_end_us)
         };
         let late_players = players.iter().filter(|player| player.seats.is_subset(awaited));
-        let deadline_us = late_players.map(get_player_deadline_us).fold(self.grace_end_us, u64::max);
-        (deadline_us > now_us).then(|| {
-            self.wait = Some((awaited, now_us));
-            deadline_us
-        })
+        let deadline_us = late_players.map(get_player_deadline_us).max().filter(|deadline_us| *deadline_us > now_us);
+
+        let still_awaited = if deadline_us.is_some() { awaited } else { SeatSet::EMPTY };
+        let finished = SeatSet(std::mem::replace(&mut self.awaited, still_awaited).0 & !still_awaited.0);
+        for player in players.iter_mut().filter(|player| player.seats.is_subset(finished)) {
+            player.lateness_budget.charge(now_us.saturating_sub(due_us.max(self.grace_end_us)));
+        }
+        deadline_us
     }
 }

@@ -96,6 +96,7 @@ impl Seats {
         let Some(player) = self.find_player(history, seats) else { return };
         player.present_until_us = now_us + get_presence_timeout_us(settings);
         player.is_playing = upstream.is_playing;
+        player.lateness_budget.handle_message(now_us);
         player.wait_tolerance_us = u64::from(upstream.wait_tolerance_2ms) * 2000;
         if player.session_id.replace(session_id) != Some(session_id) {
             self.inputs.iter_mut().for_each(|inputs| inputs.clear(seats));

@@ -2,7 +2,8 @@
 //!
 //! While a client is live, each datagram repeats everything unacknowledged, so a loss costs one tick. A larger
 //! backlog is sent once, within a window of bytes in flight, and again from the acknowledgement after a timeout.
-//! Repeating a large backlog each tick would fill a thin downlink and keep the client behind.
+//! Repeats draw on a credit, which shrinks while the round trip shows a queue: on a thin downlink, repeating more
+//! because acknowledgements are late would keep the queue full for good.
 
 use framelog_replication::Log;
 
@@ -14,6 +15,12 @@ const INITIAL_ROUND_TRIP_US: u64 = 120_000;
 const MAX_ROUND_TRIP_US: u64 = 600_000;
 /// Covers the client's tick, with which it acknowledges.
 const TIMEOUT_MARGIN_US: u64 = 40_000;
+
+/// Each datagram earns this fraction of the largest repeat as credit, or a quarter of that while a queue stands.
+const REPEAT_CREDIT_DIVISOR: usize = 3;
+const MAX_CREDIT_REPEAT_COUNT: usize = 4;
+/// A round trip this far above the shortest one shows a queue.
+const QUEUE_DELAY_THRESHOLD_US: u64 = 100_000;
 
 /// Consecutive entries chosen for one datagram.
 #[derive(Clone, Copy, Debug)]
@@ -33,6 +40,8 @@ pub(crate) struct SendWindow {
     /// When the acknowledgement last advanced, or the oldest unacknowledged entry was sent.
     progress_us: u64,
     round_trip_us: u64,
+    min_round_trip_us: u64,
+    repeat_credit_bytes: usize,
     /// A length that was sent for the first time, and when.
     timed_length: Option<(u32, u64)>,
     highest_sent_length: u32,
@@ -46,6 +55,8 @@ impl SendWindow {
             window_bytes: INITIAL_WINDOW_BYTES,
             progress_us: 0,
             round_trip_us: INITIAL_ROUND_TRIP_US,
+            min_round_trip_us: MAX_ROUND_TRIP_US,
+            repeat_credit_bytes: 0,
             timed_length: None,
             highest_sent_length: 0,
         }
@@ -65,7 +76,10 @@ impl SendWindow {
             self.progress_us = now_us;
             if let Some((_, sent_us)) = self.timed_length.take_if(|(timed_length, _)| length >= *timed_length) {
                 self.round_trip_us = ((3 * self.round_trip_us + now_us - sent_us) / 4).min(MAX_ROUND_TRIP_US);
-                self.window_bytes = (self.window_bytes * 2).min(MAX_WINDOW_BYTES);
+                // The minimum creeps upward, so that it follows a longer route.
+                self.min_round_trip_us = (self.min_round_trip_us + self.min_round_trip_us / 256).min(now_us - sent_us);
+                let window_bytes = if self.has_queue() { self.window_bytes / 2 } else { self.window_bytes * 2 };
+                self.window_bytes = window_bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
             }
         } else if now_us > self.progress_us + self.round_trip_us * 3 / 2 + TIMEOUT_MARGIN_US
             && length < self.sent_length
@@ -77,6 +91,11 @@ impl SendWindow {
         }
         self.acknowledged_length = length;
         self.sent_length = self.sent_length.max(length);
+    }
+
+    #[inline]
+    fn has_queue(&self) -> bool {
+        self.round_trip_us > self.min_round_trip_us + QUEUE_DELAY_THRESHOLD_US
     }
 
     #[inline]
@@ -98,20 +117,27 @@ impl SendWindow {
             let (end, stream) = log.get_span(start, visible_length, max_bytes.min(capacity_bytes));
             (end > start).then_some(Selection { start, end, stream, is_catch_up: end < visible_length })
         };
-        let select_live_from = |start: u32| select_from(start, redundancy_bytes).filter(|span| !span.is_catch_up);
+        let select_live_from =
+            |start: u32, max_bytes: usize| select_from(start, max_bytes).filter(|span| !span.is_catch_up);
         if acknowledged >= visible_length {
             return None;
         }
-        select_live_from(acknowledged).or_else(|| {
+        select_live_from(acknowledged, redundancy_bytes.min(self.repeat_credit_bytes)).or_else(|| {
             let is_window_open = log.get_span(acknowledged, sent, self.window_bytes).0 >= sent;
-            let mut starts =
-                [8, 2, 1].into_iter().map(|repeat_count| sent.saturating_sub(repeat_count).max(acknowledged));
-            is_window_open.then(|| starts.find_map(select_live_from).or_else(|| select_from(sent, usize::MAX)))?
+            let repeat_start = sent.saturating_sub(1).max(acknowledged);
+            is_window_open
+                .then(|| select_live_from(repeat_start, redundancy_bytes).or_else(|| select_from(sent, usize::MAX)))?
         })
     }
 
     #[inline]
-    pub fn handle_sent(&mut self, now_us: u64, selection: &Selection) {
+    pub fn handle_sent(&mut self, now_us: u64, selection: &Selection, redundancy_bytes: usize) {
+        if selection.start == self.acknowledged_length {
+            self.repeat_credit_bytes = self.repeat_credit_bytes.saturating_sub(selection.stream.len());
+        }
+        let earned_bytes = redundancy_bytes / REPEAT_CREDIT_DIVISOR / if self.has_queue() { 4 } else { 1 };
+        self.repeat_credit_bytes =
+            (self.repeat_credit_bytes + earned_bytes).min(MAX_CREDIT_REPEAT_COUNT * redundancy_bytes);
         if self.sent_length == self.acknowledged_length {
             self.progress_us = now_us;
         }

@@ -11,7 +11,7 @@ use framelog_replication::{Ballot, Replica};
 
 use crate::Host;
 use crate::checksums::ChecksumComparer;
-use crate::deadline::DeadlinePolicy;
+use crate::deadline::{DeadlinePolicy, LatenessBudget};
 use crate::input_buffer::FrameArrivals;
 use crate::schedule::Schedule;
 use crate::seats::{Seats, get_presence_timeout_us};
@@ -51,6 +51,13 @@ impl Sequencer {
     pub fn new(context: &mut SequencerContext, tail: History, created_us: u64) -> Self {
         let (now_us, settings) = (context.now_us, tail.get_settings());
         context.seats.assume_presence(now_us, &tail);
+        if tail.get_frame_count() > 0 {
+            context
+                .seats
+                .players
+                .iter_mut()
+                .for_each(|player| player.lateness_budget = LatenessBudget::inherit(now_us));
+        }
         // An inherited schedule that is far ahead comes from a report that was delayed.
         let latest_due_us = now_us + if tail.get_frame_count() == 0 { START_LEAD_US } else { REBASE_LEAD_US };
         let previous_frame = tail.get_frame_count().saturating_sub(1);

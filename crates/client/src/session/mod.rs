@@ -73,8 +73,6 @@ pub struct Session {
     now_us: u64,
     /// The time without progress in the room. Time in which the app did not run is not counted.
     stalled_us: u64,
-    /// When the oldest tick that no message has followed was due.
-    unsent_tick_us: Option<u64>,
     last_round_us: u64,
     next_round_us: u64,
     /// When confirmed frames are next handed to a game that no tick drives.
@@ -131,11 +129,10 @@ impl Session {
             is_seated: false,
             now_us,
             stalled_us: 0,
-            unsent_tick_us: None,
             last_round_us: now_us,
             next_round_us: now_us,
             next_playback_us: now_us,
-            clock: TickClock::new(settings),
+            clock: TickClock::new(settings, window_frames + config.input_delay_frames),
             local_inputs: LocalInputs::new(seats, settings.input_bytes, queue_frames),
             rollback: Rollback::new(&settings, log.get_frame_count(), window_frames, !seats.is_empty()),
             connections: Connections::new(token, random_seed, now_us),
@@ -184,7 +181,7 @@ impl Session {
     pub fn get_network_stats(&self) -> NetworkStats {
         NetworkStats {
             rtt_us: self.clock.get_rtt_us(),
-            margin_us: self.clock.get_margin_us(),
+            margin_us: self.clock.get_margin_us() as u64,
             leader: self.connections.get_leader(),
             is_relayed: self.connections.is_relayed(),
         }

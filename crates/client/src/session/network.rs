@@ -37,8 +37,7 @@ impl Session {
             return;
         }
         let previous_leader = self.connections.get_leader();
-        let Some(Received { message, scheduled_us }) = self.connections.receive(now_us, source, datagram, observer)
-        else {
+        let Some(Received { message, sent_us }) = self.connections.receive(now_us, source, datagram, observer) else {
             return;
         };
         if let Some(refusal) = message.refusal {
@@ -51,8 +50,8 @@ impl Session {
         if let Some(frame_count) = message.checksum_acknowledgement {
             self.checksums.set_acknowledged(frame_count);
         }
-        if let Some((scheduled_us, timing)) = scheduled_us.zip(message.timing) {
-            self.clock.handle_timing(now_us, scheduled_us, &timing);
+        if let Some((sent_us, timing)) = sent_us.zip(message.timing) {
+            self.clock.handle_timing(now_us, sent_us, &timing, self.local_inputs.get_next_frame());
         }
         let has_grown =
             message.entries.is_some_and(|span| self.log.append_span(source, &span, &self.settings, observer));
@@ -84,14 +83,13 @@ impl Session {
     }
 
     pub fn transmit_observed(&mut self, now_us: u64, datagrams: &mut DatagramQueue, observer: &mut impl Observer) {
-        let is_round_due = self.unsent_tick_us.is_some() || now_us >= self.next_round_us;
+        let is_round_due = now_us >= self.next_round_us;
         if self.is_closed() || !(is_round_due || self.connections.is_reply_due()) {
             return;
         }
         let is_ticking = self.clock.get_tick_count() > 0 && !self.log.has_ended();
         let round = Round {
             now_us,
-            scheduled_us: self.unsent_tick_us.take().unwrap_or(now_us),
             silence_timeout_us: match is_ticking {
                 true => MIN_SILENCE_TIMEOUT_US.max(2 * self.clock.get_tick_us()).min(IDLE_SILENCE_TIMEOUT_US),
                 false => IDLE_SILENCE_TIMEOUT_US,
@@ -122,14 +120,13 @@ impl Session {
 
     fn send_round(&mut self, round: &Round, datagrams: &mut DatagramQueue, observer: &mut impl Observer) {
         let is_active = self.lifecycle == Lifecycle::Active;
-        let budget_frames = self.config.prediction_window_frames + self.config.input_delay_frames;
         let next_input_frame = self.local_inputs.get_next_frame();
         let base_message = Upstream {
             wants_entries: is_active && !self.log.has_ended(),
             is_playing: is_active && self.is_seated && !self.is_spectator() && next_input_frame >= round.frame_count,
             is_leaving: matches!(self.lifecycle, Lifecycle::Leaving { .. }),
             acknowledged_length: self.log.get_length(),
-            wait_tolerance_2ms: u8::try_from(self.clock.get_wait_tolerance_us(budget_frames) / 2000).unwrap_or(u8::MAX),
+            wait_tolerance_2ms: u8::try_from(self.clock.get_wait_tolerance_us() / 2000).unwrap_or(u8::MAX),
             ..Upstream::default()
         };
         let max_bytes = MAX_MESSAGE_BYTES - Upstream::MAX_FIXED_BYTES;

@@ -29,21 +29,21 @@ impl Session {
             return AdvanceReport { frame, confirmed_frame_count, ..AdvanceReport::default() };
         }
 
-        let (mut tick_count, mut skipped_frame_count) = (0, 0);
+        let tick_count =
+            if self.is_spectator() { self.run_playback_ticks(now_us) } else { self.clock.run_ticks(now_us) };
+        let mut skipped_frame_count = 0;
         let received_count = self.log.get_frame_count();
         let target_frame = if self.is_spectator() {
-            tick_count = self.run_playback_ticks(now_us);
             self.get_spectator_target(tick_count)
         } else {
-            if let Some(scheduled_us) = self.clock.get_next_tick_us() {
-                tick_count = self.clock.run_ticks(now_us);
-                if tick_count > 0 {
-                    skipped_frame_count = self.sample_inputs(now_us, scheduled_us, observer);
-                }
+            if tick_count > 0 {
+                skipped_frame_count = self.sample_inputs(observer);
+                self.next_round_us = now_us;
             }
             self.next_playback_us = now_us + self.clock.get_tick_us();
-            let delay_frames = if self.log.has_ended() { 0 } else { self.config.input_delay_frames };
-            self.clock.get_tick_count().max(received_count.saturating_sub(delay_frames))
+            let due_frame =
+                self.clock.get_tick_count().max(received_count).saturating_sub(self.config.input_delay_frames);
+            if self.log.has_ended() { received_count } else { due_frame }
         };
 
         let confirmed_end = target_frame.min(frame.saturating_add(self.config.catch_up_frames_per_advance));
@@ -58,7 +58,8 @@ impl Session {
             self.lifecycle = Lifecycle::Ending;
             self.next_round_us = now_us;
         }
-        let is_frozen = tick_count > 0 && report.new_frame_count == 0 && report.frame < limits.match_end;
+        let is_frozen =
+            tick_count > 0 && report.new_frame_count == 0 && report.frame < limits.match_end.min(target_frame);
         AdvanceReport { tick_count, skipped_frame_count, is_frozen, ..report }
     }
 
@@ -79,17 +80,16 @@ impl Session {
     }
 
     /// Binds the current input to the frames that are due, and returns the number of frames skipped.
-    fn sample_inputs(&mut self, now_us: u64, scheduled_us: u64, observer: &mut impl Observer) -> u32 {
-        self.unsent_tick_us.get_or_insert(scheduled_us.clamp(now_us.saturating_sub(MAX_BACKFILL_US), now_us));
+    fn sample_inputs(&mut self, observer: &mut impl Observer) -> u32 {
         let received_count = self.log.get_frame_count();
-        let due_end = self.clock.get_tick_count().saturating_add(self.config.input_delay_frames);
+        let due_end = self.clock.get_tick_count();
         let room_frame_count = received_count.saturating_add(self.log.get_backlog_count());
         let queue_end = room_frame_count.saturating_add(self.local_inputs.get_capacity_frames());
         // The room may be paused, and its schedule rebased afterwards, so inputs must not run further ahead.
         if due_end > queue_end || self.log.has_ended() {
             return 0;
         }
-        let backfill_frames = self.settings.count_frames(MAX_BACKFILL_US) + 1 + self.config.input_delay_frames;
+        let backfill_frames = self.settings.count_frames(MAX_BACKFILL_US) + 1;
         let was_playing = self.local_inputs.get_next_frame() > 0;
         let skipped_count = self.local_inputs.skip_to(received_count.max(due_end.saturating_sub(backfill_frames)));
         self.local_inputs.sample_until(due_end.min(self.settings.frame_limit), observer);

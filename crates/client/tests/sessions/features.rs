@@ -45,7 +45,7 @@ fn every_tick_rate_and_lockstep_play_cleanly() {
         [(1, 30, 0), (10, 8, 0), (30, 8, 1), (120, 30, 0), (60, 0, 3)]
     {
         let config = SessionConfig { prediction_window_frames, input_delay_frames, ..Default::default() };
-        let mut world = World::with_players(RoomSettings { tick_hz, ..SETTINGS }, config);
+        let mut world = World::with_players(RoomSettings { tick_hz, frame_limit: 10_000, ..SETTINGS }, config);
         world.run_for_ms(4000);
         assert_eq!(world.players[0].stats.missed_count, 0, "{tick_hz} Hz");
         world.measure_for_ms(5000);
