@@ -1,0 +1,156 @@
+//! Starting, draining and restarting servers while a match runs.
+
+mod common;
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use common::{CLUSTER_SECRET, TestServer, build_options, play_frames, play_until, start_cluster};
+use framelog_server::{IoFactory, ServeOptions};
+use framelog_wal::Storage;
+
+#[test]
+fn a_match_survives_the_rotation_of_the_cluster_secret_with_empty_disks() {
+    const NEW_SECRET: &str = "the-next-cluster-secret";
+    let directory = tempfile::tempdir().unwrap();
+    let mut options = build_options(3, directory.path());
+    let mut servers = start_cluster(&options);
+    let (path, mut players) = servers[0].create_match();
+    play_frames(&mut players, 10);
+    for secrets in [[CLUSTER_SECRET, NEW_SECRET], [NEW_SECRET, CLUSTER_SECRET]] {
+        for options in &mut options {
+            let server = servers.remove(0);
+            server.request_drain();
+            play_until("the drain ends", &mut players, |_| server.has_exited());
+            assert_eq!(server.wait_for_exit(), None);
+            std::fs::remove_dir_all(options.data_directory.as_ref().unwrap()).unwrap();
+            options.cluster_secret = Some(secrets.join(",").into());
+            servers.push(TestServer::start(options));
+            let is_ready =
+                || servers[2].try_call("GET", "/readyz", &[], "").is_some_and(|response| response.status == 200);
+            play_until("the server is ready", &mut players, |_| is_ready());
+            play_frames(&mut players, 10);
+        }
+    }
+    assert_eq!(servers[0].call("GET", &path, "").json["state"], "running");
+}
+
+#[test]
+fn a_match_resumes_from_the_wals_which_also_guard_the_thread_count() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut options = build_options(3, directory.path());
+    options.iter_mut().for_each(|options| options.threads = Some(2));
+    let servers = start_cluster(&options);
+    let mut matches: Vec<_> = (0..8).map(|_| servers[0].create_match()).collect();
+    play_frames(&mut matches[0].1, 30);
+    let find_second_thread = |(path, _): &(String, _)| {
+        let room = servers[0].call("GET", path, "").json;
+        room["replicas"].as_array()?.iter().find(|node| node["thread_index"] == 1)?["server_id"].as_u64()
+    };
+    let server_index = matches.iter().find_map(find_second_thread).unwrap() as usize;
+    drop(servers);
+
+    let error =
+        TestServer::start(&ServeOptions { threads: Some(1), ..options[server_index].clone() }).wait_for_exit().unwrap();
+    assert!(error.starts_with("--threads is 1, but") && error.contains("live rooms of thread 1"), "{error}");
+    let _servers = start_cluster(&options);
+    play_frames(&mut matches[0].1, 30);
+}
+
+#[test]
+fn a_data_directory_serves_one_process_and_one_server_id() {
+    let directory = tempfile::tempdir().unwrap();
+    let options = build_options(2, directory.path());
+    let server = TestServer::start(&options[0]);
+    server.wait_for_success("/healthz");
+    let other_options = ServeOptions { data_directory: options[0].data_directory.clone(), ..options[1].clone() };
+    assert!(TestServer::start(&other_options).wait_for_exit().unwrap().ends_with("another process is using it"));
+    drop(server);
+    assert!(
+        TestServer::start(&other_options).wait_for_exit().unwrap().ends_with("it belongs to server 0, but --id is 1")
+    );
+}
+
+#[derive(Default)]
+struct FailingDisk(Arc<AtomicBool>);
+
+struct FailingStorage(Box<dyn Storage + Send>, Arc<AtomicBool>);
+
+impl IoFactory for FailingDisk {
+    fn wrap_storage(&self, _: u16, storage: Box<dyn Storage + Send>) -> Box<dyn Storage + Send> {
+        Box::new(FailingStorage(storage, self.0.clone()))
+    }
+}
+
+impl Storage for FailingStorage {
+    fn list_segments(&mut self) -> io::Result<Vec<u64>> {
+        self.0.list_segments()
+    }
+
+    fn read_segment(&mut self, segment_id: u64) -> io::Result<Vec<u8>> {
+        self.0.read_segment(segment_id)
+    }
+
+    fn append(&mut self, segment_id: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.append(segment_id, bytes)
+    }
+
+    fn sync(&mut self, segment_id: u64) -> io::Result<()> {
+        if self.1.load(Ordering::Relaxed) { Err(io::ErrorKind::StorageFull.into()) } else { self.0.sync(segment_id) }
+    }
+
+    fn remove_segment(&mut self, segment_id: u64) -> io::Result<()> {
+        self.0.remove_segment(segment_id)
+    }
+}
+
+#[test]
+fn a_failed_sync_ends_the_server_but_not_the_match() {
+    let (directory, disk) = (tempfile::tempdir().unwrap(), Arc::new(FailingDisk::default()));
+    let options = build_options(3, directory.path());
+    let failing_server = TestServer::start_with_io(&options[0], disk.clone());
+    let servers = start_cluster(&options[1..]);
+    let (_, mut players) = servers[0].create_match();
+    play_frames(&mut players, 10);
+    disk.0.store(true, Ordering::Relaxed);
+    play_frames(&mut players, 30);
+    assert!(failing_server.wait_for_exit().unwrap().contains("cannot synchronize the WAL"));
+    play_frames(&mut players, 10);
+}
+
+#[test]
+fn flags_override_the_file_and_errors_do_not_quote_secrets() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, secret_path) = (directory.path().join("framelog.toml"), directory.path().join("secrets"));
+    std::fs::write(&secret_path, "\u{feff}first-cluster-secret\r\nsecond-cluster-secret\r\n").unwrap();
+    let resolve_options = |lines: &str| {
+        std::fs::write(&path, format!("\u{feff}id = 3\r\ncluster_secret_file = {secret_path:?}\r\n{lines}\r\n"))
+            .unwrap();
+        ServeOptions { config: Some(path.clone()), id: Some(4), ..ServeOptions::default() }.resolve()
+    };
+    let config =
+        resolve_options("api_key = 'hidden-hidden-hidden'\r\nlisten = '0.0.0.0:1'\r\nadvertise = '192.0.2.1:2'")
+            .unwrap();
+    assert_eq!((config.server_id.0, config.peer_advertised_address.to_string().as_str()), (4, "192.0.2.1:7800"));
+    assert_eq!(
+        config.cluster_secrets.iter().map(|secret| secret.get_text()).collect::<Vec<_>>(),
+        ["first-cluster-secret", "second-cluster-secret"]
+    );
+    assert!(!format!("{config:?}").contains("hidden"));
+    for (lines, expected) in [
+        ("", "--api-key, --api-key-file or FRAMELOG_API_KEY is required"),
+        ("api_key = 'hidden'", "at least 16 bytes"),
+        ("api_key = 'hidden-hidden-hidden", "line 3"),
+        ("api_key = 'first-cluster-secret'", "must differ"),
+        ("thread = 2", "unknown field `thread`"),
+        (
+            "api_key = 'hidden-hidden-hidden'\nlisten = '0.0.0.0:1'",
+            "--advertise must be an address that others can reach",
+        ),
+        ("api_key = 'hidden-hidden-hidden'\nseeds = ['host']", "HOST:PORT"),
+    ] {
+        let error = format!("{:#}", resolve_options(lines).unwrap_err());
+        assert!(error.contains(expected) && !error.contains("hidden"), "{error}");
+    }
+}

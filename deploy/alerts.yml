@@ -1,0 +1,50 @@
+# Prometheus alert rules for servers scraped as job "framelog". docs/operations.md says what to do for each.
+groups:
+  - name: framelog
+    rules:
+      - alert: FramelogServerDown
+        expr: up{job="framelog"} == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} does not answer." }
+      - alert: FramelogRoomsPaused
+        expr: min_over_time(framelog_leaderless_rooms[30s]) > 0
+        labels: { severity: critical }
+        annotations: { summary: "{{ $value }} rooms on {{ $labels.instance }} have no leader." }
+      - alert: FramelogUnderReplicated
+        expr: framelog_under_replicated_rooms > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "{{ $value }} rooms led by {{ $labels.instance }} would pause at one more failure." }
+      - alert: FramelogRefusingRooms
+        expr: sum(rate(framelog_refused_rooms_total[2m])) > 0.01 * sum(rate(framelog_created_rooms_total[2m]))
+        for: 2m
+        labels: { severity: critical }
+        annotations: { summary: "Over 1% of room creations are refused." }
+      - alert: FramelogEventLoopBusy
+        expr: rate(framelog_turn_duration_seconds_sum[2m]) > 0.65
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} has too little CPU left to absorb the loss of a zone." }
+      - alert: FramelogSlowDisk
+        expr: histogram_quantile(0.99, rate(framelog_wal_sync_duration_seconds_bucket[5m])) > 0.008
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "fdatasync on {{ $labels.instance }} takes over 8 ms at p99." }
+      - alert: FramelogUnhealthy
+        expr: avg_over_time(framelog_unhealthy[5m]) > 0.5
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} stalls, or its disk or links are slow." }
+      - alert: FramelogFalseSuspicions
+        expr: increase(framelog_false_suspicions_total[15m]) > 20
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} keeps suspecting peers that are alive." }
+      - alert: FramelogIncompatiblePeer
+        expr: rate(framelog_peer_incompatible_datagrams_total[2m]) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} gets datagrams of another version or cluster secret." }
+      - alert: FramelogArchiveErrors
+        expr: increase(framelog_archive_errors_total[10m]) > 0
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} cannot read or write replay files." }
