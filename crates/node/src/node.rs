@@ -20,6 +20,9 @@ use crate::cluster_host::ClusterHost;
 use crate::context::Context;
 use crate::room_table::{RoomTable, SlotIndex};
 
+/// A shorter stall is within the tolerance of the rooms' timeouts, and not worth a pass over all rooms.
+const MAX_UNDISCOUNTED_STALL_US: u64 = 100_000;
+
 #[derive(Clone, Debug)]
 pub struct NodeConfig {
     /// This node, with a boot id that is new for every start.
@@ -116,6 +119,9 @@ impl Node {
         let stall_us = context.health.add_lateness(now_us.saturating_sub(self.expected_advance_us));
         if stall_us > 0 {
             context.detector.handle_local_stall(now_us, stall_us);
+        }
+        if stall_us > MAX_UNDISCOUNTED_STALL_US {
+            self.rooms.iter_mut().for_each(|slot| slot.room.discount_stall(now_us, stall_us));
         }
         context.detector.advance(now_us, &mut context.transport, &mut context.counters);
         self.notify_liveness_changes();

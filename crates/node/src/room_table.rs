@@ -71,6 +71,10 @@ impl RoomTable {
         self.slots.iter().flatten().map(Box::as_ref)
     }
 
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Slot> {
+        self.slots.iter_mut().flatten().map(Box::as_mut)
+    }
+
     pub fn is_full(&self) -> bool {
         self.indices.len() >= MAX_SLOT_COUNT
     }
@@ -116,7 +120,9 @@ impl RoomTable {
         let Slot { room_id, room, wal_base_sequence, .. } = *slot;
         self.indices.remove(&room_id);
         self.free_indices.push(index);
-        let is_ended = room.get_ended_us().is_some();
+        // An ended tombstone refuses players and makes the other replicas retire. They may still owe the last frames
+        // when this one is merely removed.
+        let is_ended = room.get_ended_us().is_some() && !room.get_replica().is_removed();
         tracing::debug!(room = %room_id, is_ended, "retiring the replica");
         let tombstone = room.into_replica().retire(is_ended, &mut context.get_host(room_id));
         self.insert_tombstone(context, room_id, tombstone, wal_base_sequence);

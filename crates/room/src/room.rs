@@ -149,6 +149,16 @@ impl Room {
         self.connections.remove_idle(now_us);
     }
 
+    /// Postpones the timeouts that lead to a final refusal by `stall_us`, in which this node could not hear players.
+    pub fn discount_stall(&mut self, now_us: u64, stall_us: u64) {
+        self.created_us = now_us.min(self.created_us + stall_us);
+        self.sequencer.iter_mut().for_each(|sequencer| sequencer.join_deadline_us += stall_us);
+        if let Some(ending) = &mut self.ending {
+            ending.committed_us = now_us.min(ending.committed_us + stall_us);
+            self.seats.players.iter_mut().for_each(|player| player.access_deadline_us += stall_us);
+        }
+    }
+
     /// Returns the replay file, once the end is committed.
     pub fn encode_replay(&self, room_id: RoomId) -> Option<Vec<u8>> {
         let (_, stream) = self.replica.get_log().get_span(0, self.ending?.length, usize::MAX);

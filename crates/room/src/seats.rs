@@ -107,6 +107,16 @@ impl Seats {
         }
     }
 
+    /// Discards the inputs of sessions that have lost their seats in `history` since this replica last heard them.
+    pub fn discard_superseded_inputs(&mut self, history: &History) {
+        let Some(inputs) = &mut self.inputs else { return };
+        for player in &self.players {
+            if history.get_group_state(player.seats).is_none_or(|state| state.session_id != player.session_id) {
+                inputs.clear(player.seats);
+            }
+        }
+    }
+
     /// Counts every player whom `history` last showed as connected as heard at `now_us`. A leader that was not
     /// sequencing, or not leading, has no evidence of an absence.
     pub fn assume_presence(&mut self, now_us: u64, history: &History) {

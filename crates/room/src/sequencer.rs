@@ -25,6 +25,9 @@ const REBASE_LEAD_US: u64 = 100_000;
 /// The sequencer stops when this much of the match is uncommitted, because a majority is then missing.
 const MAX_UNCOMMITTED_US: u64 = 300_000;
 
+/// A new leader waits at least this long for claims, because none could commit while the room had no leader.
+const TAKEOVER_JOIN_GRACE_US: u64 = 2_000_000;
+
 /// The parts of a room that the sequencer works on.
 pub(crate) struct SequencerContext<'a> {
     pub now_us: u64,
@@ -42,7 +45,7 @@ pub(crate) struct Sequencer {
     /// Whether the next frame is due and waits for inputs, so that any arrival may close it.
     pub is_waiting: bool,
     is_stalled: bool,
-    join_deadline_us: u64,
+    pub join_deadline_us: u64,
     deadline_policy: DeadlinePolicy,
     checksums: Option<Box<ChecksumComparer>>,
 }
@@ -50,6 +53,7 @@ pub(crate) struct Sequencer {
 impl Sequencer {
     pub fn new(context: &mut SequencerContext, tail: History, created_us: u64) -> Self {
         let (now_us, settings) = (context.now_us, tail.get_settings());
+        context.seats.discard_superseded_inputs(&tail);
         context.seats.assume_presence(now_us, &tail);
         if tail.get_frame_count() > 0 {
             context
@@ -62,9 +66,10 @@ impl Sequencer {
         let latest_due_us = now_us + if tail.get_frame_count() == 0 { START_LEAD_US } else { REBASE_LEAD_US };
         let previous_frame = tail.get_frame_count().saturating_sub(1);
         context.schedule.take_if(|schedule| schedule.get_due_us(settings, previous_frame) > latest_due_us);
+        let join_timeout_us = u64::from(settings.join_timeout_ms) * 1000;
         Self {
             ballot: context.replica.get_ballot(),
-            join_deadline_us: created_us + u64::from(settings.join_timeout_ms) * 1000,
+            join_deadline_us: (created_us + join_timeout_us).max(now_us + join_timeout_us.min(TAKEOVER_JOIN_GRACE_US)),
             tail,
             is_waiting: false,
             is_stalled: false,
