@@ -117,6 +117,7 @@ impl RoomChecker {
             self.report(context, now_us, sender, SeatViolations, detail);
         }
         if displaced_us.is_none()
+            && sent_us >= self.clients[sender].restarted_us
             && let Some(holder) = self.seat_holders[seat].replace(sender).filter(|&holder| holder != sender)
         {
             self.clients[holder].displaced_us = Some(now_us);

@@ -36,6 +36,8 @@ struct Client {
     received_frame_count: u32,
     /// When an input of a session that took the seat from this one was first confirmed.
     displaced_us: Option<u64>,
+    /// When the app last restarted. Inputs sent before then are those of an earlier session.
+    restarted_us: u64,
     player: PlayerTracker,
 }
 
@@ -133,6 +135,7 @@ impl RoomChecker {
             sent_inputs,
             received_frame_count: 0,
             displaced_us: None,
+            restarted_us: 0,
             player,
         });
         self.clients.len() - 1
@@ -215,7 +218,10 @@ impl RoomChecker {
                 player.summary.delivered_frame_count = next_frame;
                 client.received_frame_count = next_frame;
                 // A restarted app is a new session, which may take the seat from any other.
-                client.displaced_us = None;
+                (client.displaced_us, client.restarted_us) = (None, now_us);
+                for holder in &mut self.seat_holders {
+                    holder.take_if(|holder| *holder == index);
+                }
             }
             ClientEvent::Rebound => player.handle_rebind(now_us),
             ClientEvent::Selected { event_index } => player.summary.selections.push((event_index, now_us)),
