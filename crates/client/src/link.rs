@@ -110,11 +110,12 @@ impl Link {
         let Some(open) = &mut self.channel else { return };
         datagrams.push_with(self.address, |buffer| {
             open.sent_sequence = open.channel.seal(buffer, |buffer| {
-                let padded_length = buffer.len() + PADDED_MESSAGE_BYTES;
+                let start = buffer.len();
                 observer.encode_upstream(message, buffer);
-                if is_padded && buffer.len() < padded_length {
-                    buffer.resize(padded_length, 0);
+                if is_padded && buffer.len() < start + PADDED_MESSAGE_BYTES {
+                    buffer.resize(start + PADDED_MESSAGE_BYTES, 0);
                 }
+                buffer.truncate(start + observer.choose_message_size(buffer.len() - start));
             });
         });
         open.send_times_us[open.sent_sequence as usize % SEND_TIME_COUNT] = now_us as u32;

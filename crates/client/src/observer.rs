@@ -32,6 +32,11 @@ pub trait Observer {
     fn encode_upstream(&mut self, message: &Upstream<'_>, buffer: &mut Vec<u8>) {
         message.encode(buffer);
     }
+
+    /// Returns how much of the encoded and padded message is sent. Only a misbehaving client truncates it.
+    fn choose_message_size(&mut self, byte_count: usize) -> usize {
+        byte_count
+    }
 }
 
 impl Observer for () {}

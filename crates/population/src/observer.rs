@@ -18,7 +18,26 @@ pub(crate) struct ClientLog<'a> {
 impl ClientLog<'_> {
     #[inline]
     pub fn record(&mut self, event: ClientEvent) {
+        if tracing::enabled!(tracing::Level::DEBUG) {
+            self.trace_event(event);
+        }
         self.recorder.record(self.now_us, self.handle, event);
+    }
+
+    #[cold]
+    fn trace_event(&self, event: ClientEvent) {
+        use ClientEvent::*;
+        match event {
+            InputSampled { .. }
+            | FrameSimulated { .. }
+            | EntryReceived { .. }
+            | FrameReceived { .. }
+            | FrameDelivered { .. }
+            | StateHashed { .. }
+            | PacketSent { .. }
+            | PacketReceived { .. } => tracing::trace!("{:?} {event:?}", self.handle),
+            _ => tracing::debug!("{:?} {event:?}", self.handle),
+        }
     }
 }
 
@@ -57,6 +76,11 @@ impl Observer for SessionObserver<'_, '_> {
             Some(tampering) => tampering.encode_upstream(*upstream, buffer, self.log),
             None => upstream.encode(buffer),
         }
+    }
+
+    #[inline]
+    fn choose_message_size(&mut self, byte_count: usize) -> usize {
+        self.tampering.as_mut().map_or(byte_count, |tampering| tampering.choose_message_size(byte_count))
     }
 }
 

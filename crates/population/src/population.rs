@@ -318,6 +318,7 @@ impl Population {
         let is_faulty = plan.actions.iter().any(is_faulty);
         let info = ClientInfo { role, profile: self.scenario.get_profile(plan.profile_index).0.into(), is_faulty };
         let handle = self.context.recorder.add_client(self.now_us, room.handle, info);
+        tracing::debug!(room = %token.room_id, ?role, is_faulty, "{handle:?} starts");
         let app_config = AppConfig {
             token: token.to_string(),
             session_config: SessionConfig {

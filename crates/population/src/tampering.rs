@@ -17,13 +17,21 @@ pub(crate) struct Tampering {
     stream: RandomStream,
     pub is_ack_stuck: bool,
     stuck_length: Option<u32>,
+    is_truncating: bool,
     /// Applied to the next message that has inputs.
     pub pending_variant: Option<InvalidInputVariant>,
 }
 
 impl Tampering {
     pub fn new(input_bytes: usize, stream: RandomStream) -> Self {
-        Self { input_bytes, stream, is_ack_stuck: false, stuck_length: None, pending_variant: None }
+        Self {
+            input_bytes,
+            stream,
+            is_ack_stuck: false,
+            stuck_length: None,
+            is_truncating: false,
+            pending_variant: None,
+        }
     }
 
     /// Appends `original`, edited, to `buffer`.
@@ -32,7 +40,7 @@ impl Tampering {
         if self.is_ack_stuck && (upstream.inputs.is_some() || self.stuck_length.is_some()) {
             upstream.acknowledged_length = *self.stuck_length.get_or_insert(upstream.acknowledged_length);
         }
-        let (mut forged_runs, mut oversize_bytes, mut is_truncated) = (InputRunsWriter::default(), Vec::new(), false);
+        let (mut forged_runs, mut oversize_bytes) = (InputRunsWriter::default(), Vec::new());
         if let Some(runs) = upstream.inputs {
             match self.pending_variant.take() {
                 Some(variant @ (InvalidInputVariant::ChangedResend | InvalidInputVariant::FarFutureFrame)) => {
@@ -51,15 +59,19 @@ impl Tampering {
                     upstream.inputs = Some(InputRuns { bytes: &oversize_bytes, ..runs });
                     upstream.checksums = None;
                 }
-                Some(InvalidInputVariant::Truncated) => is_truncated = true,
+                Some(InvalidInputVariant::Truncated) => self.is_truncating = true,
                 Some(InvalidInputVariant::AckBeyondConfirmed) => upstream.acknowledged_length += FAR_OFFSET,
                 Some(InvalidInputVariant::OtherSeat | InvalidInputVariant::TokenOfEndedMatch) | None => {}
             }
         }
-        let start = buffer.len();
         upstream.encode(buffer);
-        if is_truncated {
-            buffer.truncate(start + self.stream.draw_below((buffer.len() - start) as u64) as usize);
+    }
+
+    /// Truncation follows the padding, which would otherwise complete a cut input with zeros.
+    pub fn choose_message_size(&mut self, byte_count: usize) -> usize {
+        match std::mem::take(&mut self.is_truncating) {
+            true => self.stream.draw_below(byte_count as u64) as usize,
+            false => byte_count,
         }
     }
 }

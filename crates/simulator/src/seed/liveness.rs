@@ -11,8 +11,8 @@ const POLL_INTERVAL_US: u64 = 10_000;
 /// A room that has not confirmed this long after a majority's return is stuck.
 const RESUME_TIMEOUT_US: u64 = 5_000_000;
 const REDUNDANCY_TIMEOUT_US: u64 = 15_000_000;
-/// Long enough for a client to return from its longest absence.
-const FINISH_TIMEOUT_US: u64 = 45_000_000;
+const RECEIPT_TIMEOUT_US: u64 = 10_000_000;
+const FINISH_TIMEOUT_US: u64 = 30_000_000;
 
 impl Simulation {
     /// Runs until `is_satisfied` has held for each room that is live now, or the room has ended. Returns the time taken.
@@ -52,8 +52,14 @@ impl Simulation {
         })
     }
 
-    pub(super) fn wait_for_redundancy(&mut self) -> Result<u64, String> {
-        self.wait_for_rooms(REDUNDANCY_TIMEOUT_US, "redundancy is not restored", Self::is_redundant)
+    /// A move to another node completes only once a player has acknowledged it, which absent or faulty ones may not.
+    pub(super) fn wait_for_redundancy(&mut self, has_reliable_players: bool) -> Result<u64, String> {
+        let excuse_us = if has_reliable_players { u64::MAX } else { self.now_us + RECEIPT_TIMEOUT_US };
+        self.wait_for_rooms(REDUNDANCY_TIMEOUT_US, "redundancy is not restored", |simulation, room_id, length| {
+            let is_awaiting_player =
+                || simulation.find_leader(room_id).is_some_and(|(_, leader)| leader.get_awaited_receipt().is_some());
+            simulation.is_redundant(room_id, length) || simulation.now_us >= excuse_us && is_awaiting_player()
+        })
     }
 
     /// Powers off one server of a room for good. With `restarts_second_server`, another one crashes and returns, which
@@ -82,19 +88,13 @@ impl Simulation {
         self.wait_for_resumption().map(Some)
     }
 
-    /// Ends every match through the API, and runs until all clients are done.
+    /// Ends every match through the API, and runs until all clients are done. The record judges any that are not.
     pub(super) fn finish_matches(&mut self) -> Result<(), String> {
         let end_us = self.now_us + FINISH_TIMEOUT_US;
         self.shards.iter_mut().for_each(|shard| shard.end_matches(self.now_us));
-        while self.shards.iter().any(|shard| shard.population.get_progress().live_room_count > 0) {
-            if self.now_us >= end_us {
-                let rooms: String =
-                    self.get_live_rooms().map(|(id, _)| format!("\n  room {id}{}", self.describe_room(id))).collect();
-                return Err(format!(
-                    "clients are still waiting {} s after the end was requested{rooms}",
-                    FINISH_TIMEOUT_US / 1_000_000
-                ));
-            }
+        while self.now_us < end_us
+            && self.shards.iter().any(|shard| shard.population.get_progress().live_room_count > 0)
+        {
             self.run_checked(self.now_us + POLL_INTERVAL_US)?;
         }
         Ok(())

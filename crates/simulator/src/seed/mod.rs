@@ -103,7 +103,7 @@ fn run_phases(
     simulation.run_checked(heal_us + HEAL_MARGIN_US)?;
     tracing::info!("HEALED");
     outcome.resume_us = Some(simulation.wait_for_resumption()?);
-    outcome.redundancy_us = Some(simulation.wait_for_redundancy()?);
+    outcome.redundancy_us = Some(simulation.wait_for_redundancy(has_reliable_players)?);
     let mut random = simulation.scenario.derive_stream("ending", 0);
     if random.draw_bool(0.4) {
         let restarts_second_server = has_reliable_players && random.draw_bool(0.7);
