@@ -1,0 +1,335 @@
+//! A network of [`Cluster`]s in steps of one millisecond. A message takes one step.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+
+use framelog_cluster::{
+    ApiError, ApiRequest, ApiResponse, ArchiveRequest, Cluster, ClusterConfig, ClusterMetrics, CreatedRoom, Host,
+    LocalRoom, MAX_MESSAGE_BYTES,
+};
+use framelog_protocol::{
+    BootId, Creation, End, EndReason, Entry, Grant, History, Member, MemberId, NodeId, RoomId, RoomSettings, ServerId,
+    Zone,
+};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+pub const SETTINGS: RoomSettings =
+    RoomSettings { seat_count: 4, tick_hz: 60, input_bytes: 8, join_timeout_ms: 30_000, frame_limit: 10_000 };
+const STEP_US: u64 = 1000;
+const FIRST_PORT: u16 = 10_000;
+
+pub fn build_create_request(idempotency_key: Option<&str>) -> ApiRequest {
+    let idempotency_key = idempotency_key.map(str::to_owned);
+    ApiRequest::CreateRoom { settings: SETTINGS, seat_groups: Vec::new(), idempotency_key }
+}
+
+pub fn build_replay(room_id: RoomId) -> Vec<u8> {
+    (0..75_001u64).map(|index| (index.wrapping_mul(room_id.0 | 1) >> 20) as u8).collect()
+}
+
+pub fn get_node_index(member: &Member) -> usize {
+    usize::from(member.peer_address.port() - FIRST_PORT)
+}
+
+/// A room commits its next entry in the next step in which its leader and one follower run.
+pub struct ModelRoom {
+    pub members: [Member; 3],
+    pub history: History,
+    is_committed: bool,
+}
+
+#[derive(Default)]
+pub struct World {
+    pub rooms: BTreeMap<RoomId, ModelRoom>,
+    uncommitted_rooms: BTreeSet<RoomId>,
+    pub messages: Vec<(Member, SocketAddr, Vec<u8>)>,
+}
+
+pub struct TestNode {
+    pub member: Member,
+    pub cluster: Option<Cluster>,
+    pub files: BTreeMap<RoomId, (u64, Vec<u8>)>,
+    pub has_failing_disk: bool,
+    /// Messages pass only between nodes on the same side.
+    pub side: usize,
+}
+
+struct TestHost<'a> {
+    local: Member,
+    world: &'a mut World,
+}
+
+impl Host for TestHost<'_> {
+    fn send_message(&mut self, peer_address: SocketAddr, message: &[u8]) {
+        assert!(message.len() <= MAX_MESSAGE_BYTES);
+        self.world.messages.push((self.local, peer_address, message.to_vec()));
+    }
+
+    fn create_room(&mut self, room_id: RoomId, members: [Member; 3], creation: &Creation) {
+        assert_eq!(members[0], self.local);
+        assert_eq!(BTreeSet::from(members.map(|member| member.id.node_id.server_id)).len(), 3);
+        let history = History::from_first_entry(&encode_entry(Entry::Created(creation.clone()))).unwrap();
+        let previous = self.world.rooms.insert(room_id, ModelRoom { members, history, is_committed: false });
+        assert!(previous.is_none(), "room {room_id} was created twice");
+        self.world.uncommitted_rooms.insert(room_id);
+    }
+
+    fn get_room(&self, room_id: RoomId) -> Option<LocalRoom<'_>> {
+        let room =
+            self.world.rooms.get(&room_id).filter(|room| room.is_committed && room.members.contains(&self.local))?;
+        Some(LocalRoom { history: &room.history, replicas: room.members.to_vec(), leader: Some(room.members[0].id) })
+    }
+
+    fn end_room(&mut self, room_id: RoomId) {
+        self.world.uncommitted_rooms.insert(room_id);
+    }
+
+    fn encode_replay(&self, room_id: RoomId) -> Option<Vec<u8>> {
+        Some(build_replay(room_id))
+    }
+
+    fn issue_token(&self, room_id: RoomId, grant: Grant, _: &RoomSettings, addresses: &[SocketAddr]) -> String {
+        format!("{room_id} {grant:?} {addresses:?}")
+    }
+
+    fn is_suspected(&self, _: MemberId) -> bool {
+        false
+    }
+
+    fn can_accept_rooms(&self) -> bool {
+        true
+    }
+}
+
+fn encode_entry(entry: Entry) -> Vec<u8> {
+    let mut payload = Vec::new();
+    entry.encode(&mut payload);
+    payload
+}
+
+pub struct Network {
+    pub now_us: u64,
+    pub nodes: Vec<TestNode>,
+    pub world: World,
+    pub config: ClusterConfig,
+    pub loss_probability: f64,
+    pub rng: StdRng,
+    pub responses: BTreeMap<u64, ApiResponse>,
+    next_request_id: u64,
+}
+
+impl Network {
+    /// Returns a network without nodes. The first three that are added are the seeds.
+    pub fn new(seed: u64) -> Self {
+        let seed_addresses = (0..3).map(|index| SocketAddr::from(([127, 0, 0, 1], FIRST_PORT + index))).collect();
+        Self {
+            now_us: 0,
+            nodes: Vec::new(),
+            world: World::default(),
+            config: ClusterConfig { seed_addresses, ..ClusterConfig::default() },
+            loss_probability: 0.0,
+            rng: StdRng::seed_from_u64(seed),
+            responses: BTreeMap::new(),
+            next_request_id: 0,
+        }
+    }
+
+    /// Adds single-thread servers in three zones, and runs until they have settled.
+    pub fn with_servers(mut self, server_count: usize) -> Self {
+        for _ in 0..server_count {
+            self.add_server(self.nodes.len() % 3, 1);
+        }
+        self.run_for_ms(5000);
+        self
+    }
+
+    pub fn add_server(&mut self, zone_index: usize, thread_count: u16) {
+        let server_id = ServerId(self.nodes.len() as u32);
+        for thread_index in 0..thread_count {
+            let port = FIRST_PORT + self.nodes.len() as u16;
+            let member = Member {
+                id: MemberId { node_id: NodeId { server_id, thread_index }, boot_id: BootId(0) },
+                zone: Zone::from(&format!("zone-{zone_index}")).unwrap(),
+                peer_address: ([127, 0, 0, 1], port).into(),
+                client_address: ([127, 0, 0, 2], port).into(),
+            };
+            self.nodes.push(TestNode {
+                member,
+                cluster: None,
+                files: BTreeMap::new(),
+                has_failing_disk: false,
+                side: 0,
+            });
+            self.start_node(self.nodes.len() - 1);
+        }
+    }
+
+    /// Starts or restarts a node. It keeps its archive files and loses its replicas.
+    pub fn start_node(&mut self, index: usize) {
+        let node = &mut self.nodes[index];
+        node.member.id.boot_id = BootId(self.rng.random());
+        let cluster =
+            node.cluster.insert(Cluster::new(self.config.clone(), node.member, self.rng.random(), self.now_us));
+        for (room_id, (written_us, _)) in &node.files {
+            cluster.restore_archived_room(self.now_us, *room_id, self.now_us - written_us);
+        }
+    }
+
+    pub fn stop_node(&mut self, index: usize) {
+        self.nodes[index].cluster = None;
+    }
+
+    pub fn call_node<T>(&mut self, index: usize, call: impl FnOnce(&mut Cluster, u64, &mut dyn Host) -> T) -> T {
+        let node = &mut self.nodes[index];
+        let host = &mut TestHost { local: node.member, world: &mut self.world };
+        call(node.cluster.as_mut().expect("the node is running"), self.now_us, host)
+    }
+
+    pub fn get_metrics(&self) -> Vec<ClusterMetrics> {
+        self.nodes.iter().filter_map(|node| Some(node.cluster.as_ref()?.get_metrics())).collect()
+    }
+
+    pub fn run_for_ms(&mut self, duration_ms: u64) {
+        (0..duration_ms).for_each(|_| self.run_step());
+    }
+
+    /// Runs until every running node lists exactly the running nodes as alive. Returns the time taken.
+    #[track_caller]
+    pub fn wait_until_converged(&mut self, timeout_ms: u64) -> u64 {
+        for elapsed_ms in (0..=timeout_ms).step_by(100) {
+            let running: Vec<_> = self.nodes.iter().filter_map(|node| Some((node, node.cluster.as_ref()?))).collect();
+            let is_current = |cluster: &Cluster| {
+                cluster.get_metrics().alive_node_count == running.len()
+                    && running.iter().all(|(node, _)| cluster.get_member(node.member.id.node_id) == Some(node.member))
+            };
+            if running.iter().all(|(_, cluster)| is_current(cluster)) {
+                return elapsed_ms;
+            }
+            self.run_for_ms(100);
+        }
+        panic!("the membership did not converge within {timeout_ms} ms");
+    }
+
+    fn run_step(&mut self) {
+        self.now_us += STEP_US;
+        self.commit_entries();
+        for (sender, destination, bytes) in std::mem::take(&mut self.world.messages) {
+            let (index, side) =
+                (usize::from(destination.port() - FIRST_PORT), self.nodes[get_node_index(&sender)].side);
+            let is_reachable = self.nodes.get(index).is_some_and(|node| node.cluster.is_some() && node.side == side);
+            if is_reachable && !self.rng.random_bool(self.loss_probability) {
+                self.call_node(index, |cluster, now_us, host| cluster.handle_message(now_us, host, &sender, &bytes));
+            }
+        }
+        for node in &mut self.nodes {
+            let Some(cluster) = &mut node.cluster else { continue };
+            cluster.advance(self.now_us, &mut TestHost { local: node.member, world: &mut self.world });
+            while let Some((request_id, response)) = cluster.poll_api_response() {
+                assert!(
+                    self.responses.insert(request_id, response).is_none(),
+                    "request {request_id} has two responses"
+                );
+            }
+            while let Some(request) = cluster.poll_archive_request() {
+                match request {
+                    ArchiveRequest::Write { room_id, bytes } => {
+                        node.files.extend((!node.has_failing_disk).then_some((room_id, (self.now_us, bytes))));
+                        cluster.handle_archive_written(room_id, !node.has_failing_disk);
+                    }
+                    ArchiveRequest::Read { read_id, room_id, offset, byte_count } => {
+                        let read = |file: &[u8]| file.iter().skip(offset as usize).take(byte_count).copied().collect();
+                        cluster.handle_archive_read(read_id, node.files.get(&room_id).map(|(_, file)| read(file)));
+                    }
+                    ArchiveRequest::Delete { room_id } => _ = node.files.remove(&room_id),
+                }
+            }
+        }
+    }
+
+    fn commit_entries(&mut self) {
+        for room_id in std::mem::take(&mut self.world.uncommitted_rooms) {
+            let room = self.world.rooms.get_mut(&room_id).unwrap();
+            let side = self.nodes[get_node_index(&room.members[0])].side;
+            let is_running = room.members.map(|member| {
+                let node = &self.nodes[get_node_index(&member)];
+                node.member == member && node.cluster.is_some() && node.side == side
+            });
+            if !(is_running[0] && (is_running[1] || is_running[2])) {
+                self.world.uncommitted_rooms.insert(room_id);
+                continue;
+            }
+            if std::mem::replace(&mut room.is_committed, true) {
+                let end = End { reason: EndReason::Requested, last_agreed_frame: None };
+                room.history.apply(&encode_entry(Entry::Ended(end))).unwrap();
+            }
+            self.mark_room_changed(room_id);
+        }
+    }
+
+    pub fn mark_room_changed(&mut self, room_id: RoomId) {
+        for member in self.world.rooms[&room_id].members {
+            self.nodes[get_node_index(&member)]
+                .cluster
+                .iter_mut()
+                .for_each(|cluster| cluster.mark_room_changed(room_id));
+        }
+    }
+
+    pub fn send_request(&mut self, index: usize, request: ApiRequest) -> u64 {
+        self.next_request_id += 1;
+        let request_id = self.next_request_id;
+        self.call_node(index, |cluster, now_us, host| cluster.handle_api_request(now_us, host, request_id, request));
+        request_id
+    }
+
+    #[track_caller]
+    pub fn wait_for_response(&mut self, request_id: u64) -> ApiResponse {
+        for _ in 0..4000 {
+            if let Some(response) = self.responses.remove(&request_id) {
+                return response;
+            }
+            self.run_step();
+        }
+        panic!("request {request_id} got no response within 4 s");
+    }
+
+    #[track_caller]
+    pub fn call_api(&mut self, index: usize, request: ApiRequest) -> ApiResponse {
+        let request_id = self.send_request(index, request);
+        self.wait_for_response(request_id)
+    }
+
+    #[track_caller]
+    pub fn create_room(&mut self, index: usize, idempotency_key: Option<&str>) -> Result<CreatedRoom, ApiError> {
+        unwrap_creation(self.call_api(index, build_create_request(idempotency_key)))
+    }
+
+    /// Requests `room_count` rooms from node `index`, `rooms_per_s` a second, and returns how many were created.
+    pub fn create_rooms(&mut self, index: usize, room_count: usize, rooms_per_s: usize) -> usize {
+        let mut request_ids = Vec::new();
+        for room_index in 0..room_count {
+            request_ids.push(self.send_request(index, build_create_request(None)));
+            self.run_for_ms(((room_index + 1) * 1000 / rooms_per_s - room_index * 1000 / rooms_per_s) as u64);
+        }
+        request_ids.into_iter().filter(|id| unwrap_creation(self.wait_for_response(*id)).is_ok()).count()
+    }
+
+    /// Returns how many live rooms each node leads.
+    pub fn count_led_rooms(&self) -> Vec<usize> {
+        let mut room_counts = vec![0; self.nodes.len()];
+        for room in self.world.rooms.values().filter(|room| room.is_committed && !room.history.has_ended()) {
+            room_counts[get_node_index(&room.members[0])] += 1;
+        }
+        room_counts
+    }
+}
+
+#[track_caller]
+pub fn unwrap_creation(response: ApiResponse) -> Result<CreatedRoom, ApiError> {
+    match response {
+        ApiResponse::Created(room) => Ok(room),
+        ApiResponse::Error(error) => Err(error),
+        other => panic!("unexpected response {other:?}"),
+    }
+}

@@ -1,0 +1,86 @@
+use std::collections::BTreeMap;
+
+use framelog_cluster::{ApiError, ApiRequest, CreatedRoom};
+use framelog_protocol::{RoomSettings, SeatSet};
+use rand::RngExt;
+
+use crate::harness::{Network, SETTINGS, build_create_request, unwrap_creation};
+
+#[test]
+fn concurrent_requests_on_all_servers_make_one_room() {
+    let mut network = Network::new(20).with_servers(12);
+    let request_ids: Vec<_> =
+        (0..12).map(|index| network.send_request(index, build_create_request(Some("key")))).collect();
+    let responses: Vec<_> = request_ids.into_iter().map(|id| unwrap_creation(network.wait_for_response(id))).collect();
+    assert!(responses.iter().all(|response| response.is_ok() && *response == responses[0]));
+    assert_eq!(network.world.rooms.len(), 1);
+    assert_ne!(network.create_room(0, Some("other key")), responses[0]);
+}
+
+#[test]
+fn a_key_with_other_settings_or_groups_conflicts() {
+    let mut network = Network::new(21).with_servers(3);
+    let room = network.create_room(0, Some("key"));
+    let mut create_room = |settings, seat_groups| {
+        let idempotency_key = Some("key".to_owned());
+        unwrap_creation(network.call_api(1, ApiRequest::CreateRoom { settings, seat_groups, idempotency_key }))
+    };
+    assert_eq!(create_room(RoomSettings { tick_hz: 30, ..SETTINGS }, vec![]), Err(ApiError::IdempotencyConflict));
+    assert_eq!(create_room(SETTINGS, vec![SeatSet(0b11)]), Err(ApiError::IdempotencyConflict));
+    assert_eq!(create_room(SETTINGS, vec![SeatSet(0b100)]), room, "a group of one seat is the default");
+}
+
+#[test]
+fn a_key_lasts_as_long_as_its_room_and_outlives_all_of_its_owners() {
+    let mut network = Network::new(22).with_servers(12);
+    let room = network.create_room(0, Some("key")).unwrap();
+    network.run_for_ms(700_000);
+    assert_eq!(network.create_room(1, Some("key")).as_ref(), Ok(&room));
+    let leader = network.world.rooms[&room.room_id].members[0];
+    let mut network = network.with_servers(24);
+    for index in 0..36 {
+        if network.nodes[index].member != leader {
+            network.start_node(index);
+        }
+    }
+    network.wait_until_converged(5000);
+    network.run_for_ms(1500);
+    assert_eq!(network.create_room(2, Some("key")), Ok(room));
+}
+
+/// One node at a time crashes, restarts or is cut off in the middle of the requests, while 10% of messages are lost.
+#[test]
+fn retries_agree_across_crashes_and_loss() {
+    for seed in 0..150 {
+        let server_count = [3, 4, 7][seed as usize % 3];
+        let mut network = Network::new(seed).with_servers(server_count);
+        network.loss_probability = 0.1;
+        let victim = network.rng.random_range(0..server_count);
+        let (fault_index, recovery_index) = (network.rng.random_range(5..30), network.rng.random_range(30..60));
+        let mut requests = Vec::new();
+        for request_index in 0..120 {
+            match (request_index == fault_index, request_index == recovery_index, seed / 3 % 2 == 0) {
+                (true, _, true) => network.stop_node(victim),
+                (_, true, true) => network.start_node(victim),
+                (true, _, false) => network.nodes[victim].side = 1,
+                (_, true, false) => network.nodes[victim].side = 0,
+                _ => {}
+            }
+            let key = format!("key {}", network.rng.random_range(0..=request_index / 4));
+            let index = (victim + network.rng.random_range(1..server_count)) % server_count;
+            requests.push((network.send_request(index, build_create_request(Some(&key))), key));
+            let delay_ms = network.rng.random_range(0..40);
+            network.run_for_ms(delay_ms);
+        }
+        let mut rooms = BTreeMap::<String, CreatedRoom>::new();
+        let mut created_count = 0;
+        for (request_id, key) in requests {
+            let Ok(room) = unwrap_creation(network.wait_for_response(request_id)) else { continue };
+            assert_eq!(*rooms.entry(key).or_insert(room.clone()), room, "seed {seed}");
+            created_count += 1;
+        }
+        assert!(created_count >= 114, "seed {seed}: {created_count} of 120 requests succeeded");
+        network.run_for_ms(1000);
+        assert!(rooms.values().all(|room| !network.world.rooms[&room.room_id].history.has_ended()), "seed {seed}");
+    }
+}

@@ -1,0 +1,102 @@
+use framelog_cluster::{ApiRequest, ApiResponse, NodeState};
+use rand::RngExt;
+
+use crate::harness::{Network, build_create_request};
+
+#[test]
+fn three_servers_create_rooms_within_half_a_second_of_starting() {
+    for seed in 0..20 {
+        let mut network = Network::new(seed);
+        (0..3).for_each(|zone_index| network.add_server(zone_index, 1));
+        network.run_for_ms(400);
+        for index in 0..3 {
+            assert!(network.call_node(index, |cluster, _, _| cluster.is_ready()));
+            network.create_room(index, None).unwrap();
+        }
+        assert!(network.now_us <= 500_000, "seed {seed}: {} us", network.now_us);
+    }
+}
+
+#[test]
+fn a_restarted_node_replaces_its_earlier_run_even_as_the_only_seed() {
+    let mut network = Network::new(1);
+    network.config.seed_addresses.truncate(1);
+    let mut network = network.with_servers(9);
+    for downtime_ms in [0, 0, 0, 1000, 1000, 10_000, 10_000] {
+        for index in [0, 4] {
+            network.stop_node(index);
+            network.run_for_ms(downtime_ms);
+            network.start_node(index);
+            network.wait_until_converged(3000);
+        }
+    }
+}
+
+#[test]
+fn a_partition_heals_although_one_side_has_no_seed() {
+    for seed in 0..3 {
+        let mut network = Network::new(seed).with_servers(30);
+        network.loss_probability = 0.02;
+        network.nodes[15..].iter_mut().for_each(|node| node.side = 1);
+        network.run_for_ms(20_000);
+        assert!(network.get_metrics().iter().all(|metrics| metrics.alive_node_count == 15));
+        network.create_room(20, None).unwrap();
+        network.nodes.iter_mut().for_each(|node| node.side = 0);
+        network.wait_until_converged(10_000);
+    }
+}
+
+#[test]
+fn loss_and_a_two_second_silence_remove_no_node() {
+    let mut network = Network::new(2).with_servers(30);
+    network.loss_probability = 0.05;
+    for second in 0..30 {
+        network.nodes[7].side = usize::from(second % 10 < 2);
+        network.run_for_ms(1000);
+        assert!(network.get_metrics().iter().all(|metrics| metrics.alive_node_count == 30), "second {second}");
+    }
+}
+
+#[test]
+fn status_reports_each_nodes_state_and_load() {
+    let mut network = Network::new(3).with_servers(60);
+    assert_eq!(network.create_rooms(0, 100, 500), 100);
+    network.stop_node(5);
+    network.call_node(6, |cluster, _, _| cluster.begin_drain());
+    network.call_node(7, |cluster, now_us, host| cluster.leave(now_us, host));
+    network.stop_node(7);
+    network.run_for_ms(8000);
+    let ApiResponse::Status(status) = network.call_api(9, ApiRequest::GetStatus) else { panic!("expected a status") };
+    assert_eq!(status.nodes.len(), 60);
+    for (index, (node, led_count)) in status.nodes.iter().zip(network.count_led_rooms()).enumerate() {
+        let expected = match index {
+            5 | 7 => (NodeState::Down, None),
+            6 => (NodeState::Draining, Some((led_count as u32, false))),
+            _ => (NodeState::Alive, Some((led_count as u32, true))),
+        };
+        assert_eq!((node.state, node.load.map(|load| (load.led_room_count, load.is_accepting_rooms))), expected);
+    }
+}
+
+#[test]
+fn corrupt_messages_cause_no_panic() {
+    let mut network = Network::new(4).with_servers(6);
+    for step in 0..3000 {
+        network.send_request(step % 6, build_create_request(None));
+        network.run_for_ms(1);
+        // The harness rejects rooms with invented members, so the copies go to a node that is replaced at once.
+        let mut isolated = Network::new(step as u64);
+        isolated.add_server(0, 1);
+        for (sender, _, bytes) in network.world.messages.iter().take(8) {
+            let mut bytes = bytes.clone();
+            let index = isolated.rng.random_range(0..bytes.len());
+            bytes[index] = isolated.rng.random();
+            isolated.call_node(0, |cluster, now_us, host| {
+                cluster.handle_message(now_us, host, sender, &bytes);
+                cluster.handle_message(now_us, host, sender, &bytes[..index]);
+                cluster.advance(now_us, host);
+            });
+        }
+        assert!(isolated.world.rooms.is_empty());
+    }
+}

@@ -1,0 +1,176 @@
+use std::collections::BTreeSet;
+
+use framelog_cluster::{ApiError, ApiRequest, UnavailableReason};
+use framelog_protocol::{Member, RoomSettings};
+
+use crate::harness::{Network, SETTINGS, get_node_index, unwrap_creation};
+
+fn count_zones(members: &[Member; 3]) -> usize {
+    BTreeSet::from(members.map(|member| member.zone)).len()
+}
+
+fn get_imbalance(room_counts: &[usize]) -> f64 {
+    (room_counts.iter().max().unwrap() * room_counts.len()) as f64 / room_counts.iter().sum::<usize>() as f64
+}
+
+fn check_cluster_of_size(server_count: usize, rooms_per_server: usize) {
+    let mut network = Network::new(5).with_servers(server_count);
+    let convergence_ms = 5000 + network.wait_until_converged(10_000);
+    network.run_for_ms(10_000);
+    let before = network.get_metrics();
+    network.run_for_ms(2000);
+    let after = network.get_metrics();
+    let peer_counts = BTreeSet::from_iter(after.iter().map(|metrics| metrics.peer_count));
+    let sent_count: u64 =
+        after.iter().zip(&before).map(|(new, old)| new.sent_message_total - old.sent_message_total).sum();
+    let idle_messages_per_s = sent_count as f64 / 2.0 / server_count as f64;
+
+    let room_count = server_count * rooms_per_server;
+    assert_eq!(network.create_rooms(4, room_count, server_count * 10), room_count);
+    assert_eq!(network.world.rooms.len(), room_count);
+    assert!(network.world.rooms.values().all(|room| count_zones(&room.members) == 3));
+    let imbalance = get_imbalance(&network.count_led_rooms());
+    println!(
+        "{server_count} servers: converged within {convergence_ms} ms, peer counts {peer_counts:?}, \
+         {idle_messages_per_s:.0} idle messages/s each, busiest leader {imbalance:.3} of the mean"
+    );
+    assert!(peer_counts.iter().all(|count| (10..=16).contains(count)), "{peer_counts:?}");
+    assert!(idle_messages_per_s < 70.0);
+    assert!(imbalance <= 1.2);
+}
+
+#[test]
+fn ninety_servers_have_few_peers_and_even_load() {
+    check_cluster_of_size(90, 100);
+}
+
+#[test]
+#[ignore = "takes minutes; it prints the figures of docs/placement.md"]
+fn large_clusters_have_few_peers_and_even_load() {
+    check_cluster_of_size(300, 100);
+    check_cluster_of_size(1000, 100);
+}
+
+#[test]
+fn new_servers_catch_up_with_the_others() {
+    let mut network = Network::new(6).with_servers(12);
+    assert_eq!(network.create_rooms(0, 1200, 200), 1200);
+    let mut network = network.with_servers(3);
+    assert_eq!(network.create_rooms(0, 600, 100), 600);
+    let room_counts = network.count_led_rooms();
+    assert!(get_imbalance(&room_counts) <= 1.2, "{room_counts:?}");
+}
+
+#[test]
+fn any_zones_and_thread_counts_carry_rooms() {
+    let shapes: [&[(usize, u16)]; 5] = [
+        &[(0, 1), (0, 1), (0, 1)],
+        &[(0, 2), (1, 2), (0, 2), (1, 2)],
+        &[(0, 1), (1, 1), (2, 16)],
+        &[(0, 4), (1, 2), (2, 8), (0, 1), (1, 4), (2, 1)],
+        &[(0, 1), (1, 1), (2, 1), (3, 1), (4, 1)],
+    ];
+    for shape in shapes {
+        let mut network = Network::new(7);
+        shape.iter().for_each(|&(zone_index, thread_count)| network.add_server(zone_index, thread_count));
+        network.run_for_ms(10_000);
+        assert!(network.get_metrics().iter().all(|metrics| metrics.copyset_count > 0), "{shape:?}");
+        assert_eq!(network.create_rooms(0, 600, 200), 600, "{shape:?}");
+        let zone_count = BTreeSet::from_iter(shape.iter().map(|server| server.0)).len().min(3);
+        assert!(network.world.rooms.values().all(|room| count_zones(&room.members) == zone_count), "{shape:?}");
+    }
+}
+
+#[test]
+fn three_servers_create_rooms_with_one_down_but_not_with_two() {
+    let mut network = Network::new(8).with_servers(3);
+    network.stop_node(2);
+    for _ in 0..40 {
+        network.create_room(0, None).unwrap();
+        network.run_for_ms(200);
+    }
+    network.start_node(1);
+    network.run_for_ms(2000);
+    network.create_room(1, None).unwrap();
+    network.stop_node(1);
+    assert!(matches!(network.create_room(0, None), Err(ApiError::Unavailable { .. })));
+    network.run_for_ms(6000);
+    assert_eq!(network.create_room(0, None), Err(UnavailableReason::TooFewServers.into()));
+}
+
+#[test]
+fn creation_continues_through_a_zone_loss_and_uses_the_zone_after_its_return() {
+    let mut network = Network::new(9).with_servers(30);
+    (2..30).step_by(3).for_each(|index| network.stop_node(index));
+    assert_eq!(network.create_rooms(0, 1000, 100), 1000);
+    (2..30).step_by(3).for_each(|index| network.start_node(index));
+    network.run_for_ms(5000);
+    for _ in 0..200 {
+        let room_id = network.create_room(0, None).unwrap().room_id;
+        assert_eq!(count_zones(&network.world.rooms[&room_id].members), 3);
+    }
+}
+
+#[test]
+fn admission_reserves_a_zone_and_refuses_quickly() {
+    let mut network = Network::new(10);
+    network.config.room_capacity = 90;
+    let mut network = network.with_servers(6);
+    network.create_room(0, Some("first")).unwrap();
+    let admitted_count = 1 + network.create_rooms(0, 500, 50);
+    assert!((340..=365).contains(&admitted_count), "{admitted_count} of 6 * 90 * 2/3 rooms");
+    let start_us = network.now_us;
+    assert_eq!(network.create_room(1, None), Err(UnavailableReason::AtCapacity.into()));
+    assert!(network.now_us - start_us <= 20_000);
+    assert!(network.create_room(1, Some("first")).is_ok(), "a retry is answered at capacity too");
+}
+
+#[test]
+fn a_large_room_costs_more_capacity() {
+    let mut network = Network::new(11);
+    network.config.room_capacity = 120;
+    let mut network = network.with_servers(3);
+    let settings = RoomSettings { seat_count: 16, tick_hz: 120, ..SETTINGS };
+    let request = ApiRequest::CreateRoom { settings, seat_groups: Vec::new(), idempotency_key: None };
+    let admitted_count = (0..60).filter(|_| unwrap_creation(network.call_api(0, request.clone())).is_ok()).count();
+    assert!((27..=31).contains(&admitted_count), "{admitted_count} of 3 * 80 / 8 rooms");
+}
+
+#[test]
+fn overloaded_and_draining_nodes_get_no_rooms() {
+    let mut network = Network::new(12).with_servers(9);
+    network.call_node(3, |cluster, _, _| cluster.set_overloaded(true));
+    network.call_node(4, |cluster, _, _| cluster.begin_drain());
+    network.run_for_ms(500);
+    assert_eq!(network.create_rooms(4, 200, 200), 200);
+    let mut members = network.world.rooms.values().flat_map(|room| room.members);
+    assert!(members.all(|member| ![3, 4].contains(&get_node_index(&member))));
+    (0..9).for_each(|index| network.call_node(index, |cluster, _, _| cluster.set_overloaded(true)));
+    assert_eq!(network.create_room(0, None), Err(UnavailableReason::AtCapacity.into()));
+}
+
+#[test]
+fn replacements_keep_three_zones_spread_out_and_prefer_a_restarted_node() {
+    let mut network = Network::new(13).with_servers(60);
+    assert_eq!(network.create_rooms(0, 6000, 1000), 6000);
+    let leaving = network.nodes[10].member;
+    let rooms = network.world.rooms.iter().filter(|(_, room)| room.members[1..].contains(&leaving));
+    let rooms: Vec<_> = rooms.map(|(room_id, room)| (*room_id, room.members)).collect();
+    let choose_replacement = |network: &mut Network, &(room_id, members): &(_, [Member; 3])| {
+        let leader_index = get_node_index(&members[0]);
+        network
+            .call_node(leader_index, |cluster, _, host| cluster.choose_replacement(host, room_id, &members, &leaving))
+    };
+    network.stop_node(10);
+    network.run_for_ms(3000);
+    let mut added_counts = [0; 60];
+    for room in &rooms {
+        let replacement = choose_replacement(&mut network, room).unwrap();
+        assert!(replacement.zone == leaving.zone && replacement != leaving);
+        added_counts[get_node_index(&replacement)] += 1;
+    }
+    assert!(added_counts.iter().all(|count| *count <= 60), "over 20% of 300 replicas: {added_counts:?}");
+    network.start_node(10);
+    network.wait_until_converged(3000);
+    assert_eq!(choose_replacement(&mut network, &rooms[0]), Some(network.nodes[10].member));
+}

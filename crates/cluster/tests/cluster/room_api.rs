@@ -1,0 +1,142 @@
+use framelog_cluster::{ApiError, ApiRequest, ApiResponse, RoomInfo, RoomState};
+use framelog_protocol::{RoomId, RoomSettings, SeatSet};
+
+use crate::harness::{Network, SETTINGS, build_replay, get_node_index, unwrap_creation};
+
+fn query_room(network: &mut Network, index: usize, request: ApiRequest) -> Result<RoomInfo, ApiError> {
+    match network.call_api(index, request) {
+        ApiResponse::Room(info) => Ok(*info),
+        ApiResponse::Error(error) => Err(error),
+        other => panic!("unexpected response {other:?}"),
+    }
+}
+
+fn download_replay(network: &mut Network, index: usize, room_id: RoomId) -> Result<Vec<u8>, ApiError> {
+    let mut replay = Vec::new();
+    loop {
+        match network.call_api(index, ApiRequest::ReadReplay { room_id, offset: replay.len() as u64 }) {
+            ApiResponse::ReplayChunk { bytes, total_bytes } if bytes.is_empty() => {
+                assert_eq!(replay.len() as u64, total_bytes);
+                return Ok(replay);
+            }
+            ApiResponse::ReplayChunk { bytes, .. } => replay.extend(bytes),
+            ApiResponse::Error(error) => return Err(error),
+            other => panic!("unexpected response {other:?}"),
+        }
+    }
+}
+
+fn create_ended_room(network: &mut Network) -> RoomInfo {
+    let room_id = network.create_room(0, None).unwrap().room_id;
+    query_room(network, 1, ApiRequest::EndRoom { room_id }).unwrap()
+}
+
+#[test]
+fn every_server_inspects_locates_and_ends_any_room() {
+    let mut network = Network::new(30).with_servers(12);
+    network.loss_probability = 0.05;
+    for index in 0..12 {
+        let room_id = network.create_room(11 - index, None).unwrap().room_id;
+        let members = network.world.rooms[&room_id].members;
+        let info = query_room(&mut network, index, ApiRequest::InspectRoom { room_id }).unwrap();
+        assert_eq!((info.state, info.leader, info.replicas), (RoomState::Waiting, Some(members[0].id), members.into()));
+        assert_eq!(download_replay(&mut network, index, room_id), Err(ApiError::RoomNotEnded));
+
+        let response = network.call_api(index, ApiRequest::CreateSpectatorToken { room_id, delay_ms: 1234 });
+        assert!(matches!(response, ApiResponse::SpectatorToken(token) if token.contains("delay_ms: 1234")));
+        network.call_node(index, |cluster, _, _| cluster.locate_room(room_id));
+        network.run_for_ms(500);
+        let (_, addresses) = network.call_node(index, |cluster, _, _| cluster.poll_room_location()).unwrap();
+        assert_eq!((addresses[0], addresses.len()), (members[0].client_address, 3));
+
+        let ended = query_room(&mut network, index, ApiRequest::EndRoom { room_id }).unwrap();
+        assert!(ended.has_ended());
+        assert_eq!(query_room(&mut network, 0, ApiRequest::EndRoom { room_id }).unwrap().state, ended.state);
+        assert_eq!(download_replay(&mut network, index, room_id), Ok(build_replay(room_id)));
+    }
+    let request = ApiRequest::InspectRoom { room_id: RoomId(7) };
+    assert_eq!(query_room(&mut network, 0, request), Err(ApiError::RoomNotFound));
+}
+
+#[test]
+fn invalid_requests_name_the_field() {
+    let mut network = Network::new(31).with_servers(3);
+    let build_request = |settings, groups: &[u16], key: &str| ApiRequest::CreateRoom {
+        settings,
+        seat_groups: groups.iter().copied().map(SeatSet).collect(),
+        idempotency_key: Some(key.to_owned()),
+    };
+    for (request, expected_field) in [
+        (build_request(RoomSettings { seat_count: 17, ..SETTINGS }, &[], "key"), "seat_count"),
+        (build_request(SETTINGS, &[0], "key"), "seat_groups"),
+        (build_request(SETTINGS, &[0b10000], "key"), "seat_groups"),
+        (build_request(SETTINGS, &[0b011, 0b110], "key"), "seat_groups"),
+        (build_request(SETTINGS, &[], ""), "idempotency_key"),
+        (build_request(SETTINGS, &[], &"k".repeat(257)), "idempotency_key"),
+        (ApiRequest::CreateSpectatorToken { room_id: RoomId(1), delay_ms: u32::MAX }, "delay_ms"),
+    ] {
+        let ApiResponse::Error(ApiError::InvalidRequest { field, message }) = network.call_api(0, request) else {
+            panic!("expected an error for {expected_field}");
+        };
+        assert!(field == expected_field && message.contains(field), "{field}: {message}");
+    }
+    let room = unwrap_creation(network.call_api(0, build_request(SETTINGS, &[0b1010], "key"))).unwrap();
+    assert_eq!(Vec::from_iter(room.tokens.iter().map(|token| token.seats.0)), [0b1, 0b1010, 0b100]);
+}
+
+#[test]
+fn results_and_replays_survive_a_restart_of_all_servers_until_the_retention_ends() {
+    let mut network = Network::new(32);
+    network.config.replay_retention_s = 100;
+    let mut network = network.with_servers(6);
+    let ended = create_ended_room(&mut network);
+    let room_id = ended.room_id;
+    network.run_for_ms(70_000);
+    (0..6).for_each(|index| network.start_node(index));
+    let restored = query_room(&mut network, 5, ApiRequest::InspectRoom { room_id });
+    assert_eq!(restored, Ok(RoomInfo { leader: None, replicas: Vec::new(), ..ended }));
+    network.run_for_ms(25_000);
+    assert_eq!(download_replay(&mut network, 4, room_id), Ok(build_replay(room_id)));
+    network.run_for_ms(6000);
+    assert_eq!(download_replay(&mut network, 4, room_id), Err(ApiError::RoomNotFound));
+    network.run_for_ms(10_000);
+    assert!(network.nodes.iter().all(|node| node.files.is_empty()));
+    assert!(network.get_metrics().iter().all(|metrics| metrics.directory_record_count == 0));
+}
+
+#[test]
+fn a_replay_is_served_from_the_one_intact_copy() {
+    for intact_index in 0..3 {
+        let mut network = Network::new(33).with_servers(3);
+        let room_id = create_ended_room(&mut network).room_id;
+        network.run_for_ms(10);
+        network.nodes[(intact_index + 1) % 3].files.get_mut(&room_id).unwrap().1[5] ^= 1;
+        network.nodes[(intact_index + 2) % 3].files.get_mut(&room_id).unwrap().1.truncate(40_000);
+        (0..3).for_each(|index| network.start_node(index));
+        for index in 0..3 {
+            assert_eq!(download_replay(&mut network, index, room_id), Ok(build_replay(room_id)));
+        }
+    }
+}
+
+#[test]
+fn a_replay_that_cannot_be_written_is_served_from_memory() {
+    let mut network = Network::new(34).with_servers(3);
+    network.nodes.iter_mut().for_each(|node| node.has_failing_disk = true);
+    let room_id = create_ended_room(&mut network).room_id;
+    assert_eq!(download_replay(&mut network, 2, room_id), Ok(build_replay(room_id)));
+    assert!(network.get_metrics().iter().all(|metrics| metrics.archive_error_total == 1));
+}
+
+#[test]
+fn a_room_whose_holders_are_down_is_unavailable_rather_than_missing() {
+    let mut network = Network::new(35).with_servers(30);
+    let room_id = network.create_room(0, None).unwrap().room_id;
+    let holder_indices = network.world.rooms[&room_id].members.map(|member| get_node_index(&member));
+    holder_indices.into_iter().for_each(|index| network.stop_node(index));
+    let index = (0..30).find(|index| !holder_indices.contains(index)).unwrap();
+    for _ in 0..4 {
+        let result = query_room(&mut network, index, ApiRequest::InspectRoom { room_id });
+        assert!(matches!(result, Err(ApiError::Unavailable { .. })), "{result:?}");
+    }
+}
