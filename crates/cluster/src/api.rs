@@ -125,7 +125,7 @@ impl RoomInfo {
             Phase::Ended(end) => RoomState::Ended(RoomResult {
                 last_frame: history.get_frame_count().checked_sub(1),
                 reason: end.reason,
-                history_hash: history.get_hash(),
+                history_hash: history.get_end_hash().unwrap_or_default(),
                 checksum_agreement: match (desync, end.last_agreed_frame) {
                     (Some(_), _) => ChecksumAgreement::Disagreed,
                     (None, Some(frame)) => ChecksumAgreement::Agreed { frame },

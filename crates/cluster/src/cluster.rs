@@ -140,7 +140,7 @@ impl Cluster {
 
     /// Tells the cluster to put no more replicas on this node.
     pub fn begin_drain(&mut self) {
-        self.state.membership.begin_drain();
+        self.state.membership.begin_drain(self.state.now_us);
     }
 
     /// Announces that this node is about to exit.
@@ -196,7 +196,7 @@ impl Cluster {
 impl State {
     fn is_ready(&self) -> bool {
         let view = self.membership.get_view();
-        !self.is_draining() && view.alive_server_count >= 2 && view.known_server_count >= 3
+        !self.is_draining() && view.alive_server_count >= 2 && view.is_settled
     }
 
     fn start_api_request(

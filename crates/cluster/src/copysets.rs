@@ -21,8 +21,10 @@ const MAX_COPYSET_COUNT: usize = 8;
 const MAX_FORCED_COPYSET_COUNT: usize = 64;
 /// After this many failed proposals in a row, a node with few copysets also tries triples that span one zone less.
 const FAILURE_COUNT_FOR_FEWER_ZONES: u32 = 10;
+const FAILURE_COUNT_FOR_LAST_SLOT: u32 = 3;
 const FAILURE_COUNT_FOR_FORCE: u32 = 16;
 const REPORT_INTERVAL_US: u64 = 250_000;
+const REPORTED_UTILIZATION_STEP: f32 = 0.004;
 const REPORT_TIMEOUT_US: u64 = 800_000;
 const COPYSET_TIMEOUT_US: u64 = 4_000_000;
 const PROPOSAL_TIMEOUT_US: u64 = 600_000;
@@ -31,9 +33,11 @@ const IDLE_PROPOSAL_INTERVAL_US: u64 = 2_000_000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum CopysetMessage {
+    /// `failure_count` is the number of the sender's proposals that have failed in a row.
     Propose {
         members: Box<[Member; 3]>,
-        is_forced: bool,
+        failure_count: u32,
+        is_isolated: bool,
     },
     Dissolve {
         copyset_id: u64,
@@ -84,6 +88,7 @@ impl Peer {
 pub(crate) struct Copysets {
     copysets: Vec<Copyset>,
     pub peers: BTreeMap<MemberId, Peer>,
+    reported_load: NodeLoad,
     next_report_us: u64,
     next_proposal_us: u64,
     /// The id of the local node's proposal that is not yet accepted or refused.
@@ -111,7 +116,15 @@ impl Copysets {
 
     pub fn handle_message(&mut self, context: &mut Context, sender: &Member, message: CopysetMessage, load: NodeLoad) {
         match message {
-            CopysetMessage::Propose { members, is_forced } => self.handle_proposal(context, &members, is_forced, load),
+            CopysetMessage::Propose { members, failure_count, is_isolated } => {
+                // The last slot is kept for nodes that have tried elsewhere, so that a new server still finds free ones.
+                let limit = match failure_count {
+                    ..FAILURE_COUNT_FOR_LAST_SLOT => MAX_COPYSET_COUNT - 1,
+                    FAILURE_COUNT_FOR_FORCE.. if is_isolated => MAX_FORCED_COPYSET_COUNT,
+                    _ => MAX_COPYSET_COUNT,
+                };
+                self.handle_proposal(context, &members, limit, load);
+            }
             CopysetMessage::Dissolve { copyset_id } => self.copysets.retain(|copyset| copyset.id != copyset_id),
             CopysetMessage::Report { load, copyset_ids } => {
                 for copyset in self.copysets.iter_mut().filter(|copyset| copyset_ids.contains(&copyset.id)) {
@@ -124,13 +137,13 @@ impl Copysets {
         }
     }
 
-    fn handle_proposal(&mut self, context: &mut Context, members: &[Member; 3], is_forced: bool, load: NodeLoad) {
+    fn handle_proposal(&mut self, context: &mut Context, members: &[Member; 3], limit: usize, load: NodeLoad) {
         let copyset_id = hash_members(members);
         if self.copysets.iter().any(|copyset| copyset.id == copyset_id) {
             return;
         }
         let others: Vec<Member> = members.iter().filter(|member| member.id != context.local.id).copied().collect();
-        let limit = if is_forced { MAX_FORCED_COPYSET_COUNT } else { MAX_COPYSET_COUNT };
+
         if self.copysets.len() >= limit {
             let zone_count = count_zones(members);
             if let Some(index) = self.copysets.iter().position(|copyset| copyset.zone_count < zone_count) {
@@ -168,6 +181,15 @@ impl Copysets {
         }
     }
 
+    /// Reports to all peers periodically, and at once after a rise in load, so that they stop choosing this node.
+    pub fn report_load(&mut self, context: &mut Context, load: NodeLoad) {
+        let has_risen = load.get_utilization() >= self.reported_load.get_utilization() + REPORTED_UTILIZATION_STEP;
+        if has_risen || context.now_us >= self.next_report_us {
+            (self.reported_load, self.next_report_us) = (load, context.now_us + REPORT_INTERVAL_US);
+            self.send_reports(context, &self.get_peer_members(), load);
+        }
+    }
+
     pub fn advance(&mut self, context: &mut Context, view: &View, rng: &mut impl Rng, load: NodeLoad) {
         let now_us = context.now_us;
         self.copysets.retain(|copyset| {
@@ -175,10 +197,7 @@ impl Copysets {
         });
         // A silent peer stays listed until gossip has had time to declare it down, so that placement avoids it.
         self.peers.retain(|_, peer| now_us < peer.reported_us + COPYSET_TIMEOUT_US);
-        if now_us >= self.next_report_us {
-            self.next_report_us = now_us + REPORT_INTERVAL_US;
-            self.send_reports(context, &self.get_peer_members(), load);
-        }
+        self.report_load(context, load);
         if std::mem::replace(&mut self.view_fingerprint, view.fingerprint) != view.fingerprint {
             self.next_proposal_us = self.next_proposal_us.min(now_us + PROPOSAL_INTERVAL_US);
         }
@@ -223,8 +242,12 @@ impl Copysets {
             };
             self.dissolve_copyset(context, index);
         }
-        let is_forced = self.copysets.is_empty() && self.failure_count >= FAILURE_COUNT_FOR_FORCE;
-        send_to_all(context, &peers, CopysetMessage::Propose { members: Box::new(members), is_forced });
+        let (failure_count, is_isolated) = (self.failure_count, self.copysets.is_empty());
+        send_to_all(
+            context,
+            &peers,
+            CopysetMessage::Propose { members: Box::new(members), failure_count, is_isolated },
+        );
         self.join_copyset(context, peers, load);
         self.open_proposal = Some(hash_members(&members));
         if self.failure_count > 2 * FAILURE_COUNT_FOR_FORCE { IDLE_PROPOSAL_INTERVAL_US } else { PROPOSAL_INTERVAL_US }

@@ -7,7 +7,7 @@ use std::num::{NonZeroU8, NonZeroUsize};
 use std::time::Duration;
 
 use foca::{AccumulatingRuntime, Foca, Identity as _, NoCustomBroadcast, PeriodicParams, PostcardCodec, State, Timer};
-use framelog_protocol::{Member, NodeId};
+use framelog_protocol::{Member, MemberId, NodeId};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
@@ -23,6 +23,12 @@ const MIN_SYNC_INTERVAL_US: u64 = 100_000;
 const MAX_SYNC_INTERVAL_US: u64 = 2_000_000;
 /// Longer than a 2 s pause, which must not change the membership.
 const SUSPICION_TIMEOUT: Duration = Duration::from_secs(3);
+const CHALLENGE_INTERVAL_US: u64 = 250_000;
+/// How long a node counts as new. Holders have published their rooms to it by then.
+const NEW_NODE_DURATION_US: u64 = 10_000_000;
+/// A starting node trusts its member list once that has not changed for this long, or after `MAX_SETTLE_US`.
+const SETTLE_US: u64 = 350_000;
+const MAX_SETTLE_US: u64 = 3_000_000;
 const DOWN_RECORD_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 
 /// A node as gossip knows it. Of two identities of one node the higher `generation` wins. A node raises its generation
@@ -76,6 +82,12 @@ pub(crate) struct Membership {
     rng: SmallRng,
     view: View,
     is_view_stale: bool,
+    /// When each new node was first seen.
+    new_members: BTreeMap<MemberId, u64>,
+    /// When the view first had three servers, and when it last changed.
+    usable_since_us: Option<u64>,
+    last_change_us: u64,
+    next_challenge_us: u64,
     last_sync_us: Option<u64>,
     sync_interval_us: u64,
     /// The latest sender of a message that `view` does not list as running.
@@ -84,7 +96,7 @@ pub(crate) struct Membership {
 }
 
 impl Membership {
-    pub fn new(local: Member, seed_addresses: Vec<SocketAddr>, random_seed: u64) -> Self {
+    pub fn new(local: Member, seed_addresses: Vec<SocketAddr>, random_seed: u64, now_us: u64) -> Self {
         let fanout = NonZeroUsize::new(3).expect("3 is not zero");
         let config = foca::Config {
             probe_period: Duration::from_millis(500),
@@ -110,12 +122,16 @@ impl Membership {
             rng: SmallRng::seed_from_u64(!random_seed),
             view: View::default(),
             is_view_stale: true,
+            new_members: BTreeMap::new(),
+            usable_since_us: None,
+            last_change_us: 0,
+            next_challenge_us: 0,
             last_sync_us: None,
             sync_interval_us: MIN_SYNC_INTERVAL_US,
             unknown_sender: None,
             has_left: false,
         };
-        membership.refresh_view();
+        membership.refresh_view(now_us);
         membership
     }
 
@@ -124,11 +140,11 @@ impl Membership {
         &self.view
     }
 
-    pub fn begin_drain(&mut self) {
+    pub fn begin_drain(&mut self, now_us: u64) {
         let local = *self.foca.identity();
         if !local.is_draining {
             self.supersede_identity(Identity { is_draining: true, ..local });
-            self.refresh_view();
+            self.refresh_view(now_us);
         }
     }
 
@@ -195,15 +211,50 @@ impl Membership {
             now_us < *deadline_us
         });
         self.flush_runtime(context);
-        self.refresh_view();
+        self.challenge_suspects(context);
+        self.refresh_view(now_us);
+        self.update_settling(now_us);
 
         let interval_us = if self.unknown_sender.is_some() { MIN_SYNC_INTERVAL_US } else { self.sync_interval_us };
         if self.last_sync_us.is_none_or(|last_sync_us| now_us >= last_sync_us + interval_us) {
             self.last_sync_us = Some(now_us);
             self.send_digests(context);
-            let max_interval_us = if self.view.alive_server_count < 3 { 250_000 } else { MAX_SYNC_INTERVAL_US };
+            let max_interval_us = match self.view.alive_server_count {
+                _ if !self.view.is_settled => MIN_SYNC_INTERVAL_US,
+                ..3 => MAX_SYNC_INTERVAL_US / 8,
+                _ => MAX_SYNC_INTERVAL_US,
+            };
             self.sync_interval_us = (self.sync_interval_us * 2).min(max_interval_us);
         }
+    }
+
+    /// Tells each node that the local one is about to declare down. SWIM only gossips a suspicion, and one that was
+    /// raised during a short isolation would never reach its subject.
+    fn challenge_suspects(&mut self, context: &mut Context) {
+        if context.now_us < self.next_challenge_us {
+            return;
+        }
+        self.next_challenge_us = context.now_us + CHALLENGE_INTERVAL_US;
+        let suspects = self.timers.values().filter_map(|timer| match timer {
+            Timer::ChangeSuspectToDown { member_id, incarnation, .. } => {
+                Some(Record::new(*member_id, *incarnation, State::Suspect))
+            }
+            _ => None,
+        });
+        let suspects = suspects.filter(|suspect| self.foca.iter_members().any(|known| known == suspect));
+        for record in suspects.chain(self.disputed_records.values().map(|(record, _)| record.clone())) {
+            send_records(context, record.id().member.peer_address, vec![record]);
+        }
+    }
+
+    fn update_settling(&mut self, now_us: u64) {
+        if self.view.known_server_count >= 3 {
+            let usable_since_us = *self.usable_since_us.get_or_insert(now_us);
+            self.view.is_settled |= now_us >= (self.last_change_us + SETTLE_US).min(usable_since_us + MAX_SETTLE_US);
+        }
+        let new_count = self.new_members.len();
+        self.new_members.retain(|_, seen_us| now_us < *seen_us + NEW_NODE_DURATION_US);
+        self.is_view_stale |= self.new_members.len() != new_count;
     }
 
     /// Pulls from one running node, and from one seed and one failed node that the view does not list as running.
@@ -230,7 +281,7 @@ impl Membership {
     fn apply_record(&mut self, context: &mut Context, sender: &Member, record: Record) {
         let (local, identity) = (*self.foca.identity(), *record.id());
         if identity.addr() == local.addr() {
-            if identity == local && !is_down(&record) {
+            if identity == local && record.state() == State::Alive {
                 return;
             }
             if !local.win_addr_conflict(&identity) {
@@ -247,8 +298,7 @@ impl Membership {
             Some(known) if *known.id() == identity => {
                 if is_down(&record) && !is_down(known) && !self.disputed_records.contains_key(&identity.addr()) {
                     let deadline_us = context.now_us + SUSPICION_TIMEOUT.as_micros() as u64;
-                    self.disputed_records.insert(identity.addr(), (record.clone(), deadline_us));
-                    send_records(context, identity.member.peer_address, vec![record]);
+                    self.disputed_records.insert(identity.addr(), (record, deadline_us));
                 }
                 return;
             }
@@ -294,10 +344,11 @@ impl Membership {
         bucket_hashes
     }
 
-    fn refresh_view(&mut self) {
+    fn refresh_view(&mut self, now_us: u64) {
         if !std::mem::take(&mut self.is_view_stale) {
             return;
         }
+        let mut new_members = std::mem::take(&mut self.new_members);
         let entries = self.iter_records().map(|record| {
             let Identity { member, is_draining, .. } = *record.id();
             let state = match (is_down(&record), is_draining) {
@@ -305,9 +356,19 @@ impl Membership {
                 (false, true) => NodeState::Draining,
                 (false, false) => NodeState::Alive,
             };
-            ViewEntry { member, state, has_failed: state == NodeState::Down && !is_draining }
+            let old_entry = self.view.get_entry(member.id.node_id);
+            if state == NodeState::Alive && old_entry.is_none_or(|old| old.member != member || old.state != state) {
+                new_members.insert(member.id, now_us);
+            }
+            let has_failed = state == NodeState::Down && !is_draining;
+            ViewEntry { member, state, has_failed, is_new: new_members.contains_key(&member.id) }
         });
-        self.view = View::new(entries.collect());
+        let mut view = View::new(entries.collect());
+        view.is_settled = self.view.is_settled;
+        if view.fingerprint != self.view.fingerprint {
+            self.last_change_us = now_us;
+        }
+        (self.view, self.new_members) = (view, new_members);
     }
 
     fn schedule_timer(&mut self, now_us: u64, delay: Duration, timer: Timer<Identity>) {

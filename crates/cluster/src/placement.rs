@@ -30,6 +30,16 @@ impl NodeLoad {
         self.get_capacity_share(self.led_cost as f32 * LEADER_WEIGHT + self.followed_cost as f32 * FOLLOWER_WEIGHT)
     }
 
+    /// Utilization alone would let a node lead far more than others as long as it follows less, and its crash would
+    /// then hit more rooms. So the load in the role counts as well.
+    fn get_leader_score(&self) -> f32 {
+        self.get_utilization() + self.get_capacity_share(self.led_cost as f32)
+    }
+
+    fn get_follower_score(&self) -> f32 {
+        self.get_utilization() + self.get_capacity_share(self.followed_cost as f32 / 2.0)
+    }
+
     fn get_capacity_share(&self, weighted_cost: f32) -> f32 {
         weighted_cost / (self.room_capacity.max(1) as f32 * STANDARD_ROOM_COST as f32)
     }
@@ -55,7 +65,7 @@ pub(crate) struct Placement {
     pub members: [Member; 3],
     /// The number of members known to be running and to have capacity.
     verified_member_count: u8,
-    /// The members' utilization in millionths, weighted by their share of the room's work.
+    /// The members' scores in millionths, weighted by their share of the room's work.
     utilization: u32,
 }
 
@@ -94,10 +104,6 @@ impl Planner<'_> {
         }
     }
 
-    fn get_utilization(&self, member: &Member) -> f32 {
-        self.get_load(member).unwrap_or(self.local_load).get_utilization()
-    }
-
     fn get_suitability(&self, member: &Member, cost: u32) -> Suitability {
         if self.view.is_departed(member.id) || self.host.is_suspected(member.id) {
             return Suitability::Unreachable;
@@ -111,8 +117,9 @@ impl Planner<'_> {
     }
 
     fn rate_placement(&self, members: [Member; 3], cost: u32) -> Placement {
-        let weights = [LEADER_WEIGHT, FOLLOWER_WEIGHT, FOLLOWER_WEIGHT];
-        let utilization: f32 = members.iter().zip(weights).map(|(m, weight)| self.get_utilization(m) * weight).sum();
+        let [leader, left, right] = members.map(|member| self.get_load(&member).unwrap_or(self.local_load));
+        let utilization = leader.get_leader_score() * LEADER_WEIGHT
+            + (left.get_follower_score() + right.get_follower_score()) * FOLLOWER_WEIGHT;
         let verified = members.iter().filter(|member| self.get_suitability(member, cost) == Suitability::Available);
         Placement { members, verified_member_count: verified.count() as u8, utilization: (utilization * 1e6) as u32 }
     }
@@ -167,15 +174,19 @@ impl Planner<'_> {
         members: &[Member],
         excluded: Option<&Member>,
         cost: u32,
-        salt: u64,
+        noise_seed: u64,
     ) -> Option<(Member, Suitability)> {
+        // Rooms of one replica set choose among the same two nodes of unknown load, so that they add few links.
+        let salt = hash_members(members) ^ (noise_seed % 2);
         let is_eligible = |candidate: &&Member| {
             is_on_other_server(candidate, members) && excluded.is_none_or(|excluded| excluded.id != candidate.id)
         };
         let rate_candidate = |candidate: &Member| {
             let suitability = self.get_suitability(candidate, cost);
-            let is_known = suitability == Suitability::Available;
-            let utilization = if is_known { (self.get_utilization(candidate) * 1e6) as u32 } else { 0 };
+            let load = self.get_load(candidate).filter(|_| suitability == Suitability::Available);
+            // Many leaders choose at once from the same reports. Noise keeps them from all taking the least loaded node.
+            let noise = 1.0 + (mix_bits(hash_member_id(candidate.id) ^ noise_seed) % 1000) as f32 / 1000.0;
+            let utilization = load.map_or(0, |load| (load.get_follower_score() * noise * 1e6) as u32);
             let tie_breaker = mix_bits(hash_member_id(candidate.id) ^ salt);
             let shares_zone = !is_in_other_zone(candidate, members);
             ((suitability.max(Suitability::Unverified), shares_zone, suitability, utilization, tie_breaker), *candidate)
@@ -200,9 +211,8 @@ impl Planner<'_> {
             return Some(entry.member);
         }
         let cost = self.host.get_room(room_id).map_or(STANDARD_ROOM_COST, |r| get_room_cost(r.history.get_settings()));
-        // Rooms of one replica set make the same choice among nodes of unknown load, so that they add few links.
-        let salt = hash_members(members) ^ (room_id.0 % 2);
-        let (replacement, suitability) = self.choose_follower(&remaining, Some(leaving), cost, salt)?;
+
+        let (replacement, suitability) = self.choose_follower(&remaining, Some(leaving), cost, room_id.0)?;
         self.add_expected_cost(&replacement, 0, cost);
         (suitability <= Suitability::Unverified).then_some(replacement)
     }

@@ -159,6 +159,8 @@ impl State {
         self.recent_creations.uncommitted_cost += cost;
         self.created_room_total += 1;
         context.host.create_room(room_id, members, &creation);
+        let load = self.get_load(context.host);
+        self.copysets.report_load(context, load);
         None
     }
 

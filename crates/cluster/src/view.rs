@@ -59,6 +59,8 @@ pub(crate) struct ViewEntry {
     pub state: NodeState,
     /// Down without having drained, so its rooms burden the others.
     pub has_failed: bool,
+    /// Started so recently that it may lack the records of its shards.
+    pub is_new: bool,
 }
 
 /// An alive node, in the compact form that rendezvous hashing scans.
@@ -67,6 +69,7 @@ struct Candidate {
     server_id: ServerId,
     zone_index: u32,
     entry_index: u32,
+    is_new: bool,
 }
 
 #[derive(Default)]
@@ -81,6 +84,9 @@ pub(crate) struct View {
     pub admission_share: f32,
     /// Changes when the set of alive members does.
     pub fingerprint: u64,
+    /// False at first, while the member list is still growing.
+    pub is_settled: bool,
+    has_new_nodes: bool,
 }
 
 impl View {
@@ -96,9 +102,11 @@ impl View {
                 server_id: node_id.server_id,
                 zone_index: *zone_indices.entry(entry.member.zone).or_insert(next_zone_index),
                 entry_index: entry_index as u32,
+                is_new: entry.is_new,
             });
             view.fingerprint = view.fingerprint.wrapping_add(hash_member_id(entry.member.id));
         }
+        view.has_new_nodes = view.candidates.iter().any(|candidate| candidate.is_new);
         view.alive_zone_count = zone_indices.len();
         view.alive_server_count = view.candidates.chunk_by(|left, right| left.server_id == right.server_id).count();
         view.known_server_count = entries.chunk_by(is_same_server).count();
@@ -129,12 +137,25 @@ impl View {
 
     /// Returns up to three alive nodes by rendezvous hash, on different servers and in as many zones as possible.
     pub fn get_owners(&self, shard: Shard) -> Owners {
+        self.choose_owners(shard, true)
+    }
+
+    /// Returns the owners of `shard`, followed by those that new nodes have displaced, which may still be the only ones
+    /// with its records.
+    pub fn get_recent_owners(&self, shard: Shard) -> Vec<Member> {
+        let owners = self.get_owners(shard);
+        let former_owners = if self.has_new_nodes { self.choose_owners(shard, false) } else { Owners::new() };
+        owners.iter().chain(former_owners.iter().filter(|former| !owners.contains(former))).copied().collect()
+    }
+
+    fn choose_owners(&self, shard: Shard, includes_new_nodes: bool) -> Owners {
         let shard_hash = mix_bits(u64::from(shard.0) | 1 << 63);
         let mut chosen = ArrayVec::<&Candidate, 3>::new();
         while !chosen.is_full() {
             let best = self
                 .candidates
                 .iter()
+                .filter(|candidate| includes_new_nodes || !candidate.is_new)
                 .filter(|candidate| chosen.iter().all(|owner| owner.server_id != candidate.server_id))
                 .max_by_key(|candidate| {
                     let is_new_zone = chosen.iter().all(|owner| owner.zone_index != candidate.zone_index);

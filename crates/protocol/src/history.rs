@@ -69,6 +69,8 @@ impl SeatState {
 pub struct History {
     length: u32,
     hash: u64,
+    /// The chain hash up to and including the `Ended` entry.
+    end_hash: Option<u64>,
     frame_count: u32,
     phase: Phase,
     /// The slot kinds of the newest frame.
@@ -91,6 +93,7 @@ impl History {
         Ok(Self {
             length: 1,
             hash: extend_chain_hash(INITIAL_CHAIN_HASH, payload),
+            end_hash: None,
             frame_count: 0,
             phase: Phase::Waiting,
             kinds: SlotKinds::default(),
@@ -118,7 +121,10 @@ impl History {
             (&Entry::Left { seats }, _) => self.set_status(seats, SeatStatus::Left)?,
             (&Entry::Expired { seats }, _) => self.set_status(seats, SeatStatus::Expired)?,
             (&Entry::Desync(desync), _) => self.desync = self.desync.or(Some(desync)),
-            (&Entry::Ended(end), _) => self.phase = Phase::Ended(end),
+            (&Entry::Ended(end), _) => {
+                self.phase = Phase::Ended(end);
+                self.end_hash = Some(extend_chain_hash(self.hash, payload));
+            }
         }
         self.length = length;
         self.hash = extend_chain_hash(self.hash, payload);
@@ -177,6 +183,12 @@ impl History {
     #[inline]
     pub fn get_hash(&self) -> u64 {
         self.hash
+    }
+
+    /// Returns the hash of an ended room's history, which is that of its replay. Unlike [`Self::get_hash`], it does not
+    /// change with the replication entries that may follow the end.
+    pub fn get_end_hash(&self) -> Option<u64> {
+        self.end_hash
     }
 
     /// Returns the number of frames applied. The newest frame is one less.

@@ -5,7 +5,7 @@
 
 use framelog_protocol::{Creation, Member};
 
-use super::{Operation, Outcome, Round, SILENCE_TIMEOUT_US, STRAGGLER_TIMEOUT_US};
+use super::{JOIN_TIMEOUT_US, Operation, Outcome, Round, SILENCE_TIMEOUT_US, STRAGGLER_TIMEOUT_US};
 use crate::UnavailableReason;
 use crate::directory::{Ballot, KeyBinding};
 use crate::message::{Context, Reply, Request};
@@ -29,10 +29,10 @@ enum Step {
 
 pub(crate) struct Coordination {
     creation: Creation,
-    deadline_us: u64,
+    started_us: u64,
     ballot: Ballot,
     step: Step,
-    /// The owners that were asked to promise `ballot`.
+    /// The nodes that were asked to promise `ballot`: up to three owners, then former ones, which can veto but not grant.
     owners: Vec<Member>,
     /// The untried suggestions, best last.
     placements: Vec<Placement>,
@@ -48,7 +48,7 @@ impl Coordination {
     pub fn new(now_us: u64, creation: Creation, coordinator_id: u64) -> Self {
         Self {
             creation,
-            deadline_us: now_us + TIMEOUT_US,
+            started_us: now_us,
             ballot: Ballot { round: 0, coordinator_id },
             step: Step::Wait { until_us: now_us },
             owners: Vec::new(),
@@ -60,8 +60,12 @@ impl Coordination {
 
     fn begin_prepare(&mut self, round: &mut Round, context: &mut Context, view: &View) -> Decision {
         let idempotency_hash = self.creation.idempotency_hash;
-        self.owners = view.get_owners(Shard::from_idempotency_hash(idempotency_hash)).to_vec();
-        if self.owners.len() < QUORUM_SIZE {
+        self.owners = view.get_recent_owners(Shard::from_idempotency_hash(idempotency_hash));
+        // With part of the member list, this coordinator could ask other owners than a retry's does.
+        if !view.is_settled && (view.known_server_count >= 3 || context.now_us < self.started_us + JOIN_TIMEOUT_US) {
+            return None;
+        }
+        if !view.is_settled || self.owners.len() < QUORUM_SIZE {
             return Some(Err(UnavailableReason::TooFewServers));
         }
         self.ballot.round = self.ballot.round.saturating_add(1);
@@ -79,16 +83,19 @@ impl Coordination {
     fn check_quorum(&mut self, round: &mut Round, context: &Context) -> bool {
         let mut preempting_round = None;
         let mut grant_count = 0;
-        for (_, reply) in round.iter_replies() {
+        for (sender, reply) in round.iter_replies() {
             match reply {
                 Reply::Preempted(ballot) => preempting_round = preempting_round.max(Some(ballot.round)),
-                Reply::Promised { .. } | Reply::Done => grant_count += 1,
+                Reply::Promised { .. } | Reply::Done if self.owners.iter().take(3).any(|owner| owner == sender) => {
+                    grant_count += 1
+                }
                 _ => {}
             }
         }
         let has_quorum = grant_count >= QUORUM_SIZE;
-        // An owner that refuses a ballot also withholds its accepted value, which may be the only remaining copy.
-        let is_preempted = preempting_round.is_some() && (!has_quorum || matches!(self.step, Step::Prepare));
+        // Owners change and lose their state in restarts, so quorums may not intersect. All that can answer are heard.
+        let needs_all_replies = matches!(self.step, Step::Prepare) || self.owners.len() > 3;
+        let is_preempted = preempting_round.is_some() && (!has_quorum || needs_all_replies);
         if is_preempted || (!has_quorum && round.is_older_than(context, PHASE_TIMEOUT_US)) {
             // A first preemption usually comes from a coordinator that has long finished.
             let random_delay_us = mix_bits(self.ballot.coordinator_id ^ context.now_us) % MAX_BACKOFF_US;
@@ -98,12 +105,11 @@ impl Coordination {
             round.restart(context.now_us);
             return false;
         }
-        has_quorum
+        has_quorum && (!needs_all_replies || round.is_settled(context, STRAGGLER_TIMEOUT_US))
     }
 
     fn poll_prepare(&mut self, round: &mut Round, context: &mut Context) -> Decision {
-        // Owners lose their state in a restart, so all that can answer are heard, not only a quorum.
-        if !self.check_quorum(round, context) || !round.is_settled(context, STRAGGLER_TIMEOUT_US) {
+        if !self.check_quorum(round, context) {
             return None;
         }
         let mut newest: Option<&(Ballot, KeyBinding)> = None;
@@ -126,10 +132,14 @@ impl Coordination {
 
     fn begin_create(&mut self, round: &mut Round, context: &mut Context) -> Decision {
         let Some(Placement { members, .. }) = self.placements.pop() else {
-            if self.refusal != UnavailableReason::Timeout {
+            let is_transient = match self.refusal {
+                UnavailableReason::TooFewServers => context.now_us < self.started_us + JOIN_TIMEOUT_US,
+                reason => reason == UnavailableReason::Timeout,
+            };
+            if !is_transient {
                 return Some(Err(self.refusal));
             }
-            self.step = Step::Wait { until_us: context.now_us };
+            self.step = Step::Wait { until_us: context.now_us + STRAGGLER_TIMEOUT_US };
             return None;
         };
         let request = Request::CreateRoom { creation: self.creation.clone(), members: Box::new(members) };
@@ -177,7 +187,7 @@ impl Coordination {
 impl Operation for Coordination {
     fn poll(&mut self, round: &mut Round, context: &mut Context, view: &View) -> Option<Outcome> {
         let mut decision = match &self.step {
-            _ if context.now_us >= self.deadline_us => Some(Err(UnavailableReason::Timeout)),
+            _ if context.now_us >= self.started_us + TIMEOUT_US => Some(Err(UnavailableReason::Timeout)),
             Step::Wait { .. } => None,
             Step::Prepare => self.poll_prepare(round, context),
             Step::Create => self.poll_create(round, context),

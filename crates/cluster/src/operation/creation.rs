@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use framelog_protocol::{Creation, Grant, RoomSettings, SeatSet};
 
-use super::{Operation, Outcome, Round, SILENCE_TIMEOUT_US};
+use super::{JOIN_TIMEOUT_US, Operation, Outcome, Round, SILENCE_TIMEOUT_US};
 use crate::directory::KeyBinding;
 use crate::message::{Context, Reply, Request};
 use crate::view::{Shard, View};
@@ -78,7 +78,8 @@ impl CreationRequest {
         if round.is_settled(context, SILENCE_TIMEOUT_US) {
             let owners = view.get_owners(Shard::from_idempotency_hash(self.creation.idempotency_hash));
             if owners.len() < 2 {
-                return Err(UnavailableReason::TooFewServers);
+                let may_join = !view.is_settled && !round.is_older_than(context, JOIN_TIMEOUT_US);
+                return if may_join { Ok(()) } else { Err(UnavailableReason::TooFewServers) };
             }
             let untried = owners.iter().filter(|owner| round.calls.iter().all(|call| call.target.id != owner.id));
             if let Some(owner) = untried.min_by_key(|owner| context.host.is_suspected(owner.id)) {

@@ -27,6 +27,9 @@ const STRAGGLER_TIMEOUT_US: u64 = 60_000;
 /// How long a node may be silent, despite retransmissions, before an operation turns to another.
 const SILENCE_TIMEOUT_US: u64 = 150_000;
 
+/// How long a creation waits for a node that has just started to learn of the others.
+const JOIN_TIMEOUT_US: u64 = 1_000_000;
+
 pub(crate) enum Outcome {
     Response { request_id: u64, response: ApiResponse },
     Coordinated { idempotency_hash: u128, result: Result<KeyBinding, UnavailableReason> },

@@ -185,7 +185,7 @@ impl Operation for RoomQuery {
             _ if context.now_us >= self.started_us + TIMEOUT_US => self.respond(Err(UnavailableReason::Timeout.into())),
             Step::Wait { until_us } => {
                 if context.now_us >= until_us {
-                    let owners = view.get_owners(Shard::from_room_id(self.room_id));
+                    let owners = view.get_recent_owners(Shard::from_room_id(self.room_id));
                     round.broadcast_request(context, &owners, Request::FindHolders(self.room_id));
                     self.step = Step::FindHolders;
                 }

@@ -48,6 +48,31 @@ fn a_key_lasts_as_long_as_its_room_and_outlives_all_of_its_owners() {
     assert_eq!(network.create_room(2, Some("key")), Ok(room));
 }
 
+#[test]
+fn retries_agree_while_a_cluster_starts_and_while_it_triples() {
+    for seed in 0..30 {
+        let mut network = Network::new(seed);
+        let mut requests = Vec::new();
+        for (server_count, duration_ms) in [(7, 12_000), (14, 0)] {
+            (0..server_count).for_each(|index| network.add_server(index % 3, 1));
+            for request_index in 0..400 {
+                let key = format!("key {server_count} {}", request_index / 4);
+                let index = network.rng.random_range(0..network.nodes.len());
+                requests.push((network.send_request(index, build_create_request(Some(&key))), key));
+                network.run_for_ms(2);
+            }
+            network.run_for_ms(duration_ms);
+        }
+        let mut rooms = BTreeMap::<String, CreatedRoom>::new();
+        for (request_id, key) in requests {
+            if let Ok(room) = unwrap_creation(network.wait_for_response(request_id)) {
+                assert_eq!(*rooms.entry(key).or_insert(room.clone()), room, "seed {seed}");
+            }
+        }
+        assert!(rooms.len() >= 170, "seed {seed}: {} of 200 keys have a room", rooms.len());
+    }
+}
+
 /// One node at a time crashes, restarts or is cut off in the middle of the requests, while 10% of messages are lost.
 #[test]
 fn retries_agree_across_crashes_and_loss() {
@@ -73,13 +98,14 @@ fn retries_agree_across_crashes_and_loss() {
             network.run_for_ms(delay_ms);
         }
         let mut rooms = BTreeMap::<String, CreatedRoom>::new();
-        let mut created_count = 0;
+        let mut errors = Vec::new();
         for (request_id, key) in requests {
-            let Ok(room) = unwrap_creation(network.wait_for_response(request_id)) else { continue };
-            assert_eq!(*rooms.entry(key).or_insert(room.clone()), room, "seed {seed}");
-            created_count += 1;
+            match unwrap_creation(network.wait_for_response(request_id)) {
+                Ok(room) => assert_eq!(*rooms.entry(key).or_insert(room.clone()), room, "seed {seed}"),
+                Err(error) => errors.push(error),
+            }
         }
-        assert!(created_count >= 114, "seed {seed}: {created_count} of 120 requests succeeded");
+        assert!(errors.len() <= 6, "seed {seed}: {errors:?}");
         network.run_for_ms(1000);
         assert!(rooms.values().all(|room| !network.world.rooms[&room.room_id].history.has_ended()), "seed {seed}");
     }

@@ -32,6 +32,7 @@ impl History {
             entry.encode(&mut payload);
             writer.write_prefixed(&payload);
         }
+        self.end_hash.inspect(|end_hash| writer.write_u64(*end_hash));
     }
 
     pub fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
@@ -53,6 +54,7 @@ impl History {
             seats: Default::default(),
             superseded_sessions: Vec::new(),
             desync: None,
+            end_hash: None,
         };
         for seat in 0..settings.seat_count {
             let [kind, status, claim_count] = reader.read_array()?;
@@ -75,6 +77,9 @@ impl History {
                 Entry::Desync(desync) => history.desync = Some(desync),
                 _ => return Err(invalid),
             }
+        }
+        if history.has_ended() {
+            history.end_hash = Some(reader.read_u64()?);
         }
         Ok(history)
     }
