@@ -5,4 +5,5 @@
 mod cleanup;
 mod commands;
 mod faults;
+mod hostile_input;
 mod support;
