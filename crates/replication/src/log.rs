@@ -3,8 +3,8 @@
 //! The index has two levels. A ring covers the last 32 entries, which is where live traffic reads. A checkpoint every
 //! 16 entries covers the rest, at 0.75 bytes an entry and a scan of at most 15 entries a lookup.
 
-use std::borrow::Cow;
 use std::hash::{Hash, Hasher};
+use std::sync::Arc;
 
 use framelog_protocol::{INITIAL_CHAIN_HASH, Reader, Writer, extend_chain_hash};
 
@@ -53,7 +53,7 @@ pub struct Log {
     /// The boundary at each multiple of `CHECKPOINT_INTERVAL`.
     checkpoints: Vec<Boundary>,
     /// The control entries and their indices, in order.
-    controls: Vec<(u32, Control)>,
+    controls: Vec<(u32, Arc<Control>)>,
     /// The boundary at each recent length, indexed by that length modulo `RECENT_COUNT`.
     recent: [Boundary; RECENT_COUNT as usize],
 }
@@ -138,6 +138,11 @@ impl Log {
         if self.length - length < RECENT_COUNT {
             return self.recent[(length % RECENT_COUNT) as usize].offset as usize;
         }
+        self.compute_offset(length)
+    }
+
+    #[inline(never)]
+    fn compute_offset(&self, length: u32) -> usize {
         let checkpoint = self.checkpoints[(length / CHECKPOINT_INTERVAL) as usize];
         let mut reader = Reader::new(&self.bytes[checkpoint.offset as usize..]);
         for _ in 0..length % CHECKPOINT_INTERVAL {
@@ -181,7 +186,7 @@ impl Log {
     /// Iterates over the control entries among the first `length` entries, newest first, each with its position.
     pub(crate) fn get_controls(&self, length: u32) -> impl Iterator<Item = (Position, &Control)> {
         let controls = self.controls.iter().rev().filter(move |(index, _)| *index < length);
-        controls.map(|(index, control)| (Position { ballot: control.ballot, length: index + 1 }, control))
+        controls.map(|(index, control)| (Position { ballot: control.ballot, length: index + 1 }, &**control))
     }
 
     /// Iterates over the configurations among the first `length` entries, newest first.
@@ -206,17 +211,25 @@ impl Log {
     }
 
     /// Returns the entries from `start` that fit one message or record.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn get_segment(&self, start: u32, commit_length: u32) -> Segment<'_> {
-        let (mut control, mut end, mut max_bytes) = (None, self.length, MAX_SEGMENT_BYTES);
-        if start <= self.last_control_index {
-            let mut controls = self.controls.iter().skip_while(|(index, _)| *index < start).peekable();
-            if let Some((_, first)) = controls.next_if(|(index, _)| *index == start) {
-                control = Some(Cow::Borrowed(first));
-                max_bytes = MAX_CONTROL_SEGMENT_BYTES.max(self.get_offset(start + 1) - self.get_offset(start));
-            }
-            end = controls.next().map_or(end, |(index, _)| *index);
+        let bytes = &self.bytes[self.get_offset(start)..];
+        if start > self.last_control_index && bytes.len() <= MAX_SEGMENT_BYTES {
+            let end = self.length;
+            return Segment { start, end, commit_length: commit_length.min(end), control: None, bytes };
         }
+        self.find_segment(start, commit_length)
+    }
+
+    #[cold]
+    fn find_segment(&self, start: u32, commit_length: u32) -> Segment<'_> {
+        let (mut control, mut max_bytes) = (None, MAX_SEGMENT_BYTES);
+        let mut controls = self.controls.iter().skip_while(|(index, _)| *index < start).peekable();
+        if let Some((_, first)) = controls.next_if(|(index, _)| *index == start) {
+            control = Some(Arc::clone(first));
+            max_bytes = MAX_CONTROL_SEGMENT_BYTES.max(self.get_offset(start + 1) - self.get_offset(start));
+        }
+        let end = controls.next().map_or(self.length, |(index, _)| *index);
         let (end, bytes) = self.get_span(start, end, max_bytes);
         Segment { start, end, commit_length: commit_length.min(end), control, bytes }
     }
@@ -242,7 +255,7 @@ impl Log {
         }
     }
 
-    pub(crate) fn push_control(&mut self, control: Control, payload: &[u8]) {
+    pub(crate) fn push_control(&mut self, control: Arc<Control>, payload: &[u8]) {
         (self.last_control_index, self.last_ballot) = (self.length, control.ballot);
         self.controls.push((self.length, control));
         self.push(payload);
@@ -287,7 +300,7 @@ impl Log {
             self.truncate(first_new_index);
         }
         let mut payloads = iterate_payloads(segment.bytes).skip((first_new_index - segment.start) as usize);
-        if let Some(control) = segment.control.as_deref().filter(|_| first_new_index == segment.start) {
+        if let Some(control) = segment.control.as_ref().filter(|_| first_new_index == segment.start) {
             self.push_control(control.clone(), payloads.next().unwrap_or_default());
         }
         payloads.for_each(|payload| self.push(payload));

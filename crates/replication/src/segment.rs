@@ -1,6 +1,5 @@
 //! A run of entries with one ballot: the body of an append message and of a WAL record.
 
-use std::borrow::Cow;
 use std::sync::Arc;
 
 use framelog_protocol::{DecodeError, INTERNAL_ENTRY_TAG, Reader, Writer};
@@ -14,7 +13,7 @@ use crate::{Ballot, MAX_FIRST_PAYLOAD_BYTES, MAX_PAYLOAD_BYTES, RecoveryRule};
 pub(crate) struct Control {
     /// The ballot of this entry and of those that follow it, up to the next control entry.
     pub ballot: Ballot,
-    pub configuration: Option<Arc<Configuration>>,
+    pub configuration: Option<Box<Configuration>>,
     /// Set on the entry that starts an epoch.
     pub recovery_rule: Option<RecoveryRule>,
 }
@@ -39,7 +38,7 @@ impl Control {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         let ballot = Ballot::decode(reader)?;
         let recovery_rule = RecoveryRule::decode_optional(reader)?;
-        let configuration = if reader.read_bool()? { Some(Arc::new(Configuration::decode(reader)?)) } else { None };
+        let configuration = if reader.read_bool()? { Some(Box::new(Configuration::decode(reader)?)) } else { None };
         Ok(Self { ballot, configuration, recovery_rule })
     }
 }
@@ -51,13 +50,13 @@ pub(crate) struct Segment<'a> {
     pub end: u32,
     /// The writer's commit length, at most `end`.
     pub commit_length: u32,
-    pub control: Option<Cow<'a, Control>>,
+    pub control: Option<Arc<Control>>,
     /// The length-prefixed payloads.
     pub bytes: &'a [u8],
 }
 
 impl<'a> Segment<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn encode(&self, writer: &mut impl Writer) {
         writer.write_varint(self.start);
         writer.write_varint(u64::from(self.end - self.commit_length) << 1 | u64::from(self.control.is_some()));
@@ -68,11 +67,11 @@ impl<'a> Segment<'a> {
     }
 
     /// Reads the rest of `reader` and validates every entry.
-    #[inline]
+    #[inline(always)]
     pub fn decode(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
         let start: u32 = reader.read_varint()?;
         let header: u64 = reader.read_varint()?;
-        let control = if header & 1 == 1 { Some(Cow::<Control>::Owned(Control::decode(reader)?)) } else { None };
+        let control = if header & 1 == 1 { Some(Arc::new(Control::decode(reader)?)) } else { None };
         let bytes = reader.get_remaining();
         let mut end = u64::from(start);
         if let Some(control) = &control {

@@ -5,8 +5,6 @@
 //! in the next term. In a recovery it asks for durable promises of a new epoch, and its first entry gives every node
 //! that promised its current boot id. A node with a newer configuration has a better log, so it always takes precedence.
 
-use std::sync::Arc;
-
 use arrayvec::ArrayVec;
 use framelog_protocol::{Member, NodeId};
 
@@ -290,7 +288,7 @@ impl Replica {
             let voters: Vec<&Member> = voters.chain([host.get_local()]).collect();
             let find_member =
                 |node_id: NodeId| voters.iter().find(|voter| voter.id.node_id == node_id).map(|voter| **voter);
-            control.configuration = self.log.get_configuration().map(|old| Arc::new(old.with_identities(find_member)));
+            control.configuration = self.log.get_configuration().map(|old| Box::new(old.with_identities(find_member)));
             control.recovery_rule = Some(rule);
         } else if rule != RecoveryRule::Majority {
             return;

@@ -17,6 +17,7 @@ const IDLE_CHECK_INTERVAL_US: u64 = 1_000_000;
 const SUSPECTED_LEADER_TIMEOUT_US: u64 = 10_000;
 
 #[derive(Clone, Debug, Hash)]
+#[repr(C)] // Keeps the fields of the hot path together.
 pub(super) struct Follower {
     /// The length of the prefix known to equal this leader's log.
     matched_length: u32,

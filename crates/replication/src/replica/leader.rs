@@ -113,7 +113,7 @@ impl Replica {
         host: &mut impl Host,
     ) {
         let (local, start) = (*host.get_local(), self.log.get_length());
-        self.log.push_control(control, payload);
+        self.log.push_control(control.into(), payload);
         self.write_new_entries(start, host);
         let create_progress = |member: &Member| {
             let answer = answers.iter().find(|answer| answer.member.id == member.id);

@@ -4,8 +4,6 @@
 //! receives it, the final configuration commits, and the old member is told. A new leader finishes a change that
 //! reached the log and forgets one that did not.
 
-use std::sync::Arc;
-
 use framelog_protocol::{Member, MemberId};
 
 use super::progress::Progress;
@@ -266,10 +264,10 @@ impl Replica {
     }
 
     fn append_configuration(&mut self, now_us: u64, configuration: Configuration, host: &mut impl Host) {
-        let configuration = Some(Arc::new(configuration));
+        let configuration = Some(Box::new(configuration));
         let control = Control { ballot: self.state.ballot, configuration, recovery_rule: None };
         let payload = control.get_payload();
-        self.log.push_control(control, &payload);
+        self.log.push_control(control.into(), &payload);
         self.write_new_entries(self.log.get_length() - 1, host);
         self.apply_configuration(now_us, host);
     }

@@ -9,8 +9,6 @@ mod progress;
 mod recovery;
 mod storage;
 
-use std::sync::Arc;
-
 use framelog_protocol::{Member, MemberId};
 
 use self::election::Election;
@@ -54,6 +52,7 @@ pub enum ProposeError {
 }
 
 #[derive(Clone, Debug, Hash)]
+#[repr(u8)] // An explicit tag is cheaper to read than a niche.
 enum RoleState {
     Leader(Leader),
     Follower(Follower),
@@ -98,7 +97,7 @@ impl Replica {
         let state = PersistentState { ballot: Ballot::FIRST, ..PersistentState::default() };
         let mut replica = Self::start(now_us, state, host);
         let control =
-            Control { ballot: Ballot::FIRST, configuration: Some(Arc::new(configuration)), recovery_rule: None };
+            Control { ballot: Ballot::FIRST, configuration: Some(Box::new(configuration)), recovery_rule: None };
         replica.become_leader(now_us, control, first_payload, &[], host);
         Ok(replica)
     }
