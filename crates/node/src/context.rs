@@ -1,6 +1,6 @@
 //! The services that all rooms of a node share, and their presentation to one room.
 
-use framelog_protocol::{DatagramQueue, KeyRing, Member, MemberId, RoomId};
+use framelog_protocol::{BootId, DatagramQueue, KeyRing, Member, MemberId, RoomId};
 use framelog_room::{RoomCounters, TICK_PHASE_COUNT, TrafficClass};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -88,6 +88,10 @@ impl framelog_replication::Host for RoomHost<'_> {
     #[inline]
     fn get_synced_sequence(&self) -> u64 {
         self.context.wal.get_synced_sequence()
+    }
+
+    fn get_disk_boots(&self) -> &[BootId] {
+        &self.context.wal.boot_ids
     }
 
     fn is_suspected(&self, member_id: MemberId) -> bool {

@@ -75,7 +75,7 @@ impl Node {
     #[inline]
     fn begin_call(&mut self, now_us: u64) {
         self.context.now_us = now_us;
-        if !self.restorers.is_empty() {
+        if !self.context.wal.has_started() {
             self.finish_restore();
         }
     }
@@ -83,6 +83,7 @@ impl Node {
     #[cold]
     fn finish_restore(&mut self) {
         let Self { context, rooms, .. } = self;
+        context.wal.start(context.get_local().id.boot_id);
         for (room_id, (base_sequence, restorer)) in std::mem::take(&mut self.restorers) {
             match restorer.finish(context.now_us) {
                 Some(Restored::Replica(replica)) => rooms.insert_room(context, room_id, *replica, base_sequence),

@@ -5,9 +5,12 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use framelog_protocol::{DecodeError, Reader, RoomId, Writer};
+use framelog_protocol::{BootId, DecodeError, Reader, RoomId, Writer};
+use framelog_replication::MAX_DISK_BOOT_COUNT;
 
 const BATCH_VERSION: u8 = 1;
+/// The record under this id lists the boots that have used the WAL.
+const BOOT_LIST_ID: RoomId = RoomId(u64::MAX);
 /// A disk that falls this far behind has failed.
 const MAX_BATCH_BYTES: usize = 48 << 20;
 /// The WAL may hold this many times the rooms' state. Rewriting then at most doubles the bytes written.
@@ -29,6 +32,10 @@ pub(crate) struct WalBatches {
     /// A batch, and the release sequence that holds once it is durable.
     pending_release: Option<(u64, u64)>,
     release_sequence: u64,
+    /// The newest boots that have used this WAL, oldest first.
+    pub boot_ids: Vec<BootId>,
+    /// The batch with the newest copy of `boot_ids`, once that includes the current boot.
+    boot_list_sequence: Option<u64>,
 }
 
 impl WalBatches {
@@ -42,6 +49,8 @@ impl WalBatches {
             bases: BTreeSet::new(),
             pending_release: None,
             release_sequence: 0,
+            boot_ids: Vec::new(),
+            boot_list_sequence: None,
         }
     }
 
@@ -58,9 +67,32 @@ impl WalBatches {
         let mut reader = Reader::new(bytes);
         reader.read_version("WAL batch", BATCH_VERSION)?;
         while !reader.is_empty() {
-            restore_record(RoomId(reader.read_u64()?), reader.read_prefixed()?)?;
+            match (RoomId(reader.read_u64()?), reader.read_prefixed()?) {
+                (BOOT_LIST_ID, record) => {
+                    self.boot_ids =
+                        record.as_chunks().0.iter().map(|bytes| BootId(u64::from_le_bytes(*bytes))).collect()
+                }
+                (room_id, record) => restore_record(room_id, record)?,
+            }
         }
         Ok(())
+    }
+
+    #[inline]
+    pub fn has_started(&self) -> bool {
+        self.boot_list_sequence.is_some()
+    }
+
+    /// Records that `boot_id` continues from the restored batches.
+    pub fn start(&mut self, boot_id: BootId) {
+        self.boot_ids.push(boot_id);
+        self.boot_ids.drain(..self.boot_ids.len().saturating_sub(MAX_DISK_BOOT_COUNT));
+        self.write_boot_list();
+    }
+
+    fn write_boot_list(&mut self) {
+        let record: Vec<u8> = self.boot_ids.iter().flat_map(|boot_id| boot_id.0.to_le_bytes()).collect();
+        self.boot_list_sequence = Some(self.write_record(BOOT_LIST_ID, &record));
     }
 
     /// Adds a record to the open batch, and returns that batch's sequence.
@@ -138,7 +170,10 @@ impl WalBatches {
         }
         let newest_sequence = self.open_sequence - u64::from(self.open_batch.is_empty());
         let oldest_base = self.bases.first().map_or(newest_sequence, |(sequence, _)| newest_sequence.min(*sequence));
-        self.pending_release.get_or_insert((newest_sequence, oldest_base));
+        if self.boot_list_sequence.is_some_and(|sequence| sequence < oldest_base) {
+            self.write_boot_list();
+        }
+        self.pending_release.get_or_insert((newest_sequence.max(self.boot_list_sequence.unwrap_or(0)), oldest_base));
     }
 
     pub fn get_release_sequence(&self) -> u64 {

@@ -45,6 +45,10 @@ impl Host for MemoryHost {
         self.synced_sequence
     }
 
+    fn get_disk_boots(&self) -> &[BootId] {
+        &[]
+    }
+
     fn is_suspected(&self, _: MemberId) -> bool {
         false
     }

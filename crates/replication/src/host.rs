@@ -1,6 +1,6 @@
 //! What a replica needs from the node that runs it.
 
-use framelog_protocol::{Member, MemberId};
+use framelog_protocol::{BootId, Member, MemberId};
 
 /// The network, WAL and failure detector of a node, scoped to one room.
 pub trait Host {
@@ -16,6 +16,10 @@ pub trait Host {
 
     /// Returns the sequence up to which all batches are durable.
     fn get_synced_sequence(&self) -> u64;
+
+    /// Returns the newest boots, at most [`MAX_DISK_BOOT_COUNT`](crate::MAX_DISK_BOOT_COUNT), that have used this WAL.
+    /// They tell a node that never received a room from one that lost it with its disk.
+    fn get_disk_boots(&self) -> &[BootId];
 
     /// Returns whether `member_id` is silent or its node has restarted. A wrong answer costs only time.
     fn is_suspected(&self, member_id: MemberId) -> bool;

@@ -40,5 +40,8 @@ pub const MAX_PAYLOAD_BYTES: usize = 1060;
 /// The size limit of entry 0's payload, which shares a message with the first configuration.
 pub const MAX_FIRST_PAYLOAD_BYTES: usize = 700;
 
+/// How many boots [`Host::get_disk_boots`] lists at most.
+pub const MAX_DISK_BOOT_COUNT: usize = 16;
+
 /// The size limit of a log, including the length prefixes.
 pub const MAX_LOG_BYTES: usize = 1 << 31;

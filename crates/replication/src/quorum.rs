@@ -41,26 +41,33 @@ pub(crate) struct Answer {
 pub(crate) fn find_rule(
     configuration: &Configuration,
     candidate_id: MemberId,
+    has_client_contact: bool,
     supporters: &[&Answer],
 ) -> Option<RecoveryRule> {
-    let is_candidate_voter = configuration.contains(candidate_id);
+    // A node with nothing either never received the room or has dropped its tombstone. A candidate restored from a
+    // disk can be arbitrarily old, so it assumes the latter unless a client or another member still knows the room.
+    let knows_room = |answer: &&Answer| {
+        answer.member.id != candidate_id
+            && answer.status.position.length > 0
+            && configuration.contains_node(answer.member.id.node_id)
+    };
+    let is_recent = configuration.contains(candidate_id) || has_client_contact || supporters.iter().any(knows_room);
     configuration.get_halves().iter().try_fold(RecoveryRule::Majority, |weakest, voters| {
-        Some(weakest.max(find_rule_for_half(voters, is_candidate_voter, supporters)?))
+        Some(weakest.max(find_rule_for_half(voters, is_recent, supporters)?))
     })
 }
 
-fn find_rule_for_half(voters: &Voters, is_candidate_voter: bool, supporters: &[&Answer]) -> Option<RecoveryRule> {
+fn find_rule_for_half(voters: &Voters, is_recent: bool, supporters: &[&Answer]) -> Option<RecoveryRule> {
     let (mut node_count, mut log_count, mut voter_count) = (0, 0, 0);
     for voter in voters {
         let Some(answer) = supporters.iter().find(|answer| answer.member.id.node_id == voter.id.node_id) else {
             continue;
         };
-        let has_entries = answer.status.position.length > 0;
         node_count += 1;
-        log_count += u32::from(has_entries && answer.status.provenance.covers(voter.id));
-        // A running voter with nothing either missed the creation or has dropped its tombstone. A candidate restored
-        // from a disk can be arbitrarily old, so it must assume the latter.
-        voter_count += u32::from(answer.member.id == voter.id && (has_entries || is_candidate_voter));
+        if is_recent || answer.status.position.length > 0 {
+            log_count += u32::from(answer.status.covers(voter.id));
+            voter_count += u32::from(answer.member.id == voter.id);
+        }
     }
     match (voter_count, node_count, log_count) {
         (2.., _, _) => Some(RecoveryRule::Majority),

@@ -1,11 +1,11 @@
 //! A node's description of its own state for a room: the content of polls, of their answers and of votes.
 
-use framelog_protocol::{DecodeError, Reader, Writer};
+use framelog_protocol::{BootId, DecodeError, MemberId, Reader, Writer};
 
-use crate::Ballot;
 use crate::ballot::Position;
 use crate::configuration::CommittedNodes;
-use crate::persistent_state::{PersistentState, Provenance};
+use crate::persistent_state::PersistentState;
+use crate::{Ballot, Host, MAX_DISK_BOOT_COUNT};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Activity {
@@ -35,7 +35,9 @@ pub(crate) struct Status {
     pub ballot: Ballot,
     /// The end of the log, or the floor if that is greater.
     pub position: Position,
-    pub provenance: Provenance,
+    pub has_joined: bool,
+    /// The boots that have used the sender's disk, unless it has joined.
+    pub disk_boots: Vec<BootId>,
     pub activity: Activity,
     pub vote: Vote,
     pub committed_nodes: Option<CommittedNodes>,
@@ -43,15 +45,22 @@ pub(crate) struct Status {
 
 impl Status {
     /// Returns the status of a node that has `state` and no log.
-    pub fn from_state(state: &PersistentState, activity: Activity) -> Self {
+    pub fn from_state(state: &PersistentState, activity: Activity, host: &impl Host) -> Self {
         Self {
             ballot: state.ballot,
             position: state.floor,
-            provenance: state.provenance.clone(),
+            has_joined: state.has_joined,
+            disk_boots: if state.has_joined { Vec::new() } else { host.get_disk_boots().to_vec() },
             activity,
             vote: Vote::None,
             committed_nodes: state.removal.clone(),
         }
+    }
+
+    /// Returns whether the sender's disk received everything that `voter`, a boot of its node, has acknowledged. A node
+    /// that lost its disk and has copied only part of the log again did not.
+    pub fn covers(&self, voter: MemberId) -> bool {
+        self.has_joined || self.disk_boots.contains(&voter.boot_id)
     }
 
     /// Returns whether the sender has a leader that a candidate whose log ends at `position` must leave alone.
@@ -62,7 +71,9 @@ impl Status {
     pub fn encode(&self, writer: &mut impl Writer) {
         self.ballot.encode(writer);
         self.position.encode(writer);
-        self.provenance.encode(writer);
+        writer.write_bool(self.has_joined);
+        writer.write_u8(self.disk_boots.len() as u8);
+        self.disk_boots.iter().for_each(|boot_id| writer.write_u64(boot_id.0));
         writer.write_u8(self.activity as u8);
         writer.write_u8(self.vote as u8);
         CommittedNodes::encode_optional(self.committed_nodes.as_ref(), writer);
@@ -73,11 +84,19 @@ impl Status {
         Ok(Self {
             ballot: Ballot::decode(reader)?,
             position: Position::decode(reader)?,
-            provenance: Provenance::decode(reader)?,
+            has_joined: reader.read_bool()?,
+            disk_boots: read_disk_boots(reader)?,
             activity: read_variant(reader, &[Leading, Following, Electable, Waiting, Empty, Ended], "activity")?,
             vote: read_variant(reader, &[Vote::None, Vote::Pending, Vote::Granted], "vote")?,
             committed_nodes: CommittedNodes::decode_optional(reader)?,
         })
+    }
+}
+
+fn read_disk_boots(reader: &mut Reader) -> Result<Vec<BootId>, DecodeError> {
+    match usize::from(reader.read_u8()?) {
+        boot_count @ ..=MAX_DISK_BOOT_COUNT => (0..boot_count).map(|_| reader.read_u64().map(BootId)).collect(),
+        _ => Err(DecodeError::Invalid("boot count")),
     }
 }
 

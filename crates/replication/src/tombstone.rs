@@ -35,7 +35,7 @@ impl Tombstone {
             _ => return None,
         };
         if self.is_ended || !needs_replica {
-            Message::Status(self.get_status()).send(envelope.sender, host);
+            Message::Status(self.get_status(host)).send(envelope.sender, host);
             return None;
         }
         let mut replica = Replica::start(now_us, (*self.state).clone(), host);
@@ -48,7 +48,7 @@ impl Tombstone {
         write_state(if self.is_ended { RecordType::EndedTombstone } else { RecordType::Tombstone }, &self.state, host)
     }
 
-    pub(crate) fn get_status(&self) -> Status {
-        Status::from_state(&self.state, if self.is_ended { Activity::Ended } else { Activity::Empty })
+    pub(crate) fn get_status(&self, host: &impl Host) -> Status {
+        Status::from_state(&self.state, if self.is_ended { Activity::Ended } else { Activity::Empty }, host)
     }
 }

@@ -216,7 +216,7 @@ impl Replica {
         let own_answer = Answer { member: *local, status: self.get_status(local.id, host) };
         let supporters: ArrayVec<&Answer, { MAX_ANSWER_COUNT + 1 }> =
             self.get_answers().iter().filter(|answer| predicate(answer)).chain([&own_answer]).collect();
-        find_rule(self.get_candidate_configuration()?, local.id, &supporters)
+        find_rule(self.get_candidate_configuration()?, local.id, self.has_client_contact, &supporters)
     }
 
     /// Returns whether some node has a leader or a better log, either of which rules out a recovery by this replica.

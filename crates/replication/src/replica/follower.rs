@@ -76,9 +76,7 @@ impl Replica {
         if ballot > self.state.ballot {
             self.raise_ballot(ballot, host);
         }
-        if self.state.provenance.add_boot(host.get_local().id.boot_id) {
-            self.write_state(host);
-        }
+
         let delay_us = if host.is_suspected(leader.id) { SUSPECTED_LEADER_TIMEOUT_US } else { IDLE_CHECK_INTERVAL_US };
         self.role = RoleState::Follower(Follower {
             matched_length: 0,

@@ -75,6 +75,7 @@ pub struct Replica {
     voted_for: Option<MemberId>,
     /// The highest ballot that another node or a witness has reported. This replica's next campaign exceeds it.
     highest_reported_ballot: Ballot,
+    has_client_contact: bool,
 }
 
 impl Replica {
@@ -119,12 +120,12 @@ impl Replica {
             state,
             voted_for: None,
             highest_reported_ballot: Ballot::default(),
+            has_client_contact: false,
         }
     }
 
     /// Returns a replica with an empty log, having written `state`.
-    pub(crate) fn start(now_us: u64, mut state: PersistentState, host: &mut impl Host) -> Self {
-        state.provenance.add_boot(host.get_local().id.boot_id);
+    pub(crate) fn start(now_us: u64, state: PersistentState, host: &mut impl Host) -> Self {
         let replica = Self::from_parts(now_us, state, Log::default(), 0);
         replica.write_state(host);
         replica

@@ -30,7 +30,7 @@ impl Replica {
             position: self.get_effective_position(),
             vote,
             committed_nodes: if is_peer { None } else { self.get_committed_nodes() },
-            ..Status::from_state(&self.state, self.get_activity(host))
+            ..Status::from_state(&self.state, self.get_activity(host), host)
         }
     }
 

@@ -37,6 +37,12 @@ pub enum WitnessOutcome {
 }
 
 impl Replica {
+    /// Notes that a client has connected. That shows a restored replica that the room is recent, so a member that knows
+    /// nothing of it has missed its creation and not outlived its tombstone.
+    pub fn note_client_contact(&mut self) {
+        self.has_client_contact = true;
+    }
+
     /// Returns the proposed epoch while a recovery of this replica's log needs witnesses.
     ///
     /// The witnesses are all seats that have not left or expired within the commit length, each on the connection that

@@ -4,7 +4,6 @@ use arrayvec::ArrayVec;
 
 use super::{Replica, RoleState};
 use crate::message::Message;
-use crate::persistent_state::Provenance;
 use crate::record::{RecordType, write_entries, write_state};
 use crate::{Ballot, Host, Tombstone};
 
@@ -121,7 +120,7 @@ impl Replica {
         let tombstone = Tombstone::new(self.state, is_ended);
         tombstone.write_snapshot(host);
         if let RoleState::Leader(leader) = &self.role {
-            leader.peers.iter().for_each(|peer| Message::Status(tombstone.get_status()).send(&peer.member, host));
+            leader.peers.iter().for_each(|peer| Message::Status(tombstone.get_status(host)).send(&peer.member, host));
         }
         tombstone
     }
@@ -136,7 +135,6 @@ impl Replica {
         self.state.ballot = ballot;
         self.voted_for = None;
         if is_new_epoch {
-            self.state.provenance.add_boot(host.get_local().id.boot_id);
             self.storage.promise_sequence = self.write_state(host);
         }
     }
@@ -150,8 +148,8 @@ impl Replica {
             self.storage.add_write(PendingWrite { sequence: write_entries(&segment, host), length: segment.end });
             start = segment.end;
         }
-        if has_control && self.state.provenance != Provenance::Joined && self.is_voter(host.get_local().id) {
-            self.state.provenance = Provenance::Joined;
+        if has_control && !self.state.has_joined && self.is_voter(host.get_local().id) {
+            self.state.has_joined = true;
             self.write_state(host);
         }
     }

@@ -187,7 +187,7 @@ impl State {
                     spend(&mut budget.disk_fault_count);
                 }
                 world.restart(node, record_count);
-                world.advance(node);
+                world.note_client_contact(node);
             }
             Action::Replace { leader, old, new } => {
                 spend(&mut budget.replacement_count);
@@ -326,7 +326,7 @@ define_checks! {
     #[ignore = "minutes"]
     deep_election: 3, { proposal_count: 2, partition_count: 3 };
     #[ignore = "minutes"]
-    deep_reordering: 3, { proposal_count: 1, partition_count: 1, reordering_count: 2 };
+    deep_reordering: 3, { proposal_count: 1, partition_count: 1, reordering_count: 4 };
     #[ignore = "minutes"]
     deep_power_loss: 3, { restart_count: 3, disk_fault_count: 1, proposal_count: 1 };
     #[ignore = "minutes"]

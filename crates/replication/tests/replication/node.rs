@@ -5,7 +5,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use framelog_protocol::{BootId, Member, MemberId, NodeId, ServerId, Zone};
-use framelog_replication::{Envelope, Host, MAX_MESSAGE_BYTES, Replica, Restored, Restorer, Tombstone};
+use framelog_replication::{
+    Envelope, Host, MAX_DISK_BOOT_COUNT, MAX_MESSAGE_BYTES, Replica, Restored, Restorer, Tombstone,
+};
 
 pub const MAX_NODE_COUNT: usize = 6;
 
@@ -28,6 +30,8 @@ pub struct TestHost {
     pub synced_count: usize,
     /// The number of records at the start of `records` that have been deleted.
     pub deleted_count: usize,
+    /// The boots that have used the disk, each with the record count at its start.
+    pub disk_boots: (Vec<BootId>, Vec<usize>),
     pub is_silent: [bool; MAX_NODE_COUNT],
     /// The newest boot of each node that the failure detector has noticed.
     pub known_boots: [u64; MAX_NODE_COUNT],
@@ -42,6 +46,7 @@ impl TestHost {
             records: Vec::new(),
             synced_count: 0,
             deleted_count: 0,
+            disk_boots: (vec![local.id.boot_id], vec![0]),
             is_silent: [false; MAX_NODE_COUNT],
             known_boots: [1; MAX_NODE_COUNT],
             catch_up_budget_bytes: None,
@@ -71,6 +76,11 @@ impl Host for TestHost {
 
     fn get_synced_sequence(&self) -> u64 {
         self.synced_count as u64
+    }
+
+    fn get_disk_boots(&self) -> &[BootId] {
+        let boot_ids = &self.disk_boots.0;
+        &boot_ids[boot_ids.len().saturating_sub(MAX_DISK_BOOT_COUNT)..]
     }
 
     fn is_suspected(&self, member_id: MemberId) -> bool {
@@ -154,10 +164,18 @@ impl Node {
         };
     }
 
-    /// Restarts under a new boot id, with the disk as it was after `record_count` records.
+    /// Restarts under a new boot id, with the disk as it was after `record_count` records. A disk that loses all of
+    /// its records is a new one.
     pub fn restart(&mut self, record_count: usize) {
         let host = &mut self.host;
         host.local.id.boot_id.0 += 1;
+        if record_count < host.synced_count {
+            let boot_count = host.disk_boots.1.partition_point(|&start_count| start_count < record_count);
+            host.disk_boots.0.truncate(boot_count);
+            host.disk_boots.1.truncate(boot_count);
+        }
+        host.disk_boots.0.push(host.local.id.boot_id);
+        host.disk_boots.1.push(record_count);
         host.records.truncate(record_count);
         host.synced_count = record_count;
         if record_count < host.deleted_count {

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::panic::catch_unwind;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use framelog_replication::MAX_PAYLOAD_BYTES;
+use framelog_replication::{MAX_DISK_BOOT_COUNT, MAX_PAYLOAD_BYTES};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -203,19 +203,21 @@ fn run_seed(seed: u64, is_traced: bool) {
     // Until entry 0 is committed the room does not exist, and may be lost.
     schedule.simulation.is_link_down[0][2] = seed.is_multiple_of(4);
     schedule.simulation.wait_until(|simulation| simulation.get_replica(0).get_commit_length() > 0);
-    let mut is_fully_replicated = !seed.is_multiple_of(4);
-    if is_fully_replicated {
-        schedule.check_liveness();
-    }
     for _ in 0..4 {
+        let get_boots = |schedule: &Schedule| {
+            let world = &schedule.simulation.world;
+            (0..world.get_node_count()).map(|index| world.get_member(index).id.boot_id.0).collect::<Vec<_>>()
+        };
+        let boots = get_boots(&schedule);
         schedule.run_faults();
-        // Rule 4: a room that never reached its third node, and then lost a disk, may stay paused.
-        if !is_fully_replicated && schedule.simulation.world.checker.has_disk_fault {
+        // After that many restarts a voter that never received the log cannot be told from a second lost disk.
+        let has_forgotten_boot =
+            boots.iter().zip(get_boots(&schedule)).any(|(old, new)| new - old >= MAX_DISK_BOOT_COUNT as u64);
+        if has_forgotten_boot && schedule.faulty_node.is_some() {
             schedule.heal();
             return schedule.simulation.play_frames(100);
         }
         schedule.check_liveness();
-        is_fully_replicated = true;
     }
 }
 

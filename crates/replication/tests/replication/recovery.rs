@@ -68,6 +68,19 @@ fn rule_2_total_power_loss_with_any_one_old_or_empty_disk_keeps_every_frame() {
 }
 
 #[test]
+fn rule_2_counts_an_intact_disk_that_never_received_the_room() {
+    let mut simulation = Simulation::new(3, 0);
+    simulation.isolate(2);
+    simulation.play_frames(5);
+    (0..3).for_each(|index| simulation.cut_power(index));
+    simulation.restart(1, 0);
+    simulation.reconnect(2);
+    assert_eq!(simulation.wait_until_settled(), 0);
+    assert_eq!(simulation.get_replica(0).get_commit_length(), 7);
+    assert_eq!(get_rule(&simulation, 0), Some(RecoveryRule::AllNodes));
+}
+
+#[test]
 fn rule_3_two_logs_recover_only_once_the_player_testifies() {
     let mut simulation = Simulation::start(3);
     simulation.is_player_connected = false;
@@ -201,6 +214,7 @@ fn an_ended_room_is_not_revived_by_an_old_disk() {
 #[test]
 fn an_old_disk_does_not_revive_a_room_whose_tombstones_have_expired() {
     let mut simulation = Simulation::start(3);
+    simulation.is_player_connected = false;
     (1..3).for_each(|index| simulation.world.update_node(index, |node| node.slot = Slot::Empty));
     simulation.cut_power(0);
     simulation.run_for(3000);

@@ -200,6 +200,7 @@ impl Simulation {
             assert!(deadline_us.is_none_or(|deadline_us| deadline_us > self.now_ms * 1000), "a deadline stayed due");
         }
         if self.is_player_connected {
+            self.world.note_client_contact(index);
             self.world.deliver_to_player(index);
             self.world.testify(index);
         }

@@ -213,6 +213,12 @@ impl World {
         self.update_node(index, |node| node.restart(record_count));
     }
 
+    pub fn note_client_contact(&mut self, index: usize) {
+        if self.find_replica(index).is_some_and(|replica| replica.get_leader().is_none()) {
+            self.call(index, |replica, _, _| replica.note_client_contact());
+        }
+    }
+
     pub fn deliver_to_player(&mut self, index: usize) {
         if let Some(replica) = self.nodes[index].node.get_replica() {
             self.checker.deliver_to_player(replica);

@@ -26,6 +26,7 @@ impl Room {
         id_prefix: u32,
         host: &mut impl Host,
     ) {
+        self.replica.note_client_contact();
         self.connections.accept(now_us, source, hello, id_prefix, host);
     }
 
