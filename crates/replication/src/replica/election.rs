@@ -22,6 +22,9 @@ const ROUND_INTERVAL_US: u64 = 15_000;
 const MAX_BACKOFF_EXPONENT: u8 = 4;
 /// How long a replica that could campaign leaves that to a better candidate, or waits for a stronger quorum.
 const DEFERRAL_TIMEOUT_US: u64 = 100_000;
+/// How long a replica lets the candidate that has its promise collect witnesses. Then it asks them itself, in case
+/// the players reach only this node.
+const WITNESS_TIMEOUT_US: u64 = 2_000_000;
 /// How long a replica waits for the candidate that it voted for, and a transfer's target for its votes.
 const VOTE_TIMEOUT_US: u64 = 100_000;
 /// Both halves of a configuration, and a few former members.
@@ -246,9 +249,15 @@ impl Replica {
         let should_defer = has_better_rival
             || rule == Some(RecoveryRule::Witnesses)
             || (is_election && !configuration.contains(local_id));
+        let is_promised =
+            |answer: &Answer| self.voted_for == Some(answer.member.id) && answer.status.ballot == highest_ballot;
+        let is_witnessing = rule == Some(RecoveryRule::Witnesses)
+            && highest_ballot.is_recovery()
+            && self.get_answers().iter().any(is_promised);
+        let timeout_us = if is_witnessing { WITNESS_TIMEOUT_US } else { DEFERRAL_TIMEOUT_US };
         let election = self.get_election();
         if !election.is_deferral_over {
-            election.deferral = election.deferral.min(Deadline::after(now_us, DEFERRAL_TIMEOUT_US));
+            election.deferral = election.deferral.min(Deadline::after(now_us, timeout_us));
             if should_defer {
                 return;
             }

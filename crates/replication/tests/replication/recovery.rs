@@ -119,6 +119,18 @@ fn rule_3_drops_committed_entries_that_no_player_received_also_at_the_third_node
 }
 
 #[test]
+fn rule_3_gives_slow_witnesses_two_seconds_at_each_node() {
+    let mut simulation = Simulation::start(3);
+    simulation.is_player_connected = false;
+    simulation.isolate(0);
+    simulation.cut_power(1);
+    simulation.wait_until(|simulation| simulation.get_replica(2).get_witness_request().is_some());
+    let request = simulation.get_replica(2).get_witness_request();
+    assert!(simulation.wait_until(|simulation| simulation.get_replica(2).get_witness_request() != request) >= 2000);
+    assert!(simulation.wait_until(|simulation| simulation.get_replica(1).get_witness_request().is_some()) < 10);
+}
+
+#[test]
 fn a_new_epoch_exceeds_one_that_only_the_witness_remembers() {
     let mut simulation = Simulation::start(3);
     let forgotten_epoch = 7 << 32;
