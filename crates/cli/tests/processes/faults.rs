@@ -26,6 +26,12 @@ fn assert_failover(report: &Report, duration_ms: f64) {
     assert!(get_fault_metric(report, "failover_stall_max_ms") < duration_ms, "{report}");
 }
 
+/// Asserts that inputs waited over `min_wait_ms` for their confirmation, and that rooms resumed after the first fault.
+fn assert_pause(report: &Report, min_wait_ms: f64) {
+    assert!(report.profiles["probe"].get("latency_p99_ms") > Some(min_wait_ms), "{report}");
+    assert!(get_fault_metric(report, "resume_max_ms").is_finite(), "{report}");
+}
+
 #[test]
 fn matches_survive_a_killed_leader() {
     let fault = "at_s = 1, kind = 'kill', target = 'busiest', expect = 'failover', restart_after_s = 3";
@@ -43,8 +49,7 @@ fn a_leader_stopped_for_two_seconds_confirms_nothing_new_on_waking() {
 fn rooms_pause_without_a_majority_and_resume_unchanged() {
     let fault = "at_s = 1, kind = 'pause', target = 'random:2', expect = 'pause', duration_s = 2";
     let report = run_faults("servers = 3", 4.0, &[fault]);
-    assert!(get_fault_metric(&report, "probe_stall_max_ms") > 1500.0, "{report}");
-    assert!(get_fault_metric(&report, "resume_max_ms").is_finite());
+    assert_pause(&report, 1500.0);
 }
 
 #[test]
@@ -52,7 +57,7 @@ fn matches_survive_a_power_loss_of_all_servers() {
     let fault = "at_s = 1, kind = 'power_loss', target = 'all', expect = 'pause', restart_after_s = 1";
     let torn_fault = fault.replace("at_s = 1", "at_s = 6, disk = 'torn_tail'");
     let report = run_faults("servers = 3", 8.0, &[fault, &torn_fault]);
-    assert!(get_fault_metric(&report, "probe_stall_max_ms") > 900.0, "{report}");
+    assert_pause(&report, 900.0);
 }
 
 #[test]
@@ -76,14 +81,14 @@ fn rooms_leave_a_partitioned_leader() {
 fn a_partition_of_all_servers_stops_confirmations() {
     let fault = "at_s = 1, kind = 'partition', target = 'all', expect = 'pause', duration_s = 2";
     let report = run_faults("servers = 3", 4.0, &[fault]);
-    assert!(get_fault_metric(&report, "probe_stall_max_ms") > 1500.0, "{report}");
+    assert_pause(&report, 1500.0);
 }
 
 #[test]
 fn slow_disks_on_all_servers_delay_confirmations() {
     let fault = "at_s = 1, kind = 'slow_disk', fsync_ms = 400, target = 'all', expect = 'pause', duration_s = 2";
     let report = run_faults("servers = 3", 4.0, &[fault]);
-    assert!(get_fault_metric(&report, "probe_stall_max_ms") > 300.0, "{report}");
+    assert_pause(&report, 300.0);
 }
 
 #[test]
