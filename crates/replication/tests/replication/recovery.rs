@@ -98,6 +98,7 @@ fn rule_3_two_logs_recover_only_once_the_player_testifies() {
 fn rule_3_a_restarted_node_does_not_vote_away_frames_that_the_player_has() {
     let mut simulation = create_old_disk_and_lagging_follower(true);
     assert_paused(&mut simulation, [0, 1]);
+    simulation.wait_until(|simulation| simulation.get_replica(1).get_witness_request().is_some());
     assert_eq!(simulation.world.testify(1), Some(WitnessOutcome::HistoryMissing));
     simulation.reconnect(2);
     assert_eq!(simulation.wait_until_settled(), 2);
