@@ -175,7 +175,9 @@ impl LivenessChecker<'_> {
         };
         let Some(input_times) = client.confirmed_input_times else { return };
         let frame_count = self.room.frame_count - absence.restored_frame_count;
-        let is_overdue = u64::from(frame_count) * self.room.get_period_us() >= ANSWER_TIMEOUT_US;
+        // If all players were away, frames that they first receive now may have been confirmed long ago.
+        let play_us = self.room.play_time.map_or(0, |play_time| play_time.end_us.saturating_sub(restored_us));
+        let is_overdue = play_us.min(u64::from(frame_count) * self.room.get_period_us()) >= ANSWER_TIMEOUT_US;
         if input_times.end_us < restored_us
             && is_overdue
             && matches!(client.outcome, None | Some((_, Outcome::Completed)))

@@ -220,7 +220,10 @@ impl RoomEvaluator<'_> {
             }
             let is_cause =
                 |&index: &usize| player.find_event_absence(index).is_some_and(|found| std::ptr::eq(found, absence));
-            let histogram = match (0..self.result.events.len()).find(is_cause) {
+            let histogram = match (0..self.plan.events.len())
+                .filter(|&index| self.plan.events[index].return_us.is_some())
+                .find(is_cause)
+            {
                 Some(event_index) => &mut self.result.events[event_index].catch_up_us,
                 None => &mut self.result.behavior_catch_up_us,
             };

@@ -204,7 +204,8 @@ impl PlayerTracker {
         self.absence_depth += 1;
         match self.summary.absences.last_mut() {
             Some(absence) if self.absence_depth > 1 => {
-                if absence.kind == AbsenceKind::Hitch {
+                // A restarted app cannot complete its handshake without a downlink, so its packets claim nothing.
+                if absence.kind == AbsenceKind::Hitch || kind == AbsenceKind::DownlinkDown {
                     absence.kind = kind;
                 }
             }

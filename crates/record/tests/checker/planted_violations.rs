@@ -221,6 +221,16 @@ fn a_return_within_the_reconnect_window_must_be_accepted() {
 }
 
 #[test]
+fn an_absence_that_overlaps_a_downlink_outage_counts_as_a_whole() {
+    let mut run = create_run_with_lost_seat(15_000, None);
+    run.rooms[0].add_step(26 * SECOND_US, 3, EXPIRY.unwrap());
+    assert_violation(&run, SeatViolations, "longest silence was 15.010 s");
+    run.rooms[0].add_step(18 * SECOND_US, 3, ClientEvent::AbsenceStarted { kind: AbsenceKind::DownlinkDown });
+    run.rooms[0].add_step(25 * SECOND_US, 3, ClientEvent::AbsenceEnded);
+    assert_clean(&run);
+}
+
+#[test]
 fn either_answer_is_valid_near_the_boundary() {
     for absence_ms in [19_600, 20_900] {
         assert_clean(&create_run_with_absence(absence_ms));
