@@ -186,7 +186,13 @@ impl Replica {
         let ballot = self.state.ballot;
         let may_vote = |answer: &Answer| answer.status.ballot < ballot || self.get_vote(answer) != Vote::None;
         let rule = self.find_rule(host, |answer| self.is_supporter(answer) && may_vote(answer));
-        if rule.is_some_and(|rule| ballot.is_recovery() || rule == RecoveryRule::Majority) {
+        // A node that restarted after its promise cannot repeat it. With that node a new epoch may need no witnesses.
+        let best_rule = if ballot.is_recovery() {
+            self.find_rule(host, |answer| self.is_supporter(answer))
+        } else {
+            Some(RecoveryRule::Majority)
+        };
+        if rule.is_some() && rule == best_rule {
             self.request_votes(false, host);
         } else {
             self.get_election().abandon_campaign(now_us, host);

@@ -179,6 +179,10 @@ impl Schedule {
         for index in 0..simulation.world.get_node_count() {
             simulation.world.update_node(index, |node| node.host.catch_up_budget_bytes = None);
         }
+        // With all nodes back, no witness is needed.
+        simulation.is_player_connected = false;
+        (0..simulation.world.get_node_count()).for_each(|index| simulation.world.note_client_contact(index));
+        simulation.wait_until(|simulation| simulation.world.get_leaders().next().is_some());
         simulation.is_player_connected = true;
         let length = simulation.world.checker.player.length;
         for _ in 0..20 {

@@ -132,6 +132,22 @@ fn rule_3_gives_slow_witnesses_two_seconds_at_each_node() {
 }
 
 #[test]
+fn rule_2_replaces_rule_3_when_the_third_node_restarts_after_an_unheard_promise() {
+    let mut simulation = Simulation::start(3);
+    simulation.is_player_connected = false;
+    simulation.isolate(0);
+    (0..2).for_each(|index| simulation.cut_power(index));
+    simulation.wait_until(|simulation| simulation.get_replica(2).get_witness_request().is_some());
+    simulation.is_link_down[2][0] = false;
+    simulation.wait_until(|simulation| simulation.get_replica(0).get_ballot().epoch > 0);
+    simulation.run_for(5);
+    simulation.cut_power(0);
+    simulation.reconnect(0);
+    assert!(simulation.wait_until(|simulation| simulation.world.find_settled_leader().is_some()) < 300);
+    assert_eq!(get_rule(&simulation, 0), Some(RecoveryRule::AllNodes));
+}
+
+#[test]
 fn a_new_epoch_exceeds_one_that_only_the_witness_remembers() {
     let mut simulation = Simulation::start(3);
     let forgotten_epoch = 7 << 32;
