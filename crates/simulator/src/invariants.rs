@@ -79,6 +79,12 @@ impl ObservedRoom {
         let known_length = self.committed_hashes.entry(epoch).or_default().len() as u32;
         // Chain hashes are equal only if the prefixes are, so the last of the known entries stands for all of them.
         let commit_length = replica.get_commit_length();
+        // A replica that catches up after a recovery has committed only part of the adopted log, in its older epochs.
+        let is_adopted =
+            |hashes: &Vec<u64>| hashes.get(commit_length as usize - 1).copied() == log.get_hash(commit_length);
+        if commit_length == 0 || self.committed_hashes.range(epoch + 1..).any(|(_, hashes)| is_adopted(hashes)) {
+            return Ok(());
+        }
         for length in known_length.min(commit_length).max(1)..=commit_length {
             let hash = log.get_hash(length).ok_or_else(|| format!("commit length {commit_length} exceeds the log"))?;
             for (other_epoch, hashes) in &self.committed_hashes {

@@ -22,6 +22,9 @@ pub struct Arguments {
     /// Write the JSON report to this file.
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
+    /// Write each server's CPU time, traffic and room counts to this JSON file.
+    #[arg(long, value_name = "FILE", conflicts_with = "seeds")]
+    server_report: Option<PathBuf>,
     /// Save the clients' record in this directory, for `framelog check`.
     #[arg(long, value_name = "DIR")]
     record: Option<PathBuf>,
@@ -84,7 +87,11 @@ fn simulate_scenario(path: &Path, arguments: &Arguments, thread_count: usize) ->
     show_progress(arguments, format_args!(""));
     println!("{}\n{}", outcome.servers, outcome.report);
     if let Some(path) = &arguments.report {
-        outcome.report.write_json(path).with_context(|| format!("cannot write the report {}", path.display()))?;
+        outcome.report.write_json(path)?;
+    }
+    if let Some(path) = &arguments.server_report {
+        let text = serde_json::to_string_pretty(&outcome.servers)? + "\n";
+        std::fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))?;
     }
     Ok(outcome.report.passed)
 }

@@ -13,6 +13,8 @@ const MUST_ACCEPT_US: u64 = 19_500_000;
 const MUST_REFUSE_US: u64 = 21_000_000;
 /// A failover may stop the reconnect timer for as long as it may stall the room.
 const FAILOVER_ALLOWANCE_US: u64 = 300_000;
+/// A downlink that returns for less than this lets no client receive anything and acknowledge it.
+const MIN_ROUND_TRIP_US: u64 = 1_000;
 /// An ended room stays readable at least this long.
 const ENDED_ROOM_RETENTION_US: u64 = 60_000_000;
 /// A client that the run stops sooner than this after its attempt or return is not owed an answer.
@@ -88,8 +90,10 @@ impl LivenessChecker<'_> {
             .filter(|fault| !matches!(fault.expect, Expectation::None | Expectation::Failover)))
         .map(|fault| Interval::new(fault.start_us, fault.heal_us.unwrap_or(end_us)));
         let all_time = Interval::new(self.room.lifetime.start_us, end_us);
-        let reachable_times =
+        let has_downlink_outage = downlink_outages.clone().next().is_some();
+        let mut reachable_times =
             all_time.subtract(client.silences.iter().copied().chain(downlink_outages).chain(blocked_times));
+        reachable_times.retain(|time| !has_downlink_outage || time.get_duration_us() >= MIN_ROUND_TRIP_US);
         all_time.subtract(reachable_times).into_iter().map(Interval::get_duration_us).max().unwrap_or(0)
     }
 
@@ -119,7 +123,13 @@ impl LivenessChecker<'_> {
         let has_winning_rival = self.iter_rival_sessions(client).any(|rival| !is_superseded(rival));
         // An app restart makes a third session, which can supersede the rival and then be superseded by nobody.
         let has_restarted_rival = self.iter_rival_sessions(client).any(|rival| !rival.absences.is_empty());
-        let has_ended = reason == RefusalReason::Other && client.joined_us.is_none() && self.room.is_end_requested;
+        // A room can end before a join that the client's own link or a pause has held up.
+        let wait = Interval::new(client.first_attempt_us, refused_us);
+        let is_join_delayed =
+            !client.absences.is_empty() || !client.silences.is_empty() || self.windows.overlaps_pause(wait);
+        let has_ended = reason == RefusalReason::Other
+            && client.joined_us.is_none()
+            && (self.room.is_end_requested || is_join_delayed);
         if outage_us <= MUST_ACCEPT_US
             && !has_winning_rival
             && !has_restarted_rival

@@ -56,7 +56,7 @@ enum Step {
     RandomFault,
     Reaction(Transition),
     Snapshot,
-    Inject { fault: Fault, targets: Vec<usize>, peers: Option<Vec<usize>> },
+    Inject { fault: Box<Fault>, targets: Vec<usize>, peers: Option<Vec<usize>> },
     Damage { server: usize },
 }
 
@@ -241,7 +241,7 @@ impl FaultGenerator {
                 for time_us in (now_us..end_us).step_by(period_us as usize).take(30) {
                     self.schedule_step(
                         time_us,
-                        Step::Inject { fault: fault.clone(), targets: targets.clone(), peers: peers.clone() },
+                        Step::Inject { fault: Box::new(fault.clone()), targets: targets.clone(), peers: peers.clone() },
                     );
                 }
                 return;
@@ -309,7 +309,7 @@ impl FaultGenerator {
                 _ => FaultKind::PowerLoss { restart_after_s, disk: DiskState::Intact, snapshot_age_s },
             };
             let fault = create_fault(kind, Some(self.draw_duration_s(time_us)));
-            self.schedule_step(time_us, Step::Inject { fault, targets: vec![server], peers: None });
+            self.schedule_step(time_us, Step::Inject { fault: Box::new(fault), targets: vec![server], peers: None });
             if damages_disk && index == 0 {
                 self.schedule_step(time_us + 500, Step::Damage { server });
             }

@@ -1,7 +1,7 @@
 //! The checks after the heal: every room confirms again, regains three copies, and survives one more death.
 
 use framelog_protocol::{Phase, RoomId};
-use framelog_scenario::{DiskState, FaultKind};
+use framelog_scenario::{DiskState, Expectation, Fault, FaultKind};
 
 use super::faults::create_fault;
 use super::random::DrawExt;
@@ -12,6 +12,7 @@ const POLL_INTERVAL_US: u64 = 10_000;
 const RESUME_TIMEOUT_US: u64 = 5_000_000;
 const REDUNDANCY_TIMEOUT_US: u64 = 15_000_000;
 const RECEIPT_TIMEOUT_US: u64 = 10_000_000;
+const WIPE_OBSERVATION_US: u64 = 1_500_000;
 const FINISH_TIMEOUT_US: u64 = 30_000_000;
 
 impl Simulation {
@@ -86,6 +87,26 @@ impl Simulation {
         }
         self.run_checked(self.now_us + if restarts_second_server { down_us } else { 20_000 })?;
         self.wait_for_resumption().map(Some)
+    }
+
+    /// Restarts two servers of a room with empty disks, and perhaps the third with its own. That is outside the fault
+    /// model: rooms may stay paused, but no client may be served a shorter or different history.
+    pub(super) fn wipe_majority(&mut self) -> Result<(), String> {
+        let mut random = self.scenario.derive_stream("wiped_servers", 0);
+        let Some(mut servers) = self.get_live_rooms().next().map(|(_, room)| room.servers.clone()) else {
+            return Ok(());
+        };
+        servers.rotate_left(random.draw_index(3));
+        self.get_invariants_mut().coverage.add_count("fault.wiped_majority", 1);
+        for (server, disk) in servers.into_iter().zip([DiskState::Empty, DiskState::Empty, DiskState::Intact]) {
+            if disk == DiskState::Empty || random.draw_bool(0.5) {
+                let kind = FaultKind::PowerLoss { restart_after_s: None, disk, snapshot_age_s: None };
+                let fault =
+                    Fault { expect: Expectation::Abort, ..create_fault(kind, Some(random.draw_between(0.01, 0.3))) };
+                self.plan.inject_fault(self.now_us, &fault, vec![server], None);
+            }
+        }
+        self.run_checked(self.now_us + WIPE_OBSERVATION_US)
     }
 
     /// Ends every match through the API, and runs until all clients are done. The record judges any that are not.

@@ -10,6 +10,7 @@ mod summary;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
+use framelog_record::ViolationKind;
 use framelog_scenario::{Scenario, SizeName};
 
 use self::faults::FaultGenerator;
@@ -38,6 +39,13 @@ pub struct SeedOutcome {
     pub redundancy_us: Option<u64>,
     /// From the permanent loss of a server, or the return of a second one, until the slowest room confirmed a frame.
     pub resume_after_loss_us: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Ending {
+    Finished,
+    /// The run stopped while matches were still running.
+    Interrupted,
 }
 
 /// Returns the cluster, rooms and players of `seed`. Its faults depend on the course of the run and are not included.
@@ -74,12 +82,16 @@ fn check_seed(outcome: &mut SeedOutcome) -> Result<(), String> {
         Simulation::new(Arc::new(scenario), size, &thread_counts, settings, None).map_err(|error| error.to_string())?;
     let result = run_phases(&mut simulation, heal_us, has_reliable_players, outcome);
     (outcome.coverage, outcome.duration_us) = (simulation.get_coverage(), simulation.now_us);
-    result?;
+    let ending = result?;
     let report = simulation.into_report(None).map_err(|error| error.to_string())?;
     outcome
         .coverage
         .add_count("client.checked_frame_receipts", report.metrics.get("checked_frame_receipts").unwrap_or(0.0) as u64);
-    match report.violations.iter().find_map(|(kind, list)| Some((kind, list.messages.first()?))) {
+    let mut violations = report
+        .violations
+        .iter()
+        .filter(|(kind, _)| ending == Ending::Finished || **kind != ViolationKind::UnexplainedRoomLosses);
+    match violations.find_map(|(kind, list)| Some((kind, list.messages.first()?))) {
         Some((kind, message)) => Err(format!("{kind:?}: {message}")),
         None => Ok(()),
     }
@@ -90,7 +102,7 @@ fn run_phases(
     heal_us: u64,
     has_reliable_players: bool,
     outcome: &mut SeedOutcome,
-) -> Result<(), String> {
+) -> Result<Ending, String> {
     simulation.boot_cluster(0);
     let mut generator = FaultGenerator::new(simulation, heal_us);
     while simulation.now_us < heal_us {
@@ -105,12 +117,15 @@ fn run_phases(
     outcome.resume_us = Some(simulation.wait_for_resumption()?);
     outcome.redundancy_us = Some(simulation.wait_for_redundancy(has_reliable_players)?);
     let mut random = simulation.scenario.derive_stream("ending", 0);
+    if random.draw_bool(0.03) {
+        return simulation.wipe_majority().map(|()| Ending::Interrupted);
+    }
     if random.draw_bool(0.4) {
         let restarts_second_server = has_reliable_players && random.draw_bool(0.7);
         outcome.resume_after_loss_us = simulation.lose_server(restarts_second_server)?;
     }
     tracing::info!("ENDING the matches");
-    simulation.finish_matches()
+    simulation.finish_matches().map(|()| Ending::Finished)
 }
 
 impl Simulation {

@@ -290,7 +290,11 @@ impl Server {
             end_us = end_us.max(self.runnable_us);
         }
         self.usage.model_cpu_time_us += cost_us;
+        let was_overloaded = thread.pacing.is_overloaded;
         thread.pacing.record_turn(local_us, self.clock.get_local_time_us(end_us), work.received_datagram_count);
+        if thread.pacing.is_overloaded != was_overloaded {
+            thread.node.get_cluster().set_overloaded(thread.pacing.is_overloaded);
+        }
         let interval_us = thread.pacing.turn_interval_us.max(self.settings.min_turn_interval_us);
         thread.busy_until_us = if has_backlog { end_us } else { end_us.max(now_us + interval_us) };
         thread.wake_us =

@@ -1,0 +1,91 @@
+//! A server that is impaired but not dead costs time at most, and loses its rooms to healthy ones.
+
+use framelog_simulator::RunOutcome;
+
+use crate::{assert_metric_at_most, get_metric, simulate_faults};
+
+/// Impairs the busiest of four servers from 1 s until the measured time ends.
+fn simulate_impairment(fields: &str) -> RunOutcome {
+    simulate_faults(4, 8, &format!(r#"{{ at_s = 1, target = "busiest", expect = "degraded", {fields} }}"#))
+}
+
+#[track_caller]
+fn assert_rooms_move_away(fields: &str, max_stall_ms: f64) {
+    let outcome = simulate_impairment(fields);
+    let sick_server = outcome.report.faults[0].targets[0];
+    assert_eq!(outcome.servers.0[sick_server].led_room_count, 0, "{}", outcome.report);
+    assert_metric_at_most(&outcome, "failover_stall_max_ms", max_stall_ms);
+}
+
+#[test]
+fn rooms_leave_a_server_that_cannot_receive_from_its_peers() {
+    assert_rooms_move_away(r#"kind = "partition", direction = "inbound""#, 300.0);
+}
+
+#[test]
+fn rooms_leave_a_server_that_cannot_send_to_its_peers() {
+    assert_rooms_move_away(r#"kind = "partition", direction = "outbound""#, 300.0);
+}
+
+#[test]
+fn rooms_leave_a_leader_that_clients_cannot_reach() {
+    for direction in ["inbound", "outbound", "both"] {
+        assert_rooms_move_away(&format!(r#"kind = "partition", peer = "clients", direction = "{direction}""#), 300.0);
+    }
+}
+
+#[test]
+fn rooms_leave_a_server_with_a_slow_disk() {
+    assert_rooms_move_away(r#"kind = "slow_disk", fsync_ms = 500"#, 50.0);
+}
+
+#[test]
+fn rooms_leave_a_throttled_server() {
+    assert_rooms_move_away(r#"kind = "cpu_throttle", quota_ms = 0.8, period_ms = 100"#, 300.0);
+}
+
+#[test]
+fn rooms_leave_a_server_with_delayed_links() {
+    assert_rooms_move_away(r#"kind = "delay_packets", delay_ms = 40"#, 300.0);
+}
+
+#[test]
+fn rooms_leave_a_server_with_lossy_links() {
+    assert_rooms_move_away(r#"kind = "packet_loss", loss_probability = 0.5"#, 300.0);
+}
+
+#[test]
+fn rooms_leave_a_server_whose_large_packets_vanish() {
+    assert_rooms_move_away(r#"kind = "mtu_blackhole", mtu_bytes = 200"#, 300.0);
+}
+
+#[test]
+fn a_partition_between_two_servers_stalls_no_room() {
+    let faults =
+        r#"{ at_s = 1, kind = "partition", target = "zone:0", peer = "zone:1", expect = "failover", duration_s = 4 }"#;
+    let outcome = simulate_faults(3, 6, faults);
+    assert_metric_at_most(&outcome, "failover_stall_max_ms", 50.0);
+    assert_eq!(outcome.coverage.get_count("room.takeovers"), 0);
+}
+
+#[test]
+fn flapping_links_and_pauses_near_the_timeout_stall_rooms_briefly() {
+    for kind in ["partition", "pause"] {
+        let outcome = simulate_impairment(&format!(
+            r#"kind = "{kind}", duration_s = {{ dist = "uniform", min = 0.03, max = 0.09 }}, repeat_count = 25, repeat_interval_s = 0.2"#
+        ));
+        assert_eq!(outcome.report.faults.len(), 25);
+        assert_metric_at_most(&outcome, "failover_stall_max_ms", 300.0);
+    }
+}
+
+#[test]
+fn a_wall_clock_step_has_no_effect() {
+    let outcome = simulate_faults(
+        3,
+        3,
+        r#"{ at_s = 1, kind = "clock_step", step_s = -3600, target = "random:2", expect = "none" }"#,
+    );
+    assert_eq!(outcome.coverage.get_count("room.takeovers"), 0);
+    assert_eq!(get_metric(&outcome, "probe_missed_share_max"), 0.0);
+}

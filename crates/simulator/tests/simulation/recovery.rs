@@ -1,0 +1,94 @@
+//! The recovery rules, with each kind of disk.
+
+use crate::{ROOM_COUNT, assert_metric_at_most, get_metric, simulate_faults};
+
+const DISKS: [&str; 4] =
+    [r#"disk = "intact""#, r#"disk = "torn_tail""#, r#"disk = "empty""#, r#"disk = "snapshot", snapshot_age_s = 1.5"#];
+
+fn format_power_loss(at_s: f64, target: &str, expect: &str, fields: &str) -> String {
+    format!(r#"{{ at_s = {at_s}, kind = "power_loss", target = "{target}", expect = "{expect}", {fields} }},"#)
+}
+
+#[test]
+fn a_restarted_server_rejoins_through_the_majority_and_covers_the_next_death() {
+    for disk in DISKS {
+        let faults = format_power_loss(1.0, "zone:0", "failover", &format!("restart_after_s = 0.5, {disk}"))
+            + &format_power_loss(3.0, "zone:1", "failover", "");
+        let outcome = simulate_faults(3, 5, &faults);
+        assert_metric_at_most(&outcome, "failover_stall_max_ms", 150.0);
+        assert_eq!(outcome.coverage.get_count("room.recoveries_by_all_replicas"), 0, "{disk}");
+        assert_eq!(outcome.coverage.get_count("room.recoveries_by_witnesses"), 0, "{disk}");
+    }
+}
+
+#[test]
+fn all_three_servers_recover_from_a_total_power_loss_with_one_disk_damaged() {
+    for disk in DISKS {
+        let faults = format_power_loss(1.0, "zone:0", "pause", &format!("restart_after_s = 1, {disk}"))
+            + &format_power_loss(1.0, "zone:1,2", "pause", "restart_after_s = 1");
+        let outcome = simulate_faults(3, 4, &faults);
+        assert_metric_at_most(&outcome, "resume_max_ms", 1000.0);
+        assert_eq!(outcome.coverage.get_count("room.recoveries_by_all_replicas"), ROOM_COUNT as u64, "{disk}");
+    }
+}
+
+#[test]
+fn players_testify_when_two_servers_die_and_one_returns() {
+    for disk in [DISKS[0], DISKS[1], DISKS[3]] {
+        let faults = format_power_loss(1.0, "zone:0", "failover", "")
+            + &format_power_loss(3.0, "zone:1", "pause", &format!("restart_after_s = 1, {disk}"));
+        let outcome = simulate_faults(3, 7, &faults);
+        assert_metric_at_most(&outcome, "resume_max_ms", 1000.0);
+        assert_eq!(outcome.coverage.get_count("room.recoveries_by_witnesses"), ROOM_COUNT as u64, "{disk}");
+    }
+}
+
+#[test]
+fn players_veto_two_logs_that_lack_frames_they_received() {
+    // Server 0 falls behind, server 1 is rolled back, and only server 2 has all frames.
+    let faults = format_power_loss(1.0, "zone:0", "failover", "restart_after_s = 2.5")
+        + &format_power_loss(3.0, "zone:1", "pause", &format!("restart_after_s = 0.5, {}", DISKS[3]))
+        + &format_power_loss(3.0, "zone:2", "pause", "restart_after_s = 3");
+    let outcome = simulate_faults(3, 8, &faults);
+    assert!(outcome.coverage.get_count("log.witness_requests") >= ROOM_COUNT as u64);
+    assert_eq!(outcome.coverage.get_count("room.recoveries_by_witnesses"), 0);
+    assert_eq!(outcome.coverage.get_count("room.recoveries_by_all_replicas"), ROOM_COUNT as u64);
+    assert_eq!(get_metric(&outcome, "completed_matches"), ROOM_COUNT as f64);
+}
+
+#[test]
+fn clients_end_a_match_explicitly_when_every_disk_is_wiped() {
+    let faults = format_power_loss(1.0, "all", "abort", r#"restart_after_s = 0.5, disk = "empty""#);
+    let outcome = simulate_faults(3, 40, &faults);
+    assert_eq!(get_metric(&outcome, "completed_matches"), 0.0);
+    assert!(get_metric(&outcome, "abort_notice_max_ms") > 0.0);
+}
+
+#[test]
+fn a_dead_replica_is_replaced_before_a_second_death() {
+    let faults = format_power_loss(1.0, "zone:0", "failover", "") + &format_power_loss(7.0, "zone:1", "failover", "");
+    let outcome = simulate_faults(4, 9, &faults);
+    assert_metric_at_most(&outcome, "failover_stall_max_ms", 150.0);
+    assert!(outcome.coverage.get_count("node.replacements") > 0);
+}
+
+#[test]
+fn rooms_pause_without_a_majority_and_resume_unchanged() {
+    for kind in [r#""pause""#, r#""pause", freeze_monotonic_clock = true"#, r#""partition", peer = "zone:2""#] {
+        let faults = format!(
+            r#"{{ at_s = 1, kind = "pause", target = "zone:0", expect = "failover", duration_s = 4 }},
+               {{ at_s = 2, kind = {kind}, target = "zone:1", expect = "pause", duration_s = 2 }}"#
+        );
+        let outcome = simulate_faults(3, 6, &faults);
+        assert_metric_at_most(&outcome, "resume_max_ms", 1000.0);
+        assert!(outcome.coverage.get_count("room.schedule_rebases") >= ROOM_COUNT as u64, "{kind}");
+    }
+}
+
+#[test]
+fn a_server_with_a_failing_disk_exits_and_rejoins() {
+    let faults = r#"
+        { at_s = 1, kind = "disk_error", errno = "ENOSPC", target = "busiest", expect = "failover", duration_s = 2, restart_after_s = 0.5 },
+        { at_s = 5, kind = "kill", target = "successor", expect = "failover" }"#;
+    assert_metric_at_most(&simulate_faults(3, 7, faults), "failover_stall_max_ms", 150.0);
+}
