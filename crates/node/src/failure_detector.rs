@@ -24,7 +24,7 @@ const INTEREST_TIMEOUT_US: u64 = 3_000_000;
 
 #[derive(Debug)]
 pub(crate) struct Peer {
-    member: Member,
+    pub member: Member,
     /// When a heartbeat last showed that the link works both ways, moved forward by this node's own stalls.
     last_live_us: u64,
     timeout_us: u64,
@@ -33,6 +33,7 @@ pub(crate) struct Peer {
     /// Since when `condition` is not fit.
     pub unfit_since_us: Option<u64>,
     pub round_trip_us: u64,
+    pub has_good_link: bool,
     monitored_until_us: u64,
     requested_until_us: u64,
 }
@@ -64,6 +65,7 @@ impl FailureDetector {
                 condition: Condition::default(),
                 unfit_since_us: None,
                 round_trip_us: 0,
+                has_good_link: false,
                 monitored_until_us: 0,
                 requested_until_us: 0,
             }
@@ -100,7 +102,7 @@ impl FailureDetector {
             self.get_or_insert_peer(now_us, sender).requested_until_us = now_us + INTEREST_TIMEOUT_US;
         }
         let Some(peer) = self.peers.get_mut(&sender.id) else { return };
-        peer.condition = heartbeat.condition;
+        (peer.condition, peer.has_good_link) = (heartbeat.condition, heartbeat.has_good_link);
         peer.unfit_since_us = if heartbeat.condition.is_fit() { None } else { peer.unfit_since_us.or(Some(now_us)) };
         let Some(echo) = heartbeat.echo.filter(|echo| echo.boot_id == local.id.boot_id) else { return };
         let round_trip_us = ((now_us as u32).wrapping_sub(echo.clock_us) as i32).clamp(0, 1_000_000) as u64;

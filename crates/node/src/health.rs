@@ -1,6 +1,7 @@
 //! A node's diagnosis of itself. An unhealthy node hands its rooms to healthy peers, before it has to be suspected.
 
-use crate::failure_detector::FailureDetector;
+use crate::failure_detector::{FailureDetector, Peer};
+use crate::peer_transport::PeerTransport;
 
 /// Lateness beyond this is a stall; less is ordinary scheduling and batching.
 const STALL_THRESHOLD_US: u64 = 15_000;
@@ -58,18 +59,21 @@ impl Health {
         self.slow_sync_us += if duration_us > SLOW_SYNC_US { duration_us } else { 0 };
     }
 
-    pub fn advance(&mut self, now_us: u64, detector: &FailureDetector) {
+    pub fn advance(&mut self, now_us: u64, detector: &FailureDetector, transport: &mut PeerTransport) {
         if now_us < self.window_end_us {
             return;
         }
         self.window_end_us = now_us + WINDOW_US;
         let is_sync_stuck = self.sync_start_us.is_some_and(|start_us| now_us > start_us + BAD_DURATION_US);
         let has_slow_disk = std::mem::take(&mut self.slow_sync_us) > BAD_DURATION_US || is_sync_stuck;
-        // One slow link may be the peer's fault; all of them are this node's.
+        // One bad link may be the peer's fault. All of them are this node's, unless the peers have no good link either.
+        let is_bad =
+            |peer: &Peer| peer.round_trip_us > SLOW_ROUND_TRIP_US || transport.is_lossy(peer.member.peer_address);
         let mut live_peers = detector.get_peers().filter(|peer| peer.suspected_since_us.is_none());
-        let has_slow_links =
-            live_peers.clone().count() >= 2 && live_peers.all(|peer| peer.round_trip_us > SLOW_ROUND_TRIP_US);
-        self.slow_io.add_window(now_us, has_slow_disk || has_slow_links);
+        let has_good_link = !live_peers.clone().all(is_bad);
+        let has_bad_links = !has_good_link && live_peers.any(|peer| peer.has_good_link);
+        transport.has_good_link = has_good_link;
+        self.slow_io.add_window(now_us, has_slow_disk || has_bad_links);
         self.stalls.add_window(now_us, std::mem::take(&mut self.stalled_us) > BAD_DURATION_US);
     }
 

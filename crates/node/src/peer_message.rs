@@ -7,6 +7,7 @@ const TARGET: u8 = 1;
 const LOG: u8 = 2;
 const ROOM: u8 = 3;
 const CLUSTER: u8 = 4;
+const PADDING: u8 = 5;
 
 /// What a node says about its own fitness to hold rooms.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -36,6 +37,10 @@ pub(crate) struct Heartbeat {
     pub condition: Condition,
     /// The sender shares rooms with the receiver, and needs its heartbeats.
     pub is_monitoring: bool,
+    /// The sender misses many of the receiver's datagrams.
+    pub reports_loss: bool,
+    /// The sender's link to some peer is neither slow nor lossy.
+    pub has_good_link: bool,
     /// The low bits of the sender's clock.
     pub clock_us: u32,
     pub echo: Option<Echo>,
@@ -49,19 +54,31 @@ pub(crate) enum PeerMessage<'a> {
     Log(RoomId, &'a [u8]),
     Room(RoomId, &'a [u8]),
     Cluster(&'a [u8]),
+    /// The rest of the datagram is ignored.
+    Padding,
 }
 
 impl<'a> PeerMessage<'a> {
     #[inline]
     pub fn encode(&self, writer: &mut impl Writer) {
         match *self {
-            Self::Heartbeat(Heartbeat { sender, condition, is_monitoring, clock_us, echo }) => {
+            Self::Heartbeat(Heartbeat {
+                sender,
+                condition,
+                is_monitoring,
+                reports_loss,
+                has_good_link,
+                clock_us,
+                echo,
+            }) => {
                 writer.write_u8(HEARTBEAT);
                 writer.write_flags([
                     (condition.is_draining, 1),
                     (condition.is_unhealthy, 2),
                     (is_monitoring, 4),
                     (echo.is_some(), 8),
+                    (reports_loss, 16),
+                    (has_good_link, 32),
                 ]);
                 sender.encode(writer);
                 writer.write_u32(clock_us);
@@ -79,6 +96,7 @@ impl<'a> PeerMessage<'a> {
                 writer.write_u64(room_id.0);
                 writer.write_prefixed(bytes);
             }
+            Self::Padding => writer.write_u8(PADDING),
             Self::Cluster(bytes) => {
                 writer.write_u8(CLUSTER);
                 writer.write_prefixed(bytes);
@@ -94,6 +112,8 @@ impl<'a> PeerMessage<'a> {
                 Self::Heartbeat(Heartbeat {
                     condition: Condition { is_draining: flags & 1 != 0, is_unhealthy: flags & 2 != 0 },
                     is_monitoring: flags & 4 != 0,
+                    reports_loss: flags & 16 != 0,
+                    has_good_link: flags & 32 != 0,
                     sender: Member::decode(reader)?,
                     clock_us: reader.read_u32()?,
                     echo: reader.read_if(flags & 8 != 0, |reader| {
@@ -105,6 +125,10 @@ impl<'a> PeerMessage<'a> {
             LOG => Self::Log(RoomId(reader.read_u64()?), reader.read_prefixed()?),
             ROOM => Self::Room(RoomId(reader.read_u64()?), reader.read_prefixed()?),
             CLUSTER => Self::Cluster(reader.read_prefixed()?),
+            PADDING => {
+                reader.read_remaining();
+                Self::Padding
+            }
             _ => return Err(DecodeError::Invalid("peer message kind")),
         })
     }

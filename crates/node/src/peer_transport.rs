@@ -11,6 +11,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rustc_hash::FxHashMap;
 
+use crate::loss_estimator::LossEstimator;
 use crate::peer_message::{Condition, Echo, Heartbeat, PeerMessage};
 
 pub(crate) const HEARTBEAT_INTERVAL_US: u64 = 10_000;
@@ -29,6 +30,11 @@ struct OutboundLink {
     is_monitoring: bool,
     /// The boot id and clock of the latest heartbeat from this address, and when it arrived.
     heard: Option<(BootId, u32, u64)>,
+    /// Many datagrams from this address are lost.
+    has_inbound_loss: bool,
+    /// The peer's latest heartbeat said the same of this node's datagrams. They are then padded to the full size, so
+    /// that a path which drops only large ones fails completely, and does not look alive through its heartbeats.
+    has_outbound_loss: bool,
     sealer: PeerSealer,
 }
 
@@ -36,12 +42,14 @@ struct InboundLink {
     /// Known from the link's first heartbeat on.
     sender: Option<Member>,
     last_received_us: u64,
+    loss: LossEstimator,
     opener: PeerOpener,
 }
 
 pub(crate) struct PeerTransport {
     pub local: Member,
     pub condition: Condition,
+    pub has_good_link: bool,
     pub datagrams: DatagramQueue,
     key_ring: KeyRing,
     random: StdRng,
@@ -56,6 +64,7 @@ impl PeerTransport {
         Self {
             local,
             condition: Condition::default(),
+            has_good_link: false,
             datagrams: DatagramQueue::default(),
             key_ring,
             random: StdRng::from_seed(random_seed),
@@ -76,6 +85,8 @@ impl PeerTransport {
                 last_sent_us: 0,
                 is_monitoring: false,
                 heard: None,
+                has_inbound_loss: false,
+                has_outbound_loss: false,
                 sealer,
             })
         });
@@ -88,6 +99,8 @@ impl PeerTransport {
                 sender: self.local,
                 condition: self.condition,
                 is_monitoring: link.is_monitoring,
+                reports_loss: link.has_inbound_loss,
+                has_good_link: self.has_good_link,
                 clock_us: now_us as u32,
                 echo: recent.map(|(boot_id, clock_us, heard_us)| Echo {
                     boot_id,
@@ -162,19 +175,28 @@ impl PeerTransport {
             Entry::Vacant(entry) => {
                 let mut opener = PeerOpener::new(&self.key_ring, &header)?;
                 let plaintext = opener.open(&header, datagram)?;
-                (entry.insert(Box::new(InboundLink { sender: None, last_received_us: 0, opener })), plaintext)
+                let loss = LossEstimator::default();
+                (entry.insert(Box::new(InboundLink { sender: None, last_received_us: 0, loss, opener })), plaintext)
             }
         };
         link.last_received_us = now_us;
+        link.loss.record_sequence(header.sequence.into());
         Ok((header.link_id, link.sender, plaintext))
     }
 
     #[inline]
     pub fn handle_heartbeat(&mut self, now_us: u64, link_id: &LinkId, heartbeat: &Heartbeat) {
-        self.inbound.get_mut(link_id).into_iter().for_each(|link| link.sender = Some(heartbeat.sender));
+        let Some(inbound) = self.inbound.get_mut(link_id) else { return };
+        inbound.sender = Some(heartbeat.sender);
         if let Some(link) = self.outbound.get_mut(&heartbeat.sender.peer_address) {
             link.heard = Some((heartbeat.sender.id.boot_id, heartbeat.clock_us, now_us));
+            (link.has_inbound_loss, link.has_outbound_loss) = (inbound.loss.is_lossy(), heartbeat.reports_loss);
         }
+    }
+
+    /// Returns whether the link with `address` loses many datagrams in either direction.
+    pub fn is_lossy(&self, address: SocketAddr) -> bool {
+        self.outbound.get(&address).is_some_and(|link| link.has_inbound_loss || link.has_outbound_loss)
     }
 
     pub fn remove_idle_links(&mut self, now_us: u64) {
@@ -186,6 +208,10 @@ impl PeerTransport {
 
 impl OutboundLink {
     fn seal(&mut self, address: SocketAddr, datagrams: &mut DatagramQueue) {
+        if self.has_outbound_loss && self.plaintext.len() < MAX_PEER_MESSAGE_BYTES {
+            PeerMessage::Padding.encode(&mut self.plaintext);
+            self.plaintext.resize(MAX_PEER_MESSAGE_BYTES, 0);
+        }
         datagrams.push_with(address, |buffer| self.sealer.seal(&self.plaintext, buffer));
         self.plaintext.clear();
         self.target = None;

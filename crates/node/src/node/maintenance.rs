@@ -95,7 +95,7 @@ impl Node {
 
     fn update_condition(&mut self) {
         let context = &mut self.context;
-        context.health.advance(context.now_us, &context.detector);
+        context.health.advance(context.now_us, &context.detector, &mut context.transport);
         let is_unhealthy = context.health.is_unhealthy(context.now_us);
         if std::mem::replace(&mut context.transport.condition.is_unhealthy, is_unhealthy) != is_unhealthy {
             let is_overloaded = context.health.is_overloaded(context.now_us);

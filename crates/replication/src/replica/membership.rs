@@ -52,7 +52,9 @@ impl Replacement {
 #[derive(Clone, Debug, Hash)]
 pub(super) struct Transfer {
     target_id: MemberId,
-    /// When to repeat the order to campaign. It is not armed until the target has the whole log.
+    is_ordered: bool,
+    /// When to send the order to campaign even if the target has not acknowledged the whole log. Over a slow link the
+    /// acknowledgement would arrive after the timeout.
     retry: Deadline,
     timeout: Deadline,
 }
@@ -181,7 +183,8 @@ impl Replica {
         });
         leader.administration.transfer = Some(Transfer {
             target_id: target_id.ok_or(MembershipError::NoTarget)?,
-            retry: Deadline::NEVER,
+            is_ordered: false,
+            retry: Deadline::after(now_us, TRANSFER_RETRY_US),
             timeout: Deadline::after(now_us, TRANSFER_TIMEOUT_US),
         });
         leader.needs_administration = true;
@@ -196,10 +199,8 @@ impl Replica {
             leader.administration.transfer = None;
             return;
         };
-        if transfer.retry.is_due(now_us) {
-            transfer.retry = Deadline::NEVER;
-        }
-        if target.matched_length == self.log.get_length() && !transfer.retry.is_armed() {
+        if transfer.retry.is_due(now_us) || (target.matched_length == self.log.get_length() && !transfer.is_ordered) {
+            transfer.is_ordered = true;
             transfer.retry = Deadline::after(now_us, TRANSFER_RETRY_US);
             Message::Transfer { position: self.log.get_last_position() }.send(&target.member, host);
         }

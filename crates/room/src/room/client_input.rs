@@ -94,10 +94,10 @@ impl Room {
                 let acknowledged_length = &mut self.spectator_limit.player_acknowledged_length;
                 *acknowledged_length = upstream.acknowledged_length.max(*acknowledged_length);
             }
-            // A client that asks for a relay and still gets through has lost only the leader's datagrams.
+            // A relayed client that has lost only the leader's datagrams still probes it, without asking for entries.
             match relay.filter(|_| upstream.wants_relay) {
                 Some(relay) => _ = player.relay.get_or_insert((relay, now_us)),
-                None if !upstream.wants_relay && relay.is_none() && player.is_playing => player.relay = None,
+                None if upstream.wants_entries && !upstream.wants_relay && relay.is_none() => player.relay = None,
                 None => {}
             }
             match self.ending {

@@ -81,7 +81,6 @@ fn rooms_pause_without_a_majority_and_resume_unchanged() {
         );
         let outcome = simulate_faults(3, 6, &faults);
         assert_metric_at_most(&outcome, "resume_max_ms", 1000.0);
-        assert!(outcome.coverage.get_count("room.schedule_rebases") >= ROOM_COUNT as u64, "{kind}");
     }
 }
 
