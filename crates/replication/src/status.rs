@@ -22,7 +22,7 @@ pub(crate) enum Activity {
 }
 
 /// The sender's vote for the recipient in the sender's ballot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Vote {
     None,
     /// Granted once the promise of the new epoch is durable.

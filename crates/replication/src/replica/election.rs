@@ -51,6 +51,8 @@ pub(super) struct Election {
     /// Armed while this replica has a quorum and defers.
     deferral: Deadline,
     is_deferral_over: bool,
+    /// The end of the log that this replica has voted for.
+    pub supported_position: Position,
     /// The candidate to tell once the promise is durable.
     promise_recipient: Option<Member>,
 }
@@ -64,6 +66,7 @@ impl Election {
             backoff_exponent: 0,
             deferral: Deadline::NEVER,
             is_deferral_over: false,
+            supported_position: Position::default(),
             promise_recipient: None,
         })
     }
@@ -77,8 +80,8 @@ impl Election {
             Ok(index) => {
                 let known = &mut self.answers[index];
                 let is_reordered = known.member.id == answer.member.id
-                    && (answer.status.ballot, answer.status.vote) < (known.status.ballot, known.status.vote)
-                    && known.status.vote != Vote::None;
+                    && known.status.vote == Vote::Granted
+                    && answer.status.ballot <= known.status.ballot;
                 if !is_reordered {
                     *known = answer;
                 }
@@ -127,6 +130,7 @@ impl Replica {
             self.voted_for = Some(candidate.id);
             let mut election = Election::new(now_us + VOTE_TIMEOUT_US);
             election.phase = Phase::Yielding;
+            election.supported_position = position;
             election.promise_recipient = Some(*candidate);
             self.role = RoleState::Candidate(election);
         } else {

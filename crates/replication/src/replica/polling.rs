@@ -119,7 +119,9 @@ impl Replica {
             RoleState::Follower(follower) => follower.leader.id == sender_id,
             // A leader that has removed itself hands over first.
             RoleState::Leader(_) => removal.position > position,
-            _ => true,
+            // The candidate that has this replica's vote may have a newer configuration that names it.
+            RoleState::Candidate(election) => removal.position > election.supported_position,
+            RoleState::Removed { .. } => true,
         };
         let mut configurations = self.log.get_configurations(position.length);
         let is_added_again =
