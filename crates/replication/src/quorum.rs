@@ -35,6 +35,8 @@ impl RecoveryRule {
 pub(crate) struct Answer {
     pub member: Member,
     pub status: Status,
+    /// Whether the node has voted for this replica in its current ballot.
+    pub has_voted: bool,
 }
 
 /// Returns the strongest rule under which `supporters`, at most one for each node, may elect `candidate_id`.

@@ -79,12 +79,9 @@ impl Election {
         match self.answers.binary_search_by_key(&answer.member.id.node_id, |known| known.member.id.node_id) {
             Ok(index) => {
                 let known = &mut self.answers[index];
-                let is_reordered = known.member.id == answer.member.id
-                    && known.status.vote == Vote::Granted
-                    && answer.status.ballot <= known.status.ballot;
-                if !is_reordered {
-                    *known = answer;
-                }
+                // An older status may arrive after the vote.
+                let has_voted = answer.has_voted || (known.has_voted && known.member.id == answer.member.id);
+                *known = Answer { has_voted, ..answer };
             }
             Err(index) if self.answers.len() < MAX_ANSWER_COUNT => self.answers.insert(index, answer),
             Err(_) => {}
@@ -188,7 +185,11 @@ impl Replica {
             return self.get_recipients(host).iter().for_each(|recipient| self.send_poll(recipient, host));
         }
         let ballot = self.state.ballot;
-        let may_vote = |answer: &Answer| answer.status.ballot < ballot || self.get_vote(answer) != Vote::None;
+        let may_vote = |answer: &Answer| {
+            answer.has_voted
+                || answer.status.ballot < ballot
+                || (answer.status.ballot, answer.status.vote) == (ballot, Vote::Pending)
+        };
         let rule = self.find_rule(host, |answer| self.is_supporter(answer) && may_vote(answer));
         // A node that restarted after its promise cannot repeat it. With that node a new epoch may need no witnesses.
         let best_rule = if ballot.is_recovery() {
@@ -219,14 +220,10 @@ impl Replica {
         !status.has_leader(position) && status.position <= position && status.activity != Activity::Ended
     }
 
-    fn get_vote(&self, answer: &Answer) -> Vote {
-        if answer.status.ballot == self.state.ballot { answer.status.vote } else { Vote::None }
-    }
-
     /// Returns the strongest rule that this replica and the answers selected by `predicate` satisfy.
     fn find_rule(&self, host: &impl Host, predicate: impl Fn(&Answer) -> bool) -> Option<RecoveryRule> {
         let local = host.get_local();
-        let own_answer = Answer { member: *local, status: self.get_status(local.id, host) };
+        let own_answer = Answer { member: *local, status: self.get_status(local.id, host), has_voted: true };
         let supporters: ArrayVec<&Answer, { MAX_ANSWER_COUNT + 1 }> =
             self.get_answers().iter().filter(|answer| predicate(answer)).chain([&own_answer]).collect();
         find_rule(self.get_candidate_configuration()?, local.id, self.has_client_contact, &supporters)
@@ -250,7 +247,7 @@ impl Replica {
             (election.deferral, election.is_deferral_over) = (Deadline::NEVER, false);
             return;
         };
-        let has_better_rival = self.get_answers().iter().any(|Answer { member, status }| {
+        let has_better_rival = self.get_answers().iter().any(|Answer { member, status, .. }| {
             let can_win =
                 status.activity == Activity::Electable || (!is_election && status.activity == Activity::Waiting);
             let has_lower_rank = configuration.get_rank(member.id) < configuration.get_rank(local_id);
@@ -283,7 +280,9 @@ impl Replica {
     fn start_campaign(&mut self, ballot: Ballot, is_transfer: bool, host: &mut impl Host) {
         self.raise_ballot(ballot, host);
         self.voted_for = Some(host.get_local().id);
-        self.get_election().phase = Phase::Campaigning;
+        let election = self.get_election();
+        election.phase = Phase::Campaigning;
+        election.answers.iter_mut().for_each(|answer| answer.has_voted = false);
         self.request_votes(is_transfer, host);
     }
 
@@ -299,11 +298,13 @@ impl Replica {
         if self.highest_reported_ballot > ballot || (ballot.is_recovery() && self.is_recovery_vetoed()) {
             return self.get_election().abandon_campaign(now_us, host);
         }
-        let has_voted = |answer: &Answer| self.get_vote(answer) == Vote::Granted;
-        let Some(rule) = self.find_rule(host, has_voted).filter(|_| self.storage.is_promise_durable()) else { return };
+        let Some(rule) = self.find_rule(host, |answer| answer.has_voted).filter(|_| self.storage.is_promise_durable())
+        else {
+            return;
+        };
         let mut control = Control { ballot, configuration: None, recovery_rule: None };
         if ballot.is_recovery() {
-            let voters = self.get_answers().iter().filter(|answer| has_voted(answer)).map(|answer| &answer.member);
+            let voters = self.get_answers().iter().filter(|answer| answer.has_voted).map(|answer| &answer.member);
             let voters: Vec<&Member> = voters.chain([host.get_local()]).collect();
             let find_member =
                 |node_id: NodeId| voters.iter().find(|voter| voter.id.node_id == node_id).map(|voter| **voter);

@@ -95,7 +95,8 @@ impl Replica {
             RoleState::Candidate(election) => {
                 self.highest_reported_ballot = self.highest_reported_ballot.max(status.ballot);
                 if !host.is_suspected(sender.id) && sender.id.node_id != host.get_local().id.node_id {
-                    election.add_answer(Answer { member: *sender, status });
+                    let has_voted = (status.ballot, status.vote) == (self.state.ballot, Vote::Granted);
+                    election.add_answer(Answer { member: *sender, status, has_voted });
                 }
             }
             _ => {}
