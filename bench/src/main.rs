@@ -1,0 +1,27 @@
+//! Measures rooms per core of framelog and of plain room relays on the same cores. See docs/performance.md.
+
+mod comparison;
+mod cpu_time;
+mod measurement;
+mod relay;
+mod rig;
+
+use clap::Parser;
+
+#[derive(Parser)]
+enum Command {
+    /// Find each contender's load, then measure all of them in turn.
+    Compare(comparison::Arguments),
+    #[command(hide = true)]
+    RelayServer { job: String },
+    #[command(hide = true)]
+    RelayPlayers { job: String },
+}
+
+fn main() -> anyhow::Result<()> {
+    match Command::parse() {
+        Command::Compare(arguments) => comparison::compare_contenders(&arguments),
+        Command::RelayServer { job } => relay::run_server(&serde_json::from_str(&job)?),
+        Command::RelayPlayers { job } => relay::run_players(&serde_json::from_str(&job)?),
+    }
+}

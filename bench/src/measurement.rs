@@ -1,0 +1,306 @@
+//! One run of one contender: three servers, their players, and the servers' CPU time.
+
+use std::fs::{self, File};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::{Command, ExitStatus, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use framelog_runner::{ChildProcess, ScratchDirectory, check_interruption};
+use serde::{Deserialize, Serialize};
+
+use crate::cpu_time::{CpuSample, CpuUsage};
+use crate::relay::{PlayersJob, ServerJob, Transport};
+use crate::rig::{CpuAssignment, Host, Rig, RigKind, SERVER_COUNT};
+
+/// As in scenario.toml.
+pub const WARMUP: Duration = Duration::from_secs(4);
+const SCENARIO_RTT_MS: f64 = 20.0;
+const SCENARIO: &str = include_str!("../scenario.toml");
+/// CPU time is read this far inside the measured time, because the players start a little after their process.
+const START_MARGIN: Duration = Duration::from_secs(1);
+const READY_TIMEOUT: Duration = Duration::from_secs(20);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Contender {
+    Echo,
+    Enet,
+    Renet,
+    RenetTuned,
+    Framelog,
+    EchoXdp,
+    FramelogXdp,
+}
+
+impl Contender {
+    pub fn uses_xdp(self) -> bool {
+        matches!(self, Self::EchoXdp | Self::FramelogXdp)
+    }
+
+    /// Returns `None` for framelog.
+    fn get_transport(self) -> Option<Transport> {
+        match self {
+            Self::Echo | Self::EchoXdp => Some(Transport::Echo),
+            Self::Enet => Some(Transport::Enet),
+            Self::Renet => Some(Transport::Renet { is_tuned: false }),
+            Self::RenetTuned => Some(Transport::Renet { is_tuned: true }),
+            Self::Framelog | Self::FramelogXdp => None,
+        }
+    }
+}
+
+pub struct Setup {
+    pub rig_kind: RigKind,
+    pub cpus: CpuAssignment,
+    pub thread_count: u16,
+    pub duration_s: u64,
+    pub framelog_path: PathBuf,
+    pub profile_path: Option<PathBuf>,
+}
+
+/// What the players saw.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Quality {
+    /// Frames delivered per second, divided by those of one room.
+    pub served_room_count: f64,
+    pub is_correct: bool,
+    /// From sampling an input to receiving its frame, less the emulated round trip.
+    pub added_latency_p99_ms: f64,
+    pub missed_share: f64,
+    pub tick_lateness_p99_ms: f64,
+}
+
+impl Quality {
+    /// Returns why the run does not count.
+    pub fn find_defect(&self) -> Option<&'static str> {
+        let checks = [
+            (self.is_correct, "the checker failed"),
+            (self.tick_lateness_p99_ms <= 2.0, "players' ticks were late"),
+            (self.missed_share < 0.0001, "missed inputs"),
+            (self.added_latency_p99_ms <= 10.0, "latency"),
+        ];
+        checks.into_iter().find_map(|(is_met, defect)| (!is_met).then_some(defect))
+    }
+}
+
+pub struct Measurement {
+    pub usage: CpuUsage,
+    pub quality: Quality,
+}
+
+impl Measurement {
+    pub fn get_rooms_per_core(&self) -> f64 {
+        self.quality.served_room_count / (self.usage.process_cores + self.usage.receive_cores + self.usage.disk_cores)
+    }
+}
+
+struct Run<'a> {
+    setup: &'a Setup,
+    rig: Rig,
+    directory: ScratchDirectory,
+    contender: Contender,
+    rooms_per_thread: usize,
+    seed: u64,
+}
+
+pub fn measure_contender(
+    setup: &Setup,
+    contender: Contender,
+    rooms_per_thread: usize,
+    seed: u64,
+) -> Result<Measurement> {
+    let (rig, directory) = (Rig::create(setup.rig_kind, setup.thread_count)?, ScratchDirectory::create()?);
+    let run = Run { setup, rig, directory, contender, rooms_per_thread, seed };
+    let mut servers = (0..SERVER_COUNT).map(|index| run.start_server(index)).collect::<Result<Vec<_>>>()?;
+    run.wait_for_servers(&mut servers)?;
+    let receive_pids = run.rig.pin_receive_threads(&setup.cpus)?;
+    let server_pids: Vec<u32> = servers.iter().map(ChildProcess::get_pid).collect();
+
+    let mut players = run.spawn_logged(run.build_players_command()?, "players", &setup.cpus.players)?;
+    sleep_interruptibly(WARMUP + START_MARGIN)?;
+    let window = Duration::from_secs(setup.duration_s) - START_MARGIN;
+    let profiler =
+        setup.profile_path.as_deref().map(|path| start_profiler(path, server_pids[0], window)).transpose()?;
+    let start = CpuSample::take(&server_pids, &receive_pids);
+    sleep_interruptibly(window)?;
+    let usage = CpuSample::take(&server_pids, &receive_pids).get_usage_since(&start);
+    profiler.map(|mut profiler| wait_for_exit(&mut profiler)).transpose()?;
+    // Status 1 means that a check failed, which the report says too.
+    let status = wait_for_exit(&mut players)?;
+    ensure!(matches!(status.code(), Some(0 | 1)), "the players ended with {status}: {}", run.read_log("players"));
+    run.check_servers(&mut servers)?;
+    Ok(Measurement { usage, quality: run.read_quality().with_context(|| run.read_log("players"))? })
+}
+
+impl Run<'_> {
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.get_path().join(name)
+    }
+
+    fn read_log(&self, name: &str) -> String {
+        fs::read_to_string(self.get_path(&format!("{name}.log"))).unwrap_or_default()
+    }
+
+    fn spawn_logged(&self, mut command: Command, name: &str, cpus: &[usize]) -> Result<ChildProcess> {
+        let log = File::create(self.get_path(&format!("{name}.log")))?;
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        ChildProcess::spawn(command, cpus).with_context(|| format!("cannot start {name}"))
+    }
+
+    fn join_addresses(&self, port: u16) -> String {
+        (0..SERVER_COUNT).map(|index| format!("{}:{port}", self.rig.get_server_ip(index))).collect::<Vec<_>>().join(",")
+    }
+
+    fn build_framelog_command(&self, host: Host, subcommand: &str) -> Command {
+        let mut command = self.rig.build_command(host, &self.setup.framelog_path);
+        command.arg(subcommand).env("FRAMELOG_API_KEY", "api-key-of-the-benchmark");
+        command.env("FRAMELOG_CLUSTER_SECRET", "cluster-secret-of-the-benchmark");
+        command
+    }
+
+    fn build_relay_command(&self, host: Host, subcommand: &str, job: &impl Serialize) -> Result<Command> {
+        let mut command = self.rig.build_command(host, std::env::current_exe()?);
+        command.arg(subcommand).arg(serde_json::to_string(job)?);
+        Ok(command)
+    }
+
+    fn build_server_job(&self, index: usize, transport: Transport) -> ServerJob {
+        ServerJob {
+            transport,
+            first_address: SocketAddr::from((self.rig.get_server_ip(index), 7700)),
+            thread_count: self.setup.thread_count.into(),
+            rooms_per_thread: self.rooms_per_thread,
+            uses_xdp: self.contender.uses_xdp(),
+        }
+    }
+
+    fn start_server(&self, index: usize) -> Result<ChildProcess> {
+        let (host, ip, name) = (Host::Server(index), self.rig.get_server_ip(index), format!("server-{index}"));
+        let command = match self.contender.get_transport() {
+            Some(transport) => {
+                self.build_relay_command(host, "relay-server", &self.build_server_job(index, transport))?
+            }
+            None => {
+                let mut command = self.build_framelog_command(host, "serve");
+                let flags = format!(
+                    "--id={index} --zone=zone-{index} --listen={ip}:7700 --api-listen={ip}:7900 --seeds={} --threads={} \
+                     --max-rooms-per-thread={} --io={} --data-directory",
+                    self.join_addresses(7800),
+                    self.setup.thread_count,
+                    2 * self.rooms_per_thread,
+                    if self.contender.uses_xdp() { "xdp" } else { "socket" }
+                );
+                command.args(flags.split(' ')).arg(self.get_path(&name));
+                command
+            }
+        };
+        self.spawn_logged(command, &name, &self.setup.cpus.servers[index])
+    }
+
+    fn check_servers(&self, servers: &mut [ChildProcess]) -> Result<()> {
+        for (index, server) in servers.iter_mut().enumerate() {
+            if let Some(status) = server.poll_exit() {
+                bail!("server {index} ended with {status}: {}", self.read_log(&format!("server-{index}")));
+            }
+        }
+        Ok(())
+    }
+
+    fn wait_for_servers(&self, servers: &mut [ChildProcess]) -> Result<()> {
+        let start = Instant::now();
+        for index in 0..SERVER_COUNT {
+            while !self.is_server_ready(index)? {
+                self.check_servers(servers)?;
+                ensure!(start.elapsed() < READY_TIMEOUT, "server {index} is not ready after {READY_TIMEOUT:?}");
+                sleep_interruptibly(POLL_INTERVAL)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn is_server_ready(&self, index: usize) -> Result<bool> {
+        if self.contender.get_transport().is_some() {
+            return Ok(self.read_log(&format!("server-{index}")).starts_with("ready"));
+        }
+        let url = format!("--url={}:7900", self.rig.get_server_ip(index));
+        let output = self.build_framelog_command(Host::Players, "status").args([&url, "--json"]).output()?;
+        let status: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+        let node_count = status["nodes"].as_array().map_or(0, Vec::len);
+        Ok(output.status.success() && node_count == SERVER_COUNT * usize::from(self.setup.thread_count))
+    }
+
+    fn build_players_command(&self) -> Result<Command> {
+        let (setup, report_path) = (self.setup, self.get_path("report.json"));
+        let room_count = SERVER_COUNT * usize::from(setup.thread_count) * self.rooms_per_thread;
+        // One core stays free for the load generator's other threads.
+        let shard_count = (setup.cpus.players.len() - 1).min(room_count.div_ceil(100));
+        if let Some(transport) = self.contender.get_transport() {
+            let servers = (0..SERVER_COUNT).map(|index| self.build_server_job(index, transport)).collect();
+            let job = PlayersJob { servers, shard_count, duration_s: setup.duration_s, seed: self.seed, report_path };
+            return self.build_relay_command(Host::Players, "relay-players", &job);
+        }
+        let values = [
+            ("seed", self.seed),
+            ("duration_s", setup.duration_s),
+            ("rooms", room_count as u64),
+            ("load_generator_cores", shard_count as u64),
+        ];
+        let replace_value = |line: &str| match values.iter().find(|(key, _)| line.split(' ').next() == Some(key)) {
+            Some((key, value)) => format!("{key} = {value}\n"),
+            None => format!("{line}\n"),
+        };
+        fs::write(self.get_path("scenario.toml"), SCENARIO.lines().map(replace_value).collect::<String>())?;
+        let mut command = self.build_framelog_command(Host::Players, "run");
+        command
+            .arg(self.get_path("scenario.toml"))
+            .args(["--api", &self.join_addresses(7900), "--report"])
+            .arg(report_path);
+        Ok(command)
+    }
+
+    fn read_quality(&self) -> Result<Quality> {
+        let report: serde_json::Value = serde_json::from_slice(&fs::read(self.get_path("report.json"))?)?;
+        if self.contender.get_transport().is_some() {
+            return Ok(serde_json::from_value(report)?);
+        }
+        let get_metric = |name| report["metrics"][name].as_f64().with_context(|| format!("the report lacks {name}"));
+        Ok(Quality {
+            served_room_count: get_metric("delivered_frames")?
+                / crate::relay::get_room_deliveries(self.setup.duration_s),
+            is_correct: report["passed"] == true && report["violation_count"] == 0,
+            added_latency_p99_ms: get_metric("probe_latency_p99_ms")? - SCENARIO_RTT_MS,
+            missed_share: get_metric("probe_missed_share_max")?,
+            tick_lateness_p99_ms: get_metric("tick_lateness_p99_ms")?,
+        })
+    }
+}
+
+fn start_profiler(path: &Path, pid: u32, duration: Duration) -> Result<ChildProcess> {
+    let mut command = Command::new("perf");
+    command.args(["record", "-q", "-g", "-p", &pid.to_string(), "-o"]).arg(path).args([
+        "--",
+        "sleep",
+        &duration.as_secs().to_string(),
+    ]);
+    ChildProcess::spawn(command, &[]).context("cannot start perf")
+}
+
+fn sleep_interruptibly(duration: Duration) -> Result<()> {
+    let end = Instant::now() + duration;
+    while let Some(remaining) = end.checked_duration_since(Instant::now()) {
+        check_interruption()?;
+        std::thread::sleep(remaining.min(POLL_INTERVAL));
+    }
+    Ok(())
+}
+
+fn wait_for_exit(child: &mut ChildProcess) -> Result<ExitStatus> {
+    loop {
+        match child.poll_exit() {
+            Some(status) => return Ok(status),
+            None => sleep_interruptibly(POLL_INTERVAL)?,
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! The relays' load generator. As in `framelog run`, each player has its own socket, and a shard polls its sockets
+//! through epoll at a fixed interval. Every received frame is compared with the inputs that were sent.
+
+use std::net::UdpSocket;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use framelog_protocol::{DatagramQueue, MAX_DATAGRAM_BYTES};
+use hdrhistogram::Histogram;
+use rustix::buffer::spare_capacity;
+use rustix::event::{Timespec, epoll};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Endpoint, INPUT_BYTES, SEAT_COUNT, ServerJob, TICK_HZ, Transport, encode_input, get_room_deliveries, split_u32,
+};
+use crate::measurement::{Quality, WARMUP};
+
+const TURN_INTERVAL: Duration = Duration::from_micros(250);
+/// The rooms tick in this many groups, as those of framelog do.
+const PHASE_COUNT: u64 = 16;
+/// Frames after the measured ones, during which late replies still count.
+const DRAIN_FRAME_COUNT: u32 = 15;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PlayersJob {
+    pub servers: Vec<ServerJob>,
+    pub shard_count: usize,
+    pub duration_s: u64,
+    pub seed: u64,
+    pub report_path: PathBuf,
+}
+
+/// Where a player sits. `room_index` is unique over all servers.
+#[derive(Clone, Copy)]
+struct Seat {
+    address: std::net::SocketAddr,
+    room_index: usize,
+    player_index: u32,
+}
+
+struct Player {
+    seat: Seat,
+    socket: UdpSocket,
+    endpoint: Box<dyn Endpoint>,
+}
+
+struct Checker {
+    start: Instant,
+    seed: u64,
+    transport: Transport,
+    measured_frames: Range<u32>,
+    wrong_frame_count: u64,
+    latencies_us: Histogram<u64>,
+    tick_lateness_us: Histogram<u64>,
+}
+
+fn get_due_time(frame: u32, phase: u64) -> Duration {
+    Duration::from_micros((u64::from(frame) * PHASE_COUNT + phase) * 1_000_000 / (TICK_HZ * PHASE_COUNT))
+}
+
+impl Seat {
+    fn get_phase(self, shard_count: usize) -> u64 {
+        (self.room_index / shard_count) as u64 % PHASE_COUNT
+    }
+}
+
+impl Checker {
+    fn build_input(&self, room_index: usize, seat_index: usize, frame: u32) -> [u8; INPUT_BYTES] {
+        let key = ((room_index * SEAT_COUNT + seat_index) as u64) << 32 | u64::from(frame);
+        (key ^ self.seed).wrapping_mul(0x9e37_79b9_7f4a_7c15).to_le_bytes()
+    }
+
+    fn encode_message(&self, seat: Seat, frame: u32) -> [u8; 16] {
+        encode_input(
+            frame,
+            seat.player_index,
+            self.build_input(seat.room_index, seat.player_index as usize % SEAT_COUNT, frame),
+        )
+    }
+
+    fn check_frame(&mut self, seat: Seat, phase: u64, message: &[u8]) {
+        let (frame, inputs) = split_u32(message).unwrap_or_default();
+        let expected_inputs: [_; SEAT_COUNT] =
+            std::array::from_fn(|seat_index| self.build_input(seat.room_index, seat_index, frame));
+        let is_correct = match self.transport {
+            Transport::Echo => message == self.encode_message(seat, frame),
+            _ => inputs == expected_inputs.as_flattened(),
+        };
+        self.wrong_frame_count += u64::from(!is_correct);
+        if self.measured_frames.contains(&frame) {
+            self.latencies_us += self.start.elapsed().saturating_sub(get_due_time(frame, phase)).as_micros() as u64;
+        }
+    }
+}
+
+pub fn run_players(job: &PlayersJob) -> Result<()> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    let ports = job.servers.iter().flat_map(ServerJob::list_ports);
+    let rooms: Vec<_> =
+        ports.flat_map(|(address, room_count)| (0..room_count).map(move |index| (address, index))).collect();
+    let list_seats = |(room_index, &(address, port_room_index)): (usize, &(_, usize))| {
+        (0..SEAT_COUNT).map(move |seat| Seat {
+            address,
+            room_index,
+            player_index: (port_room_index * SEAT_COUNT + seat) as u32,
+        })
+    };
+    let start = Instant::now();
+    let checkers = std::thread::scope(|scope| {
+        let spawn_shard = |shard_index| {
+            let seats = rooms.iter().enumerate().skip(shard_index).step_by(job.shard_count).flat_map(list_seats);
+            scope.spawn(move || run_shard(job, seats, start))
+        };
+        let shards: Vec<_> = (0..job.shard_count).map(spawn_shard).collect();
+        shards.into_iter().map(|shard| shard.join().expect("a shard panicked")).collect::<Result<Vec<_>>>()
+    })?;
+    let latencies_us: Histogram<u64> = checkers.iter().map(|checker| checker.latencies_us.clone()).sum();
+    let tick_lateness_us: Histogram<u64> = checkers.iter().map(|checker| checker.tick_lateness_us.clone()).sum();
+    let served_room_count = latencies_us.len() as f64 / get_room_deliveries(job.duration_s);
+    let quality = Quality {
+        served_room_count,
+        is_correct: checkers.iter().all(|checker| checker.wrong_frame_count == 0),
+        added_latency_p99_ms: latencies_us.value_at_quantile(0.99) as f64 / 1e3,
+        missed_share: 1.0 - served_room_count / rooms.len() as f64,
+        tick_lateness_p99_ms: tick_lateness_us.value_at_quantile(0.99) as f64 / 1e3,
+    };
+    Ok(std::fs::write(&job.report_path, serde_json::to_vec(&quality)?)?)
+}
+
+impl Player {
+    fn send_output(&mut self, output: &mut DatagramQueue) {
+        // A datagram that the kernel refuses shows as a missed frame.
+        output.iter().for_each(|(destination, datagram)| _ = self.socket.send_to(datagram, destination));
+        output.clear();
+    }
+}
+
+fn run_shard(job: &PlayersJob, seats: impl Iterator<Item = Seat>, start: Instant) -> Result<Checker> {
+    let (transport, first_frame) = (job.servers[0].transport, (WARMUP.as_secs() * TICK_HZ) as u32);
+    let mut checker = Checker {
+        start,
+        seed: job.seed,
+        transport,
+        measured_frames: first_frame..first_frame + (job.duration_s * TICK_HZ) as u32,
+        wrong_frame_count: 0,
+        latencies_us: Histogram::new(3)?,
+        tick_lateness_us: Histogram::new(3)?,
+    };
+    let (poller, mut players) = (epoll::create(epoll::CreateFlags::CLOEXEC)?, Vec::new());
+    let mut indices_by_phase = vec![Vec::new(); PHASE_COUNT as usize];
+    for (index, seat) in seats.enumerate() {
+        let socket = UdpSocket::bind((if seat.address.ip().is_loopback() { "127.0.0.1" } else { "0.0.0.0" }, 0))?;
+        socket.set_nonblocking(true)?;
+        epoll::add(&poller, &socket, epoll::EventData::new_u64(index as u64), epoll::EventFlags::IN)?;
+        indices_by_phase[seat.get_phase(job.shard_count) as usize].push(index);
+        players.push(Player {
+            seat,
+            socket,
+            endpoint: transport.create_client(seat.address, seat.player_index.into()),
+        });
+    }
+    let (mut events, mut output, mut buffer) =
+        (Vec::with_capacity(256), DatagramQueue::default(), [0; MAX_DATAGRAM_BYTES]);
+    let ticks = (0..checker.measured_frames.end + DRAIN_FRAME_COUNT)
+        .flat_map(|frame| (0..PHASE_COUNT).map(move |phase| (frame, phase)));
+    // The ticks that passed while the sockets were opened are skipped.
+    let setup_time = start.elapsed();
+    for (frame, phase) in ticks.skip_while(|&(frame, phase)| get_due_time(frame, phase) < setup_time) {
+        loop {
+            events.clear();
+            epoll::wait(&poller, spare_capacity(&mut events), Some(&Timespec::default()))?;
+            for player in events.iter().map(|event| event.data.u64() as usize) {
+                let player: &mut Player = &mut players[player];
+                let (seat, (byte_count, source)) = (player.seat, player.socket.recv_from(&mut buffer)?);
+                let check_frame =
+                    &mut |_, message: &[u8]| checker.check_frame(seat, seat.get_phase(job.shard_count), message);
+                player.endpoint.handle_datagram(source, &mut buffer[..byte_count], &mut output, check_frame);
+                player.send_output(&mut output);
+            }
+            let Some(remaining) = get_due_time(frame, phase).checked_sub(start.elapsed()) else { break };
+            std::thread::sleep(remaining.min(TURN_INTERVAL));
+        }
+        for &index in &indices_by_phase[phase as usize] {
+            let player = &mut players[index];
+            if checker.measured_frames.contains(&frame) {
+                checker.tick_lateness_us += (start.elapsed() - get_due_time(frame, phase)).as_micros() as u64;
+            }
+            let seat = player.seat;
+            player.endpoint.send_message(0, &checker.encode_message(seat, frame), &mut output);
+            player.endpoint.advance(&mut |_, message| checker.check_frame(seat, phase, message), &mut output);
+            player.send_output(&mut output);
+        }
+    }
+    Ok(checker)
+}

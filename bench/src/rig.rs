@@ -1,0 +1,174 @@
+//! The network and the cores of one measurement.
+//!
+//! On the veth rig each server has its own network namespace, linked to that of the players, which also routes between
+//! the servers. Threaded NAPI gives each receive queue a kernel thread, as a network card's interrupt would. The
+//! servers' receive threads count as their cost, and the players' do not.
+
+use std::ffi::OsStr;
+use std::net::Ipv4Addr;
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use rustix::thread::{CpuSet, Pid, sched_setaffinity};
+
+use crate::cpu_time::find_tasks;
+
+pub const SERVER_COUNT: usize = 3;
+const MIN_PLAYER_CPU_COUNT: usize = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum RigKind {
+    Loopback,
+    Veth,
+}
+
+#[derive(Clone, Debug)]
+pub struct CpuAssignment {
+    /// One core for each thread of each server.
+    pub servers: Vec<Vec<usize>>,
+    /// One core for the receive threads of each server, on the veth rig.
+    server_receive: Vec<usize>,
+    /// The same for the players' ends.
+    player_receive: Vec<usize>,
+    pub players: Vec<usize>,
+}
+
+impl CpuAssignment {
+    pub fn from_allowed_cpus(thread_count: usize, rig_kind: RigKind) -> Result<Self> {
+        let mut players = framelog_runner::get_allowed_cpus()?;
+        let receive_count = if rig_kind == RigKind::Veth { SERVER_COUNT } else { 0 };
+        let required_count = SERVER_COUNT * thread_count + 2 * receive_count + MIN_PLAYER_CPU_COUNT;
+        ensure!(
+            players.len() >= required_count,
+            "the benchmark needs {required_count} cores, but has {}",
+            players.len()
+        );
+        // The last cores go to the servers, because the first ones get most of a machine's other work.
+        let mut take_cpus = |count| players.split_off(players.len() - count);
+        let servers = (0..SERVER_COUNT).map(|_| take_cpus(thread_count)).collect();
+        Ok(Self {
+            servers,
+            server_receive: take_cpus(receive_count),
+            player_receive: take_cpus(receive_count),
+            players,
+        })
+    }
+}
+
+/// A host of the rig.
+#[derive(Clone, Copy)]
+pub enum Host {
+    Players,
+    Server(usize),
+}
+
+/// Its namespaces are deleted on drop.
+pub struct Rig {
+    kind: RigKind,
+    /// Keeps the names and addresses of concurrent benchmarks apart.
+    id: u16,
+}
+
+impl Rig {
+    pub fn create(kind: RigKind, queue_count: u16) -> Result<Self> {
+        let rig = Self { kind, id: std::process::id() as u16 };
+        if kind == RigKind::Loopback {
+            return Ok(rig);
+        }
+        let hub = rig.get_namespace(Host::Players);
+        run_script(&format!("ip netns add {hub}; ip netns exec {hub} sh -c 'echo 1 > /proc/sys/net/ipv4/ip_forward'"))?;
+        for index in 0..SERVER_COUNT {
+            let (namespace, [server_end, hub_end]) =
+                (rig.get_namespace(Host::Server(index)), rig.get_interfaces(index));
+            let queues = format!("numrxqueues {queue_count} numtxqueues {queue_count}");
+            run_script(&format!(
+                "ip netns add {namespace}
+                 ip link add {server_end} {queues} netns {namespace} type veth peer name {hub_end} {queues} netns {hub}"
+            ))?;
+            for (namespace, interface, host) in [(&namespace, server_end, 1), (&hub, hub_end, 2)] {
+                run_script(&format!(
+                    "ip -n {namespace} address add 10.200.{index}.{host}/24 dev {interface}
+                     ip -n {namespace} link set lo up; ip -n {namespace} link set {interface} up
+                     ip netns exec {namespace} ethtool -K {interface} gro on tso off
+                     ip netns exec {namespace} sh -c 'echo 1 > /sys/class/net/{interface}/threaded'"
+                ))?;
+            }
+            run_script(&format!("ip -n {namespace} route add default via 10.200.{index}.2"))?;
+        }
+        Ok(rig)
+    }
+
+    pub fn get_server_ip(&self, index: usize) -> Ipv4Addr {
+        let [high, low] = self.id.to_be_bytes();
+        match self.kind {
+            RigKind::Loopback => Ipv4Addr::new(127, 1 + index as u8, high, low),
+            RigKind::Veth => Ipv4Addr::new(10, 200, index as u8, 1),
+        }
+    }
+
+    /// Returns a command that runs `program` on `host`, without the caller's framelog configuration.
+    pub fn build_command(&self, host: Host, program: impl AsRef<OsStr>) -> Command {
+        let mut command = Command::new(if self.kind == RigKind::Veth { "ip".as_ref() } else { program.as_ref() });
+        if self.kind == RigKind::Veth {
+            command.args(["netns", "exec", &self.get_namespace(host)]).arg(program);
+        }
+        for (name, _) in std::env::vars_os().filter(|(name, _)| name.as_encoded_bytes().starts_with(b"FRAMELOG_")) {
+            command.env_remove(name);
+        }
+        command
+    }
+
+    /// Pins all receive threads, and returns those of the servers. Call it once the servers have started, because
+    /// attaching an XDP program may replace the threads.
+    pub fn pin_receive_threads(&self, cpus: &CpuAssignment) -> Result<Vec<u32>> {
+        let mut server_pids = Vec::new();
+        for (index, (&server_cpu, &player_cpu)) in cpus.server_receive.iter().zip(&cpus.player_receive).enumerate() {
+            let [server_end, hub_end] = self.get_interfaces(index);
+            server_pids.extend(pin_interface_threads(&server_end, server_cpu)?);
+            pin_interface_threads(&hub_end, player_cpu)?;
+        }
+        Ok(server_pids)
+    }
+
+    fn get_namespace(&self, host: Host) -> String {
+        match host {
+            Host::Players => format!("framelog-{}-players", self.id),
+            Host::Server(index) => format!("framelog-{}-server-{index}", self.id),
+        }
+    }
+
+    /// Returns the server's and the players' end of a link. The names are short, so that thread names contain them.
+    fn get_interfaces(&self, index: usize) -> [String; 2] {
+        ["s", "p"].map(|end| format!("{end}{index}{:04x}", self.id))
+    }
+}
+
+impl Drop for Rig {
+    fn drop(&mut self) {
+        if self.kind == RigKind::Veth {
+            for host in (0..SERVER_COUNT).map(Host::Server).chain([Host::Players]) {
+                // Deleting the links first is synchronous, so their threads are gone before the next rig starts.
+                let namespace = self.get_namespace(host);
+                if let Host::Server(index) = host {
+                    _ = run_script(&format!("ip -n {namespace} link delete {}", self.get_interfaces(index)[0]));
+                }
+                _ = run_script(&format!("ip netns delete {namespace}"));
+            }
+        }
+    }
+}
+
+fn pin_interface_threads(interface: &str, cpu: usize) -> Result<Vec<u32>> {
+    let pids = find_tasks(&[format!("napi/{interface}")]);
+    ensure!(!pids.is_empty(), "interface {interface} has no NAPI thread, so its receive cost cannot be counted");
+    let mut cpu_set = CpuSet::new();
+    cpu_set.set(cpu);
+    pids.iter().try_for_each(|&pid| sched_setaffinity(Pid::from_raw(pid as i32), &cpu_set))?;
+    Ok(pids)
+}
+
+fn run_script(script: &str) -> Result<()> {
+    let output = Command::new("sh").args(["-ec", script]).output().context("cannot start sh")?;
+    ensure!(output.status.success(), "`{script}` failed: {}", String::from_utf8_lossy(&output.stderr));
+    Ok(())
+}
