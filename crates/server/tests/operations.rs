@@ -154,3 +154,16 @@ fn flags_override_the_file_and_errors_do_not_quote_secrets() {
         assert!(error.contains(expected) && !error.contains("hidden"), "{error}");
     }
 }
+
+#[test]
+fn the_example_configuration_is_valid() {
+    let secret_options = build_options(1, "unused".as_ref()).remove(0);
+    let (cluster_secret, api_key) = (secret_options.cluster_secret, secret_options.api_key);
+    let options = ServeOptions {
+        config: Some("../../deploy/framelog.toml".into()),
+        cluster_secret,
+        api_key,
+        ..ServeOptions::default()
+    };
+    assert_eq!(options.resolve().unwrap().peer_advertised_address.to_string(), "10.0.0.1:7800");
+}
