@@ -79,7 +79,7 @@ impl Recorder {
     /// Records each reply to the creation request and to its repetitions.
     pub fn record_creation_reply(&mut self, now_us: u64, room: RoomHandle, reply: CreationReply) {
         self.write_entry(now_us, || Entry::CreationReply(room, reply));
-        self.open_rooms[room.0 as usize].handle_creation_reply(&mut self.context, now_us, reply);
+        self.open_rooms[room.0 as usize].handle_creation_reply(now_us, reply);
     }
 
     /// Records a request to end the match before its frame limit.

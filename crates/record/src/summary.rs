@@ -65,6 +65,8 @@ pub(crate) struct RoomSummary {
     /// From the creation request until the load generator closed the room.
     pub lifetime: Interval,
     pub creation_reply: Option<(u64, CreationReply)>,
+    /// The time and the room id of a reply that named another room than the first.
+    pub second_creation: Option<(u64, u64)>,
     pub is_end_requested: bool,
     /// From the first receipt of the first frame to the first receipt of the newest one.
     pub play_time: Option<Interval>,

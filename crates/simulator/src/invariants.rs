@@ -57,7 +57,13 @@ pub(crate) struct ObservedRoom {
     replicas: Vec<ObservedReplica>,
     /// The servers of the members that the newest leader last named.
     pub servers: Vec<usize>,
+    /// One bit for each server that a replica has ever named as a member, or that has held one.
+    pub involved_servers: u64,
+    /// A client has had a token for the room.
+    pub has_had_client: bool,
     pub frame_count: u32,
+    /// The length of the match after `frame_count` frames.
+    pub remaining_us: u64,
     /// When the committed frame count last rose.
     pub last_frame_us: u64,
     pub has_ended: bool,
@@ -122,6 +128,8 @@ impl ObservedRoom {
     fn record_progress(&mut self, now_us: u64, history: &History) {
         if history.get_frame_count() > self.frame_count {
             (self.frame_count, self.last_frame_us) = (history.get_frame_count(), now_us);
+            let settings = history.get_settings();
+            self.remaining_us = settings.get_frame_time_us(settings.frame_limit - self.frame_count);
         }
         self.has_ended |= history.has_ended();
     }
@@ -164,19 +172,18 @@ impl Invariants {
     /// Checks that the history that each client holds is committed, and therefore durable on a majority.
     pub fn check_clients(&mut self, population: &Population) {
         for session in population.get_sessions() {
-            if let Some(history) = session.get_history() {
-                self.check_client(session.get_room_id(), history.get_length(), history.get_hash());
+            let room_id = session.get_room_id();
+            let room = self.rooms.entry(room_id).or_default();
+            room.has_had_client = true;
+            let (committed_hashes, Some(history)) = (room.get_committed_hashes(), session.get_history()) else {
+                continue;
+            };
+            let (length, committed_length) = (history.get_length() as usize, committed_hashes.len());
+            if committed_hashes.get(length - 1) != Some(&history.get_hash()) {
+                let message =
+                    format!("a client's {length} entries are no prefix of the {committed_length} committed ones");
+                self.report_violation(room_id, &message);
             }
-        }
-    }
-
-    fn check_client(&mut self, room_id: RoomId, length: u32, chain_hash: u64) {
-        let Some(last_index) = (length as usize).checked_sub(1) else { return };
-        let committed_hashes = self.rooms.get(&room_id).map_or(&[][..], ObservedRoom::get_committed_hashes);
-        if committed_hashes.get(last_index) != Some(&chain_hash) {
-            let committed_length = committed_hashes.len();
-            let message = format!("a client's {length} entries are no prefix of the {committed_length} committed ones");
-            self.report_violation(room_id, &message);
         }
     }
 
@@ -230,6 +237,10 @@ impl Invariants {
                 ObservedReplica { phase: ReplicaPhase::default(), commit: (0, 0), log_length: 0, member_id }
             }
         };
+        if current.phase != previous.phase || current.commit != previous.commit {
+            let member_ids = replica.get_members().map(|member| member.id).chain([member_id]);
+            room.involved_servers |= member_ids.fold(0, |servers, id| servers | 1 << id.node_id.server_id.0);
+        }
         if current.phase != previous.phase {
             let members =
                 || replica.get_members().map(|member| member.id.node_id.to_string()).collect::<Vec<_>>().join(" ");

@@ -15,6 +15,8 @@ const MUST_REFUSE_US: u64 = 21_000_000;
 const FAILOVER_ALLOWANCE_US: u64 = 300_000;
 /// A downlink that returns for less than this lets no client receive anything and acknowledge it.
 const MIN_ROUND_TRIP_US: u64 = 1_000;
+/// Servers may disagree about the membership for this long after a fault.
+const MEMBERSHIP_DELAY_US: u64 = 1_000_000;
 /// An ended room stays readable at least this long.
 const ENDED_ROOM_RETENTION_US: u64 = 60_000_000;
 /// A client that the run stops sooner than this after its attempt or return is not owed an answer.
@@ -42,6 +44,7 @@ impl LivenessChecker<'_> {
             let message = format_args!("{}: the creation request got no answer", room.get_label(None));
             self.violations.add(UnansweredJoins, message);
         }
+        self.check_idempotency();
         for client in room.clients.iter().filter(|client| client.info.role != Role::Intruder && !client.info.is_faulty)
         {
             self.check_join(client);
@@ -95,6 +98,19 @@ impl LivenessChecker<'_> {
             all_time.subtract(client.silences.iter().copied().chain(downlink_outages).chain(blocked_times));
         reachable_times.retain(|time| !has_downlink_outage || time.get_duration_us() >= MIN_ROUND_TRIP_US);
         all_time.subtract(reachable_times).into_iter().map(Interval::get_duration_us).max().unwrap_or(0)
+    }
+
+    /// P20: a repeated creation request makes one room, unless faults that may pause rooms hit two servers meanwhile.
+    fn check_idempotency(&mut self) {
+        let Some((reply_us, room_id)) = self.room.second_creation else { return };
+        let creation = Interval::new(self.room.lifetime.start_us.saturating_sub(MEMBERSHIP_DELAY_US), reply_us);
+        let faults = self.windows.faults.iter().filter(|fault| fault.allows_pause() && fault.window.overlaps(creation));
+        let mut targets = faults.flat_map(|fault| &fault.record.targets);
+        if targets.next().is_none_or(|first| targets.all(|target| target == first)) {
+            let label = self.room.get_label(None);
+            let message = format_args!("{label}: a repeated creation request made a second room, {room_id:016x}");
+            self.violations.add(UnansweredJoins, message);
+        }
     }
 
     /// P20: every join is answered.
@@ -164,8 +180,14 @@ impl LivenessChecker<'_> {
             }
             let (returned_us, silence) = (silence.end_us, Seconds(silence_us));
             let is_seated = client.confirmed_input_times.is_some_and(|times| times.end_us >= returned_us);
+            let end_us = self.get_end_us(client);
+            let absences = client
+                .absences
+                .iter()
+                .map(|absence| Interval::new(absence.start_us, absence.restored_us.unwrap_or(end_us)));
+            let present_times = Interval::new(returned_us, end_us).subtract(absences);
             let is_ignored = matches!(client.outcome, None | Some((_, Outcome::Aborted)))
-                && self.get_end_us(client) >= returned_us + ANSWER_TIMEOUT_US
+                && present_times.into_iter().map(Interval::get_duration_us).sum::<u64>() >= ANSWER_TIMEOUT_US
                 && returned_us + ANSWER_TIMEOUT_US < play_time.end_us + ENDED_ROOM_RETENTION_US
                 && !self.is_abort_allowed(client);
             if is_seated || is_ignored {

@@ -1,7 +1,4 @@
 //! The faults of one seed: at random times, and right after elections, recoveries and membership changes.
-//!
-//! The fault model allows any number of crashes, pauses and network faults at once, but only one server whose disk has
-//! lost synchronized data: the next disk is damaged only after every room has three durable copies again.
 
 use std::collections::BTreeMap;
 
@@ -11,6 +8,7 @@ use framelog_scenario::{
     ServerAction, convert_s_to_us,
 };
 
+use super::damage::DamageTracker;
 use super::random::{DrawExt, uniform};
 use crate::invariants::Transition;
 use crate::simulation::Simulation;
@@ -60,13 +58,6 @@ enum Step {
     Damage { server: usize },
 }
 
-/// The server whose disk has lost data, and the rooms that have not recovered from that.
-struct Damage {
-    server: usize,
-    /// The committed length of each such room when the server started again. `None` while it is down.
-    unrepaired_rooms: Option<Vec<(RoomId, usize)>>,
-}
-
 pub(super) struct FaultGenerator {
     random: RandomStream,
     heal_us: u64,
@@ -80,7 +71,7 @@ pub(super) struct FaultGenerator {
     step_count: u64,
     fault_count: usize,
     snapshot_count: usize,
-    damage: Option<Damage>,
+    damage: DamageTracker,
     absent_spares: Vec<usize>,
     /// The servers that are not absent spares.
     pub members: Vec<usize>,
@@ -110,7 +101,7 @@ impl FaultGenerator {
             step_count: 0,
             fault_count: 0,
             snapshot_count: 0,
-            damage: None,
+            damage: DamageTracker::default(),
             absent_spares: (simulation.size.servers..simulation.servers.len()).collect(),
             members: (0..simulation.size.servers).collect(),
         };
@@ -159,7 +150,7 @@ impl FaultGenerator {
                 Step::Damage { server } => self.damage_disk(simulation, server),
             }
         }
-        self.update_damage(simulation);
+        self.damage.update_repairs(simulation);
     }
 
     fn schedule_step(&mut self, time_us: u64, step: Step) {
@@ -317,7 +308,7 @@ impl FaultGenerator {
     }
 
     fn damage_disk(&mut self, simulation: &mut Simulation, server: usize) {
-        if simulation.servers[server].files.is_empty() || !self.claim_damage(server) {
+        if simulation.servers[server].files.is_empty() || !self.damage.admit_damage(simulation, server) {
             return;
         }
         let (machine, random) = (&mut simulation.servers[server], &mut self.random);
@@ -343,31 +334,6 @@ impl FaultGenerator {
         let invariants = simulation.get_invariants_mut();
         invariants.has_damaged_disk = true;
         invariants.coverage.add_count(name, 1);
-    }
-
-    /// Returns whether the fault model allows `server` to lose its data now, and records the loss if so.
-    fn claim_damage(&mut self, server: usize) -> bool {
-        let is_allowed = self.damage.as_ref().is_none_or(|damage| damage.server == server);
-        if is_allowed {
-            self.damage = Some(Damage { server, unrepaired_rooms: None });
-        }
-        is_allowed
-    }
-
-    fn update_damage(&mut self, simulation: &Simulation) {
-        let Some(damage) = &mut self.damage else { return };
-        if simulation.servers[damage.server].threads.is_empty() {
-            return;
-        }
-        let unrepaired_rooms = damage.unrepaired_rooms.get_or_insert_with(|| {
-            simulation.get_live_rooms().map(|(room_id, room)| (room_id, room.get_committed_hashes().len())).collect()
-        });
-        let rooms = &simulation.get_invariants().rooms;
-        unrepaired_rooms
-            .retain(|(room_id, length)| !rooms[room_id].has_ended && !simulation.is_redundant(*room_id, *length));
-        if unrepaired_rooms.is_empty() {
-            self.damage = None;
-        }
     }
 
     /// Starts a spare, or drains `server`, which then stays off for long.

@@ -17,10 +17,10 @@ impl Simulation {
         self.invariants.as_mut().expect("every seed is small enough for the invariants")
     }
 
-    /// Iterates over the rooms that have a committed entry and have not ended.
+    /// Iterates over the rooms that have not ended and whose tokens were handed out.
     pub(super) fn get_live_rooms(&self) -> impl Iterator<Item = (RoomId, &ObservedRoom)> {
         let rooms = self.get_invariants().rooms.iter().map(|(room_id, room)| (*room_id, room));
-        rooms.filter(|(_, room)| !room.has_ended && !room.get_committed_hashes().is_empty())
+        rooms.filter(|(_, room)| !room.has_ended && room.has_had_client && !room.get_committed_hashes().is_empty())
     }
 
     fn get_replicas(&self, room_id: RoomId) -> impl Iterator<Item = (MemberId, &Replica)> {

@@ -13,6 +13,7 @@ const RESUME_TIMEOUT_US: u64 = 5_000_000;
 const REDUNDANCY_TIMEOUT_US: u64 = 15_000_000;
 const RECEIPT_TIMEOUT_US: u64 = 10_000_000;
 const WIPE_OBSERVATION_US: u64 = 1_500_000;
+const MIN_REMAINING_US: u64 = 500_000;
 const FINISH_TIMEOUT_US: u64 = 30_000_000;
 
 impl Simulation {
@@ -67,16 +68,24 @@ impl Simulation {
     /// leaves the players as the only witnesses. Returns the time to resume.
     pub(super) fn lose_server(&mut self, restarts_second_server: bool) -> Result<Option<u64>, String> {
         let mut random = self.scenario.derive_stream("lost_server", 0);
-        let is_redundant = |simulation: &Self| {
-            let mut rooms = simulation.get_live_rooms();
-            rooms.all(|(room_id, room)| room.frame_count > 0 && simulation.is_redundant(room_id, usize::MAX))
+        // A player who has received the end leaves, and is then missing as a witness for those who have not.
+        let is_protected = |room_id| {
+            let room = &self.get_invariants().rooms[&room_id];
+            let has_all_witnesses = room.frame_count > 0 && !room.has_ended && room.remaining_us > MIN_REMAINING_US;
+            self.is_redundant(room_id, usize::MAX) && (has_all_witnesses || !restarts_second_server)
         };
+        let sessions = self.shards.iter().flat_map(|shard| shard.population.get_sessions());
+        let mut room_ids =
+            sessions.map(|session| session.get_room_id()).chain(self.get_live_rooms().map(|(room_id, _)| room_id));
+        let are_rooms_protected = room_ids.all(is_protected);
+        drop(room_ids);
         let Some(mut servers) = self.get_live_rooms().next().map(|(_, room)| room.servers.clone()) else {
             return Ok(None);
         };
-        if !is_redundant(self) {
+        if !are_rooms_protected {
             return Ok(None);
         }
+        self.get_invariants_mut().coverage.add_count("fault.permanent_loss", 1);
         let kind = FaultKind::PowerLoss { restart_after_s: None, disk: DiskState::Intact, snapshot_age_s: None };
         let lost_server = servers.swap_remove(random.draw_index(servers.len()));
         self.plan.inject_fault(self.now_us, &create_fault(kind.clone(), None), vec![lost_server], None);

@@ -1,5 +1,6 @@
 //! One randomized run: a phase of faults under the invariants, a heal, the liveness checks and the clients' record.
 
+mod damage;
 mod faults;
 mod health;
 mod liveness;

@@ -63,6 +63,7 @@ impl RoomChecker {
             info,
             lifetime: Interval::new(now_us, now_us),
             creation_reply: None,
+            second_creation: None,
             is_end_requested: false,
             play_time: None,
             frame_count: 0,
@@ -98,14 +99,12 @@ impl RoomChecker {
         context.totals.violations.add(kind, format_args!("{label}, at {}: {detail}", Seconds(now_us)));
     }
 
-    pub fn handle_creation_reply(&mut self, context: &mut StreamContext, now_us: u64, reply: CreationReply) {
+    pub fn handle_creation_reply(&mut self, now_us: u64, reply: CreationReply) {
         match (self.summary.creation_reply, reply) {
             (Some((_, first @ CreationReply::Admitted { .. })), CreationReply::Admitted { room_id })
                 if first != reply =>
             {
-                let label = self.summary.get_label(None);
-                let message = format_args!("{label}: a repeated creation request made a second room, {room_id:016x}");
-                context.totals.violations.add(UnansweredJoins, message);
+                self.summary.second_creation.get_or_insert((now_us, room_id));
             }
             (Some((_, CreationReply::Admitted { .. })), _) | (Some(_), CreationReply::Refused) => {}
             _ => self.summary.creation_reply = Some((now_us, reply)),
