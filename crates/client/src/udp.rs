@@ -58,7 +58,8 @@ impl UdpSession {
         }
     }
 
-    fn get_now_us(&self) -> u64 {
+    /// Returns the time on the session's clock, for comparison with [`Session::get_next_deadline_us`].
+    pub fn get_now_us(&self) -> u64 {
         self.start_time.elapsed().as_micros() as u64
     }
 

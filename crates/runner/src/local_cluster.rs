@@ -39,6 +39,8 @@ pub struct ClusterOptions {
     pub thread_count: u16,
     /// The CPUs of each server. A server without an element is not pinned.
     pub server_cpus: Vec<Vec<usize>>,
+    /// Whether the servers accept browser clients.
+    pub has_gateways: bool,
     /// More flags of `framelog serve`.
     pub server_arguments: Vec<String>,
     /// Where the servers' logs are kept. By default they are deleted with the cluster.
@@ -66,6 +68,7 @@ impl ClusterOptions {
             zone_count: REPLICA_COUNT,
             thread_count: 1,
             server_cpus: Vec::new(),
+            has_gateways: false,
             server_arguments: Vec::new(),
             log_directory: None,
             emulation: None,
@@ -189,6 +192,10 @@ impl LocalCluster {
 
     pub fn get_api_address(&self, index: usize) -> SocketAddr {
         self.servers[index].ports.get_api_address()
+    }
+
+    pub fn get_gateway_address(&self, index: usize) -> SocketAddr {
+        self.servers[index].ports.get_gateway_address()
     }
 
     pub fn get_api_client(&self, index: usize) -> &ApiClient {
@@ -384,6 +391,7 @@ impl LocalCluster {
             .arg(format!("--threads={}", options.thread_count))
             .arg("--data-directory")
             .arg(self.get_data_directory(index))
+            .args(options.has_gateways.then(|| format!("--gateway-listen={}", ports.get_gateway_address())))
             .args(&options.server_arguments)
             .env("FRAMELOG_CLUSTER_SECRET", &self.cluster_secret)
             .env("FRAMELOG_API_KEY", &self.api_key);

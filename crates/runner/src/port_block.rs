@@ -7,7 +7,8 @@ use rand::Rng;
 
 /// The most threads that a server of a local cluster may have: each takes a client port and a peer port.
 pub const MAX_THREAD_COUNT: u16 = 16;
-const BLOCK_SIZE: u16 = 2 * MAX_THREAD_COUNT;
+/// The last port is the gateway's.
+const BLOCK_SIZE: u16 = 2 * MAX_THREAD_COUNT + 1;
 /// Blocks lie below Linux's ephemeral range, so no client socket takes the port of a server that is restarting.
 const FIRST_PORT: u16 = 10_240;
 const BLOCK_COUNT: u16 = (32_768 - FIRST_PORT) / BLOCK_SIZE;
@@ -29,6 +30,7 @@ impl PortBlock {
     fn try_reserve(first_port: u16) -> Option<Self> {
         let block = Self { first_port, _lock: TcpListener::bind((Ipv4Addr::LOCALHOST, first_port)).ok()? };
         TcpListener::bind(block.get_api_address()).ok()?;
+        TcpListener::bind(block.get_gateway_address()).ok()?;
         (0..BLOCK_SIZE).all(|offset| UdpSocket::bind(block.get_address(offset)).is_ok()).then_some(block)
     }
 
@@ -45,6 +47,11 @@ impl PortBlock {
     /// Returns the TCP address of the HTTP API.
     pub fn get_api_address(&self) -> SocketAddr {
         self.get_address(1)
+    }
+
+    /// Returns the TCP and UDP address for browsers.
+    pub fn get_gateway_address(&self) -> SocketAddr {
+        self.get_address(BLOCK_SIZE - 1)
     }
 
     fn get_address(&self, offset: u16) -> SocketAddr {

@@ -6,11 +6,14 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use framelog_gateway::GatewayConfig;
 use framelog_protocol::{ServerId, Zone};
 use serde::Deserialize;
 
+use crate::gateway_config::GatewayOptions;
+
 const MIN_SECRET_BYTES: usize = 16;
-const MAX_THREAD_COUNT: u16 = 64;
+pub(crate) const MAX_THREAD_COUNT: u16 = 64;
 const DEFAULT_CLIENT_PORT: u16 = 7700;
 const DEFAULT_PEER_PORT: u16 = 7800;
 const DEFAULT_API_PORT: u16 = 7900;
@@ -123,6 +126,18 @@ pub struct ServeOptions {
     /// Network back end [default: socket]
     #[arg(long, env = "FRAMELOG_IO", value_name = "BACKEND")]
     pub io: Option<IoBackend>,
+    /// TCP and UDP address for browsers, which use WebSocket and WebTransport [default: no gateway]
+    #[arg(long, env = "FRAMELOG_GATEWAY_LISTEN", value_name = "IP:PORT")]
+    pub gateway_listen: Option<SocketAddr>,
+    /// PEM certificate chain of the gateway, read again every hour; pages served over HTTPS need one
+    #[arg(long, env = "FRAMELOG_GATEWAY_CERTIFICATE_FILE", value_name = "FILE")]
+    pub gateway_certificate_file: Option<PathBuf>,
+    /// PEM private key for --gateway-certificate-file
+    #[arg(long, env = "FRAMELOG_GATEWAY_PRIVATE_KEY_FILE", value_name = "FILE")]
+    pub gateway_private_key_file: Option<PathBuf>,
+    /// Number of low-priority threads that serve browsers [default: the value of --threads]
+    #[arg(long, env = "FRAMELOG_GATEWAY_THREADS", value_name = "COUNT")]
+    pub gateway_threads: Option<u16>,
     /// Format of the log on standard error [default: text]
     #[arg(long, env = "FRAMELOG_LOG_FORMAT", value_name = "FORMAT")]
     pub log_format: Option<LogFormat>,
@@ -150,12 +165,14 @@ pub struct ServerConfig {
     pub drain_timeout: Duration,
     pub io_backend: IoBackend,
     pub log_format: LogFormat,
+    pub gateway: Option<GatewayConfig>,
 }
 
 impl ServeOptions {
     /// Reads the configuration and secret files, applies the defaults and validates the result.
     pub fn resolve(self) -> Result<ServerConfig> {
         let file = self.config.as_deref().map(read_config_file).transpose()?.unwrap_or_default();
+        let (gateway_flags, gateway_file) = (GatewayOptions::from(&self), GatewayOptions::from(&file));
         let cluster_secrets = read_secrets(
             "cluster-secret",
             [(self.cluster_secret, self.cluster_secret_file), (file.cluster_secret, file.cluster_secret_file)],
@@ -226,6 +243,7 @@ impl ServeOptions {
             drain_timeout: Duration::from_secs(self.drain_timeout_s.or(file.drain_timeout_s).unwrap_or(20).into()),
             io_backend: self.io.or(file.io).unwrap_or_default(),
             log_format: self.log_format.or(file.log_format).unwrap_or_default(),
+            gateway: gateway_flags.resolve(gateway_file, client_listen, client_advertised.port(), thread_count)?,
         })
     }
 }

@@ -6,6 +6,7 @@ mod capacity;
 mod config;
 mod data_directory;
 mod event_loop;
+mod gateway_config;
 mod http;
 mod io_factory;
 mod metrics;

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use framelog_cluster::ClusterConfig;
+use framelog_gateway::Gateway;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
@@ -88,6 +89,10 @@ pub async fn serve(
     let config = &context.config;
     context.check_removed_threads()?;
 
+    let _gateway = match config.gateway.clone() {
+        Some(gateway_config) => Some(Gateway::start(gateway_config).await?),
+        None => None,
+    };
     let (failure_sender, mut failures) = mpsc::unbounded_channel();
     let threads = start_threads(&context, Spawner(failure_sender))?;
     tracing::info!(

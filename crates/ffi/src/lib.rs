@@ -1,0 +1,23 @@
+//! The C ABI of the framelog client. The browser package calls the same functions, compiled to WebAssembly.
+//!
+//! # Safety
+//!
+//! Every pointer argument must be null or valid for the access that the function describes, for the duration of the
+//! call. A session pointer must come from this library, must not have been destroyed, and must not be in use on
+//! another thread. A null pointer is reported as `FramelogStatus::InvalidArgument` unless the function allows it.
+
+#![allow(clippy::missing_safety_doc, reason = "one contract, stated above, holds for all functions")]
+
+#[allow(unsafe_code)]
+mod boundary;
+#[allow(unsafe_code)]
+mod functions;
+#[cfg(target_arch = "wasm32")]
+#[allow(unsafe_code)]
+mod memory;
+mod session;
+mod types;
+
+pub use functions::*;
+pub use session::FramelogSession;
+pub use types::*;

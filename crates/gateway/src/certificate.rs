@@ -1,0 +1,75 @@
+//! The TLS configuration of both transports.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::ServerConfig;
+use tokio_rustls::rustls::crypto::ring;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use wtransport::Identity;
+use wtransport::tls::self_signed::time::{Duration, OffsetDateTime};
+
+use crate::CertificateFiles;
+
+/// Browsers accept a certificate by its hash only if it is valid for at most 14 days.
+const SELF_SIGNED_VALIDITY_DAYS: u32 = 13;
+
+pub(crate) struct Credentials {
+    pub tls_config: ServerConfig,
+    /// `None` if WebSocket connections are unencrypted.
+    pub web_socket_acceptor: Option<TlsAcceptor>,
+    /// The SHA-256 hash of a self-signed certificate in hexadecimal, or empty.
+    pub certificate_hash: String,
+}
+
+impl Credentials {
+    pub async fn load(files: Option<&CertificateFiles>) -> Result<Self> {
+        let Some(CertificateFiles { certificate_path, private_key_path }) = files else {
+            return Self::create_self_signed();
+        };
+        let read_pem = async |path| {
+            let text = tokio::fs::read_to_string(path).await?;
+            anyhow::Ok(text.trim_start_matches('\u{feff}').to_owned())
+        };
+        let read_chain = async {
+            let pem = read_pem(certificate_path).await?;
+            anyhow::Ok(CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<Vec<_>, _>>()?)
+        };
+        let read_key =
+            async { anyhow::Ok(PrivateKeyDer::from_pem_slice(read_pem(private_key_path).await?.as_bytes())?) };
+        let chain = read_chain
+            .await
+            .with_context(|| format!("cannot read certificates from {}", certificate_path.display()))?;
+        let key =
+            read_key.await.with_context(|| format!("cannot read a private key from {}", private_key_path.display()))?;
+        let tls_config = build_tls_config(chain, key).with_context(|| {
+            format!("cannot use {} with {}", certificate_path.display(), private_key_path.display())
+        })?;
+        let web_socket_acceptor = Some(Arc::new(tls_config.clone()).into());
+        Ok(Self { tls_config, web_socket_acceptor, certificate_hash: String::new() })
+    }
+
+    fn create_self_signed() -> Result<Self> {
+        // The validity starts a day early, for browsers whose clock is behind.
+        let identity = Identity::self_signed_builder()
+            .subject_alt_names(["localhost"])
+            .not_before(OffsetDateTime::now_utc() - Duration::DAY)
+            .validity_days(SELF_SIGNED_VALIDITY_DAYS)
+            .build()?;
+        let certificate = &identity.certificate_chain().as_slice()[0];
+        let key = PrivateKeyDer::Pkcs8(identity.private_key().secret_der().to_vec().into());
+        Ok(Self {
+            tls_config: build_tls_config(vec![certificate.der().to_vec().into()], key)?,
+            web_socket_acceptor: None,
+            certificate_hash: hex::encode(certificate.hash().as_ref()),
+        })
+    }
+}
+
+fn build_tls_config(chain: Vec<CertificateDer<'static>>, key: PrivateKeyDer<'static>) -> Result<ServerConfig> {
+    #[allow(deprecated, reason = "ring has no post-quantum key exchange, but the payload has its own symmetric key")]
+    let builder = ServerConfig::builder_with_provider(Arc::new(ring::default_provider()));
+    Ok(builder.with_safe_default_protocol_versions()?.with_no_client_auth().with_single_cert(chain, key)?)
+}

@@ -1,0 +1,166 @@
+//! The browser gateway of one server.
+//!
+//! A browser opens one connection per replica, at the path `/v1/datagrams/PORT`, where `PORT` is one of this server's
+//! advertised client ports. Each WebTransport datagram, unidirectional stream or binary WebSocket message is one
+//! framelog datagram, still encrypted end to end. The gateway holds no key, and reaches no other address.
+
+mod certificate;
+mod relay;
+mod web_socket;
+mod web_transport;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::{Arc, RwLock};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::net::TcpListener;
+use tokio::runtime::Runtime;
+use tokio::sync::Semaphore;
+use wtransport::Endpoint;
+use wtransport::endpoint::endpoint_side::Server;
+
+use crate::certificate::Credentials;
+
+/// How long a browser may take from its first packet to an open connection.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+const CERTIFICATE_RELOAD_INTERVAL: Duration = Duration::from_secs(3600);
+/// The gateway's threads get about a tenth of a core that they share with a busy server thread.
+const THREAD_NICENESS: i32 = 10;
+/// File descriptors that the gateway leaves to the WALs, the replays and the API.
+const RESERVED_FILE_COUNT: u64 = 2048;
+/// A WebSocket connection holds a TCP and a UDP socket.
+const FILES_PER_CONNECTION: u64 = 2;
+
+/// The PEM files of a certificate chain and its private key.
+#[derive(Clone, Debug)]
+pub struct CertificateFiles {
+    pub certificate_path: PathBuf,
+    pub private_key_path: PathBuf,
+}
+
+#[derive(Clone, Debug)]
+pub struct GatewayConfig {
+    /// The address of both the TCP socket for WebSocket and the UDP socket for WebTransport.
+    pub listen_address: SocketAddr,
+    /// Without them, WebSocket is unencrypted and WebTransport uses a self-signed certificate.
+    pub certificate_files: Option<CertificateFiles>,
+    /// Pairs of an advertised client port and the local address that it stands for.
+    pub routes: Vec<(u16, SocketAddr)>,
+    pub thread_count: usize,
+    pub max_connection_count: usize,
+}
+
+struct SharedState {
+    config: GatewayConfig,
+    credentials: RwLock<Arc<Credentials>>,
+    connection_permits: Arc<Semaphore>,
+}
+
+impl SharedState {
+    fn find_route(&self, path: &str) -> Option<SocketAddr> {
+        let port: u16 = path.strip_prefix("/v1/datagrams/")?.parse().ok()?;
+        self.config.routes.iter().find(|route| route.0 == port).map(|route| route.1)
+    }
+
+    fn get_credentials(&self) -> Arc<Credentials> {
+        self.credentials.read().expect("no holder of the lock panics").clone()
+    }
+}
+
+/// A running gateway. It stops on drop.
+#[derive(Debug)]
+pub struct Gateway {
+    runtime: Option<Runtime>,
+    local_address: SocketAddr,
+}
+
+impl Gateway {
+    /// Binds the sockets and starts serving on threads of its own, at a low scheduling priority.
+    pub async fn start(config: GatewayConfig) -> Result<Self> {
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(config.thread_count)
+            .thread_name("gateway")
+            .on_thread_start(lower_thread_priority)
+            .enable_all()
+            .build()?;
+        let local_address = config.listen_address;
+        let startup = runtime.spawn(start_listeners(config));
+        let mut gateway = Self { runtime: Some(runtime), local_address };
+        gateway.local_address = startup.await??;
+        Ok(gateway)
+    }
+
+    pub fn get_local_address(&self) -> SocketAddr {
+        self.local_address
+    }
+}
+
+impl Drop for Gateway {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+/// Only on Linux does a niceness belong to a thread and not to the process.
+fn lower_thread_priority() {
+    if cfg!(target_os = "linux")
+        && let Err(error) = rustix::process::nice(THREAD_NICENESS)
+    {
+        tracing::warn!(%error, "cannot lower the priority of a gateway thread");
+    }
+}
+
+/// Raises the limit on open files as far as allowed, and returns how many connections fit below it.
+fn limit_connection_count(requested_count: usize) -> Result<usize> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    // If this fails, the current limit applies.
+    _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    let file_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::from(u32::MAX));
+    let possible_count = file_limit.saturating_sub(RESERVED_FILE_COUNT) / FILES_PER_CONNECTION;
+    ensure!(
+        possible_count > 0,
+        "the gateway needs over {RESERVED_FILE_COUNT} open files, but the limit is {file_limit}"
+    );
+    Ok(requested_count.min(possible_count as usize))
+}
+
+async fn start_listeners(config: GatewayConfig) -> Result<SocketAddr> {
+    let credentials = Credentials::load(config.certificate_files.as_ref()).await?;
+    let describe_failure =
+        |protocol| format!("cannot bind {protocol} address {} for the gateway", config.listen_address);
+    let listener = TcpListener::bind(config.listen_address).await.with_context(|| describe_failure("TCP"))?;
+    let address = listener.local_addr()?;
+    let endpoint = Endpoint::server(web_transport::build_config(address, &credentials));
+    let endpoint = Arc::new(endpoint.with_context(|| describe_failure("UDP"))?);
+    let max_connection_count = limit_connection_count(config.max_connection_count)?;
+    tracing::info!(%address, max_connection_count, has_tls = config.certificate_files.is_some(), "started the gateway");
+    let state = Arc::new(SharedState {
+        config,
+        credentials: RwLock::new(Arc::new(credentials)),
+        connection_permits: Arc::new(Semaphore::new(max_connection_count)),
+    });
+    tokio::spawn(web_socket::accept_connections(listener, state.clone()));
+    tokio::spawn(web_transport::accept_connections(endpoint.clone(), state.clone()));
+    tokio::spawn(async move {
+        loop {
+            tokio::time::sleep(CERTIFICATE_RELOAD_INTERVAL).await;
+            if let Err(error) = reload_credentials(&endpoint, &state).await {
+                tracing::warn!("the gateway keeps its previous certificate: {error:#}");
+            }
+        }
+    });
+    Ok(address)
+}
+
+/// Picks up renewed files, or replaces the self-signed certificate, which browsers accept for only two weeks.
+async fn reload_credentials(endpoint: &Endpoint<Server>, state: &SharedState) -> Result<()> {
+    let credentials = Credentials::load(state.config.certificate_files.as_ref()).await?;
+    endpoint.reload_config(web_transport::build_config(endpoint.local_addr()?, &credentials), false)?;
+    *state.credentials.write().expect("no holder of the lock panics") = Arc::new(credentials);
+    Ok(())
+}

@@ -1,0 +1,64 @@
+//! The UDP side of one browser connection.
+
+use std::net::SocketAddr;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use framelog_protocol::MAX_DATAGRAM_BYTES;
+use tokio::net::UdpSocket;
+use tokio::time::{Instant, timeout};
+
+/// The server answers only the holder of a token, so this bounds how long anyone else holds a connection.
+const FIRST_REPLY_TIMEOUT: Duration = Duration::from_secs(5);
+/// The server forgets a silent client after this long.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Limits a connection to 400 datagrams a second, over three times what a client sends at the highest tick rate.
+const DATAGRAM_INTERVAL: Duration = Duration::from_micros(2500);
+/// How much unused allowance a connection can save, for the burst that follows a TCP stall.
+const BURST_DURATION: Duration = Duration::from_millis(250);
+
+/// A UDP socket that is connected to one of the server's client ports.
+pub(crate) struct Relay {
+    socket: UdpSocket,
+    /// The time up to which the allowance has been spent.
+    spent_until: Mutex<Instant>,
+}
+
+impl Relay {
+    pub async fn open(server_address: SocketAddr) -> Result<Self> {
+        let socket = UdpSocket::bind((server_address.ip(), 0)).await?;
+        socket.connect(server_address).await?;
+        socket.writable().await?;
+        Ok(Self { socket, spent_until: Mutex::new(Instant::now()) })
+    }
+
+    /// Forwards a browser's datagram, unless it exceeds the size or the rate limit.
+    pub fn send_upstream(&self, datagram: &[u8]) {
+        let (now, mut spent_until) = (Instant::now(), self.spent_until.lock().expect("no holder of the lock panics"));
+        if datagram.len() <= MAX_DATAGRAM_BYTES && *spent_until < now + BURST_DURATION {
+            *spent_until = now.max(*spent_until) + DATAGRAM_INTERVAL;
+            // A failed send is a lost datagram.
+            _ = self.socket.try_send(datagram);
+        }
+    }
+
+    /// Passes the server's datagrams to `sink` until either side fails or the server stays silent.
+    pub async fn forward_downstream(&self, sink: &mut impl DatagramSink) -> Result<()> {
+        let mut buffer = [0; MAX_DATAGRAM_BYTES];
+        let mut time_limit = FIRST_REPLY_TIMEOUT;
+        loop {
+            let forward_datagram = async {
+                let byte_count = self.socket.recv(&mut buffer).await?;
+                sink.send_downstream(&buffer[..byte_count]).await
+            };
+            timeout(time_limit, forward_datagram).await.context("the connection is idle")??;
+            time_limit = IDLE_TIMEOUT;
+        }
+    }
+}
+
+/// The sending half of a browser connection.
+pub(crate) trait DatagramSink {
+    fn send_downstream(&mut self, datagram: &[u8]) -> impl Future<Output = Result<()>> + Send;
+}

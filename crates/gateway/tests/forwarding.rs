@@ -1,0 +1,146 @@
+//! A gateway in front of a UDP echo socket that stands for the server's client port.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use framelog_gateway::{CertificateFiles, Gateway, GatewayConfig};
+use framelog_protocol::MAX_DATAGRAM_BYTES;
+use futures_util::{SinkExt, StreamExt};
+use tokio::io::AsyncReadExt;
+use tokio::net::{TcpStream, UdpSocket};
+use tokio::time::timeout;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::rustls::{self, RootCertStore};
+use tokio_tungstenite::tungstenite::{Error, Message};
+use tokio_tungstenite::{WebSocketStream, client_async};
+use wtransport::tls::Sha256Digest;
+use wtransport::{ClientConfig, Connection, Endpoint, Identity};
+
+const ADVERTISED_PORT: u16 = 7700;
+
+async fn build_config() -> GatewayConfig {
+    let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let routes = vec![(ADVERTISED_PORT, socket.local_addr().unwrap())];
+    tokio::spawn(async move {
+        let mut buffer = [0; 2 * MAX_DATAGRAM_BYTES];
+        while let Ok((byte_count, source)) = socket.recv_from(&mut buffer).await {
+            socket.send_to(&buffer[..byte_count], source).await.unwrap();
+        }
+    });
+    let listen_address = "127.0.0.1:0".parse().unwrap();
+    GatewayConfig { listen_address, certificate_files: None, routes, thread_count: 1, max_connection_count: 8 }
+}
+
+/// Returns the socket and the certificate hash.
+async fn open_web_socket(address: SocketAddr, port: u16) -> Result<(WebSocketStream<TcpStream>, String), Box<Error>> {
+    let stream = TcpStream::connect(address).await.unwrap();
+    let (mut socket, _) = client_async(format!("ws://{address}/v1/datagrams/{port}"), stream).await?;
+    let hash = socket.next().await.unwrap()?.into_text()?.to_string();
+    Ok((socket, hash))
+}
+
+async fn open_web_transport(address: SocketAddr, port: u16) -> anyhow::Result<Connection> {
+    let (_, hash) = open_web_socket(address, ADVERTISED_PORT).await?;
+    let digest = Sha256Digest::new(hex::decode(hash)?.try_into().unwrap());
+    let builder = ClientConfig::builder().with_bind_address("127.0.0.1:0".parse()?);
+    let endpoint = Endpoint::client(builder.with_server_certificate_hashes([digest]).build())?;
+    Ok(endpoint.connect(format!("https://{address}/v1/datagrams/{port}")).await?)
+}
+
+#[tokio::test]
+async fn web_socket_carries_datagrams_up_to_the_size_limit() {
+    let gateway = Gateway::start(build_config().await).await.unwrap();
+    let (mut socket, _) = open_web_socket(gateway.get_local_address(), ADVERTISED_PORT).await.unwrap();
+    for byte_count in [1, MAX_DATAGRAM_BYTES] {
+        socket.send(Message::binary(vec![7; byte_count])).await.unwrap();
+        assert_eq!(socket.next().await.unwrap().unwrap().into_data(), vec![7; byte_count]);
+    }
+    socket.send(Message::binary(vec![7; MAX_DATAGRAM_BYTES + 1])).await.unwrap();
+    assert!(!matches!(socket.next().await, Some(Ok(Message::Binary(_)))));
+}
+
+#[tokio::test]
+async fn web_transport_carries_datagrams_and_streams() {
+    let gateway = Gateway::start(build_config().await).await.unwrap();
+    let connection = open_web_transport(gateway.get_local_address(), ADVERTISED_PORT).await.unwrap();
+    connection.send_datagram(b"small").unwrap();
+    assert_eq!(&*connection.receive_datagram().await.unwrap(), b"small");
+
+    for byte_count in [MAX_DATAGRAM_BYTES + 1, MAX_DATAGRAM_BYTES] {
+        connection.open_uni().await.unwrap().await.unwrap().write_all(&vec![7; byte_count]).await.unwrap();
+    }
+    // Which of the two carries the echo depends on how far path MTU discovery has got.
+    let mut echo = Vec::new();
+    tokio::select! {
+        datagram = connection.receive_datagram() => echo.extend_from_slice(&datagram.unwrap()),
+        stream = connection.accept_uni() => drop(stream.unwrap().read_to_end(&mut echo).await.unwrap()),
+    }
+    assert_eq!(echo, [7; MAX_DATAGRAM_BYTES]);
+}
+
+#[tokio::test]
+async fn port_that_is_not_advertised_is_refused() {
+    let gateway = Gateway::start(build_config().await).await.unwrap();
+    let other_socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let (address, other_port) = (gateway.get_local_address(), other_socket.local_addr().unwrap().port());
+    let error = open_web_socket(address, other_port).await.unwrap_err();
+    assert!(matches!(*error, Error::Http(ref response) if response.status() == 404), "{error}");
+    assert!(open_web_transport(address, other_port).await.is_err());
+}
+
+#[tokio::test]
+async fn burst_is_limited() {
+    let gateway = Gateway::start(build_config().await).await.unwrap();
+    let (mut socket, _) = open_web_socket(gateway.get_local_address(), ADVERTISED_PORT).await.unwrap();
+    let start = Instant::now();
+    for _ in 0..5000 {
+        socket.feed(Message::binary(vec![1])).await.unwrap();
+    }
+    socket.flush().await.unwrap();
+    socket.next().await.unwrap().unwrap();
+    let (mut echo_count, mut elapsed) = (1, start.elapsed());
+    while timeout(Duration::from_millis(300), socket.next()).await.is_ok_and(|message| message.is_some()) {
+        (echo_count, elapsed) = (echo_count + 1, start.elapsed());
+    }
+    assert!(f64::from(echo_count) <= 102.0 + 400.0 * elapsed.as_secs_f64(), "{echo_count} in {elapsed:?}");
+}
+
+#[tokio::test]
+async fn connection_without_a_reply_gives_up_its_permit() {
+    let gateway = Gateway::start(GatewayConfig { max_connection_count: 1, ..build_config().await }).await.unwrap();
+    let (mut socket, _) = open_web_socket(gateway.get_local_address(), ADVERTISED_PORT).await.unwrap();
+    assert!(open_web_socket(gateway.get_local_address(), ADVERTISED_PORT).await.is_err());
+    assert!(!matches!(socket.next().await, Some(Ok(Message::Binary(_)))));
+    open_web_socket(gateway.get_local_address(), ADVERTISED_PORT).await.unwrap();
+}
+
+#[tokio::test]
+async fn certificate_files_enable_tls_for_web_socket() {
+    let directory = tempfile::tempdir().unwrap();
+    let files = CertificateFiles {
+        certificate_path: directory.path().join("certificate.pem"),
+        private_key_path: directory.path().join("key.pem"),
+    };
+    let config = GatewayConfig { certificate_files: Some(files.clone()), ..build_config().await };
+    let [identity, other_identity] = [(); 2].map(|()| Identity::self_signed(["localhost"]).unwrap());
+    let certificate = &identity.certificate_chain().as_slice()[0];
+    std::fs::write(&files.certificate_path, format!("\u{feff}{}", certificate.to_pem())).unwrap();
+    assert!(Gateway::start(config.clone()).await.unwrap_err().to_string().contains("key.pem"));
+    std::fs::write(&files.private_key_path, other_identity.private_key().to_secret_pem()).unwrap();
+    assert!(Gateway::start(config.clone()).await.unwrap_err().to_string().contains("cannot use"));
+    std::fs::write(&files.private_key_path, identity.private_key().to_secret_pem()).unwrap();
+    let gateway = Gateway::start(config).await.unwrap();
+
+    let mut roots = RootCertStore::empty();
+    roots.add(certificate.der().to_vec().into()).unwrap();
+    #[allow(deprecated, reason = "it selects the provider that the gateway uses")]
+    let tls_config = rustls::ClientConfig::builder().with_root_certificates(roots);
+    let connector = TlsConnector::from(Arc::new(tls_config.with_no_client_auth()));
+    let stream = TcpStream::connect(gateway.get_local_address()).await.unwrap();
+    let stream = connector.connect("localhost".try_into().unwrap(), stream).await.unwrap();
+    let (mut socket, _) = client_async(format!("ws://localhost/v1/datagrams/{ADVERTISED_PORT}"), stream).await.unwrap();
+    assert_eq!(socket.next().await.unwrap().unwrap(), Message::text(""));
+    socket.send(Message::binary(vec![3])).await.unwrap();
+    assert_eq!(socket.next().await.unwrap().unwrap(), Message::binary(vec![3]));
+}
