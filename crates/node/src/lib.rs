@@ -5,6 +5,7 @@ mod cluster_host;
 mod context;
 mod failure_detector;
 mod health;
+mod link_ids;
 mod loss_estimator;
 mod metrics;
 mod node;

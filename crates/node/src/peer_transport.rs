@@ -7,10 +7,9 @@ use framelog_protocol::{
     BootId, DatagramQueue, KeyRing, LinkId, MAX_PEER_MESSAGE_BYTES, Member, MemberId, OpenError, PeerHeader,
     PeerOpener, PeerSealer,
 };
-use rand::rngs::StdRng;
-use rand::{Rng, SeedableRng};
 use rustc_hash::FxHashMap;
 
+use crate::link_ids::{ClosedLinks, LinkIdGenerator};
 use crate::loss_estimator::LossEstimator;
 use crate::peer_message::{Condition, Echo, Heartbeat, PeerMessage};
 
@@ -18,7 +17,8 @@ pub(crate) const HEARTBEAT_INTERVAL_US: u64 = 10_000;
 /// A heartbeat is echoed for this long. Afterwards the peer learns that this node does not hear it.
 const ECHO_LIFETIME_US: u64 = 50_000;
 const OUTBOUND_IDLE_TIMEOUT_US: u64 = 30_000_000;
-/// Longer than the sender keeps its end, so that a link in use never loses its replay window.
+/// A link that the peer has not echoed for this long is replaced, so that it is newer than any that the peer closed.
+const UNECHOED_LINK_LIFETIME_US: u64 = 60_000_000;
 const INBOUND_IDLE_TIMEOUT_US: u64 = 90_000_000;
 
 struct OutboundLink {
@@ -36,6 +36,8 @@ struct OutboundLink {
     /// that a path which drops only large ones fails completely, and does not look alive through its heartbeats.
     has_outbound_loss: bool,
     sealer: PeerSealer,
+    /// When `sealer` is replaced, unless the peer echoes a heartbeat before.
+    renewal_us: u64,
 }
 
 struct InboundLink {
@@ -43,6 +45,8 @@ struct InboundLink {
     sender: Option<Member>,
     last_received_us: u64,
     loss: LossEstimator,
+    /// Datagrams up to this sequence number arrived before the link was last closed.
+    sequence_floor: u32,
     opener: PeerOpener,
 }
 
@@ -52,7 +56,8 @@ pub(crate) struct PeerTransport {
     pub has_good_link: bool,
     pub datagrams: DatagramQueue,
     key_ring: KeyRing,
-    random: StdRng,
+    link_ids: LinkIdGenerator,
+    closed_links: ClosedLinks,
     outbound: FxHashMap<SocketAddr, Box<OutboundLink>>,
     inbound: FxHashMap<LinkId, Box<InboundLink>>,
     /// The links with an open datagram.
@@ -60,14 +65,15 @@ pub(crate) struct PeerTransport {
 }
 
 impl PeerTransport {
-    pub fn new(local: Member, key_ring: KeyRing, random_seed: [u8; 32]) -> Self {
+    pub fn new(local: Member, key_ring: KeyRing, random_link_prefix: [u8; 8]) -> Self {
         Self {
             local,
             condition: Condition::default(),
             has_good_link: false,
             datagrams: DatagramQueue::default(),
             key_ring,
-            random: StdRng::from_seed(random_seed),
+            link_ids: LinkIdGenerator::new(random_link_prefix),
+            closed_links: ClosedLinks::default(),
             outbound: FxHashMap::default(),
             inbound: FxHashMap::default(),
             open_addresses: Vec::new(),
@@ -78,7 +84,7 @@ impl PeerTransport {
     #[inline]
     fn open_link(&mut self, now_us: u64, address: SocketAddr) -> (&mut OutboundLink, &mut DatagramQueue) {
         let link = self.outbound.entry(address).or_insert_with(|| {
-            let sealer = PeerSealer::new(&self.key_ring, self.random.random());
+            let sealer = PeerSealer::new(&self.key_ring, self.link_ids.generate_id());
             Box::new(OutboundLink {
                 plaintext: Vec::new(),
                 target: None,
@@ -88,11 +94,13 @@ impl PeerTransport {
                 has_inbound_loss: false,
                 has_outbound_loss: false,
                 sealer,
+                renewal_us: now_us + UNECHOED_LINK_LIFETIME_US,
             })
         });
         if link.plaintext.is_empty() {
-            if link.sealer.is_exhausted() {
-                link.sealer = PeerSealer::new(&self.key_ring, self.random.random());
+            if link.sealer.is_exhausted() || now_us >= link.renewal_us {
+                link.sealer = PeerSealer::new(&self.key_ring, self.link_ids.generate_id());
+                link.renewal_us = now_us + UNECHOED_LINK_LIFETIME_US;
             }
             let recent = link.heard.filter(|(_, _, heard_us)| now_us < heard_us + ECHO_LIFETIME_US);
             let heartbeat = Heartbeat {
@@ -167,16 +175,30 @@ impl PeerTransport {
     ) -> Result<(LinkId, Option<Member>, &'a [u8]), OpenError> {
         let header = PeerHeader::decode(datagram)?;
         let (link, plaintext) = match self.inbound.entry(header.link_id) {
+            Entry::Occupied(entry) if header.sequence <= entry.get().sequence_floor => return Err(OpenError::Replayed),
             Entry::Occupied(entry) => {
                 let link = entry.into_mut();
                 let plaintext = link.opener.open(&header, datagram)?;
                 (link, plaintext)
             }
             Entry::Vacant(entry) => {
+                let sequence_floor = self.closed_links.get_sequence_floor(header.link_id);
+                if header.sequence <= sequence_floor {
+                    return Err(OpenError::Replayed);
+                }
                 let mut opener = PeerOpener::new(&self.key_ring, &header)?;
                 let plaintext = opener.open(&header, datagram)?;
                 let loss = LossEstimator::default();
-                (entry.insert(Box::new(InboundLink { sender: None, last_received_us: 0, loss, opener })), plaintext)
+                (
+                    entry.insert(Box::new(InboundLink {
+                        sender: None,
+                        last_received_us: 0,
+                        loss,
+                        sequence_floor,
+                        opener,
+                    })),
+                    plaintext,
+                )
             }
         };
         link.last_received_us = now_us;
@@ -190,6 +212,9 @@ impl PeerTransport {
         inbound.sender = Some(heartbeat.sender);
         if let Some(link) = self.outbound.get_mut(&heartbeat.sender.peer_address) {
             link.heard = Some((heartbeat.sender.id.boot_id, heartbeat.clock_us, now_us));
+            if heartbeat.echo.is_some_and(|echo| echo.boot_id == self.local.id.boot_id) {
+                link.renewal_us = now_us + UNECHOED_LINK_LIFETIME_US;
+            }
             (link.has_inbound_loss, link.has_outbound_loss) = (inbound.loss.is_lossy(), heartbeat.reports_loss);
         }
     }
@@ -202,7 +227,11 @@ impl PeerTransport {
     pub fn remove_idle_links(&mut self, now_us: u64) {
         self.outbound
             .retain(|_, link| !link.plaintext.is_empty() || now_us < link.last_sent_us + OUTBOUND_IDLE_TIMEOUT_US);
-        self.inbound.retain(|_, link| now_us < link.last_received_us + INBOUND_IDLE_TIMEOUT_US);
+        for (link_id, link) in
+            self.inbound.extract_if(|_, link| now_us >= link.last_received_us + INBOUND_IDLE_TIMEOUT_US)
+        {
+            self.closed_links.insert(link_id, link.opener.get_highest_sequence());
+        }
     }
 }
 

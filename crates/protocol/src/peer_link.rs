@@ -1,6 +1,6 @@
 //! Encryption of the datagrams that one node sends to another.
 //!
-//! A link is one-way and needs no handshake: its key is derived from the cluster secret and a random link id that
+//! A link is one-way and needs no handshake: its key is derived from the cluster secret and a unique link id that
 //! every datagram carries.
 
 use crate::cipher::{Cipher, Direction, ReplayWindow, TAG_BYTES};
@@ -11,7 +11,7 @@ const HEADER_BYTES: usize = 1 + 4 + size_of::<LinkId>() + 4;
 /// The largest plaintext of one peer datagram.
 pub const MAX_PEER_MESSAGE_BYTES: usize = MAX_DATAGRAM_BYTES - HEADER_BYTES - TAG_BYTES;
 
-/// Random bytes that a sender draws for each link.
+/// Bytes that a sender chooses for each link, and that no other link ever has.
 pub type LinkId = [u8; 12];
 
 fn derive_cipher(keys: &SecretKeys, link_id: &LinkId) -> Cipher {
@@ -77,6 +77,10 @@ impl PeerOpener {
     pub fn new(key_ring: &KeyRing, header: &PeerHeader) -> Result<Self, OpenError> {
         let cipher = derive_cipher(key_ring.find_keys(header.key_id).ok_or(OpenError::UnknownKey)?, &header.link_id);
         Ok(Self { key_id: header.key_id, replay_window: ReplayWindow::default(), cipher })
+    }
+
+    pub fn get_highest_sequence(&self) -> u32 {
+        self.replay_window.highest_sequence
     }
 
     /// Decrypts `datagram`, from which `header` was decoded, in place.

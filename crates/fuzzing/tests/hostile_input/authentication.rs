@@ -250,3 +250,35 @@ fn only_an_acknowledgement_of_this_log_releases_frames_to_spectators() {
     assert_eq!(count_visible_entries(0, u32::MAX), initial_length);
     assert_eq!(count_visible_entries(0, 50), 50);
 }
+
+#[test]
+fn peers_that_closed_their_links_during_a_long_pause_hear_each_other_again() {
+    let mut cluster = TestCluster::start();
+    let paused_node = cluster.nodes[0].take();
+    cluster.run_for_us(100_000_000);
+    cluster.nodes[0] = paused_node;
+    cluster.run_for_us(5_000_000);
+    cluster.nodes[1] = None;
+    cluster.run_for_us(1_000_000);
+    cluster.assert_undisturbed(500_000);
+}
+
+#[test]
+fn replayed_peer_traffic_does_not_create_a_forgotten_room_again() {
+    let mut cluster = TestCluster::start();
+    cluster.capture = Some(Vec::new());
+    let room_ids: Vec<_> = (0..6).map(|_| cluster.create_room()[0].room_id).collect();
+    let recording = cluster.capture.take().unwrap();
+    cluster.players.clear();
+    // The others then forget the replay windows of its links, and later the tombstones of the rooms.
+    cluster.start_node(0).unwrap();
+    cluster.run_for_us(33 * 60_000_000);
+    recording.into_iter().for_each(|datagram| {
+        cluster.send_datagram(datagram);
+        cluster.run_for_us(1);
+    });
+    cluster.run_for_us(100_000);
+    assert!(
+        cluster.nodes.iter().flatten().all(|node| room_ids.iter().all(|&room_id| node.get_room(room_id).is_none()))
+    );
+}
