@@ -11,6 +11,9 @@ use crate::series::{Interval, LatencySeries, TickSeries};
 use crate::violation::Violations;
 use crate::{AbsenceKind, ClientInfo, CreationReply, RefusalReason, Role, RoomInfo};
 
+/// Shorter silences of a client's uplink are not kept.
+pub(crate) const MIN_SILENCE_US: u64 = 1_000_000;
+
 /// The record of one load generator shard, reduced to what [`ShardRecord::evaluate`] needs.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ShardRecord {

@@ -3,7 +3,7 @@
 use super::windows::RoomWindows;
 use crate::ViolationKind::*;
 use crate::series::Interval;
-use crate::summary::{ClientSummary, Outcome, RoomSummary, Seconds};
+use crate::summary::{ClientSummary, MIN_SILENCE_US, Outcome, RoomSummary, Seconds};
 use crate::violation::Violations;
 use crate::{AbsenceKind, CreationReply, Expectation, RefusalReason, Role};
 
@@ -141,10 +141,15 @@ impl LivenessChecker<'_> {
         let has_restarted_rival = self.iter_rival_sessions(client).any(|rival| !rival.absences.is_empty());
         // A room can end before a join that the client's own link or a pause has held up.
         let wait = Interval::new(client.first_attempt_us, refused_us);
+        // Every client is silent before its first attempt, which delays nothing.
+        let is_delay = |silence: &Interval| silence.intersect(wait).get_duration_us() >= MIN_SILENCE_US;
         let is_join_delayed =
-            !client.absences.is_empty() || !client.silences.is_empty() || self.windows.overlaps_pause(wait);
+            !client.absences.is_empty() || client.silences.iter().any(is_delay) || self.windows.overlaps_pause(wait);
+        let mut input_times = self.room.clients.iter().filter_map(|other| other.confirmed_input_times);
+        let has_continued = input_times.any(|times| times.end_us > refused_us);
         let has_ended = reason == RefusalReason::Other
             && client.joined_us.is_none()
+            && !has_continued
             && (self.room.is_end_requested || is_join_delayed);
         if outage_us <= MUST_ACCEPT_US
             && !has_winning_rival

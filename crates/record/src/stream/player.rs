@@ -2,11 +2,9 @@
 
 use super::sent_inputs::SentInput;
 use crate::series::Interval;
-use crate::summary::{Absence, ClientSummary, Outcome, Rebind};
+use crate::summary::{Absence, ClientSummary, MIN_SILENCE_US, Outcome, Rebind};
 use crate::{AbsenceKind, ClientInfo, RoomInfo};
 
-/// Shorter silences of a client's uplink are not kept.
-const MIN_SILENCE_US: u64 = 1_000_000;
 /// Gaps that begin this long after a rebind are attributed to it.
 const REBIND_WINDOW_US: u64 = 500_000;
 /// A freeze accounts for a skipped frame that is confirmed within this time.

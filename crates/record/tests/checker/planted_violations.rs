@@ -255,6 +255,16 @@ fn a_failover_does_not_restart_the_reconnect_timer_but_a_pause_stops_it() {
 }
 
 #[test]
+fn a_delayed_join_is_refused_only_if_the_room_has_ended() {
+    let mut run = Run::from_script(Script { absence_us: 0..80 * SECOND_US, ..Script::default() });
+    run.rooms[0].stop_client(3, 0, None);
+    run.rooms[0].add_step(3 * SECOND_US, 3, ClientEvent::Refused { reason: RefusalReason::Other });
+    assert_violation(&run, SeatViolations, "was refused at 3.000 s with Other");
+    (0..3).for_each(|seat| run.rooms[0].stop_client(seat, 2 * SECOND_US, Some(ClientEvent::Quit)));
+    assert_clean(&run);
+}
+
+#[test]
 fn a_refusal_is_final() {
     let mut run = create_run_with_absence(20_000);
     run.rooms[0].add_step(25 * SECOND_US + LATENCY_US, 3, EXPIRY.unwrap());
