@@ -69,6 +69,14 @@ impl LivenessChecker<'_> {
         client.outcome.map_or(self.room.lifetime.end_us, |(time_us, _)| time_us)
     }
 
+    fn iter_absences(&self, client: &ClientSummary) -> impl Iterator<Item = Interval> {
+        let end_us = self.get_end_us(client);
+        client
+            .absences
+            .iter()
+            .map(move |absence| Interval::new(absence.start_us, absence.restored_us.unwrap_or(end_us)))
+    }
+
     fn is_abort_allowed(&self, client: &ClientSummary) -> bool {
         self.windows.overlaps_abort(Interval::new(self.room.lifetime.start_us, self.get_end_us(client)))
     }
@@ -120,7 +128,7 @@ impl LivenessChecker<'_> {
         let wait = Interval::new(client.first_attempt_us, self.get_end_us(client));
         let pauses = self.windows.select_fault_windows(|fault| fault.lasts_until_resumption());
         let wait_us: u64 = wait
-            .subtract(pauses.chain(client.silences.iter().copied()))
+            .subtract(pauses.chain(client.silences.iter().copied()).chain(self.iter_absences(client)))
             .into_iter()
             .map(Interval::get_duration_us)
             .sum();
@@ -185,12 +193,8 @@ impl LivenessChecker<'_> {
             }
             let (returned_us, silence) = (silence.end_us, Seconds(silence_us));
             let is_seated = client.confirmed_input_times.is_some_and(|times| times.end_us >= returned_us);
-            let end_us = self.get_end_us(client);
-            let absences = client
-                .absences
-                .iter()
-                .map(|absence| Interval::new(absence.start_us, absence.restored_us.unwrap_or(end_us)));
-            let present_times = Interval::new(returned_us, end_us).subtract(absences);
+            let present_times =
+                Interval::new(returned_us, self.get_end_us(client)).subtract(self.iter_absences(client));
             let is_ignored = matches!(client.outcome, None | Some((_, Outcome::Aborted)))
                 && present_times.into_iter().map(Interval::get_duration_us).sum::<u64>() >= ANSWER_TIMEOUT_US
                 && returned_us + ANSWER_TIMEOUT_US < play_time.end_us + ENDED_ROOM_RETENTION_US

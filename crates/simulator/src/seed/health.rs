@@ -2,6 +2,7 @@
 
 use std::fmt::Write;
 
+use framelog_client::Session;
 use framelog_protocol::{History, MemberId, NodeId, RoomId};
 use framelog_replication::Replica;
 
@@ -21,6 +22,17 @@ impl Simulation {
     pub(super) fn get_live_rooms(&self) -> impl Iterator<Item = (RoomId, &ObservedRoom)> {
         let rooms = self.get_invariants().rooms.iter().map(|(room_id, room)| (*room_id, room));
         rooms.filter(|(_, room)| !room.has_ended && room.has_had_client && !room.get_committed_hashes().is_empty())
+    }
+
+    pub(super) fn get_sessions(&self) -> impl Iterator<Item = &Session> {
+        self.shards.iter().flat_map(|shard| shard.population.get_sessions())
+    }
+
+    /// Iterates, with repeats, over the rooms that have a client or a committed entry and no end.
+    pub(super) fn get_rooms_in_use(&self) -> impl Iterator<Item = RoomId> {
+        let rooms = self.get_invariants().rooms.iter();
+        let open_rooms = rooms.filter(|(_, room)| !room.has_ended && !room.get_committed_hashes().is_empty());
+        open_rooms.map(|(room_id, _)| *room_id).chain(self.get_sessions().map(Session::get_room_id))
     }
 
     fn get_replicas(&self, room_id: RoomId) -> impl Iterator<Item = (MemberId, &Replica)> {

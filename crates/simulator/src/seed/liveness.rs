@@ -49,7 +49,12 @@ impl Simulation {
                 let history = simulation.find_history(leader_id, room_id);
                 history.is_some_and(|history| history.get_phase() == Phase::Waiting)
             };
-            simulation.get_invariants().rooms[&room_id].last_frame_us > start_us
+            let room = &simulation.get_invariants().rooms[&room_id];
+            // A replica that may be the only trace of a room recovers it only once a client asks for it.
+            let is_unclaimed =
+                room.frame_count == 0 && simulation.get_sessions().all(|session| session.get_room_id() != room_id);
+            room.last_frame_us > start_us
+                || is_unclaimed
                 || simulation.find_leader(room_id).is_some_and(is_waiting_for_players)
         })
     }
@@ -74,11 +79,7 @@ impl Simulation {
             let has_all_witnesses = room.frame_count > 0 && !room.has_ended && room.remaining_us > MIN_REMAINING_US;
             self.is_redundant(room_id, usize::MAX) && (has_all_witnesses || !restarts_second_server)
         };
-        let sessions = self.shards.iter().flat_map(|shard| shard.population.get_sessions());
-        let mut room_ids =
-            sessions.map(|session| session.get_room_id()).chain(self.get_live_rooms().map(|(room_id, _)| room_id));
-        let are_rooms_protected = room_ids.all(is_protected);
-        drop(room_ids);
+        let are_rooms_protected = self.get_rooms_in_use().all(is_protected);
         let Some(mut servers) = self.get_live_rooms().next().map(|(_, room)| room.servers.clone()) else {
             return Ok(None);
         };
@@ -105,6 +106,9 @@ impl Simulation {
         let Some(mut servers) = self.get_live_rooms().next().map(|(_, room)| room.servers.clone()) else {
             return Ok(());
         };
+        if !self.get_rooms_in_use().all(|room_id| self.is_redundant(room_id, usize::MAX)) {
+            return Ok(());
+        }
         servers.rotate_left(random.draw_index(3));
         self.get_invariants_mut().coverage.add_count("fault.wiped_majority", 1);
         for (server, disk) in servers.into_iter().zip([DiskState::Empty, DiskState::Empty, DiskState::Intact]) {
