@@ -6,6 +6,7 @@
 
 mod api_client;
 mod child_process;
+mod cluster_options;
 mod disk;
 mod fault_injector;
 mod interruption;
@@ -24,9 +25,10 @@ mod timeline_file;
 
 pub use api_client::{ApiCallError, ApiClient};
 pub use child_process::{ChildProcess, ResourceUsage, get_allowed_cpus};
+pub use cluster_options::{ClusterOptions, Emulation};
 pub use interruption::{check_interruption, install_signal_handlers};
 pub use load::{LoadProgress, ShardConfig, run_shard};
-pub use local_cluster::{ClusterOptions, Emulation, LocalCluster};
+pub use local_cluster::LocalCluster;
 pub use scenario_run::{ExternalCluster, RunEvent, RunOptions, run_scenario, run_scenario_on_external_cluster};
 pub use scratch_directory::ScratchDirectory;
 pub use shard_file::{RunDescription, ShardFile};

@@ -7,74 +7,22 @@ use std::process::{Command, ExitStatus};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use framelog_scenario::{DiskState, Impairments, Infrastructure, RestartDisk};
+use framelog_scenario::{DiskState, Impairments, RestartDisk};
 use framelog_server::api::NodeState;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustix::process::Signal;
 
 use crate::child_process::ResourceUsage;
-use crate::port_block::{MAX_THREAD_COUNT, PortBlock};
+use crate::port_block::PortBlock;
 use crate::scratch_directory::ScratchDirectory;
 use crate::server_process::ServerProcess;
 use crate::test_server::{Control, Setup};
-use crate::{ApiClient, disk};
+use crate::{ApiClient, ClusterOptions, Emulation, disk};
 
-const REPLICA_COUNT: usize = 3;
-const MAX_SERVER_COUNT: usize = 500;
 const SEED_COUNT: usize = 5;
 const READY_TIMEOUT: Duration = Duration::from_secs(60);
 const LOG_TAIL_LINE_COUNT: usize = 5;
-
-/// What to start.
-#[derive(Clone, Debug)]
-pub struct ClusterOptions {
-    /// The `framelog` binary.
-    pub program: PathBuf,
-    pub server_count: usize,
-    /// Servers that are off at the start. Their indices follow those of the others.
-    pub spare_server_count: usize,
-    /// Server `i` is in zone `i % zone_count`.
-    pub zone_count: usize,
-    pub thread_count: u16,
-    /// The CPUs of each server. A server without an element is not pinned.
-    pub server_cpus: Vec<Vec<usize>>,
-    /// Whether the servers accept browser clients.
-    pub has_gateways: bool,
-    /// More flags of `framelog serve`.
-    pub server_arguments: Vec<String>,
-    /// Where the servers' logs are kept. By default they are deleted with the cluster.
-    pub log_directory: Option<PathBuf>,
-    /// With `None`, the servers are plain `framelog serve` processes, and only signals and file copies affect them.
-    pub emulation: Option<Emulation>,
-}
-
-/// The environment of servers that run with fault injection.
-#[derive(Clone, Debug, Default)]
-pub struct Emulation {
-    pub seed: u64,
-    pub infrastructure: Infrastructure,
-    /// Lets a power loss drop unsynchronized writes, at the cost of one more system call for each sync.
-    pub tracks_unsynced_writes: bool,
-}
-
-impl ClusterOptions {
-    /// Returns the options for plain single-threaded servers in three zones.
-    pub fn new(program: impl Into<PathBuf>, server_count: usize) -> Self {
-        Self {
-            program: program.into(),
-            server_count,
-            spare_server_count: 0,
-            zone_count: REPLICA_COUNT,
-            thread_count: 1,
-            server_cpus: Vec::new(),
-            has_gateways: false,
-            server_arguments: Vec::new(),
-            log_directory: None,
-            emulation: None,
-        }
-    }
-}
 
 struct Server {
     process: Option<ServerProcess>,
@@ -118,15 +66,7 @@ impl LocalCluster {
     /// Starts the servers, and returns when each knows all the others and can create rooms.
     pub fn start(options: ClusterOptions) -> Result<Self> {
         let total_count = options.server_count + options.spare_server_count;
-        ensure!(
-            options.server_count >= REPLICA_COUNT && total_count <= MAX_SERVER_COUNT,
-            "a local cluster has between {REPLICA_COUNT} and {MAX_SERVER_COUNT} servers, but {total_count} were requested"
-        );
-        ensure!(
-            (1..=MAX_THREAD_COUNT).contains(&options.thread_count),
-            "a local server has between 1 and {MAX_THREAD_COUNT} threads, but {} were requested",
-            options.thread_count
-        );
+        options.validate()?;
         let [cluster_secret, api_key] = [(); 2].map(|()| format!("{:032x}", rand::rng().random::<u128>()));
         let create_server = |_| {
             let ports = PortBlock::reserve()?;

@@ -8,13 +8,14 @@ use std::process::ExitCode;
 use anyhow::Context;
 use framelog_record::SavedRecord;
 
+use crate::options::ReportOptions;
+
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The directory that `--record` wrote.
     directory: PathBuf,
-    /// Write the report as JSON to this file.
-    #[arg(long, value_name = "FILE")]
-    report: Option<PathBuf>,
+    #[command(flatten)]
+    report: ReportOptions,
     /// Also write every event as JSON Lines to this file, for other checkers.
     #[arg(long, value_name = "FILE")]
     export_jsonl: Option<PathBuf>,
@@ -22,16 +23,12 @@ pub struct Arguments {
 
 pub fn execute_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let record = SavedRecord::open(&arguments.directory)?;
-    let report = record.check()?;
-    println!("{report}");
-    if let Some(path) = &arguments.report {
-        report.write_json(path)?;
-    }
+    let exit_status = arguments.report.publish_report(&record.check()?)?;
     if let Some(path) = &arguments.export_jsonl {
         let file = File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
         record
             .export_jsonl(&mut BufWriter::new(file))
             .with_context(|| format!("cannot export to {}", path.display()))?;
     }
-    Ok(if report.passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(exit_status)
 }
