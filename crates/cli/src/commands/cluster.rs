@@ -12,6 +12,9 @@ pub struct Arguments {
     /// The number of server processes; at least 3.
     #[arg(long, default_value_t = 3, value_name = "COUNT")]
     servers: usize,
+    /// Also accept browser clients, and print the gateway URL for each server.
+    #[arg(long)]
+    gateways: bool,
     /// More flags of `framelog serve` for each server.
     #[arg(last = true, value_name = "SERVER_FLAGS")]
     server_arguments: Vec<String>,
@@ -21,8 +24,14 @@ pub fn execute_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     framelog_runner::install_signal_handlers()?;
     let mut cluster = LocalCluster::start(ClusterOptions {
         server_arguments: arguments.server_arguments,
+        has_gateways: arguments.gateways,
         ..ClusterOptions::new(std::env::current_exe()?, arguments.servers)
     })?;
+    for index in (0..cluster.get_server_count()).filter(|_| arguments.gateways) {
+        let (client_address, gateway_address) =
+            (cluster.get_client_addresses(index)[0], cluster.get_gateway_address(index));
+        println!("The gateway URL for {client_address} is http://{gateway_address}");
+    }
     print_instructions(&cluster);
     while check_interruption().is_ok() {
         while let Some((index, status)) = cluster.poll_exit() {

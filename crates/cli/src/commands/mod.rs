@@ -6,6 +6,7 @@ mod demo;
 mod internal;
 mod load;
 mod merge;
+mod play;
 mod replay;
 mod run;
 mod serve;
@@ -24,6 +25,8 @@ pub enum Command {
     Demo(demo::Arguments),
     /// Run a local cluster for your own game until Ctrl-C.
     Cluster(cluster::Arguments),
+    /// Serve the playable demo page on a local cluster; web/play builds the page first.
+    Play(play::Arguments),
     /// Run a scenario on real server processes and check every frame.
     Run(run::Arguments),
     /// Run a scenario, or random clusters and faults, deterministically on virtual time.
@@ -46,6 +49,7 @@ pub fn execute_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Status(arguments) => status::execute_command(arguments),
         Command::Demo(arguments) => demo::execute_command(arguments),
         Command::Cluster(arguments) => cluster::execute_command(arguments),
+        Command::Play(arguments) => play::execute_command(arguments),
         Command::Load(arguments) => load::execute_command(arguments),
         Command::Merge(arguments) => merge::execute_command(arguments),
         Command::Internal(command) => internal::execute_command(command),

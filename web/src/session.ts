@@ -1,0 +1,308 @@
+import {
+  type Abi,
+  type OutputWords,
+  FramelogError,
+  checkUint32,
+  decodeEnumerator,
+} from "./abi.js";
+import type {
+  AdvanceReport,
+  SeatInput,
+  SessionEvent,
+  SessionInfo,
+  SessionRequest,
+  SessionStats,
+  Transport,
+} from "./types.js";
+
+// The enumerators of framelog.h in declaration order.
+const STATES = [
+  "joining",
+  "waiting",
+  "catchingUp",
+  "playing",
+  "interrupted",
+  "ended",
+  "left",
+  "failed",
+] as const;
+const REQUEST_KINDS = [
+  "saveState",
+  "loadState",
+  "advanceFrame",
+  "confirmFrame",
+  "reportChecksum",
+] as const;
+const EVENT_KINDS = [
+  "joined",
+  "started",
+  "leaderChanged",
+  "interrupted",
+  "resumed",
+  "ended",
+  "desync",
+  "failed",
+] as const;
+const FAILURES = [
+  "seatExpired",
+  "seatLeft",
+  "superseded",
+  "roomEnded",
+  "tooManySessions",
+  "timedOut",
+  "versionMismatch",
+] as const;
+const MAX_SEAT_COUNT = 16;
+
+/**
+ * A live session, a replay or a synctest. On each rendered frame, call `addLocalInput` and `advance`, perform every
+ * request of `pollRequests`, and read `pollEvents`. Call `close` at the end.
+ */
+export class Session {
+  readonly info: SessionInfo;
+  readonly #abi: Abi;
+  readonly #transport: Transport | undefined;
+  readonly #startTimeMs = performance.now();
+  #handle: number | undefined;
+
+  /** @internal */
+  constructor(abi: Abi, handle: number, transport?: Transport) {
+    this.#abi = abi;
+    this.#handle = handle;
+    this.#transport = transport;
+    const [idLow, idHigh, seatCount, tickHz, inputBytes, seats, slotCount] =
+      abi.getOutput("framelog_session_get_info", handle);
+    const roomId = [idHigh, idLow]
+      .map((word) => word.toString(16).padStart(8, "0"))
+      .join("");
+    this.info = {
+      roomId,
+      seatCount,
+      tickHz,
+      inputBytes,
+      localSeats: listSeats(seats),
+      slotCount,
+    };
+    if (transport) {
+      transport.onDatagram = (source, datagram) =>
+        this.#handleDatagram(source, datagram);
+    }
+  }
+
+  /** Sets the input of a local seat for all following ticks, until the next call. */
+  addLocalInput(seat: number, input: Uint8Array): void {
+    this.#abi.callFunction(
+      "framelog_session_add_local_input",
+      this.#getHandle(),
+      checkUint32("seat", seat),
+      input,
+      input.length,
+    );
+  }
+
+  /** Runs the ticks that are due and sends their inputs. It may be called at any rate. */
+  advance(): AdvanceReport {
+    this.#updateTime();
+    const [
+      frame,
+      confirmedFrameCount,
+      newFrameCount,
+      rollbackDepthFrames,
+      skippedFrameCount,
+      frozenFlag,
+    ] = this.#abi.getOutput("framelog_session_advance", this.#getHandle());
+    this.#sendDatagrams();
+    return {
+      frame,
+      confirmedFrameCount,
+      newFrameCount,
+      rollbackDepthFrames,
+      skippedFrameCount,
+      isFrozen: frozenFlag !== 0,
+    };
+  }
+
+  *pollRequests(): Generator<SessionRequest, void> {
+    let words;
+    while (
+      (words = this.#abi.pollOutput(
+        "framelog_session_poll_request",
+        this.#getHandle(),
+      ))
+    ) {
+      const [kindValue, frame, slot] = words;
+      const kind = decodeEnumerator(REQUEST_KINDS, kindValue);
+      if (kind === "advanceFrame") {
+        yield { kind, frame, inputs: this.#decodeInputs(words) };
+      } else if (kind === "confirmFrame") {
+        yield { kind, frame, slot, inputs: this.#decodeInputs(words) };
+      } else {
+        yield { kind, frame, slot };
+      }
+    }
+  }
+
+  /** Answers a `reportChecksum` request with a hash of up to 64 bits. */
+  reportChecksum(frame: number, checksum: bigint): void {
+    this.#abi.callFunction(
+      "framelog_session_report_checksum",
+      this.#getHandle(),
+      checkUint32("frame", frame),
+      checksum,
+    );
+  }
+
+  *pollEvents(): Generator<SessionEvent, void> {
+    let words;
+    while (
+      (words = this.#abi.pollOutput(
+        "framelog_session_poll_event",
+        this.#getHandle(),
+      ))
+    ) {
+      const [kindValue, frame, seats, failure, textPointer] = words;
+      const kind = decodeEnumerator(EVENT_KINDS, kindValue);
+      if (kind === "leaderChanged") {
+        yield { kind, address: this.#abi.readText(textPointer) };
+      } else if (kind === "ended") {
+        yield { kind, frameCount: frame };
+      } else if (kind === "desync") {
+        yield { kind, frame, minoritySeats: listSeats(seats) };
+      } else if (kind === "failed") {
+        yield {
+          kind,
+          failure: decodeEnumerator(FAILURES, failure - 1),
+          message: this.#abi.readText(textPointer),
+        };
+      } else {
+        yield { kind };
+      }
+    }
+  }
+
+  getStats(): SessionStats {
+    this.#updateTime();
+    const [state, closedFlag, rttUs, marginUs, delayUs] = this.#abi.getOutput(
+      "framelog_session_get_stats",
+      this.#getHandle(),
+    );
+    return {
+      state: decodeEnumerator(STATES, state),
+      isClosed: closedFlag !== 0,
+      rttMs: rttUs / 1000,
+      marginMs: marginUs / 1000,
+      nextTickDelayMs: delayUs / 1000,
+    };
+  }
+
+  /**
+   * Returns the position after the last confirmed frame. Call it when no request is pending, and store it with the
+   * state of the last `confirmFrame` request, so that a reloaded page can continue from there.
+   */
+  createCheckpoint(): Uint8Array {
+    const [pointer, byteCount] = this.#abi.getOutput(
+      "framelog_session_create_checkpoint",
+      this.#getHandle(),
+    );
+    return this.#abi.copyBytes(pointer, byteCount);
+  }
+
+  /** Gives up the local seats for good. Keep running the loop until `isClosed`. */
+  leave(): void {
+    this.#abi.callFunction("framelog_session_leave", this.#getHandle());
+  }
+
+  /** Frees the session and closes its transport, without giving up its seats. */
+  close(): void {
+    if (this.#handle !== undefined) {
+      this.#abi.callFunction("framelog_session_destroy", this.#handle);
+      this.#handle = undefined;
+      this.#transport?.close();
+    }
+  }
+
+  #getHandle(): number {
+    if (this.#handle === undefined) {
+      throw new FramelogError("invalidArgument", "the session has been closed");
+    }
+    return this.#handle;
+  }
+
+  #updateTime(): void {
+    if (this.#transport) {
+      const nowUs = BigInt(
+        Math.round((performance.now() - this.#startTimeMs) * 1000),
+      );
+      this.#abi.callFunction(
+        "framelog_session_set_time",
+        this.#getHandle(),
+        nowUs,
+      );
+    }
+  }
+
+  #handleDatagram(source: string, datagram: Uint8Array): void {
+    if (this.#handle !== undefined) {
+      this.#updateTime();
+      this.#abi.callFunction(
+        "framelog_session_handle_datagram",
+        this.#handle,
+        source,
+        datagram,
+        datagram.length,
+      );
+      this.#sendDatagrams();
+    }
+  }
+
+  #sendDatagrams(): void {
+    let words;
+    while (
+      this.#transport &&
+      (words = this.#abi.pollOutput(
+        "framelog_session_poll_datagram",
+        this.#getHandle(),
+      ))
+    ) {
+      const [destination, pointer, byteCount] = words;
+      this.#transport.send(
+        this.#abi.readText(destination),
+        this.#abi.copyBytes(pointer, byteCount),
+      );
+    }
+  }
+
+  #decodeInputs([
+    ,
+    ,
+    ,
+    lateSeats,
+    absentSeats,
+    leftSeats,
+    pointer,
+  ]: OutputWords): SeatInput[] {
+    const { seatCount, inputBytes } = this.info;
+    const inputs: SeatInput[] = [];
+    for (let seat = 0; seat < seatCount; seat++) {
+      const bit = 1 << seat;
+      const reason =
+        lateSeats & bit
+          ? "late"
+          : absentSeats & bit
+            ? "absent"
+            : leftSeats & bit
+              ? "left"
+              : undefined;
+      inputs.push(
+        reason ?? this.#abi.copyBytes(pointer + seat * inputBytes, inputBytes),
+      );
+    }
+    return inputs;
+  }
+}
+
+function listSeats(seatBits: number): number[] {
+  return [...Array(MAX_SEAT_COUNT).keys()].filter(
+    (seat) => (seatBits >> seat) & 1,
+  );
+}
