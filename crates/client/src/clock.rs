@@ -11,15 +11,18 @@ use framelog_protocol::{RoomSettings, Timing};
 use crate::estimators::{PercentileEstimate, RenderPace, WindowedMaximum};
 
 /// The share of datagrams, in percent, that the margin covers.
-const MARGIN_PERCENTILE: i64 = 90;
+const MARGIN_PERCENTILE: i64 = 96;
 const MIN_MARGIN_US: i64 = 1000;
 /// The margin takes at most this share, in percent, of the part of the prediction window that the link leaves free.
-const MAX_MARGIN_SLACK_PERCENT: i64 = 100;
+const MAX_MARGIN_SLACK_PERCENT: i64 = 50;
+/// Even without such slack, the margin keeps this share of its size.
+const MIN_MARGIN_PERCENT: i64 = 35;
 /// The share of downstream delays, in percent, that the wait tolerance allows for.
 const LATENCY_PERCENTILE: i64 = 90;
 /// The time from closing a frame to committing it, which the wait tolerance allows for.
 const COMMIT_ALLOWANCE_US: i64 = 4000;
-/// This many consecutive late datagrams are a slower route, not jitter.
+/// This many consecutive datagrams, each delayed by this share of the margin, are a slower route and not jitter.
+const ROUTE_CHANGE_MARGIN_PERCENT: i64 = 120;
 const ROUTE_CHANGE_SAMPLE_COUNT: u32 = 8;
 /// The clock does not slow down for an error below this plus a share of its lead.
 const SLOWDOWN_DEADBAND_US: i64 = 1000;
@@ -43,11 +46,37 @@ struct Schedule {
     base_origin_us: WindowedMaximum,
     /// The negated client time at which a datagram sent at room time 0 arrives.
     base_receipt_us: WindowedMaximum,
-    /// The length of the current run of late datagrams, and the latest origin among them.
-    late_run: (u32, i64),
+    late_run: Option<LateRun>,
+}
+
+/// Consecutive datagrams with a similar, high delay.
+#[derive(Clone, Copy, Debug)]
+struct LateRun {
+    sample_count: u32,
+    first_origin_us: i64,
+    latest_origin_us: i64,
 }
 
 impl Schedule {
+    /// Adopts a higher base delay before the old one leaves its window. Falling delays are a queue that drains.
+    fn detect_route_change(&mut self, now_us: i64, origin_us: i64, margin_us: i64) {
+        if self.base_origin_us.get() - origin_us <= margin_us * ROUTE_CHANGE_MARGIN_PERCENT / 100 {
+            self.late_run = None;
+            return;
+        }
+        self.late_run.take_if(|run| origin_us > run.first_origin_us + margin_us / 2);
+        let run = self.late_run.get_or_insert(LateRun {
+            sample_count: 0,
+            first_origin_us: origin_us,
+            latest_origin_us: origin_us,
+        });
+        run.sample_count += 1;
+        run.latest_origin_us = run.latest_origin_us.max(origin_us);
+        if let Some(run) = self.late_run.take_if(|run| run.sample_count == ROUTE_CHANGE_SAMPLE_COUNT) {
+            self.base_origin_us = WindowedMaximum::new(now_us, run.latest_origin_us);
+        }
+    }
+
     fn get_base_rtt_us(&self) -> i64 {
         -self.base_receipt_us.get() - self.base_origin_us.get()
     }
@@ -99,7 +128,9 @@ impl TickClock {
     pub fn get_margin_us(&self) -> i64 {
         let base_rtt_us = self.schedule.as_ref().map_or(0, Schedule::get_base_rtt_us);
         let slack_us = (self.latency_limit_us - base_rtt_us - self.downlink_jitter_us.get()).max(0);
-        MIN_MARGIN_US + self.uplink_jitter_us.get().min(slack_us * MAX_MARGIN_SLACK_PERCENT / 100)
+        let jitter_us = self.uplink_jitter_us.get();
+        MIN_MARGIN_US
+            + (slack_us * MAX_MARGIN_SLACK_PERCENT / 100).clamp(jitter_us * MIN_MARGIN_PERCENT / 100, jitter_us)
     }
 
     /// Returns when the next tick is due, once the room's schedule is known.
@@ -135,20 +166,14 @@ impl TickClock {
                 origin_us: origin_us - margin_us - self.render_pace.get_lead_us(),
                 base_origin_us: WindowedMaximum::new(now_us, origin_us),
                 base_receipt_us: WindowedMaximum::new(now_us, receipt_us),
-                late_run: (0, i64::MIN),
+                late_run: None,
             });
             return;
         };
         schedule.base_origin_us.update(now_us, origin_us);
         schedule.base_receipt_us.update(now_us, receipt_us);
         let excess_us = schedule.base_origin_us.get() - origin_us;
-        let (late_count, latest_origin_us) = schedule.late_run;
-        schedule.late_run =
-            if excess_us > margin_us { (late_count + 1, latest_origin_us.max(origin_us)) } else { (0, i64::MIN) };
-        if schedule.late_run.0 == ROUTE_CHANGE_SAMPLE_COUNT {
-            schedule.base_origin_us = WindowedMaximum::new(now_us, schedule.late_run.1);
-            schedule.late_run = (0, i64::MIN);
-        }
+        schedule.detect_route_change(now_us, origin_us, margin_us);
         self.uplink_jitter_us.update(excess_us, MARGIN_PERCENTILE);
         self.downlink_jitter_us.update(schedule.base_receipt_us.get() - receipt_us, LATENCY_PERCENTILE);
         if self.tick_count == 0 {

@@ -18,6 +18,10 @@ use crate::{Host, TrafficClass};
 const ANSWER_INTERVAL_US: u64 = 21_000;
 /// Spectators get frames in batches, which saves two datagrams in three.
 const SPECTATOR_INTERVAL_US: u64 = 45_000;
+/// A silent player still gets live frames, this rarely and for this long. A link that holds packets during a spike
+/// then releases recent frames, and the player need not wait another round trip for them.
+const SILENT_INTERVAL_US: u64 = 45_000;
+const SILENT_STREAM_DURATION_US: u64 = 1_500_000;
 /// The pause between the datagrams of a backlog.
 const CATCH_UP_INTERVAL_US: u64 = 500;
 /// The bytes of a typical datagram that are not entries. An unvalidated path's credit must cover them too.
@@ -51,7 +55,8 @@ pub(crate) struct Connection {
     pub replica_list_version: u8,
     /// When the newest message, or else the hello, arrived.
     pub last_received_us: u64,
-    stream_until_us: u64,
+    /// The client counts as silent from this time. It is zero if the client wants no entries.
+    silent_from_us: u64,
     last_sent_us: u64,
     checksum_acknowledgement: Option<u32>,
     window: SendWindow,
@@ -71,7 +76,7 @@ impl Connection {
             needs_answer: false,
             replica_list_version: 0,
             last_received_us: now_us,
-            stream_until_us: 0,
+            silent_from_us: 0,
             last_sent_us: 0,
             checksum_acknowledgement: None,
             window: SendWindow::new(),
@@ -89,7 +94,8 @@ impl Connection {
 
     #[inline]
     pub fn wants_entries(&self, now_us: u64) -> bool {
-        now_us < self.stream_until_us
+        let extra_us = if self.is_spectator() || self.silent_from_us == 0 { 0 } else { SILENT_STREAM_DURATION_US };
+        now_us < self.silent_from_us + extra_us
     }
 
     /// Returns whether [`Self::send`] would have anything to say.
@@ -116,7 +122,7 @@ impl Connection {
         let draw_challenge = || host.get_random() as u32;
         let is_new_path = self.path.handle_datagram(source, byte_count, upstream.path_response, draw_challenge);
         self.window.handle_acknowledgement(now_us, upstream.acknowledged_length);
-        if is_new_path || !self.wants_entries(now_us) {
+        if is_new_path || now_us >= self.silent_from_us {
             self.window.restart();
         }
         let answer_interval_us = if self.is_spectator() { 2 * SPECTATOR_INTERVAL_US } else { ANSWER_INTERVAL_US };
@@ -125,8 +131,8 @@ impl Connection {
         self.last_received_us = now_us;
         self.wants_relay = upstream.wants_relay;
         self.replica_list_version = upstream.replica_list_version;
-        let timeout_us = settings.filter(|_| upstream.wants_entries).map_or(0, get_presence_timeout_us);
-        self.stream_until_us = now_us + timeout_us;
+        let streamed_settings = settings.filter(|_| upstream.wants_entries);
+        self.silent_from_us = streamed_settings.map_or(0, |settings| now_us + get_presence_timeout_us(settings));
         if let Some(batch) = upstream.checksums {
             self.checksum_acknowledgement = Some(batch.first_frame.saturating_add(batch.checksums.len() as u32));
         }
@@ -139,6 +145,9 @@ impl Connection {
         let credit_bytes = self.path.get_credit_bytes().saturating_sub(DOWNSTREAM_OVERHEAD_BYTES);
         let capacity_bytes = status.get_stream_capacity().min(credit_bytes);
         let mut selection = self.window.select(log, visible_length, capacity_bytes, redundancy_bytes);
+        if now_us >= self.silent_from_us {
+            selection.take_if(|span| span.is_catch_up || now_us < self.last_sent_us + SILENT_INTERVAL_US);
+        }
         let is_catch_up = selection.is_some_and(|span| span.is_catch_up);
         let (class, interval_us) = match (self.is_spectator(), is_catch_up) {
             (true, true) => (Some(TrafficClass::Spectator), CATCH_UP_INTERVAL_US),

@@ -10,9 +10,13 @@ use framelog_protocol::SeatSet;
 use crate::seats::Player;
 
 /// The longest wait after a frame is due.
-const WAIT_LIMIT_US: u64 = 75_000;
+const WAIT_LIMIT_US: u64 = 100_000;
 /// The wait that a roommate must accept even if its own link leaves it no tolerance.
 const MIN_WAIT_US: u64 = 10_000;
+/// A wait beyond a roommate's tolerance costs this many times as much budget, and ends this long after the due time.
+/// Without it, one roommate on a slow link would make everyone else's rare spikes into missed inputs.
+const OVERRUN_COST_FACTOR: u64 = 5;
+const OVERRUN_WAIT_LIMIT_US: u64 = 65_000;
 /// How long a sequencer that takes over or resumes waits for resends. With one tick it stays under 100 ms.
 const GRACE_US: u64 = 75_000;
 /// The budget of a punctual player covers one lost datagram at 60 Hz, which delays one frame.
@@ -67,12 +71,16 @@ impl LatenessBudget {
         self.peak_lateness_us = self.peak_lateness_us.saturating_sub(elapsed_us / PEAK_DECAY_DIVISOR);
     }
 
-    fn get_remaining_us(&self) -> u64 {
-        self.get_capacity_us().saturating_sub(self.spent_us)
+    /// Returns the wait that the remaining budget pays for.
+    fn get_wait_us(&self, tolerance_us: u64) -> u64 {
+        let remaining_us = self.get_capacity_us().saturating_sub(self.spent_us);
+        let overrun_us = remaining_us.saturating_sub(tolerance_us) / OVERRUN_COST_FACTOR;
+        remaining_us.min(tolerance_us) + overrun_us.min(OVERRUN_WAIT_LIMIT_US.saturating_sub(tolerance_us))
     }
 
-    fn charge(&mut self, lateness_us: u64) {
-        self.spent_us = (self.spent_us + lateness_us).min(self.get_capacity_us());
+    fn charge(&mut self, wait_us: u64, tolerance_us: u64) {
+        let cost_us = wait_us.min(tolerance_us) + wait_us.saturating_sub(tolerance_us) * OVERRUN_COST_FACTOR;
+        self.spent_us = (self.spent_us + cost_us).min(self.get_capacity_us());
     }
 }
 
@@ -108,19 +116,29 @@ impl DeadlinePolicy {
             player.lateness_budget.late_since_us.get_or_insert(due_us);
         }
         let get_player_deadline_us = |late: &Player| {
-            let roommates = players.iter().filter(|other| other.seats != late.seats);
-            let playing = roommates.filter(|other| other.is_playing && other.is_present(now_us));
-            let wait_us = playing.map(|other| other.wait_tolerance_us.max(MIN_WAIT_US)).fold(WAIT_LIMIT_US, u64::min);
-            (due_us + wait_us.min(late.lateness_budget.get_remaining_us())).max(self.grace_end_us)
+            let wait_us = late.lateness_budget.get_wait_us(get_tolerance_us(now_us, players, late.seats));
+            (due_us + wait_us).max(self.grace_end_us)
         };
         let late_players = players.iter().filter(|player| player.seats.is_subset(awaited));
         let deadline_us = late_players.map(get_player_deadline_us).max().filter(|deadline_us| *deadline_us > now_us);
 
         let still_awaited = if deadline_us.is_some() { awaited } else { SeatSet::EMPTY };
         let finished = SeatSet(std::mem::replace(&mut self.awaited, still_awaited).0 & !still_awaited.0);
-        for player in players.iter_mut().filter(|player| player.seats.is_subset(finished)) {
-            player.lateness_budget.charge(now_us.saturating_sub(due_us.max(self.grace_end_us)));
+        for index in 0..players.len() {
+            if players[index].seats.is_subset(finished) {
+                let tolerance_us = get_tolerance_us(now_us, players, players[index].seats);
+                players[index]
+                    .lateness_budget
+                    .charge(now_us.saturating_sub(due_us.max(self.grace_end_us)), tolerance_us);
+            }
         }
         deadline_us
     }
+}
+
+/// Returns the longest wait for `late_seats` that freezes no other player.
+fn get_tolerance_us(now_us: u64, players: &[Player], late_seats: SeatSet) -> u64 {
+    let roommates =
+        players.iter().filter(|other| other.seats != late_seats && other.is_playing && other.is_present(now_us));
+    roommates.map(|other| other.wait_tolerance_us.max(MIN_WAIT_US)).fold(WAIT_LIMIT_US, u64::min)
 }
