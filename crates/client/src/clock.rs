@@ -23,7 +23,7 @@ const LATENCY_PERCENTILE: i64 = 90;
 const COMMIT_ALLOWANCE_US: i64 = 4000;
 /// This many consecutive datagrams, each delayed by this share of the margin, are a slower route and not jitter.
 const ROUTE_CHANGE_MARGIN_PERCENT: i64 = 120;
-const ROUTE_CHANGE_SAMPLE_COUNT: u32 = 8;
+const ROUTE_CHANGE_SAMPLE_COUNT: u32 = 10;
 /// The clock does not slow down for an error below this plus a share of its lead.
 const SLOWDOWN_DEADBAND_US: i64 = 1000;
 const DEADBAND_LEAD_PERCENT: i64 = 50;

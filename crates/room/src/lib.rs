@@ -12,6 +12,7 @@ mod host;
 mod input_buffer;
 mod message;
 mod path;
+mod resumption;
 mod room;
 mod schedule;
 mod seats;

@@ -13,15 +13,16 @@ use crate::Host;
 use crate::checksums::ChecksumComparer;
 use crate::deadline::{DeadlinePolicy, LatenessBudget};
 use crate::input_buffer::FrameArrivals;
+use crate::resumption::{Resumption, ResumptionStep};
 use crate::schedule::Schedule;
 use crate::seats::{Seats, get_presence_timeout_us};
 
 /// The time from the start entry until frame 0 is due, in which clients align their clocks.
 const START_LEAD_US: u64 = 400_000;
-/// A frame that lacks inputs this long after it was due follows a pause, and gets a new schedule.
-const REBASE_THRESHOLD_US: u64 = 400_000;
-/// The time from a rebase until the next frame is due.
-const REBASE_LEAD_US: u64 = 100_000;
+/// After a rebase the next frame is due at once. It waits this much longer, while the clients learn the new schedule.
+const REBASE_GRACE_US: u64 = 200_000;
+/// An inherited schedule is discarded if it puts the newest frame this far in the future.
+const MAX_SCHEDULE_LEAD_US: u64 = 100_000;
 /// The sequencer stops when this much of the match is uncommitted, because a majority is then missing.
 const MAX_UNCOMMITTED_US: u64 = 300_000;
 
@@ -47,6 +48,7 @@ pub(crate) struct Sequencer {
     is_stalled: bool,
     pub join_deadline_us: u64,
     deadline_policy: DeadlinePolicy,
+    resumption: Resumption,
     checksums: Option<Box<ChecksumComparer>>,
 }
 
@@ -63,7 +65,7 @@ impl Sequencer {
                 .for_each(|player| player.lateness_budget = LatenessBudget::inherit(now_us));
         }
         // An inherited schedule that is far ahead comes from a report that was delayed.
-        let latest_due_us = now_us + if tail.get_frame_count() == 0 { START_LEAD_US } else { REBASE_LEAD_US };
+        let latest_due_us = now_us + if tail.get_frame_count() == 0 { START_LEAD_US } else { MAX_SCHEDULE_LEAD_US };
         let previous_frame = tail.get_frame_count().saturating_sub(1);
         context.schedule.take_if(|schedule| schedule.get_due_us(settings, previous_frame) > latest_due_us);
         let join_timeout_us = u64::from(settings.join_timeout_ms) * 1000;
@@ -74,6 +76,7 @@ impl Sequencer {
             is_waiting: false,
             is_stalled: false,
             deadline_policy: DeadlinePolicy::resume(now_us),
+            resumption: Resumption::default(),
             checksums: None,
         }
     }
@@ -199,26 +202,34 @@ impl Sequencer {
         if std::mem::take(&mut self.is_stalled) {
             self.deadline_policy = DeadlinePolicy::resume(now_us);
         }
-        let due_us = match *context.schedule {
-            Some(schedule) => schedule.get_due_us(self.tail.get_settings(), frame),
-            None => return Some(self.rebase(context, host)),
+        let due_us = context.schedule.map(|schedule| schedule.get_due_us(self.tail.get_settings(), frame));
+        let overdue_us = match due_us {
+            Some(due_us) if now_us < due_us => return Some(due_us),
+            Some(due_us) => now_us - due_us,
+            None => u64::MAX,
         };
-        if now_us < due_us {
-            return Some(due_us);
+        if let Some(return_deadline_us) = self.resumption.detect_pause(now_us, overdue_us) {
+            context.seats.assume_presence(return_deadline_us, &self.tail);
         }
         let arrivals = context.seats.inputs.as_ref().map(|inputs| inputs.get_arrivals(frame)).unwrap_or_default();
-        let (mut awaited, mut lacks_input) = (SeatSet::EMPTY, arrivals.received.is_empty());
+        let mut awaited = SeatSet::EMPTY;
         for player in context.seats.players.iter().filter(|player| !player.seats.is_subset(arrivals.received)) {
             let state = self.tail.get_group_state(player.seats).copied().unwrap_or_default();
             if state.status == SeatStatus::Claimed && !player.seats.is_subset(arrivals.skipped) {
-                lacks_input |= state.absent_frame_count == 0;
                 awaited.0 |= if player.is_playing && player.is_present(now_us) { player.seats.0 } else { 0 };
             }
         }
-        if lacks_input && now_us - due_us > REBASE_THRESHOLD_US {
-            return Some(self.rebase(context, host));
-        }
-        let deadline_us = self.deadline_policy.get_deadline_us(now_us, due_us, &mut context.seats.players, awaited);
+        let deadline_us = match self.resumption.get_step(now_us, overdue_us, arrivals.received, awaited) {
+            ResumptionStep::ApplyDeadline => {
+                self.deadline_policy.get_deadline_us(now_us, now_us - overdue_us, &mut context.seats.players, awaited)
+            }
+            ResumptionStep::WaitUntil(deadline_us) => Some(deadline_us),
+            ResumptionStep::Close => {
+                self.deadline_policy = DeadlinePolicy::resume(now_us);
+                None
+            }
+            ResumptionStep::Rebase => return Some(self.rebase(context, host)),
+        };
         self.is_waiting = deadline_us.is_some();
         if deadline_us.is_none() {
             self.close_frame(context, arrivals, host);
@@ -283,9 +294,10 @@ impl Sequencer {
     fn rebase(&mut self, context: &mut SequencerContext, host: &mut impl Host) -> u64 {
         tracing::debug!(frame = self.tail.get_frame_count(), "rebasing the schedule");
         host.get_counters().rebase_total += 1;
-        let due_us = self.replace_schedule(context, REBASE_LEAD_US, host);
-        context.seats.assume_presence(due_us, &self.tail);
-        self.deadline_policy = DeadlinePolicy::resume(due_us);
+        let due_us =
+            self.replace_schedule(context, if self.tail.get_frame_count() == 0 { START_LEAD_US } else { 0 }, host);
+        context.seats.assume_presence(due_us + REBASE_GRACE_US, &self.tail);
+        self.deadline_policy = DeadlinePolicy::resume(due_us + REBASE_GRACE_US);
         due_us
     }
 

@@ -103,16 +103,32 @@ fn pause_of_the_room_does_not_count_toward_the_window() {
 }
 
 #[test]
-fn room_resumes_from_a_pause_without_missed_inputs() {
-    let mut world = World::start_match();
-    world.measure_for_ms(100);
-    pause_majority_for_10_s(&mut world);
-    world.run_for_ms(2000);
-    assert!(world.players.iter().all(|player| player.stats.missed_count == 0), "{:?}", world.players[0].stats);
-    world.measure_for_ms(1000);
-    for player in &world.players {
-        player.assert_plays_cleanly(60);
-        assert!(player.stats.max_latency_us < 30_000, "{:?}", player.stats);
+fn room_resumes_from_a_pause_of_any_length_without_misses_or_further_freezes() {
+    for pause_ms in [200, 350, 450, 600, 750, 900, 1100, 1500, 10_000] {
+        for keeps_leader in [false, true] {
+            let mut world = World::start_match();
+            world.players[1].set_rtt_ms(120);
+            world.run_for_ms(2000);
+            let running_node = (world.get_leader() + usize::from(!keeps_leader)) % 3;
+            world.is_running = std::array::from_fn(|index| index == running_node);
+            world.measure_for_ms(pause_ms);
+            world.is_running = [true; 3];
+            let confirmed_frame_count = world.players[1].get_confirmed_frame_count();
+            while world.players[1].get_confirmed_frame_count() == confirmed_frame_count {
+                world.run_for_ms(1);
+            }
+            world.run_for_ms(40);
+            let frozen_counts: Vec<_> = world.players.iter().map(|player| player.stats.frozen_count).collect();
+            world.run_for_ms(2000);
+            for (player, frozen_count) in world.players.iter().zip(frozen_counts) {
+                let stats = &player.stats;
+                assert_eq!((stats.missed_count, stats.frozen_count), (0, frozen_count), "{pause_ms} ms: {stats:?}");
+                assert!(stats.max_receipt_gap_us < (pause_ms + 400) * 1000, "{pause_ms} ms: {stats:?}");
+            }
+            world.measure_for_ms(1000);
+            world.players[0].assert_plays_cleanly(60);
+            assert!(world.players[0].stats.max_latency_us < 30_000, "{pause_ms} ms: {:?}", world.players[0].stats);
+        }
     }
 }
 
