@@ -52,6 +52,7 @@ impl Recorder {
         let context = StreamContext {
             measured_time: Interval::new(scenario.get_warmup_end_us(), scenario.get_measurement_end_us()),
             prediction_window_frames: scenario.client.prediction_window_frames,
+            input_delay_frames: scenario.client.input_delay_frames,
             totals: Default::default(),
             profiles: Vec::new(),
         };

@@ -58,9 +58,20 @@ pub(crate) struct ProfileSamples {
     pub uplink_bytes: u64,
     pub downlink_bytes: u64,
     pub changed_input_count: u64,
+    pub simulated_input_count: u64,
+    /// Inputs that took effect over half a tick later than the input delay allows, because the window was full.
+    pub delayed_input_count: u64,
 }
 
-merge_fields!(ProfileSamples { latency_us, rollback_depth, uplink_bytes, downlink_bytes, changed_input_count });
+merge_fields!(ProfileSamples {
+    latency_us,
+    rollback_depth,
+    uplink_bytes,
+    downlink_bytes,
+    changed_input_count,
+    simulated_input_count,
+    delayed_input_count
+});
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RoomSummary {

@@ -52,9 +52,10 @@ const SECTIONS: [(&str, &[&str]); 5] = [
 ];
 
 /// The heading, the metric and the scale of each column of the profile table.
-const PROFILE_COLUMNS: [(&str, &str, f64); 8] = [
+const PROFILE_COLUMNS: [(&str, &str, f64); 9] = [
     ("players", "players", 1.0),
     ("freeze %", "freeze_share", 100.0),
+    ("delayed %", "delayed_input_share", 100.0),
     ("reference", "reference_freeze_share", 100.0),
     ("missed %", "missed_share", 100.0),
     ("reference", "reference_missed_share", 100.0),

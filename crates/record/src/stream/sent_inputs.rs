@@ -19,6 +19,8 @@ pub(super) struct SentInputs {
     /// Values sent outside the game loop, in any frame order.
     injected: Vec<SentInput>,
     last_digest: u64,
+    /// The frame and time of each sampled input that the game has not simulated.
+    unsimulated: VecDeque<(u32, u64)>,
 }
 
 impl SentInputs {
@@ -28,7 +30,19 @@ impl SentInputs {
         let digest = xxh3_64(bytes);
         let is_changed = digest != std::mem::replace(&mut self.last_digest, digest);
         self.sampled.push_back(SentInput { frame, digest, sent_us, is_changed });
+        self.unsimulated.push_back((frame, sent_us));
         is_changed
+    }
+
+    /// Returns when the input of `frame`, which the game now simulates for the first time, was sampled.
+    #[inline]
+    pub fn take_sample_time(&mut self, frame: u32) -> Option<u64> {
+        while self.unsimulated.front().is_some_and(|&(sampled_frame, _)| sampled_frame < frame) {
+            self.unsimulated.pop_front();
+        }
+        let &(_, sampled_us) = self.unsimulated.front().filter(|&&(sampled_frame, _)| sampled_frame == frame)?;
+        self.unsimulated.pop_front();
+        Some(sampled_us)
     }
 
     pub fn add_injected(&mut self, sent_us: u64, frame: u32, bytes: &[u8]) {

@@ -25,6 +25,7 @@ const MIN_STALL_US: u64 = 50_000;
 pub(crate) struct StreamContext {
     pub measured_time: Interval,
     pub prediction_window_frames: u32,
+    pub input_delay_frames: u32,
     pub totals: StreamTotals,
     pub profiles: Vec<(String, ProfileSamples)>,
 }
@@ -157,6 +158,12 @@ impl RoomChecker {
                 client.player.handle_frame_simulated(now_us, frame >= self.summary.info.frame_limit.saturating_sub(1));
                 if is_sampled && rollback_depth > 0 {
                     samples.rollback_depth.record(rollback_depth.into());
+                }
+                if let Some(sampled_us) = client.sent_inputs.take_sample_time(frame).filter(|_| is_sampled) {
+                    let half_tick_count = u64::from(2 * context.input_delay_frames + 1);
+                    let limit_us = half_tick_count * 500_000 / u64::from(self.summary.info.tick_hz);
+                    samples.simulated_input_count += 1;
+                    samples.delayed_input_count += u64::from(now_us > sampled_us + limit_us);
                 }
                 let window_frames = context.prediction_window_frames;
                 if frame >= confirmed_frame_count.min(client.received_frame_count).saturating_add(window_frames) {
