@@ -117,6 +117,14 @@ impl Seats {
         }
     }
 
+    /// Keeps the last `stall_us`, in which this replica did not run, from counting as any player's silence.
+    pub fn discount_stall(&mut self, now_us: u64, stall_us: u64, settings: &RoomSettings) {
+        let latest_us = now_us + get_presence_timeout_us(settings);
+        for player in self.players.iter_mut().filter(|player| player.is_present(now_us - stall_us)) {
+            player.present_until_us = player.present_until_us.max((player.present_until_us + stall_us).min(latest_us));
+        }
+    }
+
     /// Counts every player whom `history` last showed as connected as heard at `now_us`. A leader that was not
     /// sequencing, or not leading, has no evidence of an absence.
     pub fn assume_presence(&mut self, now_us: u64, history: &History) {

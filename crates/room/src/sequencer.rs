@@ -19,10 +19,12 @@ use crate::seats::{Seats, get_presence_timeout_us};
 
 /// The time from the start entry until frame 0 is due, in which clients align their clocks.
 const START_LEAD_US: u64 = 400_000;
-/// After a rebase the next frame is due at once. It waits this much longer, while the clients learn the new schedule.
-const REBASE_GRACE_US: u64 = 200_000;
+/// The first frames after a pause wait this much longer, because clients sample them only once they hear of its end.
+const PAUSE_GRACE_US: u64 = 200_000;
 /// An inherited schedule is discarded if it puts the newest frame this far in the future.
 const MAX_SCHEDULE_LEAD_US: u64 = 100_000;
+/// A sequencer that runs this much later than it asked to was stalled, and may not have read all inputs yet.
+const MAX_WAKE_DELAY_US: u64 = 15_000;
 /// The sequencer stops when this much of the match is uncommitted, because a majority is then missing.
 const MAX_UNCOMMITTED_US: u64 = 300_000;
 
@@ -46,6 +48,8 @@ pub(crate) struct Sequencer {
     /// Whether the next frame is due and waits for inputs, so that any arrival may close it.
     pub is_waiting: bool,
     is_stalled: bool,
+    /// When the next frame asked to be looked at again.
+    frame_deadline_us: u64,
     pub join_deadline_us: u64,
     deadline_policy: DeadlinePolicy,
     resumption: Resumption,
@@ -75,6 +79,7 @@ impl Sequencer {
             tail,
             is_waiting: false,
             is_stalled: false,
+            frame_deadline_us: u64::MAX,
             deadline_policy: DeadlinePolicy::resume(now_us),
             resumption: Resumption::default(),
             checksums: None,
@@ -181,6 +186,7 @@ impl Sequencer {
                 }
                 Phase::Running => {
                     if let Some(deadline_us) = self.advance_frame(context, host) {
+                        self.frame_deadline_us = deadline_us;
                         return deadline_us;
                     }
                 }
@@ -199,6 +205,11 @@ impl Sequencer {
     #[inline]
     fn advance_frame(&mut self, context: &mut SequencerContext, host: &mut impl Host) -> Option<u64> {
         let (now_us, frame) = (context.now_us, self.tail.get_frame_count());
+        let wake_delay_us = now_us.saturating_sub(std::mem::replace(&mut self.frame_deadline_us, u64::MAX));
+        if wake_delay_us > MAX_WAKE_DELAY_US {
+            context.seats.discount_stall(now_us, wake_delay_us, self.tail.get_settings());
+            self.is_stalled = true;
+        }
         if std::mem::take(&mut self.is_stalled) {
             self.deadline_policy = DeadlinePolicy::resume(now_us);
         }
@@ -225,7 +236,7 @@ impl Sequencer {
             }
             ResumptionStep::WaitUntil(deadline_us) => Some(deadline_us),
             ResumptionStep::Close => {
-                self.deadline_policy = DeadlinePolicy::resume(now_us);
+                self.deadline_policy = DeadlinePolicy::resume(now_us + PAUSE_GRACE_US);
                 None
             }
             ResumptionStep::Rebase => return Some(self.rebase(context, host)),
@@ -296,8 +307,8 @@ impl Sequencer {
         host.get_counters().rebase_total += 1;
         let due_us =
             self.replace_schedule(context, if self.tail.get_frame_count() == 0 { START_LEAD_US } else { 0 }, host);
-        context.seats.assume_presence(due_us + REBASE_GRACE_US, &self.tail);
-        self.deadline_policy = DeadlinePolicy::resume(due_us + REBASE_GRACE_US);
+        context.seats.assume_presence(due_us + PAUSE_GRACE_US, &self.tail);
+        self.deadline_policy = DeadlinePolicy::resume(due_us + PAUSE_GRACE_US);
         due_us
     }
 
