@@ -47,6 +47,8 @@ struct Schedule {
     /// The negated client time at which a datagram sent at room time 0 arrives.
     base_receipt_us: WindowedMaximum,
     late_run: Option<LateRun>,
+    /// The send time of the latest datagram that was reported.
+    sampled_sent_us: i64,
 }
 
 /// Consecutive datagrams with a similar, high delay.
@@ -167,9 +169,13 @@ impl TickClock {
                 base_origin_us: WindowedMaximum::new(now_us, origin_us),
                 base_receipt_us: WindowedMaximum::new(now_us, receipt_us),
                 late_run: None,
+                sampled_sent_us: sent_us,
             });
             return;
         };
+        if std::mem::replace(&mut schedule.sampled_sent_us, sent_us) == sent_us {
+            return;
+        }
         schedule.base_origin_us.update(now_us, origin_us);
         schedule.base_receipt_us.update(now_us, receipt_us);
         let excess_us = schedule.base_origin_us.get() - origin_us;

@@ -40,7 +40,7 @@ const BOOTSTRAP_TIMEOUT_US: u64 = 2_000_000;
 #[derive(Debug)]
 pub(crate) struct Received<'a> {
     pub message: Downstream<'a>,
-    /// When the datagram that `message.timing` describes was sent, if the report is new and from the primary.
+    /// When the datagram that `message.timing` describes was sent, if the report is from the primary.
     pub sent_us: Option<u64>,
 }
 
@@ -275,7 +275,7 @@ impl Connections {
         }
     }
 
-    /// Handles the newest message of a link. Returns the send time for a new timing report of the primary.
+    /// Handles the newest message of a link. Returns the send time for a timing report of the primary.
     fn handle_status(&mut self, now_us: u64, index: usize, message: &Downstream<'_>) -> Option<u64> {
         let link = &mut self.links[index];
         let source = link.address;
@@ -285,8 +285,7 @@ impl Connections {
         link.path_challenge = message.path_challenge;
         link.witness_request = message.witness_request;
         let is_reached = message.timing.is_none_or(|timing| link.update_echo(timing.echoed_sequence));
-        let echoed_sequence = message.timing.filter(|_| is_reached).map(|timing| timing.echoed_sequence);
-        let sent_us = echoed_sequence.and_then(|sequence| link.get_send_time_us(now_us, sequence));
+        let sent_us = message.timing.and_then(|timing| link.get_send_time_us(now_us, timing.echoed_sequence));
         if let Some(replicas) = &message.replicas {
             link.replica_list_version = replicas.version;
             self.add_links(&replicas.addresses);

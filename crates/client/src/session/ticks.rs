@@ -6,8 +6,6 @@ use crate::{AdvanceReport, Observer, SessionError};
 
 /// A longer interval between two `advance` calls means that the app was suspended.
 const MAX_CALL_INTERVAL_US: u64 = 1_000_000;
-/// After a hitch, frames that are overdue by more than this are skipped, since no server waits that long.
-const MAX_BACKFILL_US: u64 = 400_000;
 /// A join fails after this long if servers answer only with another wire version.
 const VERSION_MISMATCH_TIMEOUT_US: u64 = 3_000_000;
 /// A spectator plays two frames per tick while it has buffered more than the first duration, and catches up at full
@@ -89,9 +87,10 @@ impl Session {
         if due_end > queue_end || self.log.has_ended() {
             return 0;
         }
-        let backfill_frames = self.settings.count_frames(MAX_BACKFILL_US) + 1;
         let was_playing = self.local_inputs.get_next_frame() > 0;
-        let skipped_count = self.local_inputs.skip_to(received_count.max(due_end.saturating_sub(backfill_frames)));
+        let skipped_count = self
+            .local_inputs
+            .skip_to(received_count.max(due_end.saturating_sub(self.local_inputs.get_capacity_frames())));
         self.local_inputs.sample_until(due_end.min(self.settings.frame_limit), observer);
         if was_playing { skipped_count } else { 0 }
     }
