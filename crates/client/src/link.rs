@@ -7,7 +7,7 @@ use framelog_protocol::{Channel, DatagramQueue, Hello, Upstream};
 use crate::Observer;
 
 const MIN_HELLO_INTERVAL_US: u64 = 100_000;
-const MAX_HELLO_INTERVAL_US: u64 = 400_000;
+const MAX_HELLO_INTERVAL_US: u64 = 250_000;
 /// A replica that leaves messages unanswered for this long may have restarted and forgotten the connection.
 const CHANNEL_TIMEOUT_US: u64 = 600_000;
 /// Keeps the NAT mapping and the server's connection alive.

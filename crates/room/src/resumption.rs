@@ -10,7 +10,7 @@ use framelog_protocol::SeatSet;
 /// A frame that is this far overdue follows a pause.
 const PAUSE_THRESHOLD_US: u64 = 400_000;
 /// How long the players get to reconnect, which after a restart takes a handshake.
-const RETURN_TIMEOUT_US: u64 = 600_000;
+const RETURN_TIMEOUT_US: u64 = 450_000;
 /// The old schedule is kept if the queued inputs bring the room this close to it.
 const MAX_REMAINING_DELAY_US: u64 = 100_000;
 

@@ -220,6 +220,10 @@ impl Sequencer {
             None => u64::MAX,
         };
         if let Some(return_deadline_us) = self.resumption.detect_pause(now_us, overdue_us) {
+            if frame == 0 {
+                self.resumption = Resumption::default();
+                return Some(self.rebase(context, START_LEAD_US, host));
+            }
             context.seats.assume_presence(return_deadline_us, &self.tail);
         }
         let arrivals = context.seats.inputs.as_ref().map(|inputs| inputs.get_arrivals(frame)).unwrap_or_default();
@@ -230,7 +234,13 @@ impl Sequencer {
                 awaited.0 |= if player.is_playing && player.is_present(now_us) { player.seats.0 } else { 0 };
             }
         }
-        let deadline_us = match self.resumption.get_step(now_us, overdue_us, arrivals.received, awaited) {
+        let was_awaiting_players = matches!(self.resumption, Resumption::AwaitingPlayers { .. });
+        let step = self.resumption.get_step(now_us, overdue_us, arrivals.received, awaited);
+        if was_awaiting_players && matches!(step, ResumptionStep::Close | ResumptionStep::Rebase) {
+            // A player who did not return in time is not waited for again until it is heard.
+            context.seats.players.iter_mut().for_each(|player| player.is_playing &= !player.seats.is_subset(awaited));
+        }
+        let deadline_us = match step {
             ResumptionStep::ApplyDeadline => {
                 self.deadline_policy.get_deadline_us(now_us, now_us - overdue_us, &mut context.seats.players, awaited)
             }
@@ -239,7 +249,7 @@ impl Sequencer {
                 self.deadline_policy = DeadlinePolicy::resume(now_us + PAUSE_GRACE_US);
                 None
             }
-            ResumptionStep::Rebase => return Some(self.rebase(context, host)),
+            ResumptionStep::Rebase => return Some(self.rebase(context, 0, host)),
         };
         self.is_waiting = deadline_us.is_some();
         if deadline_us.is_none() {
@@ -302,12 +312,10 @@ impl Sequencer {
     }
 
     /// Moves the schedule past a pause, and returns when the next frame is due.
-    fn rebase(&mut self, context: &mut SequencerContext, host: &mut impl Host) -> u64 {
+    fn rebase(&mut self, context: &mut SequencerContext, lead_us: u64, host: &mut impl Host) -> u64 {
         tracing::debug!(frame = self.tail.get_frame_count(), "rebasing the schedule");
         host.get_counters().rebase_total += 1;
-        let due_us =
-            self.replace_schedule(context, if self.tail.get_frame_count() == 0 { START_LEAD_US } else { 0 }, host);
-        context.seats.assume_presence(due_us + PAUSE_GRACE_US, &self.tail);
+        let due_us = self.replace_schedule(context, lead_us, host);
         self.deadline_policy = DeadlinePolicy::resume(due_us + PAUSE_GRACE_US);
         due_us
     }
