@@ -34,6 +34,12 @@ early frame, which discarded the quarter tick of jitter tolerance each time: a c
 were already in flight looked like a new takeover and erased the evidence, so the planted violation passed. A session
 now stays displaced until its app restarts.
 
+**False alarms in the first runs with every behavior.** Scripted records had no overlapping absences and no room whose
+players were all away. An app that restarts during a downlink outage sends packets but cannot finish a handshake, so
+its expiry is correct. Frames that returning players are the first to receive may be long confirmed, so they are no
+evidence that the players could have played. One later exemption went too far: it excused a refused first join of any
+client with a silence, and every client is silent before its first attempt. It now needs a real delay and an ended room.
+
 **Unmeasured is not passed.** A failover gate would hold trivially if the fault hit no probe room, and a safety gate if
 no frame arrived. Both fail. A limit on something that did not occur at all, such as refusals, is listed in the report.
 
@@ -46,5 +52,6 @@ offline replay step for four players; ranges over runs):
 | 1,000 | 0.92-1.73 µs | 0.15-0.28 µs |
 
 The guess was 0.1 µs, from counting hashes. The profile at 1,000 rooms is flat over the first load from each
-structure: the cost is cache misses, not instructions. The reference is not run when a room closes, because a
+structure: the cost is cache misses, not instructions. In a simulation of `scenarios/example.toml` the crate has 4% of
+the profile's samples. The reference is not run when a room closes, because a
 three-minute match would stop the load generator's thread for 10 ms.
