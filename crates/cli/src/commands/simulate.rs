@@ -85,7 +85,7 @@ fn simulate_scenario(path: &Path, arguments: &Arguments, thread_count: usize) ->
     };
     let outcome = run_scenario(&scenario, &options, report_progress).context("cannot run the simulation")?;
     show_progress(arguments, format_args!(""));
-    println!("{}\n{}", outcome.servers, outcome.report);
+
     if let Some(path) = &arguments.report {
         outcome.report.write_json(path)?;
     }
@@ -93,6 +93,7 @@ fn simulate_scenario(path: &Path, arguments: &Arguments, thread_count: usize) ->
         let text = serde_json::to_string_pretty(&outcome.servers)? + "\n";
         std::fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))?;
     }
+    println!("{}\n{}", outcome.servers, outcome.report);
     Ok(outcome.report.passed)
 }
 

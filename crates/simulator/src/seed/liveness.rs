@@ -29,8 +29,14 @@ impl Simulation {
             self.get_live_rooms().map(|(room_id, room)| (room_id, room.get_committed_hashes().len())).collect();
         loop {
             let rooms = &self.get_invariants().rooms;
-            waiting_rooms
-                .retain(|(room_id, length)| !rooms[room_id].has_ended && !is_satisfied(self, *room_id, *length));
+            waiting_rooms.retain(|&(room_id, length)| {
+                // A replica that may be the only trace of a room recovers it only once a client asks for it.
+                let is_unused = || {
+                    rooms[&room_id].frame_count == 0
+                        && self.get_sessions().all(|session| session.get_room_id() != room_id)
+                };
+                !rooms[&room_id].has_ended && !is_satisfied(self, room_id, length) && !is_unused()
+            });
             let Some((room_id, _)) = waiting_rooms.first() else { return Ok(self.now_us - start_us) };
             if self.now_us >= start_us + timeout_us {
                 let (timeout_s, start_s) = (timeout_us as f64 / 1e6, start_us as f64 / 1e6);
@@ -50,12 +56,7 @@ impl Simulation {
                 history.is_some_and(|history| history.get_phase() == Phase::Waiting)
             };
             let room = &simulation.get_invariants().rooms[&room_id];
-            // A replica that may be the only trace of a room recovers it only once a client asks for it.
-            let is_unclaimed =
-                room.frame_count == 0 && simulation.get_sessions().all(|session| session.get_room_id() != room_id);
-            room.last_frame_us > start_us
-                || is_unclaimed
-                || simulation.find_leader(room_id).is_some_and(is_waiting_for_players)
+            room.last_frame_us > start_us || simulation.find_leader(room_id).is_some_and(is_waiting_for_players)
         })
     }
 

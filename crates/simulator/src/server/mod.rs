@@ -222,7 +222,9 @@ impl Server {
 
     fn complete_sync(&mut self, thread_index: usize, invariants: Option<&mut Invariants>) -> Result<(), String> {
         let thread = &mut self.threads[thread_index];
+        let segment_count = thread.wal.get_segment_count();
         thread.complete_sync().map_err(|error| format!("cannot synchronize the WAL: {error}"))?;
+        self.coverage.add_count("disk.released_segments", (segment_count - thread.wal.get_segment_count()) as u64);
         if let Some(invariants) = invariants {
             invariants.record_sync(thread.member.id);
         }
