@@ -4,6 +4,7 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use framelog_protocol::KeyRing;
 use framelog_record::Report;
 use framelog_scenario::{Scenario, Size, SizeName};
 
@@ -30,6 +31,8 @@ pub struct RunOptions {
     pub thread_count: Option<usize>,
     /// Uses all those threads even if the run is too small to gain from them.
     pub forces_parallelism: bool,
+    /// The cluster secrets for each successive start of a server, to rehearse their rotation. One fixed secret if empty.
+    pub key_rings: Vec<KeyRing>,
 }
 
 pub struct RunOutcome {
@@ -47,7 +50,10 @@ pub fn run_scenario(
 ) -> io::Result<RunOutcome> {
     let size = scenario.get_size(options.size_name);
     let thread_count = size.cores_per_server.unwrap_or(1);
-    let settings = ServerSettings { measures_host_time: true, ..create_settings(&size, thread_count) };
+    let mut settings = ServerSettings { measures_host_time: true, ..create_settings(&size, thread_count) };
+    if !options.key_rings.is_empty() {
+        settings.key_rings.clone_from(&options.key_rings);
+    }
     let thread_counts = vec![thread_count; size.servers + size.spare_servers];
     let directory = options.record_directory.as_deref();
     let mut simulation = Simulation::new(Arc::new(scenario.clone()), size, &thread_counts, settings, directory)?;
@@ -99,6 +105,7 @@ fn run_phases(simulation: &mut Simulation, mut report_progress: impl FnMut(u64, 
         for thread in &mut server.threads {
             let metrics = thread.node.get_metrics();
             figures.led_room_count += metrics.led_room_count;
+            figures.peer_count += metrics.monitored_peer_count;
             figures.replica_count += metrics.live_replica_count;
             figures.wal_disk_bytes += thread.wal.get_storage().get_byte_count();
         }

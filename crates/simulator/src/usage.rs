@@ -35,6 +35,7 @@ pub(crate) struct ServerUsage {
     pub wal_byte_count: u64,
     pub model_cpu_time_us: u64,
     pub host_time_ns: u64,
+    pub longest_drain_us: u64,
 }
 
 impl ServerUsage {
@@ -61,6 +62,10 @@ pub struct ServerFigures {
     pub led_room_count: usize,
     pub replica_count: usize,
     pub wal_disk_bytes: usize,
+    /// The nodes with which this server exchanges heartbeats.
+    pub peer_count: usize,
+    /// The longest time from SIGTERM until the process exited by itself.
+    pub drain_s: Option<f64>,
     /// The heap of the server's nodes, if [`crate::RunOptions::get_heap_bytes`] is set.
     pub heap_bytes: Option<usize>,
 }
@@ -76,6 +81,7 @@ impl ServerFigures {
             peer_bytes_per_s: get_rate(|usage| usage.peer.byte_count),
             wal_bytes_per_s: get_rate(|usage| usage.wal_byte_count),
             dropped_datagrams_per_s: get_rate(|usage| usage.overflow_count),
+            drain_s: (end.longest_drain_us > 0).then(|| end.longest_drain_us as f64 / 1e6),
             ..Self::default()
         }
     }
@@ -88,7 +94,7 @@ pub struct ServerTable(pub Vec<ServerFigures>);
 impl fmt::Display for ServerTable {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         type Column = (&'static str, fn(&ServerFigures) -> Option<f64>);
-        const COLUMNS: [Column; 11] = [
+        const COLUMNS: [Column; 13] = [
             ("CPU %, cost model", |server| Some(server.model_cpu_share * 100.0)),
             ("CPU %, host time", |server| Some(server.host_cpu_share * 100.0)),
             ("client datagrams/s", |server| Some(server.client_datagrams_per_s)),
@@ -98,6 +104,8 @@ impl fmt::Display for ServerTable {
             ("dropped datagrams/s", |server| Some(server.dropped_datagrams_per_s)),
             ("led rooms", |server| Some(server.led_room_count as f64)),
             ("replicas", |server| Some(server.replica_count as f64)),
+            ("peers", |server| Some(server.peer_count as f64)),
+            ("drain, s", |server| server.drain_s),
             ("WAL size, KiB", |server| Some(server.wal_disk_bytes as f64 / 1024.0)),
             ("heap, KiB", |server| Some(server.heap_bytes? as f64 / 1024.0)),
         ];

@@ -49,6 +49,8 @@ impl Server {
             pause: None,
             is_powered_off: false,
             is_draining: false,
+            drain_start_us: 0,
+            start_count: 0,
             throttle: Throttle::default(),
             runnable_us: 0,
             next_request_id: 0,
@@ -69,7 +71,7 @@ impl Server {
                 self.is_powered_off = true;
             }
             ServerAction::Terminate => {
-                self.is_draining = true;
+                (self.is_draining, self.drain_start_us) = (true, now_us);
                 if self.pause.is_none() {
                     self.begin_drain(now_us);
                 }
@@ -158,6 +160,7 @@ impl Server {
         // A monotonic clock has no defined origin, so no two runs may depend on each other's readings.
         let local_us = self.link.stream.draw_below(1_000_000);
         self.clock = Clock::new(now_us, local_us, self.drift_ppm);
+        self.start_count += 1;
         for (thread_index, mut files) in std::mem::take(&mut self.files).into_iter().enumerate() {
             let config = self.create_node_config(network, thread_index);
             set_trace_context(now_us, Some(config.local.id.node_id));
@@ -182,7 +185,8 @@ impl Server {
             room_capacity: self.settings.room_capacity,
             ..ClusterConfig::default()
         };
-        NodeConfig { local, key_ring: self.settings.key_ring.clone(), random_seed: self.link.stream.random(), cluster }
+        let key_ring = self.settings.key_rings[self.start_count.min(self.settings.key_rings.len()) - 1].clone();
+        NodeConfig { local, key_ring, random_seed: self.link.stream.random(), cluster }
     }
 
     fn begin_drain(&mut self, now_us: u64) {

@@ -27,7 +27,8 @@ const DEFAULT_FSYNC_US: u64 = 200;
 /// What all servers of a run have in common, besides the scenario's `infrastructure`.
 #[derive(Clone, Debug)]
 pub(crate) struct ServerSettings {
-    pub key_ring: KeyRing,
+    /// A server uses one for each of its starts, and the last one from then on.
+    pub key_rings: Vec<KeyRing>,
     pub seed_server_count: usize,
     pub room_capacity: u32,
     pub segment_bytes: usize,
@@ -44,7 +45,7 @@ impl ServerSettings {
     /// Returns the settings of a production server in a cluster that starts with `server_count` servers.
     pub fn new(server_count: usize) -> Self {
         Self {
-            key_ring: KeyRing::new(["the secret of a simulated cluster"]).expect("the secret is long enough"),
+            key_rings: vec![KeyRing::new(["the secret of a simulated cluster"]).expect("the secret is long enough")],
             seed_server_count: server_count.min(3),
             room_capacity: ClusterConfig::default().room_capacity,
             segment_bytes: DEFAULT_SEGMENT_BYTES,
@@ -88,6 +89,8 @@ pub(crate) struct Server {
     pause: Option<Pause>,
     is_powered_off: bool,
     is_draining: bool,
+    drain_start_us: u64,
+    start_count: usize,
     throttle: Throttle,
     /// No thread starts a turn before this time.
     runnable_us: u64,
@@ -306,6 +309,7 @@ impl Server {
             return Err("the backlog of the WAL exceeds its limit".into());
         }
         if self.threads.iter().all(|thread| thread.has_left) {
+            self.usage.longest_drain_us = self.usage.longest_drain_us.max(now_us - self.drain_start_us);
             return Err("drained".into());
         }
         Ok(())
