@@ -271,6 +271,10 @@ impl Connections {
                 self.mismatched_version = decode_version_mismatch(datagram).ok();
                 None
             }
+            PacketKind::UnknownConnection => {
+                self.links[index].handle_unknown_notice(datagram);
+                None
+            }
             PacketKind::Hello | PacketKind::Upstream => None,
         }
     }
@@ -287,8 +291,13 @@ impl Connections {
         let is_reached = message.timing.is_none_or(|timing| link.update_echo(timing.echoed_sequence));
         let sent_us = message.timing.and_then(|timing| link.get_send_time_us(now_us, timing.echoed_sequence));
         if let Some(replicas) = &message.replicas {
-            link.replica_list_version = replicas.version;
+            let has_changed =
+                ![0, replicas.version].contains(&std::mem::replace(&mut link.replica_list_version, replicas.version));
             self.add_links(&replicas.addresses);
+            if has_changed && Some(source) == self.get_primary() {
+                // A replica may have restarted at its old address. Its channel must be replaced before a failover needs it.
+                self.broadcast_next_round();
+            }
         }
         if has_new_challenge && Some(source) == self.get_primary() {
             // The client's address has changed, and the other replicas need the new one before a failover.

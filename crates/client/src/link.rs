@@ -39,6 +39,8 @@ pub(crate) struct Link {
     pub witness_request: Option<u64>,
     /// When the oldest message since the latest answer was sent.
     unanswered_since_us: Option<u64>,
+    /// The replica has said, without authentication, that it does not know the channel.
+    is_channel_unknown: bool,
     next_hello_us: u64,
     hello_interval_us: u64,
     /// The hello in flight. It is discarded with its first accepted reply, so that it opens at most one channel.
@@ -57,6 +59,7 @@ impl Link {
             path_challenge: None,
             witness_request: None,
             unanswered_since_us: None,
+            is_channel_unknown: false,
             next_hello_us: 0,
             hello_interval_us: MIN_HELLO_INTERVAL_US,
             hello: None,
@@ -75,6 +78,12 @@ impl Link {
         *self = Self { channel: Some(Box::new(channel)), is_reply_due: true, ..Self::new(self.address) };
     }
 
+    /// Starts a handshake beside the open channel if `datagram` names that channel while a message is unanswered.
+    pub fn handle_unknown_notice(&mut self, datagram: &[u8]) {
+        let is_named = |open: &OpenChannel| open.channel.get_connection_id().encode_unknown_notice() == datagram;
+        self.is_channel_unknown |= self.unanswered_since_us.is_some() && self.channel.as_deref().is_some_and(is_named);
+    }
+
     pub fn is_keepalive_due(&self, now_us: u64) -> bool {
         let interval_us = if self.unanswered_since_us.is_some() { KEEPALIVE_RETRY_US } else { KEEPALIVE_INTERVAL_US };
         now_us >= self.last_sent_us + interval_us
@@ -89,7 +98,7 @@ impl Link {
         observer: &mut impl Observer,
     ) {
         let is_unanswered = self.unanswered_since_us.is_some_and(|since_us| now_us >= since_us + CHANNEL_TIMEOUT_US);
-        if (self.is_open() && !is_unanswered) || now_us < self.next_hello_us {
+        if (self.is_open() && !is_unanswered && !self.is_channel_unknown) || now_us < self.next_hello_us {
             return;
         }
         let hello = self.hello.get_or_insert_with(|| Box::new(create_hello()));
@@ -129,7 +138,7 @@ impl Link {
         let channel = &mut self.channel.as_mut()?.channel;
         let (sequence, message) = channel.open(datagram).ok()?;
         self.last_received_us = now_us;
-        self.unanswered_since_us = None;
+        (self.unanswered_since_us, self.is_channel_unknown) = (None, false);
         self.hello = None;
         Some((message, sequence == channel.get_highest_received_sequence()))
     }

@@ -34,6 +34,7 @@ pub(crate) struct Context {
     replica_catch_up_budget: TokenBucket,
     client_catch_up_budget: TokenBucket,
     spectator_budget: TokenBucket,
+    notice_budget: TokenBucket,
 }
 
 impl Context {
@@ -53,8 +54,14 @@ impl Context {
             room_counters: RoomCounters::default(),
             replica_catch_up_budget: TokenBucket::new(room_count * REPLICA_CATCH_UP_BYTES_PER_ROOM_S),
             client_catch_up_budget: TokenBucket::new(room_count * BACKGROUND_DATAGRAMS_PER_ROOM_S),
+            notice_budget: TokenBucket::new(room_count * BACKGROUND_DATAGRAMS_PER_ROOM_S),
             spectator_budget: TokenBucket::new(room_count * BACKGROUND_DATAGRAMS_PER_ROOM_S),
         }
+    }
+
+    /// Returns whether one more unauthenticated datagram may be answered now.
+    pub fn take_notice_budget(&mut self) -> bool {
+        self.notice_budget.take(self.now_us, 1)
     }
 
     #[inline]

@@ -20,12 +20,20 @@ pub enum PacketKind {
     VersionMismatch = 3,
     Upstream = 4,
     Downstream = 5,
+    UnknownConnection = 6,
 }
 
 impl PacketKind {
     #[inline]
     pub fn from_datagram(datagram: &[u8]) -> Option<Self> {
-        let kinds = [Self::Hello, Self::HelloReply, Self::VersionMismatch, Self::Upstream, Self::Downstream];
+        let kinds = [
+            Self::Hello,
+            Self::HelloReply,
+            Self::VersionMismatch,
+            Self::Upstream,
+            Self::Downstream,
+            Self::UnknownConnection,
+        ];
         kinds.get(usize::from(datagram.first()?.checked_sub(1)?)).copied()
     }
 
@@ -46,6 +54,14 @@ impl ConnectionId {
     #[inline]
     pub fn from_datagram(datagram: &[u8]) -> Result<Self, DecodeError> {
         PacketKind::Upstream.read_header(datagram)?.read_u32().map(Self)
+    }
+
+    /// Returns a server's answer to an upstream datagram of a connection that it does not have, as after a restart.
+    /// It is not authenticated, so it may prompt a new handshake but must not close the channel.
+    pub fn encode_unknown_notice(self) -> [u8; 5] {
+        let mut datagram = [PacketKind::UnknownConnection as u8; 5];
+        datagram[1..].copy_from_slice(&self.0.to_le_bytes());
+        datagram
     }
 }
 

@@ -44,9 +44,8 @@ fn every_replayed_truncated_or_altered_datagram_is_rejected() {
     forgeries.into_iter().for_each(|forgery| cluster.send_datagram(forgery));
     cluster.assert_undisturbed(300_000);
     assert_eq!(count_rejections(&cluster) - earlier_count, forgery_count);
-    assert!(
-        cluster.inbox.iter().all(|reply| PacketKind::from_datagram(&reply.bytes) == Some(PacketKind::VersionMismatch))
-    );
+    let notices = [PacketKind::VersionMismatch, PacketKind::UnknownConnection].map(Some);
+    assert!(cluster.inbox.iter().all(|reply| notices.contains(&PacketKind::from_datagram(&reply.bytes))));
 }
 
 #[test]

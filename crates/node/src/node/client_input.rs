@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use framelog_cluster::Cluster;
 use framelog_protocol::{
     AddressList, ConnectionId, DecodeError, Hello, HelloReply, OpenError, PacketKind, Refusal, RoomId,
-    encode_version_mismatch,
+    UPSTREAM_OVERHEAD_BYTES, encode_version_mismatch,
 };
 use framelog_room::CONNECTION_SERIAL_BITS;
 use rand::Rng;
@@ -44,6 +44,13 @@ impl Node {
             Some(PacketKind::Hello) => self.handle_hello(now_us, source, datagram),
             _ => self.handle_upstream(now_us, source, datagram),
         };
+        if result == Err(OpenError::UnknownKey)
+            && datagram.len() >= UPSTREAM_OVERHEAD_BYTES
+            && let Ok(connection_id) = ConnectionId::from_datagram(datagram)
+            && self.context.take_notice_budget()
+        {
+            self.context.client_datagrams.push(source, &connection_id.encode_unknown_notice());
+        }
         self.context.counters.rejected_client_datagram_total += u64::from(result.is_err());
     }
 
