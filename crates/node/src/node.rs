@@ -186,6 +186,7 @@ impl Node {
                 |error| tracing::error!(room = %slot.room_id, %error, "discarding a log with an invalid entry"),
             );
             if corruption.is_some() || slot.room.get_replica().is_removed() {
+                self.repair.last_move_us = self.context.now_us;
                 self.rooms.retire(&mut self.context, index);
             }
         }

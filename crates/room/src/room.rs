@@ -243,7 +243,11 @@ impl Room {
         for payload in log.get_payloads(history.get_length(), self.replica.get_commit_length()) {
             match history.apply(payload)? {
                 Entry::Frame(_) => continue,
-                Entry::Internal => self.status_version += 1,
+                Entry::Internal => {
+                    self.status_version += 1;
+                    // A new member needs the schedule before it can take over without a rebase.
+                    self.next_progress_us = 0;
+                }
                 Entry::Started => self.spectator_limit.started_length = Some(history.get_length()),
                 Entry::Ended(_) => {
                     self.status_version += 1;

@@ -18,15 +18,15 @@ const MAX_REPLACEMENT_COUNT: usize = 48;
 /// The transfers in one maintenance step. 500 rooms take 0.6 s, and an unhealthy node sheds half as fast.
 const DRAIN_TRANSFERS_PER_STEP: usize = 16;
 const UNHEALTHY_TRANSFERS_PER_STEP: usize = 8;
-/// A draining node whose replica count has not fallen for this long has nowhere to move the rest.
+/// A draining node from which no replica has moved for this long has nowhere to move the rest.
 const DRAIN_SETTLE_US: u64 = 1_000_000;
 
 #[derive(Debug, Default)]
 pub(super) struct Repair {
     /// The slot at which the next step starts, so that rooms that cannot be repaired do not starve the others.
     next_index: SlotIndex,
-    /// While draining: the lowest count of live replicas so far, and since when.
-    drain_progress: Option<(usize, u64)>,
+    /// When the drain began or a replica last moved away. A match that ends is no such progress.
+    pub last_move_us: u64,
     is_drained: bool,
 }
 
@@ -52,7 +52,9 @@ impl Node {
     /// Starts to move leadership and replicas away, and takes no new rooms.
     pub fn begin_drain(&mut self, now_us: u64) {
         self.begin_call(now_us);
-        self.context.transport.condition.is_draining = true;
+        if !std::mem::replace(&mut self.context.transport.condition.is_draining, true) {
+            self.repair.last_move_us = now_us;
+        }
         self.cluster.begin_drain();
     }
 
@@ -159,9 +161,7 @@ impl Node {
     fn update_drain_progress(&mut self) {
         let (now_us, detector, local_id) = (self.context.now_us, &self.context.detector, self.context.get_local().id);
         let live_rooms = || self.rooms.iter().filter(|slot| slot.room.get_ended_us().is_none());
-        let replica_count = live_rooms().count();
-        let progress = self.repair.drain_progress.filter(|(lowest_count, _)| *lowest_count <= replica_count);
-        let (_, since_us) = *self.repair.drain_progress.insert(progress.unwrap_or((replica_count, now_us)));
+
         let is_dispensable = |replica: &Replica| {
             let mut other_voters = replica.get_members().filter(|member| member.id != local_id);
             !replica.is_voter(local_id)
@@ -174,8 +174,8 @@ impl Node {
                     })
         };
         // A room that was placed here just before the drain began may still be on its way.
-        let settle_us = if replica_count == 0 { DRAIN_SETTLE_US / 10 } else { DRAIN_SETTLE_US };
-        self.repair.is_drained =
-            now_us >= since_us + settle_us && live_rooms().all(|slot| is_dispensable(slot.room.get_replica()));
+        let settle_us = if live_rooms().next().is_none() { DRAIN_SETTLE_US / 10 } else { DRAIN_SETTLE_US };
+        self.repair.is_drained = now_us >= self.repair.last_move_us + settle_us
+            && live_rooms().all(|slot| is_dispensable(slot.room.get_replica()));
     }
 }
