@@ -10,7 +10,7 @@ use crate::operation::{CreationRequest, QueryKind, RoomQuery, StatusQuery, valid
 use crate::state::{MAX_OPERATION_COUNT, State};
 use crate::{
     ApiError, ApiRequest, ApiResponse, ArchiveRequest, ClusterConfig, ClusterStatus, Host, MAX_SPECTATOR_DELAY_MS,
-    NodeState, NodeStatus, UnavailableReason,
+    NodeLoad, NodeState, NodeStatus, UnavailableReason,
 };
 
 const MAX_LOCATING_ROOM_COUNT: usize = 256;
@@ -152,6 +152,11 @@ impl Cluster {
     /// Returns whether this node knows enough running servers to create rooms and is not draining.
     pub fn is_ready(&self) -> bool {
         self.state.is_ready()
+    }
+
+    /// Returns the cost of the local live replicas as a share of [`ClusterConfig::room_capacity`].
+    pub fn get_utilization(&self) -> f32 {
+        NodeLoad { room_capacity: self.state.config.room_capacity, ..self.state.holdings.load }.get_utilization()
     }
 
     pub fn get_metrics(&self) -> ClusterMetrics {

@@ -12,7 +12,7 @@ use crate::{Host, NodeLoad, NodeState, UnavailableReason};
 /// The cost of a four-seat 60 Hz room, which is the unit of `room_capacity`.
 const STANDARD_ROOM_COST: u32 = 240;
 /// The leader's share of a room's work. The two followers split the rest.
-const LEADER_WEIGHT: f32 = 0.7;
+const LEADER_WEIGHT: f32 = 0.8;
 const FOLLOWER_WEIGHT: f32 = (1.0 - LEADER_WEIGHT) / 2.0;
 
 pub(crate) fn get_room_cost(settings: &RoomSettings) -> u32 {
@@ -140,7 +140,11 @@ impl Planner<'_> {
                 (placement.get_rank(), mix_bits(tie_breaker ^ salt))
             });
         let placement = match best {
-            Some(placement) => placement,
+            Some(mut placement) => {
+                // The first follower takes over after a crash. A random order spreads a node's rooms over all its peers.
+                placement.members.swap(1, 1 + (salt % 2) as usize);
+                placement
+            }
             None => self.place_without_copyset(cost, salt)?,
         };
         // One of the three owners' suggestions is taken. Counting it keeps a burst from landing on one node.

@@ -1,5 +1,6 @@
 //! The node's interface to its driver, and the order of its work within one turn.
 
+mod balance;
 mod client_input;
 mod maintenance;
 mod peer_input;
@@ -45,6 +46,8 @@ pub struct Node {
     restorers: FxHashMap<RoomId, (u64, Restorer)>,
     locations: RoomLocations,
     repair: Repair,
+/// The slot that leadership balancing considered last.
+balance_index: SlotIndex,
     maintenance: Maintenance,
     /// The deadline that the previous `advance` left, against which stalls are measured.
     expected_advance_us: u64,
@@ -59,7 +62,7 @@ impl Node {
             rooms: RoomTable::default(),
             restorers: FxHashMap::default(),
             locations: RoomLocations::default(),
-            repair: Repair::default(),
+            repair: Repair::default(), balance_index: 0,
             maintenance: Maintenance::default(),
             expected_advance_us: u64::MAX,
         }

@@ -41,7 +41,9 @@ pub(crate) struct Heartbeat {
     pub reports_loss: bool,
     /// The sender's link to some peer is neither slow nor lossy.
     pub has_good_link: bool,
-    /// The low bits of the sender's clock.
+    /// The sender's load, in two-hundredths of its capacity.
+pub utilization: u8,
+/// The low bits of the sender's clock.
     pub clock_us: u32,
     pub echo: Option<Echo>,
 }
@@ -67,8 +69,7 @@ impl<'a> PeerMessage<'a> {
                 condition,
                 is_monitoring,
                 reports_loss,
-                has_good_link,
-                clock_us,
+                has_good_link, utilization, clock_us,
                 echo,
             }) => {
                 writer.write_u8(HEARTBEAT);
@@ -80,7 +81,7 @@ impl<'a> PeerMessage<'a> {
                     (reports_loss, 16),
                     (has_good_link, 32),
                 ]);
-                sender.encode(writer);
+                sender.encode(writer); writer.write_u8(utilization);
                 writer.write_u32(clock_us);
                 if let Some(echo) = echo {
                     writer.write_u64(echo.boot_id.0);
@@ -114,7 +115,7 @@ impl<'a> PeerMessage<'a> {
                     is_monitoring: flags & 4 != 0,
                     reports_loss: flags & 16 != 0,
                     has_good_link: flags & 32 != 0,
-                    sender: Member::decode(reader)?,
+                    sender: Member::decode(reader)?, utilization: reader.read_u8()?,
                     clock_us: reader.read_u32()?,
                     echo: reader.read_if(flags & 8 != 0, |reader| {
                         Ok(Echo { boot_id: BootId(reader.read_u64()?), clock_us: reader.read_u32()? })

@@ -17,7 +17,7 @@ use crate::usage::{ServerFigures, ServerTable};
 const SETTLE_US: u64 = 2_000_000;
 const PROGRESS_INTERVAL_US: u64 = 100_000;
 /// Admission stops at two thirds of the capacity, and the number of live rooms varies around its mean.
-const CAPACITY_FACTOR: usize = 3;
+const CAPACITY_FACTOR: f64 = 1.8;
 
 #[derive(Default)]
 pub struct RunOptions {
@@ -80,7 +80,7 @@ pub fn run_scenario(
 fn create_settings(size: &Size, thread_count: usize) -> ServerSettings {
     let mut settings = ServerSettings::new(size.servers);
     let rooms_per_thread = size.rooms.div_ceil(size.servers * thread_count);
-    settings.room_capacity = settings.room_capacity.max((rooms_per_thread * CAPACITY_FACTOR) as u32);
+    settings.room_capacity = settings.room_capacity.max((rooms_per_thread as f64 * CAPACITY_FACTOR) as u32);
     settings
 }
 
