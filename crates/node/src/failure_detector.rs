@@ -33,9 +33,9 @@ pub(crate) struct Peer {
     /// Since when `condition` is not fit.
     pub unfit_since_us: Option<u64>,
     /// When the peer was first seen, or last suspected or unfit.
-pub unavailable_us: u64,
-pub utilization: u8,
-pub round_trip_us: u64,
+    pub unavailable_us: u64,
+    pub utilization: u8,
+    pub round_trip_us: u64,
     pub has_good_link: bool,
     monitored_until_us: u64,
     requested_until_us: u64,
@@ -67,7 +67,9 @@ impl FailureDetector {
                 suspected_since_us: None,
                 condition: Condition::default(),
                 unfit_since_us: None,
-                unavailable_us: now_us, utilization: 0, round_trip_us: 0,
+                unavailable_us: now_us,
+                utilization: 0,
+                round_trip_us: 0,
                 has_good_link: false,
                 monitored_until_us: 0,
                 requested_until_us: 0,
@@ -107,8 +109,10 @@ impl FailureDetector {
         let Some(peer) = self.peers.get_mut(&sender.id) else { return };
         (peer.condition, peer.has_good_link) = (heartbeat.condition, heartbeat.has_good_link);
         peer.utilization = heartbeat.utilization;
-if !peer.is_available() { peer.unavailable_us = now_us; }
-peer.unfit_since_us = if heartbeat.condition.is_fit() { None } else { peer.unfit_since_us.or(Some(now_us)) };
+        if !peer.is_available() {
+            peer.unavailable_us = now_us;
+        }
+        peer.unfit_since_us = if heartbeat.condition.is_fit() { None } else { peer.unfit_since_us.or(Some(now_us)) };
         let Some(echo) = heartbeat.echo.filter(|echo| echo.boot_id == local.id.boot_id) else { return };
         let round_trip_us = ((now_us as u32).wrapping_sub(echo.clock_us) as i32).clamp(0, 1_000_000) as u64;
         // It rises slowly and falls at once, so that only a lasting delay shows, and no stall of this node.

@@ -46,8 +46,8 @@ pub struct Node {
     restorers: FxHashMap<RoomId, (u64, Restorer)>,
     locations: RoomLocations,
     repair: Repair,
-/// The slot that leadership balancing considered last.
-balance_index: SlotIndex,
+    /// The slot that leadership balancing considered last.
+    balance_index: SlotIndex,
     maintenance: Maintenance,
     /// The deadline that the previous `advance` left, against which stalls are measured.
     expected_advance_us: u64,
@@ -62,7 +62,8 @@ impl Node {
             rooms: RoomTable::default(),
             restorers: FxHashMap::default(),
             locations: RoomLocations::default(),
-            repair: Repair::default(), balance_index: 0,
+            repair: Repair::default(),
+            balance_index: 0,
             maintenance: Maintenance::default(),
             expected_advance_us: u64::MAX,
         }

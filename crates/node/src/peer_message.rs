@@ -42,8 +42,8 @@ pub(crate) struct Heartbeat {
     /// The sender's link to some peer is neither slow nor lossy.
     pub has_good_link: bool,
     /// The sender's load, in two-hundredths of its capacity.
-pub utilization: u8,
-/// The low bits of the sender's clock.
+    pub utilization: u8,
+    /// The low bits of the sender's clock.
     pub clock_us: u32,
     pub echo: Option<Echo>,
 }
@@ -69,7 +69,9 @@ impl<'a> PeerMessage<'a> {
                 condition,
                 is_monitoring,
                 reports_loss,
-                has_good_link, utilization, clock_us,
+                has_good_link,
+                utilization,
+                clock_us,
                 echo,
             }) => {
                 writer.write_u8(HEARTBEAT);
@@ -81,7 +83,8 @@ impl<'a> PeerMessage<'a> {
                     (reports_loss, 16),
                     (has_good_link, 32),
                 ]);
-                sender.encode(writer); writer.write_u8(utilization);
+                sender.encode(writer);
+                writer.write_u8(utilization);
                 writer.write_u32(clock_us);
                 if let Some(echo) = echo {
                     writer.write_u64(echo.boot_id.0);
@@ -115,7 +118,8 @@ impl<'a> PeerMessage<'a> {
                     is_monitoring: flags & 4 != 0,
                     reports_loss: flags & 16 != 0,
                     has_good_link: flags & 32 != 0,
-                    sender: Member::decode(reader)?, utilization: reader.read_u8()?,
+                    sender: Member::decode(reader)?,
+                    utilization: reader.read_u8()?,
                     clock_us: reader.read_u32()?,
                     echo: reader.read_if(flags & 8 != 0, |reader| {
                         Ok(Echo { boot_id: BootId(reader.read_u64()?), clock_us: reader.read_u32()? })

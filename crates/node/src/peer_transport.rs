@@ -53,7 +53,7 @@ struct InboundLink {
 pub(crate) struct PeerTransport {
     pub local: Member,
     pub condition: Condition,
-pub utilization: u8,
+    pub utilization: u8,
     pub has_good_link: bool,
     pub datagrams: DatagramQueue,
     key_ring: KeyRing,
@@ -69,7 +69,8 @@ impl PeerTransport {
     pub fn new(local: Member, key_ring: KeyRing, random_link_prefix: [u8; 8]) -> Self {
         Self {
             local,
-            condition: Condition::default(), utilization: 0,
+            condition: Condition::default(),
+            utilization: 0,
             has_good_link: false,
             datagrams: DatagramQueue::default(),
             key_ring,
@@ -106,7 +107,8 @@ impl PeerTransport {
             let recent = link.heard.filter(|(_, _, heard_us)| now_us < heard_us + ECHO_LIFETIME_US);
             let heartbeat = Heartbeat {
                 sender: self.local,
-                condition: self.condition, utilization: self.utilization,
+                condition: self.condition,
+                utilization: self.utilization,
                 is_monitoring: link.is_monitoring,
                 reports_loss: link.has_inbound_loss,
                 has_good_link: self.has_good_link,

@@ -3,13 +3,13 @@
 use std::alloc::System;
 use std::path::PathBuf;
 
-use cap::Cap;
 use clap::Parser;
 use framelog_scenario::Scenario;
 use framelog_simulator::{RunOptions, ServerFigures, run_scenario};
+use stats_alloc::{INSTRUMENTED_SYSTEM, StatsAlloc};
 
 #[global_allocator]
-static ALLOCATOR: Cap<System> = Cap::new(System, usize::MAX);
+static ALLOCATOR: &StatsAlloc<System> = &INSTRUMENTED_SYSTEM;
 
 #[derive(Parser)]
 struct Arguments {
@@ -30,7 +30,7 @@ fn main() -> anyhow::Result<()> {
     let mut scenario = Scenario::load(&arguments.scenario)?;
     scenario.size.single_machine.servers = arguments.servers;
     scenario.size.single_machine.rooms = arguments.servers * arguments.rooms_per_server;
-    let get_heap_bytes = || ALLOCATOR.allocated();
+    let get_heap_bytes = || ALLOCATOR.stats().bytes_allocated - ALLOCATOR.stats().bytes_deallocated;
     let options =
         RunOptions { get_heap_bytes: Some(get_heap_bytes), thread_count: arguments.threads, ..RunOptions::default() };
     let outcome = run_scenario(&scenario, &options, |_, _| {})?;

@@ -52,7 +52,7 @@ impl Node {
         }
         self.update_condition();
         self.repair_rooms();
-self.balance_leadership();
+        self.balance_leadership();
         self.reclaim_wal();
     }
 

@@ -45,7 +45,7 @@ fn find_leaving_member(now_us: u64, detector: &FailureDetector, replica: &Replic
 
 fn find_transfer_target(detector: &FailureDetector, replica: &Replica) -> Option<MemberId> {
     let candidates = replica.get_members().filter_map(|member| detector.get_peer(member.id));
-candidates.filter(|peer| peer.is_available()).min_by_key(|peer| peer.utilization).map(|peer| peer.member.id)
+    candidates.filter(|peer| peer.is_available()).min_by_key(|peer| peer.utilization).map(|peer| peer.member.id)
 }
 
 impl Node {
@@ -107,17 +107,17 @@ impl Node {
     }
 
     fn transfer_leadership(&mut self, index: SlotIndex) -> bool {
-let replica = self.rooms.get_slot(index).map(|slot| slot.room.get_replica());
-let target = replica.and_then(|replica| find_transfer_target(&self.context.detector, replica));
-target.is_some_and(|target| self.transfer_room(index, target))
-}
+        let replica = self.rooms.get_slot(index).map(|slot| slot.room.get_replica());
+        let target = replica.and_then(|replica| find_transfer_target(&self.context.detector, replica));
+        target.is_some_and(|target| self.transfer_room(index, target))
+    }
 
-pub(super) fn transfer_room(&mut self, index: SlotIndex, target: MemberId) -> bool {
+    pub(super) fn transfer_room(&mut self, index: SlotIndex, target: MemberId) -> bool {
         let now_us = self.context.now_us;
         let Some(slot) = self.rooms.get_slot(index).filter(|slot| slot.room.get_replica().can_propose()) else {
             return false;
         };
-        
+
         let host = &mut self.context.get_host(slot.room_id);
         let result = slot
             .room
