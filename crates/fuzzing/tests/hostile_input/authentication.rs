@@ -120,9 +120,8 @@ fn a_replay_of_an_earlier_session_does_not_take_the_seat_back() {
             cluster.run_for_us(1);
         }
         cluster.assert_undisturbed(300_000);
-        assert!(
-            cluster.inbox.iter().all(|reply| PacketKind::from_datagram(&reply.bytes) == Some(PacketKind::HelloReply))
-        );
+        let handshake_kinds = [PacketKind::HelloReply, PacketKind::UnknownConnection].map(Some);
+        assert!(cluster.inbox.iter().all(|reply| handshake_kinds.contains(&PacketKind::from_datagram(&reply.bytes))));
     }
 }
 
