@@ -192,11 +192,18 @@ impl Copysets {
 
     pub fn advance(&mut self, context: &mut Context, view: &View, rng: &mut impl Rng, load: NodeLoad) {
         let now_us = context.now_us;
+        // After a partition, gossip briefly lists running nodes as down. Their own reports outweigh that.
         self.copysets.retain(|copyset| {
-            !copyset.has_expired(now_us) && !copyset.peers.iter().any(|peer| view.is_departed(peer.id))
+            copyset.is_usable(now_us)
+                || !(copyset.has_expired(now_us) || copyset.peers.iter().any(|peer| view.is_departed(peer.id)))
         });
         // A silent peer stays listed until gossip has had time to declare it down, so that placement avoids it.
         self.peers.retain(|_, peer| now_us < peer.reported_us + COPYSET_TIMEOUT_US);
+        if view.is_departed(context.local.id) {
+            while !self.copysets.is_empty() {
+                self.dissolve_copyset(context, 0);
+            }
+        }
         self.report_load(context, load);
         if std::mem::replace(&mut self.view_fingerprint, view.fingerprint) != view.fingerprint {
             self.next_proposal_us = self.next_proposal_us.min(now_us + PROPOSAL_INTERVAL_US);

@@ -2,6 +2,8 @@
 //!
 //! The leader of each room decides. Leadership moves only to a peer that reports itself fit, so it does not cascade.
 
+use std::collections::BTreeSet;
+
 use framelog_protocol::{Member, MemberId};
 use framelog_replication::Replica;
 
@@ -11,6 +13,9 @@ use crate::room_table::SlotIndex;
 
 /// A silent voter is replaced after this long. A restarted one rejoins at once, and needs little of its log.
 const ABSENCE_TIMEOUT_US: u64 = 3_000_000;
+/// Many silent peers suggest a partition, which may heal. Replacing them all is costly and leaves rooms in two zones.
+const MASS_ABSENCE_TIMEOUT_US: u64 = 12_000_000;
+const MASS_ABSENCE_SERVER_COUNT: usize = 3;
 const UNHEALTHY_TIMEOUT_US: u64 = 10_000_000;
 const LEARNER_TIMEOUT_US: u64 = 500_000;
 /// The rooms that one node re-replicates at a time. They share its catch-up budget.
@@ -30,16 +35,23 @@ pub(super) struct Repair {
     is_drained: bool,
 }
 
-fn needs_replacement(now_us: u64, peer: &Peer) -> bool {
+fn needs_replacement(now_us: u64, detector: &FailureDetector, peer: &Peer) -> bool {
+    let is_absent_for =
+        |timeout_us: u64| peer.suspected_since_us.is_some_and(|since_us| now_us > since_us + timeout_us);
+    let is_mass_absence = || {
+        let suspected = detector.get_peers().filter(|peer| peer.suspected_since_us.is_some());
+        BTreeSet::from_iter(suspected.map(|peer| peer.member.id.node_id.server_id)).len() >= MASS_ABSENCE_SERVER_COUNT
+    };
     peer.condition.is_draining
-        || peer.suspected_since_us.is_some_and(|since_us| now_us > since_us + ABSENCE_TIMEOUT_US)
+        || is_absent_for(MASS_ABSENCE_TIMEOUT_US)
+        || is_absent_for(ABSENCE_TIMEOUT_US) && !is_mass_absence()
         || peer.unfit_since_us.is_some_and(|since_us| now_us > since_us + UNHEALTHY_TIMEOUT_US)
 }
 
 /// Returns the voter to replace: a suspected one before a live one, which still counts toward the majority.
 fn find_leaving_member(now_us: u64, detector: &FailureDetector, replica: &Replica) -> Option<Member> {
     let peers = replica.get_members().filter_map(|member| Some((member, detector.get_peer(member.id)?)));
-    let leaving = peers.filter(|(_, peer)| needs_replacement(now_us, peer));
+    let leaving = peers.filter(|(_, peer)| needs_replacement(now_us, detector, peer));
     leaving.max_by_key(|(_, peer)| peer.suspected_since_us.is_some()).map(|(member, _)| *member)
 }
 
@@ -74,7 +86,8 @@ impl Node {
 
     pub(super) fn repair_rooms(&mut self) {
         let (now_us, condition) = (self.context.now_us, self.context.transport.condition);
-        let is_troubled = |peer: &Peer| peer.suspected_since_us.is_some() || needs_replacement(now_us, peer);
+        let is_troubled =
+            |peer: &Peer| peer.suspected_since_us.is_some() || needs_replacement(now_us, &self.context.detector, peer);
         if condition.is_fit() && !self.context.detector.get_peers().any(is_troubled) {
             return;
         }
