@@ -3,6 +3,7 @@
 mod comparison;
 mod cpu_time;
 mod measurement;
+mod paths;
 mod relay;
 mod rig;
 
@@ -12,6 +13,8 @@ use clap::Parser;
 enum Command {
     /// Find each contender's load, then measure all of them in turn.
     Compare(comparison::Arguments),
+    /// Measure room creation, joining, the client, memory and a restart on a loaded cluster.
+    Paths(paths::Arguments),
     #[command(hide = true)]
     RelayServer { job: String },
     #[command(hide = true)]
@@ -21,6 +24,7 @@ enum Command {
 fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Compare(arguments) => comparison::compare_contenders(&arguments),
+        Command::Paths(arguments) => paths::measure_paths(&arguments),
         Command::RelayServer { job } => relay::run_server(&serde_json::from_str(&job)?),
         Command::RelayPlayers { job } => relay::run_players(&serde_json::from_str(&job)?),
     }

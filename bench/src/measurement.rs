@@ -247,11 +247,7 @@ impl Run<'_> {
             ("rooms", room_count as u64),
             ("load_generator_cores", shard_count as u64),
         ];
-        let replace_value = |line: &str| match values.iter().find(|(key, _)| line.split(' ').next() == Some(key)) {
-            Some((key, value)) => format!("{key} = {value}\n"),
-            None => format!("{line}\n"),
-        };
-        fs::write(self.get_path("scenario.toml"), SCENARIO.lines().map(replace_value).collect::<String>())?;
+        fs::write(self.get_path("scenario.toml"), build_scenario(&values))?;
         let mut command = self.build_framelog_command(Host::Players, "run");
         command
             .arg(self.get_path("scenario.toml"))
@@ -277,6 +273,15 @@ impl Run<'_> {
     }
 }
 
+/// Returns scenario.toml with the values of some keys replaced.
+pub fn build_scenario(values: &[(&str, u64)]) -> String {
+    let replace_value = |line: &str| match values.iter().find(|(key, _)| line.split(' ').next() == Some(key)) {
+        Some((key, value)) => format!("{key} = {value}\n"),
+        None => format!("{line}\n"),
+    };
+    SCENARIO.lines().map(replace_value).collect()
+}
+
 fn start_profiler(path: &Path, pid: u32, duration: Duration) -> Result<ChildProcess> {
     let mut command = Command::new("perf");
     command.args(["record", "-q", "-g", "-p", &pid.to_string(), "-o"]).arg(path).args([
@@ -287,7 +292,7 @@ fn start_profiler(path: &Path, pid: u32, duration: Duration) -> Result<ChildProc
     ChildProcess::spawn(command, &[]).context("cannot start perf")
 }
 
-fn sleep_interruptibly(duration: Duration) -> Result<()> {
+pub fn sleep_interruptibly(duration: Duration) -> Result<()> {
     let end = Instant::now() + duration;
     while let Some(remaining) = end.checked_duration_since(Instant::now()) {
         check_interruption()?;
@@ -296,7 +301,7 @@ fn sleep_interruptibly(duration: Duration) -> Result<()> {
     Ok(())
 }
 
-fn wait_for_exit(child: &mut ChildProcess) -> Result<ExitStatus> {
+pub fn wait_for_exit(child: &mut ChildProcess) -> Result<ExitStatus> {
     loop {
         match child.poll_exit() {
             Some(status) => return Ok(status),

@@ -122,10 +122,15 @@ impl ServerContext {
             Wal::open(storage, DEFAULT_SEGMENT_BYTES, |sequence, batch| node.restore_batch(sequence, batch))
                 .with_context(describe_failure)?;
         let duration_ms = start.elapsed().as_millis() as u64;
-        tracing::info!(report.batch_count, report.restored_bytes, duration_ms, "replayed the WAL");
+        tracing::info!(
+            batch_count = report.batch_count,
+            byte_count = report.restored_bytes,
+            duration_ms,
+            "replayed the WAL"
+        );
         if report.discarded_bytes > 0 {
             tracing::warn!(
-                report.discarded_bytes,
+                byte_count = report.discarded_bytes,
                 "discarded the WAL from a torn or corrupt record on; peers restore it"
             );
         }

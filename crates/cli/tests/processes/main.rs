@@ -8,3 +8,4 @@ mod commands;
 mod faults;
 mod hostile_input;
 mod support;
+mod xdp;

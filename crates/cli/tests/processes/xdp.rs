@@ -1,0 +1,168 @@
+//! Servers with `--io xdp`, each in its own network namespace, under faults. The namespaces end with their processes.
+
+use std::process::{Command, Stdio};
+use std::time::{Duration, SystemTime};
+
+use framelog_runner::ChildProcess;
+use rustix::process::Signal;
+
+use crate::support::{PROGRAM, wait_until};
+
+const SCENARIO: &str = r#"
+schema_version = 1
+name = "xdp"
+description = "The test injects the faults."
+seed = 1
+warmup_s = 1
+duration_s = 12
+size.single_machine = { servers = 3, rooms = 12, load_generator_cores = 1 }
+rooms = { arrival_process = "poisson", probe_fraction = 1.0 }
+room_classes = [
+  { name = "brawl", share = 1.0, players = 4, tick_hz = 60, input_bytes = 8, input_changes_per_s = 10, match_length_s = 13, start_at_warmup = true },
+]
+network_mix.probe = 1.0
+profiles.probe.base_rtt_ms = 20
+"#;
+
+/// A process that holds a network namespace.
+struct Namespace(ChildProcess);
+
+impl Namespace {
+    /// Returns `None` without root, util-linux or iproute2.
+    fn create() -> Option<Self> {
+        if !Command::new("unshare").args(["--net", "ip", "-V"]).output().is_ok_and(|output| output.status.success()) {
+            eprintln!("skipped: AF_XDP tests need root, util-linux and iproute2");
+            return None;
+        }
+        let mut command = Command::new("unshare");
+        command.args(["--net", "sleep", "infinity"]);
+        let process = ChildProcess::spawn(command, &[]).unwrap();
+        let name_path = format!("/proc/{}/comm", process.get_pid());
+        wait_until("the namespace exists", || std::fs::read_to_string(&name_path).unwrap() == "sleep\n");
+        Some(Self(process))
+    }
+
+    fn build_command(&self, program: &str, arguments: &str) -> Command {
+        let mut command = Command::new("nsenter");
+        command.args(["--net", "--target", &self.0.get_pid().to_string(), program]).args(arguments.split_whitespace());
+        command
+            .env("FRAMELOG_API_KEY", "api-key-for-the-tests")
+            .env("FRAMELOG_CLUSTER_SECRET", "cluster-secret-for-the-tests");
+        command
+    }
+
+    fn run_script(&self, script: &str) -> String {
+        let output = self.build_command("sh", "-ec").arg(script).output().unwrap();
+        assert!(output.status.success(), "`{script}` failed: {}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    /// Returns the namespace of a server at `10.200.index.1`, for which this namespace is the router.
+    fn attach_server(&self, index: usize) -> Self {
+        let (server, queues) = (Self::create().unwrap(), "numrxqueues 2 numtxqueues 2");
+        self.run_script(&format!(
+            "echo 1 > /proc/sys/net/ipv4/ip_forward
+             ip link add link{index} {queues} type veth peer name uplink {queues} netns {}
+             ip address add 10.200.{index}.2/24 dev link{index}; ip link set link{index} up",
+            server.0.get_pid()
+        ));
+        server.run_script(&format!(
+            "ip address add 10.200.{index}.1/24 dev uplink; ip link set uplink up; ip link set lo up
+             ip route add default via 10.200.{index}.2"
+        ));
+        server
+    }
+}
+
+fn get_unix_time_s() -> f64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64()
+}
+
+#[test]
+fn matches_over_xdp_survive_a_kill_a_cut_link_and_a_pause() {
+    let Some(router) = Namespace::create() else { return };
+    let (directory, hosts) = (tempfile::tempdir().unwrap(), [0, 1, 2].map(|index| router.attach_server(index)));
+    let list_addresses = |port| [0, 1, 2].map(|index| format!("10.200.{index}.1:{port}")).join(",");
+    let start_server = |index: usize| {
+        let flags = format!(
+            "serve --io=xdp --id={index} --zone={index} --threads=2 --max-rooms-per-thread=100 --seeds={} \
+             --listen=10.200.{index}.1:7700 --api-listen=10.200.{index}.1:7900 --data-directory={index}",
+            list_addresses(7800)
+        );
+        let mut command = hosts[index].build_command(PROGRAM, &flags);
+        command.current_dir(directory.path()).env("RUST_LOG", "error");
+        ChildProcess::spawn(command, &[]).unwrap()
+    };
+    let wait_until_ready = |index: usize| {
+        let mut command = router.build_command(PROGRAM, &format!("status --url=10.200.{index}.1:7900"));
+        wait_until("the server is ready", || command.output().unwrap().status.success());
+    };
+    let mut servers = [0, 1, 2].map(start_server);
+    (0..3).for_each(wait_until_ready);
+    std::fs::write(directory.path().join("scenario.toml"), SCENARIO).unwrap();
+    let flags =
+        format!("run scenario.toml --timeline=timeline.toml --report=report.json --api={}", list_addresses(7900));
+    let mut command = router.build_command(PROGRAM, &flags);
+    command.current_dir(directory.path()).stdout(Stdio::null()).stderr(Stdio::null());
+    let mut run = ChildProcess::spawn(command, &[]).unwrap();
+
+    let mut timeline = "clock_tolerance_ms = 50\n".to_owned();
+    for index in 0..3 {
+        timeline += &format!("[[servers]]\nclient_addresses = ['10.200.{index}.1:7700', '10.200.{index}.1:7701']\n");
+    }
+    for (index, kind) in ["kill", "partition", "pause"].into_iter().enumerate() {
+        std::thread::sleep(Duration::from_millis(2500));
+        let start_s = get_unix_time_s();
+        match kind {
+            "kill" => servers[index].send_signal(Signal::KILL),
+            "partition" => _ = router.run_script(&format!("ip link set link{index} down")),
+            _ => servers[index].send_signal(Signal::STOP),
+        }
+        std::thread::sleep(Duration::from_secs(1));
+        match kind {
+            "kill" => servers[index] = start_server(index),
+            "partition" => _ = router.run_script(&format!("ip link set link{index} up")),
+            _ => servers[index].send_signal(Signal::CONT),
+        }
+        wait_until_ready(index);
+        timeline += &format!("[[faults]]\nkind = '{kind}'\nexpect = 'failover'\ntargets = [{index}]\n");
+        timeline += &format!("start_unix_s = {start_s}\nheal_unix_s = {}\n", get_unix_time_s());
+        std::fs::write(directory.path().join("timeline.toml"), &timeline).unwrap();
+    }
+    wait_until("the run ends", || run.poll_exit().is_some());
+
+    let report: serde_json::Value =
+        serde_json::from_slice(&std::fs::read(directory.path().join("report.json")).unwrap()).unwrap();
+    let metrics = &report["metrics"];
+    eprintln!("longest stall: {} ms", metrics["failover_stall_max_ms"]);
+    assert!(report["violation_count"] == 0 && metrics["matches_completed_share_min"] == 1, "{report}");
+    assert!(servers.iter_mut().all(|server| server.poll_exit().is_none()));
+    let count_kernel_datagrams = |host: &Namespace| {
+        let counters = host.run_script("grep '^Udp: [0-9]' /proc/net/snmp");
+        counters.split(' ').nth(1).unwrap().parse::<u64>().unwrap()
+    };
+    // Only the traffic between the threads of one server, over loopback, goes through the kernel.
+    let kernel_datagram_count: u64 = hosts.iter().map(count_kernel_datagrams).sum();
+    assert!(kernel_datagram_count * 10 < metrics["delivered_frames"].as_u64().unwrap(), "{kernel_datagram_count}");
+}
+
+#[test]
+fn xdp_names_the_missing_privilege() {
+    let Some(router) = Namespace::create() else { return };
+    let (directory, host) = (tempfile::tempdir().unwrap(), router.attach_server(0));
+    for (capabilities, expected) in
+        [("-bpf,-sys_admin", "CAP_BPF"), ("-net_raw", "CAP_NET_RAW"), ("-ipc_lock", "CAP_IPC_LOCK")]
+    {
+        let mut command =
+            host.build_command("prlimit", &format!("--memlock=65536 setpriv --bounding-set={capabilities} timeout 20"));
+        command
+            .args([PROGRAM, "serve", "--io=xdp", "--id=0", "--listen=10.200.0.1:7700"])
+            .current_dir(directory.path());
+        let output = command.output().unwrap();
+        let message = String::from_utf8(output.stderr).unwrap();
+        assert!(
+            output.status.code() == Some(2) && message.contains(&format!("the process lacks {expected}")),
+            "{message}"
+        );
+    }
+}
