@@ -13,10 +13,14 @@ use crate::estimators::{PercentileEstimate, RenderPace, WindowedMaximum};
 /// The share of datagrams, in percent, that the margin covers.
 const MARGIN_PERCENTILE: i64 = 96;
 const MIN_MARGIN_US: i64 = 1000;
-/// The margin takes at most this share, in percent, of the part of the prediction window that the link leaves free.
-const MAX_MARGIN_SLACK_PERCENT: i64 = 50;
+/// Beyond this, the server's wait covers jitter more cheaply than a margin that every frame pays for.
+const MAX_JITTER_MARGIN_US: i64 = 25_000;
+/// The part of the prediction window that is kept for waits on roommates.
+const SLACK_RESERVE_US: i64 = 50_000;
+/// The margin takes at most this share, in percent, of the part of the prediction window that is then still free.
+const MAX_MARGIN_SLACK_PERCENT: i64 = 70;
 /// Even without such slack, the margin keeps this share of its size.
-const MIN_MARGIN_PERCENT: i64 = 35;
+const MIN_MARGIN_PERCENT: i64 = 40;
 /// The share of downstream delays, in percent, that the wait tolerance allows for.
 const LATENCY_PERCENTILE: i64 = 90;
 /// The time from closing a frame to committing it, which the wait tolerance allows for.
@@ -131,8 +135,9 @@ impl TickClock {
         let base_rtt_us = self.schedule.as_ref().map_or(0, Schedule::get_base_rtt_us);
         let slack_us = (self.latency_limit_us - base_rtt_us - self.downlink_jitter_us.get()).max(0);
         let jitter_us = self.uplink_jitter_us.get();
-        MIN_MARGIN_US
-            + (slack_us * MAX_MARGIN_SLACK_PERCENT / 100).clamp(jitter_us * MIN_MARGIN_PERCENT / 100, jitter_us)
+        let max_us = jitter_us.min(MAX_JITTER_MARGIN_US);
+        let min_us = (jitter_us * MIN_MARGIN_PERCENT / 100).min(max_us);
+        MIN_MARGIN_US + ((slack_us - SLACK_RESERVE_US) * MAX_MARGIN_SLACK_PERCENT / 100).clamp(min_us, max_us)
     }
 
     /// Returns when the next tick is due, once the room's schedule is known.

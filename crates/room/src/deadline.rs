@@ -9,15 +9,15 @@ use framelog_protocol::SeatSet;
 
 use crate::seats::Player;
 
-/// The longest wait after a frame is due.
-const WAIT_LIMIT_US: u64 = 100_000;
+/// The longest wait after a frame is due. With one tick it keeps the gap between frames under 100 ms.
+const WAIT_LIMIT_US: u64 = 75_000;
 /// The wait that a roommate must accept even if its own link leaves it no tolerance.
 const MIN_WAIT_US: u64 = 10_000;
 /// A wait beyond a roommate's tolerance costs this many times as much budget, and ends this long after the due time.
 /// Without it, one roommate on a slow link would make everyone else's rare spikes into missed inputs.
-const OVERRUN_COST_FACTOR: u64 = 5;
-const OVERRUN_WAIT_LIMIT_US: u64 = 65_000;
-/// How long a sequencer that takes over or resumes waits for resends. With one tick it stays under 100 ms.
+const OVERRUN_COST_FACTOR: u64 = 3;
+const OVERRUN_WAIT_LIMIT_US: u64 = 60_000;
+/// How long a sequencer that takes over or resumes waits for resends.
 const GRACE_US: u64 = 75_000;
 /// The budget of a punctual player covers one lost datagram at 60 Hz, which delays one frame.
 const MIN_BUDGET_US: u64 = 18_000;
@@ -25,6 +25,8 @@ const MAX_BUDGET_US: u64 = 1_500_000;
 /// The budget grows by this multiple of the player's peak lateness above `SCHEDULING_NOISE_US`.
 const BUDGET_PER_PEAK: u64 = 100;
 const SCHEDULING_NOISE_US: u64 = 3000;
+/// A wait up to the player's peak lateness and this limit is not charged, so steady jitter never empties the budget.
+const MAX_FREE_WAIT_US: u64 = 15_000;
 /// The time in which an empty budget refills.
 const BUDGET_REFILL_US: u64 = 5_000_000;
 /// The peak lateness decays by one microsecond in this many.
@@ -65,6 +67,10 @@ impl LatenessBudget {
         (MIN_BUDGET_US + self.peak_lateness_us.saturating_sub(SCHEDULING_NOISE_US) * BUDGET_PER_PEAK).min(MAX_BUDGET_US)
     }
 
+    fn get_free_wait_us(&self) -> u64 {
+        self.peak_lateness_us.saturating_sub(SCHEDULING_NOISE_US).min(MAX_FREE_WAIT_US)
+    }
+
     fn refill(&mut self, now_us: u64) {
         let elapsed_us = now_us.saturating_sub(std::mem::replace(&mut self.updated_us, now_us));
         self.spent_us = self.spent_us.saturating_sub(self.get_capacity_us() * elapsed_us / BUDGET_REFILL_US);
@@ -73,14 +79,14 @@ impl LatenessBudget {
 
     /// Returns the wait that the remaining budget pays for.
     fn get_wait_us(&self, tolerance_us: u64) -> u64 {
-        let remaining_us = self.get_capacity_us().saturating_sub(self.spent_us);
+        let remaining_us = self.get_capacity_us().saturating_sub(self.spent_us) + self.get_free_wait_us();
         let overrun_us = remaining_us.saturating_sub(tolerance_us) / OVERRUN_COST_FACTOR;
         remaining_us.min(tolerance_us) + overrun_us.min(OVERRUN_WAIT_LIMIT_US.saturating_sub(tolerance_us))
     }
 
     fn charge(&mut self, wait_us: u64, tolerance_us: u64) {
         let cost_us = wait_us.min(tolerance_us) + wait_us.saturating_sub(tolerance_us) * OVERRUN_COST_FACTOR;
-        self.spent_us = (self.spent_us + cost_us).min(self.get_capacity_us());
+        self.spent_us = (self.spent_us + cost_us.saturating_sub(self.get_free_wait_us())).min(self.get_capacity_us());
     }
 }
 

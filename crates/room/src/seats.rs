@@ -26,6 +26,8 @@ pub(crate) struct Player {
     /// The player counts as heard before this time.
     pub present_until_us: u64,
     pub is_playing: bool,
+    /// No frame has had this player's input since it was absent, so its clock may be wrong and it is not waited for.
+    pub is_returning: bool,
     pub wait_tolerance_us: u64,
     pub lateness_budget: LatenessBudget,
     /// The follower that relays this player's messages and since when, while no message arrives directly.

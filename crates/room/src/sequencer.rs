@@ -231,7 +231,11 @@ impl Sequencer {
         for player in context.seats.players.iter().filter(|player| !player.seats.is_subset(arrivals.received)) {
             let state = self.tail.get_group_state(player.seats).copied().unwrap_or_default();
             if state.status == SeatStatus::Claimed && !player.seats.is_subset(arrivals.skipped) {
-                awaited.0 |= if player.is_playing && player.is_present(now_us) { player.seats.0 } else { 0 };
+                awaited.0 |= if player.is_playing && !player.is_returning && player.is_present(now_us) {
+                    player.seats.0
+                } else {
+                    0
+                };
             }
         }
         let was_awaiting_players = matches!(self.resumption, Resumption::AwaitingPlayers { .. });
@@ -264,8 +268,10 @@ impl Sequencer {
         let (mut kinds, mut changed_seats) = (SlotKinds::default(), SeatSet::EMPTY);
         let mut changed_inputs = ArrayVec::<u8, MAX_FRAME_INPUT_BYTES>::new();
         let mut present_seats = SeatSet::EMPTY;
-        for player in context.seats.players.iter().filter(|player| player.is_present(context.now_us)) {
-            present_seats.0 |= player.seats.0;
+        for player in &mut context.seats.players {
+            let is_present = player.is_present(context.now_us);
+            present_seats.0 |= if is_present { player.seats.0 } else { 0 };
+            player.is_returning = (player.is_returning || !is_present) && !player.seats.is_subset(arrivals.received);
         }
         for (seat, state) in self.tail.get_seats().iter().enumerate() {
             match &context.seats.inputs {

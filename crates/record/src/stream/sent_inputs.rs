@@ -30,8 +30,13 @@ impl SentInputs {
         let digest = xxh3_64(bytes);
         let is_changed = digest != std::mem::replace(&mut self.last_digest, digest);
         self.sampled.push_back(SentInput { frame, digest, sent_us, is_changed });
-        self.unsimulated.push_back((frame, sent_us));
         is_changed
+    }
+
+    /// Keeps the time of an input until the game simulates its frame.
+    #[inline]
+    pub fn add_sample_time(&mut self, frame: u32, sampled_us: u64) {
+        self.unsimulated.push_back((frame, sampled_us));
     }
 
     /// Returns when the input of `frame`, which the game now simulates for the first time, was sampled.

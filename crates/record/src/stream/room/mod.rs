@@ -151,7 +151,10 @@ impl RoomChecker {
             ClientEvent::InputSampled { frame, bytes } => {
                 client.player.handle_input_sampled(frame);
                 let is_changed = client.sent_inputs.add_sampled(now_us, frame, bytes);
-                samples.changed_input_count += u64::from(is_changed && is_sampled);
+                if is_sampled {
+                    samples.changed_input_count += u64::from(is_changed);
+                    client.sent_inputs.add_sample_time(frame, now_us);
+                }
             }
             ClientEvent::InputInjected { frame, bytes } => client.sent_inputs.add_injected(now_us, frame, bytes),
             ClientEvent::FrameSimulated { frame, rollback_depth, confirmed_frame_count } => {
