@@ -42,10 +42,6 @@ const MAX_SLEW_AHEAD_US: i64 = 300_000;
 /// A delay that exceeds the whole round trip by this much means that one of the two clocks stepped.
 const CLOCK_STEP_THRESHOLD_US: i64 = 10_000;
 
-/// Set to 1, all clients sample frame `f` at the same instant, when it is due. It needs a fixed deadline, and makes
-/// every player pay for the slowest uplink in the room. See `journal/time-sync.md`.
-const SAMPLE_IN_PHASE: i64 = 0;
-
 /// What is known about one schedule of the room.
 #[derive(Clone, Copy, Debug)]
 struct Schedule {
@@ -137,9 +133,6 @@ impl TickClock {
     /// Returns how much earlier than the fastest datagram needs an input is sent.
     pub fn get_margin_us(&self) -> i64 {
         let base_rtt_us = self.schedule.as_ref().map_or(0, Schedule::get_base_rtt_us);
-        if SAMPLE_IN_PHASE == 1 {
-            return -base_rtt_us / 2;
-        }
         let slack_us = (self.latency_limit_us - base_rtt_us - self.downlink_jitter_us.get()).max(0);
         let jitter_us = self.uplink_jitter_us.get();
         let max_us = jitter_us.min(MAX_JITTER_MARGIN_US);
@@ -191,9 +184,7 @@ impl TickClock {
         schedule.base_origin_us.update(now_us, origin_us);
         schedule.base_receipt_us.update(now_us, receipt_us);
         let excess_us = schedule.base_origin_us.get() - origin_us;
-        if SAMPLE_IN_PHASE == 0 {
-            schedule.detect_route_change(now_us, origin_us, margin_us);
-        }
+        schedule.detect_route_change(now_us, origin_us, margin_us);
         self.uplink_jitter_us.update(excess_us, MARGIN_PERCENTILE);
         self.downlink_jitter_us.update(schedule.base_receipt_us.get() - receipt_us, LATENCY_PERCENTILE);
         if self.tick_count == 0 {
@@ -223,9 +214,7 @@ impl TickClock {
         self.render_pace.handle_ticks(now_us, lateness_us, tick_count);
 
         let error_us = schedule.base_origin_us.get() - lead_us - schedule.origin_us;
-        let excess_lead_us =
-            (error_us - SLOWDOWN_DEADBAND_US - lead_us.abs() / (1 + 4 * SAMPLE_IN_PHASE) * DEADBAND_LEAD_PERCENT / 100)
-                .max(0);
+        let excess_lead_us = (error_us - SLOWDOWN_DEADBAND_US - lead_us * DEADBAND_LEAD_PERCENT / 100).max(0);
         let max_slew_us = i64::from(tick_count) * self.tick_us / MAX_SLEW_DIVISOR;
         schedule.origin_us += match error_us {
             _ if !(-MAX_SLEW_BEHIND_US..=MAX_SLEW_AHEAD_US).contains(&error_us) => error_us,

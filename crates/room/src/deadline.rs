@@ -37,10 +37,6 @@ const MAX_LATENESS_US: u64 = 1_000_000;
 /// A successor has not seen the players' links, and assumes this peak until it has.
 const INHERITED_PEAK_US: u64 = 8000;
 
-/// If not zero, every frame waits this long for any playing seat, whatever the budgets and tolerances. It freezes
-/// roommates with short windows. See `journal/adaptive-deadline.md`.
-pub(crate) const FIXED_WAIT_US: u64 = 0;
-
 /// How much longer the room may be kept waiting for one player, summed over frames.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct LatenessBudget {
@@ -127,7 +123,6 @@ impl DeadlinePolicy {
         }
         let get_player_deadline_us = |late: &Player| {
             let wait_us = late.lateness_budget.get_wait_us(get_tolerance_us(now_us, players, late.seats));
-            let wait_us = if FIXED_WAIT_US == 0 { wait_us } else { FIXED_WAIT_US };
             (due_us + wait_us).max(self.grace_end_us)
         };
         let late_players = players.iter().filter(|player| player.seats.is_subset(awaited));

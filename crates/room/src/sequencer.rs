@@ -231,10 +231,7 @@ impl Sequencer {
         for player in context.seats.players.iter().filter(|player| !player.seats.is_subset(arrivals.received)) {
             let state = self.tail.get_group_state(player.seats).copied().unwrap_or_default();
             if state.status == SeatStatus::Claimed && !player.seats.is_subset(arrivals.skipped) {
-                awaited.0 |= if player.is_playing
-                    && (!player.is_returning || crate::deadline::FIXED_WAIT_US != 0)
-                    && player.is_present(now_us)
-                {
+                awaited.0 |= if player.is_playing && !player.is_returning && player.is_present(now_us) {
                     player.seats.0
                 } else {
                     0
