@@ -8,6 +8,10 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
+/// It puts the heap on huge pages, which spares a server most of its TLB misses. See journal/socket-path.md.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Exit status of a command that returns an error. Status 1 is reserved for a check that ran and failed.
 const ERROR_EXIT_STATUS: u8 = 2;
 

@@ -22,4 +22,3 @@ pub use archive::ArchiveRequest;
 pub use cluster::{Cluster, ClusterMetrics};
 pub use config::ClusterConfig;
 pub use host::{Host, LocalRoom, MAX_MESSAGE_BYTES};
-pub use placement::get_tick_phase;

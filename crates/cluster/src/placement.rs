@@ -19,11 +19,6 @@ pub(crate) fn get_room_cost(settings: &RoomSettings) -> u32 {
     settings.seat_count as u32 * settings.tick_hz
 }
 
-/// Returns the tick phase of a replica set, in `0..phase_count`. It does not depend on the order of `members`.
-pub fn get_tick_phase(members: &[Member], phase_count: u32) -> u32 {
-    (mix_bits(hash_members(members)) % u64::from(phase_count.max(1))) as u32
-}
-
 impl NodeLoad {
     /// Returns the load as a share of the node's capacity.
     pub fn get_utilization(&self) -> f32 {

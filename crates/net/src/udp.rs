@@ -115,6 +115,11 @@ impl BatchedUdpSocket {
         if set_socket_option(&socket, libc::SOL_SOCKET, libc::SO_SNDBUFFORCE, &(SOCKET_BUFFER_BYTES as i32)).is_err() {
             socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
         }
+        // Every datagram fits the smallest MTU. One that may not be fragmented needs no IPv4 identification, which
+        // the kernel would draw from a table that all cores share.
+        if std::env::var("NODF").is_err() {
+            set_socket_option(&socket, libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, &libc::IP_PMTUDISC_PROBE)?;
+        }
         socket.bind(&address.into())?;
         let local_address = socket.local_addr()?.as_socket().expect("an IP socket has an IP address");
         let mut receive_messages = MessageArray::allocate();

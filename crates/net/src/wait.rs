@@ -83,3 +83,22 @@ pub fn set_timer_slack(slack: Duration) {
     // SAFETY: this `prctl` operation takes one integer and cannot fail.
     unsafe { libc::prctl(libc::PR_SET_TIMERSLACK, slack.as_nanos() as libc::c_ulong) };
 }
+
+/// Asks for the shortest time slice for the calling thread, so that it preempts other threads of its CPU when it wakes.
+/// It needs no privilege and changes no share of the CPU. Kernels before 6.12 ignore it.
+pub fn request_short_time_slice() {
+    const SCHED_FLAG_KEEP_POLICY: u64 = 0x08;
+    let attributes = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: 0,
+        sched_flags: SCHED_FLAG_KEEP_POLICY,
+        // SAFETY: `getpriority` takes no pointers.
+        sched_nice: unsafe { libc::getpriority(libc::PRIO_PROCESS, 0) },
+        sched_priority: 0,
+        sched_runtime: 100_000,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: the pointer refers to `attributes`, whose `size` field is its size, and the kernel only reads it.
+    unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &attributes, 0) };
+}

@@ -1,7 +1,7 @@
 //! The services that all rooms of a node share, and their presentation to one room.
 
 use framelog_protocol::{BootId, DatagramQueue, KeyRing, Member, MemberId, RoomId};
-use framelog_room::{RoomCounters, TICK_PHASE_COUNT, TrafficClass};
+use framelog_room::{RoomCounters, TrafficClass};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -9,6 +9,7 @@ use crate::failure_detector::FailureDetector;
 use crate::health::Health;
 use crate::peer_message::PeerMessage;
 use crate::peer_transport::PeerTransport;
+use crate::tick_phases::TickPhases;
 use crate::token_bucket::TokenBucket;
 use crate::wal_batches::WalBatches;
 use crate::{NodeConfig, NodeCounters};
@@ -28,6 +29,7 @@ pub(crate) struct Context {
     pub detector: FailureDetector,
     pub health: Health,
     pub wal: WalBatches,
+    pub tick_phases: TickPhases,
     pub client_datagrams: DatagramQueue,
     pub counters: NodeCounters,
     pub room_counters: RoomCounters,
@@ -49,6 +51,7 @@ impl Context {
             detector: FailureDetector::default(),
             health: Health::default(),
             wal: WalBatches::new(),
+            tick_phases: TickPhases::default(),
             client_datagrams: DatagramQueue::default(),
             counters: NodeCounters::default(),
             room_counters: RoomCounters::default(),
@@ -138,8 +141,8 @@ impl framelog_room::Host for RoomHost<'_> {
         budget.take(self.context.now_us, 1)
     }
 
-    fn get_tick_phase(&self, members: &[Member]) -> u32 {
-        framelog_cluster::get_tick_phase(members, TICK_PHASE_COUNT)
+    fn choose_tick_phase(&mut self, members: &[Member]) -> u32 {
+        self.context.tick_phases.choose_phase(self.context.now_us, members)
     }
 
     #[inline]

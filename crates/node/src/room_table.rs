@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
-use framelog_protocol::RoomId;
+use framelog_protocol::{RoomId, prefetch};
 use framelog_replication::{Replica, Tombstone};
 use framelog_room::{CONNECTION_SERIAL_BITS, Room};
 use rustc_hash::FxHashMap;
@@ -54,12 +54,23 @@ impl RoomTable {
     }
 
     pub fn find_room(&self, room_id: RoomId) -> Option<&Room> {
-        Some(&self.slots[self.find_index(room_id)? as usize].as_ref()?.room)
+        self.get_room(self.find_index(room_id)?)
     }
 
     #[inline]
     pub fn get_slot(&mut self, index: SlotIndex) -> Option<&mut Slot> {
         self.slots.get_mut(index as usize)?.as_deref_mut()
+    }
+
+    /// Starts to load the room in slot `index` into the cache, without reading it.
+    #[inline]
+    pub fn prefetch_slot(&self, index: SlotIndex) {
+        self.slots.get(index as usize).into_iter().flatten().for_each(|slot| prefetch(slot.as_ref()));
+    }
+
+    #[inline]
+    pub fn get_room(&self, index: SlotIndex) -> Option<&Room> {
+        Some(&self.slots.get(index as usize)?.as_ref()?.room)
     }
 
     /// Returns one more than the highest index in use.
@@ -99,6 +110,7 @@ impl RoomTable {
             is_waiting_for_sync: false,
         }));
         assert!(self.indices.insert(room_id, index).is_none(), "room {room_id} already has a replica on this node");
+        context.tick_phases.replica_count = self.indices.len();
         self.mark_pending(index);
     }
 
@@ -158,6 +170,14 @@ impl RoomTable {
     #[inline]
     pub fn advance_next_room(&mut self, context: &mut Context) -> Option<SlotIndex> {
         let (index, now_us) = (self.pending.pop()?, context.now_us);
+        if *crate::PREFETCH {
+            let get_upcoming_index = |distance: usize| self.pending.iter().rev().nth(distance).copied();
+            get_upcoming_index(3).into_iter().for_each(|index| self.prefetch_slot(index));
+            if let Some(room) = get_upcoming_index(1).and_then(|index| self.get_room(index)) {
+                room.prefetch_state();
+                room.prefetch_players();
+            }
+        }
         let Some(slot) = &mut self.slots[index as usize] else { return Some(index) };
         let _span = tracing::debug_span!("room", id = %slot.room_id).entered();
         slot.is_pending = false;

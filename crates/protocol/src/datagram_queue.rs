@@ -36,6 +36,26 @@ impl DatagramQueue {
         self.datagrams.iter().map(|(destination, range)| (*destination, &self.bytes[range.clone()]))
     }
 
+    /// Returns the datagram at `index`, for a receiver that decrypts it in place.
+    #[inline]
+    pub fn get_mut(&mut self, index: usize) -> Option<(SocketAddr, &mut [u8])> {
+        let (address, range) = self.datagrams.get(index)?;
+        Some((*address, &mut self.bytes[range.clone()]))
+    }
+
+    /// Moves up to `max_count` of the oldest datagrams to `destination`, which must be empty.
+    pub fn move_front(&mut self, max_count: usize, destination: &mut Self) {
+        assert!(destination.is_empty(), "destination holds {} datagrams", destination.len());
+        let Some((_, first_kept)) = self.datagrams.get(max_count) else {
+            destination.clear();
+            return std::mem::swap(self, destination);
+        };
+        let byte_count = first_kept.start;
+        destination.bytes.extend(self.bytes.drain(..byte_count));
+        destination.datagrams.extend(self.datagrams.drain(..max_count));
+        self.datagrams.iter_mut().for_each(|(_, range)| *range = range.start - byte_count..range.end - byte_count);
+    }
+
     pub fn len(&self) -> usize {
         self.datagrams.len()
     }

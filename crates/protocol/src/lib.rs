@@ -15,6 +15,7 @@ mod history;
 mod identity;
 mod key_ring;
 mod peer_link;
+mod prefetch;
 mod replay;
 mod settings;
 mod token;
@@ -34,6 +35,7 @@ pub use history::{History, MAX_CLAIM_COUNT, MissReason, Phase, SeatState, SeatSt
 pub use identity::{BootId, Grant, Member, MemberId, NodeId, RoomId, SeatSet, ServerId, SessionId, Zone};
 pub use key_ring::{KeyId, KeyRing, KeyRingError, MIN_SECRET_BYTES};
 pub use peer_link::{LinkId, MAX_PEER_MESSAGE_BYTES, PeerHeader, PeerOpener, PeerSealer};
+pub use prefetch::prefetch;
 pub use replay::{REPLAY_VERSION, Replay};
 pub use settings::*;
 pub use token::{AddressList, ClientKey, TOKEN_VERSION, Token};

@@ -91,6 +91,12 @@ impl Log {
         self.bytes.len()
     }
 
+    /// Starts to load the newest entries into the cache.
+    #[inline]
+    pub(crate) fn prefetch_tail(&self) {
+        framelog_protocol::prefetch(&self.bytes[self.bytes.len().saturating_sub(48)..]);
+    }
+
     /// Returns the chain hash of the first `length` entries, or `None` if the log is shorter.
     #[inline]
     pub fn get_hash(&self, length: u32) -> Option<u64> {

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use framelog_protocol::{ConnectionId, Grant, HandshakeNonce, Hello, HelloReply};
+use framelog_protocol::{ConnectionId, Grant, HandshakeNonce, Hello, HelloReply, prefetch};
 
 use crate::Host;
 use crate::connection::Connection;
@@ -49,6 +49,21 @@ impl ConnectionTable {
     #[inline]
     pub fn get(&mut self, index: usize) -> &mut Connection {
         &mut self.connections[index]
+    }
+
+    #[inline]
+    pub fn prefetch_ids(&self) {
+        prefetch(&self.ids[..self.player_count]);
+    }
+
+    #[inline]
+    pub fn prefetch_players(&self) {
+        prefetch(&self.connections[..self.player_count]);
+    }
+
+    #[inline]
+    pub fn prefetch_connection(&self, id: ConnectionId) {
+        self.find_index(id).into_iter().for_each(|index| prefetch(&self.connections[index]));
     }
 
     /// Welcomes `hello`, with the same reply as before if it is a repeat.

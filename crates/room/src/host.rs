@@ -36,8 +36,8 @@ pub trait Host: framelog_replication::Host {
     /// Returns whether one more datagram of `class` may be sent now, and counts it if so.
     fn take_datagram_budget(&mut self, class: TrafficClass) -> bool;
 
-    /// Returns the tick phase of a replica set, below [`TICK_PHASE_COUNT`](crate::TICK_PHASE_COUNT).
-    fn get_tick_phase(&self, members: &[Member]) -> u32;
+    /// Returns the tick phase for a new schedule on a replica set, below [`TICK_PHASE_COUNT`](crate::TICK_PHASE_COUNT).
+    fn choose_tick_phase(&mut self, members: &[Member]) -> u32;
 
     fn get_counters(&mut self) -> &mut RoomCounters;
 }

@@ -1,6 +1,6 @@
 //! Inputs that wait for their frame to close, in a ring indexed by frame.
 
-use framelog_protocol::{InputRuns, RoomSettings, SeatSet};
+use framelog_protocol::{InputRuns, RoomSettings, SeatSet, prefetch};
 
 /// How far ahead of the next frame an input is kept. A client repeats later ones until they fit.
 const FRAME_CAPACITY: u32 = 64;
@@ -57,6 +57,11 @@ impl InputBuffer {
                 }
             }
         }
+    }
+
+    #[inline]
+    pub fn prefetch_frame(&self, frame: u32) {
+        prefetch(&self.inputs[(frame % FRAME_CAPACITY) as usize * self.frame_bytes..][..self.frame_bytes]);
     }
 
     /// Discards everything that `seats` have sent.

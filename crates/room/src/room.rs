@@ -3,6 +3,7 @@
 mod client_input;
 mod delivery;
 mod peer_input;
+mod prefetch;
 mod witnesses;
 
 use framelog_protocol::{DecodeError, EndReason, Entry, History, MemberId, Replay, RoomId};

@@ -4,7 +4,7 @@ use framelog_protocol::{History, MemberId, RoomSettings, SeatSet, SessionId, Slo
 use framelog_replication::WitnessReport;
 
 use crate::deadline::LatenessBudget;
-use crate::input_buffer::InputBuffer;
+use crate::input_buffer::{FrameArrivals, InputBuffer};
 
 /// Relayed messages share the peer socket with heartbeats, so one token's are limited to this interval on average.
 const RELAY_INTERVAL_US: u64 = 2_000;
@@ -82,6 +82,11 @@ impl Seats {
             let groups = history.get_creation().seat_groups.iter();
             self.players = groups.map(|&seats| Player { seats, ..Player::default() }).collect();
         }
+    }
+
+    #[inline]
+    pub fn get_arrivals(&self, frame: u32) -> FrameArrivals {
+        self.inputs.as_ref().map(|inputs| inputs.get_arrivals(frame)).unwrap_or_default()
     }
 
     /// Takes in a message from the session that holds `seats` in `history`.

@@ -31,6 +31,10 @@ const MAX_UNCOMMITTED_US: u64 = 300_000;
 /// A new leader waits at least this long for claims, because none could commit while the room had no leader.
 const TAKEOVER_JOIN_GRACE_US: u64 = 2_000_000;
 
+/// A complete frame closes up to this long before it is due, which takes the clients' safety margin out of the latency.
+static MAX_EARLY_CLOSE_US: std::sync::LazyLock<u64> =
+    std::sync::LazyLock::new(|| std::env::var("EARLY").map_or(5000, |v| v.parse().unwrap()));
+
 /// The parts of a room that the sequencer works on.
 pub(crate) struct SequencerContext<'a> {
     pub now_us: u64,
@@ -201,6 +205,16 @@ impl Sequencer {
         self.tail.get_phase() == Phase::Running && self.tail.get_seats().iter().any(|state| !state.is_closed())
     }
 
+    /// Returns whether the next frame has every seat's input and is nearly due.
+    #[inline]
+    pub fn can_close_early(&self, context: &SequencerContext) -> bool {
+        let (settings, frame) = (self.tail.get_settings(), self.tail.get_frame_count());
+        context.seats.get_arrivals(frame).received == SeatSet::from_count(settings.seat_count)
+            && context
+                .schedule
+                .is_some_and(|schedule| schedule.get_due_us(settings, frame) <= context.now_us + *MAX_EARLY_CLOSE_US)
+    }
+
     /// Closes the next frame, or returns the time until which it stays open.
     #[inline]
     fn advance_frame(&mut self, context: &mut SequencerContext, host: &mut impl Host) -> Option<u64> {
@@ -215,8 +229,8 @@ impl Sequencer {
         }
         let due_us = context.schedule.map(|schedule| schedule.get_due_us(self.tail.get_settings(), frame));
         let overdue_us = match due_us {
-            Some(due_us) if now_us < due_us => return Some(due_us),
-            Some(due_us) => now_us - due_us,
+            Some(due_us) if now_us < due_us && !self.can_close_early(context) => return Some(due_us),
+            Some(due_us) => now_us.saturating_sub(due_us),
             None => u64::MAX,
         };
         if let Some(return_deadline_us) = self.resumption.detect_pause(now_us, overdue_us) {
@@ -226,7 +240,7 @@ impl Sequencer {
             }
             context.seats.assume_presence(return_deadline_us, &self.tail);
         }
-        let arrivals = context.seats.inputs.as_ref().map(|inputs| inputs.get_arrivals(frame)).unwrap_or_default();
+        let arrivals = context.seats.get_arrivals(frame);
         let mut awaited = SeatSet::EMPTY;
         for player in context.seats.players.iter().filter(|player| !player.seats.is_subset(arrivals.received)) {
             let state = self.tail.get_group_state(player.seats).copied().unwrap_or_default();
@@ -331,7 +345,7 @@ impl Sequencer {
         let id = context.schedule.map_or(0, |schedule| schedule.id).wrapping_add(id_step);
         let members: Vec<Member> = context.replica.get_members().copied().collect();
         let (settings, frame) = (self.tail.get_settings(), self.tail.get_frame_count());
-        let schedule = Schedule::align(id, settings, frame, context.now_us + lead_us, host.get_tick_phase(&members));
+        let schedule = Schedule::align(id, settings, frame, context.now_us + lead_us, host.choose_tick_phase(&members));
         context.schedule.insert(schedule).get_due_us(settings, frame)
     }
 

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use framelog_cluster::{ApiResponse, ArchiveRequest};
 use framelog_net::{DatagramSocket, Notifier, Poller, set_timer_slack};
 use framelog_node::{Node, Pacing};
+use framelog_protocol::{DatagramQueue, MAX_DATAGRAM_BYTES};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::IoFactory;
@@ -20,6 +21,8 @@ use crate::wal_writer::WalHandle;
 const MAX_PEER_BATCHES_PER_TURN: usize = 256;
 /// About 1 ms of work, so that players' traffic cannot delay heartbeats and replication by more.
 const MAX_CLIENT_BATCHES_PER_TURN: usize = 16;
+/// A longer queue is sent at once, so that it cannot grow under overload.
+const MAX_QUEUED_CLIENT_DATAGRAMS: usize = 512;
 const MAX_COMMANDS_PER_TURN: usize = 32;
 /// If a turn has taken this long before its timers run, the peer socket is read again first.
 const STALL_THRESHOLD_US: u64 = 5000;
@@ -55,12 +58,22 @@ pub(crate) struct EventLoop {
     node: Node,
     io: LoopIo,
     poller: Poller,
+    /// The same without the client socket.
+    peer_poller: Poller,
+    /// One batch from or to the client socket. It is empty between uses.
+    datagram_batch: DatagramQueue,
     pacing: Pacing,
     metrics: LoopMetrics,
     pending_requests: HashMap<u64, oneshot::Sender<ApiResponse>>,
     next_request_id: u64,
     is_draining: bool,
     is_stopped: bool,
+    next_client_read_us: u64,
+    next_sync_us: u64,
+    chunk: usize,
+    peer_wake: bool,
+    sync_wake: bool,
+    sync_percent: u64,
 }
 
 impl EventLoop {
@@ -69,13 +82,23 @@ impl EventLoop {
         Self {
             node,
             poller: Poller::new([io.notifier.as_raw_fd()].into_iter().chain(socket_descriptors.concat())),
+            peer_poller: Poller::new(
+                [io.notifier.as_raw_fd()].into_iter().chain(io.peer_socket.get_poll_descriptors()),
+            ),
             io,
+            datagram_batch: DatagramQueue::default(),
             pacing: Pacing::default(),
             metrics: LoopMetrics::default(),
             pending_requests: HashMap::new(),
             next_request_id: 0,
             is_draining: false,
             is_stopped: false,
+            next_client_read_us: 0,
+            next_sync_us: 0,
+            chunk: framelog_node::knob("CHUNK", 48) as usize,
+            peer_wake: framelog_node::knob("WAKE", 1) >= 1,
+            sync_wake: framelog_node::knob("WAKE", 1) == 2,
+            sync_percent: framelog_node::knob("SYNC", 0),
         }
     }
 
@@ -90,12 +113,13 @@ impl EventLoop {
             let end_us = self.io.clock.get_time_us();
             if self.is_stopped || self.is_draining && self.node.is_drained() {
                 self.node.leave(end_us);
-                self.emit_output();
+                self.emit_output(end_us);
+                self.send_client_datagrams(usize::MAX);
                 return Ok(());
             }
             self.record_turn(start_us, end_us, self.metrics.count_received_datagrams() - received_count);
             if !has_backlog {
-                self.wait_for_work(start_us, end_us)?;
+                self.wait_for_work(end_us)?;
             }
         }
     }
@@ -103,7 +127,11 @@ impl EventLoop {
     /// Returns whether input was left for the next turn.
     fn run_turn(&mut self, mut now_us: u64) -> Result<bool> {
         let mut has_backlog = self.receive_peer_datagrams(now_us)?;
-        has_backlog |= self.receive_client_datagrams(now_us)?;
+        if now_us >= self.next_client_read_us {
+            let has_client_backlog = self.receive_client_datagrams(now_us)?;
+            self.next_client_read_us = if has_client_backlog { 0 } else { now_us + self.pacing.turn_interval_us };
+            has_backlog |= has_client_backlog;
+        }
         has_backlog |= self.handle_commands(now_us);
         // Heartbeats that arrived while this thread was stopped must be seen before it suspects their senders.
         let received_us = std::mem::replace(&mut now_us, self.io.clock.get_time_us());
@@ -114,24 +142,40 @@ impl EventLoop {
             self.node.handle_wal_synced(now_us, sequence);
         }
         self.node.advance(now_us);
-        self.emit_output();
+        self.emit_output(now_us);
+        has_backlog |= self.send_client_datagrams(self.chunk);
         Ok(has_backlog)
     }
 
     fn receive_peer_datagrams(&mut self, now_us: u64) -> Result<bool> {
-        let (node, traffic) = (&mut self.node, &mut self.metrics.peer);
-        receive_batches(&mut *self.io.peer_socket, MAX_PEER_BATCHES_PER_TURN, &mut |source, datagram| {
-            traffic.record_received(datagram.len());
-            node.handle_peer_datagram(now_us, source, datagram);
-        })
+        let Self { node, io, metrics, .. } = self;
+        for _ in 0..MAX_PEER_BATCHES_PER_TURN {
+            let has_more = receive_batch(&mut *io.peer_socket, &mut |source, datagram| {
+                metrics.peer.record_received(datagram.len());
+                node.handle_peer_datagram(now_us, source, datagram);
+            })?;
+            if !has_more {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     fn receive_client_datagrams(&mut self, now_us: u64) -> Result<bool> {
-        let (node, traffic) = (&mut self.node, &mut self.metrics.client);
-        receive_batches(&mut *self.io.client_socket, MAX_CLIENT_BATCHES_PER_TURN, &mut |source, datagram| {
-            traffic.record_received(datagram.len());
-            node.handle_client_datagram(now_us, source, datagram);
-        })
+        let Self { node, io, metrics, datagram_batch, .. } = self;
+        for _ in 0..MAX_CLIENT_BATCHES_PER_TURN {
+            let has_more = receive_batch(&mut *io.client_socket, &mut |source, datagram| {
+                metrics.client.record_received(datagram.len());
+                if datagram.len() <= MAX_DATAGRAM_BYTES {
+                    datagram_batch.push(source, datagram);
+                }
+            })?;
+            node.handle_client_datagrams(now_us, datagram_batch);
+            if !has_more {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Returns whether commands may be left.
@@ -162,12 +206,26 @@ impl EventLoop {
         true
     }
 
-    /// The WAL and the peers go first, because the next confirmation waits for them.
-    fn emit_output(&mut self) {
+    /// Sends up to `max_count` datagrams, or more if the queue is long, and returns whether any are left.
+    fn send_client_datagrams(&mut self, max_count: usize) -> bool {
+        let queue = self.node.get_client_datagrams();
+        let count = if queue.len() > MAX_QUEUED_CLIENT_DATAGRAMS { usize::MAX } else { max_count };
+        queue.move_front(count, &mut self.datagram_batch);
+        self.metrics.client.send_and_record(&mut *self.io.client_socket, &mut self.datagram_batch);
+        !queue.is_empty()
+    }
+
+    /// Passes on everything but the clients' datagrams. The next confirmation waits for the WAL and the peers.
+    fn emit_output(&mut self, now_us: u64) {
         let node = &mut self.node;
-        self.io.wal.submit_batch(|buffer| Some((node.poll_wal_batch(buffer)?, node.get_wal_release_sequence())));
         self.metrics.peer.send_and_record(&mut *self.io.peer_socket, node.get_peer_datagrams());
-        self.metrics.client.send_and_record(&mut *self.io.client_socket, node.get_client_datagrams());
+        if now_us >= self.next_sync_us {
+            self.io.wal.submit_batch(|buffer| {
+                let sequence = node.poll_wal_batch(buffer)?;
+                self.next_sync_us = now_us + self.pacing.turn_interval_us * self.sync_percent / 100;
+                Some((sequence, node.get_wal_release_sequence()))
+            });
+        }
         while let Some((request_id, response)) = node.poll_api_response() {
             if let Some(sender) = self.pending_requests.remove(&request_id) {
                 // The caller may have disconnected.
@@ -190,24 +248,27 @@ impl EventLoop {
         }
     }
 
-    fn wait_for_work(&mut self, turn_start_us: u64, now_us: u64) -> Result<()> {
-        if self.pacing.turn_interval_us > 0 {
-            // Nothing is polled, so no sender pays for waking this thread.
-            let next_turn_us = turn_start_us + self.pacing.turn_interval_us;
-            std::thread::sleep(Duration::from_micros(next_turn_us.saturating_sub(now_us)));
+    /// A busy loop does not wait on the client socket, so no player's datagram pays for waking it.
+    fn wait_for_work(&mut self, now_us: u64) -> Result<()> {
+        let is_coalescing = self.pacing.turn_interval_us > 0;
+        let mut deadline_us = if is_coalescing { self.next_client_read_us } else { self.node.get_next_deadline_us() };
+        if is_coalescing && !self.peer_wake {
+            std::thread::sleep(Duration::from_micros(deadline_us.saturating_sub(now_us)));
             return Ok(());
         }
-        let mut timeout =
-            Duration::from_micros(self.node.get_next_deadline_us().saturating_sub(now_us).min(MAX_WAIT_US));
-        for deadline in
-            [&self.io.peer_socket, &self.io.client_socket].iter().filter_map(|socket| socket.get_next_deadline())
-        {
+        if self.next_sync_us > now_us && self.sync_wake {
+            deadline_us = deadline_us.min(self.next_sync_us);
+        }
+        let mut timeout = Duration::from_micros(deadline_us.saturating_sub(now_us).min(MAX_WAIT_US));
+        let sockets = [&self.io.peer_socket, &self.io.client_socket];
+        for deadline in sockets.iter().filter_map(|socket| socket.get_next_deadline()).filter(|_| !is_coalescing) {
             timeout = timeout.min(deadline.saturating_duration_since(Instant::now()));
         }
+        let poller = if is_coalescing { &mut self.peer_poller } else { &mut self.poller };
         self.io.wal.request_notification(true);
         if !self.io.wal.has_unreported_sync() && !timeout.is_zero() {
-            self.poller.wait(timeout).context("cannot wait for the sockets")?;
-            if self.poller.is_readable(0) {
+            poller.wait(timeout).context("cannot wait for the sockets")?;
+            if poller.is_readable(0) {
                 self.io.notifier.clear();
             }
         }
@@ -226,19 +287,10 @@ impl EventLoop {
     }
 }
 
-/// Returns whether datagrams may be left after `max_batch_count` batches.
-fn receive_batches(
+/// Returns whether datagrams may be left.
+fn receive_batch(
     socket: &mut dyn DatagramSocket,
-    max_batch_count: usize,
     handle_datagram: &mut dyn FnMut(std::net::SocketAddr, &mut [u8]),
 ) -> Result<bool> {
-    for _ in 0..max_batch_count {
-        if !socket
-            .receive(handle_datagram)
-            .with_context(|| format!("cannot receive on {}", socket.get_local_address()))?
-        {
-            return Ok(false);
-        }
-    }
-    Ok(true)
+    socket.receive(handle_datagram).with_context(|| format!("cannot receive on {}", socket.get_local_address()))
 }

@@ -1,10 +1,11 @@
 //! Segments as files in one directory.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use crate::Storage;
+use crate::segment_file::SegmentFile;
 
 /// Stores each segment in a file named after its id. The caller ensures that no other process uses the directory.
 #[derive(Debug)]
@@ -17,7 +18,7 @@ pub struct FileStorage {
 #[derive(Debug)]
 struct OpenSegment {
     id: u64,
-    file: File,
+    file: SegmentFile,
     is_name_durable: bool,
 }
 
@@ -54,17 +55,17 @@ impl Storage for FileStorage {
         let segment = match &mut self.open_segment {
             Some(segment) if segment.id == segment_id => segment,
             _ => {
-                let file = File::create_new(self.get_segment_path(segment_id))?;
+                let file = SegmentFile::create(&self.get_segment_path(segment_id))?;
                 self.open_segment.insert(OpenSegment { id: segment_id, file, is_name_durable: false })
             }
         };
-        segment.file.write_all(bytes)
+        segment.file.append(bytes)
     }
 
     fn sync(&mut self, segment_id: u64) -> io::Result<()> {
         match &mut self.open_segment {
             Some(segment) if segment.id == segment_id => {
-                segment.file.sync_data()?;
+                segment.file.sync()?;
                 if std::mem::replace(&mut segment.is_name_durable, true) {
                     return Ok(());
                 }

@@ -8,6 +8,7 @@
 mod file_storage;
 mod format;
 mod log;
+mod segment_file;
 mod storage;
 
 pub use file_storage::FileStorage;

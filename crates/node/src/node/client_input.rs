@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use framelog_cluster::Cluster;
 use framelog_protocol::{
-    AddressList, ConnectionId, DecodeError, Hello, HelloReply, OpenError, PacketKind, Refusal, RoomId,
+    AddressList, ConnectionId, DatagramQueue, DecodeError, Hello, HelloReply, OpenError, PacketKind, Refusal, RoomId,
     UPSTREAM_OVERHEAD_BYTES, encode_version_mismatch,
 };
 use framelog_room::CONNECTION_SERIAL_BITS;
@@ -36,6 +36,24 @@ impl RoomLocations {
 }
 
 impl Node {
+    /// Takes in and clears a batch of datagrams, each with its source. Their cache misses overlap, so this is faster
+    /// than [`Node::handle_client_datagram`] for each.
+    pub fn handle_client_datagrams(&mut self, now_us: u64, datagrams: &mut DatagramQueue) {
+        let connection_ids = || datagrams.iter().filter_map(|(_, datagram)| ConnectionId::from_datagram(datagram).ok());
+        let rooms =
+            || connection_ids().filter_map(|id| Some((self.rooms.get_room(id.0 >> CONNECTION_SERIAL_BITS)?, id)));
+        if *crate::PREFETCH {
+            connection_ids().for_each(|id| self.rooms.prefetch_slot(id.0 >> CONNECTION_SERIAL_BITS));
+            rooms().for_each(|(room, _)| room.prefetch_state());
+            rooms().for_each(|(room, id)| room.prefetch_connection(id));
+        }
+        for index in 0..datagrams.len() {
+            let (source, datagram) = datagrams.get_mut(index).expect("the index is below the length");
+            self.handle_client_datagram(now_us, source, datagram);
+        }
+        datagrams.clear();
+    }
+
     /// Takes in a datagram from the client socket, which it may decrypt in place.
     #[inline]
     pub fn handle_client_datagram(&mut self, now_us: u64, source: SocketAddr, datagram: &mut [u8]) {

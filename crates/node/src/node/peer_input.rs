@@ -2,11 +2,17 @@
 
 use std::net::SocketAddr;
 
+use arrayvec::ArrayVec;
 use framelog_protocol::{DecodeError, Member, MemberId, OpenError, Reader, RoomId};
 use framelog_replication::{Envelope, Replica};
+use framelog_room::Room;
 
 use super::Node;
 use crate::peer_message::PeerMessage;
+use crate::room_table::SlotIndex;
+
+/// About as many acknowledgements as one datagram holds.
+const MAX_PREFETCH_COUNT: usize = 80;
 
 impl Node {
     /// Takes in a datagram from the peer socket, which it decrypts in place.
@@ -26,6 +32,9 @@ impl Node {
     fn handle_peer_messages(&mut self, now_us: u64, datagram: &mut [u8]) -> Result<(), OpenError> {
         let (link_id, mut sender, plaintext) = self.context.transport.open(now_us, datagram)?;
         let local = *self.context.get_local();
+        if *crate::PREFETCH {
+            self.prefetch_rooms(plaintext);
+        }
         let mut reader = Reader::new(plaintext);
         let mut target: Option<MemberId> = None;
         while !reader.is_empty() {
@@ -60,6 +69,20 @@ impl Node {
             }
         }
         Ok(())
+    }
+
+    /// Starts to load the rooms that a datagram names, so that their cache misses overlap.
+    fn prefetch_rooms(&self, plaintext: &[u8]) {
+        let mut reader = Reader::new(plaintext);
+        let indices: ArrayVec<SlotIndex, MAX_PREFETCH_COUNT> =
+            std::iter::from_fn(|| PeerMessage::decode(&mut reader).ok())
+                .filter_map(|message| {
+                    if let PeerMessage::Log(room_id, _) = message { self.rooms.find_index(room_id) } else { None }
+                })
+                .take(MAX_PREFETCH_COUNT)
+                .collect();
+        indices.iter().for_each(|index| self.rooms.prefetch_slot(*index));
+        indices.iter().filter_map(|index| self.rooms.get_room(*index)).for_each(Room::prefetch_state);
     }
 
     #[inline]

@@ -9,7 +9,7 @@ mod progress;
 mod recovery;
 mod storage;
 
-use framelog_protocol::{Member, MemberId};
+use framelog_protocol::{Member, MemberId, prefetch};
 
 use self::election::Election;
 use self::follower::Follower;
@@ -187,6 +187,16 @@ impl Replica {
             RoleState::Removed { .. } => Deadline::NEVER,
         };
         deadline.get_time_us()
+    }
+
+    /// Starts to load what a step reads outside the `Replica` itself into the cache.
+    #[inline]
+    pub fn prefetch(&self) {
+        self.log.prefetch_tail();
+        if let RoleState::Leader(leader) = &self.role {
+            prefetch(leader.peers.as_slice());
+            prefetch(&leader.get_local().id);
+        }
     }
 
     #[inline]

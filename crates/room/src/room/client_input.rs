@@ -78,8 +78,9 @@ impl Room {
     ) -> bool {
         let mut has_changed = upstream.witness.is_some() && self.store_witness_report(seats, session_id, upstream);
         if let Some((sequencer, mut context)) = self.get_sequencer(now_us) {
-            has_changed |=
-                sequencer.handle_upstream(&mut context, seats, session_id, upstream, host) || sequencer.is_waiting;
+            has_changed |= sequencer.handle_upstream(&mut context, seats, session_id, upstream, host)
+                || sequencer.is_waiting
+                || sequencer.can_close_early(&context);
         }
         let Some(history) = &self.committed else { return has_changed };
         let access = get_access(now_us, history, &self.seats, seats, session_id);
