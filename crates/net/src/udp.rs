@@ -117,9 +117,7 @@ impl BatchedUdpSocket {
         }
         // Every datagram fits the smallest MTU. One that may not be fragmented needs no IPv4 identification, which
         // the kernel would draw from a table that all cores share.
-        if std::env::var("NODF").is_err() {
-            set_socket_option(&socket, libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, &libc::IP_PMTUDISC_PROBE)?;
-        }
+        set_socket_option(&socket, libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, &libc::IP_PMTUDISC_PROBE)?;
         socket.bind(&address.into())?;
         let local_address = socket.local_addr()?.as_socket().expect("an IP socket has an IP address");
         let mut receive_messages = MessageArray::allocate();

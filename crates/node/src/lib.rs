@@ -17,8 +17,6 @@ mod tick_phases;
 mod token_bucket;
 mod wal_batches;
 
-pub use tick_phases::knob;
-pub static PREFETCH: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| knob("PF", 1) == 1);
 pub use metrics::{NodeCounters, NodeMetrics};
 pub use node::{Node, NodeConfig};
 pub use pacing::Pacing;

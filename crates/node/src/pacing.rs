@@ -36,11 +36,10 @@ impl Pacing {
             return;
         }
         let datagrams_per_s = self.window_datagram_count * 1_000_000 / window_us;
-        self.turn_interval_us =
-            match crate::knob("TURN", MAX_TURN_INTERVAL_US) * datagrams_per_s / FULL_COALESCING_DATAGRAMS_PER_S {
-                ..MIN_TURN_INTERVAL_US => 0,
-                interval_us => interval_us.min(crate::knob("TURN", MAX_TURN_INTERVAL_US)),
-            };
+        self.turn_interval_us = match MAX_TURN_INTERVAL_US * datagrams_per_s / FULL_COALESCING_DATAGRAMS_PER_S {
+            ..MIN_TURN_INTERVAL_US => 0,
+            interval_us => interval_us.min(MAX_TURN_INTERVAL_US),
+        };
         self.utilization += UTILIZATION_WEIGHT * (self.window_busy_us as f64 / window_us as f64 - self.utilization);
         self.is_overloaded =
             self.utilization > if self.is_overloaded { OVERLOAD_EXIT_UTILIZATION } else { OVERLOAD_ENTRY_UTILIZATION };

@@ -170,13 +170,11 @@ impl RoomTable {
     #[inline]
     pub fn advance_next_room(&mut self, context: &mut Context) -> Option<SlotIndex> {
         let (index, now_us) = (self.pending.pop()?, context.now_us);
-        if *crate::PREFETCH {
-            let get_upcoming_index = |distance: usize| self.pending.iter().rev().nth(distance).copied();
-            get_upcoming_index(3).into_iter().for_each(|index| self.prefetch_slot(index));
-            if let Some(room) = get_upcoming_index(1).and_then(|index| self.get_room(index)) {
-                room.prefetch_state();
-                room.prefetch_players();
-            }
+        let get_upcoming_index = |distance: usize| self.pending.iter().rev().nth(distance).copied();
+        get_upcoming_index(3).into_iter().for_each(|index| self.prefetch_slot(index));
+        if let Some(room) = get_upcoming_index(1).and_then(|index| self.get_room(index)) {
+            room.prefetch_state();
+            room.prefetch_players();
         }
         let Some(slot) = &mut self.slots[index as usize] else { return Some(index) };
         let _span = tracing::debug_span!("room", id = %slot.room_id).entered();

@@ -27,9 +27,8 @@ impl TickPhases {
             self.sets.len() - 1
         });
         let set_count = self.sets.len();
-        let used_phase_count = (self.replica_count / knob("RPP", REPLICAS_PER_PHASE as u64) as usize)
-            .next_power_of_two()
-            .min(knob("PHASES", TICK_PHASE_COUNT as u64) as usize);
+        let used_phase_count =
+            (self.replica_count / REPLICAS_PER_PHASE).next_power_of_two().min(TICK_PHASE_COUNT as usize);
         let (_, used_us, room_count) = &mut self.sets[set_index];
         (*used_us, *room_count) = (now_us, *room_count + 1);
         let own_phase_count = (used_phase_count / set_count).max(1);
@@ -37,8 +36,4 @@ impl TickPhases {
         // Reversing the bits spreads any number of ranks evenly over the tick.
         (rank as u32).reverse_bits() >> (u32::BITS - TICK_PHASE_COUNT.ilog2())
     }
-}
-
-pub fn knob(name: &str, default: u64) -> u64 {
-    std::env::var(name).map_or(default, |value| value.parse().unwrap())
 }

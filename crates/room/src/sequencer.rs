@@ -32,8 +32,7 @@ const MAX_UNCOMMITTED_US: u64 = 300_000;
 const TAKEOVER_JOIN_GRACE_US: u64 = 2_000_000;
 
 /// A complete frame closes up to this long before it is due, which takes the clients' safety margin out of the latency.
-static MAX_EARLY_CLOSE_US: std::sync::LazyLock<u64> =
-    std::sync::LazyLock::new(|| std::env::var("EARLY").map_or(5000, |v| v.parse().unwrap()));
+const MAX_EARLY_CLOSE_US: u64 = 5000;
 
 /// The parts of a room that the sequencer works on.
 pub(crate) struct SequencerContext<'a> {
@@ -212,7 +211,7 @@ impl Sequencer {
         context.seats.get_arrivals(frame).received == SeatSet::from_count(settings.seat_count)
             && context
                 .schedule
-                .is_some_and(|schedule| schedule.get_due_us(settings, frame) <= context.now_us + *MAX_EARLY_CLOSE_US)
+                .is_some_and(|schedule| schedule.get_due_us(settings, frame) <= context.now_us + MAX_EARLY_CLOSE_US)
     }
 
     /// Closes the next frame, or returns the time until which it stays open.

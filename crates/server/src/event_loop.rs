@@ -21,6 +21,8 @@ use crate::wal_writer::WalHandle;
 const MAX_PEER_BATCHES_PER_TURN: usize = 256;
 /// About 1 ms of work, so that players' traffic cannot delay heartbeats and replication by more.
 const MAX_CLIENT_BATCHES_PER_TURN: usize = 16;
+/// About 0.2 ms of work, after which the peers and the WAL are served again: other rooms' commits wait for them.
+const MAX_CLIENT_SENDS_PER_TURN: usize = 48;
 /// A longer queue is sent at once, so that it cannot grow under overload.
 const MAX_QUEUED_CLIENT_DATAGRAMS: usize = 512;
 const MAX_COMMANDS_PER_TURN: usize = 32;
@@ -68,12 +70,9 @@ pub(crate) struct EventLoop {
     next_request_id: u64,
     is_draining: bool,
     is_stopped: bool,
+    /// Under load, players' datagrams and WAL records accumulate until these times, which spreads the fixed costs.
     next_client_read_us: u64,
     next_sync_us: u64,
-    chunk: usize,
-    peer_wake: bool,
-    sync_wake: bool,
-    sync_percent: u64,
 }
 
 impl EventLoop {
@@ -95,10 +94,6 @@ impl EventLoop {
             is_stopped: false,
             next_client_read_us: 0,
             next_sync_us: 0,
-            chunk: framelog_node::knob("CHUNK", 48) as usize,
-            peer_wake: framelog_node::knob("WAKE", 1) >= 1,
-            sync_wake: framelog_node::knob("WAKE", 1) == 2,
-            sync_percent: framelog_node::knob("SYNC", 0),
         }
     }
 
@@ -143,7 +138,7 @@ impl EventLoop {
         }
         self.node.advance(now_us);
         self.emit_output(now_us);
-        has_backlog |= self.send_client_datagrams(self.chunk);
+        has_backlog |= self.send_client_datagrams(MAX_CLIENT_SENDS_PER_TURN);
         Ok(has_backlog)
     }
 
@@ -222,7 +217,7 @@ impl EventLoop {
         if now_us >= self.next_sync_us {
             self.io.wal.submit_batch(|buffer| {
                 let sequence = node.poll_wal_batch(buffer)?;
-                self.next_sync_us = now_us + self.pacing.turn_interval_us * self.sync_percent / 100;
+                self.next_sync_us = now_us + self.pacing.turn_interval_us * 3 / 2;
                 Some((sequence, node.get_wal_release_sequence()))
             });
         }
@@ -251,14 +246,7 @@ impl EventLoop {
     /// A busy loop does not wait on the client socket, so no player's datagram pays for waking it.
     fn wait_for_work(&mut self, now_us: u64) -> Result<()> {
         let is_coalescing = self.pacing.turn_interval_us > 0;
-        let mut deadline_us = if is_coalescing { self.next_client_read_us } else { self.node.get_next_deadline_us() };
-        if is_coalescing && !self.peer_wake {
-            std::thread::sleep(Duration::from_micros(deadline_us.saturating_sub(now_us)));
-            return Ok(());
-        }
-        if self.next_sync_us > now_us && self.sync_wake {
-            deadline_us = deadline_us.min(self.next_sync_us);
-        }
+        let deadline_us = if is_coalescing { self.next_client_read_us } else { self.node.get_next_deadline_us() };
         let mut timeout = Duration::from_micros(deadline_us.saturating_sub(now_us).min(MAX_WAIT_US));
         let sockets = [&self.io.peer_socket, &self.io.client_socket];
         for deadline in sockets.iter().filter_map(|socket| socket.get_next_deadline()).filter(|_| !is_coalescing) {

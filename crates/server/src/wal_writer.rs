@@ -93,9 +93,7 @@ impl WalHandle {
 impl WalWriter {
     /// Returns when the handle is dropped, or with the first I/O error. A failed batch is never reported as durable.
     pub fn write_batches(mut self) -> Result<()> {
-        if std::env::var("NOSLICE").is_err() {
-            framelog_net::request_short_time_slice();
-        }
+        framelog_net::request_short_time_slice();
         while let Some(Batch { sequence, release_sequence, mut bytes }) = self.batches.blocking_recv() {
             let start = Instant::now();
             self.wal.append(sequence, &bytes).context("cannot write to the WAL")?;

@@ -29,18 +29,12 @@ impl SegmentFile {
         let file = OpenOptions::new().write(true).create_new(true).open(path)?;
         // A file system without direct I/O rejects the flag, and takes the same writes through the page cache.
         #[cfg(target_os = "linux")]
-        if std::env::var("NODIRECT").is_err() {
-            _ = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT);
-        }
+        let _ = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT);
         Ok(Self { file, length: 0, allocated_length: 0, tail: Vec::new(), buffer: Vec::new() })
     }
 
     /// The last block is written again with the same leading bytes, so a torn write cannot damage them.
     pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
-        if std::env::var_os("OLDWAL").is_some() {
-            self.length += bytes.len();
-            return self.file.write_all_at(bytes, (self.length - bytes.len()) as u64);
-        }
         let (start, new_length) = (self.length - self.tail.len(), self.length + bytes.len());
         let step_bytes = if new_length > self.allocated_length { GROWTH_STEP_BYTES } else { BLOCK_BYTES };
         let end = new_length.next_multiple_of(step_bytes);

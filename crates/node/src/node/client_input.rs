@@ -42,11 +42,9 @@ impl Node {
         let connection_ids = || datagrams.iter().filter_map(|(_, datagram)| ConnectionId::from_datagram(datagram).ok());
         let rooms =
             || connection_ids().filter_map(|id| Some((self.rooms.get_room(id.0 >> CONNECTION_SERIAL_BITS)?, id)));
-        if *crate::PREFETCH {
-            connection_ids().for_each(|id| self.rooms.prefetch_slot(id.0 >> CONNECTION_SERIAL_BITS));
-            rooms().for_each(|(room, _)| room.prefetch_state());
-            rooms().for_each(|(room, id)| room.prefetch_connection(id));
-        }
+        connection_ids().for_each(|id| self.rooms.prefetch_slot(id.0 >> CONNECTION_SERIAL_BITS));
+        rooms().for_each(|(room, _)| room.prefetch_state());
+        rooms().for_each(|(room, id)| room.prefetch_connection(id));
         for index in 0..datagrams.len() {
             let (source, datagram) = datagrams.get_mut(index).expect("the index is below the length");
             self.handle_client_datagram(now_us, source, datagram);

@@ -32,9 +32,7 @@ impl Node {
     fn handle_peer_messages(&mut self, now_us: u64, datagram: &mut [u8]) -> Result<(), OpenError> {
         let (link_id, mut sender, plaintext) = self.context.transport.open(now_us, datagram)?;
         let local = *self.context.get_local();
-        if *crate::PREFETCH {
-            self.prefetch_rooms(plaintext);
-        }
+        self.prefetch_rooms(plaintext);
         let mut reader = Reader::new(plaintext);
         let mut target: Option<MemberId> = None;
         while !reader.is_empty() {
