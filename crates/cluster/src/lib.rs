@@ -9,6 +9,7 @@ mod copysets;
 mod directory;
 mod holdings;
 mod host;
+mod identity;
 mod membership;
 mod message;
 mod operation;

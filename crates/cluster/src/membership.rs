@@ -13,12 +13,12 @@ use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
+use crate::identity::{BUCKET_COUNT, Identity, Record, get_bucket, is_down};
 use crate::message::{Context, Message};
-use crate::view::{View, ViewEntry, hash_member_id, hash_node_id, mix_bits};
+use crate::view::{View, ViewEntry, hash_member_id, mix_bits};
 use crate::{MAX_MESSAGE_BYTES, NodeState};
 
 const MAX_PAYLOAD_BYTES: usize = MAX_MESSAGE_BYTES - 8;
-const BUCKET_COUNT: usize = 32;
 const MIN_SYNC_INTERVAL_US: u64 = 100_000;
 const MAX_SYNC_INTERVAL_US: u64 = 2_000_000;
 /// Longer than a 2 s pause, which must not change the membership.
@@ -30,33 +30,6 @@ const NEW_NODE_DURATION_US: u64 = 10_000_000;
 const SETTLE_US: u64 = 350_000;
 const MAX_SETTLE_US: u64 = 3_000_000;
 const DOWN_RECORD_LIFETIME: Duration = Duration::from_secs(24 * 3600);
-
-/// A node as gossip knows it. Of two identities of one node the higher `generation` wins. A node raises its generation
-/// above any that it hears of, so a restart needs neither a clock nor a disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Identity {
-    member: Member,
-    generation: u32,
-    is_draining: bool,
-}
-
-impl foca::Identity for Identity {
-    type Addr = NodeId;
-
-    fn renew(&self) -> Option<Self> {
-        Some(Self { generation: self.generation.checked_add(1)?, ..*self })
-    }
-
-    fn addr(&self) -> NodeId {
-        self.member.id.node_id
-    }
-
-    fn win_addr_conflict(&self, other: &Self) -> bool {
-        (self.generation, self.member.id.boot_id) > (other.generation, other.member.id.boot_id)
-    }
-}
-
-type Record = foca::Member<Identity>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum MembershipMessage {
@@ -391,14 +364,6 @@ impl Membership {
             self.is_view_stale = true;
         }
     }
-}
-
-fn is_down(record: &Record) -> bool {
-    record.state() == State::Down
-}
-
-fn get_bucket(identity: &Identity) -> usize {
-    hash_node_id(identity.addr()) as usize % BUCKET_COUNT
 }
 
 fn send_records(context: &mut Context, peer_address: SocketAddr, records: Vec<Record>) {
