@@ -120,7 +120,10 @@ impl ReceivedLog {
         let (mut end_index, mut hash) = (span.first_index, self.get_hash());
         for payload in split_entries(span.stream) {
             let Ok(payload) = payload else { return false };
-            observer.on_entry_received(source, end_index, payload);
+            // A span after a gap cannot be decoded and is discarded. A recovery may still drop its entries.
+            if span.first_index <= length {
+                observer.on_entry_received(source, end_index, payload);
+            }
             if end_index >= length {
                 hash = extend_chain_hash(hash, payload);
             }

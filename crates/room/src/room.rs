@@ -268,7 +268,12 @@ impl Room {
         host: &mut impl Host,
     ) -> Result<(), DecodeError> {
         tracing::debug!(?standing, commit_length = self.replica.get_commit_length(), "standing changed");
-        let is_first_standing = self.standing.replace(standing).is_none();
+        let previous_standing = self.standing.replace(standing);
+        let is_first_standing = previous_standing.is_none();
+        // While there was another leader, that one recorded who was heard.
+        if previous_standing.is_some_and(|previous| previous.role == Role::Follower) {
+            self.seats.players.iter_mut().for_each(|player| player.has_unrecorded_contact = false);
+        }
         self.status_version += 1;
         self.leaderless_since_us =
             if standing.leader.is_some() { None } else { self.leaderless_since_us.or(Some(now_us)) };

@@ -28,6 +28,9 @@ pub(crate) struct Player {
     pub is_playing: bool,
     /// No frame has had this player's input since it was absent, so its clock may be wrong and it is not waited for.
     pub is_returning: bool,
+    /// The player was heard and no frame has recorded that yet, as in a pause. The next frame restarts its reconnect
+    /// window even if the player is silent again by then.
+    pub has_unrecorded_contact: bool,
     pub wait_tolerance_us: u64,
     pub lateness_budget: LatenessBudget,
     /// The follower that relays this player's messages and since when, while no message arrives directly.
@@ -103,6 +106,7 @@ impl Seats {
         let Some(player) = self.find_player(history, seats) else { return };
         player.present_until_us = now_us + get_presence_timeout_us(settings);
         player.is_playing = upstream.is_playing;
+        player.has_unrecorded_contact = true;
         player.lateness_budget.handle_message(now_us);
         player.wait_tolerance_us = u64::from(upstream.wait_tolerance_2ms) * 2000;
         if player.session_id.replace(session_id) != Some(session_id) {

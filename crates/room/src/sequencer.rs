@@ -283,7 +283,8 @@ impl Sequencer {
         let mut present_seats = SeatSet::EMPTY;
         for player in &mut context.seats.players {
             let is_present = player.is_present(context.now_us);
-            present_seats.0 |= if is_present { player.seats.0 } else { 0 };
+            let is_heard = std::mem::take(&mut player.has_unrecorded_contact) || is_present;
+            present_seats.0 |= if is_heard { player.seats.0 } else { 0 };
             player.is_returning = (player.is_returning || !is_present) && !player.seats.is_subset(arrivals.received);
         }
         for (seat, state) in self.tail.get_seats().iter().enumerate() {

@@ -13,8 +13,8 @@ const MUST_ACCEPT_US: u64 = 19_500_000;
 const MUST_REFUSE_US: u64 = 21_000_000;
 /// A failover may stop the reconnect timer for as long as it may stall the room.
 const FAILOVER_ALLOWANCE_US: u64 = 300_000;
-/// A downlink that returns for less than this lets no client receive anything and acknowledge it.
-const MIN_ROUND_TRIP_US: u64 = 1_000;
+/// A return between two absences that is shorter than this may not suffice for a handshake.
+const MIN_RETURN_US: u64 = 500_000;
 /// Servers may disagree about the membership for this long after a fault.
 const MEMBERSHIP_DELAY_US: u64 = 1_000_000;
 /// An ended room stays readable at least this long.
@@ -101,11 +101,20 @@ impl LivenessChecker<'_> {
             .filter(|fault| !matches!(fault.expect, Expectation::None | Expectation::Failover)))
         .map(|fault| Interval::new(fault.start_us, fault.heal_us.unwrap_or(end_us)));
         let all_time = Interval::new(self.room.lifetime.start_us, end_us);
-        let has_downlink_outage = downlink_outages.clone().next().is_some();
+
         let mut reachable_times =
             all_time.subtract(client.silences.iter().copied().chain(downlink_outages).chain(blocked_times));
-        reachable_times.retain(|time| !has_downlink_outage || time.get_duration_us() >= MIN_ROUND_TRIP_US);
-        all_time.subtract(reachable_times).into_iter().map(Interval::get_duration_us).max().unwrap_or(0)
+        reachable_times.retain(|time| client.absences.len() < 2 || time.get_duration_us() >= MIN_RETURN_US);
+        // Without a majority nothing can record a return, so outages that only a pause separates add up.
+        let pauses: Vec<_> =
+            (self.room.stalls.iter().copied()).filter(|stall| self.windows.overlaps_pause(*stall)).collect();
+        let recorded_times =
+            reachable_times.iter().copied().filter(|time| !time.subtract(pauses.iter().copied()).is_empty());
+        let sum_unpaused_us =
+            |outage: Interval| outage.subtract(pauses.iter().copied()).into_iter().map(Interval::get_duration_us).sum();
+        let joined_outages_us = all_time.subtract(recorded_times).into_iter().map(sum_unpaused_us);
+        let outages_us = all_time.subtract(reachable_times).into_iter().map(Interval::get_duration_us);
+        outages_us.chain(joined_outages_us).max().unwrap_or(0)
     }
 
     /// P20: a repeated creation request makes one room, unless faults that may pause rooms hit two servers meanwhile.

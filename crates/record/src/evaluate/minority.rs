@@ -26,7 +26,9 @@ impl MinorityChecker {
             let others = connected_times.iter().enumerate().filter(|&(other_index, _)| other_index != index);
             let alone_times = all_time.subtract(others.flat_map(|(_, intervals)| intervals.iter().copied()));
             let own_times = server.isolations.iter().map(|&(start, end)| Interval::new(start, end));
-            let mut intervals = all_time.subtract(all_time.subtract(own_times.chain(alone_times)));
+            // The two kinds are not joined: the socket buffer of a paused server carries packets from one to the next.
+            let mut intervals = all_time.subtract(all_time.subtract(own_times));
+            intervals.extend(alone_times);
             for interval in &mut intervals {
                 interval.start_us = interval.start_us.saturating_add(timeline.clock_tolerance_us);
                 interval.end_us = interval.end_us.saturating_sub(timeline.clock_tolerance_us);

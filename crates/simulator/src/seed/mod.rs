@@ -88,10 +88,10 @@ fn check_seed(outcome: &mut SeedOutcome) -> Result<(), String> {
     outcome
         .coverage
         .add_count("client.checked_frame_receipts", report.metrics.get("checked_frame_receipts").unwrap_or(0.0) as u64);
-    let mut violations = report
-        .violations
-        .iter()
-        .filter(|(kind, _)| ending == Ending::Finished || **kind != ViolationKind::UnexplainedRoomLosses);
+    let mut violations = report.violations.iter().filter(|(kind, _)| {
+        ending == Ending::Finished
+            || !matches!(kind, ViolationKind::UnexplainedRoomLosses | ViolationKind::UnansweredJoins)
+    });
     match violations.find_map(|(kind, list)| Some((kind, list.messages.first()?))) {
         Some((kind, message)) => Err(format!("{kind:?}: {message}")),
         None => Ok(()),

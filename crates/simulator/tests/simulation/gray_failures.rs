@@ -2,7 +2,7 @@
 
 use framelog_simulator::RunOutcome;
 
-use crate::{assert_metric_at_most, get_metric, simulate_faults};
+use crate::{assert_metric_at_most, create_scenario, get_metric, simulate_faults, simulate_scenario};
 
 /// Impairs the busiest of four servers from 1 s until the measured time ends.
 fn simulate_impairment(fields: &str) -> RunOutcome {
@@ -11,10 +11,14 @@ fn simulate_impairment(fields: &str) -> RunOutcome {
 
 #[track_caller]
 fn assert_rooms_move_away(fields: &str, max_stall_ms: f64) {
-    let outcome = simulate_impairment(fields);
+    assert_rooms_moved(&simulate_impairment(fields), max_stall_ms);
+}
+
+#[track_caller]
+fn assert_rooms_moved(outcome: &RunOutcome, max_stall_ms: f64) {
     let sick_server = outcome.report.faults[0].targets[0];
     assert_eq!(outcome.servers.0[sick_server].led_room_count, 0, "{}", outcome.report);
-    assert_metric_at_most(&outcome, "failover_stall_max_ms", max_stall_ms);
+    assert_metric_at_most(outcome, "failover_stall_max_ms", max_stall_ms);
 }
 
 #[test]
@@ -56,7 +60,12 @@ fn rooms_leave_a_server_with_lossy_links() {
 
 #[test]
 fn rooms_leave_a_server_whose_large_packets_vanish() {
-    assert_rooms_move_away(r#"kind = "mtu_blackhole", mtu_bytes = 200"#, 300.0);
+    // Heartbeats fit, and no datagram with a frame does.
+    let faults = r#"{ at_s = 1, target = "busiest", expect = "degraded", kind = "mtu_blackhole", mtu_bytes = 250 }"#;
+    let mut scenario = create_scenario(4, 8, faults);
+    let class = &mut scenario.room_classes[0];
+    (class.input_bytes, class.input_changes_per_s) = (64.0.into(), 600.0.into());
+    assert_rooms_moved(&simulate_scenario(&scenario), 300.0);
 }
 
 #[test]

@@ -35,10 +35,13 @@ fn create_scenario(server_count: usize, duration_s: u32, faults: &str) -> Scenar
     Scenario::parse(&text).unwrap()
 }
 
-/// Runs the scenario and asserts that no promise and no invariant is broken.
 fn simulate_faults(server_count: usize, duration_s: u32, faults: &str) -> RunOutcome {
-    let scenario = create_scenario(server_count, duration_s, faults);
-    let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
+    simulate_scenario(&create_scenario(server_count, duration_s, faults))
+}
+
+/// Runs the scenario and asserts that no promise and no invariant is broken.
+fn simulate_scenario(scenario: &Scenario) -> RunOutcome {
+    let outcome = run_scenario(scenario, &RunOptions::default(), |_, _| {}).unwrap();
     assert!(outcome.report.passed && outcome.report.violation_count == 0, "{}", outcome.report);
     assert_eq!(get_metric(&outcome, "admitted_rooms"), ROOM_COUNT as f64);
     outcome
