@@ -2,7 +2,7 @@
 //!
 //! Every turn has a fixed cost: a wake-up, a system call per socket, a datagram per peer and an `fdatasync`. An idle
 //! loop pays it per event, for the lowest latency. A busy loop spreads it over all the datagrams of a millisecond.
-//! See journal/event-loop.md.
+//! See journal/socket-path.md.
 
 const WINDOW_US: u64 = 100_000;
 const MAX_TURN_INTERVAL_US: u64 = 1000;
