@@ -24,6 +24,8 @@ const SILENT_INTERVAL_US: u64 = 45_000;
 const SILENT_STREAM_DURATION_US: u64 = 1_500_000;
 /// The pause between the datagrams of a backlog.
 const CATCH_UP_INTERVAL_US: u64 = 500;
+/// The pause after the thread's budget has refused a datagram.
+const BUDGET_RETRY_US: u64 = 4000;
 /// The bytes of a typical datagram that are not entries. An unvalidated path's credit must cover them too.
 const DOWNSTREAM_OVERHEAD_BYTES: usize = 52;
 
@@ -156,12 +158,13 @@ impl Connection {
             (false, false) => (None, 0),
         };
         let mut retry_us = None;
-        if selection.is_some()
-            && let Some(class) = class
-            && (now_us < self.last_sent_us + interval_us || !host.take_datagram_budget(class))
-        {
-            retry_us = Some((self.last_sent_us + interval_us).max(now_us + CATCH_UP_INTERVAL_US));
-            selection = None;
+        if let Some(class) = class.filter(|_| selection.is_some()) {
+            if now_us < self.last_sent_us + interval_us {
+                retry_us = Some((self.last_sent_us + interval_us).max(now_us + CATCH_UP_INTERVAL_US));
+            } else if !host.take_datagram_budget(class) {
+                retry_us = Some(now_us + BUDGET_RETRY_US);
+            }
+            selection.take_if(|_| retry_us.is_some());
         }
         if !std::mem::take(&mut self.needs_answer) && selection.is_none() {
             return retry_us;
@@ -175,7 +178,7 @@ impl Connection {
             }),
             checksum_acknowledgement: self.checksum_acknowledgement.take(),
             path_challenge: self.path.get_challenge(),
-            entries: selection.map(|span| EntrySpan {
+            entries: selection.or_else(|| self.window.select_backlog_notice(visible_length)).map(|span| EntrySpan {
                 first_index: span.start,
                 backlog_count: visible_length - span.end,
                 end_hash: log.get_hash(span.end).expect("a selected span lies within the log") as u32,

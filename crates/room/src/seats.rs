@@ -26,8 +26,8 @@ pub(crate) struct Player {
     /// The player counts as heard before this time.
     pub present_until_us: u64,
     pub is_playing: bool,
-    /// No frame has had this player's input since it was absent, so its clock may be wrong and it is not waited for.
-    pub is_returning: bool,
+    /// After an absence the player's clock may be wrong. It is not waited for before this time or its first input.
+    pub returning_until_us: u64,
     /// The player was heard and no frame has recorded that yet, as in a pause. The next frame restarts its reconnect
     /// window even if the player is silent again by then.
     pub has_unrecorded_contact: bool,

@@ -22,6 +22,8 @@ const MAX_CREDIT_REPEAT_COUNT: usize = 4;
 /// A round trip this far above the shortest one shows a queue.
 const QUEUE_DELAY_THRESHOLD_US: u64 = 100_000;
 
+const MIN_NOTICED_BACKLOG_COUNT: u32 = 16;
+
 /// Consecutive entries chosen for one datagram.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Selection<'a> {
@@ -128,6 +130,15 @@ impl SendWindow {
             is_window_open
                 .then(|| select_live_from(repeat_start, redundancy_bytes).or_else(|| select_from(sent, usize::MAX)))?
         })
+    }
+
+    /// Returns an empty span if a backlog is being held back. It tells the client how far the room is, so that the
+    /// client sends inputs before it has caught up.
+    #[inline]
+    pub fn select_backlog_notice(&self, visible_length: u32) -> Option<Selection<'static>> {
+        let start = self.acknowledged_length;
+        let has_backlog = visible_length.saturating_sub(self.sent_length) >= MIN_NOTICED_BACKLOG_COUNT;
+        has_backlog.then_some(Selection { start, end: start, stream: &[], is_catch_up: true })
     }
 
     #[inline]

@@ -25,6 +25,8 @@ const PAUSE_GRACE_US: u64 = 200_000;
 const MAX_SCHEDULE_LEAD_US: u64 = 100_000;
 /// A sequencer that runs this much later than it asked to was stalled, and may not have read all inputs yet.
 const MAX_WAKE_DELAY_US: u64 = 15_000;
+/// The time that a returning player gets to align its clock.
+const RETURN_SYNC_US: u64 = 1_000_000;
 /// The sequencer stops when this much of the match is uncommitted, because a majority is then missing.
 const MAX_UNCOMMITTED_US: u64 = 300_000;
 
@@ -244,11 +246,8 @@ impl Sequencer {
         for player in context.seats.players.iter().filter(|player| !player.seats.is_subset(arrivals.received)) {
             let state = self.tail.get_group_state(player.seats).copied().unwrap_or_default();
             if state.status == SeatStatus::Claimed && !player.seats.is_subset(arrivals.skipped) {
-                awaited.0 |= if player.is_playing && !player.is_returning && player.is_present(now_us) {
-                    player.seats.0
-                } else {
-                    0
-                };
+                let is_expected = player.is_playing && player.is_present(now_us) && now_us >= player.returning_until_us;
+                awaited.0 |= if is_expected { player.seats.0 } else { 0 };
             }
         }
         let was_awaiting_players = matches!(self.resumption, Resumption::AwaitingPlayers { .. });
@@ -285,7 +284,11 @@ impl Sequencer {
             let is_present = player.is_present(context.now_us);
             let is_heard = std::mem::take(&mut player.has_unrecorded_contact) || is_present;
             present_seats.0 |= if is_heard { player.seats.0 } else { 0 };
-            player.is_returning = (player.is_returning || !is_present) && !player.seats.is_subset(arrivals.received);
+            if player.seats.is_subset(arrivals.received) {
+                player.returning_until_us = 0;
+            } else if !is_present {
+                player.returning_until_us = context.now_us + RETURN_SYNC_US;
+            }
         }
         for (seat, state) in self.tail.get_seats().iter().enumerate() {
             match &context.seats.inputs {
