@@ -8,8 +8,9 @@ use crate::Observer;
 
 const MIN_HELLO_INTERVAL_US: u64 = 100_000;
 const MAX_HELLO_INTERVAL_US: u64 = 250_000;
-/// A replica that leaves messages unanswered for this long may have restarted and forgotten the connection.
-const CHANNEL_TIMEOUT_US: u64 = 600_000;
+/// A replica that has forgotten a connection says so. In case it cannot, an unanswered link sends a hello this often.
+/// More often would give most returning clients a second connection, and their backlog on both.
+const CHANNEL_TIMEOUT_US: u64 = 2_500_000;
 /// Keeps the NAT mapping and the server's connection alive.
 const KEEPALIVE_INTERVAL_US: u64 = 3_000_000;
 const KEEPALIVE_RETRY_US: u64 = 250_000;
@@ -105,6 +106,7 @@ impl Link {
         datagrams.push_with(self.address, |buffer| hello.seal(buffer));
         observer.on_handshake_sent(self.address);
         self.next_hello_us = now_us + self.hello_interval_us;
+        self.unanswered_since_us = self.unanswered_since_us.map(|_| now_us);
         self.hello_interval_us = (self.hello_interval_us * 5 / 4).min(MAX_HELLO_INTERVAL_US);
     }
 

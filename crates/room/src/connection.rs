@@ -123,9 +123,10 @@ impl Connection {
     ) {
         let draw_challenge = || host.get_random() as u32;
         let is_new_path = self.path.handle_datagram(source, byte_count, upstream.path_response, draw_challenge);
-        self.window.handle_acknowledgement(now_us, upstream.acknowledged_length);
         if is_new_path || now_us >= self.silent_from_us {
-            self.window.restart();
+            self.window.restart(upstream.acknowledged_length);
+        } else {
+            self.window.handle_acknowledgement(now_us, upstream.acknowledged_length);
         }
         let answer_interval_us = if self.is_spectator() { 2 * SPECTATOR_INTERVAL_US } else { ANSWER_INTERVAL_US };
         self.needs_answer |= is_new_path || !self.is_established || now_us >= self.last_sent_us + answer_interval_us;

@@ -7,8 +7,8 @@
 
 use framelog_replication::Log;
 
-/// An 18 s absence from a four-seat room takes one round trip.
-const INITIAL_WINDOW_BYTES: usize = 9_000;
+/// Fits the queue of a 64 kbit/s link. An 18 s absence from a four-seat room takes two round trips.
+const INITIAL_WINDOW_BYTES: usize = 3_000;
 const MIN_WINDOW_BYTES: usize = 2_000;
 const MAX_WINDOW_BYTES: usize = 128_000;
 const INITIAL_ROUND_TRIP_US: u64 = 120_000;
@@ -65,8 +65,8 @@ impl SendWindow {
     }
 
     /// Starts again from the acknowledgement, after a silence or on a new path.
-    pub fn restart(&mut self) {
-        self.sent_length = self.acknowledged_length;
+    pub fn restart(&mut self, acknowledged_length: u32) {
+        (self.acknowledged_length, self.sent_length) = (acknowledged_length, acknowledged_length);
         self.window_bytes = INITIAL_WINDOW_BYTES;
         self.timed_length = None;
     }
@@ -88,7 +88,7 @@ impl SendWindow {
         {
             self.sent_length = length;
             self.window_bytes = MIN_WINDOW_BYTES;
-            self.round_trip_us = (self.round_trip_us * 5 / 4).min(MAX_ROUND_TRIP_US);
+            self.round_trip_us = (self.round_trip_us * 2).min(MAX_ROUND_TRIP_US);
             self.timed_length = None;
         }
         self.acknowledged_length = length;

@@ -87,15 +87,17 @@ impl Session {
         if self.is_closed() || !(is_round_due || self.connections.is_reply_due()) {
             return;
         }
-        let is_ticking = self.clock.get_tick_count() > 0 && !self.log.has_ended();
+        let has_backlog = self.log.get_backlog_count() > 0;
+        let is_live = self.clock.get_tick_count() > 0 && !self.log.has_ended() && !has_backlog;
         let round = Round {
             now_us,
-            silence_timeout_us: match is_ticking {
+            silence_timeout_us: match is_live {
                 true => MIN_SILENCE_TIMEOUT_US.max(2 * self.clock.get_tick_us()).min(IDLE_SILENCE_TIMEOUT_US),
                 false => IDLE_SILENCE_TIMEOUT_US,
             },
             log_hash: self.log.get_hash(),
             frame_count: self.log.get_frame_count(),
+            has_backlog,
             is_reply_only: !is_round_due,
         };
         if self.lifecycle == Lifecycle::Ending {

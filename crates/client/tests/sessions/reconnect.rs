@@ -203,15 +203,23 @@ fn relaunched_app_continues_from_its_checkpoint() {
 
 #[test]
 fn catch_up_fits_a_thin_downlink() {
-    let mut world = World::with_players(RoomSettings { seat_count: 4, ..SETTINGS }, SessionConfig::default());
-    world.players[0].set_rtt_ms(80);
-    world.players[0].downlink.kbps = Some(96);
-    world.run_for_ms(2000);
-    world.players[0].set_link_up(false);
-    world.run_for_ms(18_000);
-    world.players[0].set_link_up(true);
-    world.run_for_ms(2000);
-    world.measure_for_ms(2000);
-    world.players[0].assert_plays_cleanly(120);
-    assert!(world.players[0].stats.max_latency_us < 150_000, "{:?}", world.players[0].stats);
+    for (kbps, catch_up_ms) in [(64, 6000), (96, 2000), (256, 800)] {
+        for absence_ms in (18_000..18_100).step_by(20) {
+            let mut world = World::with_players(RoomSettings { seat_count: 4, ..SETTINGS }, SessionConfig::default());
+            world.players[0].set_rtt_ms(80);
+            world.players[0].downlink.kbps = Some(kbps);
+            world.run_for_ms(2000);
+            world.players[0].set_link_up(false);
+            world.run_for_ms(absence_ms);
+            world.players[0].set_link_up(true);
+            world.run_for_ms(catch_up_ms);
+            world.measure_for_ms(2000);
+
+            let stats = &world.players[0].stats;
+            assert!(stats.max_latency_us < 300_000, "{kbps} kbit/s after {absence_ms} ms: {stats:?}");
+            assert_eq!((stats.missed_count, stats.frozen_count), (0, 0), "{kbps} kbit/s after {absence_ms} ms");
+            world.measure_for_ms(1000);
+            assert!(world.players[0].stats.max_latency_us < 150_000, "{:?}", world.players[0].stats);
+        }
+    }
 }

@@ -1,0 +1,193 @@
+//! What a received datagram says about the links: who leads, and who should serve this client.
+
+use std::net::SocketAddr;
+
+use framelog_protocol::{Downstream, HelloReply, PacketKind, ReplicaRole, decode_version_mismatch};
+
+use super::{Connections, INTERRUPTION_TIMEOUT_US, LEADER_PROBE_INTERVAL_US};
+use crate::Observer;
+use crate::link::Link;
+
+/// A follower relays once it has reported a live leader for this long, while that leader did not answer.
+const RELAY_DELAY_US: u64 = 70_000;
+const BACKLOG_RELAY_DELAY_US: u64 = 350_000;
+/// A relayed client returns to the leader after this many answers from it without a timeout between them.
+const RELAY_EXIT_ANSWER_COUNT: u8 = 4;
+
+/// An authentic datagram's content.
+#[derive(Debug)]
+pub(crate) struct Received<'a> {
+    pub message: Downstream<'a>,
+    /// When the datagram that `message.timing` describes was sent, if the report is from the primary.
+    pub sent_us: Option<u64>,
+}
+
+impl Connections {
+    /// Authenticates a datagram and updates the links. Returns what concerns the session.
+    pub fn receive<'a>(
+        &mut self,
+        now_us: u64,
+        source: SocketAddr,
+        datagram: &'a mut [u8],
+        observer: &mut impl Observer,
+    ) -> Option<Received<'a>> {
+        let index = self.find_link(source)?;
+        match PacketKind::from_datagram(datagram)? {
+            PacketKind::Downstream => {
+                let previous_received_us = self.links[index].last_received_us;
+                let (message, is_newest) = self.links[index].receive(now_us, datagram)?;
+                observer.on_datagram_received(source);
+                let mut message = Downstream::decode(message).ok()?;
+                if now_us >= previous_received_us + 2 * LEADER_PROBE_INTERVAL_US && Some(source) == self.leader {
+                    self.leader_answer_count = 0;
+                }
+                let sent_us = if is_newest { self.handle_status(now_us, index, &message) } else { None };
+                if message.epoch < self.epoch {
+                    message = Downstream::default();
+                }
+                Some(Received { message, sent_us })
+            }
+            PacketKind::HelloReply => {
+                let (reply, channel) = self.links[index].hello.as_ref()?.open_reply(datagram).ok()?;
+                observer.on_datagram_received(source);
+                if let Some(channel) = channel {
+                    self.links[index].open_channel(channel);
+                }
+                match reply {
+                    HelloReply::Welcome(_) => {}
+                    HelloReply::Redirect(addresses) => self.add_links(&addresses),
+                    HelloReply::Refused(refusal) => {
+                        let message = Downstream { refusal: Some(refusal), ..Downstream::default() };
+                        return Some(Received { message, sent_us: None });
+                    }
+                }
+                None
+            }
+            PacketKind::VersionMismatch => {
+                self.mismatched_version = decode_version_mismatch(datagram).ok();
+                None
+            }
+            PacketKind::UnknownConnection => {
+                self.links[index].handle_unknown_notice(datagram);
+                None
+            }
+            PacketKind::Hello | PacketKind::Upstream => None,
+        }
+    }
+
+    /// Handles the newest message of a link. Returns the send time for a timing report of the primary.
+    fn handle_status(&mut self, now_us: u64, index: usize, message: &Downstream<'_>) -> Option<u64> {
+        let link = &mut self.links[index];
+        let source = link.address;
+        let has_new_challenge = message.path_challenge.is_some() && message.path_challenge != link.path_challenge;
+        link.is_reply_due |= has_new_challenge;
+        link.is_reply_due |= message.witness_request.is_some() && message.witness_request != link.witness_request;
+        link.path_challenge = message.path_challenge;
+        link.witness_request = message.witness_request;
+        let is_reached = message.timing.is_none_or(|timing| link.update_echo(timing.echoed_sequence));
+        let sent_us = message.timing.and_then(|timing| link.get_send_time_us(now_us, timing.echoed_sequence));
+        if let Some(replicas) = &message.replicas {
+            let has_changed =
+                ![0, replicas.version].contains(&std::mem::replace(&mut link.replica_list_version, replicas.version));
+            self.add_links(&replicas.addresses);
+            if has_changed && Some(source) == self.get_primary() {
+                // A replica may have restarted at its old address. Its channel must be replaced before a failover needs it.
+                self.broadcast_next_round();
+            }
+        }
+        if has_new_challenge && Some(source) == self.get_primary() {
+            // The client's address has changed, and the other replicas need the new one before a failover.
+            self.broadcast_next_round();
+        }
+        let seen_epoch = message.epoch.max(message.witness_request.unwrap_or(0));
+        if seen_epoch > self.epoch {
+            (self.epoch, self.term, self.leader) = (seen_epoch, 0, None);
+        }
+        if message.epoch < self.epoch {
+            return None;
+        }
+        self.update_leader(now_us, source, message);
+        self.update_serving_follower(now_us, source, message.role, is_reached);
+        if Some(source) != self.get_primary() || message.role == ReplicaRole::Leaderless {
+            return None;
+        }
+        self.primary_heard_us = now_us;
+        if is_reached {
+            self.primary_reached_us = now_us;
+            self.follower_only_since_us = None;
+        }
+        let is_authoritative =
+            message.term >= self.term && (message.role == ReplicaRole::Leader || self.serving_follower.is_some());
+        if let Some(replicas) = message.replicas.as_ref().filter(|_| is_authoritative) {
+            let get_rank = |link: &Link| replicas.addresses.iter().position(|address| *address == link.address);
+            self.links.retain(|link| link.address == source || get_rank(link).is_some());
+            self.links.sort_by_key(get_rank);
+        }
+        sent_us
+    }
+
+    fn update_leader(&mut self, now_us: u64, source: SocketAddr, message: &Downstream<'_>) {
+        if message.term < self.term {
+            return;
+        }
+        if message.role != ReplicaRole::Leader && self.leader == Some(source) {
+            self.leader = None;
+        }
+        let leader = match message.role {
+            ReplicaRole::Leader => source,
+            ReplicaRole::Follower if message.term > self.term || self.leader.is_none() => {
+                match message.replicas.as_ref().and_then(|replicas| replicas.addresses.first()) {
+                    Some(leader) => *leader,
+                    None => return self.request_replica_list(source),
+                }
+            }
+            ReplicaRole::Follower | ReplicaRole::Leaderless => return,
+        };
+        self.term = message.term;
+        if self.leader.replace(leader) != Some(leader) {
+            if message.replicas.is_none() {
+                self.request_replica_list(leader);
+            }
+            if let Some(index) = self.find_link(leader) {
+                self.links[index].is_reply_due = true;
+            }
+            self.follower_only_since_us = None;
+            self.leader_answer_count = 0;
+            self.hedge_budget_full_us = now_us;
+            if !self.is_spectator && source == leader {
+                self.serving_follower = None;
+            }
+        }
+    }
+
+    fn request_replica_list(&mut self, address: SocketAddr) {
+        if let Some(index) = self.find_link(address) {
+            self.links[index].replica_list_version = 0;
+        }
+    }
+
+    fn update_serving_follower(&mut self, now_us: u64, source: SocketAddr, role: ReplicaRole, is_reached: bool) {
+        let is_primary = Some(source) == self.get_primary();
+        match role {
+            ReplicaRole::Leaderless if is_primary => self.serving_follower = None,
+            ReplicaRole::Leader if self.serving_follower.is_some() => {
+                self.leader_answer_count = self.leader_answer_count.saturating_add(is_reached.into());
+                let has_leader_returned = !self.is_spectator && self.leader_answer_count >= RELAY_EXIT_ANSWER_COUNT;
+                if is_primary || has_leader_returned || self.is_interrupted(now_us) {
+                    self.serving_follower = None;
+                }
+            }
+            ReplicaRole::Follower if !is_primary && is_reached => {
+                let delay_us = if self.expects_backlog { BACKLOG_RELAY_DELAY_US } else { RELAY_DELAY_US };
+                let is_primary_lost = now_us >= *self.follower_only_since_us.get_or_insert(now_us) + delay_us
+                    && (!self.is_spectator || now_us >= self.primary_heard_us + INTERRUPTION_TIMEOUT_US / 2);
+                if is_primary_lost || (self.is_spectator && self.serving_follower.is_none()) {
+                    self.serving_follower = Some(source);
+                    self.leader_answer_count = 0;
+                    self.request_replica_list(source);
+                }
+            }
+            _ => {}
+        }
+    }
+}
