@@ -19,6 +19,8 @@ const FALSE_ALARM_SILENCE_US: u64 = 300_000;
 const TIMEOUT_DECAY_DIVISOR: u64 = 500;
 /// The time that a newly monitored peer gets to start its echoes.
 const FIRST_CONTACT_GRACE_US: u64 = 100_000;
+/// Longer than an overloaded node looks healthy after it has shed its rooms.
+const ILL_HEALTH_MEMORY_US: u64 = 15_000_000;
 /// How long heartbeats continue after a room last named the peer, or the peer last asked for them.
 const INTEREST_TIMEOUT_US: u64 = 3_000_000;
 
@@ -35,6 +37,8 @@ pub(crate) struct Peer {
     /// When the peer was first seen, or last suspected or unfit.
     pub unavailable_us: u64,
     pub utilization: u8,
+    /// When a heartbeat last reported the peer unhealthy.
+    last_unhealthy_us: Option<u64>,
     pub round_trip_us: u64,
     pub has_good_link: bool,
     monitored_until_us: u64,
@@ -69,6 +73,7 @@ impl FailureDetector {
                 unfit_since_us: None,
                 unavailable_us: now_us,
                 utilization: 0,
+                last_unhealthy_us: None,
                 round_trip_us: 0,
                 has_good_link: false,
                 monitored_until_us: 0,
@@ -88,6 +93,13 @@ impl FailureDetector {
 
     pub fn get_peers(&self) -> impl Iterator<Item = &Peer> + Clone {
         self.peers.values()
+    }
+
+    /// Returns whether at most a third of the nodes in view were recently unhealthy, counting this one as stated.
+    pub fn is_ill_health_rare(&self, now_us: u64, is_locally_unhealthy: bool) -> bool {
+        let is_recent = |time_us: &u64| now_us < time_us + ILL_HEALTH_MEMORY_US;
+        let unhealthy_count = self.get_peers().filter_map(|peer| peer.last_unhealthy_us).filter(is_recent).count();
+        3 * (unhealthy_count + usize::from(is_locally_unhealthy)) <= self.peers.len() + 1
     }
 
     pub fn is_suspected(&self, member_id: MemberId) -> bool {
@@ -111,6 +123,9 @@ impl FailureDetector {
         peer.utilization = heartbeat.utilization;
         if !peer.is_available() {
             peer.unavailable_us = now_us;
+        }
+        if heartbeat.condition.is_unhealthy {
+            peer.last_unhealthy_us = Some(now_us);
         }
         peer.unfit_since_us = if heartbeat.condition.is_fit() { None } else { peer.unfit_since_us.or(Some(now_us)) };
         let Some(echo) = heartbeat.echo.filter(|echo| echo.boot_id == local.id.boot_id) else { return };

@@ -1,6 +1,7 @@
 //! Moving leadership and replicas off dead, unhealthy and draining nodes, a few rooms at a time.
 //!
-//! The leader of each room decides. Leadership moves only to a peer that reports itself fit, so it does not cascade.
+//! The leader of each room decides. Overload moves rooms only while ill health is the exception among a node's peers:
+//! in a cluster that is overloaded everywhere, each move would add work and pass the overload on.
 
 use std::collections::BTreeSet;
 
@@ -46,6 +47,7 @@ fn needs_replacement(now_us: u64, detector: &FailureDetector, peer: &Peer) -> bo
         || is_absent_for(MASS_ABSENCE_TIMEOUT_US)
         || is_absent_for(ABSENCE_TIMEOUT_US) && !is_mass_absence()
         || peer.unfit_since_us.is_some_and(|since_us| now_us > since_us + UNHEALTHY_TIMEOUT_US)
+            && detector.is_ill_health_rare(now_us, false)
 }
 
 /// Returns the voter to replace: a suspected one before a live one, which still counts toward the majority.
@@ -93,6 +95,11 @@ impl Node {
         }
         let mut transfer_budget = match condition {
             _ if condition.is_draining => DRAIN_TRANSFERS_PER_STEP,
+            _ if self.context.health.is_overloaded(now_us)
+                && !self.context.detector.is_ill_health_rare(now_us, true) =>
+            {
+                0
+            }
             _ if condition.is_unhealthy => UNHEALTHY_TRANSFERS_PER_STEP,
             _ => 0,
         };
