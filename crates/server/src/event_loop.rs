@@ -60,8 +60,6 @@ pub(crate) struct EventLoop {
     node: Node,
     io: LoopIo,
     poller: Poller,
-    /// The same without the client socket.
-    peer_poller: Poller,
     /// One batch from or to the client socket. It is empty between uses.
     datagram_batch: DatagramQueue,
     pacing: Pacing,
@@ -81,9 +79,6 @@ impl EventLoop {
         Self {
             node,
             poller: Poller::new([io.notifier.as_raw_fd()].into_iter().chain(socket_descriptors.concat())),
-            peer_poller: Poller::new(
-                [io.notifier.as_raw_fd()].into_iter().chain(io.peer_socket.get_poll_descriptors()),
-            ),
             io,
             datagram_batch: DatagramQueue::default(),
             pacing: Pacing::default(),
@@ -122,7 +117,7 @@ impl EventLoop {
     /// Returns whether input was left for the next turn.
     fn run_turn(&mut self, mut now_us: u64) -> Result<bool> {
         let mut has_backlog = self.receive_peer_datagrams(now_us)?;
-        if now_us >= self.next_client_read_us {
+        if now_us >= self.next_client_read_us || self.pacing.turn_interval_us == 0 {
             let has_client_backlog = self.receive_client_datagrams(now_us)?;
             self.next_client_read_us = if has_client_backlog { 0 } else { now_us + self.pacing.turn_interval_us };
             has_backlog |= has_client_backlog;
@@ -214,7 +209,7 @@ impl EventLoop {
     fn emit_output(&mut self, now_us: u64) {
         let node = &mut self.node;
         self.metrics.peer.send_and_record(&mut *self.io.peer_socket, node.get_peer_datagrams());
-        if now_us >= self.next_sync_us {
+        if now_us >= self.next_sync_us || self.pacing.turn_interval_us == 0 {
             self.io.wal.submit_batch(|buffer| {
                 let sequence = node.poll_wal_batch(buffer)?;
                 self.next_sync_us = now_us + self.pacing.turn_interval_us * 3 / 2;
@@ -243,20 +238,23 @@ impl EventLoop {
         }
     }
 
-    /// A busy loop does not wait on the client socket, so no player's datagram pays for waking it.
     fn wait_for_work(&mut self, now_us: u64) -> Result<()> {
-        let is_coalescing = self.pacing.turn_interval_us > 0;
-        let deadline_us = if is_coalescing { self.next_client_read_us } else { self.node.get_next_deadline_us() };
-        let mut timeout = Duration::from_micros(deadline_us.saturating_sub(now_us).min(MAX_WAIT_US));
-        let sockets = [&self.io.peer_socket, &self.io.client_socket];
-        for deadline in sockets.iter().filter_map(|socket| socket.get_next_deadline()).filter(|_| !is_coalescing) {
+        if self.pacing.turn_interval_us > 0 {
+            // Nothing is polled, so no sender pays for waking this thread.
+            std::thread::sleep(Duration::from_micros(self.next_client_read_us.saturating_sub(now_us)));
+            return Ok(());
+        }
+        let mut timeout =
+            Duration::from_micros(self.node.get_next_deadline_us().saturating_sub(now_us).min(MAX_WAIT_US));
+        for deadline in
+            [&self.io.peer_socket, &self.io.client_socket].iter().filter_map(|socket| socket.get_next_deadline())
+        {
             timeout = timeout.min(deadline.saturating_duration_since(Instant::now()));
         }
-        let poller = if is_coalescing { &mut self.peer_poller } else { &mut self.poller };
         self.io.wal.request_notification(true);
         if !self.io.wal.has_unreported_sync() && !timeout.is_zero() {
-            poller.wait(timeout).context("cannot wait for the sockets")?;
-            if poller.is_readable(0) {
+            self.poller.wait(timeout).context("cannot wait for the sockets")?;
+            if self.poller.is_readable(0) {
                 self.io.notifier.clear();
             }
         }
