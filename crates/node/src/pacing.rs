@@ -31,7 +31,7 @@ impl Pacing {
     pub fn record_turn(&mut self, start_us: u64, end_us: u64, datagram_count: u64) {
         self.window_datagram_count += datagram_count;
         self.window_busy_us += end_us - start_us;
-        let window_us = end_us - self.window_start_us;
+        let window_us = end_us.saturating_sub(self.window_start_us);
         if window_us < WINDOW_US {
             return;
         }

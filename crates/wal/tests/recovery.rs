@@ -9,6 +9,8 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 const SEGMENT_BYTES: usize = 200;
+const SEGMENT_HEADER_BYTES: usize = 20;
+const RECORD_HEADER_BYTES: usize = 12;
 
 type Batches = Vec<(u64, Vec<u8>)>;
 
@@ -61,31 +63,39 @@ fn batches_survive_restarts_and_release_keeps_the_unreleased_ones() {
 #[test]
 fn any_damage_yields_a_prefix_that_later_batches_extend() {
     let (directory, mut random) = (tempfile::tempdir().unwrap(), SmallRng::seed_from_u64(2));
-    let (mut expected, mut loss_count) = (Vec::new(), 0);
+    let mut expected = Vec::new();
     for _ in 0..60 {
         expected.extend(append_batches(&mut open_wal(directory.path()).0, 15, &mut random));
         let paths = list_files(directory.path());
+        let count_earlier_batches =
+            |path: &PathBuf| path.file_stem().unwrap().to_str().unwrap().parse::<usize>().unwrap() - 1;
         let file_index = random.random_range(0..paths.len());
-        let (path, first_sequence) =
-            (&paths[file_index], paths[file_index].file_stem().unwrap().to_str().unwrap().parse::<usize>().unwrap());
-        let mut bytes = fs::read(path).unwrap();
-        let index = random.random_range(0..=bytes.iter().rposition(|&byte| byte != 0).unwrap());
+        let (path, start) = (&paths[file_index], count_earlier_batches(&paths[file_index]));
+        let end = paths.get(file_index + 1).map_or(expected.len(), count_earlier_batches);
+        let mut offset = SEGMENT_HEADER_BYTES;
+        let record_ends: Vec<usize> = expected[start..end]
+            .iter()
+            .map(|(_, batch)| {
+                offset += RECORD_HEADER_BYTES + batch.len();
+                offset
+            })
+            .collect();
+        let (mut bytes, index) = (fs::read(path).unwrap(), random.random_range(0..offset));
         match random.random_range(0..4) {
             0 => bytes.truncate(index),
             1 => bytes[index] ^= 1 << random.random_range(0..8),
-            _ => bytes[index..].fill_with(|| random.random()),
+            _ => bytes[index..offset].iter_mut().for_each(|byte| *byte ^= random.random_range(1..=255)),
         }
         fs::write(path, bytes).unwrap();
+        expected.truncate(start + record_ends.partition_point(|record_end| *record_end <= index));
         if file_index > 0 && random.random_bool(0.2) {
             fs::remove_file(path).unwrap();
+            expected.truncate(start);
         }
         let (wal, batches, _) = open_wal(directory.path());
-        assert!(expected.starts_with(&batches) && batches.len() + 1 >= first_sequence);
+        assert_eq!(batches, expected, "after damage at byte {index} of {path:?}");
         assert_eq!(wal.get_next_sequence(), batches.len() as u64 + 1);
-        loss_count += usize::from(batches.len() < expected.len());
-        expected = batches;
     }
-    assert!(loss_count > 50, "only {loss_count} of the damages were detected");
 }
 
 #[test]
