@@ -58,7 +58,7 @@ fn retries_with_one_idempotency_key_get_one_room_until_capacity_is_reached() {
             .try_call("POST", "/v1/rooms", &[("Authorization", &authorization), ("Idempotency-Key", "match-7")], body)
             .unwrap()
     };
-    let body = r#"{"seat_count": 3, "tick_hz": 60, "input_bytes": 8, "seat_groups": [[0, 2]]}"#;
+    let body = r#"{"seat_count": 3, "tick_hz": 60.0, "input_bytes": 8, "seat_groups": [[0, 2]]}"#;
     wait_until("a room is created", || create_room(&servers[0], body).status == 201);
     let rooms: Vec<_> = servers.iter().map(|server| create_room(server, body).json).collect();
     check_schema(&servers[0], "CreateRoomResponse", &rooms[0]);

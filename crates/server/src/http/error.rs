@@ -7,6 +7,7 @@ use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use framelog_cluster::{ApiError, UnavailableReason};
 use serde::de::DeserializeOwned;
+use serde_json::Value;
 
 use super::MAX_BODY_BYTES;
 use crate::api::{ErrorDetail, ErrorResponse};
@@ -69,6 +70,19 @@ impl IntoResponse for HttpError {
     }
 }
 
+/// JSON has one number type, so `60.0` and `6e1` are the integer 60.
+fn convert_whole_numbers(value: &mut Value) {
+    match value {
+        Value::Array(items) => items.iter_mut().for_each(convert_whole_numbers),
+        Value::Object(fields) => fields.values_mut().for_each(convert_whole_numbers),
+        _ => {
+            if let Some(number) = value.as_f64().filter(|&number| number == f64::from(number as u32)) {
+                *value = (number as u32).into();
+            }
+        }
+    }
+}
+
 /// Decodes a JSON object, whatever the `Content-Type` says. An empty body reads as `{}`.
 pub(crate) fn decode_body<T: DeserializeOwned>(body: Result<Bytes, BytesRejection>) -> Result<T, HttpError> {
     let body = body.map_err(|rejection| match rejection.status() {
@@ -86,7 +100,9 @@ pub(crate) fn decode_body<T: DeserializeOwned>(body: Result<Bytes, BytesRejectio
                 format!("the request body is not a JSON object: {error}"),
             )
         })?;
-    serde_path_to_error::deserialize(serde_json::Value::Object(object)).map_err(|error| {
+    let mut object = Value::Object(object);
+    convert_whole_numbers(&mut object);
+    serde_path_to_error::deserialize(object).map_err(|error| {
         let (path, message) = (error.path().to_string(), error.inner().to_string());
         // Serde reports a missing field at its parent, and names it only in the message.
         match message.strip_prefix("missing field `").map(|rest| rest.trim_end_matches('`')) {
