@@ -2,12 +2,10 @@
 
 mod socket;
 mod udp;
-mod uring;
 mod wait;
 mod xdp;
 
 pub use socket::{DatagramSocket, RECEIVE_BATCH_SIZE};
 pub use udp::BatchedUdpSocket;
-pub use uring::UringSocket;
 pub use wait::{Notifier, Poller, request_short_time_slice, set_timer_slack};
 pub use xdp::{XdpError, XdpSocket, attach_xdp_sockets};
