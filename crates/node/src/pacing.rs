@@ -20,7 +20,7 @@ pub struct Pacing {
     window_start_us: u64,
     window_datagram_count: u64,
     window_busy_us: u64,
-    /// The least time from the start of one turn to the start of the next. With 0, every event starts a turn.
+    /// The least time between two reads of the client socket. With 0, every event starts a turn.
     pub turn_interval_us: u64,
     /// The share of recent time spent in turns, including time without a CPU.
     pub utilization: f64,
