@@ -24,6 +24,9 @@ use crate::room_table::{RoomTable, SlotIndex};
 /// A shorter stall is within the tolerance of the rooms' timeouts, and not worth a pass over all rooms.
 const MAX_UNDISCOUNTED_STALL_US: u64 = 100_000;
 
+/// The deadline of a node that is waiting for its first sync, which wakes it anyway.
+const BOOT_POLL_INTERVAL_US: u64 = 10_000;
+
 #[derive(Clone, Debug)]
 pub struct NodeConfig {
     /// This node, with a boot id that is new for every start.
@@ -121,6 +124,9 @@ impl Node {
     pub fn advance(&mut self, now_us: u64) {
         self.begin_call(now_us);
         let context = &mut self.context;
+        if !context.wal.is_boot_durable() {
+            return;
+        }
         let stall_us = context.health.add_lateness(now_us.saturating_sub(self.expected_advance_us));
         if stall_us > 0 {
             context.detector.handle_local_stall(now_us, stall_us);
@@ -152,6 +158,9 @@ impl Node {
 
     /// Returns when [`Node::advance`] must run next if nothing arrives. It is later than the latest call.
     pub fn get_next_deadline_us(&self) -> u64 {
+        if self.context.wal.has_started() && !self.context.wal.is_boot_durable() {
+            return self.context.now_us + BOOT_POLL_INTERVAL_US;
+        }
         let deadlines_us = [
             self.rooms.get_next_deadline_us(),
             self.context.detector.get_next_deadline_us(),

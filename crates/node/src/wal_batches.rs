@@ -36,6 +36,8 @@ pub(crate) struct WalBatches {
     pub boot_ids: Vec<BootId>,
     /// The batch with the newest copy of `boot_ids`, once that includes the current boot.
     boot_list_sequence: Option<u64>,
+    /// The first batch that lists the current boot.
+    boot_sequence: u64,
 }
 
 impl WalBatches {
@@ -51,6 +53,7 @@ impl WalBatches {
             release_sequence: 0,
             boot_ids: Vec::new(),
             boot_list_sequence: None,
+            boot_sequence: u64::MAX,
         }
     }
 
@@ -87,7 +90,14 @@ impl WalBatches {
     pub fn start(&mut self, boot_id: BootId) {
         self.boot_ids.push(boot_id);
         self.boot_ids.drain(..self.boot_ids.len().saturating_sub(MAX_DISK_BOOT_COUNT));
+        self.boot_sequence = self.open_sequence;
         self.write_boot_list();
+    }
+
+    /// Until this holds no peer may learn the boot id: a voter that its own disk does not list looks like a lost disk.
+    #[inline]
+    pub fn is_boot_durable(&self) -> bool {
+        self.synced_sequence >= self.boot_sequence
     }
 
     fn write_boot_list(&mut self) {

@@ -17,7 +17,7 @@ pub trait Host {
     /// Returns the sequence up to which all batches are durable.
     fn get_synced_sequence(&self) -> u64;
 
-    /// Returns the newest boots, at most [`MAX_DISK_BOOT_COUNT`](crate::MAX_DISK_BOOT_COUNT), that have used this WAL.
+    /// Returns the newest boots, at most [`MAX_DISK_BOOT_COUNT`](crate::MAX_DISK_BOOT_COUNT), that have used this WAL. A boot is listed durably before any peer learns of it.
     /// They tell a node that never received a room from one that lost it with its disk.
     fn get_disk_boots(&self) -> &[BootId];
 

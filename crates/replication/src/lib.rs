@@ -41,7 +41,7 @@ pub const MAX_PAYLOAD_BYTES: usize = 1060;
 pub const MAX_FIRST_PAYLOAD_BYTES: usize = 700;
 
 /// How many boots [`Host::get_disk_boots`] lists at most.
-pub const MAX_DISK_BOOT_COUNT: usize = 16;
+pub const MAX_DISK_BOOT_COUNT: usize = 128;
 
 /// The size limit of a log, including the length prefixes.
 pub const MAX_LOG_BYTES: usize = 1 << 31;

@@ -1,6 +1,6 @@
 //! A node's description of its own state for a room: the content of polls, of their answers and of votes.
 
-use framelog_protocol::{BootId, DecodeError, MemberId, Reader, Writer};
+use framelog_protocol::{DecodeError, MemberId, Reader, Writer};
 
 use crate::ballot::Position;
 use crate::configuration::CommittedNodes;
@@ -36,8 +36,8 @@ pub(crate) struct Status {
     /// The end of the log, or the floor if that is greater.
     pub position: Position,
     pub has_joined: bool,
-    /// The boots that have used the sender's disk, unless it has joined.
-    pub disk_boots: Vec<BootId>,
+    /// The low 32 bits of the boot ids that have used the sender's disk, unless it has joined.
+    pub disk_boots: Vec<u32>,
     pub activity: Activity,
     pub vote: Vote,
     pub committed_nodes: Option<CommittedNodes>,
@@ -50,7 +50,11 @@ impl Status {
             ballot: state.ballot,
             position: state.floor,
             has_joined: state.has_joined,
-            disk_boots: if state.has_joined { Vec::new() } else { host.get_disk_boots().to_vec() },
+            disk_boots: if state.has_joined {
+                Vec::new()
+            } else {
+                host.get_disk_boots().iter().map(|id| id.0 as u32).collect()
+            },
             activity,
             vote: Vote::None,
             committed_nodes: state.removal.clone(),
@@ -60,7 +64,7 @@ impl Status {
     /// Returns whether the sender's disk received everything that `voter`, a boot of its node, has acknowledged. A node
     /// that lost its disk and has copied only part of the log again did not.
     pub fn covers(&self, voter: MemberId) -> bool {
-        self.has_joined || self.disk_boots.contains(&voter.boot_id)
+        self.has_joined || self.disk_boots.contains(&(voter.boot_id.0 as u32))
     }
 
     /// Returns whether the sender has a leader that a candidate whose log ends at `position` must leave alone.
@@ -73,7 +77,7 @@ impl Status {
         self.position.encode(writer);
         writer.write_bool(self.has_joined);
         writer.write_u8(self.disk_boots.len() as u8);
-        self.disk_boots.iter().for_each(|boot_id| writer.write_u64(boot_id.0));
+        self.disk_boots.iter().for_each(|boot_id| writer.write_u32(*boot_id));
         writer.write_u8(self.activity as u8);
         writer.write_u8(self.vote as u8);
         CommittedNodes::encode_optional(self.committed_nodes.as_ref(), writer);
@@ -93,9 +97,9 @@ impl Status {
     }
 }
 
-fn read_disk_boots(reader: &mut Reader) -> Result<Vec<BootId>, DecodeError> {
+fn read_disk_boots(reader: &mut Reader) -> Result<Vec<u32>, DecodeError> {
     match usize::from(reader.read_u8()?) {
-        boot_count @ ..=MAX_DISK_BOOT_COUNT => (0..boot_count).map(|_| reader.read_u64().map(BootId)).collect(),
+        boot_count @ ..=MAX_DISK_BOOT_COUNT => (0..boot_count).map(|_| reader.read_u32()).collect(),
         _ => Err(DecodeError::Invalid("boot count")),
     }
 }

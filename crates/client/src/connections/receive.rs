@@ -13,6 +13,9 @@ const RELAY_DELAY_US: u64 = 70_000;
 const BACKLOG_RELAY_DELAY_US: u64 = 350_000;
 /// A relayed client returns to the leader after this many answers from it without a timeout between them.
 const RELAY_EXIT_ANSWER_COUNT: u8 = 4;
+/// A request for testimony is ignored until the leader has been silent for this long. Testifying means discarding the
+/// leader's epoch, and the request may come from former replicas that have missed their removal.
+const WITNESS_DELAY_US: u64 = 150_000;
 
 /// An authentic datagram's content.
 #[derive(Debug)]
@@ -81,9 +84,12 @@ impl Connections {
         let source = link.address;
         let has_new_challenge = message.path_challenge.is_some() && message.path_challenge != link.path_challenge;
         link.is_reply_due |= has_new_challenge;
-        link.is_reply_due |= message.witness_request.is_some() && message.witness_request != link.witness_request;
+        let has_other_leader =
+            self.leader.is_some_and(|leader| leader != source) && now_us < self.primary_heard_us + WITNESS_DELAY_US;
+        let witness_request = message.witness_request.filter(|&epoch| epoch <= self.epoch || !has_other_leader);
+        link.is_reply_due |= witness_request.is_some() && witness_request != link.witness_request;
         link.path_challenge = message.path_challenge;
-        link.witness_request = message.witness_request;
+        link.witness_request = witness_request;
         let is_reached = message.timing.is_none_or(|timing| link.update_echo(timing.echoed_sequence));
         let sent_us = message.timing.and_then(|timing| link.get_send_time_us(now_us, timing.echoed_sequence));
         if let Some(replicas) = &message.replicas {
@@ -99,7 +105,7 @@ impl Connections {
             // The client's address has changed, and the other replicas need the new one before a failover.
             self.broadcast_next_round();
         }
-        let seen_epoch = message.epoch.max(message.witness_request.unwrap_or(0));
+        let seen_epoch = message.epoch.max(witness_request.unwrap_or(0));
         if seen_epoch > self.epoch {
             (self.epoch, self.term, self.leader) = (seen_epoch, 0, None);
         }

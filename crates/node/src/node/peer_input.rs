@@ -18,6 +18,9 @@ impl Node {
     /// Takes in a datagram from the peer socket, which it decrypts in place.
     pub fn handle_peer_datagram(&mut self, now_us: u64, source: SocketAddr, datagram: &mut [u8]) {
         self.begin_call(now_us);
+        if !self.context.wal.is_boot_durable() {
+            return;
+        }
         let Err(error) = self.handle_peer_messages(now_us, datagram) else { return };
         let counters = &mut self.context.counters;
         counters.rejected_peer_datagram_total += 1;

@@ -140,9 +140,14 @@ impl Replica {
         if let (RoleState::Follower(_), true, Some(ballot)) = (&self.role, is_current, position.ballot.get_next_term())
             && self.get_candidate_configuration().is_some()
         {
-            self.role = RoleState::Candidate(Election::new(now_us + VOTE_TIMEOUT_US));
-            self.start_campaign(ballot, true, host);
+            self.take_over(now_us, ballot, host);
         }
+    }
+
+    /// Campaigns without polling, with the consent of the current leader.
+    pub(super) fn take_over(&mut self, now_us: u64, ballot: Ballot, host: &mut impl Host) {
+        self.role = RoleState::Candidate(Election::new(now_us + VOTE_TIMEOUT_US));
+        self.start_campaign(ballot, true, host);
     }
 
     fn get_election(&mut self) -> &mut Election {

@@ -14,6 +14,9 @@ use crate::{Ballot, Host, MAX_PAYLOAD_BYTES};
 /// How long a leader suspects a majority before it steps down. Followers that still hear it wait for that.
 const QUORUM_LOSS_TIMEOUT_US: u64 = 50_000;
 
+/// How long a leader leads before a player can make it start a new epoch.
+const MIN_EPOCH_DURATION_US: u64 = 250_000;
+
 /// The part of a leader's state that the hot path does not read.
 #[derive(Clone, Debug, Hash)]
 pub(super) struct Administration {
@@ -23,6 +26,8 @@ pub(super) struct Administration {
     pub receipt_length: u32,
     pub transfer: Option<Transfer>,
     pub quorum_loss: Deadline,
+    /// When `exceed_epoch` may first act.
+    pub epoch_change: Deadline,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -125,6 +130,7 @@ impl Replica {
             receipt_length: 0,
             transfer: None,
             quorum_loss: Deadline::NEVER,
+            epoch_change: Deadline::after(now_us, MIN_EPOCH_DURATION_US),
         };
         self.role = RoleState::Leader(Leader {
             peers: self.get_members().filter(|member| member.id != local.id).map(create_progress).collect(),

@@ -79,6 +79,21 @@ impl Replica {
         WitnessOutcome::Accepted
     }
 
+    /// Makes a leader start an epoch above `epoch`, which a player has promised to a recovery that failed. Returns
+    /// whether it does: not within 250 ms of taking over, which bounds the pauses that a player can cause.
+    ///
+    /// Former members that missed their removal ask for witnesses although the room goes on without them.
+    pub fn exceed_epoch(&mut self, now_us: u64, epoch: u64, host: &mut impl Host) -> bool {
+        let is_allowed = epoch > self.state.ballot.epoch
+            && matches!(&self.role, RoleState::Leader(leader) if leader.administration.epoch_change.is_due(now_us));
+        let Some(ballot) = is_allowed.then(|| Ballot { epoch, term: 0 }.get_next_epoch(host.get_random())).flatten()
+        else {
+            return false;
+        };
+        self.take_over(now_us, ballot, host);
+        true
+    }
+
     /// Returns the newest recovery entry, committed or not.
     pub fn get_last_recovery(&self) -> Option<Recovery> {
         self.get_recoveries().next()

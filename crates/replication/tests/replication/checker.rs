@@ -26,7 +26,7 @@ pub struct Player {
     chain_hash: u64,
     /// The epoch in which the last entries received were committed.
     history_epoch: u64,
-    highest_epoch: u64,
+    pub highest_epoch: u64,
 }
 
 impl Default for Player {

@@ -26,6 +26,18 @@ fn a_longer_log_wins_over_rank_without_delay() {
 }
 
 #[test]
+fn a_later_term_wins_over_a_longer_log() {
+    let mut simulation = Simulation::start(3);
+    simulation.isolate(0);
+    (0..50).for_each(|_| simulation.propose_frame(7));
+    simulation.play_frames(10);
+    simulation.isolate(1);
+    simulation.set_link_down(0, 2, false);
+    simulation.play_frames(30);
+    assert!(simulation.get_replica(2).is_leader());
+}
+
+#[test]
 fn a_follower_that_never_heard_of_the_room_votes() {
     let mut simulation = Simulation::new(3, 0);
     simulation.isolate(2);

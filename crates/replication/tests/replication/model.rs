@@ -131,7 +131,9 @@ impl State {
     }
 
     fn is_settled(&self) -> bool {
-        self.is_fully_connected() && self.world.find_settled_leader().is_some()
+        let leader = self.world.find_settled_leader().and_then(|node| self.world.find_replica(node));
+        self.is_fully_connected()
+            && leader.is_some_and(|leader| leader.get_ballot().epoch >= self.world.checker.player.highest_epoch)
     }
 
     fn run_step(&mut self, step: Step) {
@@ -151,6 +153,7 @@ impl State {
                 self.timeout_count += 1;
                 self.world.set_time(node, self.world.get_node(node).now_us + CLOCK_STEP_US);
                 self.world.advance(node);
+                self.world.report_player_epoch(node);
             }
         }
     }
@@ -332,5 +335,13 @@ define_checks! {
     #[ignore = "minutes"]
     deep_witnesses: 3, { restart_count: 1, disk_fault_count: 1, proposal_count: 1, partition_count: 2, player_outage_count: 1 };
     #[ignore = "minutes"]
-    deep_membership_recovery: 4, { replacement_count: 1, restart_count: 1, disk_fault_count: 1, partition_count: 2 };
+    deep_move_with_old_disk: 4, { replacement_count: 1, restart_count: 1, disk_fault_count: 1, partition_count: 1 };
+    #[ignore = "minutes"]
+    deep_move_with_two_restarts: 4, { replacement_count: 1, restart_count: 2, disk_fault_count: 1 };
+    #[ignore = "minutes"]
+    deep_two_moves: 4, { replacement_count: 2, partition_count: 2 };
+    #[ignore = "minutes"]
+    deep_two_recoveries: 3, { restart_count: 2, disk_fault_count: 1, partition_count: 1, initial_side_mask: 0b100 };
+    #[ignore = "minutes"]
+    deep_reordered_recovery: 3, { restart_count: 2, disk_fault_count: 1, reordering_count: 1 };
 }

@@ -13,45 +13,19 @@ use rand::seq::IndexedRandom;
 use crate::node::{MAX_NODE_COUNT, Slot};
 use crate::simulation::Simulation;
 
-#[derive(Clone, Copy, Debug)]
-enum Event {
-    Isolate,
-    CutLink,
-    CutOneWay,
-    SwapIsolated,
-    Heal,
-    Pause,
-    Restart,
-    RestartAll,
-    RestartWithFaultyDisk,
-    SlowDisk,
-    Replace,
-    AbortReplacement,
-    Transfer,
-    TogglePlayer,
-    Snapshot,
+macro_rules! define_events {
+    ($($name:ident),*) => {
+        #[derive(Clone, Copy, Debug)]
+        enum Event { $($name),* }
+
+        const EVENTS: &[Event] = &[$(Event::$name),*];
+    };
 }
 
-const EVENTS: [Event; 15] = {
-    use Event::*;
-    [
-        Isolate,
-        CutLink,
-        CutOneWay,
-        SwapIsolated,
-        Heal,
-        Pause,
-        Restart,
-        RestartAll,
-        RestartWithFaultyDisk,
-        SlowDisk,
-        Replace,
-        AbortReplacement,
-        Transfer,
-        TogglePlayer,
-        Snapshot,
-    ]
-};
+define_events! {
+    Isolate, CutLink, CutOneWay, SwapIsolated, Heal, Pause, Restart, RestartAll, RestartWithFaultyDisk, SlowDisk,
+    Replace, AbortReplacement, Transfer, TogglePlayer, Snapshot
+}
 
 struct Schedule {
     simulation: Simulation,
@@ -148,7 +122,7 @@ impl Schedule {
     fn run_faults(&mut self) {
         let simulation = &mut self.simulation;
         let random = &mut simulation.random;
-        let weights = EVENTS.map(|event| (event, [0, 0, 1, 1, 4][random.random_range(0..5)]));
+        let weights: Vec<_> = EVENTS.iter().map(|event| (*event, [0, 0, 1, 1, 4][random.random_range(0..5)])).collect();
         let event_probability = 1.0 / f64::from(4 << random.random_range(0..7));
         let frame_probability = [0.005, 0.06, 0.06, 0.3][random.random_range(0..4)];
         let max_payload_bytes = [7, 7, 100, MAX_PAYLOAD_BYTES][random.random_range(0..4)];

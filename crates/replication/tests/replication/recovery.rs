@@ -229,6 +229,24 @@ fn nodes_that_missed_a_move_do_not_run_beside_those_that_made_it() {
 }
 
 #[test]
+fn a_player_that_testified_to_former_members_receives_frames_again() {
+    let mut simulation = Simulation::start(4);
+    let record_count = simulation.get_record_count(2);
+    simulation.isolate(1);
+    assert!(simulation.world.replace_member(0, 2, 3));
+    simulation.play_frames(30);
+    simulation.isolate(2);
+    simulation.restart(2, record_count);
+    simulation.set_link_down(1, 2, false);
+    simulation.wait_until(|simulation| simulation.world.checker.player.highest_epoch > 0);
+    let length = simulation.world.checker.player.length;
+    simulation.run_for(10);
+    simulation.play_frames(10);
+    assert_eq!(simulation.world.checker.player.length, length + 11);
+    assert_eq!(get_rule(&simulation, 0), Some(RecoveryRule::Majority));
+}
+
+#[test]
 fn an_ended_room_is_not_revived_by_an_old_disk() {
     let mut simulation = Simulation::start(3);
     let record_count = simulation.get_record_count(0);

@@ -39,6 +39,19 @@ fn the_leader_counts_only_after_its_own_sync() {
 }
 
 #[test]
+fn entries_that_replace_a_durable_tail_are_acknowledged_only_after_their_own_sync() {
+    let mut simulation = Simulation::start(3);
+    simulation.isolate(0);
+    (0..50).for_each(|_| simulation.propose_frame(7));
+    simulation.play_frames(10);
+    simulation.sync_duration_ms[0] = 200;
+    simulation.reconnect(0);
+    simulation.isolate(2);
+    let length = simulation.world.propose(1, b"frame").expect("node 1 leads");
+    assert!(simulation.wait_until(|simulation| simulation.get_replica(1).get_commit_length() >= length) >= 200);
+}
+
+#[test]
 fn any_one_slow_disk_is_hidden() {
     for index in 0..3 {
         let mut simulation = Simulation::start(3);

@@ -201,6 +201,7 @@ impl Simulation {
         }
         if self.is_player_connected {
             self.world.note_client_contact(index);
+            self.world.report_player_epoch(index);
             self.world.deliver_to_player(index);
             self.world.testify(index);
         }

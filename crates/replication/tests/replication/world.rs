@@ -219,6 +219,14 @@ impl World {
         }
     }
 
+    /// Tells a leader whose entries the player discards which epoch the player has promised.
+    pub fn report_player_epoch(&mut self, index: usize) {
+        let epoch = self.checker.player.highest_epoch;
+        if self.find_replica(index).is_some_and(|replica| replica.get_ballot().epoch < epoch) {
+            self.call(index, |replica, now_us, host| replica.exceed_epoch(now_us, epoch, host));
+        }
+    }
+
     pub fn deliver_to_player(&mut self, index: usize) {
         if let Some(replica) = self.nodes[index].node.get_replica() {
             self.checker.deliver_to_player(replica);

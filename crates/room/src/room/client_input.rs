@@ -84,6 +84,13 @@ impl Room {
         }
         let Some(history) = &self.committed else { return has_changed };
         let access = get_access(now_us, history, &self.seats, seats, session_id);
+        // The player has testified to a recovery that failed, and discards this epoch.
+        let is_ahead = (1..=MAX_EPOCH_LEAD).contains(&upstream.epoch.saturating_sub(self.replica.get_ballot().epoch));
+        if is_ahead && !matches!(access, Access::Refused(_)) && self.replica.exceed_epoch(now_us, upstream.epoch, host)
+        {
+            self.follow_log(now_us, host);
+            return true;
+        }
         if access == Access::Seated
             && let Some(player) = self.seats.find_player(history, seats)
         {
@@ -113,9 +120,9 @@ impl Room {
         let is_absent = || history.get_group_state(seats).is_some_and(|state| state.absent_frame_count > 0);
         if self.sequencer.is_none()
             && relay.is_none()
-            && self.ending.is_none()
+            && (self.ending.is_none() || is_ahead)
             && !matches!(access, Access::Refused(_))
-            && (upstream.wants_relay || now_us < self.handover_until_us || is_absent())
+            && (upstream.wants_relay || is_ahead || now_us < self.handover_until_us || is_absent())
             && let Some(leader) = self.replica.get_leader()
             && self.seats.find_player(history, seats).is_some_and(|player| player.take_relay_budget(now_us))
         {
