@@ -1,0 +1,42 @@
+# A move needs a witness
+
+**Problem.** The recovery rules had been checked only on paper. The model check, running the production code, found an
+execution in which one room has two committing leaders, with a single old disk.
+
+| Step | Node 0 | Node 1 | Node 2 | Node 3 |
+|---|---|---|---|---|
+| The voters are 0, 1 and 2. Node 1 is cut off, and the player receives nothing from here on | leads | lags | follows | |
+| Node 3 replaces node 2. The joint and the final configuration commit | leads | lags | tombstone | follows |
+| Node 2 restarts with a copy of its disk from before the move | leads | lags | old log | follows |
+| The network splits into 0, 3 and 1, 2. Rule 3 applies to 1 and 2, and the player's history is in their log | leads epoch 0 | follows epoch 1 | leads epoch 1 | follows |
+| Both pairs commit | | | | |
+
+The tombstone should have vetoed the recovery, but it was on the disk that went back in time. The player stays with
+epoch 1. Nodes 0 and 3 expire the seats and end the room with another result, or recover into a higher epoch of their
+own and erase frames that the player has seen.
+
+**How it was found.** Not by the first models, nor by 30,000 random schedules. I suspected it while writing the quorum
+rules, and my invariants could not see it: they allowed rule 3 to drop committed entries, which covered everything that
+the old epoch went on to commit. With the invariant "a superseded epoch commits no new proposal", and node 1 and the player
+cut off from the start, the model failed in 4 s.
+
+| Option | Result |
+|---|---|
+| Refuse the `Majority` recovery once a higher epoch is known (on paper) | Nodes 0 and 3 need never hear of epoch 1 |
+| Never use rule 3 in a room that may have moved (on paper) | The two stale nodes cannot know whether it has |
+| Accept it: players detect the other history by its hash (on paper) | A match is aborted within the fault model, and two results are archived |
+| Stay joint until a player has acknowledged the joint entry | Built |
+
+While the configuration is joint, nodes 0 and 3 have no majority of the old half. Once it is final, one witness has an
+entry that the stale logs lack. The same model passes with the fix, and the trace is a scripted test and a planted bug.
+
+**A second hole in the fix.** Replication's entries were empty in the client's stream, so a witness could not tell a
+joint configuration from a stale leader's first entry at the same index. They now hold a tag and their ballot, 2 to 8
+bytes for each election or change, and equal chain hashes mean equal logs.
+
+**Cost.** A move takes one client round trip longer. With every player offline it stays joint for up to 20 s, and a
+voter that restarts in that time is not readmitted until it ends. Replacing a node's boot id is no move and does not wait.
+
+**Why the model has budgets.** One move, one restart with any old disk and two partitions on four nodes did not finish
+in 7 minutes on 8 cores. Forks of this kind need five or six faults at particular steps and an otherwise ordinary
+schedule, so the scheduler is deterministic and the faults are what is enumerated.
