@@ -109,6 +109,17 @@ impl Cluster {
         self.state.create_planner(host).choose_replacement(room_id, members, leaving)
     }
 
+    /// If two of `members` share a zone while another zone has none, returns one of the two that is not the local node,
+    /// and a member in that other zone to take over its replica.
+    pub fn choose_member_in_missing_zone(
+        &mut self,
+        host: &dyn Host,
+        room_id: RoomId,
+        members: &[Member],
+    ) -> Option<(Member, Member)> {
+        self.state.create_planner(host).choose_member_in_missing_zone(room_id, members)
+    }
+
     /// Returns the current run of a node that gossip reports as running.
     pub fn get_member(&self, node_id: NodeId) -> Option<Member> {
         let entry = self.state.membership.get_view().get_entry(node_id)?;

@@ -209,11 +209,30 @@ impl Planner<'_> {
         if let Some(entry) = restarted.filter(|entry| is_on_other_server(&entry.member, &remaining)) {
             return Some(entry.member);
         }
-        let cost = self.host.get_room(room_id).map_or(STANDARD_ROOM_COST, |r| get_room_cost(r.history.get_settings()));
-
+        let cost = self.get_cost(room_id);
         let (replacement, suitability) = self.choose_follower(&remaining, Some(leaving), cost, room_id.0)?;
         self.add_expected_cost(&replacement, 0, cost);
         (suitability <= Suitability::Unverified).then_some(replacement)
+    }
+
+    pub fn choose_member_in_missing_zone(&mut self, room_id: RoomId, members: &[Member]) -> Option<(Member, Member)> {
+        if count_zones(members) >= self.view.alive_zone_count {
+            return None;
+        }
+        let shares_zone =
+            |member: &Member| members.iter().any(|other| other.id != member.id && other.zone == member.zone);
+        let leaving = *members.iter().rev().find(|member| member.id != self.local.id && shares_zone(member))?;
+        let remaining: Vec<Member> = members.iter().filter(|member| member.id != leaving.id).copied().collect();
+        let cost = self.get_cost(room_id);
+        let (replacement, suitability) = self.choose_follower(&remaining, Some(&leaving), cost, room_id.0)?;
+        (suitability <= Suitability::Unverified && is_in_other_zone(&replacement, &remaining)).then(|| {
+            self.add_expected_cost(&replacement, 0, cost);
+            (leaving, replacement)
+        })
+    }
+
+    fn get_cost(&self, room_id: RoomId) -> u32 {
+        self.host.get_room(room_id).map_or(STANDARD_ROOM_COST, |room| get_room_cost(room.history.get_settings()))
     }
 
     fn add_expected_cost(&mut self, member: &Member, led_cost: u32, followed_cost: u32) {

@@ -21,6 +21,8 @@ const UNHEALTHY_TIMEOUT_US: u64 = 10_000_000;
 const LEARNER_TIMEOUT_US: u64 = 500_000;
 /// The rooms that one node re-replicates at a time. They share its catch-up budget.
 const MAX_REPLACEMENT_COUNT: usize = 48;
+/// Spreading rooms over zones is less urgent than replacing a lost replica, and leaves it most of that budget.
+const MAX_SPREADING_REPLACEMENT_COUNT: usize = 16;
 /// The transfers in one maintenance step. 500 rooms take 0.6 s, and an unhealthy node sheds half as fast.
 const DRAIN_TRANSFERS_PER_STEP: usize = 16;
 const UNHEALTHY_TRANSFERS_PER_STEP: usize = 8;
@@ -103,9 +105,7 @@ impl Node {
             _ if condition.is_unhealthy => UNHEALTHY_TRANSFERS_PER_STEP,
             _ => 0,
         };
-        let replacement_count =
-            self.rooms.iter().filter(|slot| slot.room.get_replica().get_replacement().is_some()).count();
-        let mut replacement_budget = MAX_REPLACEMENT_COUNT.saturating_sub(replacement_count);
+        let mut replacement_budget = MAX_REPLACEMENT_COUNT.saturating_sub(self.count_replacements());
         let (first_index, index_limit) = (self.repair.next_index, self.rooms.get_index_limit());
         for index in (first_index..index_limit).chain(0..first_index) {
             let is_led = |slot: &mut crate::room_table::Slot| {
@@ -169,19 +169,55 @@ impl Node {
         let Some(leaving) = leaving.filter(|_| may_start && !replica.is_changing_membership()) else { return false };
         let members: Vec<Member> = replica.get_members().copied().collect();
         let (cluster, host) = self.split_cluster();
-        if let Some(replacement) = cluster.choose_replacement(&host, room_id, &members, &leaving)
-            && let Some(slot) = self.rooms.get_slot(index)
-        {
-            let host = &mut self.context.get_host(room_id);
-            let result = slot.room.update_replica(now_us, host, |replica, host| {
-                replica.replace_member(now_us, leaving.id, replacement, host)
-            });
-            tracing::debug!(room = %room_id, leaving = %leaving.id.node_id, replacement = %replacement.id.node_id, ?result, "replacing a voter");
-            self.context.counters.replacement_total += u64::from(result.is_ok());
-            monitor_contacts(&mut self.context, slot.room.get_replica());
-            self.rooms.mark_pending(index);
+        if let Some(replacement) = cluster.choose_replacement(&host, room_id, &members, &leaving) {
+            self.start_replacement(index, &leaving, replacement);
         }
         true
+    }
+
+    /// Moves one replica of a room that has two in one zone to a zone that it lacks. Such
+    /// rooms were created or repaired while a zone was down, and would not survive the loss of the doubled zone.
+    pub(super) fn spread_over_zones(&mut self, index: SlotIndex) {
+        let Some(slot) = self.rooms.get_slot(index).filter(|slot| slot.room.get_ended_us().is_none()) else {
+            return;
+        };
+        let (room_id, detector, replica) = (slot.room_id, &self.context.detector, slot.room.get_replica());
+        let is_available = |member: &Member| detector.get_peer(member.id).is_none_or(Peer::is_available);
+        if !replica.can_propose()
+            || replica.is_changing_membership()
+            || replica.get_replacement().is_some()
+            || !self.context.transport.condition.is_fit()
+            || !replica.get_members().all(is_available)
+        {
+            return;
+        }
+        let members: Vec<Member> = replica.get_members().copied().collect();
+        let (cluster, host) = self.split_cluster();
+        let Some((leaving, replacement)) = cluster.choose_member_in_missing_zone(&host, room_id, &members) else {
+            return;
+        };
+        if self.count_replacements() < MAX_SPREADING_REPLACEMENT_COUNT
+            && self.context.detector.get_peer(replacement.id).is_none_or(Peer::is_available)
+        {
+            self.start_replacement(index, &leaving, replacement);
+        }
+    }
+
+    fn count_replacements(&self) -> usize {
+        self.rooms.iter().filter(|slot| slot.room.get_replica().get_replacement().is_some()).count()
+    }
+
+    fn start_replacement(&mut self, index: SlotIndex, leaving: &Member, replacement: Member) {
+        let now_us = self.context.now_us;
+        let Some(slot) = self.rooms.get_slot(index) else { return };
+        let host = &mut self.context.get_host(slot.room_id);
+        let result = slot.room.update_replica(now_us, host, |replica, host| {
+            replica.replace_member(now_us, leaving.id, replacement, host)
+        });
+        tracing::debug!(room = %slot.room_id, leaving = %leaving.id.node_id, replacement = %replacement.id.node_id, ?result, "replacing a voter");
+        self.context.counters.replacement_total += u64::from(result.is_ok());
+        monitor_contacts(&mut self.context, slot.room.get_replica());
+        self.rooms.mark_pending(index);
     }
 
     fn update_drain_progress(&mut self) {

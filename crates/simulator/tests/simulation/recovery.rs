@@ -1,6 +1,8 @@
 //! The recovery rules, with each kind of disk.
 
-use crate::{ROOM_COUNT, assert_metric_at_most, get_metric, simulate_faults};
+use framelog_simulator::{RunOptions, run_scenario};
+
+use crate::{ROOM_COUNT, assert_metric_at_most, create_scenario, get_metric, simulate_faults};
 
 const DISKS: [&str; 4] =
     [r#"disk = "intact""#, r#"disk = "torn_tail""#, r#"disk = "empty""#, r#"disk = "snapshot", snapshot_age_s = 1.5"#];
@@ -19,6 +21,18 @@ fn a_restarted_server_rejoins_through_the_majority_and_covers_the_next_death() {
         assert_eq!(outcome.coverage.get_count("room.recoveries_by_all_replicas"), 0, "{disk}");
         assert_eq!(outcome.coverage.get_count("room.recoveries_by_witnesses"), 0, "{disk}");
     }
+}
+
+#[test]
+fn rooms_spread_over_the_zones_again_after_a_zone_returns() {
+    let faults = format_power_loss(1.0, "zone:0", "failover", "restart_after_s = 5")
+        + &format_power_loss(10.0, "zone:1", "failover", r#"restart_after_s = 1, disk = "empty""#)
+        + &format_power_loss(15.0, "zone:2", "failover", r#"restart_after_s = 1, disk = "empty""#);
+    let mut scenario = create_scenario(6, 17, &faults);
+    scenario.infrastructure.zones = 3;
+    let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
+    assert!(outcome.report.passed && outcome.report.violation_count == 0, "{}", outcome.report);
+    assert_metric_at_most(&outcome, "failover_stall_max_ms", 150.0);
 }
 
 #[test]
