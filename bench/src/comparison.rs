@@ -25,11 +25,6 @@ pub struct Arguments {
     /// Threads of each of the three servers
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=16))]
     threads: u16,
-    // It removes most wake-ups of the receive threads, for every contender. It is off by default, which keeps the rig
-    // that of the roofline. Turn it on to model a network card's interrupt coalescing. See journal/af-xdp.md.
-    /// Interrupt moderation of the veth links, in microseconds
-    #[arg(long, default_value_t = 0)]
-    moderation_us: u32,
     /// Measured time of each run
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(3..))]
     duration_s: u64,
@@ -70,7 +65,6 @@ pub fn compare_contenders(arguments: &Arguments) -> Result<()> {
             rig_kind,
             cpus: CpuAssignment::from_allowed_cpus(arguments.threads.into(), rig_kind)?,
             thread_count: arguments.threads,
-            moderation_us: arguments.moderation_us,
             duration_s: arguments.duration_s,
             framelog_path: arguments.framelog.clone().unwrap_or(std::env::current_exe()?.with_file_name("framelog")),
             profile_path: arguments.profile.clone(),

@@ -70,8 +70,7 @@ pub struct Rig {
 }
 
 impl Rig {
-    /// With a `moderation_us` above 0, a busy receive queue is polled at that interval and not on every packet.
-    pub fn create(kind: RigKind, queue_count: u16, moderation_us: u32) -> Result<Self> {
+    pub fn create(kind: RigKind, queue_count: u16) -> Result<Self> {
         let rig = Self { kind, id: std::process::id() as u16 };
         if kind == RigKind::Loopback {
             return Ok(rig);
@@ -91,8 +90,7 @@ impl Rig {
                     "ip -n {namespace} address add 10.200.{index}.{host}/24 dev {interface}
                      ip -n {namespace} link set lo up; ip -n {namespace} link set {interface} up
                      ip netns exec {namespace} ethtool -K {interface} gro on tso off
-                     ip netns exec {namespace} sh -ec 'cd /sys/class/net/{interface}; echo 1 > threaded
-                         echo $(({moderation_us} * 1000)) > gro_flush_timeout; echo 2 > napi_defer_hard_irqs'"
+                     ip netns exec {namespace} sh -c 'echo 1 > /sys/class/net/{interface}/threaded'"
                 ))?;
             }
             run_script(&format!("ip -n {namespace} route add default via 10.200.{index}.2"))?;
