@@ -116,9 +116,9 @@ pub struct Witness {
 /// it got from there, so a client that hears nothing pads its datagrams to be answered at once.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Upstream<'a> {
-    /// The client wants this replica to stream entries to it for the next 250 ms. A leader does. A follower does for
-    /// a spectator, with `wants_relay`, or once the room has ended; a hedged message gets entries as soon as it leads.
-    /// A replica that does not stream answers with its status.
+    /// The client wants this replica to stream entries to it for the next 250 ms, and a player at a reduced rate for
+    /// 1.5 s more. A leader does. A follower does for a spectator, with `wants_relay`, or once the room has ended; a
+    /// hedged message gets entries as soon as it leads. A replica that does not stream answers with its status.
     pub wants_entries: bool,
     /// The client has caught up and produces inputs on schedule, so the sequencer may wait for a late one.
     pub is_playing: bool,
