@@ -5,7 +5,7 @@ use framelog_client::{Event, Request, RequestSource, SeatInput, SessionConfig, U
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let token = std::env::args().nth(1).ok_or("usage: minimal_game TOKEN")?;
     let config = SessionConfig::default();
-    let mut session = UdpSession::connect(&token, config)?;
+    let mut session = UdpSession::connect(&token, config).map_err(|error| error.to_string())?;
     let settings = *session.get_settings();
 
     let mut scores = vec![0u64; settings.seat_count];

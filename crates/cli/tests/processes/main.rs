@@ -7,5 +7,6 @@ mod cleanup;
 mod commands;
 mod faults;
 mod hostile_input;
+mod sessions;
 mod support;
 mod xdp;
