@@ -61,8 +61,8 @@ pub(crate) struct Connections {
     /// When the primary last sent something, and when it last showed that it receives this client's datagrams.
     primary_heard_us: u64,
     primary_reached_us: u64,
-    /// When a follower first reported a live leader since the primary was last reached.
-    follower_only_since_us: Option<u64>,
+    /// The reports of a live leader that followers have sent since the primary was last reached.
+    follower_reports: Option<receive::FollowerReports>,
     leader_answer_count: u8,
     /// The leader's answers may be queued behind a backlog on a thin downlink.
     expects_backlog: bool,
@@ -86,7 +86,7 @@ impl Connections {
             is_spectator: token.grant.get_seats().is_empty(),
             primary_heard_us: now_us,
             primary_reached_us: now_us,
-            follower_only_since_us: None,
+            follower_reports: None,
             leader_answer_count: 0,
             expects_backlog: false,
             hedge_budget_full_us: 0,

@@ -11,11 +11,21 @@ use crate::link::Link;
 /// A follower relays once it has reported a live leader for this long, while that leader did not answer.
 const RELAY_DELAY_US: u64 = 70_000;
 const BACKLOG_RELAY_DELAY_US: u64 = 350_000;
+/// Fewer reports, or reports around a longer gap, are better explained by loss on the client's own link.
+const MIN_REPORT_COUNT: u8 = 4;
+const MAX_REPORT_GAP_US: u64 = 250_000;
 /// A relayed client returns to the leader after this many answers from it without a timeout between them.
 const RELAY_EXIT_ANSWER_COUNT: u8 = 4;
 /// A request for testimony is ignored until the leader has been silent for this long. Testifying means discarding the
 /// leader's epoch, and the request may come from former replicas that have missed their removal.
 const WITNESS_DELAY_US: u64 = 150_000;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct FollowerReports {
+    first_us: u64,
+    latest_us: u64,
+    count: u8,
+}
 
 /// An authentic datagram's content.
 #[derive(Debug)]
@@ -120,7 +130,7 @@ impl Connections {
         self.primary_heard_us = now_us;
         if is_reached {
             self.primary_reached_us = now_us;
-            self.follower_only_since_us = None;
+            self.follower_reports = None;
         }
         let is_authoritative =
             message.term >= self.term && (message.role == ReplicaRole::Leader || self.serving_follower.is_some());
@@ -157,7 +167,7 @@ impl Connections {
             if let Some(index) = self.find_link(leader) {
                 self.links[index].is_reply_due = true;
             }
-            self.follower_only_since_us = None;
+            self.follower_reports = None;
             self.leader_answer_count = 0;
             self.hedge_budget_full_us = now_us;
             if !self.is_spectator && source == leader {
@@ -185,7 +195,15 @@ impl Connections {
             }
             ReplicaRole::Follower if !is_primary && is_reached => {
                 let delay_us = if self.expects_backlog { BACKLOG_RELAY_DELAY_US } else { RELAY_DELAY_US };
-                let is_primary_lost = now_us >= *self.follower_only_since_us.get_or_insert(now_us) + delay_us
+                self.follower_reports.take_if(|reports| now_us > reports.latest_us + MAX_REPORT_GAP_US);
+                let reports = self.follower_reports.get_or_insert(FollowerReports {
+                    first_us: now_us,
+                    latest_us: now_us,
+                    count: 0,
+                });
+                (reports.latest_us, reports.count) = (now_us, reports.count.saturating_add(1));
+                let is_primary_lost = now_us >= reports.first_us + delay_us
+                    && reports.count >= MIN_REPORT_COUNT
                     && (!self.is_spectator || now_us >= self.primary_heard_us + INTERRUPTION_TIMEOUT_US / 2);
                 if is_primary_lost || (self.is_spectator && self.serving_follower.is_none()) {
                     self.serving_follower = Some(source);

@@ -161,7 +161,9 @@ impl RoomEvaluator<'_> {
                 later.source == latest_run.source
                     && Interval::new(gap.end_us, gap.end_us + SECOND_US).contains(later.first.received_us)
             });
+            // A follower that only repeats the last frames of an ended room has not taken it over.
             if gap.get_duration_us() >= MIN_FAILOVER_GAP_US
+                && run.last.frame > latest_run.last.frame
                 && self.plan.measured_time.contains(gap.end_us)
                 && !is_provoked
                 && !has_returned
