@@ -16,8 +16,8 @@ const MAX_ROUND_TRIP_US: u64 = 600_000;
 /// Covers the client's tick, with which it acknowledges.
 const TIMEOUT_MARGIN_US: u64 = 40_000;
 
-/// Each datagram earns this fraction of the largest repeat as credit, or a quarter of that while a queue stands.
-const REPEAT_CREDIT_DIVISOR: usize = 3;
+/// Each datagram earns the largest repeat as credit, or this fraction of it while a queue stands.
+const QUEUED_CREDIT_DIVISOR: usize = 8;
 const MAX_CREDIT_REPEAT_COUNT: usize = 4;
 /// A round trip this far above the shortest one shows a queue.
 const QUEUE_DELAY_THRESHOLD_US: u64 = 100_000;
@@ -146,7 +146,7 @@ impl SendWindow {
         if selection.start == self.acknowledged_length {
             self.repeat_credit_bytes = self.repeat_credit_bytes.saturating_sub(selection.stream.len());
         }
-        let earned_bytes = redundancy_bytes / REPEAT_CREDIT_DIVISOR / if self.has_queue() { 4 } else { 1 };
+        let earned_bytes = redundancy_bytes / if self.has_queue() { QUEUED_CREDIT_DIVISOR } else { 1 };
         self.repeat_credit_bytes =
             (self.repeat_credit_bytes + earned_bytes).min(MAX_CREDIT_REPEAT_COUNT * redundancy_bytes);
         if self.sent_length == self.acknowledged_length {
