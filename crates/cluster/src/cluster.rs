@@ -109,15 +109,18 @@ impl Cluster {
         self.state.create_planner(host).choose_replacement(room_id, members, leaving)
     }
 
-    /// If two of `members` share a zone while another zone has none, returns one of the two that is not the local node,
-    /// and a member in that other zone to take over its replica.
-    pub fn choose_member_in_missing_zone(
+    /// Returns a follower among `members` and a better member for its replica, if there is one: in a zone that the room
+    /// lacks, or else on a nearly empty node while the local one is well loaded. Call it once a second for a led room.
+    pub fn choose_better_member(
         &mut self,
         host: &dyn Host,
         room_id: RoomId,
         members: &[Member],
     ) -> Option<(Member, Member)> {
-        self.state.create_planner(host).choose_member_in_missing_zone(room_id, members)
+        let mut planner = self.state.create_planner(host);
+        planner
+            .choose_member_in_missing_zone(room_id, members)
+            .or_else(|| planner.choose_emptier_member(room_id, members))
     }
 
     /// Returns the current run of a node that gossip reports as running.

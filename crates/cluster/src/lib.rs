@@ -23,3 +23,4 @@ pub use archive::ArchiveRequest;
 pub use cluster::{Cluster, ClusterMetrics};
 pub use config::ClusterConfig;
 pub use host::{Host, LocalRoom, MAX_MESSAGE_BYTES};
+pub use placement::MIN_BALANCED_UTILIZATION;

@@ -15,6 +15,11 @@ const STANDARD_ROOM_COST: u32 = 240;
 const LEADER_WEIGHT: f32 = 0.8;
 const FOLLOWER_WEIGHT: f32 = (1.0 - LEADER_WEIGHT) / 2.0;
 
+/// Below this utilization a node moves no running room for balance: the imbalance is harmless, and a move is not free.
+pub const MIN_BALANCED_UTILIZATION: f32 = 0.5;
+/// One in this many requests for a move to an emptier node is considered, so that its reports keep up with the moves.
+const MOVED_ROOM_INTERVAL: u64 = 8;
+
 pub(crate) fn get_room_cost(settings: &RoomSettings) -> u32 {
     settings.seat_count as u32 * settings.tick_hz
 }
@@ -33,6 +38,10 @@ impl NodeLoad {
 
     fn get_follower_score(&self) -> f32 {
         self.get_utilization() + self.get_capacity_share(self.followed_cost as f32 / 2.0)
+    }
+
+    fn get_replica_share(&self) -> f32 {
+        self.get_capacity_share(self.led_cost as f32 + self.followed_cost as f32)
     }
 
     fn get_capacity_share(&self, weighted_cost: f32) -> f32 {
@@ -229,6 +238,34 @@ impl Planner<'_> {
             self.add_expected_cost(&replacement, 0, cost);
             (leaving, replacement)
         })
+    }
+
+    /// A nearly empty node, such as a new or restarted one, needs replicas before it can take over leadership.
+    pub fn choose_emptier_member(&mut self, room_id: RoomId, members: &[Member]) -> Option<(Member, Member)> {
+        let is_selected = mix_bits(room_id.0 ^ self.now_us).is_multiple_of(MOVED_ROOM_INTERVAL);
+        if !is_selected || self.local_load.get_utilization() < MIN_BALANCED_UTILIZATION {
+            return None;
+        }
+        let cost = self.get_cost(room_id);
+        let max_share = self.local_load.get_replica_share() / 2.0;
+        let is_nearly_empty =
+            |member: &Member| self.get_load(member).is_some_and(|load| load.get_replica_share() < max_share);
+        let find_move = |candidate: &Member| {
+            let leaving = members.iter().find(|member| {
+                member.zone == candidate.zone && member.id != self.local.id && !is_nearly_empty(member)
+            })?;
+            is_on_other_server(candidate, members).then_some((*leaving, *candidate))
+        };
+        let (leaving, replacement) = self
+            .copysets
+            .peers
+            .values()
+            .map(|peer| &peer.member)
+            .filter(|peer| is_nearly_empty(peer) && self.get_suitability(peer, cost) == Suitability::Available)
+            .filter_map(find_move)
+            .min_by_key(|(_, replacement)| mix_bits(hash_member_id(replacement.id) ^ room_id.0))?;
+        self.add_expected_cost(&replacement, 0, cost);
+        Some((leaving, replacement))
     }
 
     fn get_cost(&self, room_id: RoomId) -> u32 {

@@ -62,6 +62,30 @@ fn new_servers_catch_up_with_the_others() {
 }
 
 #[test]
+fn only_well_loaded_leaders_move_replicas_and_only_to_an_empty_node_of_the_same_zone() {
+    for (room_capacity, expects_moves) in [(160, true), (450, false)] {
+        let mut network = Network::new(14);
+        network.config.room_capacity = room_capacity;
+        let mut network = network.with_servers(6);
+        assert_eq!(network.create_rooms(0, 600, 200), 600);
+        let choose_moves = |network: &mut Network| -> Vec<(Member, Member)> {
+            let rooms = Vec::from_iter(network.world.rooms.iter().map(|(room_id, room)| (*room_id, room.members)));
+            let choose_move = |(room_id, members): (_, [Member; 3])| {
+                network.call_node(get_node_index(&members[0]), |cluster, _, host| {
+                    cluster.choose_better_member(host, room_id, &members)
+                })
+            };
+            rooms.into_iter().filter_map(choose_move).collect()
+        };
+        assert_eq!(choose_moves(&mut network), []);
+        let mut network = network.with_servers(1);
+        let moves = choose_moves(&mut network);
+        assert_eq!(!moves.is_empty(), expects_moves);
+        assert!(moves.iter().all(|(old, new)| *new == network.nodes[6].member && old.zone == new.zone));
+    }
+}
+
+#[test]
 fn any_zones_and_thread_counts_carry_rooms() {
     let shapes: [&[(usize, u16)]; 5] = [
         &[(0, 1), (0, 1), (0, 1)],

@@ -9,8 +9,7 @@ use crate::room_table::SlotIndex;
 
 /// The unit of utilization in heartbeats, as a share of the node's capacity.
 const UTILIZATION_UNIT: f32 = 0.005;
-/// Half of the capacity. Below it, imbalance is harmless and not worth the one late frame that a transfer costs.
-const MIN_UTILIZATION: u8 = 100;
+const MIN_UTILIZATION: u8 = (framelog_cluster::MIN_BALANCED_UTILIZATION / UTILIZATION_UNIT) as u8;
 /// A target is below the local utilization by at least this many percent of it.
 const MIN_DIFFERENCE_PERCENT: u16 = 10;
 /// A target has been live and fit for this long, so that a flapping node gets no rooms back.

@@ -45,7 +45,7 @@ impl Node {
         self.maintenance.next_step_us = now_us + STEP_INTERVAL_US;
         for index in (self.maintenance.step_index..self.rooms.get_index_limit()).step_by(STEPS_PER_CYCLE as usize) {
             self.maintain_room(index);
-            self.spread_over_zones(index);
+            self.improve_placement(index);
         }
         self.maintenance.step_index = (self.maintenance.step_index + 1) % STEPS_PER_CYCLE;
         if self.maintenance.step_index == 0 {

@@ -175,9 +175,9 @@ impl Node {
         true
     }
 
-    /// Moves one replica of a room that has two in one zone to a zone that it lacks. Such
-    /// rooms were created or repaired while a zone was down, and would not survive the loss of the doubled zone.
-    pub(super) fn spread_over_zones(&mut self, index: SlotIndex) {
+    /// Moves one replica of a healthy room to a nearly empty node, or to a zone that the room lacks. A room that was
+    /// created or repaired while a zone was down would not survive the loss of its doubled zone.
+    pub(super) fn improve_placement(&mut self, index: SlotIndex) {
         let Some(slot) = self.rooms.get_slot(index).filter(|slot| slot.room.get_ended_us().is_none()) else {
             return;
         };
@@ -193,7 +193,7 @@ impl Node {
         }
         let members: Vec<Member> = replica.get_members().copied().collect();
         let (cluster, host) = self.split_cluster();
-        let Some((leaving, replacement)) = cluster.choose_member_in_missing_zone(&host, room_id, &members) else {
+        let Some((leaving, replacement)) = cluster.choose_better_member(&host, room_id, &members) else {
             return;
         };
         if self.count_replacements() < MAX_SPREADING_REPLACEMENT_COUNT
