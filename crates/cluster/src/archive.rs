@@ -157,5 +157,5 @@ fn decode_part(part: ArchivePart, bytes: Vec<u8>) -> Option<Reply> {
         return None;
     }
     let (info, replay_size) = postcard::from_bytes(fields).ok()?;
-    Some(Reply::Room { info, replay_size: Some(replay_size) })
+    Some(Reply::Room { info, replay_size: Some(replay_size), is_current: true })
 }

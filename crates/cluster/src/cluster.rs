@@ -194,7 +194,7 @@ impl Cluster {
     pub fn restore_archived_room(&mut self, now_us: u64, room_id: RoomId, age_us: u64) {
         let state = &mut self.state;
         state.archive.restore_room(room_id);
-        state.holdings.insert_ended_room(room_id, now_us + state.get_retention_us().saturating_sub(age_us));
+        state.holdings.insert_ended_room(room_id, now_us + state.get_retention_us().saturating_sub(age_us), None);
     }
 
     pub fn poll_archive_request(&mut self) -> Option<ArchiveRequest> {

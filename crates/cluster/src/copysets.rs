@@ -198,7 +198,7 @@ impl Copysets {
                 || !(copyset.has_expired(now_us) || copyset.peers.iter().any(|peer| view.is_departed(peer.id)))
         });
         // A silent peer stays listed until gossip has had time to declare it down, so that placement avoids it.
-        self.peers.retain(|_, peer| now_us < peer.reported_us + COPYSET_TIMEOUT_US);
+        self.peers.retain(|_, peer| now_us < peer.reported_us + 2 * COPYSET_TIMEOUT_US);
         if view.is_departed(context.local.id) {
             while !self.copysets.is_empty() {
                 self.dissolve_copyset(context, 0);

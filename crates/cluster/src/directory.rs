@@ -40,6 +40,34 @@ impl KeyBinding {
     }
 }
 
+/// What one node knows of an idempotency hash.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum KeyEvidence {
+    None,
+    /// A replica that has not learned whether its entry 0 is committed, so its room may have tokens.
+    Uncommitted,
+    /// A room that lost a race is ended without players, so it ranks below the one that won.
+    Replica {
+        binding: KeyBinding,
+        has_players: bool,
+        has_ended: bool,
+    },
+    Accepted(Ballot, KeyBinding),
+}
+
+impl KeyEvidence {
+    /// Returns a key that is greatest for the most reliable evidence.
+    pub fn get_rank(&self) -> (Ballot, u8) {
+        match self {
+            Self::None => (Ballot::default(), 0),
+            Self::Uncommitted => (Ballot::default(), 1),
+            Self::Replica { has_players: false, has_ended: true, .. } => (Ballot::default(), 2),
+            Self::Accepted(ballot, _) => (*ballot, 3),
+            Self::Replica { has_players, .. } => (Ballot::default(), 4 + u8::from(*has_players)),
+        }
+    }
+}
+
 #[derive(Default)]
 struct KeyRecord {
     promised: Ballot,
@@ -77,6 +105,11 @@ impl Directory {
 
     pub fn find_holders(&self, room_id: RoomId) -> ArrayVec<NodeId, MAX_HOLDER_COUNT> {
         self.holders.get(&room_id).into_iter().flatten().map(|holder| holder.0).collect()
+    }
+
+    pub fn find_binding(&self, idempotency_hash: u128) -> Option<KeyEvidence> {
+        let (ballot, binding) = self.keys.get(&idempotency_hash)?.accepted.as_ref()?;
+        Some(KeyEvidence::Accepted(*ballot, KeyBinding::clone(binding)))
     }
 
     fn renew_key(&mut self, now_us: u64, idempotency_hash: u128, lifetime_s: u32) -> &mut KeyRecord {

@@ -22,7 +22,11 @@ struct LiveRoom {
 
 enum HoldingState {
     Live(Box<LiveRoom>),
-    Ended { expiry_us: u64 },
+    /// The binding is kept while the node still has the replica.
+    Ended {
+        expiry_us: u64,
+        binding: Option<Box<KeyBinding>>,
+    },
 }
 
 struct Holding {
@@ -54,7 +58,7 @@ impl Holdings {
     pub fn get_binding(&self, room_id: RoomId) -> Option<&KeyBinding> {
         match &self.rooms.get(&room_id)?.state {
             HoldingState::Live(room) => Some(&room.binding),
-            HoldingState::Ended { .. } => None,
+            HoldingState::Ended { binding, .. } => binding.as_deref(),
         }
     }
 
@@ -82,9 +86,20 @@ impl Holdings {
         }
     }
 
-    pub fn insert_ended_room(&mut self, room_id: RoomId, expiry_us: u64) {
+    /// Notes whether the node has a replica of an ended room. Returns whether that gives it a binding to publish.
+    pub fn update_ended_room(&mut self, room_id: RoomId, room: Option<&LocalRoom>) -> bool {
+        let Some(HoldingState::Ended { binding, .. }) = self.rooms.get_mut(&room_id).map(|holding| &mut holding.state)
+        else {
+            return false;
+        };
+        let is_new = room.is_some() && binding.is_none();
+        *binding = room.map(|room| binding.take().unwrap_or_else(|| Box::new(KeyBinding::new(room_id, room))));
+        is_new
+    }
+
+    pub fn insert_ended_room(&mut self, room_id: RoomId, expiry_us: u64, binding: Option<KeyBinding>) {
         self.remove_room(room_id);
-        self.insert_room(room_id, HoldingState::Ended { expiry_us });
+        self.insert_room(room_id, HoldingState::Ended { expiry_us, binding: binding.map(Box::new) });
     }
 
     fn insert_room(&mut self, room_id: RoomId, state: HoldingState) {
@@ -126,8 +141,8 @@ impl Holdings {
                 Some(room.binding.clone()),
                 now_us + u64::from(PUBLICATION_LIFETIME_S) * 500_000,
             ),
-            HoldingState::Ended { expiry_us } => {
-                (expiry_us.saturating_sub(now_us).div_ceil(1_000_000) as u32, None, *expiry_us)
+            HoldingState::Ended { expiry_us, binding } => {
+                (expiry_us.saturating_sub(now_us).div_ceil(1_000_000) as u32, binding.as_deref().cloned(), *expiry_us)
             }
         };
         self.reschedule_room(room_id, due_us);
@@ -137,7 +152,7 @@ impl Holdings {
     pub fn get_due_work(&self, now_us: u64) -> Option<DueWork> {
         let &(_, room_id) = self.schedule.first().filter(|(due_us, _)| *due_us <= now_us)?;
         Some(match self.rooms[&room_id].state {
-            HoldingState::Ended { expiry_us } if expiry_us <= now_us => DueWork::Expire(room_id),
+            HoldingState::Ended { expiry_us, .. } if expiry_us <= now_us => DueWork::Expire(room_id),
             _ => DueWork::Publish(room_id),
         })
     }

@@ -15,6 +15,8 @@ pub struct LocalRoom<'a> {
     /// The voters; at most six.
     pub replicas: Vec<Member>,
     pub leader: Option<MemberId>,
+    /// The replica leads and has committed an entry of its own term, so `history` lacks nothing committed before.
+    pub is_current: bool,
 }
 
 pub trait Host {
@@ -26,6 +28,9 @@ pub trait Host {
 
     /// Returns `None` if there is no local replica or its entry 0 is not committed.
     fn get_room(&self, room_id: RoomId) -> Option<LocalRoom<'_>>;
+
+    /// Returns the local replicas whose entry 0, committed or not, has `idempotency_hash`. It may scan all rooms.
+    fn find_rooms(&self, idempotency_hash: u128) -> Vec<RoomId>;
 
     /// Proposes the end of a room that the local node leads. It may be called repeatedly.
     fn end_room(&mut self, room_id: RoomId);

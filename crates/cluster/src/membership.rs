@@ -24,8 +24,8 @@ const MAX_SYNC_INTERVAL_US: u64 = 2_000_000;
 /// Longer than a 2 s pause, which must not change the membership.
 const SUSPICION_TIMEOUT: Duration = Duration::from_secs(3);
 const CHALLENGE_INTERVAL_US: u64 = 250_000;
-/// How long a node counts as new. Holders have published their rooms to it by then.
-const NEW_NODE_DURATION_US: u64 = 10_000_000;
+/// How long a change of membership counts as recent. Holders have published their rooms to the new owners by then.
+const HANDOVER_DURATION_US: u64 = 10_000_000;
 /// A starting node trusts its member list once that has not changed for this long, or after `MAX_SETTLE_US`.
 const SETTLE_US: u64 = 350_000;
 const MAX_SETTLE_US: u64 = 3_000_000;
@@ -55,8 +55,8 @@ pub(crate) struct Membership {
     rng: SmallRng,
     view: View,
     is_view_stale: bool,
-    /// When each new node was first seen.
-    new_members: BTreeMap<MemberId, u64>,
+    /// When each node that changed recently was first seen in its current state.
+    changed_members: BTreeMap<MemberId, u64>,
     /// When the view first had three servers, and when it last changed.
     usable_since_us: Option<u64>,
     last_change_us: u64,
@@ -95,7 +95,7 @@ impl Membership {
             rng: SmallRng::seed_from_u64(!random_seed),
             view: View::default(),
             is_view_stale: true,
-            new_members: BTreeMap::new(),
+            changed_members: BTreeMap::new(),
             usable_since_us: None,
             last_change_us: 0,
             next_challenge_us: 0,
@@ -225,9 +225,9 @@ impl Membership {
             let usable_since_us = *self.usable_since_us.get_or_insert(now_us);
             self.view.is_settled |= now_us >= (self.last_change_us + SETTLE_US).min(usable_since_us + MAX_SETTLE_US);
         }
-        let new_count = self.new_members.len();
-        self.new_members.retain(|_, seen_us| now_us < *seen_us + NEW_NODE_DURATION_US);
-        self.is_view_stale |= self.new_members.len() != new_count;
+        let changed_count = self.changed_members.len();
+        self.changed_members.retain(|_, seen_us| now_us < *seen_us + HANDOVER_DURATION_US);
+        self.is_view_stale |= self.changed_members.len() != changed_count;
     }
 
     /// Pulls from one running node, and from one seed and one failed node that the view does not list as running.
@@ -321,7 +321,7 @@ impl Membership {
         if !std::mem::take(&mut self.is_view_stale) {
             return;
         }
-        let mut new_members = std::mem::take(&mut self.new_members);
+        let mut changed_members = std::mem::take(&mut self.changed_members);
         let entries = self.iter_records().map(|record| {
             let Identity { member, is_draining, .. } = *record.id();
             let state = match (is_down(&record), is_draining) {
@@ -330,18 +330,18 @@ impl Membership {
                 (false, false) => NodeState::Alive,
             };
             let old_entry = self.view.get_entry(member.id.node_id);
-            if state == NodeState::Alive && old_entry.is_none_or(|old| old.member != member || old.state != state) {
-                new_members.insert(member.id, now_us);
+            if old_entry.is_none_or(|old| old.member != member || old.state != state) {
+                changed_members.insert(member.id, now_us);
             }
             let has_failed = state == NodeState::Down && !is_draining;
-            ViewEntry { member, state, has_failed, is_new: new_members.contains_key(&member.id) }
+            ViewEntry { member, state, has_failed, has_changed: changed_members.contains_key(&member.id) }
         });
         let mut view = View::new(entries.collect());
         view.is_settled = self.view.is_settled;
         if view.fingerprint != self.view.fingerprint {
             self.last_change_us = now_us;
         }
-        (self.view, self.new_members) = (view, new_members);
+        (self.view, self.changed_members) = (view, changed_members);
     }
 
     fn schedule_timer(&mut self, now_us: u64, delay: Duration, timer: Timer<Identity>) {

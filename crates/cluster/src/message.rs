@@ -8,7 +8,7 @@ use framelog_protocol::{Creation, Member, NodeId, RoomId};
 use serde::{Deserialize, Serialize};
 
 use crate::copysets::CopysetMessage;
-use crate::directory::{Ballot, KeyBinding, MAX_HOLDER_COUNT};
+use crate::directory::{Ballot, KeyBinding, KeyEvidence, MAX_HOLDER_COUNT};
 use crate::membership::MembershipMessage;
 use crate::placement::Placement;
 use crate::{Host, MAX_MESSAGE_BYTES, NodeLoad, RoomInfo, UnavailableReason};
@@ -48,6 +48,8 @@ pub(crate) enum Request {
         ballot: Ballot,
         cost: u32,
     },
+    /// To every node: report what it knows of this idempotency hash.
+    SearchKey(u128),
     /// Paxos phase 2.
     Accept {
         ballot: Ballot,
@@ -88,6 +90,7 @@ pub(crate) enum Reply {
         placement: Result<Box<Placement>, UnavailableReason>,
     },
     Preempted(Ballot),
+    Searched(KeyEvidence),
     /// `is_complete` is false while the owner has run too briefly to have received all publications.
     Holders {
         node_ids: ArrayVec<NodeId, MAX_HOLDER_COUNT>,
@@ -96,6 +99,7 @@ pub(crate) enum Reply {
     Room {
         info: Box<RoomInfo>,
         replay_size: Option<u64>,
+        is_current: bool,
     },
     ReplayPiece(Vec<u8>),
     UnknownRoom,

@@ -48,8 +48,8 @@ impl NodeLoad {
         weighted_cost / (self.room_capacity.max(1) as f32 * STANDARD_ROOM_COST as f32)
     }
 
-    pub(crate) fn can_lead(&self, cost: u32, view: &View) -> bool {
-        self.is_within_limit(cost as f32 * LEADER_WEIGHT, view.admission_share)
+    pub(crate) fn can_lead(&self, cost: u32, admission_share: f32) -> bool {
+        self.is_within_limit(cost as f32 * LEADER_WEIGHT, admission_share)
     }
 
     /// A follower may use the reserve. Otherwise the survivors of a lost zone would block new rooms after its return.
@@ -95,6 +95,7 @@ pub(crate) struct Planner<'a> {
     pub now_us: u64,
     pub local: Member,
     pub local_load: NodeLoad,
+    pub admission_share: f32,
     pub view: &'a View,
     pub copysets: &'a mut Copysets,
     pub host: &'a dyn Host,
@@ -136,7 +137,7 @@ impl Planner<'_> {
             .flat_map(|&[left, right]| {
                 [[self.local, left, right], [left, right, self.local], [right, self.local, left]]
             })
-            .filter(|members| self.get_load(&members[0]).is_some_and(|load| load.can_lead(cost, self.view)))
+            .filter(|members| self.get_load(&members[0]).is_some_and(|load| load.can_lead(cost, self.admission_share)))
             .map(|members| self.rate_placement(members, cost))
             .filter(|placement| placement.verified_member_count == 3)
             .min_by_key(|placement| {
@@ -162,7 +163,7 @@ impl Planner<'_> {
     /// Places a room on the local node and any two others, for the seconds after a start or a zone loss, and for a
     /// cluster with only two running servers. The third member may be unreachable: two of three commit.
     fn place_without_copyset(&self, cost: u32, salt: u64) -> Result<Placement, UnavailableReason> {
-        if !self.local_load.can_lead(cost, self.view) {
+        if !self.local_load.can_lead(cost, self.admission_share) {
             return Err(UnavailableReason::AtCapacity);
         }
         let (second, suitability) =

@@ -6,13 +6,13 @@ use framelog_protocol::{Creation, Member, RoomId};
 use rand::Rng;
 
 use crate::archive::ArchivePart;
-use crate::directory::KeyBinding;
+use crate::directory::{KeyBinding, KeyEvidence};
 use crate::message::{Caller, Context, Reply, Request};
 use crate::operation::Coordination;
 use crate::placement::get_room_cost;
 use crate::state::{MAX_OPERATION_COUNT, State};
 use crate::view::Shard;
-use crate::{RoomInfo, UnavailableReason};
+use crate::{Host, RoomInfo, UnavailableReason};
 
 /// How long after its start a node may still lack publications for its shards.
 const DIRECTORY_WARMUP_US: u64 = 2_000_000;
@@ -112,8 +112,25 @@ impl State {
             Request::ReadReplay { room_id, offset } => {
                 return self.archive.read_part(caller, room_id, ArchivePart::Replay { offset });
             }
+            Request::SearchKey(idempotency_hash) => Reply::Searched(self.search_key(context.host, idempotency_hash)),
             Request::GetLoad => Reply::Load(self.get_load(context.host)),
         })
+    }
+
+    fn search_key(&self, host: &dyn Host, idempotency_hash: u128) -> KeyEvidence {
+        let describe_replica = |room_id| {
+            let Some(room) = host.get_room(room_id) else { return KeyEvidence::Uncommitted };
+            KeyEvidence::Replica {
+                binding: self.holdings.get_binding(room_id).cloned().unwrap_or_else(|| KeyBinding::new(room_id, &room)),
+                has_players: room.history.get_seats().iter().any(|seat| seat.claim_count > 0),
+                has_ended: room.history.has_ended(),
+            }
+        };
+        let replicas = host.find_rooms(idempotency_hash).into_iter().map(describe_replica);
+        replicas
+            .chain(self.directory.find_binding(idempotency_hash))
+            .max_by_key(KeyEvidence::get_rank)
+            .unwrap_or(KeyEvidence::None)
     }
 
     fn coordinate_creation(&mut self, context: &mut Context, caller: Caller, creation: Creation) -> Option<Reply> {
@@ -148,7 +165,7 @@ impl State {
             return Some(Reply::Refused(UnavailableReason::Timeout));
         }
         let cost = get_room_cost(&creation.settings);
-        if !self.get_load(context.host).can_lead(cost, self.membership.get_view()) {
+        if !self.get_load(context.host).can_lead(cost, self.get_admission_share(context.host)) {
             let reason = if self.is_draining() { UnavailableReason::Timeout } else { UnavailableReason::AtCapacity };
             return Some(Reply::Refused(reason));
         }
@@ -177,7 +194,7 @@ impl State {
         // After a restart, the WAL may hold an earlier state of a room than the archive does.
         let room = context.host.get_room(room_id);
         let room = room.filter(|room| room.history.has_ended() || !self.archive.contains_room(room_id));
-        let Some(mut info) = room.map(|room| RoomInfo::new(room_id, room)) else {
+        let Some((is_current, mut info)) = room.map(|room| (room.is_current, RoomInfo::new(room_id, room))) else {
             return self.archive.read_part(caller, room_id, ArchivePart::Header);
         };
         if should_end && !info.has_ended() && info.leader == Some(self.local.id) {
@@ -188,6 +205,6 @@ impl State {
             return self.archive.read_part(caller, room_id, ArchivePart::Header);
         }
         info.replicas.truncate(crate::directory::MAX_HOLDER_COUNT);
-        Some(Reply::Room { info: Box::new(info), replay_size })
+        Some(Reply::Room { info: Box::new(info), replay_size, is_current })
     }
 }

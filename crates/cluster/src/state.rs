@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 
 use crate::archive::Archive;
 use crate::copysets::Copysets;
-use crate::directory::Directory;
+use crate::directory::{Directory, KeyBinding};
 use crate::holdings::{DueWork, Holdings};
 use crate::membership::Membership;
 use crate::message::{Caller, Context, Message, Reply};
@@ -108,10 +108,25 @@ impl State {
         }
     }
 
+    /// The reserve is released as soon as a third of the peers are suspected, because gossip takes seconds to confirm it.
+    pub fn get_admission_share(&self, host: &dyn Host) -> f32 {
+        let peers = &self.copysets.peers;
+        let suspected_count = peers.keys().filter(|member_id| host.is_suspected(**member_id)).count();
+        if 3 * suspected_count >= peers.len().max(1) { 1.0 } else { self.membership.get_view().admission_share }
+    }
+
     pub fn create_planner<'a>(&'a mut self, host: &'a dyn Host) -> Planner<'a> {
         let local_load = self.get_load(host);
-        let view = self.membership.get_view();
-        Planner { now_us: self.now_us, local: self.local, local_load, view, copysets: &mut self.copysets, host }
+        let (view, admission_share) = (self.membership.get_view(), self.get_admission_share(host));
+        Planner {
+            admission_share,
+            now_us: self.now_us,
+            local: self.local,
+            local_load,
+            view,
+            copysets: &mut self.copysets,
+            host,
+        }
     }
 
     pub fn handle_message(&mut self, context: &mut Context, sender: &Member, message: Message) {
@@ -229,12 +244,14 @@ impl State {
     /// Brings the load, the archive and the directory up to date with a local replica.
     pub fn synchronize_room(&mut self, context: &mut Context, room_id: RoomId) {
         let needs_publication = match context.host.get_room(room_id) {
-            _ if self.holdings.has_ended(room_id) => false,
+            room if self.holdings.has_ended(room_id) => self.holdings.update_ended_room(room_id, room.as_ref()),
             Some(room) if room.history.has_ended() => {
+                let binding =
+                    self.holdings.get_binding(room_id).cloned().unwrap_or_else(|| KeyBinding::new(room_id, &room));
                 if let Some(replay) = context.host.encode_replay(room_id) {
                     self.archive.insert_room(RoomInfo::new(room_id, room), &replay);
                 }
-                self.holdings.insert_ended_room(room_id, context.now_us + self.get_retention_us());
+                self.holdings.insert_ended_room(room_id, context.now_us + self.get_retention_us(), Some(binding));
                 true
             }
             Some(room) => self.holdings.update_live_room(room_id, &room, self.local.id),

@@ -59,11 +59,11 @@ pub(crate) struct ViewEntry {
     pub state: NodeState,
     /// Down without having drained, so its rooms burden the others.
     pub has_failed: bool,
-    /// Started so recently that it may lack the records of its shards.
-    pub is_new: bool,
+    /// Joined or departed so recently that the records of its shards may not have been handed over.
+    pub has_changed: bool,
 }
 
-/// An alive node, in the compact form that rendezvous hashing scans.
+/// A node, in the compact form that rendezvous hashing scans.
 struct Candidate {
     node_hash: u64,
     server_id: ServerId,
@@ -77,6 +77,8 @@ pub(crate) struct View {
     /// Ordered by node id.
     entries: Vec<ViewEntry>,
     candidates: Vec<Candidate>,
+    /// The nodes that recently stopped being alive.
+    departed_candidates: Vec<Candidate>,
     pub alive_zone_count: usize,
     pub alive_server_count: usize,
     pub known_server_count: usize,
@@ -94,20 +96,29 @@ impl View {
         entries.sort_unstable_by_key(|entry| entry.member.id.node_id);
         let mut zone_indices = BTreeMap::<Zone, u32>::new();
         let mut view = Self::default();
-        for (entry_index, entry) in entries.iter().enumerate().filter(|(_, entry)| entry.state == NodeState::Alive) {
+        let mut add_candidate = |candidates: &mut Vec<Candidate>, entry_index: usize, entry: &ViewEntry| {
             let node_id = entry.member.id.node_id;
             let next_zone_index = zone_indices.len() as u32;
-            view.candidates.push(Candidate {
+            candidates.push(Candidate {
                 node_hash: hash_node_id(node_id),
                 server_id: node_id.server_id,
                 zone_index: *zone_indices.entry(entry.member.zone).or_insert(next_zone_index),
                 entry_index: entry_index as u32,
-                is_new: entry.is_new,
+                is_new: entry.has_changed,
             });
+            zone_indices.len()
+        };
+        for (entry_index, entry) in entries.iter().enumerate().filter(|(_, entry)| entry.state == NodeState::Alive) {
+            view.alive_zone_count = add_candidate(&mut view.candidates, entry_index, entry);
             view.fingerprint = view.fingerprint.wrapping_add(hash_member_id(entry.member.id));
         }
+        for (entry_index, entry) in entries.iter().enumerate() {
+            if entry.state != NodeState::Alive && entry.has_changed {
+                add_candidate(&mut view.departed_candidates, entry_index, entry);
+            }
+        }
         view.has_new_nodes = view.candidates.iter().any(|candidate| candidate.is_new);
-        view.alive_zone_count = zone_indices.len();
+
         view.alive_server_count = view.candidates.chunk_by(|left, right| left.server_id == right.server_id).count();
         view.known_server_count = entries.chunk_by(is_same_server).count();
         view.admission_share = compute_admission_share(&entries, view.candidates.len());
@@ -137,25 +148,34 @@ impl View {
 
     /// Returns up to three alive nodes by rendezvous hash, on different servers and in as many zones as possible.
     pub fn get_owners(&self, shard: Shard) -> Owners {
-        self.choose_owners(shard, true)
+        self.choose_owners(shard, self.candidates.iter())
     }
 
     /// Returns the owners of `shard`, followed by those that new nodes have displaced, which may still be the only ones
     /// with its records.
     pub fn get_recent_owners(&self, shard: Shard) -> Vec<Member> {
         let owners = self.get_owners(shard);
-        let former_owners = if self.has_new_nodes { self.choose_owners(shard, false) } else { Owners::new() };
+        let former_owners = if self.has_new_nodes {
+            self.choose_owners(shard, self.candidates.iter().filter(|candidate| !candidate.is_new))
+        } else {
+            Owners::new()
+        };
         owners.iter().chain(former_owners.iter().filter(|former| !owners.contains(former))).copied().collect()
     }
 
-    fn choose_owners(&self, shard: Shard, includes_new_nodes: bool) -> Owners {
+    /// Returns the owners of `shard` that were its owners before the recent changes too, and so have all of its records.
+    pub fn get_established_owners(&self, shard: Shard) -> Owners {
+        let mut owners = self.choose_owners(shard, self.candidates.iter().chain(&self.departed_candidates));
+        owners.retain(|owner| self.get_entry(owner.id.node_id).is_some_and(|entry| !entry.has_changed));
+        owners
+    }
+
+    fn choose_owners<'a>(&self, shard: Shard, candidates: impl Iterator<Item = &'a Candidate> + Clone) -> Owners {
         let shard_hash = mix_bits(u64::from(shard.0) | 1 << 63);
         let mut chosen = ArrayVec::<&Candidate, 3>::new();
         while !chosen.is_full() {
-            let best = self
-                .candidates
-                .iter()
-                .filter(|candidate| includes_new_nodes || !candidate.is_new)
+            let best = candidates
+                .clone()
                 .filter(|candidate| chosen.iter().all(|owner| owner.server_id != candidate.server_id))
                 .max_by_key(|candidate| {
                     let is_new_zone = chosen.iter().all(|owner| owner.zone_index != candidate.zone_index);

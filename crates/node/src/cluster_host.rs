@@ -3,8 +3,9 @@
 use std::net::SocketAddr;
 
 use framelog_cluster::LocalRoom;
-use framelog_protocol::{Creation, Entry, Grant, Member, MemberId, RoomId, RoomSettings};
+use framelog_protocol::{Creation, Entry, Grant, History, Member, MemberId, RoomId, RoomSettings};
 use framelog_replication::Replica;
+use framelog_room::Room;
 
 use crate::context::Context;
 use crate::peer_message::PeerMessage;
@@ -43,7 +44,25 @@ impl framelog_cluster::Host for ClusterHost<'_> {
             history: room.get_history()?,
             replicas: replica.get_members().copied().collect(),
             leader: replica.get_leader().map(|leader| leader.id),
+            is_current: replica.is_leader()
+                && replica.get_log().get_ballot(replica.get_commit_length()) == replica.get_ballot(),
         })
+    }
+
+    fn find_rooms(&self, idempotency_hash: u128) -> Vec<RoomId> {
+        let get_hash = |room: &Room| match room.get_history() {
+            Some(history) => Some(history.get_creation().idempotency_hash),
+            None => {
+                let log = room.get_replica().get_log();
+                let history = History::from_first_entry(log.get_payloads(0, log.get_length().min(1)).next()?).ok()?;
+                Some(history.get_creation().idempotency_hash)
+            }
+        };
+        self.rooms
+            .iter()
+            .filter(|slot| get_hash(&slot.room) == Some(idempotency_hash))
+            .map(|slot| slot.room_id)
+            .collect()
     }
 
     fn end_room(&mut self, room_id: RoomId) {

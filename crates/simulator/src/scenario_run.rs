@@ -15,6 +15,9 @@ use crate::usage::{ServerFigures, ServerTable};
 
 /// The time for gossip to reach every node of a cluster that is ready.
 const SETTLE_US: u64 = 2_000_000;
+/// For the first 10 s every creation asks every node, which a large cluster's ramp-up cannot afford.
+const LARGE_CLUSTER_SETTLE_US: u64 = 13_000_000;
+const MAX_QUICK_START_SERVER_COUNT: usize = 16;
 const PROGRESS_INTERVAL_US: u64 = 100_000;
 /// Admission stops at two thirds of the capacity, and the number of live rooms varies around its mean.
 const CAPACITY_FACTOR: f64 = 1.8;
@@ -96,7 +99,11 @@ fn run_phases(simulation: &mut Simulation, mut report_progress: impl FnMut(u64, 
             report_progress(simulation.now_us, room_counts.sum());
         }
     };
-    simulation.boot_cluster(SETTLE_US);
+    simulation.boot_cluster(if simulation.servers.len() > MAX_QUICK_START_SERVER_COUNT {
+        LARGE_CLUSTER_SETTLE_US
+    } else {
+        SETTLE_US
+    });
     run_phase(simulation, scenario.get_warmup_end_us());
     let usage_at_start: Vec<_> = simulation.servers.iter().map(|server| server.usage).collect();
     run_phase(simulation, scenario.get_measurement_end_us());

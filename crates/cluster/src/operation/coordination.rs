@@ -2,15 +2,20 @@
 //!
 //! The room is created between the two phases, so a bound room always has a committed entry 0 and no room id is ever
 //! created twice. If another coordinator's room wins, this one's is ended; nobody has tokens for it.
+//!
+//! Owners keep their state in memory, and a new owner starts with none. Unless two established owners deny knowing the
+//! hash, the coordinator therefore asks every node to search its replicas before it creates a room.
+
+use std::collections::BTreeSet;
 
 use framelog_protocol::{Creation, Member};
 
 use super::{JOIN_TIMEOUT_US, Operation, Outcome, Round, SILENCE_TIMEOUT_US, STRAGGLER_TIMEOUT_US};
-use crate::UnavailableReason;
-use crate::directory::{Ballot, KeyBinding};
+use crate::directory::{Ballot, KeyBinding, KeyEvidence};
 use crate::message::{Context, Reply, Request};
 use crate::placement::{Placement, get_room_cost};
 use crate::view::{Shard, View, mix_bits};
+use crate::{NodeState, UnavailableReason};
 
 const QUORUM_SIZE: usize = 2;
 const TIMEOUT_US: u64 = 3_000_000;
@@ -23,6 +28,7 @@ const MAX_BACKOFF_US: u64 = 100_000;
 enum Step {
     Wait { until_us: u64 },
     Prepare,
+    Search,
     Create,
     Accept(KeyBinding),
 }
@@ -108,7 +114,7 @@ impl Coordination {
         has_quorum && (!needs_all_replies || round.is_settled(context, STRAGGLER_TIMEOUT_US))
     }
 
-    fn poll_prepare(&mut self, round: &mut Round, context: &mut Context) -> Decision {
+    fn poll_prepare(&mut self, round: &mut Round, context: &mut Context, view: &View) -> Decision {
         if !self.check_quorum(round, context) {
             return None;
         }
@@ -124,10 +130,43 @@ impl Coordination {
             }
         }
         self.placements.sort_by_key(|placement| std::cmp::Reverse(placement.get_rank()));
+        let established_owners =
+            view.get_established_owners(Shard::from_idempotency_hash(self.creation.idempotency_hash));
+        let is_conclusive =
+            round.iter_replies().filter(|(owner, _)| established_owners.contains(owner)).count() >= QUORUM_SIZE;
+        // A binding at the default ballot is only a holder's report, which may be of a room that lost a race.
+        let newest = newest.filter(|(ballot, _)| is_conclusive || *ballot != Ballot::default());
         match newest.map(|(_, binding)| binding).or(self.created_room.as_ref().map(|(binding, _)| binding)).cloned() {
             Some(binding) => self.begin_accept(round, context, binding),
-            None => self.begin_create(round, context),
+            None if is_conclusive => self.begin_create(round, context),
+            None => {
+                let running = view.get_entries().iter().filter(|entry| entry.state != NodeState::Down);
+                let members: Vec<Member> = running.map(|entry| entry.member).collect();
+                round.broadcast_request(context, &members, Request::SearchKey(self.creation.idempotency_hash));
+                self.step = Step::Search;
+                None
+            }
         }
+    }
+
+    fn poll_search(&mut self, round: &mut Round, context: &mut Context, view: &View) -> Decision {
+        if !round.is_settled(context, STRAGGLER_TIMEOUT_US) {
+            return None;
+        }
+        let replies = round
+            .iter_replies()
+            .filter_map(|(_, reply)| if let Reply::Searched(evidence) = reply { Some(evidence) } else { None });
+        match replies.max_by_key(|evidence| evidence.get_rank()).cloned() {
+            Some(KeyEvidence::Accepted(_, binding) | KeyEvidence::Replica { binding, .. }) => {
+                return self.begin_accept(round, context, binding);
+            }
+            Some(KeyEvidence::None) if is_search_exhaustive(round, view) => return self.begin_create(round, context),
+            _ if round.is_complete() || round.is_older_than(context, PHASE_TIMEOUT_US) => {
+                self.step = Step::Wait { until_us: context.now_us + STRAGGLER_TIMEOUT_US };
+            }
+            _ => {}
+        }
+        None
     }
 
     fn begin_create(&mut self, round: &mut Round, context: &mut Context) -> Decision {
@@ -184,12 +223,26 @@ impl Coordination {
     }
 }
 
+/// Returns whether any room that has tokens is on a node that answered. Its entry 0 is on two servers, and in two zones
+/// if there are three, so one server or zone may be missing.
+fn is_search_exhaustive(round: &Round, view: &View) -> bool {
+    let silent = round.calls.iter().filter(|call| call.reply.is_none()).map(|call| &call.target);
+    let failed = view.get_entries().iter().filter(|entry| entry.has_failed && entry.has_changed);
+    let missing: Vec<&Member> = silent.chain(failed.map(|entry| &entry.member)).collect();
+    let Some(first) = missing.first() else { return true };
+    let other_zones =
+        BTreeSet::from_iter(view.iter_alive().map(|member| member.zone).filter(|zone| *zone != first.zone));
+    missing.iter().all(|member| member.id.node_id.server_id == first.id.node_id.server_id)
+        || other_zones.len() >= 2 && missing.iter().all(|member| member.zone == first.zone)
+}
+
 impl Operation for Coordination {
     fn poll(&mut self, round: &mut Round, context: &mut Context, view: &View) -> Option<Outcome> {
         let mut decision = match &self.step {
             _ if context.now_us >= self.started_us + TIMEOUT_US => Some(Err(UnavailableReason::Timeout)),
             Step::Wait { .. } => None,
-            Step::Prepare => self.poll_prepare(round, context),
+            Step::Prepare => self.poll_prepare(round, context, view),
+            Step::Search => self.poll_search(round, context, view),
             Step::Create => self.poll_create(round, context),
             Step::Accept(binding) => {
                 let binding = binding.clone();

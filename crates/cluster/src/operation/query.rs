@@ -9,7 +9,7 @@ use super::{Operation, Outcome, Round, SILENCE_TIMEOUT_US, STRAGGLER_TIMEOUT_US}
 use crate::host::list_client_addresses;
 use crate::message::{Context, REPLAY_PIECE_BYTES, Reply, Request};
 use crate::view::{Shard, View};
-use crate::{ApiError, ApiResponse, NodeState, RoomInfo, UnavailableReason};
+use crate::{ApiError, ApiResponse, NodeState, UnavailableReason};
 
 const TIMEOUT_US: u64 = 3_000_000;
 const RETRY_DELAY_US: u64 = 20_000;
@@ -102,16 +102,16 @@ impl RoomQuery {
 
     fn poll_descriptions(&mut self, round: &mut Round, context: &mut Context, is_exhaustive: bool) -> Option<Outcome> {
         let descriptions = round.iter_replies().filter_map(|(holder, reply)| match reply {
-            Reply::Room { info, replay_size } if !self.failed_holders.contains(&holder.id) => {
-                Some((*holder, info, *replay_size))
+            Reply::Room { info, replay_size, is_current } if !self.failed_holders.contains(&holder.id) => {
+                Some((*holder, info, *replay_size, *is_current))
             }
             _ => None,
         });
-        let is_leader = |holder: &Member, info: &RoomInfo| info.leader == Some(holder.id);
-        let best = descriptions.max_by_key(|(holder, info, replay_size)| {
-            (info.has_ended(), replay_size.is_some(), is_leader(holder, info), info.frame_count, info.replicas.len())
+
+        let best = descriptions.max_by_key(|(_, info, replay_size, is_current)| {
+            (info.has_ended(), replay_size.is_some(), *is_current, info.frame_count, info.replicas.len())
         });
-        let Some((holder, info, replay_size)) = best else {
+        let Some((holder, info, replay_size, is_current)) = best else {
             let is_unknown = round.iter_replies().all(|(_, reply)| matches!(reply, Reply::UnknownRoom));
             let is_late_enough = context.now_us >= self.started_us + NOT_FOUND_DELAY_US;
             if is_exhaustive && round.is_complete() && is_unknown && is_late_enough {
@@ -119,9 +119,15 @@ impl RoomQuery {
             }
             return round.is_settled(context, READ_TIMEOUT_US).then(|| self.retry_later(round, context)).flatten();
         };
-        // A follower's state is committed too, but it may lag.
-        if !(info.has_ended() || is_leader(&holder, info) || round.is_settled(context, SILENCE_TIMEOUT_US)) {
-            return None;
+        // A follower may lag and a leader may have been deposed, so only a current leader whom no other holder
+        // contradicts shows that the room has not ended. Finding the replicas needs no such proof.
+        if !info.has_ended() {
+            if !round.is_settled(context, if is_current { STRAGGLER_TIMEOUT_US } else { SILENCE_TIMEOUT_US }) {
+                return None;
+            }
+            if !is_current && !matches!(self.kind, QueryKind::Locate | QueryKind::SpectatorToken { .. }) {
+                return self.retry_later(round, context);
+            }
         }
         let info = info.clone();
         let client_addresses = list_client_addresses(&info.replicas, info.leader);

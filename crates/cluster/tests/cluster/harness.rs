@@ -42,6 +42,7 @@ pub struct ModelRoom {
 #[derive(Default)]
 pub struct World {
     pub rooms: BTreeMap<RoomId, ModelRoom>,
+    room_ids: BTreeMap<u128, Vec<RoomId>>,
     uncommitted_rooms: BTreeSet<RoomId>,
     pub messages: Vec<(Member, SocketAddr, Vec<u8>)>,
 }
@@ -72,13 +73,24 @@ impl Host for TestHost<'_> {
         let history = History::from_first_entry(&encode_entry(Entry::Created(creation.clone()))).unwrap();
         let previous = self.world.rooms.insert(room_id, ModelRoom { members, history, is_committed: false });
         assert!(previous.is_none(), "room {room_id} was created twice");
+        self.world.room_ids.entry(creation.idempotency_hash).or_default().push(room_id);
         self.world.uncommitted_rooms.insert(room_id);
     }
 
     fn get_room(&self, room_id: RoomId) -> Option<LocalRoom<'_>> {
         let room =
             self.world.rooms.get(&room_id).filter(|room| room.is_committed && room.members.contains(&self.local))?;
-        Some(LocalRoom { history: &room.history, replicas: room.members.to_vec(), leader: Some(room.members[0].id) })
+        Some(LocalRoom {
+            history: &room.history,
+            replicas: room.members.to_vec(),
+            leader: Some(room.members[0].id),
+            is_current: room.members[0] == self.local,
+        })
+    }
+
+    fn find_rooms(&self, idempotency_hash: u128) -> Vec<RoomId> {
+        let room_ids = self.world.room_ids.get(&idempotency_hash).into_iter().flatten().copied();
+        room_ids.filter(|room_id| self.world.rooms[room_id].members.contains(&self.local)).collect()
     }
 
     fn end_room(&mut self, room_id: RoomId) {

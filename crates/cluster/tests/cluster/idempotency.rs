@@ -4,7 +4,7 @@ use framelog_cluster::{ApiError, ApiRequest, CreatedRoom};
 use framelog_protocol::{RoomSettings, SeatSet};
 use rand::RngExt;
 
-use crate::harness::{Network, SETTINGS, build_create_request, unwrap_creation};
+use crate::harness::{Network, SETTINGS, build_create_request, get_node_index, unwrap_creation};
 
 #[test]
 fn concurrent_requests_on_all_servers_make_one_room() {
@@ -70,6 +70,36 @@ fn retries_agree_while_a_cluster_starts_and_while_it_triples() {
             }
         }
         assert!(rooms.len() >= 170, "seed {seed}: {} of 200 keys have a room", rooms.len());
+    }
+}
+
+#[test]
+fn a_retry_right_after_all_other_nodes_restart_finds_the_room_on_its_last_replica() {
+    for seed in 0..20 {
+        let mut network = Network::new(seed).with_servers(9);
+        network.run_for_ms(10_000);
+        let room = network.create_room(0, Some("key")).unwrap();
+        let survivor = get_node_index(&network.world.rooms[&room.room_id].members[1]);
+        (0..9).filter(|index| *index != survivor).for_each(|index| network.start_node(index));
+        assert_eq!(network.create_room(seed as usize % 9, Some("key")), Ok(room), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_retry_makes_no_second_room_while_the_first_is_out_of_reach() {
+    for seed in 0..20 {
+        let mut network = Network::new(seed).with_servers(12);
+        network.run_for_ms(10_000);
+        let room = network.create_room(0, Some("key")).unwrap();
+        let holders = network.world.rooms[&room.room_id].members.map(|member| get_node_index(&member));
+        holders.into_iter().for_each(|index| network.nodes[index].side = 1);
+        let others = Vec::from_iter((0..12).filter(|index| !holders.contains(index)));
+        for index in &others[..8] {
+            network.start_node(*index);
+            network.run_for_ms(200);
+        }
+        let result = network.create_room(others[8], Some("key"));
+        assert!(result == Ok(room) || matches!(result, Err(ApiError::Unavailable { .. })), "seed {seed}: {result:?}");
     }
 }
 

@@ -129,6 +129,15 @@ fn a_replay_that_cannot_be_written_is_served_from_memory() {
 }
 
 #[test]
+fn only_the_leader_can_say_that_a_room_has_not_ended() {
+    let mut network = Network::new(36).with_servers(6);
+    let room_id = network.create_room(0, None).unwrap().room_id;
+    let [leader, follower, _] = network.world.rooms[&room_id].members.map(|member| get_node_index(&member));
+    network.stop_node(leader);
+    assert!(matches!(download_replay(&mut network, follower, room_id), Err(ApiError::Unavailable { .. })));
+}
+
+#[test]
 fn a_room_whose_holders_are_down_is_unavailable_rather_than_missing() {
     let mut network = Network::new(35).with_servers(30);
     let room_id = network.create_room(0, None).unwrap().room_id;
