@@ -1,0 +1,45 @@
+# The simulator's design
+
+**Problem.** One tool had to run 100,000 random fault schedules in minutes, and also 300 servers with 150,000 rooms, both
+on the production code and both replayable. All figures here are simulated.
+
+## One engine for small and large runs
+
+| Option | Why not, or why |
+|---|---|
+| One global event heap | Simplest, but one core. 150,000 rooms are 72 million datagrams per virtual second. |
+| A heap for seeds and a separate parallel engine | Two sets of semantics, and the large runs would be checked least. |
+| Optimistic execution with rollback | Needs snapshots of every node. |
+| **Conservative windows** | Every message takes at least the lookahead, so actors are independent within a window. |
+
+Only the last was built. A mailbox orders by (arrival, sender, sender's count) and every actor has its own random
+stream, so the same loop gives the same report on one thread or on many; a test compares them. The shard count follows
+from the room count and not from the cores, for the same reason. The cost is a floor of 50 µs on each hop.
+
+A profile of 12 servers with 6,000 rooms was flat and dominated by cache misses in clients and nodes. The mailboxes
+(heap, lock, send) were under 3%, and `malloc` about 7%, so a pool for payloads was not worth having.
+
+## Durability is judged outside the node
+
+Asking a replica for its durable length cannot catch "acknowledges before the sync", because that bug is in the answer.
+Parsing the WAL in the checker would be a second implementation of the format. Instead the checker notes the chain hashes
+that a node has when it hands over a batch, and marks them durable when the simulated sync completes. That is an upper
+bound on what is durable, so it raises no false alarm, and it costs one hash lookup per entry.
+
+## Faults that aim
+
+Scenario faults pick targets by traffic, at fixed times. That is too blunt for a joint configuration that lasts 2 ms. The
+seeds watch replicas' state changes and strike 10 µs to 30 ms after one, on that room's servers. With that, a seed of
+9 virtual seconds averages 7 recoveries by all replicas, 2 by witnesses and 23 joint configurations. Both kinds of fault
+go through one `FaultPlan`, which the process runner also executes.
+
+## Wrong guesses
+
+- *Start everything at time 0.* The cluster was not ready, the long room of most seeds was refused, and a seed had 122
+  frames. The coverage counts showed it. The cluster now boots first, and time is renumbered.
+- *"An ended room needs no repair."* The fault generator then damaged a second disk of such a room and reported a fork
+  that was outside the fault model. Damage is now tracked per room, ended or not.
+- *"A replica's committed prefix belongs to the epoch of its last committed entry."* A replica that catches up after a
+  recovery commits the adopted log's older entries first, under their older epoch. The invariant had to look at later epochs.
+- *Expected:* bugs in the consensus rules. *Found:* none that forked a log; the model check had come first. Nearly all
+  bugs were in liveness, and in the soft state around the log. See `simulator-bugs.md`.
