@@ -11,6 +11,7 @@ mod config;
 mod connections;
 mod estimators;
 mod event;
+mod held_spans;
 mod inputs;
 mod link;
 mod local_inputs;

@@ -10,6 +10,7 @@ use framelog_protocol::{
     split_entries,
 };
 
+use crate::held_spans::HeldSpans;
 use crate::{FrameInputs, Observer};
 
 /// The capacity that the stream keeps once a backlog is consumed.
@@ -72,12 +73,18 @@ pub(crate) struct ReceivedLog {
     history: Option<History>,
     /// The number of entries that the server had beyond the ones received, when it sent its latest span.
     backlog_count: u32,
+    held_spans: HeldSpans,
     pub queue: FrameQueue,
 }
 
 impl ReceivedLog {
     pub fn new(history: Option<History>) -> Self {
-        Self { queue: FrameQueue::new(history.clone(), Vec::new()), history, backlog_count: 0 }
+        Self {
+            queue: FrameQueue::new(history.clone(), Vec::new()),
+            history,
+            backlog_count: 0,
+            held_spans: HeldSpans::default(),
+        }
     }
 
     pub fn get_history(&self) -> Option<&History> {
@@ -108,29 +115,49 @@ impl ReceivedLog {
         self.backlog_count
     }
 
-    /// Appends the new entries of `span` if they continue this log's hash chain. Returns whether the log grew.
-    pub fn append_span(
+    /// Takes in a span of a message in `epoch`, and any held spans that it connects. Returns whether the log grew.
+    pub fn receive_span(
+        &mut self,
+        (source, epoch): (SocketAddr, u64),
+        span: &EntrySpan<'_>,
+        settings: &RoomSettings,
+        observer: &mut impl Observer,
+    ) -> bool {
+        let old_length = self.get_length();
+        self.held_spans.set_epoch(epoch);
+        if span.first_index <= old_length {
+            self.append_span(source, span, settings, observer);
+            while let Some(held) = self.held_spans.pop_connected_span(self.get_length()) {
+                self.append_span(held.source, &held.as_span(), settings, observer);
+            }
+        } else if !span.stream.is_empty() {
+            self.held_spans.insert_span(source, span);
+        }
+        let entry_count = split_entries(span.stream).take_while(Result::is_ok).count() as u32;
+        let available_length = span.first_index.saturating_add(entry_count).saturating_add(span.backlog_count);
+        self.backlog_count = available_length.saturating_sub(self.get_length());
+        self.get_length() > old_length
+    }
+
+    /// Appends the new entries of `span`, which starts within the log, if they continue its hash chain.
+    fn append_span(
         &mut self,
         source: SocketAddr,
         span: &EntrySpan<'_>,
         settings: &RoomSettings,
         observer: &mut impl Observer,
-    ) -> bool {
+    ) {
         let length = self.get_length();
         let (mut end_index, mut hash) = (span.first_index, self.get_hash());
         for payload in split_entries(span.stream) {
-            let Ok(payload) = payload else { return false };
-            // A span after a gap cannot be decoded and is discarded. A recovery may still drop its entries.
-            if span.first_index <= length {
-                observer.on_entry_received(source, end_index, payload);
-            }
+            let Ok(payload) = payload else { return };
+            observer.on_entry_received(source, end_index, payload);
             if end_index >= length {
                 hash = extend_chain_hash(hash, payload);
             }
             end_index = end_index.saturating_add(1);
         }
-        let available_length = end_index.saturating_add(span.backlog_count);
-        if span.first_index <= length && end_index > length && hash as u32 == span.end_hash {
+        if end_index > length && hash as u32 == span.end_hash {
             for payload in split_entries(span.stream).flatten().skip((length - span.first_index) as usize) {
                 let Ok(is_frame) = apply_entry(&mut self.history, payload) else { break };
                 // Buffers are sized by the token's settings, so a log with other settings is not this room's.
@@ -148,7 +175,5 @@ impl ReceivedLog {
                 }
             }
         }
-        self.backlog_count = available_length.saturating_sub(self.get_length());
-        self.get_length() > length
     }
 }

@@ -11,6 +11,9 @@ use framelog_replication::Log;
 const INITIAL_WINDOW_BYTES: usize = 3_000;
 const MIN_WINDOW_BYTES: usize = 2_000;
 const MAX_WINDOW_BYTES: usize = 128_000;
+/// This many entries may be in flight whatever their size. Otherwise random loss would hold a room with large frames
+/// below its tick rate.
+const MIN_WINDOW_ENTRY_COUNT: u32 = 128;
 const INITIAL_ROUND_TRIP_US: u64 = 120_000;
 const MAX_ROUND_TRIP_US: u64 = 600_000;
 /// Covers the client's tick, with which it acknowledges.
@@ -125,7 +128,8 @@ impl SendWindow {
             return None;
         }
         select_live_from(acknowledged, redundancy_bytes.min(self.repeat_credit_bytes)).or_else(|| {
-            let is_window_open = log.get_span(acknowledged, sent, self.window_bytes).0 >= sent;
+            let is_window_open = sent < acknowledged + MIN_WINDOW_ENTRY_COUNT
+                || log.get_span(acknowledged, sent, self.window_bytes).0 >= sent;
             let repeat_start = sent.saturating_sub(1).max(acknowledged);
             is_window_open
                 .then(|| select_live_from(repeat_start, redundancy_bytes).or_else(|| select_from(sent, usize::MAX)))?

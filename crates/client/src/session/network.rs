@@ -53,8 +53,9 @@ impl Session {
         if let Some((sent_us, timing)) = sent_us.zip(message.timing) {
             self.clock.handle_timing(now_us, sent_us, &timing, self.local_inputs.get_next_frame());
         }
-        let has_grown =
-            message.entries.is_some_and(|span| self.log.append_span(source, &span, &self.settings, observer));
+        let has_grown = message
+            .entries
+            .is_some_and(|span| self.log.receive_span((source, message.epoch), &span, &self.settings, observer));
         // Before the start, and during a spectator's delay, a healthy room has no entries to send.
         let may_be_idle = self.log.get_phase() == Phase::Waiting || self.is_spectator();
         if has_grown || (may_be_idle && message.is_seated && message.role != ReplicaRole::Leaderless) {

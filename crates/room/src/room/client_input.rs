@@ -42,6 +42,7 @@ impl Room {
     ) -> Result<bool, OpenError> {
         let byte_count = datagram.len();
         let index = self.connections.find_index(connection_id).ok_or(OpenError::UnknownKey)?;
+        let deliverable_length = self.get_deliverable_length();
         let connection = self.connections.get(index);
         let (sequence, message) = connection.channel.open(datagram)?;
         let upstream = Upstream::decode(message)?;
@@ -51,8 +52,7 @@ impl Room {
             connection.handle_upstream(now_us, (source, byte_count), &upstream, settings, host);
         }
         let (seats, session_id) = (connection.grant.get_seats(), connection.session_id);
-        let (needs_answer, has_backlog) =
-            (connection.needs_answer, connection.has_work(self.replica.get_commit_length()));
+        let (needs_answer, has_backlog) = (connection.needs_answer, connection.has_work(deliverable_length));
         if seats.is_empty() {
             self.spectator_deadline_us = self.spectator_deadline_us.min(now_us + super::delivery::SPECTATOR_ROUND_US);
             self.subscribe_to_progress(now_us, host);

@@ -25,6 +25,14 @@ impl Room {
         self.spectator_deadline_us != u64::MAX
     }
 
+    /// Entries after the end are replication's own, and stay here: an ended room recovers without witnesses, which may
+    /// replace them.
+    #[inline]
+    pub(super) fn get_deliverable_length(&self) -> u32 {
+        let committed_length = self.committed.as_ref().map_or(0, |history| history.get_length());
+        self.ending.map_or(committed_length, |ending| ending.length)
+    }
+
     /// Sends what is due, and returns when paced traffic continues.
     #[inline]
     pub(super) fn deliver(&mut self, now_us: u64, host: &mut impl Host) -> u64 {
@@ -44,7 +52,7 @@ impl Room {
     #[inline]
     fn deliver_to_players(&mut self, now_us: u64, host: &mut impl Host) -> u64 {
         let (history, witness_request) = (self.committed.as_ref(), self.replica.get_witness_request());
-        let committed_length = history.map_or(0, |history| history.get_length());
+        let committed_length = self.get_deliverable_length();
         let is_source = self.sequencer.is_some() || self.ending.is_some() || now_us < self.handover_until_us;
         let mut deadline_us = u64::MAX;
         for connection in self.connections.get_players() {
@@ -76,6 +84,7 @@ impl Room {
     /// The leader leaves spectators to the followers, so that they cannot delay its frames.
     fn deliver_to_spectators(&mut self, now_us: u64, host: &mut impl Host) -> u64 {
         let history = self.committed.as_ref().filter(|_| self.sequencer.is_none() || self.ending.is_some());
+        let deliverable_length = self.get_deliverable_length();
         let ended_duration_us = self.ending.map(|ending| now_us - ending.committed_us);
         let mut deadline_us = u64::MAX;
         for connection in self.connections.get_spectators() {
@@ -85,7 +94,7 @@ impl Room {
                 deadline_us = deadline_us.min(now_us + SPECTATOR_ROUND_US);
                 let get_visible_length =
                     |history| self.spectator_limit.get_visible_length(history, delay_ms, ended_duration_us);
-                visible_length = history.map_or(0, get_visible_length);
+                visible_length = history.map_or(0, get_visible_length).min(deliverable_length);
             }
             if connection.has_work(visible_length) {
                 let offer = Offer {

@@ -14,6 +14,7 @@ const REDUNDANCY_TIMEOUT_US: u64 = 15_000_000;
 const RECEIPT_TIMEOUT_US: u64 = 10_000_000;
 const WIPE_OBSERVATION_US: u64 = 1_500_000;
 const MIN_REMAINING_US: u64 = 500_000;
+const CATCH_UP_TIMEOUT_US: u64 = 10_000_000;
 const FINISH_TIMEOUT_US: u64 = 30_000_000;
 
 impl Simulation {
@@ -22,6 +23,7 @@ impl Simulation {
         &mut self,
         timeout_us: u64,
         problem: &str,
+        has_reliable_players: bool,
         is_satisfied: impl Fn(&Self, RoomId, usize) -> bool,
     ) -> Result<u64, String> {
         let start_us = self.now_us;
@@ -30,12 +32,12 @@ impl Simulation {
         loop {
             let rooms = &self.get_invariants().rooms;
             waiting_rooms.retain(|&(room_id, length)| {
-                // A replica that may be the only trace of a room recovers it only once a client asks for it.
-                let is_unused = || {
-                    rooms[&room_id].frame_count == 0
-                        && self.get_sessions().all(|session| session.get_room_id() != room_id)
-                };
-                !rooms[&room_id].has_ended && !is_satisfied(self, room_id, length) && !is_unused()
+                // A replica that may be the only trace of a room recovers it only once a client asks for it. The record
+                // shows whether a client that was present went unanswered.
+                let may_be_unused = !has_reliable_players && rooms[&room_id].frame_count == 0;
+                !rooms[&room_id].has_ended
+                    && !is_satisfied(self, room_id, length)
+                    && !(may_be_unused && self.now_us >= start_us + timeout_us)
             });
             let Some((room_id, _)) = waiting_rooms.first() else { return Ok(self.now_us - start_us) };
             if self.now_us >= start_us + timeout_us {
@@ -48,9 +50,9 @@ impl Simulation {
     }
 
     /// Returns how long the slowest room takes to confirm a frame, or to have a leader if its match has not started.
-    pub(super) fn wait_for_resumption(&mut self) -> Result<u64, String> {
+    pub(super) fn wait_for_resumption(&mut self, has_reliable_players: bool) -> Result<u64, String> {
         let start_us = self.now_us;
-        self.wait_for_rooms(RESUME_TIMEOUT_US, "no confirmation", |simulation, room_id, _| {
+        self.wait_for_rooms(RESUME_TIMEOUT_US, "no confirmation", has_reliable_players, |simulation, room_id, _| {
             let is_waiting_for_players = |(leader_id, _)| {
                 let history = simulation.find_history(leader_id, room_id);
                 history.is_some_and(|history| history.get_phase() == Phase::Waiting)
@@ -63,17 +65,34 @@ impl Simulation {
     /// A move to another node completes only once a player has acknowledged it, which absent or faulty ones may not.
     pub(super) fn wait_for_redundancy(&mut self, has_reliable_players: bool) -> Result<u64, String> {
         let excuse_us = if has_reliable_players { u64::MAX } else { self.now_us + RECEIPT_TIMEOUT_US };
-        self.wait_for_rooms(REDUNDANCY_TIMEOUT_US, "redundancy is not restored", |simulation, room_id, length| {
-            let is_awaiting_player =
-                || simulation.find_leader(room_id).is_some_and(|(_, leader)| leader.get_awaited_receipt().is_some());
-            simulation.is_redundant(room_id, length) || simulation.now_us >= excuse_us && is_awaiting_player()
+        self.wait_for_rooms(
+            REDUNDANCY_TIMEOUT_US,
+            "redundancy is not restored",
+            has_reliable_players,
+            |simulation, room_id, length| {
+                let is_awaiting_player = || {
+                    simulation.find_leader(room_id).is_some_and(|(_, leader)| leader.get_awaited_receipt().is_some())
+                };
+                simulation.is_redundant(room_id, length) || simulation.now_us >= excuse_us && is_awaiting_player()
+            },
+        )
+    }
+
+    /// Waits until every player has the entries that are committed now.
+    pub(super) fn wait_for_players(&mut self) -> Result<u64, String> {
+        self.wait_for_rooms(CATCH_UP_TIMEOUT_US, "a player does not catch up", true, |simulation, room_id, length| {
+            let mut players = simulation
+                .get_sessions()
+                .filter(|session| session.get_room_id() == room_id && !session.get_local_seats().is_empty());
+            players.all(|player| player.get_history().is_some_and(|history| history.get_length() as usize >= length))
         })
     }
 
-    /// Powers off one server of a room for good. With `restarts_second_server`, another one crashes and returns, which
+    /// Powers off one server of a room for good. With reliable players, often another one crashes and returns, which
     /// leaves the players as the only witnesses. Returns the time to resume.
-    pub(super) fn lose_server(&mut self, restarts_second_server: bool) -> Result<Option<u64>, String> {
+    pub(super) fn lose_server(&mut self, has_reliable_players: bool) -> Result<Option<u64>, String> {
         let mut random = self.scenario.derive_stream("lost_server", 0);
+        let restarts_second_server = has_reliable_players && random.draw_bool(0.7);
         // A player who has received the end leaves, and is then missing as a witness for those who have not.
         let is_protected = |room_id| {
             let room = &self.get_invariants().rooms[&room_id];
@@ -97,7 +116,7 @@ impl Simulation {
             self.plan.inject_fault(self.now_us, &fault, vec![random.choose(&servers)], None);
         }
         self.run_checked(self.now_us + if restarts_second_server { down_us } else { 20_000 })?;
-        self.wait_for_resumption().map(Some)
+        self.wait_for_resumption(has_reliable_players).map(Some)
     }
 
     /// Restarts two servers of a room with empty disks, and perhaps the third with its own. That is outside the fault

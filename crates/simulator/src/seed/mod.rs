@@ -38,6 +38,8 @@ pub struct SeedOutcome {
     pub resume_us: Option<u64>,
     /// From then until every room had three current voters.
     pub redundancy_us: Option<u64>,
+    /// From then until every player had caught up.
+    pub catch_up_us: Option<u64>,
     /// From the permanent loss of a server, or the return of a second one, until the slowest room confirmed a frame.
     pub resume_after_loss_us: Option<u64>,
 }
@@ -115,15 +117,17 @@ fn run_phases(
     simulation.get_invariants_mut().transitions = None;
     simulation.run_checked(heal_us + HEAL_MARGIN_US)?;
     tracing::info!("HEALED");
-    outcome.resume_us = Some(simulation.wait_for_resumption()?);
+    outcome.resume_us = Some(simulation.wait_for_resumption(has_reliable_players)?);
     outcome.redundancy_us = Some(simulation.wait_for_redundancy(has_reliable_players)?);
+    if has_reliable_players {
+        outcome.catch_up_us = Some(simulation.wait_for_players()?);
+    }
     let mut random = simulation.scenario.derive_stream("ending", 0);
     if random.draw_bool(0.03) {
         return simulation.wipe_majority().map(|()| Ending::Interrupted);
     }
     if random.draw_bool(0.4) {
-        let restarts_second_server = has_reliable_players && random.draw_bool(0.7);
-        outcome.resume_after_loss_us = simulation.lose_server(restarts_second_server)?;
+        outcome.resume_after_loss_us = simulation.lose_server(has_reliable_players)?;
     }
     tracing::info!("ENDING the matches");
     simulation.finish_matches().map(|()| Ending::Finished)

@@ -33,6 +33,7 @@ impl SeedSummary {
         for (name, duration_us) in [
             ("heal to confirmation", outcome.resume_us),
             ("confirmation to redundancy", outcome.redundancy_us),
+            ("redundancy to catch-up", outcome.catch_up_us),
             ("lost server to confirmation", outcome.resume_after_loss_us),
         ] {
             self.durations_us

@@ -1,5 +1,6 @@
 //! A server that is impaired but not dead costs time at most, and loses its rooms to healthy ones.
 
+use framelog_scenario::GilbertElliott;
 use framelog_simulator::RunOutcome;
 
 use crate::{assert_metric_at_most, create_scenario, get_metric, simulate_faults, simulate_scenario};
@@ -97,4 +98,16 @@ fn a_wall_clock_step_has_no_effect() {
     );
     assert_eq!(outcome.coverage.get_count("room.takeovers"), 0);
     assert_eq!(get_metric(&outcome, "probe_missed_share_max"), 0.0);
+}
+
+#[test]
+fn players_keep_up_with_the_largest_frames_on_a_lossy_link() {
+    let mut scenario = create_scenario(3, 6, "");
+    let class = &mut scenario.room_classes[0];
+    (class.players, class.input_bytes, class.input_changes_per_s) = (8.0.into(), 128.0.into(), 600.0.into());
+    let profile = scenario.profiles.get_mut("probe").unwrap();
+    profile.base_rtt_ms = 150.0.into();
+    profile.gilbert_elliott =
+        Some(GilbertElliott { mean_good_ms: 1e6, mean_bad_ms: 1.0, loss_good: 0.03, loss_bad: 0.03 });
+    assert_metric_at_most(&simulate_scenario(&scenario), "probe_latency_p99_ms", 2000.0);
 }
