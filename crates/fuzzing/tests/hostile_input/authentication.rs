@@ -244,7 +244,8 @@ fn only_an_acknowledgement_of_this_log_releases_frames_to_spectators() {
         spectator.history.as_ref().unwrap().get_length()
     };
     let initial_length = count_visible_entries(0, 0);
-    assert_eq!(count_visible_entries(1 << 32, 50), initial_length);
+    // The leader would move past an epoch that is only slightly ahead, after which the acknowledgement is of its log.
+    assert_eq!(count_visible_entries(1 << 62, 50), initial_length);
     assert_eq!(count_visible_entries(0, u32::MAX), initial_length);
     assert_eq!(count_visible_entries(0, 50), 50);
 }
