@@ -28,8 +28,17 @@ placement suggestion, which gives three choices for no extra round trip.
 - **`foca` needs an order between two runs of a node,** usually a timestamp. A node here starts at generation 0, hears of
   its old record through the digest exchange, and outbids it.
 
-**Left open.** If all three owners restart and a retry arrives before a replica has published again, there is a second
-room. Closing that needs bindings on disk and a wait for every disk, which would stop creation whenever a zone is down.
+- **An owner that knows nothing proves nothing.** I first accepted a second room when two owners failed together, as the
+  price of keeping bindings in memory. The promise check on real processes objected: 503 is a valid answer and a second
+  room is not. It reproduced one by killing a server in each zone, and another by restarting all servers after the room's
+  end. A barrier after each membership change (everyone confirms that it has republished) costs N² messages. Instead, a
+  coordinator without two established owners asks every node to search its replicas. That costs N messages, only for
+  10 s and only in the affected shards. Afterwards 0 of 2,650 checks failed.
+- **A follower's committed state is true but not current.** After 150 ms without the leader I let a follower answer, and a
+  freshly restarted one reported an ended room as running.
+
+**Left open.** If every node that knew a key stays away for over 10 s, a retry makes a second room. Closing that would stop
+all creation for as long as any two servers in different zones are down.
 
 **Directory traffic.** Refreshing every record every 20 s would cost 5,000 datagrams a second per node at an hour of
 replay retention (computed). Publications are acknowledged instead, and repeated only when a shard's owners change.
