@@ -15,6 +15,7 @@ const LEFT: u32 = 6;
 const EXPIRED: u32 = 8;
 const DESYNC: u32 = 10;
 const ENDED: u32 = 12;
+const FINISHED: u32 = 16;
 
 /// The first byte of an [`Entry::Internal`]. The rest of its payload is opaque.
 pub const INTERNAL_ENTRY_TAG: u8 = 14;
@@ -149,6 +150,10 @@ pub enum Entry<'a> {
     },
     Desync(Desync),
     Ended(End),
+    /// The game of `seats` has had the last frame, so their token opens no new session. It only follows `Ended`.
+    Finished {
+        seats: SeatSet,
+    },
 }
 
 impl<'a> Entry<'a> {
@@ -182,6 +187,10 @@ impl<'a> Entry<'a> {
                 writer.write_varint(EXPIRED);
                 writer.write_u16(seats.0);
             }
+            Self::Finished { seats } => {
+                writer.write_varint(FINISHED);
+                writer.write_u16(seats.0);
+            }
             Self::Desync(desync) => {
                 writer.write_varint(DESYNC);
                 writer.write_varint(desync.frame);
@@ -212,6 +221,7 @@ impl<'a> Entry<'a> {
             STARTED => Self::Started,
             LEFT => Self::Left { seats: SeatSet(reader.read_u16()?) },
             EXPIRED => Self::Expired { seats: SeatSet(reader.read_u16()?) },
+            FINISHED => Self::Finished { seats: SeatSet(reader.read_u16()?) },
             DESYNC => Self::Desync(Desync { frame: reader.read_varint()?, minority: SeatSet(reader.read_u16()?) }),
             ENDED => Self::Ended(End {
                 reason: match reader.read_u8()? {

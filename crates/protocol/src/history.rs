@@ -81,6 +81,8 @@ pub struct History {
     seats: ArrayVec<SeatState, MAX_SEAT_COUNT>,
     superseded_sessions: Vec<(SeatSet, SessionId)>,
     desync: Option<Desync>,
+    /// Not part of a snapshot, because clients get no entry after the end.
+    finished_seats: SeatSet,
 }
 
 impl History {
@@ -102,6 +104,7 @@ impl History {
             seats: std::iter::repeat_n(SeatState::default(), seat_count).collect(),
             superseded_sessions: Vec::new(),
             desync: None,
+            finished_seats: SeatSet::EMPTY,
         })
     }
 
@@ -114,7 +117,9 @@ impl History {
             (Entry::Internal, _) => {}
             (Entry::Frame(delta), Phase::Running) => self.apply_frame(delta)?,
             (Entry::Started, Phase::Waiting) => self.phase = Phase::Running,
-            (_, Phase::Ended(_)) | (Entry::Created(_) | Entry::Frame(_) | Entry::Started, _) => {
+            (&Entry::Finished { seats }, Phase::Ended(_)) => self.finished_seats.0 |= seats.0,
+            (_, Phase::Ended(_))
+            | (Entry::Created(_) | Entry::Frame(_) | Entry::Started | Entry::Finished { .. }, _) => {
                 return Err(DecodeError::Invalid("entry order"));
             }
             (&Entry::Claimed { seats, session_id }, _) => self.apply_claim(seats, session_id)?,
@@ -225,6 +230,17 @@ impl History {
     #[inline]
     pub fn get_group_state(&self, seats: SeatSet) -> Option<&SeatState> {
         self.seats.get(seats.iter().next()?)
+    }
+
+    /// Returns whether the game of `seats` is known to have had the last frame.
+    pub fn has_finished(&self, seats: SeatSet) -> bool {
+        seats.is_subset(self.finished_seats)
+    }
+
+    /// Returns the number of sessions that have claimed `seats`.
+    #[inline]
+    pub fn get_claim_count(&self, seats: SeatSet) -> u8 {
+        self.get_group_state(seats).map_or(0, |state| state.claim_count)
     }
 
     pub fn get_desync(&self) -> Option<Desync> {

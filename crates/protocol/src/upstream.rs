@@ -15,6 +15,7 @@ const HAS_PATH_RESPONSE: u32 = 1 << 5;
 const WANTS_RELAY: u32 = 1 << 6;
 const IS_LEAVING: u32 = 1 << 7;
 const HAS_WITNESS: u32 = 1 << 8;
+const HAS_FINISHED: u32 = 1 << 9;
 
 /// Consecutive frames with one input, or with none.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -126,6 +127,8 @@ pub struct Upstream<'a> {
     pub wants_relay: bool,
     /// The player gives up the seats. Repeated until `Refusal::SeatLeft` arrives.
     pub is_leaving: bool,
+    /// The game has been handed the last frame, so no relaunch needs the token any more.
+    pub has_finished: bool,
     /// The number of log entries that the client has.
     pub acknowledged_length: u32,
     /// The highest `Downstream::epoch` or `Downstream::witness_request` seen.
@@ -158,6 +161,7 @@ impl<'a> Upstream<'a> {
             (self.path_response.is_some(), HAS_PATH_RESPONSE),
             (self.wants_relay, WANTS_RELAY),
             (self.is_leaving, IS_LEAVING),
+            (self.has_finished, HAS_FINISHED),
             (self.witness.is_some(), HAS_WITNESS),
         ];
         writer.write_flags(flags);
@@ -193,6 +197,7 @@ impl<'a> Upstream<'a> {
             is_playing: has_flag(IS_PLAYING),
             wants_relay: has_flag(WANTS_RELAY),
             is_leaving: has_flag(IS_LEAVING),
+            has_finished: has_flag(HAS_FINISHED),
             acknowledged_length: reader.read_varint()?,
             replica_list_version: reader.read_u8()?,
             wait_tolerance_2ms: reader.read_u8()?,

@@ -50,6 +50,8 @@ pub(crate) fn get_redundancy_bytes(settings: &RoomSettings) -> usize {
 pub(crate) struct Connection {
     pub grant: Grant,
     pub session_id: SessionId,
+    /// The number of claims of the seats that this replica knew of at the hello.
+    pub claim_count: u8,
     /// Whether an upstream message has proved that the hello was not a replay.
     pub is_established: bool,
     pub wants_relay: bool,
@@ -73,6 +75,7 @@ impl Connection {
         Self {
             grant: hello.grant,
             session_id: hello.session_id,
+            claim_count: 0,
             is_established: false,
             wants_relay: false,
             needs_answer: false,

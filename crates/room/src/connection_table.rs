@@ -67,7 +67,15 @@ impl ConnectionTable {
     }
 
     /// Welcomes `hello`, with the same reply as before if it is a repeat.
-    pub fn accept(&mut self, now_us: u64, source: SocketAddr, hello: &Hello, id_prefix: u32, host: &mut impl Host) {
+    pub fn accept(
+        &mut self,
+        now_us: u64,
+        source: SocketAddr,
+        hello: &Hello,
+        id_prefix: u32,
+        claim_count: u8,
+        host: &mut impl Host,
+    ) {
         let is_repeat = |connection: &Connection| {
             (connection.client_nonce, connection.session_id, connection.grant)
                 == (hello.client_nonce, hello.session_id, hello.grant)
@@ -75,7 +83,11 @@ impl ConnectionTable {
         let index = match self.connections.iter().position(is_repeat) {
             Some(index) if self.connections[index].is_established => return,
             Some(index) => index,
-            None => self.insert(now_us, source, hello, id_prefix, host),
+            None => {
+                let index = self.insert(now_us, source, hello, id_prefix, host);
+                self.connections[index].claim_count = claim_count;
+                index
+            }
         };
         self.connections[index].handle_hello(source, host);
         let (reply, server_nonce) = (HelloReply::Welcome(self.ids[index]), &self.connections[index].server_nonce);
@@ -136,7 +148,7 @@ impl ConnectionTable {
         }
     }
 
-    fn remove(&mut self, index: usize) {
+    pub fn remove(&mut self, index: usize) {
         self.ids.remove(index);
         self.player_count -= usize::from(!self.connections.remove(index).is_spectator());
     }

@@ -4,7 +4,7 @@ use framelog_protocol::{DecodeError, InputRuns, Reader, SeatSet, SessionId, Upst
 
 pub(crate) const MAX_ROOM_MESSAGE_BYTES: usize = 1120;
 /// What a relayed message has room for beside its fixed fields. The largest single input run fits.
-const MAX_RELAYED_BYTES: usize = MAX_ROOM_MESSAGE_BYTES - Upstream::MAX_FIXED_BYTES - 11;
+const MAX_RELAYED_BYTES: usize = MAX_ROOM_MESSAGE_BYTES - Upstream::MAX_FIXED_BYTES - 12;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum RoomMessage<'a> {
@@ -12,8 +12,8 @@ pub(crate) enum RoomMessage<'a> {
     Progress { schedule_id: u8, room_time_us: i64, player_acknowledged_length: u32 },
     /// From a follower with spectators, which needs `Progress` often.
     Subscribe,
-    /// From a follower: a message from a client that may not reach the leader.
-    Relay { seats: SeatSet, session_id: SessionId, upstream: Upstream<'a> },
+    /// From a follower: a message from a client that may not reach the leader, with its connection's `claim_count`.
+    Relay { seats: SeatSet, session_id: SessionId, claim_count: u8, upstream: Upstream<'a> },
 }
 
 impl<'a> RoomMessage<'a> {
@@ -25,10 +25,11 @@ impl<'a> RoomMessage<'a> {
                 writer.write_varint(player_acknowledged_length);
             }
             Self::Subscribe => writer.write_u8(1),
-            Self::Relay { seats, session_id, mut upstream } => {
+            Self::Relay { seats, session_id, claim_count, mut upstream } => {
                 writer.write_u8(2);
                 writer.write_u16(seats.0);
                 writer.write_u64(session_id.0);
+                writer.write_u8(claim_count);
                 // The leader ignores a run that is cut short, and the client repeats it.
                 let cut_runs = |runs: InputRuns<'a>| InputRuns {
                     bytes: &runs.bytes[..runs.bytes.len().min(MAX_RELAYED_BYTES)],
@@ -54,6 +55,7 @@ impl<'a> RoomMessage<'a> {
             2 => Self::Relay {
                 seats: SeatSet(reader.read_u16()?),
                 session_id: SessionId(reader.read_u64()?),
+                claim_count: reader.read_u8()?,
                 upstream: Upstream::decode(reader.read_remaining())?,
             },
             _ => return Err(DecodeError::Invalid("room message kind")),

@@ -253,7 +253,7 @@ impl Room {
                 Entry::Ended(_) => {
                     self.status_version += 1;
                     self.ending = Some(Ending { length: history.get_length(), committed_us: now_us });
-                    start_access_deadlines(now_us, history, &mut self.seats);
+                    start_access_deadlines(now_us, history, log, &mut self.seats);
                 }
                 _ => {}
             }

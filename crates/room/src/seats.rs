@@ -11,6 +11,9 @@ const RELAY_INTERVAL_US: u64 = 2_000;
 /// Covers the messages that a link releases together after it held them for a second.
 const RELAY_BURST_COUNT: u64 = 64;
 
+/// A return counts from its hello. A hello can be a replay, so it extends the reconnect window by at most this long.
+pub(crate) const HANDSHAKE_GRACE_US: u64 = 800_000;
+
 /// Returns how long a client may be silent before it counts as absent and its stream stops.
 #[inline]
 pub(crate) fn get_presence_timeout_us(settings: &RoomSettings) -> u64 {
@@ -39,8 +42,10 @@ pub(crate) struct Player {
     pub witness: Option<(u64, WitnessReport)>,
     /// In an ended room: the time from which the token is refused.
     pub access_deadline_us: u64,
-    /// The longest log that a session has acknowledged. A follower may get this before it learns of the commit.
-    pub acknowledged_length: u32,
+    /// The player has begun a handshake, and has until this time to complete it.
+    pub handshake_until_us: u64,
+    /// A session's game has had the last frame. A follower may hear this before it learns of the commit.
+    pub has_finished: bool,
     /// The time up to which this replica has spent the player's budget of relayed messages.
     relay_spent_until_us: u64,
 }
@@ -67,8 +72,6 @@ pub(crate) struct Seats {
     pub players: Vec<Player>,
     /// Allocated by the first input, which a follower seldom gets.
     pub inputs: Option<Box<InputBuffer>>,
-    /// In an ended room: the length that includes the last entry.
-    pub ended_length: u32,
 }
 
 impl Seats {

@@ -15,7 +15,7 @@ use crate::deadline::{DeadlinePolicy, LatenessBudget};
 use crate::input_buffer::FrameArrivals;
 use crate::resumption::{Resumption, ResumptionStep};
 use crate::schedule::Schedule;
-use crate::seats::{Seats, get_presence_timeout_us};
+use crate::seats::{HANDSHAKE_GRACE_US, Seats, get_presence_timeout_us};
 
 /// The time from the start entry until frame 0 is due, in which clients align their clocks.
 const START_LEAD_US: u64 = 400_000;
@@ -174,7 +174,7 @@ impl Sequencer {
             }
             let old_length = self.tail.get_length();
             match self.tail.get_phase() {
-                Phase::Ended(_) => {}
+                Phase::Ended(_) => self.record_finished_players(context, host),
                 Phase::Waiting if has_status(SeatStatus::Unclaimed) && context.now_us < self.join_deadline_us => {
                     return self.join_deadline_us;
                 }
@@ -198,6 +198,15 @@ impl Sequencer {
             }
             if self.tail.get_length() == old_length {
                 return u64::MAX;
+            }
+        }
+    }
+
+    /// Logs which players have the end, so that a restarted replica refuses their tokens too.
+    fn record_finished_players(&mut self, context: &mut SequencerContext, host: &mut impl Host) {
+        for player in &context.seats.players {
+            if player.has_finished && !self.tail.has_finished(player.seats) {
+                self.propose(context.replica, Entry::Finished { seats: player.seats }, host);
             }
         }
     }
@@ -326,7 +335,8 @@ impl Sequencer {
         for player in &context.seats.players {
             let absent_frame_count =
                 self.tail.get_group_state(player.seats).map_or(0, |state| state.absent_frame_count);
-            if settings.get_frame_time_us(absent_frame_count.saturating_sub(1)) >= absence_limit_us
+            let grace_us = if context.now_us < player.handshake_until_us { HANDSHAKE_GRACE_US } else { 0 };
+            if settings.get_frame_time_us(absent_frame_count.saturating_sub(1)) >= absence_limit_us + grace_us
                 && self.propose(context.replica, Entry::Expired { seats: player.seats }, host)
             {
                 host.get_counters().expired_seat_total += 1;

@@ -128,6 +128,7 @@ impl Session {
             wants_entries: is_active && !self.log.has_ended(),
             is_playing: is_active && self.is_seated && !self.is_spectator() && next_input_frame >= round.frame_count,
             is_leaving: matches!(self.lifecycle, Lifecycle::Leaving { .. }),
+            has_finished: self.lifecycle == Lifecycle::Ending,
             acknowledged_length: self.log.get_length(),
             wait_tolerance_2ms: u8::try_from(self.clock.get_wait_tolerance_us() / 2000).unwrap_or(u8::MAX),
             ..Upstream::default()

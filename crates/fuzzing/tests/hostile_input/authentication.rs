@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use framelog_client::{SessionError, SessionState};
 use framelog_cluster::ApiRequest;
 use framelog_fuzzing::*;
 use framelog_protocol::{Grant, KeyRing, PacketKind, PeerHeader, Refusal, SeatSet, Token, Upstream, Witness};
@@ -102,6 +103,95 @@ fn the_token_of_an_ended_match_gets_no_frames() {
             }
             assert_eq!((client.refusal, client.history), (Some(Refusal::RoomEnded), None));
         }
+    }
+}
+
+#[test]
+fn the_token_of_an_ended_match_gets_no_frames_after_a_restart() {
+    let mut cluster = TestCluster::start();
+    cluster.call_api(ApiRequest::EndRoom { room_id: cluster.room_id });
+    cluster.run_for_us(1_000_000);
+    (0..3).for_each(|index| cluster.start_node(index).unwrap());
+    cluster.players = (0..2).map(|seat| Player::new(&cluster.tokens[seat], 50 + seat as u8, cluster.now_us)).collect();
+    cluster.run_until(|cluster| cluster.players.iter().all(|player| player.session.is_closed()));
+    for player in &cluster.players {
+        assert_eq!(player.session.get_state(), SessionState::Failed(SessionError::Refused(Refusal::RoomEnded)));
+        assert_eq!(player.confirmed_frame_count, 0);
+    }
+}
+
+#[test]
+fn a_return_counts_from_its_hello_but_hellos_hold_no_seat() {
+    for (has_ended, silence_us) in [(false, 20_200_000), (false, 21_000_000), (true, 20_200_000), (true, 21_000_000)] {
+        let mut cluster = TestCluster::start();
+        let (path, token) = ((get_client_address(10), cluster.find_leader().unwrap()), cluster.tokens[1].clone());
+        cluster.players.pop();
+        let start_us = cluster.now_us;
+        cluster.run_for_us(19_000_000);
+        if has_ended {
+            cluster.call_api(ApiRequest::EndRoom { room_id: cluster.room_id });
+        }
+        let mut client = cluster.connect_client(path.0, path.1, &token, 1);
+        while cluster.now_us < start_us + silence_us {
+            cluster.run_for_us(100_000);
+            client = cluster.connect_client(path.0, path.1, &token, 1);
+        }
+        send_each_tick(&mut cluster, path, &mut client, 5, |client| {
+            encode_upstream(&Upstream { path_response: client.path_challenge, ..client.build_request() })
+        });
+        assert_eq!(client.history.is_some(), silence_us < 21_000_000);
+        assert_eq!(
+            client.history.is_none() && client.refusal.is_some(),
+            silence_us == 21_000_000,
+            "has_ended = {has_ended}, silence_us = {silence_us}"
+        );
+    }
+}
+
+#[test]
+fn an_app_that_dies_between_receiving_the_end_and_simulating_it_may_relaunch() {
+    let mut cluster = TestCluster::start();
+    let (path, token) = ((get_client_address(10), cluster.find_leader().unwrap()), cluster.tokens[1].clone());
+    cluster.players.pop();
+    cluster.call_api(ApiRequest::EndRoom { room_id: cluster.room_id });
+    for session_id in [1, 2] {
+        let mut client = cluster.connect_client(path.0, path.1, &token, session_id);
+        send_each_tick(&mut cluster, path, &mut client, 10, |client| {
+            encode_upstream(&Upstream { path_response: client.path_challenge, ..client.build_request() })
+        });
+        assert!(client.history.is_some_and(|history| history.has_ended()), "session {session_id}");
+    }
+}
+
+#[test]
+fn clients_get_no_entry_after_the_end() {
+    let mut cluster = TestCluster::start();
+    let path = (get_client_address(10), cluster.find_leader().unwrap());
+    let token = cluster.create_spectator_token();
+    cluster.call_api(ApiRequest::EndRoom { room_id: cluster.room_id });
+    cluster.run_for_us(1_000_000);
+    let mut client = cluster.connect_client(path.0, path.1, &token, 1);
+    send_each_tick(&mut cluster, path, &mut client, 30, |client| {
+        encode_upstream(&Upstream { path_response: client.path_challenge, ..client.build_request() })
+    });
+    let (room_id, history) = (cluster.room_id, client.history.unwrap());
+    assert_eq!(history.get_end_hash(), Some(history.get_hash()));
+    assert!(
+        cluster.get_node(path.1).get_room(room_id).unwrap().get_replica().get_commit_length() > history.get_length()
+    );
+}
+
+#[test]
+fn the_delayed_first_message_of_a_dead_app_does_not_supersede_its_relaunch() {
+    for node_index in 0..3 {
+        let mut cluster = TestCluster::start();
+        let (address, token) = (get_client_address(10), cluster.tokens[0].clone());
+        let mut dead_app = cluster.connect_client(address, node_index, &token, 1);
+        let message = encode_upstream(&Upstream { wants_relay: true, ..dead_app.build_request() });
+        cluster.players[0] = Player::new(&token, 50, cluster.now_us);
+        cluster.run_for_us(1_500_000);
+        cluster.send_to_client_port(address, node_index, dead_app.seal_message(&message));
+        cluster.assert_undisturbed(500_000);
     }
 }
 

@@ -54,6 +54,7 @@ impl History {
             seats: Default::default(),
             superseded_sessions: Vec::new(),
             desync: None,
+            finished_seats: SeatSet::EMPTY,
             end_hash: None,
         };
         for seat in 0..settings.seat_count {

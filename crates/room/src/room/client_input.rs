@@ -2,12 +2,14 @@
 
 use std::net::SocketAddr;
 
-use framelog_protocol::{ConnectionId, Hello, History, MemberId, OpenError, SeatSet, SessionId, Upstream, Witness};
+use framelog_protocol::{
+    ConnectionId, Hello, History, MemberId, OpenError, SeatSet, SeatState, SessionId, Upstream, Witness,
+};
 use framelog_replication::WitnessReport;
 
 use super::Room;
 use crate::Host;
-use crate::access::{Access, extend_access, get_access};
+use crate::access::{Access, extend_access, get_access, note_handshake};
 use crate::message::RoomMessage;
 
 /// No stream outlasts its latest request by this long, at any tick rate.
@@ -15,6 +17,14 @@ pub(super) const ACTIVITY_TIMEOUT_US: u64 = 2_500_000;
 /// The next recovery attempt must exceed the epoch that a witness reports, so a false report could use up all epochs.
 /// A witness that claims a lead of more than 4,096 attempts counts as missing.
 const MAX_EPOCH_LEAD: u64 = 4096 << 32;
+
+/// The player's connection that a message came on.
+#[derive(Clone, Copy)]
+pub(super) struct Sender {
+    pub seats: SeatSet,
+    pub session_id: SessionId,
+    pub claim_count: u8,
+}
 
 impl Room {
     /// Answers an authentic hello. `id_prefix` holds the high bits of the connection's id.
@@ -27,7 +37,30 @@ impl Room {
         host: &mut impl Host,
     ) {
         self.replica.note_client_contact();
-        self.connections.accept(now_us, source, hello, id_prefix, host);
+        if let Some(history) = &self.committed {
+            note_handshake(now_us, history, &mut self.seats, hello.grant.get_seats());
+        }
+        let claim_count =
+            self.get_newest_history().map_or(0, |history| history.get_claim_count(hello.grant.get_seats()));
+        self.connections.accept(now_us, source, hello, id_prefix, claim_count, host);
+    }
+
+    #[inline]
+    fn get_newest_history(&self) -> Option<&History> {
+        self.sequencer.as_ref().map(|sequencer| &sequencer.tail).or(self.committed.as_ref())
+    }
+
+    /// Returns whether `sender` would displace a session that claimed the seats after `sender`'s handshake. Its message
+    /// may then be the delayed one of a dead app. A live app proves itself with a new handshake.
+    #[inline]
+    pub(super) fn is_stale_claim(&self, Sender { seats, session_id, claim_count }: Sender) -> bool {
+        self.get_newest_history().is_some_and(|history| {
+            let is_displacing =
+                |state: &SeatState| state.session_id != Some(session_id) && claim_count < state.claim_count;
+            history.get_group_state(seats).is_some_and(is_displacing)
+                && !history.has_ended()
+                && history.get_refusal(seats, session_id).is_none()
+        })
     }
 
     /// Takes in an upstream datagram, and returns whether the room needs [`Room::advance`].
@@ -51,17 +84,22 @@ impl Room {
             let settings = self.committed.as_ref().map(History::get_settings);
             connection.handle_upstream(now_us, (source, byte_count), &upstream, settings, host);
         }
-        let (seats, session_id) = (connection.grant.get_seats(), connection.session_id);
+        let seats = connection.grant.get_seats();
+        let sender = Sender { seats, session_id: connection.session_id, claim_count: connection.claim_count };
         let (needs_answer, has_backlog) = (connection.needs_answer, connection.has_work(deliverable_length));
         if seats.is_empty() {
             self.spectator_deadline_us = self.spectator_deadline_us.min(now_us + super::delivery::SPECTATOR_ROUND_US);
             self.subscribe_to_progress(now_us, host);
             return Ok(true);
         }
+        if self.is_stale_claim(sender) {
+            self.connections.remove(index);
+            return Err(OpenError::UnknownKey);
+        }
         let is_streaming = upstream.wants_entries && has_backlog;
         let timeout_us = if upstream.wants_entries { ACTIVITY_TIMEOUT_US } else { 1 };
         self.players_active_until_us = self.players_active_until_us.max(now_us + timeout_us);
-        let has_changed = self.handle_player_message(now_us, seats, session_id, &upstream, None, host);
+        let has_changed = self.handle_player_message(now_us, sender, &upstream, None, host);
         Ok(has_changed || needs_answer || is_streaming)
     }
 
@@ -70,8 +108,7 @@ impl Room {
     pub(super) fn handle_player_message(
         &mut self,
         now_us: u64,
-        seats: SeatSet,
-        session_id: SessionId,
+        Sender { seats, session_id, claim_count }: Sender,
         upstream: &Upstream,
         relay: Option<MemberId>,
         host: &mut impl Host,
@@ -94,7 +131,7 @@ impl Room {
         if access == Access::Seated
             && let Some(player) = self.seats.find_player(history, seats)
         {
-            player.acknowledged_length = player.acknowledged_length.max(upstream.acknowledged_length);
+            has_changed |= upstream.has_finished && !std::mem::replace(&mut player.has_finished, true);
             // An acknowledgement from a later epoch, or of entries that are not committed here, is of another log.
             if upstream.epoch <= self.replica.get_committed_epoch()
                 && upstream.acknowledged_length <= history.get_length()
@@ -129,7 +166,7 @@ impl Room {
             host.get_counters().relayed_message_total += 1;
             super::peer_input::send_message(
                 leader,
-                RoomMessage::Relay { seats, session_id, upstream: *upstream },
+                RoomMessage::Relay { seats, session_id, claim_count, upstream: *upstream },
                 host,
             );
         }

@@ -4,6 +4,7 @@ use arrayvec::ArrayVec;
 use framelog_protocol::{DecodeError, Member, MemberId};
 
 use super::Room;
+use super::client_input::Sender;
 use crate::Host;
 use crate::message::{MAX_ROOM_MESSAGE_BYTES, RoomMessage};
 
@@ -43,8 +44,16 @@ impl Room {
                 self.subscribed_until_us = now_us + 3 * SUBSCRIPTION_INTERVAL_US;
                 self.next_progress_us = self.next_progress_us.min(now_us);
             }
-            RoomMessage::Relay { seats, session_id, upstream } if self.sequencer.is_some() => {
-                self.handle_player_message(now_us, seats, session_id, &upstream, Some(sender.id), host);
+            RoomMessage::Relay { seats, session_id, claim_count, upstream }
+                if self.sequencer.is_some() && !self.is_stale_claim(Sender { seats, session_id, claim_count }) =>
+            {
+                self.handle_player_message(
+                    now_us,
+                    Sender { seats, session_id, claim_count },
+                    &upstream,
+                    Some(sender.id),
+                    host,
+                );
                 if let Some(relay) = self.find_majority_relay(now_us) {
                     tracing::debug!(?relay, "transferring leadership to the replica that most players reach");
                     self.seats.players.iter_mut().for_each(|player| player.relay = None);
