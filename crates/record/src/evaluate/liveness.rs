@@ -15,8 +15,6 @@ const MUST_REFUSE_US: u64 = 21_000_000;
 const FAILOVER_ALLOWANCE_US: u64 = 300_000;
 /// A return between two absences that is shorter than this may not suffice for a handshake.
 const MIN_RETURN_US: u64 = 500_000;
-/// Servers may disagree about the membership for this long after a fault.
-const MEMBERSHIP_DELAY_US: u64 = 1_000_000;
 /// An ended room stays readable at least this long.
 const ENDED_ROOM_RETENTION_US: u64 = 60_000_000;
 /// A client that the run stops sooner than this after its attempt or return is not owed an answer.
@@ -117,17 +115,13 @@ impl LivenessChecker<'_> {
         outages_us.chain(joined_outages_us).max().unwrap_or(0)
     }
 
-    /// P20: a repeated creation request makes one room, unless faults that may pause rooms hit two servers meanwhile.
+    /// P20: a repeated creation request makes one room, under any fault. A server that cannot tell must refuse.
     fn check_idempotency(&mut self) {
         let Some((reply_us, room_id)) = self.room.second_creation else { return };
-        let creation = Interval::new(self.room.lifetime.start_us.saturating_sub(MEMBERSHIP_DELAY_US), reply_us);
-        let faults = self.windows.faults.iter().filter(|fault| fault.allows_pause() && fault.window.overlaps(creation));
-        let mut targets = faults.flat_map(|fault| &fault.record.targets);
-        if targets.next().is_none_or(|first| targets.all(|target| target == first)) {
-            let label = self.room.get_label(None);
-            let message = format_args!("{label}: a repeated creation request made a second room, {room_id:016x}");
-            self.violations.add(UnansweredJoins, message);
-        }
+        let (label, time) = (self.room.get_label(None), Seconds(reply_us));
+        let message =
+            format_args!("{label}: a repeated creation request made a second room, {room_id:016x}, at {time}");
+        self.violations.add(UnansweredJoins, message);
     }
 
     /// P20: every join is answered.
