@@ -90,11 +90,15 @@ fn check_seed(outcome: &mut SeedOutcome) -> Result<(), String> {
     outcome
         .coverage
         .add_count("client.checked_frame_receipts", report.metrics.get("checked_frame_receipts").unwrap_or(0.0) as u64);
-    let mut violations = report.violations.iter().filter(|(kind, _)| {
-        ending == Ending::Finished
-            || !matches!(kind, ViolationKind::UnexplainedRoomLosses | ViolationKind::UnansweredJoins)
-    });
-    match violations.find_map(|(kind, list)| Some((kind, list.messages.first()?))) {
+    // A run that stops after the wipe leaves clients waiting, which excuses nothing else.
+    let is_excused = |kind: &ViolationKind, message: &str| {
+        let is_waiting = *kind == ViolationKind::UnexplainedRoomLosses
+            || (*kind == ViolationKind::UnansweredJoins && message.contains("got no answer"));
+        ending != Ending::Finished && is_waiting
+    };
+    let mut violations =
+        report.violations.iter().flat_map(|(kind, list)| list.messages.iter().map(move |message| (kind, message)));
+    match violations.find(|(kind, message)| !is_excused(kind, message)) {
         Some((kind, message)) => Err(format!("{kind:?}: {message}")),
         None => Ok(()),
     }
