@@ -11,6 +11,7 @@ at the time of discovery; seed numbers are not given because any change to the c
 | Players were refused with "room ended" before they had the last frames | 1 in 600 | A replica that a membership change removed just after the end left an *ended* tombstone. That refuses players, and makes the other replicas retire 60 s early. | Only expiry leaves an ended tombstone. |
 | Joins and last frames were refused after a server stalled or its clock jumped | 1 in 80 | The join timeout and an ended room's reconnect window ran on the local clock through the stall, and through a time without a leader. | Stalls are discounted, and a new leader waits 2 s for claims. |
 | A seat expired although its player had returned during a pause | 1 in 20,000 | Only frames record contact, and the player was silent again when frames resumed. | The next frame records contact from the pause. If the replicas that heard it restart, it is still lost. |
+| A client held entries that a later recovery replaced | 1 in 20,000 | They were replication's own, after the end of the match, and an ended room recovers without witnesses. No frame differed. | Clients get nothing beyond the end. |
 | One idempotency key made two rooms, without any fault | 1 in 700 | A node reported ready while its member list still differed from its peers'. | Readiness waits for a settled list; see `idempotency.md` for what remains. |
 
 ## Stuck rooms
@@ -19,7 +20,9 @@ at the time of discovery; seed numbers are not given because any change to the c
 |---|---|---|---|
 | One damaged disk stopped a room for good | 1 in 20 | Rule 2 wanted two logs. The third replica had been down at the creation and had none, which looked like a second lost disk. | The WAL lists the boots that used it, so "never had it" differs from "lost it". |
 | Recovery by witnesses took 3 to 5 s, or never finished | 1 in 300 | The two nodes pre-empted each other every 200 ms, less than a round of testimony on a slow link. | A node that has promised leaves its candidate 2 s. |
-STUCK
+| The same, after the fix above | 1 in 1,500 | A boot was named as a voter before its entry in the list was durable, or a crash loop pushed it out of a list of 16. | A node is silent until its entry is durable, and the list holds 128 boots. |
+| Players ignored a running room for good | 1 in 20,000 | Two former members, one with an old disk, asked for testimony. The players refused their log, but had promised their epoch, and the real members went on in a lower one. | A leader moves past an epoch that a player has promised. |
+| A connected player fell behind for good | 1 in 10,000 | With 1 KB frames, 3% loss and 200 ms, go-back-N from a 2 KB window delivered 13 frames a second. | The client keeps spans that follow a gap, and 128 entries may always be in flight. |
 
 ## Gray failures
 
@@ -45,6 +48,6 @@ and was tightened again.
 | Altered input | The test client truncated a message and the library then padded it with zeros, which made another valid input. |
 | Input from a displaced session | A restarted app is a new session, and its old inputs were attributed to it. |
 | Confirmation by an isolated server | "All others are paused" and "it is paused" were joined into one interval, but socket buffers carry packets across. |
-| Conflicting entry | The client had discarded that span, which followed a gap, so a recovery by witnesses was free to drop it. |
+| Conflicting entry | The client could not decode that span, which followed a gap, so a recovery by witnesses was free to drop it. |
 | No answer to a join, no refusal, early refusal | The client was absent again at once, or a fault kept it from a room until that ended. |
 | Unplanned exit | The fault plan forgot the first of two overlapping disk errors. |

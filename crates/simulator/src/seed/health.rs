@@ -40,6 +40,10 @@ impl Simulation {
         threads.filter_map(move |thread| Some((thread.member.id, thread.node.get_room(room_id)?.get_replica())))
     }
 
+    pub(super) fn count_logs(&self, room_id: RoomId) -> usize {
+        self.get_replicas(room_id).filter(|(_, replica)| replica.get_log().get_length() > 0).count()
+    }
+
     pub(super) fn find_history(&self, member_id: MemberId, room_id: RoomId) -> Option<&History> {
         let NodeId { server_id, thread_index } = member_id.node_id;
         self.servers[server_id.0 as usize].threads.get(usize::from(thread_index))?.node.get_room(room_id)?.get_history()

@@ -34,10 +34,9 @@ impl Simulation {
             waiting_rooms.retain(|&(room_id, length)| {
                 // A replica that may be the only trace of a room recovers it only once a client asks for it. The record
                 // shows whether a client that was present went unanswered.
-                let may_be_unused = !has_reliable_players && rooms[&room_id].frame_count == 0;
-                !rooms[&room_id].has_ended
-                    && !is_satisfied(self, room_id, length)
-                    && !(may_be_unused && self.now_us >= start_us + timeout_us)
+                let may_be_unused = !has_reliable_players && self.count_logs(room_id) <= 1;
+                let is_exempt = may_be_unused && self.now_us >= start_us + timeout_us;
+                !(rooms[&room_id].has_ended || is_exempt || is_satisfied(self, room_id, length))
             });
             let Some((room_id, _)) = waiting_rooms.first() else { return Ok(self.now_us - start_us) };
             if self.now_us >= start_us + timeout_us {
