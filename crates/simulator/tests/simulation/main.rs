@@ -1,5 +1,6 @@
 //! The whole system on virtual time: scripted faults, and a fixed range of seeds.
 
+mod client_scripts;
 mod determinism;
 mod gray_failures;
 mod operations;
