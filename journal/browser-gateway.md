@@ -1,0 +1,41 @@
+# Browsers reach the UDP path through a gateway
+
+## Problem
+
+Browsers have no UDP. They must share rooms with native players, run the same client core, and not slow the UDP path.
+
+## Where the browser's transport ends
+
+| Option | Why or why not |
+|---|---|
+| QUIC and WebSocket inside the node's event loop | Saves a loopback hop, but puts TLS handshakes and TCP stalls on the thread that confirms frames, and gives the simulator a second client path. Not built |
+| A separate proxy fleet | One more thing to deploy, and a proxy's death would be a new fault that hits rooms whose servers are healthy. Not built |
+| **A gateway in each server process that forwards sealed datagrams to that server's own ports** | Chosen. The node cannot tell a browser from a native client. The gateway dies with its server, so failover needs nothing new. It holds no key and cannot be used as an open proxy |
+
+## WebSocket first, then WebTransport
+
+The obvious order is WebTransport with a fallback. It costs a timeout wherever QUIC is blocked, and a development
+cluster would need some side channel for the hash of its self-signed certificate. So the client opens the WebSocket,
+plays on it at once, gets the hash as its first message, and switches when WebTransport is up. To the server the switch
+is a NAT rebinding, which it handles anyway. The cost is that a network that passes QUIC but blocks TCP gets nothing.
+
+A full framelog datagram has 1,200 bytes, which is more than a QUIC datagram holds before path MTU discovery. Lowering
+the protocol's limit would tax native clients, so the rare large datagram goes on a one-shot stream.
+
+## One binding instead of two
+
+`wasm-bindgen` would have meant a second wrapper around the client and a command-line tool whose version must match
+the crate's. The C ABI already needed a variant without I/O, for engines with their own sockets, so the npm package
+calls that, compiled to wasm32. The price is that TypeScript reads the structures by word offset; every field is 32 bits
+wide to keep that trivial. The module was 2.9 MB with the workspace's release profile, and is 220 KiB stripped and with
+fat LTO.
+
+## Found on the way
+
+- Each WebSocket connection holds two descriptors. Without a cap, browsers could exhaust the process's limit, the next
+  WAL segment would fail to open, and the server would exit. The gateway now leaves 2,048 descriptors alone.
+- In the core the bytes of a missed seat are unspecified, and Rust's enum hides them. C has only a bit mask, so the
+  binding zeroes them: a game that forgets the mask stays in sync.
+- In headless Chromium with software rendering the page showed a round trip of 114 ms with 80 ms added. The likely
+  cause is that timers and datagram callbacks wait behind drawing on the main thread; this was not profiled. The same
+  run showed a 67 ms pause in confirmations at a SIGKILL, with no frozen tick and no missed input (real processes, one run).
