@@ -1,0 +1,37 @@
+# The load generator on real sockets
+
+## Problem
+
+Each player needs its own UDP socket, emulated link, client session, game and checker, 60 times a second. The aim was
+that this never limits a measurement at 500 rooms a server. **That aim was missed.**
+
+## Design
+
+- One process for each shard. Threads would share one descriptor table and its limit (20,000 here, against 12,000
+  players plus churn), and restarting a server would fork a large address space in mid-run. The same command then
+  serves for runs on many machines.
+- A shard never blocks on its sockets. It polls a level-triggered epoll every 250 µs, so no server pays for waking it and each
+  datagram costs one `recvfrom`. Blocking was not measured against this.
+- A shard keeps a summary of each room and evaluates it once the fault timeline is known. 67 rooms over 125 s are 7 MB
+  of JSON, and a machine's three shards reduce to 15 KB compressed.
+
+## Cost (real processes, AMD EPYC VMs)
+
+The guess was 5 µs for each player-frame, from the system calls alone.
+
+| Setting | CPU time for each player-frame |
+|---|---|
+| 200 rooms a shard, saturated, other cores compiling | about 20 µs |
+| 125 rooms a shard, other cores compiling | 28.0 and 28.7 µs |
+| The same with `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` | 27.4 and 26.5 µs |
+| 18 shards of 160 rooms beside 12 server threads, on an otherwise idle 32-core VM | about 24 µs |
+
+The profile is flat: kernel 37% (`sendto` 21%, which on loopback includes delivery, `recvfrom` 10%, `epoll` 4%), the
+checker about 14%, and no other function over 7%. In the one function that was annotated, the samples sit on the first
+load from each structure. A client is touched four times a frame, milliseconds apart, so it is cold each time.
+
+Huge pages gained 2 to 8%, within the noise, and were not kept. Not tried: prefetching the next timers' clients, and a
+cheaper player that skips the rollback session, which would no longer test the real client.
+
+So a 32-core machine carries about 2,400 rooms with punctual ticks, by extrapolation, and the runs at 3,000 rooms are void as
+speed measurements. Their gates still count.

@@ -1,0 +1,53 @@
+# Runs on separate machines
+
+All figures are from real processes on virtual machines whose network is a user-space tunnel. `docs/scale.md` has the
+final runs. This entry has the way there.
+
+## Finding the ceiling
+
+The plan was to approach the roofline's 300 rooms on a 2-core VM. The tunnel's processes took about twice the server's CPU time.
+
+| Server VM | Rooms a server | Machine busy | Server process | Probe p50 / p99 | Longest stall at a fault |
+|---|---|---|---|---|---|
+| 2 cores, 6 servers | 163 | 89% | 0.44 cores | 358 / 795 ms | no faults |
+| 2 cores, 6 servers | 100 | 85% | 0.36 | 61 / 104 ms | no faults |
+| 1 core, 6 servers | 25 | 88% | 0.14 | 120 / 404 ms | 220 ms |
+| 1 core, 30 servers | 7 | 90% | 0.14 | 44 / 89 ms | 136 ms |
+| 4 cores, 6 servers | 160 | 52% | 0.57 | 40 / 97 ms | 111 ms |
+| 4 cores, 30 servers | 140 | 63% | 0.52 | 58 / 210 ms | 3,578 ms: gate missed |
+| 4 cores, 30 servers | 100 | 61% | 0.43 | 46 / 80 ms | 196 ms |
+
+None of them had a safety violation. In the run that missed its gate, every stall over 220 ms was on one of the 21 load
+generator machines, and the same machine was unremarkable at the lower load. So the 300-server run used 100 rooms a
+server. It met the same symptom on 2 of 212 machines and missed the gate too. It was not repeated at a lower load.
+
+A ceiling found on 6 servers was too optimistic for 30, and that of 30 for 300: the gate takes the worst machine.
+
+## Timing faults that someone else injects
+
+A power loss through the hypervisor has no precise time. A small process beside each server sent a datagram every 10 ms
+to a collector. It dies, pauses and is cut off together with the server, so the collector's gaps are the timeline.
+Faults that leave that path open (a cut between two zones, loss, a slow disk) are not in it: safety is checked during
+them, but no stall is attributed to them. The large runs used signals at times fixed in advance, which landed within 10 ms.
+
+## Thirty minutes of random faults found a data loss
+
+Six servers in three zones, 350 rooms, at `012de3c`. The timeline had 74 faults: power loss of one server, one zone or all
+servers (9 times), with intact, old or empty disks, and pauses and partitions. No two clients ever disagreed on a frame.
+But 98 of 3,860 matches were lost, and 10 of the 17 zone faults stalled rooms for over a second.
+
+A replica that is absent for 3 s is replaced. With its whole zone down, the replacement goes to a zone that already has
+one, and nothing ever moved it back. The next loss of that zone, 80 s later, took two of three replicas, and with an old and an empty disk it
+took the room. The simulator had missed this because its scripted tests gave each server its own zone.
+
+| Option | Verdict |
+|---|---|
+| Never replace into a used zone | Not built: during a long zone outage, every room would be one failure from a pause |
+| Wait longer when many servers are silent | Already there for three or more servers; it only narrows the window |
+| The leader checks each room once a second and moves a replica to a missing zone | Chosen |
+
+Simulated, with three zone losses in a row: all 8 rooms were lost before the change, and none after, with stalls of at most 69 ms.
+
+The run also had a fault of its own. Old disks were restored with `cp` and no `sync`, so the next power loss left an empty
+identity file, and three servers rightly refused to start, one of them for four minutes. The four seat violations of that run, all
+in one room, fell in the period when up to four of the six servers were down, and were not examined further.
