@@ -33,5 +33,4 @@ load from each structure. A client is touched four times a frame, milliseconds a
 Huge pages gained 2 to 8%, within the noise, and were not kept. Not tried: prefetching the next timers' clients, and a
 cheaper player that skips the rollback session, which would no longer test the real client.
 
-So a 32-core machine carries about 2,400 rooms with punctual ticks, by extrapolation, and the runs at 3,000 rooms are void as
-speed measurements. Their gates still count.
+So 3,000 rooms saturate a 32-core machine, and those runs are void as speed measurements. Their gates still count.

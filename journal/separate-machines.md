@@ -34,7 +34,7 @@ them, but no stall is attributed to them. The large runs used signals at times f
 
 Six servers in three zones, 350 rooms, at `012de3c`. The timeline had 74 faults: power loss of one server, one zone or all
 servers (9 times), with intact, old or empty disks, and pauses and partitions. No two clients ever disagreed on a frame.
-But 98 of 3,860 matches were lost, and 10 of the 17 zone faults stalled rooms for over a second.
+But 98 of 3,860 matches were lost, and 11 of the 17 zone faults stalled rooms for over a second.
 
 A replica that is absent for 3 s is replaced. With its whole zone down, the replacement goes to a zone that already has
 one, and nothing ever moved it back. The next loss of that zone, 80 s later, took two of three replicas, and with an old and an empty disk it
