@@ -49,5 +49,8 @@ took the room. The simulator had missed this because its scripted tests gave eac
 Simulated, with three zone losses in a row: all 8 rooms were lost before the change, and none after, with stalls of at most 69 ms.
 
 The run also had a fault of its own. Old disks were restored with `cp` and no `sync`, so the next power loss left an empty
-identity file, and three servers rightly refused to start, one of them for four minutes. The four seat violations of that run, all
-in one room, fell in the period when up to four of the six servers were down, and were not examined further.
+identity file, and three servers rightly refused to start, one of them for four minutes. The run also reported four seat violations,
+all in one room: none of its last 784 frames held an input of the returning players. All four had been away for 18 s,
+and half the servers were down when they returned. Probably the match reached its last frame during the absence, and the
+checker, which dates a frame by its first receipt, took the late delivery for play. That is not proven: three simulated
+runs of a similar sequence, with matches that outlast it, had no violation.
