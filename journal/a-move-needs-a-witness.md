@@ -36,6 +36,18 @@ bytes for each election or change, and equal chain hashes mean equal logs.
 
 **Cost.** A move takes one client round trip longer. With every player offline it stays joint for up to 20 s, and a
 voter that restarts in that time is not readmitted until it ends. Replacing a node's boot id is no move and does not wait.
+A test on real processes showed what that can cost: a rolling restart with empty disks that did not wait for redundancy,
+while all players were offline, wiped two nodes of the old half and paused rooms that still had two current copies.
+Returning from the joint configuration to the old one would shorten that window. It is untried.
+
+**What stays open.** The simulator found, in about one seed in 20,000, a room that had left three nodes, all of which then
+lost their tombstones one after another: one wiped, two restored from before the move. They recovered the old
+configuration by rule 2, which asks no witness. Requiring witnesses whenever no voter is running would close it, and
+would let one absent player keep a room paused after a total power loss. That is far likelier than three damaged
+disks, so the case is documented as outside the fault model.
+
+**Sizes.** The four largest models last ran to completion before leaders could exceed a player's epoch: the trace above
+with 83.6 million states, three restarts with 77.4, witnesses with a player outage with 52.5, and two moves with 28.2.
 
 **Why the model has budgets.** One move, one restart with any old disk and two partitions on four nodes did not finish
 in 7 minutes on 8 cores. Forks of this kind need five or six faults at particular steps and an otherwise ordinary

@@ -36,8 +36,9 @@ lower epochs before they answer, closes the same gap. All checks run without the
 | Simulator | The third node promises, restarts before it is heard, and cannot repeat the promise, so the room waits for witnesses with all three nodes up | Start a new epoch when that gives a stronger rule |
 | Simulator | A promoted learner promises, then hears an older configuration without itself and retires | It ignores removals older than the log that it voted for |
 | Random seed 1131 | My fix for the last case let a late "vote granted" status shadow all newer ones | Votes are tracked apart from statuses |
+| Simulator, about 1 seed in 25,000 | Two former members that missed their removal ask for witnesses. The players' histories refuse the log, but they have promised its epoch and discard the real leader's frames for ever | A client does not testify while it hears a leader, and a leader that hears of a higher epoch starts one above it. This is the price of dropping the barrier |
 
-**"With a log" took four attempts.** A wiped disk that has copied half the log must not count as one of rule 2's two
+**"With a log" took five attempts.** A wiped disk that has copied half the log must not count as one of rule 2's two
 logs, but a node that simply had not received the newest configuration must.
 
 | Evidence of an intact copy | Failed at |
@@ -45,7 +46,8 @@ logs, but a node that simply had not received the newest configuration must.
 | The copy reached an entry naming this node, or began in the voter's boot | Random seed 11,888: a learner's copy began in an earlier boot |
 | Also the last boot in which it followed a leader | Random seed 11,959: the boot was named by a recovery that it only promised |
 | A list of boots for each room | The simulator: a node that has nothing of the room has no list. I had excused these cases in the random test as rule 4, wrongly |
-| A list of boots for each WAL | Holds, and is the least code |
+| A list of 16 boots for each WAL | The simulator, 0.08% of seeds: a boot became a voter before the list was synced, or a crash loop pushed it out |
+| 128 boots, and a node is silent until its boot is listed | Holds, with less code than the list for each room |
 
 The last has a price. An intact disk with nothing may also have dropped its tombstone, so a server that returns after
 an hour would revive every room it had. No clock may decide that. The coordinator counts such a disk only if it has not

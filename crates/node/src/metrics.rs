@@ -28,7 +28,7 @@ pub struct NodeMetrics {
     pub live_replica_count: usize,
     /// Replicas of rooms that have not ended and that know no leader.
     pub leaderless_room_count: usize,
-    /// Led rooms with a suspected voter.
+    /// Led rooms with a suspected voter or an unfinished membership change.
     pub under_replicated_room_count: usize,
     pub ended_room_count: usize,
     pub tombstone_count: usize,

@@ -272,10 +272,12 @@ impl Node {
                 continue;
             }
             let has_suspected_voter = || replica.get_members().any(|member| detector.is_suspected(member.id));
+            let is_joint = replica.get_members().count() > 3;
             metrics.live_replica_count += 1;
             metrics.led_room_count += usize::from(replica.is_leader());
             metrics.leaderless_room_count += usize::from(replica.get_leader().is_none());
-            metrics.under_replicated_room_count += usize::from(replica.is_leader() && has_suspected_voter());
+            metrics.under_replicated_room_count +=
+                usize::from(replica.is_leader() && (has_suspected_voter() || is_joint));
         }
         metrics
     }

@@ -133,7 +133,7 @@ const GAUGES: &[MetricDefinition] = &[
     ("led_rooms", "Live rooms that this thread leads", |thread| thread.node.led_room_count as u64),
     ("live_replicas", "Replicas of live rooms, the led ones included", |thread| thread.node.live_replica_count as u64),
     ("leaderless_rooms", "Replicas of live rooms that know no leader", |thread| thread.node.leaderless_room_count as u64),
-    ("under_replicated_rooms", "Led rooms with a suspected voter", |thread| thread.node.under_replicated_room_count as u64),
+    ("under_replicated_rooms", "Led rooms with a suspected or changing voter", |thread| thread.node.under_replicated_room_count as u64),
     ("ended_rooms", "Ended rooms still in memory", |thread| thread.node.ended_room_count as u64),
     ("client_connections", "Connections of players and spectators", |thread| thread.node.connection_count as u64),
     ("log_bytes", "Room history in memory", |thread| thread.node.log_byte_count as u64),
