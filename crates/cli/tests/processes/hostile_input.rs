@@ -3,8 +3,8 @@
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::time::Instant;
 
-use framelog_fuzzing::{HOSTILE_SEAT, INPUT_BYTES, Player, RawClient, mutate_bytes};
-use framelog_protocol::{DatagramQueue, MAX_DATAGRAM_BYTES, PacketKind, Token};
+use framelog_fuzzing::{HOSTILE_SEAT, INPUT_BYTES, Player, RawClient, encode_upstream, mutate_bytes};
+use framelog_protocol::{DatagramQueue, MAX_DATAGRAM_BYTES, PacketKind, Token, Upstream};
 use framelog_runner::{ClusterOptions, LocalCluster};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -66,7 +66,10 @@ fn a_match_goes_on_while_every_socket_gets_hostile_datagrams() {
 
         receive_datagrams(&cheater_socket).for_each(|(_, mut datagram)| cheater.handle_datagram(&mut datagram));
         let datagram = match cheater.is_connected() {
-            true if cheater.history.is_none() => cheater.seal_message(&cheater.encode_inputs(&[9; INPUT_BYTES])),
+            // The first leader may have lost its role on a busy machine, and then serves only as a relay.
+            true if cheater.history.is_none() => {
+                cheater.seal_message(&encode_upstream(&Upstream { wants_relay: true, ..cheater.build_request() }))
+            }
             true => cheater.seal_message(&mutate_bytes(&cheater.encode_inputs(&[9; INPUT_BYTES]), &mut random)),
             false => cheater.seal_hello(),
         };
