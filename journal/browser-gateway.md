@@ -30,6 +30,25 @@ calls that, compiled to wasm32. The price is that TypeScript reads the structure
 wide to keep that trivial. The module was 2.9 MB with the workspace's release profile, and is 220 KiB stripped and with
 fat LTO.
 
+## Does it slow the UDP path?
+
+Real processes: three one-core servers, 100 rooms, 7 s measured, probes at 20 ms RTT, runs alternating without and with
+300 WebSocket connections that together send about 13,500 unauthenticated datagrams a second and reconnect every 5 s.
+The machine was busy on its other cores, so p99 is noisy. Probe latency in ms:
+
+| Gateway threads | Load | p50 | p99 |
+|---|---|---|---|
+| On the server's core | none | 24.1, 23.9, 23.9 | 32.0, 34.6, 32.4 |
+| On the server's core | 300 connections | 25.3, 25.2, 25.1 | 44.0, 37.1, 34.0 |
+| On another core | none | 23.9, 23.9, 23.8 | 40.4, 27.0, 28.0 |
+| On another core | 300 connections | 24.8, 25.1, 25.0 | 34.6, 32.5, 27.9 |
+
+No probe input was missed in any run. I expected the low priority to hide the gateway entirely, and that was wrong on a
+shared core: p99 rose in all three pairs, by 2 to 12 ms. On another core no p99 effect stands out from the noise. The
+1.1 to 1.2 ms at p50 remains there too, so it probably comes from the node receiving half as many datagrams again and
+not from the gateway; the control, the same load over plain UDP, was not run. `SCHED_IDLE` is the next thing to try for
+the shared core, at the risk of starving browser players. WebTransport load was not measured.
+
 ## Found on the way
 
 - Each WebSocket connection holds two descriptors. Without a cap, browsers could exhaust the process's limit, the next
