@@ -53,4 +53,4 @@ stuck before its own 60 s timeout had run.
 | Seeds skip their final fault unless rooms are redundant, and excuse a move that waits for an absent player (`da320ab`, `028eaf9`, `63d8c23`) | They match the documented fault model. "Redundancy is restored" holds only while a player is present |
 | Pauses are asserted by latency, not by the stall (`70995d4`) | The old figure did not exist. Equivalent |
 | The MTU test got a larger MTU and larger frames (`4cfdafc`); a count of rebases was dropped (`643f81a`) | A changed workload and a lost assertion, with no replacement |
-| Missed inputs at a route change 0 → 4 and at a new address 0 → 2 (`a49654f`); first frame at a new address 77 → 94 ms (`27d3652`); latency after a thin catch-up 150 → 300 ms (`357e07e`); one player asserted instead of all (`53d1704`); start in 0.5 → 0.8 s and 31 → 33 rooms admitted (`a607fc7`) | The tests were right, and the limits followed the product. None concerns safety; each is a cost of that commit |
+| Missed inputs at a route change 0 → 4 and at a new address 0 → 2 (`a49654f`); first frame at a new address 77 → 94 ms (`27d3652`); latency after a thin catch-up 150 → 300 ms (`357e07e`); one player asserted instead of all (`53d1704`); start in 0.5 → 0.8 s and 31 → 33 rooms admitted (`a607fc7`) | The tests were right, and the limits followed the product. None concerns safety; each is a cost of that commit. The 77 ms, the 150 ms and the assertion on all players are restored and pass; the missed inputs remain ([adaptive-deadline.md](adaptive-deadline.md)) |

@@ -127,8 +127,10 @@ fn room_resumes_from_a_pause_of_any_length_without_misses_or_further_freezes() {
                 assert!(stats.max_receipt_gap_us < (pause_ms + 400) * 1000, "{pause_ms} ms: {stats:?}");
             }
             world.measure_for_ms(1000);
-            world.players[0].assert_plays_cleanly(60);
-            assert!(world.players[0].stats.max_latency_us < 30_000, "{pause_ms} ms: {:?}", world.players[0].stats);
+            for (player, rtt_us) in world.players.iter().zip([20_000, 120_000]) {
+                player.assert_plays_cleanly(60);
+                assert!(player.stats.max_latency_us < rtt_us + 10_000, "{pause_ms} ms: {:?}", player.stats);
+            }
         }
     }
 }
@@ -216,10 +218,8 @@ fn catch_up_fits_a_thin_downlink() {
             world.measure_for_ms(2000);
 
             let stats = &world.players[0].stats;
-            assert!(stats.max_latency_us < 300_000, "{kbps} kbit/s after {absence_ms} ms: {stats:?}");
-            assert_eq!((stats.missed_count, stats.frozen_count), (0, 0), "{kbps} kbit/s after {absence_ms} ms");
-            world.measure_for_ms(1000);
-            assert!(world.players[0].stats.max_latency_us < 150_000, "{:?}", world.players[0].stats);
+            assert!(stats.max_latency_us < 150_000, "{kbps} kbit/s after {absence_ms} ms: {stats:?}");
+            world.players[0].assert_plays_cleanly(120);
         }
     }
 }

@@ -177,7 +177,7 @@ fn frames_follow_a_phone_to_its_new_address_at_once() {
     world.measure_for_ms(3000);
 
     let stats = &world.players[0].stats;
-    assert!(stats.first_receipt_us.unwrap() - switch_us <= 60_000 + 2 * 17_000, "{stats:?}");
+    assert!(stats.first_receipt_us.unwrap() - switch_us <= 60_000 + 17_000, "{stats:?}");
     assert!(stats.missed_count <= 2 && stats.frozen_count == 0, "{stats:?}");
     world.players[1].assert_plays_cleanly(180);
 }
