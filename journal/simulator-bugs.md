@@ -14,6 +14,15 @@ at the time of discovery; seed numbers are not given because any change to the c
 | A client held entries that a later recovery replaced | 1 in 20,000 | They were replication's own, after the end of the match, and an ended room recovers without witnesses. No frame differed. | Clients get nothing beyond the end. |
 | One idempotency key made two rooms, without any fault | 1 in 700 | A node reported ready while its member list still differed from its peers'. | Readiness waits for a settled list; see `idempotency.md` for what remains. |
 
+## Not fixed: former members that all lose their tombstones
+
+A room moved from three servers to three others. Then, one at a time and each while the room had three good copies, one
+former member was wiped and the two others were restored from snapshots older than the move. No tombstone was left, so
+they recovered the old configuration by rule 2 and ran a second log under the room's id. Re-replication repairs a
+replica, but nothing repairs a tombstone, so "one damaged disk until the room is repaired" does not exclude this. No
+client was served from that log in the run; one that returns with only its token could be. The fault generator still
+produces the case, and such a seed fails.
+
 ## Stuck rooms
 
 | Bug | Rate | Cause | Fix |
@@ -50,4 +59,5 @@ and was tightened again.
 | Confirmation by an isolated server | "All others are paused" and "it is paused" were joined into one interval, but socket buffers carry packets across. |
 | Conflicting entry | The client could not decode that span, which followed a gap, so a recovery by witnesses was free to drop it. |
 | No answer to a join, no refusal, early refusal | The client was absent again at once, or a fault kept it from a room until that ended. |
+| Stuck room | The simulator paused a process that had just exited, and its next run never woke. |
 | Unplanned exit | The fault plan forgot the first of two overlapping disk errors. |

@@ -41,5 +41,5 @@ go through one `FaultPlan`, which the process runner also executes.
   that was outside the fault model. Damage is now tracked per room, ended or not.
 - *"A replica's committed prefix belongs to the epoch of its last committed entry."* A replica that catches up after a
   recovery commits the adopted log's older entries first, under their older epoch. The invariant had to look at later epochs.
-- *Expected:* bugs in the consensus rules. *Found:* none that forked a log; the model check had come first. Nearly all
+- *Expected:* bugs in the consensus rules. *Found:* one fork, which needs three damaged disks. The other
   bugs were in liveness, and in the soft state around the log. See `simulator-bugs.md`.

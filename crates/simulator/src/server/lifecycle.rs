@@ -61,6 +61,8 @@ impl Server {
     pub fn execute_action(&mut self, network: &Network, now_us: u64, action: ServerAction) {
         self.runnable_us = self.runnable_us.max(now_us);
         match action {
+            // The process has just exited by itself, and the fault plan has yet to hear of it.
+            ServerAction::Pause { .. } | ServerAction::Terminate if self.threads.is_empty() => {}
             ServerAction::Start { disk } => {
                 self.prepare_disk(disk);
                 self.start_process(network, now_us);
