@@ -42,3 +42,7 @@ all creation for as long as any two servers in different zones are down.
 
 **Directory traffic.** Refreshing every record every 20 s would cost 5,000 datagrams a second per node at an hour of
 replay retention (computed). Publications are acknowledged instead, and repeated only when a shard's owners change.
+
+**The search raced too.** One simulator seed still made a second room: two freshly restarted coordinators listed
+different owners, and both searched before either created. The search is now a Paxos promise on every node, and every
+searched node can veto the second phase. Seeds 0 to 2,499 then passed with no excuse in the checker.

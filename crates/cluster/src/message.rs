@@ -48,8 +48,11 @@ pub(crate) enum Request {
         ballot: Ballot,
         cost: u32,
     },
-    /// To every node: report what it knows of this idempotency hash.
-    SearchKey(u128),
+    /// To every node: promise `ballot` too, and report what it knows of this idempotency hash.
+    SearchKey {
+        idempotency_hash: u128,
+        ballot: Ballot,
+    },
     /// Paxos phase 2.
     Accept {
         ballot: Ballot,

@@ -112,7 +112,12 @@ impl State {
             Request::ReadReplay { room_id, offset } => {
                 return self.archive.read_part(caller, room_id, ArchivePart::Replay { offset });
             }
-            Request::SearchKey(idempotency_hash) => Reply::Searched(self.search_key(context.host, idempotency_hash)),
+            Request::SearchKey { idempotency_hash, ballot } => {
+                match self.directory.promise_ballot(now_us, idempotency_hash, ballot) {
+                    Ok(_) => Reply::Searched(self.search_key(context.host, idempotency_hash)),
+                    Err(promised) => Reply::Preempted(promised),
+                }
+            }
             Request::GetLoad => Reply::Load(self.get_load(context.host)),
         })
     }

@@ -38,8 +38,10 @@ pub(crate) struct Coordination {
     started_us: u64,
     ballot: Ballot,
     step: Step,
-    /// The nodes that were asked to promise `ballot`: up to three owners, then former ones, which can veto but not grant.
+    /// The nodes that were asked to promise `ballot`: up to three owners, then others, which can only veto.
     owners: Vec<Member>,
+    /// How many of `owners` count toward a quorum.
+    voter_count: usize,
     /// The untried suggestions, best last.
     placements: Vec<Placement>,
     /// Why the latest placement failed.
@@ -58,6 +60,7 @@ impl Coordination {
             ballot: Ballot { round: 0, coordinator_id },
             step: Step::Wait { until_us: now_us },
             owners: Vec::new(),
+            voter_count: 0,
             placements: Vec::new(),
             refusal: UnavailableReason::TooFewServers,
             created_room: None,
@@ -74,6 +77,7 @@ impl Coordination {
         if !view.is_settled || self.owners.len() < QUORUM_SIZE {
             return Some(Err(UnavailableReason::TooFewServers));
         }
+        self.voter_count = self.owners.len().min(3);
         self.ballot.round = self.ballot.round.saturating_add(1);
         let cost = get_room_cost(&self.creation.settings);
         round.broadcast_request(
@@ -85,14 +89,23 @@ impl Coordination {
         None
     }
 
+    fn start_over(&mut self, round: &mut Round, context: &Context) {
+        // A first preemption usually comes from a coordinator that has long finished.
+        let random_delay_us = mix_bits(self.ballot.coordinator_id ^ context.now_us) % MAX_BACKOFF_US;
+        let is_first_attempt = self.ballot.round == 1 && self.created_room.is_none();
+        self.step = Step::Wait { until_us: context.now_us + if is_first_attempt { 0 } else { random_delay_us } };
+        self.ballot.round = self.ballot.round.max(find_preempting_round(round).unwrap_or(0));
+        round.restart(context.now_us);
+    }
+
     /// Returns whether a quorum has granted the current phase. Starts over if it cannot.
     fn check_quorum(&mut self, round: &mut Round, context: &Context) -> bool {
-        let mut preempting_round = None;
         let mut grant_count = 0;
         for (sender, reply) in round.iter_replies() {
             match reply {
-                Reply::Preempted(ballot) => preempting_round = preempting_round.max(Some(ballot.round)),
-                Reply::Promised { .. } | Reply::Done if self.owners.iter().take(3).any(|owner| owner == sender) => {
+                Reply::Promised { .. } | Reply::Done
+                    if self.owners.iter().take(self.voter_count).any(|owner| owner == sender) =>
+                {
                     grant_count += 1
                 }
                 _ => {}
@@ -100,15 +113,10 @@ impl Coordination {
         }
         let has_quorum = grant_count >= QUORUM_SIZE;
         // Owners change and lose their state in restarts, so quorums may not intersect. All that can answer are heard.
-        let needs_all_replies = matches!(self.step, Step::Prepare) || self.owners.len() > 3;
-        let is_preempted = preempting_round.is_some() && (!has_quorum || needs_all_replies);
+        let needs_all_replies = matches!(self.step, Step::Prepare) || self.owners.len() > self.voter_count;
+        let is_preempted = find_preempting_round(round).is_some() && (!has_quorum || needs_all_replies);
         if is_preempted || (!has_quorum && round.is_older_than(context, PHASE_TIMEOUT_US)) {
-            // A first preemption usually comes from a coordinator that has long finished.
-            let random_delay_us = mix_bits(self.ballot.coordinator_id ^ context.now_us) % MAX_BACKOFF_US;
-            let is_first_attempt = self.ballot.round == 1 && self.created_room.is_none();
-            self.step = Step::Wait { until_us: context.now_us + if is_first_attempt { 0 } else { random_delay_us } };
-            self.ballot.round = self.ballot.round.max(preempting_round.unwrap_or(0));
-            round.restart(context.now_us);
+            self.start_over(round, context);
             return false;
         }
         has_quorum && (!needs_all_replies || round.is_settled(context, STRAGGLER_TIMEOUT_US))
@@ -142,7 +150,12 @@ impl Coordination {
             None => {
                 let running = view.get_entries().iter().filter(|entry| entry.state != NodeState::Down);
                 let members: Vec<Member> = running.map(|entry| entry.member).collect();
-                round.broadcast_request(context, &members, Request::SearchKey(self.creation.idempotency_hash));
+                let request =
+                    Request::SearchKey { idempotency_hash: self.creation.idempotency_hash, ballot: self.ballot };
+                round.broadcast_request(context, &members, request);
+                // Two coordinators may disagree on the owners, so every searched node gets a veto in phase 2.
+                let others: Vec<Member> = members.into_iter().filter(|member| !self.owners.contains(member)).collect();
+                self.owners.extend(others);
                 self.step = Step::Search;
                 None
             }
@@ -151,6 +164,10 @@ impl Coordination {
 
     fn poll_search(&mut self, round: &mut Round, context: &mut Context, view: &View) -> Decision {
         if !round.is_settled(context, STRAGGLER_TIMEOUT_US) {
+            return None;
+        }
+        if find_preempting_round(round).is_some() {
+            self.start_over(round, context);
             return None;
         }
         let replies = round
@@ -223,11 +240,18 @@ impl Coordination {
     }
 }
 
+fn find_preempting_round(round: &Round) -> Option<u32> {
+    round
+        .iter_replies()
+        .filter_map(|(_, reply)| if let Reply::Preempted(ballot) = reply { Some(ballot.round) } else { None })
+        .max()
+}
+
 /// Returns whether any room that has tokens is on a node that answered. Its entry 0 is on two servers, and in two zones
 /// if there are three, so one server or zone may be missing.
 fn is_search_exhaustive(round: &Round, view: &View) -> bool {
     let silent = round.calls.iter().filter(|call| call.reply.is_none()).map(|call| &call.target);
-    let failed = view.get_entries().iter().filter(|entry| entry.has_failed && entry.has_changed);
+    let failed = view.get_entries().iter().filter(|entry| entry.state == NodeState::Down && entry.has_changed);
     let missing: Vec<&Member> = silent.chain(failed.map(|entry| &entry.member)).collect();
     let Some(first) = missing.first() else { return true };
     let other_zones =
