@@ -27,7 +27,7 @@ the protocol's limit would tax native clients, so the rare large datagram goes o
 `wasm-bindgen` would have meant a second wrapper around the client and a command-line tool whose version must match
 the crate's. The C ABI already needed a variant without I/O, for engines with their own sockets, so the npm package
 calls that, compiled to wasm32. The price is that TypeScript reads the structures by word offset; every field is 32 bits
-wide to keep that trivial. The module was 2.9 MB with the workspace's release profile, and is 220 KiB stripped and with
+wide to keep that trivial. The module was 2.9 MB with the workspace's release profile, and is about 240 kB stripped and with
 fat LTO.
 
 ## Does it slow the UDP path?
