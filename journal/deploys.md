@@ -1,0 +1,44 @@
+# What fleet simulations found
+
+All figures are simulated, one run each, since a run replays exactly. The scenario is `scenarios/rolling-restart.toml`:
+six servers at 500 rooms each drain and restart with empty disks, 4 s apart.
+
+| Version | Threads | Worst stall | Probe inputs missed | Most led rooms at the end |
+|---|---|---|---|---|
+| First | 1 | 525 ms | 9.0% | 1,453 |
+| Fixes 1 to 4 | 1 | 117 ms | 0.006% | 688 |
+| Fixes 1 to 4 | 2 | 69 ms | 0 | 1,043 |
+| Fix 5 too, with a faster socket path | 2 | 39 ms | 0 | 644 |
+
+A run takes ten CPU minutes, so I did not separate the fixes at this size. The first two have figures from 36 rooms.
+
+1. **Clients kept a dead channel to a restarted replica** for a keepalive interval and a timeout, 3.6 s. A server now
+   answers an unknown connection id with a five-byte notice, and a client probes all replicas when their list changes.
+   I expected this to explain a stall of 145 ms. It left 121 ms.
+2. **A new replica had no schedule** until the leader's next report, up to 1 s later, and rebased if it took over before.
+   The leader now reports after each membership change. With that, no stall exceeded 50 ms.
+3. **A drain counted an ending match as progress.** With three servers no replica can move, and at 500 rooms several
+   matches end each second, so the drain would have waited for SIGKILL. Only a move counts now.
+4. **Leadership did not return** to a restarted server (`copysets.md`).
+5. **Replicas did not return either,** so leadership had nowhere to go. With two servers per zone, the one restarted
+   first ended up with the whole zone's replicas. A well-loaded leader now moves replicas to a nearly empty peer.
+
+## Zone loss
+
+Admission released its reserve only when gossip declared the zone down, about 4 s late, and refused 1.5% of a run's
+rooms (12 servers). It now also reacts to the failure detector: 2,483 of 2,483 admitted (9 servers).
+
+On real machines, a partition of 4 s started about 250 replacements per server and overloaded the survivors. Replacement
+now waits 12 s, not 3, while three or more servers are silent.
+
+## A failed run of my own making
+
+To make 300 servers affordable I shortened `scenarios/region.toml`, until the pause came while the crashed server was
+still down. "Busiest" then picks a server that has just inherited the dead one's rooms. At 30,000 rooms the run had no
+safety violation and missed the stall gate with 2,036 ms. A trace at 12 servers showed the same stall in rooms with two
+of three replicas down, which must pause. The scenario has its earlier timing again, and the same gates.
+
+## 150,000 rooms did not fit
+
+I estimated 4 ms of CPU per room-second from small runs. At over 100,000 rooms it was 12 ms, probably from cache misses,
+since every window touches other rooms: over half an hour on 12 cores for 12 virtual seconds. I stopped at 1.8 s.
