@@ -2,7 +2,7 @@
 
 use std::fs;
 
-/// What one core leads, with twice as many rooms followed, at about 80% utilization (docs/performance.md).
+/// About what saturates one core (docs/performance.md). With three zones, admission stops at two thirds of it.
 const ROOMS_PER_CORE: u64 = 450;
 /// With a single core, the kernel's receive path and the WAL writer compete with the event loop.
 const ROOMS_ON_A_SINGLE_CORE: u64 = 100;
