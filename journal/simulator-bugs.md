@@ -61,3 +61,9 @@ and was tightened again.
 | No answer to a join, no refusal, early refusal | The client was absent again at once, or a fault kept it from a room until that ended. |
 | Stuck room | The simulator paused a process that had just exited, and its next run never woke. |
 | Unplanned exit | The fault plan forgot the first of two overlapping disk errors. |
+
+## The run of 100,000 seeds
+
+At commit 7ee1a25, 13 seeds failed. One was the fork above. Seven had a process that the simulator had paused after its
+exit. Four were a single log with no client present to ask for it, for which the design waits. In one, a spectator's join
+got no answer after the room had moved to other servers.
