@@ -58,3 +58,5 @@ cheaper. It has spent its savings on smaller bursts, which is what makes the fig
   31,579 rooms, and a server went from 67 to 93 MiB while its directory and archive filled their one-hour retention.
   The run also failed its seat check: 194 first joins were refused before any frame. Joins were taking 6 s at p99 and
   the load generator was 1 s late, so those rooms may have ended at their join timeout. That was not confirmed.
+  It did expose an inconsistency: a room that nobody had joined ended at its join timeout, while one join kept the other
+  seats for 20 s more. Such a room now starts too, and its seats expire like any others. The hour was not run again.

@@ -117,7 +117,7 @@ pub enum EndReason {
     FrameLimit,
     /// The room API ended it.
     Requested,
-    /// Nobody joined, or every seat was left or expired.
+    /// Every seat was left or expired.
     Abandoned,
 }
 

@@ -178,7 +178,7 @@ impl Sequencer {
                 Phase::Waiting if has_status(SeatStatus::Unclaimed) && context.now_us < self.join_deadline_us => {
                     return self.join_deadline_us;
                 }
-                _ if !has_status(SeatStatus::Claimed) && !self.can_seat_latecomer() => {
+                _ if seat_states.iter().all(|state| state.is_closed()) => {
                     self.end(context.replica, EndReason::Abandoned, host);
                 }
                 Phase::Waiting => {
@@ -209,10 +209,6 @@ impl Sequencer {
                 self.propose(context.replica, Entry::Finished { seats: player.seats }, host);
             }
         }
-    }
-
-    fn can_seat_latecomer(&self) -> bool {
-        self.tail.get_phase() == Phase::Running && self.tail.get_seats().iter().any(|state| !state.is_closed())
     }
 
     /// Returns whether the next frame has every seat's input and is nearly due.

@@ -223,3 +223,16 @@ fn catch_up_fits_a_thin_downlink() {
         }
     }
 }
+
+#[test]
+fn first_player_may_join_for_20_s_after_the_join_timeout() {
+    for (join_ms, is_seated) in [(8_000, true), (27_000, false)] {
+        let mut world = World::with_room(SETTINGS, Vec::new());
+        world.run_for_ms(join_ms);
+        world.add_player(&world.get_token(0), SessionConfig::default());
+        world.run_for_ms(2000);
+        let player = &world.players[0];
+        assert_eq!(player.session.get_state() == SEAT_EXPIRED, !is_seated, "{:?}", player.session.get_state());
+        assert_eq!(player.stats.confirmed_frame_count > 200, is_seated, "{:?}", player.stats);
+    }
+}

@@ -233,7 +233,7 @@ impl Coordination {
 
     fn finish_binding(&mut self, round: &mut Round, context: &mut Context, binding: KeyBinding) -> Decision {
         if let Some((unused, leader)) = self.created_room.take().filter(|(own, _)| own.room_id != binding.room_id) {
-            // If this request is lost, the room ends at its join timeout.
+            // If this request is lost, the room ends when its seats expire.
             round.send_request(context, leader, Request::DescribeRoom { room_id: unused.room_id, should_end: true });
         }
         Some(Ok(binding))
