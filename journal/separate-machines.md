@@ -54,3 +54,11 @@ all in one room: none of its last 784 frames held an input of the returning play
 and half the servers were down when they returned. Probably the match reached its last frame during the absence, and the
 checker, which dates a frame by its first receipt, took the late delivery for play. That is not proven: three simulated
 runs of a similar sequence, with matches that outlast it, had no violation.
+
+## The repeat
+
+At `8a55eda`, with the fix, the same scenario ran for 21 minutes, not 30, on servers of 4 cores in place of 2 and with
+more zone faults in the draw. No match was lost, no seat violation recurred, and the 17 zone faults stalled at most 143 ms.
+
+It found one more defect, which is open: a creation request that was repeated under the same idempotency key made a second room. By its index, the room was requested
+at about the time that one zone was cut off. The two room ids share their directory shard. The cause is not established.
