@@ -67,3 +67,8 @@ and was tightened again.
 At commit 7ee1a25, 13 seeds failed. One was the fork above. Seven had a process that the simulator had paused after its
 exit. Four were a single log with no client present to ask for it, for which the design waits. In one, a spectator's join
 got no answer after the room had moved to other servers.
+Its cause was not found.
+
+At commit 56ba5db the same range again had 13 failures, all of another kind: a repeated creation request made a second
+room. The checker had excused that under faults on two or more servers, and no longer does. The fork and the spectator
+were absent only because other changes had moved the seeds. The range took 692 s on 8 threads, or 55 ms a seed.
