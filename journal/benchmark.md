@@ -60,3 +60,9 @@ cheaper. It has spent its savings on smaller bursts, which is what makes the fig
   the load generator was 1 s late, so those rooms may have ended at their join timeout. That was not confirmed.
   It did expose an inconsistency: a room that nobody had joined ended at its join timeout, while one join kept the other
   seats for 20 s more. Such a room now starts too, and its seats expire like any others. The hour was not run again.
+
+## The last comparison
+
+`012de3c` and `f41caf3` in turn, 300 rooms a server on loopback: the baseline gave 385, 362 and 373 rooms per core at a
+p99 of 34 to 48 ms; `f41caf3` gave 400, 401 and 411 at 19.4, 7.9 and 7.8 ms. So the emptiest-phase rule has not removed
+the occasional bad tail: the first run was invalid on both rigs, and its cause is not known.

@@ -92,3 +92,9 @@ stuck before its own 60 s timeout had run.
 | Missed inputs at a route change 0 → 4 and at a new address 0 → 2 (`a49654f`); a 40 → 200 ms allowance after a pause; start in 0.5 → 0.8 s and 31 → 33 rooms admitted (`a607fc7`) | The tests were right, and the limits followed the product. Not restored. None concerns safety; [adaptive-deadline](adaptive-deadline.md) has the trade-off for the first three |
 | The region scenario's timing (`a792cfc`) | The shortened version was wrong: it expected a failover with two of three replicas down. The earlier file is restored exactly |
 | The hostile client asks for a relay until it is seated (`8324124`) | Only the setup changed, and it is as strict. The cause of the one timeout that prompted it is not confirmed |
+
+## After the last fix
+
+`f41caf3` made a room start at its join timeout even if nobody has joined. The whole check was repeated on it, unchanged:
+every promise held, and the second checker again found all 31 planted violations. The longest failover stall was 79 ms.
+Its scenarios do not reach the second rooms that 13 of 100,000 simulator seeds show at the same commit.
