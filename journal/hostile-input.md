@@ -46,3 +46,15 @@ from the false alarm. The three cluster targets are the least explored, and thei
 | `client_messages` | 131,000 | 5,020 | 53,000 |
 | `peer_messages` | 181,000 | 7,425 | 153,000 |
 | `wal_batches` | 224,000 | 6,716 | 88,000 |
+
+## Idle API connections
+
+Found by reading, not by fuzzing: the HTTP server accepted without limit, and needs no key to connect. With the usual
+limit of 1,024 open files, 1,100 idle connections made `/healthz` time out and a replay write fail with `EMFILE` (real
+processes). The next WAL segment would have ended the process. A matchmaker that leaks connections does the same.
+
+| Option (on paper) | Verdict |
+|---|---|
+| Raise the file limit | Only moves the failure |
+| A cap with an idle timeout | Leaked connections block the API and its health checks until they time out |
+| **A cap of 512 that evicts the oldest** | Chosen. An idle connection closes at once, and a busy one finishes its request |

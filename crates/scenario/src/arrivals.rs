@@ -28,10 +28,6 @@ impl RoomArrival {
         let hash = RandomStream::new(self.room_index).derive("requeue", client_index as u64).draw_u64();
         Self { room_index: REQUEUED_INDEX_BIT | hash >> 2, time_us, ..*self }
     }
-
-    pub fn is_requeued(&self) -> bool {
-        self.room_index & REQUEUED_INDEX_BIT != 0
-    }
 }
 
 /// An iterator over the rooms of a run in time order. Their `room_index` counts from 0.

@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 use crate::capacity::estimate_room_capacity;
 use crate::data_directory::DataDirectory;
 use crate::event_loop::Clock;
-use crate::http::build_router;
+use crate::http::{MAX_CONNECTION_COUNT, build_router, serve_connections};
 use crate::startup::ServerContext;
 use crate::thread_handle::{Command, ThreadHandle};
 use crate::{IoFactory, LogFormat, ServerConfig};
@@ -117,7 +117,7 @@ pub async fn serve(
     let result = tokio::select! {
         failure = failures.recv() => failure.map_or(Ok(()), Err),
         () = drain_on_request => Ok(()),
-        result = axum::serve(listener, router) => result.context("the HTTP server failed"),
+        never = serve_connections(listener, router, MAX_CONNECTION_COUNT) => match never {},
         never = resolve_seeds_periodically(config, &threads) => match never {},
     };
     let stop_threads = async {

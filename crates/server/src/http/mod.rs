@@ -1,5 +1,6 @@
 //! The HTTP API: routes, authentication, and the endpoints for monitoring.
 
+mod connections;
 mod error;
 mod rooms;
 
@@ -14,6 +15,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use subtle::ConstantTimeEq;
 
+pub(crate) use self::connections::{MAX_CONNECTION_COUNT, serve_connections};
 use self::error::HttpError;
 use crate::Secret;
 use crate::metrics::{HttpMetrics, ThreadSnapshot, encode_metrics};
