@@ -112,6 +112,15 @@ pub struct RoomInfo {
     pub desync: Option<DesyncInfo>,
 }
 
+/// What a node tells a client that asks for a room of which it has no replica.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum RoomLocation {
+    /// The client addresses of the nodes that can answer, the leader's first.
+    Nodes(Vec<std::net::SocketAddr>),
+    /// The room has ended, and no node has a replica any more.
+    Archived,
+}
+
 impl RoomInfo {
     pub(crate) fn new(room_id: RoomId, room: LocalRoom) -> Self {
         use framelog_protocol::SeatStatus as LoggedStatus;

@@ -10,7 +10,7 @@ use crate::operation::{CreationRequest, QueryKind, RoomQuery, StatusQuery, valid
 use crate::state::{MAX_OPERATION_COUNT, State};
 use crate::{
     ApiError, ApiRequest, ApiResponse, ArchiveRequest, ClusterConfig, ClusterStatus, Host, MAX_SPECTATOR_DELAY_MS,
-    NodeLoad, NodeState, NodeStatus, UnavailableReason,
+    NodeLoad, NodeState, NodeStatus, RoomLocation, UnavailableReason,
 };
 
 const MAX_LOCATING_ROOM_COUNT: usize = 256;
@@ -129,6 +129,11 @@ impl Cluster {
         (entry.state != NodeState::Down).then_some(entry.member)
     }
 
+    /// Returns a value that changes when a node joins, leaves or restarts.
+    pub fn get_view_fingerprint(&self) -> u64 {
+        self.state.membership.get_view().fingerprint
+    }
+
     /// Starts a search for a room's replicas. Repeated calls are coalesced and bounded.
     pub fn locate_room(&mut self, room_id: RoomId) {
         let state = &mut self.state;
@@ -137,8 +142,8 @@ impl Cluster {
         }
     }
 
-    /// Returns the client addresses of a located room's replicas, leader first. A failed search yields nothing.
-    pub fn poll_room_location(&mut self) -> Option<(RoomId, Vec<SocketAddr>)> {
+    /// Returns the result of a search. A failed search yields nothing.
+    pub fn poll_room_location(&mut self) -> Option<(RoomId, RoomLocation)> {
         self.state.room_locations.pop_front()
     }
 

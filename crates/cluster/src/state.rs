@@ -1,7 +1,6 @@
 //! The state of one node's control plane: dispatch of messages, timers, operations and changes of local rooms.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::net::SocketAddr;
 
 use framelog_protocol::{Member, RoomId};
 use rand::rngs::StdRng;
@@ -51,7 +50,7 @@ pub(crate) struct State {
     /// The rooms being located for clients, and those among them whose query has not started.
     pub locating_rooms: BTreeSet<RoomId>,
     pub unstarted_locations: Vec<RoomId>,
-    pub room_locations: VecDeque<(RoomId, Vec<SocketAddr>)>,
+    pub room_locations: VecDeque<(RoomId, crate::RoomLocation)>,
     pub api_responses: VecDeque<(u64, ApiResponse)>,
     pub created_room_total: u64,
     pub refused_room_total: u64,
@@ -173,11 +172,9 @@ impl State {
                     context.send_reply(caller, reply.clone());
                 }
             }
-            Outcome::Located { room_id, client_addresses } => {
+            Outcome::Located { room_id, location } => {
                 self.locating_rooms.remove(&room_id);
-                if !client_addresses.is_empty() {
-                    self.room_locations.push_back((room_id, client_addresses));
-                }
+                self.room_locations.extend(location.map(|location| (room_id, location)));
             }
             Outcome::Published { is_acknowledged: true, .. } => {}
             Outcome::Published { room_id, .. } => self.holdings.retry_publication(context.now_us, room_id),
@@ -197,7 +194,13 @@ impl State {
         while let Some(room_id) = self.unstarted_locations.pop() {
             self.start_operation(context, RoomQuery::new(now_us, 0, room_id, QueryKind::Locate));
         }
-        while let Some((caller, reply)) = self.archive.poll_reply() {
+        while let Some((caller, mut reply)) = self.archive.poll_reply() {
+            // The file names no replicas, but a node that has restarted may still have one.
+            if let Reply::Room { info, .. } = &mut reply
+                && let Some(room) = context.host.get_room(info.room_id)
+            {
+                (info.leader, info.replicas) = (room.leader, room.replicas);
+            }
             context.send_reply(caller, reply);
         }
         if now_us < self.next_tick_us {

@@ -7,8 +7,6 @@ mod publication;
 mod query;
 mod status;
 
-use std::net::SocketAddr;
-
 pub(crate) use coordination::Coordination;
 pub(crate) use creation::{CreationRequest, validate_creation};
 use framelog_protocol::{Member, RoomId};
@@ -33,7 +31,7 @@ const JOIN_TIMEOUT_US: u64 = 1_000_000;
 pub(crate) enum Outcome {
     Response { request_id: u64, response: ApiResponse },
     Coordinated { idempotency_hash: u128, result: Result<KeyBinding, UnavailableReason> },
-    Located { room_id: RoomId, client_addresses: Vec<SocketAddr> },
+    Located { room_id: RoomId, location: Option<crate::RoomLocation> },
     Published { room_id: RoomId, is_acknowledged: bool },
 }
 

@@ -9,7 +9,7 @@ use super::{Operation, Outcome, Round, SILENCE_TIMEOUT_US, STRAGGLER_TIMEOUT_US}
 use crate::host::list_client_addresses;
 use crate::message::{Context, REPLAY_PIECE_BYTES, Reply, Request};
 use crate::view::{Shard, View};
-use crate::{ApiError, ApiResponse, NodeState, UnavailableReason};
+use crate::{ApiError, ApiResponse, NodeState, RoomLocation, UnavailableReason};
 
 const TIMEOUT_US: u64 = 3_000_000;
 const RETRY_DELAY_US: u64 = 20_000;
@@ -66,7 +66,7 @@ impl RoomQuery {
 
     fn respond(&self, result: Result<ApiResponse, ApiError>) -> Option<Outcome> {
         Some(match self.kind {
-            QueryKind::Locate => Outcome::Located { room_id: self.room_id, client_addresses: Vec::new() },
+            QueryKind::Locate => Outcome::Located { room_id: self.room_id, location: None },
             _ => Outcome::Response { request_id: self.request_id, response: result.unwrap_or_else(ApiResponse::Error) },
         })
     }
@@ -134,7 +134,13 @@ impl RoomQuery {
         match (self.kind, replay_size) {
             (QueryKind::End, _) if !info.has_ended() => self.retry_later(round, context),
             (QueryKind::Inspect | QueryKind::End, _) => self.respond(Ok(ApiResponse::Room(info))),
-            (QueryKind::Locate, _) => Some(Outcome::Located { room_id: self.room_id, client_addresses }),
+            (QueryKind::Locate, _) => {
+                let location = match client_addresses.is_empty() {
+                    true => locate_ended_room(round, context, is_exhaustive)?,
+                    false => RoomLocation::Nodes(client_addresses),
+                };
+                Some(Outcome::Located { room_id: self.room_id, location: Some(location) })
+            }
             (QueryKind::SpectatorToken { .. }, _) if info.has_ended() => self.respond(Err(ApiError::InvalidRequest {
                 field: "room_id",
                 message: format!("room_id {} names a room that has ended; download its replay", self.room_id),
@@ -183,6 +189,25 @@ impl RoomQuery {
         self.failed_holders.extend(round.calls.first().map(|call| call.target.id));
         self.retry_later(round, context)
     }
+}
+
+/// Continues a search after a holder without a replica has described the room. Returns `None` while others may answer.
+fn locate_ended_room(round: &Round, context: &Context, is_exhaustive: bool) -> Option<RoomLocation> {
+    let descriptions = || {
+        round.iter_replies().filter_map(|(holder, reply)| match reply {
+            Reply::Room { info, .. } => Some((holder, info)),
+            _ => None,
+        })
+    };
+    if let Some((_, info)) = descriptions().find(|(_, info)| info.has_ended() && !info.replicas.is_empty()) {
+        return Some(RoomLocation::Nodes(list_client_addresses(&info.replicas, info.leader)));
+    }
+    if is_exhaustive && round.is_complete() && descriptions().all(|(_, info)| info.replicas.is_empty()) {
+        return Some(RoomLocation::Archived);
+    }
+    // A silent holder may still owe the last frames. The others refuse the client if their tombstones rule that out.
+    let addresses = descriptions().map(|(holder, _)| holder.client_address);
+    round.is_settled(context, SILENCE_TIMEOUT_US).then(|| RoomLocation::Nodes(addresses.collect()))
 }
 
 impl Operation for RoomQuery {

@@ -1,4 +1,4 @@
-use framelog_cluster::{ApiError, ApiRequest, ApiResponse, RoomInfo, RoomState};
+use framelog_cluster::{ApiError, ApiRequest, ApiResponse, RoomInfo, RoomLocation, RoomState};
 use framelog_protocol::{RoomId, RoomSettings, SeatSet};
 
 use crate::harness::{Network, SETTINGS, build_replay, get_node_index, unwrap_creation};
@@ -31,6 +31,32 @@ fn create_ended_room(network: &mut Network) -> RoomInfo {
     query_room(network, 1, ApiRequest::EndRoom { room_id }).unwrap()
 }
 
+#[track_caller]
+fn locate_room(network: &mut Network, index: usize, room_id: RoomId) -> RoomLocation {
+    network.call_node(index, |cluster, _, _| cluster.locate_room(room_id));
+    network.run_for_ms(500);
+    network.call_node(index, |cluster, _, _| cluster.poll_room_location()).expect("the search has a result").1
+}
+
+#[test]
+fn an_ended_room_is_located_after_its_holders_have_restarted() {
+    let mut network = Network::new(31).with_servers(6);
+    let room_id = create_ended_room(&mut network).room_id;
+    let indices = network.world.rooms[&room_id].members.map(|member| get_node_index(&member));
+    let other_index = (0..6).find(|index| !indices.contains(index)).unwrap();
+    network.run_for_ms(100);
+    indices.iter().for_each(|index| network.start_node(*index));
+    network.run_for_ms(3000);
+    assert_eq!(locate_room(&mut network, other_index, room_id), RoomLocation::Archived);
+
+    let members = indices.map(|index| network.nodes[index].member);
+    network.world.rooms.get_mut(&room_id).unwrap().members = members;
+    let RoomLocation::Nodes(addresses) = locate_room(&mut network, other_index, room_id) else {
+        panic!("the holders have their replicas again")
+    };
+    assert_eq!((addresses[0], addresses.len()), (members[0].client_address, 3));
+}
+
 #[test]
 fn every_server_inspects_locates_and_ends_any_room() {
     let mut network = Network::new(30).with_servers(12);
@@ -44,9 +70,7 @@ fn every_server_inspects_locates_and_ends_any_room() {
 
         let response = network.call_api(index, ApiRequest::CreateSpectatorToken { room_id, delay_ms: 1234 });
         assert!(matches!(response, ApiResponse::SpectatorToken(token) if token.contains("delay_ms: 1234")));
-        network.call_node(index, |cluster, _, _| cluster.locate_room(room_id));
-        network.run_for_ms(500);
-        let (_, addresses) = network.call_node(index, |cluster, _, _| cluster.poll_room_location()).unwrap();
+        let RoomLocation::Nodes(addresses) = locate_room(&mut network, index, room_id) else { panic!("it is live") };
         assert_eq!((addresses[0], addresses.len()), (members[0].client_address, 3));
 
         let ended = query_room(&mut network, index, ApiRequest::EndRoom { room_id }).unwrap();

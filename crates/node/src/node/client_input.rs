@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use framelog_cluster::Cluster;
+use framelog_cluster::{Cluster, RoomLocation};
 use framelog_protocol::{
     AddressList, ConnectionId, DatagramQueue, DecodeError, Hello, HelloReply, OpenError, PacketKind, Refusal, RoomId,
     UPSTREAM_OVERHEAD_BYTES, encode_version_mismatch,
@@ -16,16 +16,20 @@ use super::Node;
 const LOCATION_LIFETIME_US: u64 = 2_000_000;
 const MAX_LOCATION_COUNT: usize = 8192;
 
-/// Where rooms are that clients asked this node for, each with its expiry. A client's retry finds the answer here.
+/// The replies for rooms that clients asked this node for, each with its expiry. A client's retry finds its reply here.
 #[derive(Debug, Default)]
-pub(super) struct RoomLocations(FxHashMap<RoomId, (AddressList, u64)>);
+pub(super) struct RoomLocations(FxHashMap<RoomId, (HelloReply, u64)>);
 
 impl RoomLocations {
     #[inline]
     pub fn collect(&mut self, now_us: u64, cluster: &mut Cluster) {
-        while let Some((room_id, addresses)) = cluster.poll_room_location() {
+        while let Some((room_id, location)) = cluster.poll_room_location() {
+            let reply = match location {
+                RoomLocation::Nodes(addresses) => HelloReply::Redirect(addresses.into_iter().collect()),
+                RoomLocation::Archived => HelloReply::Refused(Refusal::RoomEnded),
+            };
             if self.0.len() < MAX_LOCATION_COUNT {
-                self.0.insert(room_id, (addresses.into_iter().collect(), now_us + LOCATION_LIFETIME_US));
+                self.0.insert(room_id, (reply, now_us + LOCATION_LIFETIME_US));
             }
         }
     }
@@ -103,8 +107,8 @@ impl Node {
         }
         let reply = if self.rooms.tombstones.get(&room_id).is_some_and(|slot| slot.tombstone.is_ended()) {
             HelloReply::Refused(Refusal::RoomEnded)
-        } else if let Some((addresses, _)) = self.locations.0.get(&room_id) {
-            HelloReply::Redirect(addresses.clone())
+        } else if let Some((reply, _)) = self.locations.0.get(&room_id) {
+            reply.clone()
         } else {
             self.cluster.locate_room(room_id);
             HelloReply::Redirect(AddressList::default())
