@@ -2,13 +2,14 @@
 
 mod balance;
 mod client_input;
+mod former_members;
 mod maintenance;
 mod peer_input;
 mod repair;
 
 use framelog_cluster::{ApiRequest, ApiResponse, Cluster, ClusterConfig};
 use framelog_protocol::{DatagramQueue, DecodeError, KeyRing, Member, RoomId};
-use framelog_replication::{Replica, Restored, Restorer};
+use framelog_replication::{Replica, Restorer};
 use framelog_room::Room;
 use rand::Rng;
 use rustc_hash::FxHashMap;
@@ -92,12 +93,8 @@ impl Node {
         let Self { context, rooms, .. } = self;
         context.wal.start(context.get_local().id.boot_id);
         for (room_id, (base_sequence, restorer)) in std::mem::take(&mut self.restorers) {
-            match restorer.finish(context.now_us) {
-                Some(Restored::Replica(replica)) => rooms.insert_room(context, room_id, *replica, base_sequence),
-                Some(Restored::Tombstone(tombstone)) => {
-                    rooms.insert_tombstone(context, room_id, tombstone, base_sequence)
-                }
-                None => {}
+            if let Some(state) = restorer.finish(context.now_us) {
+                rooms.insert_state(context, room_id, state, base_sequence);
             }
         }
     }

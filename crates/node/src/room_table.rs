@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
 use framelog_protocol::{RoomId, prefetch};
-use framelog_replication::{Replica, Tombstone};
+use framelog_replication::{Replica, RoomState, Tombstone};
 use framelog_room::{CONNECTION_SERIAL_BITS, Room};
 use rustc_hash::FxHashMap;
 
@@ -114,7 +114,14 @@ impl RoomTable {
         self.mark_pending(index);
     }
 
-    pub fn insert_tombstone(
+    pub fn insert_state(&mut self, context: &mut Context, room_id: RoomId, state: RoomState, wal_base_sequence: u64) {
+        match state {
+            RoomState::Replica(replica) => self.insert_room(context, room_id, *replica, wal_base_sequence),
+            RoomState::Tombstone(tombstone) => self.insert_tombstone(context, room_id, tombstone, wal_base_sequence),
+        }
+    }
+
+    fn insert_tombstone(
         &mut self,
         context: &mut Context,
         room_id: RoomId,

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::time::Instant;
 
 use framelog_protocol::{BootId, Member, MemberId, NodeId, Reader, ServerId, Writer, Zone};
-use framelog_replication::{Envelope, Host, Replica, Restorer};
+use framelog_replication::{Envelope, Host, Replica, Restorer, RoomState};
 
 const TICK_US: u64 = 16_667;
 
@@ -106,7 +106,11 @@ fn deliver(nodes: &mut [Node; 3], now_us: u64, sender_index: usize, recipient_in
         host.room_index = room_index;
         match recipient.replicas.get_mut(room_index as usize) {
             Some(replica) => replica.handle_message(now_us, envelope, host),
-            None => recipient.replicas.extend(Replica::handle_unknown_room(now_us, envelope, host)),
+            None => {
+                if let Some(RoomState::Replica(replica)) = Replica::handle_unknown_room(now_us, envelope, host) {
+                    recipient.replicas.push(*replica);
+                }
+            }
         }
     }
     sender.host.outboxes[recipient_index].clear();

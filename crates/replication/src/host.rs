@@ -36,8 +36,8 @@ pub trait Host {
 pub struct Envelope<'a> {
     /// The authenticated sender.
     pub sender: &'a Member,
-    /// Whether the sender addressed this boot of the node. Polls and vote requests are for any boot, an append for
-    /// another boot is answered with a status, and every other message for another boot is dropped.
+    /// Whether the sender addressed this boot of the node. Polls, vote requests and removals are for any boot, an
+    /// append for another boot is answered with a status, and every other message for another boot is dropped.
     pub is_for_this_boot: bool,
     pub bytes: &'a [u8],
 }

@@ -12,6 +12,7 @@
 mod ballot;
 mod configuration;
 mod deadline;
+mod former_members;
 mod host;
 mod log;
 mod message;
@@ -27,7 +28,7 @@ pub use ballot::Ballot;
 pub use host::{Envelope, Host};
 pub use log::Log;
 pub use quorum::RecoveryRule;
-pub use record::{Restored, Restorer};
+pub use record::{Restorer, RoomState};
 pub use replica::{MembershipError, ProposeError, Recovery, Replica, Role, WitnessOutcome, WitnessReport};
 pub use tombstone::Tombstone;
 

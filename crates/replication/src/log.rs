@@ -9,7 +9,7 @@ use std::sync::Arc;
 use framelog_protocol::{INITIAL_CHAIN_HASH, Reader, Writer, extend_chain_hash};
 
 use crate::ballot::Position;
-use crate::configuration::Configuration;
+use crate::configuration::{CommittedNodes, Configuration};
 use crate::segment::{Control, Segment};
 use crate::{Ballot, MAX_LOG_BYTES, MAX_PAYLOAD_BYTES};
 
@@ -203,6 +203,13 @@ impl Log {
     /// Returns the newest configuration, which is in force whether or not it is committed.
     pub(crate) fn get_configuration(&self) -> Option<&Configuration> {
         self.get_configurations(self.length).next().map(|(_, configuration)| configuration)
+    }
+
+    /// Returns the nodes of the configuration in force after the first `commit_length` entries.
+    pub(crate) fn get_committed_nodes(&self, commit_length: u32) -> Option<CommittedNodes> {
+        let (_, configuration) = self.get_configurations(commit_length).next()?;
+        let node_ids = configuration.get_members().map(|member| member.id.node_id).collect();
+        Some(CommittedNodes { position: self.get_position(commit_length), node_ids })
     }
 
     /// Returns an upper bound on the length of the prefix that this log shares with one that contains `position`.

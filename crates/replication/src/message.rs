@@ -4,6 +4,7 @@ use arrayvec::ArrayVec;
 use framelog_protocol::{DecodeError, Member, Reader, Writer};
 
 use crate::ballot::Position;
+use crate::configuration::CommittedNodes;
 use crate::segment::Segment;
 use crate::status::Status;
 use crate::{Ballot, Envelope, Host, MAX_MESSAGE_BYTES};
@@ -16,6 +17,8 @@ const POLL: u8 = 4;
 const STATUS: u8 = 5;
 const REQUEST_VOTE: u8 = 6;
 const TRANSFER: u8 = 7;
+const REMOVAL: u8 = 8;
+const ACKNOWLEDGE_REMOVAL: u8 = 9;
 
 /// A stack buffer for one message or record.
 pub(crate) struct Buffer(pub ArrayVec<u8, MAX_MESSAGE_BYTES>);
@@ -72,6 +75,12 @@ pub(crate) enum Message<'a> {
     Transfer {
         position: Position,
     },
+    /// Tells a former member that a configuration without it is committed.
+    Removal(CommittedNodes),
+    /// The sender supports no log that is worse than the `position` of a removal.
+    AcknowledgeRemoval {
+        position: Position,
+    },
 }
 
 impl<'a> Message<'a> {
@@ -123,6 +132,14 @@ impl<'a> Message<'a> {
                 writer.write_u8(TRANSFER);
                 position.encode(writer);
             }
+            Self::Removal(removal) => {
+                writer.write_u8(REMOVAL);
+                CommittedNodes::encode_optional(Some(removal), writer);
+            }
+            Self::AcknowledgeRemoval { position } => {
+                writer.write_u8(ACKNOWLEDGE_REMOVAL);
+                position.encode(writer);
+            }
         }
     }
 
@@ -133,7 +150,7 @@ impl<'a> Message<'a> {
         if !envelope.is_for_this_boot {
             match &mut message {
                 Self::Poll(status) => status.vote = crate::status::Vote::None,
-                Self::Append { .. } | Self::RequestVote { .. } => {}
+                Self::Append { .. } | Self::RequestVote { .. } | Self::Removal(_) => {}
                 _ => return None,
             }
         }
@@ -170,6 +187,10 @@ impl<'a> Message<'a> {
                 is_transfer: reader.read_bool()?,
             },
             TRANSFER => Self::Transfer { position: Position::decode(reader)? },
+            REMOVAL => {
+                Self::Removal(CommittedNodes::decode_optional(reader)?.ok_or(DecodeError::Invalid("node count"))?)
+            }
+            ACKNOWLEDGE_REMOVAL => Self::AcknowledgeRemoval { position: Position::decode(reader)? },
             _ => return Err(DecodeError::Invalid("replication message type")),
         })
     }

@@ -20,6 +20,13 @@ pub(crate) struct PersistentState {
 }
 
 impl PersistentState {
+    /// Takes in evidence that a configuration without this node is committed.
+    pub fn record_removal(&mut self, removal: &CommittedNodes) {
+        self.floor = self.floor.max(removal.position);
+        self.ballot = self.ballot.max(removal.position.ballot);
+        self.removal = Some(removal.clone());
+    }
+
     pub fn encode(&self, writer: &mut impl Writer) {
         self.ballot.encode(writer);
         self.floor.encode(writer);

@@ -5,6 +5,7 @@
 
 use framelog_protocol::{DecodeError, Reader, Writer};
 
+use crate::former_members::FormerMembers;
 use crate::message::Buffer;
 use crate::persistent_state::PersistentState;
 use crate::segment::Segment;
@@ -27,17 +28,22 @@ pub(crate) fn write_entries(segment: &Segment, host: &mut impl Host) -> u64 {
     host.write_record(&buffer.0)
 }
 
-pub(crate) fn write_state(record_type: RecordType, state: &PersistentState, host: &mut impl Host) -> u64 {
+pub(crate) fn write_state(
+    record_type: RecordType,
+    state: &PersistentState,
+    former_members: Option<&FormerMembers>,
+    host: &mut impl Host,
+) -> u64 {
     let mut buffer = Buffer::new();
     buffer.write_u8(record_type as u8);
     state.encode(&mut buffer);
+    former_members.inspect(|former_members| former_members.encode(&mut buffer));
     host.write_record(&buffer.0)
 }
 
-/// What a restarted node has of a room.
+/// What a node keeps of a room.
 #[derive(Debug)]
-pub enum Restored {
-    /// A replica that is no voter, since the node has a new boot id. Advance it, and it contacts the members it knew.
+pub enum RoomState {
     Replica(Box<Replica>),
     Tombstone(Tombstone),
 }
@@ -46,6 +52,7 @@ pub enum Restored {
 #[derive(Debug, Default)]
 pub struct Restorer {
     state: Option<(RecordType, PersistentState)>,
+    former_members: Option<Box<FormerMembers>>,
     log: Log,
     commit_length: u32,
 }
@@ -72,19 +79,25 @@ impl Restorer {
                     *self = Self::default();
                 }
                 self.state = Some((record_type, state));
+                self.former_members = FormerMembers::decode(&mut reader)?;
             }
         }
         Ok(())
     }
 
-    /// Returns the room's state, or `None` if only fragments of a deleted room were left.
-    pub fn finish(self, now_us: u64) -> Option<Restored> {
+    /// Returns the room's state, or `None` if only fragments of a deleted room were left. A replica is no voter, since
+    /// the node has a new boot id. Advance it, and it contacts the members it knew.
+    pub fn finish(self, now_us: u64) -> Option<RoomState> {
         let (record_type, state) = self.state?;
         Some(match record_type {
             RecordType::ReplicaState => {
-                Restored::Replica(Box::new(Replica::from_parts(now_us, state, self.log, self.commit_length)))
+                RoomState::Replica(Box::new(Replica::from_parts(now_us, state, self.log, self.commit_length)))
             }
-            _ => Restored::Tombstone(Tombstone::new(state, record_type == RecordType::EndedTombstone)),
+            _ => RoomState::Tombstone(Tombstone::new(
+                state,
+                record_type == RecordType::EndedTombstone,
+                self.former_members,
+            )),
         })
     }
 }

@@ -1,6 +1,10 @@
 //! What remains of a replica after its log is discarded. Deleted is not empty: an empty node supports any candidate,
 //! whereas a tombstone keeps its ballot and refuses every log that is worse than its floor.
 
+use framelog_protocol::{Member, NodeId};
+
+use crate::configuration::CommittedNodes;
+use crate::former_members::FormerMembers;
 use crate::message::Message;
 use crate::persistent_state::PersistentState;
 use crate::record::{RecordType, write_state};
@@ -12,11 +16,17 @@ use crate::{Envelope, Host, Replica};
 pub struct Tombstone {
     state: Box<PersistentState>,
     is_ended: bool,
+    /// Only an ended room has any.
+    former_members: Option<Box<FormerMembers>>,
 }
 
 impl Tombstone {
-    pub(crate) fn new(state: PersistentState, is_ended: bool) -> Self {
-        Self { state: Box::new(state), is_ended }
+    pub(crate) fn new(state: PersistentState, is_ended: bool, former_members: Option<Box<FormerMembers>>) -> Self {
+        Self { state: Box::new(state), is_ended, former_members }
+    }
+
+    pub(crate) fn has_removal(&self) -> bool {
+        self.state.removal.is_some()
     }
 
     /// Returns whether the room is known to have ended, rather than to have gone on without this node.
@@ -25,13 +35,21 @@ impl Tombstone {
     }
 
     /// Answers a message. Returns a replica, which replaces the tombstone, if the room needs this node again.
-    pub fn handle_message(&self, now_us: u64, envelope: Envelope, host: &mut impl Host) -> Option<Replica> {
+    pub fn handle_message(&mut self, now_us: u64, envelope: Envelope, host: &mut impl Host) -> Option<Replica> {
         let needs_replica = match Message::open(&envelope)? {
             Message::Append { ballot, segment, .. } => {
                 envelope.is_for_this_boot && segment.start == 0 && ballot >= self.state.ballot
             }
             Message::RequestVote { ballot, position, .. } => ballot > self.state.ballot && position >= self.state.floor,
             Message::Poll(_) => false,
+            Message::Removal(removal) => {
+                self.handle_removal_notice(envelope.sender, &removal, host);
+                return None;
+            }
+            Message::AcknowledgeRemoval { position } => {
+                self.former_members.as_mut()?.handle_acknowledgement(envelope.sender.id, position);
+                return None;
+            }
             _ => return None,
         };
         if self.is_ended || !needs_replica {
@@ -43,9 +61,27 @@ impl Tombstone {
         Some(replica)
     }
 
+    /// The acknowledgement need not wait for the sync: after a restart this node is notified again.
+    fn handle_removal_notice(&mut self, sender: &Member, removal: &CommittedNodes, host: &mut impl Host) {
+        if removal.node_ids.contains(&host.get_local().id.node_id) {
+            return;
+        }
+        if removal.position > self.state.floor {
+            self.state.record_removal(removal);
+            self.write_snapshot(host);
+        }
+        Message::AcknowledgeRemoval { position: removal.position }.send(sender, host);
+    }
+
+    /// Continues [`Replica::notify_former_members`] for an ended room. Returns the number of messages sent.
+    pub fn notify_former_members(&self, find_member: impl Fn(NodeId) -> Option<Member>, host: &mut impl Host) -> usize {
+        self.former_members.as_ref().map_or(0, |former_members| former_members.notify(find_member, host))
+    }
+
     /// Writes the tombstone to the WAL again. Once the returned batch is durable, the room needs no earlier one.
     pub fn write_snapshot(&self, host: &mut impl Host) -> u64 {
-        write_state(if self.is_ended { RecordType::EndedTombstone } else { RecordType::Tombstone }, &self.state, host)
+        let record_type = if self.is_ended { RecordType::EndedTombstone } else { RecordType::Tombstone };
+        write_state(record_type, &self.state, self.former_members.as_deref(), host)
     }
 
     pub(crate) fn get_status(&self, host: &impl Host) -> Status {

@@ -27,6 +27,8 @@ pub(super) struct Maintenance {
     state_bytes: Option<u64>,
     /// The same for the rooms visited so far in this cycle.
     visited_state_bytes: u64,
+    /// The cluster's member list at the previous step.
+    view_fingerprint: u64,
 }
 
 impl Maintenance {
@@ -46,10 +48,17 @@ impl Node {
         for index in (self.maintenance.step_index..self.rooms.get_index_limit()).step_by(STEPS_PER_CYCLE as usize) {
             self.maintain_room(index);
             self.improve_placement(index);
+            self.notify_former_members(index);
+        }
+        // A former member that has restarted with an old disk may be about to recover its old configuration.
+        let fingerprint = self.cluster.get_view_fingerprint();
+        if std::mem::replace(&mut self.maintenance.view_fingerprint, fingerprint) != fingerprint {
+            (0..self.rooms.get_index_limit()).for_each(|index| self.notify_former_members(index));
         }
         self.maintenance.step_index = (self.maintenance.step_index + 1) % STEPS_PER_CYCLE;
         if self.maintenance.step_index == 0 {
             self.finish_cycle();
+            self.notify_former_members_of_ended_rooms();
         }
         self.update_condition();
         self.repair_rooms();

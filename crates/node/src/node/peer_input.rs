@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use arrayvec::ArrayVec;
 use framelog_protocol::{DecodeError, Member, MemberId, OpenError, Reader, RoomId};
-use framelog_replication::{Envelope, Replica};
+use framelog_replication::{Envelope, Replica, RoomState};
 use framelog_room::Room;
 
 use super::Node;
@@ -97,12 +97,14 @@ impl Node {
             slot.room.update_replica(now_us, host, |replica, host| replica.handle_message(now_us, envelope, host));
             self.rooms.mark_pending(index);
         } else if !self.rooms.is_full() {
-            let replica = match self.rooms.tombstones.get_mut(&room_id) {
-                Some(slot) => slot.tombstone.handle_message(now_us, envelope, host),
+            let state = match self.rooms.tombstones.get_mut(&room_id) {
+                Some(slot) => {
+                    slot.tombstone.handle_message(now_us, envelope, host).map(Box::new).map(RoomState::Replica)
+                }
                 None => Replica::handle_unknown_room(now_us, envelope, host),
             };
-            if let Some(replica) = replica {
-                self.rooms.insert_room(&mut self.context, room_id, replica, base_sequence);
+            if let Some(state) = state {
+                self.rooms.insert_state(&mut self.context, room_id, state, base_sequence);
             }
         }
     }

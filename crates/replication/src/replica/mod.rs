@@ -7,6 +7,7 @@ mod membership;
 mod polling;
 mod progress;
 mod recovery;
+mod removal;
 mod storage;
 
 use framelog_protocol::{Member, MemberId, prefetch};
@@ -20,10 +21,11 @@ use self::storage::Storage;
 use crate::ballot::Position;
 use crate::configuration::{Configuration, has_distinct_servers};
 use crate::deadline::Deadline;
+use crate::former_members::FormerMembers;
 use crate::message::Message;
 use crate::persistent_state::PersistentState;
 use crate::segment::Control;
-use crate::{Ballot, Envelope, Host, Log, MAX_FIRST_PAYLOAD_BYTES, Tombstone};
+use crate::{Ballot, Envelope, Host, Log, MAX_FIRST_PAYLOAD_BYTES, RoomState, Tombstone};
 
 /// What a replica is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,6 +78,7 @@ pub struct Replica {
     /// The highest ballot that another node or a witness has reported. This replica's next campaign exceeds it.
     highest_reported_ballot: Ballot,
     has_client_contact: bool,
+    former_members: Option<Box<FormerMembers>>,
 }
 
 impl Replica {
@@ -103,10 +106,14 @@ impl Replica {
         Ok(replica)
     }
 
-    /// Handles a message for a room of which this node has nothing. Returns a replica if the node must keep state.
-    /// That replica's log may still be empty.
-    pub fn handle_unknown_room(now_us: u64, envelope: Envelope, host: &mut impl Host) -> Option<Self> {
-        Tombstone::new(PersistentState::default(), false).handle_message(now_us, envelope, host)
+    /// Handles a message for a room of which this node has nothing. Returns the state that the node must keep, if
+    /// any. A replica's log may still be empty.
+    pub fn handle_unknown_room(now_us: u64, envelope: Envelope, host: &mut impl Host) -> Option<RoomState> {
+        let mut tombstone = Tombstone::new(PersistentState::default(), false, None);
+        match tombstone.handle_message(now_us, envelope, host) {
+            Some(replica) => Some(RoomState::Replica(Box::new(replica))),
+            None => tombstone.has_removal().then_some(RoomState::Tombstone(tombstone)),
+        }
     }
 
     pub(crate) fn from_parts(now_us: u64, mut state: PersistentState, log: Log, commit_length: u32) -> Self {
@@ -121,6 +128,7 @@ impl Replica {
             voted_for: None,
             highest_reported_ballot: Ballot::default(),
             has_client_contact: false,
+            former_members: None,
         }
     }
 
@@ -153,6 +161,10 @@ impl Replica {
                 self.handle_vote_request(now_us, sender, ballot, position, is_transfer, host);
             }
             Message::Transfer { position } => self.handle_transfer(now_us, position, host),
+            Message::Removal(removal) => self.handle_removal_notice(sender, &removal, host),
+            Message::AcknowledgeRemoval { position } => {
+                self.former_members.iter_mut().for_each(|former| former.handle_acknowledgement(sender.id, position));
+            }
         }
         self.advance(now_us, host);
     }

@@ -48,10 +48,7 @@ impl Replica {
     }
 
     fn get_committed_nodes(&self) -> Option<CommittedNodes> {
-        let position = self.log.get_position(self.commit_length);
-        let from_log = self.log.get_configurations(self.commit_length).next().map(|(_, configuration)| {
-            CommittedNodes { position, node_ids: configuration.get_members().map(|member| member.id.node_id).collect() }
-        });
+        let from_log = self.log.get_committed_nodes(self.commit_length);
         from_log.into_iter().chain(self.state.removal.clone()).max_by_key(|nodes| nodes.position)
     }
 
@@ -101,39 +98,5 @@ impl Replica {
             }
             _ => {}
         }
-    }
-
-    /// Enters the role `Removed`, and returns true, if `status` shows that the room no longer needs this replica.
-    fn check_removal(&mut self, sender_id: MemberId, status: &Status, host: &impl Host) -> bool {
-        let position = self.log.get_last_position();
-        if status.activity == Activity::Ended && status.position.ballot.epoch >= position.ballot.epoch {
-            self.state.floor = self.state.floor.max(status.position);
-            self.role = RoleState::Removed { is_ended: true };
-            return true;
-        }
-        let node_id = host.get_local().id.node_id;
-        let Some(removal) = status.committed_nodes.as_ref().filter(|nodes| !nodes.node_ids.contains(&node_id)) else {
-            return false;
-        };
-        let is_current = match &self.role {
-            // Only the leader knows whether this replica is its learner.
-            RoleState::Follower(follower) => follower.leader.id == sender_id,
-            // A leader that has removed itself hands over first.
-            RoleState::Leader(_) => removal.position > position,
-            // The candidate that has this replica's vote may have a newer configuration that names it.
-            RoleState::Candidate(election) => removal.position > election.supported_position,
-            RoleState::Removed { .. } => true,
-        };
-        let mut configurations = self.log.get_configurations(position.length);
-        let is_added_again =
-            configurations.any(|(position, voters)| position > removal.position && voters.contains_node(node_id));
-        if !is_current || is_added_again {
-            return false;
-        }
-        self.state.floor = self.state.floor.max(removal.position);
-        self.state.ballot = self.state.ballot.max(removal.position.ballot);
-        self.state.removal = Some(removal.clone());
-        self.role = RoleState::Removed { is_ended: false };
-        true
     }
 }

@@ -117,7 +117,9 @@ impl Replica {
         if is_ended || !self.is_removed() {
             self.state.floor = self.get_effective_position();
         }
-        let tombstone = Tombstone::new(self.state, is_ended);
+        // No replica of an ended room remains to notify its former members.
+        self.update_former_members(host);
+        let tombstone = Tombstone::new(self.state, is_ended, self.former_members.filter(|_| is_ended));
         tombstone.write_snapshot(host);
         if let RoleState::Leader(leader) = &self.role {
             leader.peers.iter().for_each(|peer| Message::Status(tombstone.get_status(host)).send(&peer.member, host));
@@ -126,7 +128,7 @@ impl Replica {
     }
 
     pub(super) fn write_state(&self, host: &mut impl Host) -> u64 {
-        write_state(RecordType::ReplicaState, &self.state, host)
+        write_state(RecordType::ReplicaState, &self.state, None, host)
     }
 
     /// Moves to a higher `ballot`. A new epoch is a promise that must survive a restart.

@@ -3,7 +3,7 @@
 use std::net::{Ipv6Addr, SocketAddr};
 
 use framelog_protocol::{Member, Zone};
-use framelog_replication::{Envelope, MAX_FIRST_PAYLOAD_BYTES, MAX_PAYLOAD_BYTES, Replica, Restorer};
+use framelog_replication::{Envelope, MAX_FIRST_PAYLOAD_BYTES, MAX_PAYLOAD_BYTES, Replica, Restorer, RoomState};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -21,6 +21,7 @@ fn collect_samples() -> (Vec<Node>, Vec<Packet>) {
             30 => simulation.isolate(0),
             120 => simulation.reconnect(0),
             150 => assert!(simulation.world.replace_member(1, 1, 3)),
+            250 => simulation.restart(1, 0),
             300 => simulation.isolate(3),
             301 => simulation.cut_power(0),
             _ if time_ms % 16 == 0 => simulation.propose_frame(7),
@@ -82,7 +83,7 @@ fn mutated_records_never_panic() {
             let bytes = if random.random_bool(0.2) { mutate(record, random) } else { record.to_vec() };
             error_count += u32::from(restorer.apply_record(&bytes).is_err());
         }
-        if let Some(framelog_replication::Restored::Replica(mut replica)) = restorer.finish(0) {
+        if let Some(framelog_replication::RoomState::Replica(mut replica)) = restorer.finish(0) {
             replica.advance(0, &mut node.host);
             assert!(replica.get_commit_length() <= replica.get_log().get_length());
         }
@@ -123,7 +124,13 @@ fn the_largest_members_and_payloads_fit_a_message() {
                 let envelope = Envelope { sender: &members[sender], is_for_this_boot: true, bytes: &bytes };
                 match &mut replicas[index] {
                     Some(replica) => replica.handle_message(0, envelope, &mut hosts[index]),
-                    None => replicas[index] = Replica::handle_unknown_room(0, envelope, &mut hosts[index]),
+                    None => {
+                        if let Some(RoomState::Replica(replica)) =
+                            Replica::handle_unknown_room(0, envelope, &mut hosts[index])
+                        {
+                            replicas[index] = Some(*replica);
+                        }
+                    }
                 }
             }
         }

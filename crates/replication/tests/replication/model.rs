@@ -10,7 +10,7 @@ use std::hash::{Hash, Hasher};
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use crate::node::get_node_index;
+use crate::node::{Node, get_node_index};
 use crate::world::{World, compute_hash};
 
 /// Longer than every timeout, so that a node's armed timers expire together.
@@ -34,6 +34,9 @@ struct Budget {
     /// Faults that are in force from the start, for configurations too large to try them at every step.
     starts_without_player: bool,
     initial_side_mask: u8,
+    /// If positive, the room starts on nodes 3, 4 and 5, having moved there, and only its former members restart. This
+    /// many of them may lose records between two states in which no node has anything left to do.
+    unrepaired_count: u8,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -154,6 +157,7 @@ impl State {
                 self.world.set_time(node, self.world.get_node(node).now_us + CLOCK_STEP_US);
                 self.world.advance(node);
                 self.world.report_player_epoch(node);
+                self.world.update_node(node, Node::notify_former_members);
             }
         }
     }
@@ -211,7 +215,17 @@ impl State {
         if is_fault {
             self.timeout_count = 0;
         }
+        if self.budget.unrepaired_count > 0 && self.is_fully_connected() && self.get_next_step().is_none() {
+            self.budget.disk_fault_count = self.budget.unrepaired_count;
+        }
         Some(())
+    }
+
+    fn run_without_faults(&mut self) {
+        while let Some(step) = self.get_next_step() {
+            self.apply(Action::Run(step));
+        }
+        self.timeout_count = 0;
     }
 
     fn add_faults(&self, actions: &mut Vec<Action>) {
@@ -228,7 +242,8 @@ impl State {
         if budget.player_outage_count > 0 {
             actions.push(Action::TogglePlayer);
         }
-        for node in self.get_nodes().filter(|_| budget.restart_count > 0) {
+        let can_restart = |node| budget.unrepaired_count == 0 || (node < 3 && budget.disk_fault_count > 0);
+        for node in self.get_nodes().filter(|&node| budget.restart_count > 0 && can_restart(node)) {
             let host = &world.get_node(node).host;
             let min_count = if budget.disk_fault_count > 0 { 0 } else { host.synced_count };
             actions.extend((min_count..=host.records.len()).map(|record_count| Action::Restart { node, record_count }));
@@ -258,10 +273,12 @@ impl Model for ReplicationModel {
     fn init_states(&self) -> Vec<State> {
         let (world, side_mask) = (World::new(self.node_count), 0);
         let mut state = State { world, budget: self.budget, side_mask, is_player_receiving: true, timeout_count: 0 };
-        while let Some(step) = state.get_next_step() {
-            state.apply(Action::Run(step));
+        state.run_without_faults();
+        for old in (0..3).filter(|_| self.budget.unrepaired_count > 0) {
+            let leader = state.world.find_settled_leader().expect("the room has settled");
+            assert!(state.world.replace_member(leader, old, old + 3));
+            state.run_without_faults();
         }
-        state.timeout_count = 0;
         state.is_player_receiving = !self.budget.starts_without_player;
         state.side_mask = self.budget.initial_side_mask;
         vec![state]
@@ -324,6 +341,9 @@ define_checks! {
     membership: 4, { replacement_count: 1, partition_count: 1, proposal_count: 1 };
     recovery: 3, { restart_count: 2, disk_fault_count: 1, proposal_count: 1 };
     witnesses: 3, { restart_count: 1, disk_fault_count: 1, proposal_count: 1, partition_count: 1 };
+    former_members: 6, { restart_count: 3, unrepaired_count: 1 };
+    #[ignore = "minutes"]
+    deep_former_members: 6, { restart_count: 3, unrepaired_count: 2 };
     #[ignore = "minutes"]
     deep_stale_configuration: 4, { replacement_count: 1, restart_count: 1, disk_fault_count: 1, partition_count: 1, proposal_count: 1, starts_without_player: true, initial_side_mask: 0b0010 };
     #[ignore = "minutes"]

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use framelog_protocol::{BootId, Member, MemberId, NodeId, ServerId, Zone};
 use framelog_replication::{
-    Envelope, Host, MAX_DISK_BOOT_COUNT, MAX_MESSAGE_BYTES, Replica, Restored, Restorer, Tombstone,
+    Envelope, Host, MAX_DISK_BOOT_COUNT, MAX_MESSAGE_BYTES, Replica, Restorer, RoomState, Tombstone,
 };
 
 pub const MAX_NODE_COUNT: usize = 6;
@@ -106,6 +106,16 @@ pub enum Slot {
     Tombstone(Tombstone),
 }
 
+impl From<Option<RoomState>> for Slot {
+    fn from(state: Option<RoomState>) -> Self {
+        match state {
+            None => Self::Empty,
+            Some(RoomState::Replica(replica)) => Self::Replica(replica),
+            Some(RoomState::Tombstone(tombstone)) => Self::Tombstone(tombstone),
+        }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Node {
     pub host: TestHost,
@@ -148,12 +158,28 @@ impl Node {
     pub fn receive(&mut self, sender: &Member, recipient_id: MemberId, bytes: &[u8]) {
         let envelope = Envelope { sender, is_for_this_boot: recipient_id == self.host.local.id, bytes };
         let created = match &mut self.slot {
-            Slot::Empty => Replica::handle_unknown_room(self.now_us, envelope, &mut self.host),
+            Slot::Empty => {
+                return self.slot = Replica::handle_unknown_room(self.now_us, envelope, &mut self.host).into();
+            }
             Slot::Tombstone(tombstone) => tombstone.handle_message(self.now_us, envelope, &mut self.host),
             Slot::Replica(replica) => return replica.handle_message(self.now_us, envelope, &mut self.host),
         };
         if let Some(replica) = created {
             self.slot = Slot::Replica(Box::new(replica));
+        }
+    }
+
+    /// Notifies the former members that this node hears, under the boots that it knows.
+    pub fn notify_former_members(&mut self) {
+        let (is_silent, known_boots) = (self.host.is_silent, self.host.known_boots);
+        let find_member = |node_id: NodeId| {
+            let index = node_id.server_id.0 as usize;
+            (!is_silent[index]).then(|| create_member(index, known_boots[index]))
+        };
+        match &mut self.slot {
+            Slot::Empty => {}
+            Slot::Replica(replica) => replica.notify_former_members(find_member, &mut self.host),
+            Slot::Tombstone(tombstone) => _ = tombstone.notify_former_members(find_member, &mut self.host),
         }
     }
 
@@ -185,10 +211,6 @@ impl Node {
         for record in &host.records[host.deleted_count..] {
             restorer.apply_record(record).expect("the replica wrote a valid record");
         }
-        self.slot = match restorer.finish(self.now_us) {
-            None => Slot::Empty,
-            Some(Restored::Replica(replica)) => Slot::Replica(replica),
-            Some(Restored::Tombstone(tombstone)) => Slot::Tombstone(tombstone),
-        };
+        self.slot = restorer.finish(self.now_us).into();
     }
 }

@@ -2,7 +2,7 @@
 
 use framelog_replication::{RecoveryRule, Role, WitnessOutcome};
 
-use crate::node::Slot;
+use crate::node::{Node, Slot};
 use crate::simulation::Simulation;
 
 fn get_rule(simulation: &Simulation, index: usize) -> Option<RecoveryRule> {
@@ -244,6 +244,62 @@ fn a_player_that_testified_to_former_members_receives_frames_again() {
     simulation.play_frames(10);
     assert_eq!(simulation.world.checker.player.length, length + 11);
     assert_eq!(get_rule(&simulation, 0), Some(RecoveryRule::Majority));
+}
+
+/// Moves the room from nodes 0, 1 and 2 to nodes 3, 4 and 5. Returns the record counts of the first three before that.
+fn move_to_other_nodes(simulation: &mut Simulation) -> [usize; 3] {
+    let record_counts = [0, 1, 2].map(|index| simulation.get_record_count(index));
+    for index in 0..3 {
+        let leader = simulation.wait_until_settled();
+        assert!(simulation.world.replace_member(leader, index, index + 3));
+        simulation.wait_until(|simulation| matches!(simulation.world.get_node(index).slot, Slot::Tombstone(_)));
+    }
+    simulation.play_frames(10);
+    record_counts
+}
+
+/// Wipes node 0 and later restores nodes 1 and 2 to before the move, cut off from the current members and the player.
+fn assert_former_members_do_not_recover(simulation: &mut Simulation, record_counts: [usize; 3]) {
+    simulation.is_player_connected = false;
+    simulation.restart(0, 0);
+    simulation.run_for(10);
+    (3..6).for_each(|current| (0..3).for_each(|former| simulation.set_link_down(current, former, true)));
+    (1..3).for_each(|index| simulation.restart(index, record_counts[index]));
+    simulation.run_for(3000);
+    assert!((0..3).all(|index| matches!(simulation.world.get_node(index).slot, Slot::Tombstone(_))));
+}
+
+#[test]
+fn a_wiped_former_member_gets_its_tombstone_back() {
+    let mut simulation = Simulation::start(6);
+    let record_counts = move_to_other_nodes(&mut simulation);
+    assert_former_members_do_not_recover(&mut simulation, record_counts);
+}
+
+#[test]
+fn the_tombstones_of_an_ended_room_repair_those_of_its_former_members_after_a_restart() {
+    let mut simulation = Simulation::start(6);
+    let record_counts = move_to_other_nodes(&mut simulation);
+    for index in 3..6 {
+        simulation.world.update_node(index, |node| node.retire(true));
+        simulation.restart(index, simulation.get_record_count(index));
+    }
+    assert_former_members_do_not_recover(&mut simulation, record_counts);
+}
+
+#[test]
+fn a_former_member_is_notified_until_it_acknowledges() {
+    let mut simulation = Simulation::start(6);
+    move_to_other_nodes(&mut simulation);
+    simulation.loss_probability = 1.0;
+    simulation.restart(0, 0);
+    simulation.run_for(10);
+    simulation.loss_probability = 0.0;
+    assert!(matches!(simulation.world.get_node(0).slot, Slot::Empty));
+    simulation.run_for(1010);
+    assert!(matches!(simulation.world.get_node(0).slot, Slot::Tombstone(_)));
+    simulation.world.update_node(3, Node::notify_former_members);
+    assert!(simulation.world.packets.iter().all(|packet| packet.get_link().1 >= 3));
 }
 
 #[test]

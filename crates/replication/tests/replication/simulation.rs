@@ -6,7 +6,7 @@ use framelog_replication::{Replica, Role};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::node::MAX_NODE_COUNT;
+use crate::node::{MAX_NODE_COUNT, Node};
 use crate::world::{Packet, World};
 
 pub const SUSPICION_TIMEOUT_MS: u64 = 50;
@@ -198,6 +198,9 @@ impl Simulation {
             self.world.advance(index);
             let deadline_us = self.world.find_replica(index).and_then(Replica::get_next_deadline_us);
             assert!(deadline_us.is_none_or(|deadline_us| deadline_us > self.now_ms * 1000), "a deadline stayed due");
+        }
+        if self.now_ms.is_multiple_of(1000) {
+            self.world.update_node(index, Node::notify_former_members);
         }
         if self.is_player_connected {
             self.world.note_client_contact(index);

@@ -205,6 +205,7 @@ impl World {
     pub fn set_liveness(&mut self, observer: usize, liveness: Liveness) {
         self.update_node(observer, |node| (node.host.is_silent, node.host.known_boots) = liveness);
         self.call(observer, |replica, now_us, host| replica.handle_liveness_change(now_us, host));
+        self.update_node(observer, Node::notify_former_members);
     }
 
     /// Restarts a node with its first `record_count` records. Fewer than it had synced is a disk fault.
