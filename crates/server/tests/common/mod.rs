@@ -27,7 +27,12 @@ pub fn wait_until(description: &str, mut is_reached: impl FnMut() -> bool) {
 /// Returns the options of `count` servers that form one cluster.
 pub fn build_options(count: u8, directory: &Path) -> Vec<ServeOptions> {
     let [first, second]: [u8; 2] = rand::random();
-    let get_ip = |index: u8| Ipv4Addr::new(127, 128 | first, second, index + 1);
+    build_options_in_subnet([128 | first, second], count, directory)
+}
+
+/// Like `build_options`, with the addresses from 127.`first`.`second`.1 up.
+pub fn build_options_in_subnet([first, second]: [u8; 2], count: u8, directory: &Path) -> Vec<ServeOptions> {
+    let get_ip = |index: u8| Ipv4Addr::new(127, first, second, index + 1);
     let build_server_options = |index| ServeOptions {
         id: Some(u32::from(index)),
         zone: Some(format!("zone-{}", index % 3)),

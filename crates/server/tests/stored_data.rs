@@ -1,0 +1,109 @@
+//! Data that release 0.1.0 (commit 2fad00d) stored must open whole. Never regenerate these fixtures.
+//!
+//! `fixtures/0.1.0/data` holds the data directories of three servers that got SIGKILL together. They had three rooms of
+//! two seats, each created with its name as the idempotency key: `archived` had only a tombstone and a replay, `ended`
+//! had just ended, and `running` was in play. The other files are what the API and the player of seat 0 had received.
+
+mod common;
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use common::{
+    API_KEY, Player, TestServer, build_options_in_subnet, play_frames, play_until, start_cluster, wait_until,
+};
+use framelog_client::{Checkpoint, SessionConfig, UdpSession};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+fn get_fixture_path(name: &str) -> PathBuf {
+    Path::new("tests/fixtures/0.1.0").join(name)
+}
+
+fn read_fixture(name: &str) -> Vec<u8> {
+    fs::read(get_fixture_path(name)).unwrap()
+}
+
+fn read_json_fixture(name: &str) -> Value {
+    serde_json::from_slice(&read_fixture(name)).unwrap()
+}
+
+struct StoredCluster {
+    servers: Vec<TestServer>,
+    _directory: TempDir,
+    /// The WALs and tokens name fixed addresses, so only one such cluster can run on a machine at a time.
+    _address_lock: File,
+}
+
+impl StoredCluster {
+    fn start() -> Self {
+        let address_lock = File::create(std::env::temp_dir().join("framelog-stored-data-test.lock")).unwrap();
+        address_lock.lock().unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        let copy_status = Command::new("cp").arg("-R").arg(get_fixture_path("data/.")).arg(directory.path()).status();
+        assert!(copy_status.unwrap().success());
+        let servers = start_cluster(&build_options_in_subnet([101, 0], 3, directory.path()));
+        Self { servers, _directory: directory, _address_lock: address_lock }
+    }
+}
+
+#[test]
+fn ended_rooms_keep_their_results_and_replays() {
+    let cluster = StoredCluster::start();
+    for name in ["archived", "ended"] {
+        let room_id = read_json_fixture(&format!("{name}.creation.json"))["room_id"].take();
+        let path = format!("/v1/rooms/{}", room_id.as_str().unwrap());
+        for server in &cluster.servers {
+            wait_until("the room answers", || server.call("GET", &path, "").status != 503);
+            let result = server.call("GET", &format!("{path}/result"), "").json;
+            for (field, expected) in read_json_fixture(&format!("{name}.result.json")).as_object().unwrap() {
+                assert_eq!(&result[field], expected, "{field} of room {name}: {result}");
+            }
+            let replay = server.call("GET", &format!("{path}/replay"), "").bytes;
+            assert_eq!(replay, read_fixture(&format!("{name}.replay")), "room {name}");
+        }
+    }
+}
+
+#[test]
+fn idempotency_keys_still_name_their_rooms() {
+    let cluster = StoredCluster::start();
+    let authorization = format!("Bearer {API_KEY}");
+    for (name, frame_limit) in [("ended", Some(120)), ("running", None)] {
+        let headers = [("Authorization", authorization.as_str()), ("Idempotency-Key", name)];
+        let body = json!({"seat_count": 2, "tick_hz": 120, "input_bytes": 4, "frame_limit": frame_limit}).to_string();
+        let mut room = Value::Null;
+        wait_until("the retry is answered", || {
+            let response = cluster.servers[0].try_call("POST", "/v1/rooms", &headers, &body).unwrap();
+            room = response.json;
+            response.status != 503
+        });
+        assert_eq!(room["room_id"], read_json_fixture(&format!("{name}.creation.json"))["room_id"], "{name}: {room}");
+    }
+}
+
+#[test]
+fn a_running_match_continues_with_its_tokens_and_a_checkpoint() {
+    let _cluster = StoredCluster::start();
+    let tokens = read_json_fixture("running.creation.json")["tokens"].take();
+    let spectator_token = read_json_fixture("running.spectator.json")["token"].take();
+    let frame_lines = String::from_utf8(read_fixture("running.frames")).unwrap();
+    let stored_frames: Vec<_> = frame_lines.lines().map(|line| hex::decode(line).unwrap()).collect();
+
+    let checkpoint = Checkpoint::from_bytes(&read_fixture("running.checkpoint")).unwrap();
+    assert_eq!(checkpoint.get_frame(), 60);
+    let session = UdpSession::resume(tokens[0].as_str().unwrap(), &checkpoint, SessionConfig::default()).unwrap();
+    let mut players = [
+        Player { session, confirmed_frames: stored_frames[..60].to_vec() },
+        Player::join(&tokens[1]),
+        Player::join(&spectator_token),
+    ];
+    play_frames(&mut players, stored_frames.len());
+    assert_eq!(players[1].confirmed_frames[..stored_frames.len()], stored_frames);
+    // All stored inputs end in 0xa5, a missed input is zeros, and the new inputs are random.
+    let is_new_input = |input: &[u8]| ![0, 0xa5].contains(&input[3]);
+    play_until("both seats play again", &mut players, |players| {
+        players[2].confirmed_frames.iter().any(|frame| frame.chunks(4).all(is_new_input))
+    });
+}
