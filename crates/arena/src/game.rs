@@ -23,6 +23,11 @@ impl ArenaGame {
         &self.state
     }
 
+    /// Returns the saved states by slot. The state at a frame is in the slot of that frame modulo the slot count.
+    pub fn get_saved_states(&self) -> &[Arena] {
+        &self.saved_states
+    }
+
     /// Performs all pending requests. `on_confirmed` gets each confirmed frame, its inputs and the resulting state.
     pub fn handle_requests(
         &mut self,

@@ -17,6 +17,10 @@ pub(crate) struct ChecksumQueue {
 }
 
 impl ChecksumQueue {
+    pub fn prefetch(&self) {
+        self.checksums.last().into_iter().for_each(framelog_protocol::prefetch);
+    }
+
     pub fn push(&mut self, frame: u32, checksum: u64) {
         if frame != self.first_frame + self.checksums.len() as u32 {
             self.first_frame = frame;

@@ -68,6 +68,10 @@ impl Link {
         }
     }
 
+    pub fn prefetch_channel(&self) {
+        self.channel.as_deref().into_iter().for_each(framelog_protocol::prefetch);
+    }
+
     pub fn is_open(&self) -> bool {
         self.channel.is_some()
     }

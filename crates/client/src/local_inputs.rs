@@ -43,6 +43,13 @@ impl LocalInputs {
         }
     }
 
+    /// Prefetches the current input, and both ends of the ring's part from `first_frame` on.
+    pub fn prefetch(&self, first_frame: u32) {
+        let ends = [first_frame, self.next_frame.wrapping_sub(1), self.next_frame.wrapping_sub(self.capacity_frames)];
+        ends.into_iter().filter_map(|frame| self.get_input(frame)).for_each(framelog_protocol::prefetch);
+        framelog_protocol::prefetch(&*self.current);
+    }
+
     pub fn get_seats(&self) -> SeatSet {
         self.seats
     }

@@ -95,6 +95,13 @@ impl ReceivedLog {
         self.history.as_ref().map_or(0, History::get_length)
     }
 
+    pub fn prefetch(&self) {
+        for history in [&self.history, &self.queue.history].into_iter().flatten() {
+            framelog_protocol::prefetch(history.get_latest_inputs());
+        }
+        framelog_protocol::prefetch(&self.queue.stream[..self.queue.stream.len().min(256)]);
+    }
+
     pub fn get_hash(&self) -> u64 {
         self.history.as_ref().map_or(INITIAL_CHAIN_HASH, History::get_hash)
     }

@@ -96,6 +96,11 @@ impl RequestQueue {
         is_drained
     }
 
+    pub fn prefetch(&self) {
+        framelog_protocol::prefetch(self.requests.as_slice());
+        framelog_protocol::prefetch(self.bytes.as_slice());
+    }
+
     pub fn is_drained(&self) -> bool {
         self.next_index == self.requests.len()
     }

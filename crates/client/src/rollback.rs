@@ -56,6 +56,15 @@ impl Rollback {
         }
     }
 
+    pub fn prefetch(&self) {
+        self.requests.prefetch();
+        for frame in self.confirmed_frame_count..=self.frame {
+            let Some(index) = frame.checked_rem(self.window_frames) else { return };
+            framelog_protocol::prefetch(&self.predicted_missed[index as usize]);
+            framelog_protocol::prefetch(&self.predicted_bytes[index as usize * self.frame_bytes..][..self.frame_bytes]);
+        }
+    }
+
     pub fn get_frame(&self) -> u32 {
         self.frame
     }

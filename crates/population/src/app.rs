@@ -1,9 +1,11 @@
 //! One run of the game on a client: a session, the arena and a source of random inputs.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 
 use framelog_arena::{Arena, ArenaGame};
 use framelog_client::{Checkpoint, DatagramQueue, Event, Refusal, Session, SessionConfig, SessionError};
+use framelog_protocol::prefetch;
 use framelog_record::{ClientEvent, RefusalReason};
 use framelog_scenario::{IP_UDP_HEADER_BYTES, RandomStream};
 use rand::RngCore;
@@ -48,6 +50,8 @@ pub(crate) struct AppConfig {
 pub(crate) struct App {
     session: Session,
     game: ArenaGame,
+    /// The frames whose saved states the next tick may use.
+    saved_frames: Range<u32>,
     seat: Option<usize>,
     input: Box<[u8]>,
     input_stream: RandomStream,
@@ -85,6 +89,7 @@ impl App {
             confirmed_state: config.is_saving_enabled.then(|| Box::new(state.clone())),
             knockout_count: state.count_knockouts(),
             game: ArenaGame::new(state, config.session_config.get_slot_count()),
+            saved_frames: 0..0,
             outcome: None,
         };
         app.change_input();
@@ -95,6 +100,26 @@ impl App {
         if let Some(seat) = self.seat {
             self.input_stream.fill_bytes(&mut self.input);
             self.session.add_local_input(seat, &self.input).expect("the seat and the input size come from the session");
+        }
+    }
+
+    /// Prefetches what `run_game_loop` or else `handle_datagram` uses at `depth` pointers from the app.
+    #[inline]
+    pub fn prefetch(&self, is_tick: bool, depth: usize) {
+        let saved_states = self.game.get_saved_states();
+        let used_states = self.saved_frames.clone().map(|frame| &saved_states[frame as usize % saved_states.len()]);
+        match (is_tick, depth) {
+            (false, 1 | 2) => self.session.prefetch_for_datagram(depth),
+            (true, 1) => {
+                self.session.prefetch_for_tick(depth);
+                prefetch(self.game.get_state().get_fighters());
+                used_states.for_each(prefetch);
+            }
+            (true, 2) => {
+                self.session.prefetch_for_tick(depth);
+                used_states.for_each(|state| prefetch(state.get_fighters()));
+            }
+            _ => {}
         }
     }
 
@@ -127,6 +152,7 @@ impl App {
                 confirmed_state.as_mut().clone_from(state);
             }
         });
+        self.saved_frames = report.confirmed_frame_count..report.frame + 2;
         let mut rollback_depth = report.rollback_depth_frames;
         for frame in report.frame - report.new_frame_count..report.frame {
             let (rollback_depth, confirmed_frame_count) =

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use framelog_client::DatagramQueue;
+use framelog_protocol::prefetch;
 use framelog_record::{ClientEvent, ClientHandle, Recorder};
 use framelog_scenario::{
     Action, ActionKind, ClientPlan, Delivery, Direction, FaultDirection, IP_UDP_HEADER_BYTES, InvalidInputVariant,
@@ -23,6 +24,19 @@ const SOCKET_BUFFER_DATAGRAM_COUNT: usize = 256;
 /// The duration of a game loop iteration when the session has more work at once, as in a catch-up.
 const MIN_ITERATION_US: u64 = 250;
 const MAX_CLOCK_ORIGIN_US: u64 = 1 << 40;
+/// The number of levels of pointers that [`Client::prefetch`] follows.
+pub(crate) const PREFETCH_DEPTH_COUNT: usize = 4;
+
+/// What a client is about to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Work {
+    /// [`Client::transmit_downlink`]
+    Downlink,
+    /// [`Client::handle_datagram`]
+    Datagram,
+    /// [`Client::wake`]
+    Tick,
+}
 
 /// The state that all clients of a shard share.
 pub(crate) struct Context {
@@ -144,6 +158,33 @@ impl Client {
 
     fn open_log<'a>(&self, now_us: u64, recorder: &'a mut Recorder) -> ClientLog<'a> {
         ClientLog { recorder, handle: self.identity.handle, now_us }
+    }
+
+    /// Prefetches what `work` uses at `depth` pointers from the client. It reads what the previous depth requested.
+    #[inline]
+    pub fn prefetch(&self, work: Work, depth: usize, context: &Context) {
+        if depth == 0 {
+            prefetch(&self.identity);
+            prefetch(&self.socket_id);
+            prefetch(&self.fault_key);
+            prefetch(&self.clock);
+        }
+        match (work, depth) {
+            (Work::Downlink, 0) => return self.link.prefetch(Direction::Downlink),
+            (Work::Downlink, _) => return,
+            (Work::Tick, 0) => self.link.prefetch(Direction::Uplink),
+            (Work::Tick, 1) => context.network.prefetch_socket(self.socket_id),
+            (Work::Tick, 2) => context.network.prefetch_nat_entries(self.socket_id),
+            _ => {}
+        }
+        match (depth.checked_sub(1), &self.app) {
+            (None, app) => prefetch(app),
+            (Some(recorder_depth), Some(app)) => {
+                context.recorder.prefetch(self.identity.handle, recorder_depth, work == Work::Datagram);
+                app.prefetch(work == Work::Tick, depth);
+            }
+            (Some(_), None) => {}
+        }
     }
 
     /// Sends a datagram that reached `socket_id` down the client's link.

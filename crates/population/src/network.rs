@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use framelog_protocol::prefetch;
 use framelog_scenario::{Delivery, Direction};
 use slab::Slab;
 
@@ -86,6 +87,37 @@ impl Network {
     #[inline]
     pub fn find_client_index(&self, socket_id: SocketId) -> Option<u32> {
         self.sockets.get(socket_id.0 as usize)?.client_index
+    }
+
+    #[inline]
+    pub fn prefetch_packet(&self, packet_index: u32) {
+        prefetch(&self.packets[packet_index as usize]);
+    }
+
+    #[inline]
+    pub fn prefetch_payload_and_socket(&self, packet_index: u32) {
+        let packet = &self.packets[packet_index as usize];
+        prefetch(packet.payload.as_slice());
+        self.prefetch_socket(packet.socket_id);
+    }
+
+    #[inline]
+    pub fn prefetch_socket(&self, socket_id: SocketId) {
+        prefetch(&self.sockets[socket_id.0 as usize]);
+    }
+
+    #[inline]
+    pub fn prefetch_nat_entries(&self, socket_id: SocketId) {
+        prefetch(self.sockets[socket_id.0 as usize].nat_entries.as_slice());
+    }
+
+    /// If a packet is on a downlink, prefetches the NAT entries that it must pass and returns its client.
+    #[inline]
+    pub fn prefetch_receiver(&self, packet_index: u32) -> Option<u32> {
+        let packet =
+            Some(&self.packets[packet_index as usize]).filter(|packet| packet.direction == Direction::Downlink)?;
+        self.prefetch_nat_entries(packet.socket_id);
+        self.find_client_index(packet.socket_id)
     }
 
     /// Opens the NAT for packets from `destination`.

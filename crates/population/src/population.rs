@@ -1,5 +1,7 @@
 //! One shard of the load: starts rooms and clients when they are due, and dispatches timers, datagrams and responses.
 
+mod prefetch;
+
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -68,6 +70,7 @@ pub struct Population {
     request_room_indices: FxHashMap<u64, u32>,
     next_request_id: u64,
     ended_token: Option<Token>,
+    prefetch_batch: prefetch::Batch,
 }
 
 impl Population {
@@ -93,6 +96,7 @@ impl Population {
             request_room_indices: FxHashMap::default(),
             next_request_id: 0,
             ended_token: None,
+            prefetch_batch: prefetch::Batch::default(),
         };
         arrivals.for_each(|arrival| population.schedule_arrival(arrival));
         for end_us in [population.scenario.get_measurement_end_us(), population.scenario.get_drain_end_us()] {
@@ -121,7 +125,6 @@ impl Population {
     /// `now_us` is when the datagram reached the socket; the emulated downlink delays it from then.
     #[inline]
     pub fn handle_datagram(&mut self, now_us: u64, socket_id: SocketId, source: SocketAddr, payload: &[u8]) {
-        self.context.servers.count_downstream_packet(source);
         if let Some(client_index) = self.context.network.find_client_index(socket_id) {
             self.clients[client_index as usize].transmit_downlink(
                 now_us,
@@ -145,11 +148,6 @@ impl Population {
     /// filters client packets at the server does not call this.
     pub fn set_impairments(&mut self, server_index: usize, impairments: Impairments) {
         self.context.servers.set_impairments(server_index, impairments);
-    }
-
-    /// Returns the number of packets that each server has sent to this shard so far, by server index.
-    pub fn get_downstream_packet_counts(&self) -> &[u64] {
-        &self.context.servers.downstream_packet_counts
     }
 
     pub fn get_progress(&self) -> Progress {

@@ -1,4 +1,4 @@
-//! What a population knows about the servers: their addresses, their traffic and the faults on their client paths.
+//! What a population knows about the servers: their addresses and the faults on their client paths.
 
 use std::net::SocketAddr;
 
@@ -8,7 +8,6 @@ use rustc_hash::FxHashMap;
 #[derive(Debug)]
 pub(crate) struct Servers {
     indices: FxHashMap<SocketAddr, usize>,
-    pub downstream_packet_counts: Vec<u64>,
     impairments: Vec<Impairments>,
     has_impairments: bool,
     stream: RandomStream,
@@ -21,7 +20,6 @@ impl Servers {
             indices: servers
                 .flat_map(|(index, addresses)| addresses.iter().map(move |address| (*address, index)))
                 .collect(),
-            downstream_packet_counts: vec![0; server_addresses.len()],
             impairments: vec![Impairments::default(); server_addresses.len()],
             has_impairments: false,
             stream,
@@ -31,13 +29,6 @@ impl Servers {
     pub fn set_impairments(&mut self, server_index: usize, impairments: Impairments) {
         self.impairments[server_index] = impairments;
         self.has_impairments = self.impairments.iter().any(|impairments| !impairments.0.is_empty());
-    }
-
-    #[inline]
-    pub fn count_downstream_packet(&mut self, source: SocketAddr) {
-        if let Some(server_index) = self.indices.get(&source) {
-            self.downstream_packet_counts[*server_index] += 1;
-        }
     }
 
     /// Returns the delay that faults add to a packet, or `None` if they drop it. `direction` is the server's view.

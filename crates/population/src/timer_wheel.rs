@@ -77,6 +77,16 @@ impl<T: Copy + Ord> TimerWheel<T> {
         wheel_us.min(self.heap.peek().map_or(u64::MAX, |entry| entry.0.due_us))
     }
 
+    /// Visits the values that are due before `end_us`, in any order, except those outside the wheel's range.
+    #[inline]
+    pub fn visit_due(&self, end_us: u64, mut visit: impl FnMut(T)) {
+        let bucket_numbers = (self.next_bucket_number..end_us.div_ceil(BUCKET_WIDTH_US)).take(BUCKET_COUNT);
+        let buckets = bucket_numbers.map(|number| &self.buckets[number as usize % BUCKET_COUNT].entries);
+        for entries in std::iter::once(&self.sorted_entries).chain(buckets) {
+            entries.iter().filter(|entry| entry.due_us < end_us).for_each(|entry| visit(entry.value));
+        }
+    }
+
     /// Removes the earliest entry if it is due at `now_us`, and returns its deadline and value.
     #[inline]
     pub fn pop_due(&mut self, now_us: u64) -> Option<(u64, T)> {
@@ -129,6 +139,7 @@ mod tests {
     fn wheel_matches_a_sorted_set() {
         let mut stream = RandomStream::new(1);
         let (mut wheel, mut expected, mut now_us) = (TimerWheel::new(), BTreeSet::new(), 1000);
+        let mut visited_count = 0;
         for ordinal in 0..200_000u32 {
             let range_us = [100, 5_000, 300_000, 2_000_000][stream.draw_below(4) as usize];
             let due_us = now_us + stream.draw_below(range_us) / 16 * 16 - 32;
@@ -141,7 +152,16 @@ mod tests {
                 let Some(entry) = entry else { break };
                 expected.remove(&entry);
             }
+            if ordinal % 100 == 0 {
+                let end_us = now_us + 1000;
+                let due_values = BTreeSet::from_iter(expected.range(..(end_us, 0)).map(|entry| entry.1));
+                wheel.visit_due(end_us, |value| {
+                    assert!(due_values.contains(&value));
+                    visited_count += 1;
+                });
+            }
             assert_eq!(wheel.get_next_deadline_us(), expected.first().map_or(u64::MAX, |entry| entry.0));
         }
+        assert!(visited_count > 1000, "visit_due found only {visited_count} entries");
     }
 }

@@ -8,7 +8,7 @@ const CACHE_LINE_BYTES: usize = 64;
 pub fn prefetch<T: ?Sized>(value: &T) {
     let start = std::ptr::from_ref(value).cast::<i8>();
     let misalignment = start.addr() % CACHE_LINE_BYTES;
-    for offset in (0..misalignment + size_of_val(value)).step_by(CACHE_LINE_BYTES) {
+    for offset in (0..misalignment + size_of_val(value).max(1)).step_by(CACHE_LINE_BYTES) {
         prefetch_line(start.wrapping_add(offset));
     }
 }

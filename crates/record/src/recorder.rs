@@ -105,6 +105,17 @@ impl Recorder {
         self.open_rooms[client.room.0 as usize].handle_event(&mut self.context, now_us, client.index as usize, event);
     }
 
+    /// Prefetches what the next events of `client` use, at `depth` pointers from its room. Call it with 0, 1 and 2, and
+    /// do other work in between, because each call reads what the previous one requested.
+    #[inline]
+    pub fn prefetch(&self, client: ClientHandle, depth: usize, expects_frame: bool) {
+        let room = &self.open_rooms[client.room.0 as usize];
+        room.prefetch(client.index as usize, depth);
+        if expects_frame {
+            room.prefetch_for_frame(depth);
+        }
+    }
+
     /// Frees a room's history. Call it when none of its clients will record another event.
     pub fn close_room(&mut self, now_us: u64, room: RoomHandle) {
         self.write_entry(now_us, || Entry::CloseRoom(room));

@@ -3,6 +3,7 @@
 //! Loss state, jitter, spikes and scripted outages are functions of the seed and the time. They do not depend on how
 //! many packets were sent, so two systems, or a system and the reference sequencer, face the same network.
 
+use framelog_protocol::prefetch;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -86,6 +87,13 @@ impl Link {
     #[must_use]
     pub fn clone_current_path(&self) -> Self {
         Self { later_channels: Default::default(), ..self.clone() }
+    }
+
+    /// Prefetches what `transmit` uses.
+    #[inline]
+    pub fn prefetch(&self, direction: Direction) {
+        prefetch(&self.quiet_until_us);
+        prefetch(&self.channels[direction as usize]);
     }
 
     pub fn get_base_rtt_us(&self) -> u64 {

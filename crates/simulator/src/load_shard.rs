@@ -4,6 +4,7 @@ use std::net::{SocketAddr, SocketAddrV4};
 
 use framelog_cluster::ApiRequest;
 use framelog_population::{Population, PopulationIo, SocketId};
+use framelog_protocol::prefetch;
 use framelog_scenario::RandomStream;
 use rustc_hash::FxHashMap;
 
@@ -61,6 +62,12 @@ impl LoadShard {
     /// Runs every event before `end_us`. API requests go to one of `api_servers`, as through a load balancer.
     pub fn run_until(&mut self, network: &Network, api_servers: &[usize], end_us: u64) {
         self.sockets.endpoint.fetch_arrivals(network, end_us);
+        let socket_ids = self.sockets.endpoint.arrivals.iter().filter_map(|envelope| {
+            let Message::Datagram(datagram) = &envelope.message else { return None };
+            prefetch(&*datagram.payload);
+            self.sockets.socket_ids.get(&datagram.destination).copied()
+        });
+        self.population.prefetch(end_us, socket_ids);
         loop {
             if let Some(envelope) = self.sockets.endpoint.pop_arrival(self.deadline_us) {
                 let now_us = envelope.arrival_us;

@@ -5,7 +5,7 @@ use std::io;
 
 use framelog_cluster::{ApiRequest, ArchiveRequest};
 use framelog_node::{Node, NodeConfig, Pacing};
-use framelog_protocol::{Member, RoomId};
+use framelog_protocol::{DatagramQueue, Member, RoomId, prefetch};
 use framelog_wal::Wal;
 use rustc_hash::FxHashMap;
 
@@ -68,6 +68,7 @@ pub(crate) struct NodeThread {
     archive: FxHashMap<RoomId, (u64, Vec<u8>)>,
     peer_socket: SocketQueue,
     client_socket: SocketQueue,
+    client_datagrams: DatagramQueue,
     synced_sequence: Option<u64>,
     batch: Vec<u8>,
 }
@@ -99,6 +100,7 @@ impl NodeThread {
             archive: files.archive,
             peer_socket: SocketQueue::default(),
             client_socket: SocketQueue::default(),
+            client_datagrams: DatagramQueue::default(),
             synced_sequence: None,
             batch: Vec::new(),
         }
@@ -126,13 +128,16 @@ impl NodeThread {
 
     /// Passes the queued input to the node and runs its timers. Returns whether input is left for the next turn.
     pub fn handle_input(&mut self, local_us: u64, work: &mut Work) -> bool {
+        let queued_datagrams = self.peer_socket.datagrams.iter().chain(&self.client_socket.datagrams);
+        queued_datagrams.take(MAX_CLIENT_DATAGRAMS_PER_TURN).for_each(|datagram| prefetch(&*datagram.payload));
         while let Some(mut datagram) = self.peer_socket.pop_datagram(work) {
             self.node.handle_peer_datagram(local_us, datagram.source.into(), &mut datagram.payload);
         }
         for _ in 0..MAX_CLIENT_DATAGRAMS_PER_TURN {
-            let Some(mut datagram) = self.client_socket.pop_datagram(work) else { break };
-            self.node.handle_client_datagram(local_us, datagram.source.into(), &mut datagram.payload);
+            let Some(datagram) = self.client_socket.pop_datagram(work) else { break };
+            self.client_datagrams.push(datagram.source.into(), &datagram.payload);
         }
+        self.node.handle_client_datagrams(local_us, &mut self.client_datagrams);
         for (request_id, request) in self.api_requests.drain(..) {
             self.node.handle_api_request(local_us, request_id, request);
         }

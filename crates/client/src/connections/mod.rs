@@ -97,6 +97,14 @@ impl Connections {
         }
     }
 
+    pub fn prefetch_links(&self) {
+        framelog_protocol::prefetch(self.links.as_slice());
+    }
+
+    pub fn prefetch_primary_channel(&self) {
+        self.links.first().into_iter().for_each(Link::prefetch_channel);
+    }
+
     pub fn get_token(&self) -> &Token {
         &self.token
     }

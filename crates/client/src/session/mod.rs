@@ -1,6 +1,7 @@
 //! A live session: the public face of the connections, the clock, the log and the rollback state.
 
 mod network;
+mod prefetch;
 mod ticks;
 
 use std::net::SocketAddr;

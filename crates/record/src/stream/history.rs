@@ -3,7 +3,7 @@
 
 use framelog_arena::Arena;
 use framelog_client::{MissedReason, SeatInput};
-use framelog_protocol::{MAX_MATCH_DURATION_S, MAX_TICK_HZ};
+use framelog_protocol::{MAX_MATCH_DURATION_S, MAX_TICK_HZ, prefetch};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{FrameInputs, RoomInfo};
@@ -38,6 +38,18 @@ impl History {
             replay: Arena::new(info.seat_count),
             state_digests: Vec::new(),
         }
+    }
+
+    #[inline]
+    pub fn prefetch(&self) {
+        for digests in [&self.frame_digests, &self.entry_digests, &self.state_digests] {
+            prefetch(&digests[digests.len().saturating_sub(8)..]);
+        }
+    }
+
+    #[inline]
+    pub fn prefetch_replay(&self) {
+        prefetch(self.replay.get_fighters());
     }
 
     #[inline]

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use framelog_protocol::prefetch;
 use xxhash_rust::xxh3::xxh3_64;
 
 #[derive(Clone, Copy)]
@@ -24,6 +25,18 @@ pub(super) struct SentInputs {
 }
 
 impl SentInputs {
+    #[inline]
+    pub fn prefetch(&self) {
+        self.prefetch_oldest();
+        self.sampled.back().into_iter().for_each(prefetch);
+        prefetch(self.unsimulated.as_slices().0);
+    }
+
+    #[inline]
+    pub fn prefetch_oldest(&self) {
+        self.sampled.iter().take(3).for_each(prefetch);
+    }
+
     /// Adds an input of the game loop, and returns whether it differs from the previous one.
     #[inline]
     pub fn add_sampled(&mut self, sent_us: u64, frame: u32, bytes: &[u8]) -> bool {

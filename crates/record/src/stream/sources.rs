@@ -15,6 +15,11 @@ pub(super) struct SourceTracker {
 }
 
 impl SourceTracker {
+    #[inline]
+    pub fn prefetch(&self) {
+        framelog_protocol::prefetch(self.open_runs.as_slice());
+    }
+
     /// Returns whether `source` has not delivered `frame` or a later one before.
     #[inline]
     pub fn is_new(&self, source: SocketAddr, frame: u32) -> bool {

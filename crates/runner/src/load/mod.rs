@@ -4,6 +4,7 @@ mod api_caller;
 mod sockets;
 
 use std::io;
+use std::iter;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -25,6 +26,7 @@ use crate::{ApiClient, RunDescription, ShardFile};
 const TURN_INTERVAL_US: u64 = 250;
 /// Bounds a turn, so that the clock and the sockets are read often even when the shard is behind.
 const TIMERS_PER_TURN: usize = 512;
+const MAX_PREFETCH_US: u64 = 2000;
 const PROGRESS_INTERVAL_US: u64 = 500_000;
 /// A shard that starts later than this would create its first rooms in a burst and misreport their times.
 const MAX_START_LATENESS_US: u64 = 2_000_000;
@@ -156,6 +158,9 @@ fn run_turn(population: &mut Population, io: &mut RealIo, clock: &ScenarioClock)
     while let Some((request_id, response)) = io.api_caller.poll_response() {
         population.handle_api_response(now_us, request_id, response);
     }
+    // A shard that is behind prefetches only what it will reach in this turn.
+    population
+        .prefetch((now_us + 1).min(population.get_next_deadline_us().saturating_add(MAX_PREFETCH_US)), iter::empty());
     has_backlog |= population.advance_bounded(now_us, TIMERS_PER_TURN, io);
     match io.socket_error.take() {
         Some(error) => Err(error).context("cannot open a client socket; use more shards or raise `ulimit -Hn`"),

@@ -1,6 +1,7 @@
 //! Checks one room's events against the promises that need no fault timeline, and builds its summary.
 
 mod invariants;
+mod prefetch;
 
 use std::fmt::Arguments;
 use std::net::SocketAddr;
