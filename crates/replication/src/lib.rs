@@ -29,7 +29,9 @@ pub use host::{Envelope, Host};
 pub use log::Log;
 pub use quorum::RecoveryRule;
 pub use record::{Restorer, RoomState};
-pub use replica::{MembershipError, ProposeError, Recovery, Replica, Role, WitnessOutcome, WitnessReport};
+pub use replica::{
+    HistoryCheck, MembershipError, ProposeError, Recovery, Replica, Role, WitnessOutcome, WitnessReport,
+};
 pub use tombstone::Tombstone;
 
 /// The size limit of a message and of a WAL record.

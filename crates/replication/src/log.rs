@@ -103,6 +103,15 @@ impl Log {
         (length <= self.length).then(|| self.get_boundary(length).hash)
     }
 
+    /// Returns the length of the prefix that has `chain_hash`. It reads the whole log.
+    pub fn find_prefix(&self, chain_hash: u64) -> Option<u32> {
+        let hashes = iterate_payloads(&self.bytes).scan(INITIAL_CHAIN_HASH, |hash, payload| {
+            *hash = extend_chain_hash(*hash, payload);
+            Some(*hash)
+        });
+        [INITIAL_CHAIN_HASH].into_iter().chain(hashes).position(|hash| hash == chain_hash).map(|length| length as u32)
+    }
+
     /// Returns the longest run of whole entries from `start`, up to `end`, that fits `max_bytes`: its end and its
     /// length-prefixed payloads. `end` is clamped to the log's length, and `start` to `end`.
     #[inline]

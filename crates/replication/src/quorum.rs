@@ -39,13 +39,23 @@ pub(crate) struct Answer {
     pub has_voted: bool,
 }
 
+/// What a set of supporters permits.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Quorum {
+    pub rule: RecoveryRule,
+    /// Whether the rule counts a node that has lost its log.
+    pub is_disk_lost: bool,
+}
+
 /// Returns the strongest rule under which `supporters`, at most one for each node, may elect `candidate_id`.
-pub(crate) fn find_rule(
+/// `is_committed` tells whether the candidate knows `configuration` to be committed.
+pub(crate) fn find_quorum(
     configuration: &Configuration,
+    is_committed: bool,
     candidate_id: MemberId,
     has_client_contact: bool,
     supporters: &[&Answer],
-) -> Option<RecoveryRule> {
+) -> Option<Quorum> {
     // A node with nothing either never received the room or has dropped its tombstone. A candidate restored from a
     // disk can be arbitrarily old, so it assumes the latter unless a client or another member still knows the room.
     let knows_room = |answer: &&Answer| {
@@ -54,12 +64,23 @@ pub(crate) fn find_rule(
             && configuration.contains_node(answer.member.id.node_id)
     };
     let is_recent = configuration.contains(candidate_id) || has_client_contact || supporters.iter().any(knows_room);
-    configuration.get_halves().iter().try_fold(RecoveryRule::Majority, |weakest, voters| {
-        Some(weakest.max(find_rule_for_half(voters, is_recent, supporters)?))
-    })
+    let mut quorum = Quorum { rule: RecoveryRule::Majority, is_disk_lost: false };
+    for voters in configuration.get_halves() {
+        // Once a joint configuration is committed, the incoming half has every committed entry. The promises of the
+        // outgoing half only exclude a recovery among its nodes, and need no log.
+        let min_log_count = if is_committed && voters != configuration.get_final_voters() { 0 } else { 2 };
+        let half = find_quorum_for_half(voters, min_log_count, is_recent, supporters)?;
+        quorum = Quorum { rule: quorum.rule.max(half.rule), is_disk_lost: quorum.is_disk_lost || half.is_disk_lost };
+    }
+    Some(quorum)
 }
 
-fn find_rule_for_half(voters: &Voters, is_recent: bool, supporters: &[&Answer]) -> Option<RecoveryRule> {
+fn find_quorum_for_half(
+    voters: &Voters,
+    min_log_count: u32,
+    is_recent: bool,
+    supporters: &[&Answer],
+) -> Option<Quorum> {
     let (mut node_count, mut log_count, mut voter_count) = (0, 0, 0);
     for voter in voters {
         let Some(answer) = supporters.iter().find(|answer| answer.member.id.node_id == voter.id.node_id) else {
@@ -71,10 +92,12 @@ fn find_rule_for_half(voters: &Voters, is_recent: bool, supporters: &[&Answer]) 
             voter_count += u32::from(answer.member.id == voter.id);
         }
     }
-    match (voter_count, node_count, log_count) {
-        (2.., _, _) => Some(RecoveryRule::Majority),
-        (_, 3, 2..) => Some(RecoveryRule::AllNodes),
-        (_, _, 2..) => Some(RecoveryRule::Witnesses),
-        _ => None,
-    }
+    let rule = match (voter_count, node_count) {
+        (2.., _) => RecoveryRule::Majority,
+        _ if log_count < min_log_count => return None,
+        (_, 3) => RecoveryRule::AllNodes,
+        (_, 2) => RecoveryRule::Witnesses,
+        _ => return None,
+    };
+    Some(Quorum { rule, is_disk_lost: rule != RecoveryRule::Majority && log_count < node_count })
 }

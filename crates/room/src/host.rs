@@ -25,6 +25,8 @@ pub struct RoomCounters {
     pub failover_total: u64,
     pub recovery_by_all_replicas_total: u64,
     pub recovery_by_witnesses_total: u64,
+    /// Recoveries that stopped because players had entries that no replica had.
+    pub lost_room_total: u64,
 }
 
 pub trait Host: framelog_replication::Host {

@@ -64,6 +64,8 @@ pub struct Room {
     ending: Option<Ending>,
     created_us: u64,
     leaderless_since_us: Option<u64>,
+    /// The epoch of the latest history check, and when it stops waiting for silent seats.
+    history_check: Option<(u64, u64)>,
     /// Why an entry of the log does not decode. Only a faulty peer or disk can put one there.
     corruption: Option<DecodeError>,
 }
@@ -90,6 +92,7 @@ impl Room {
             ending: None,
             created_us: now_us,
             leaderless_since_us: None,
+            history_check: None,
             corruption: None,
         }
     }
@@ -154,6 +157,7 @@ impl Room {
     pub fn discount_stall(&mut self, now_us: u64, stall_us: u64) {
         self.created_us = now_us.min(self.created_us + stall_us);
         self.sequencer.iter_mut().for_each(|sequencer| sequencer.join_deadline_us += stall_us);
+        self.history_check.iter_mut().for_each(|(_, deadline_us)| *deadline_us += stall_us);
         if let Some(ending) = &mut self.ending {
             ending.committed_us = now_us.min(ending.committed_us + stall_us);
             self.seats.players.iter_mut().for_each(|player| player.access_deadline_us += stall_us);
@@ -176,8 +180,7 @@ impl Room {
     /// Sequences, replicates and delivers what is due, and returns the time of its next deadline.
     pub fn advance(&mut self, now_us: u64, host: &mut impl Host) -> u64 {
         self.follow_log(now_us, host);
-        self.consult_witnesses(now_us, host);
-        let mut deadline_us = u64::MAX;
+        let mut deadline_us = self.consult_witnesses(now_us, host);
         let old_schedule = self.schedule;
         if let Some((sequencer, mut context)) = self.get_sequencer(now_us) {
             deadline_us = sequencer.advance(&mut context, host);
@@ -185,6 +188,10 @@ impl Room {
         self.confirm_receipt();
         self.replica.advance(now_us, host);
         self.follow_log(now_us, host);
+        // The replica's own promise, once durable, may have been the last one that a request for witnesses needed.
+        if self.replica.get_history_check().is_some() && deadline_us == u64::MAX {
+            deadline_us = now_us;
+        }
         if self.sequencer.is_some() && (now_us >= self.next_progress_us || self.schedule != old_schedule) {
             self.report_progress(now_us, host);
         }

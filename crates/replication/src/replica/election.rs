@@ -8,12 +8,12 @@
 use arrayvec::ArrayVec;
 use framelog_protocol::{Member, NodeId};
 
-use super::{Replica, RoleState};
+use super::{HistoryCheck, Replica, RoleState};
 use crate::ballot::Position;
 use crate::configuration::Configuration;
 use crate::deadline::Deadline;
 use crate::message::Message;
-use crate::quorum::{Answer, find_rule};
+use crate::quorum::{Answer, Quorum, find_quorum};
 use crate::segment::Control;
 use crate::status::{Activity, Vote};
 use crate::{Ballot, Host, RecoveryRule};
@@ -39,6 +39,9 @@ pub(super) enum Phase {
     /// Two nodes have promised the epoch. The third node or the witnesses complete the recovery.
     AwaitingWitnesses,
     Witnessed,
+    /// All three nodes have promised the epoch. The players have the opportunity to report entries that the log lacks.
+    CheckingHistory(HistoryCheck),
+    HistoryChecked,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -227,11 +230,16 @@ impl Replica {
 
     /// Returns the strongest rule that this replica and the answers selected by `predicate` satisfy.
     fn find_rule(&self, host: &impl Host, predicate: impl Fn(&Answer) -> bool) -> Option<RecoveryRule> {
+        self.find_quorum(host, predicate).map(|quorum| quorum.rule)
+    }
+
+    fn find_quorum(&self, host: &impl Host, predicate: impl Fn(&Answer) -> bool) -> Option<Quorum> {
         let local = host.get_local();
         let own_answer = Answer { member: *local, status: self.get_status(local.id, host), has_voted: true };
         let supporters: ArrayVec<&Answer, { MAX_ANSWER_COUNT + 1 }> =
             self.get_answers().iter().filter(|answer| predicate(answer)).chain([&own_answer]).collect();
-        find_rule(self.get_candidate_configuration()?, local.id, self.has_client_contact, &supporters)
+        let is_committed = self.log.get_configurations(self.log.get_length()).next()?.0.length <= self.commit_length;
+        find_quorum(self.get_candidate_configuration()?, is_committed, local.id, self.has_client_contact, &supporters)
     }
 
     /// Returns whether some node has a leader or a better log, either of which rules out a recovery by this replica.
@@ -258,14 +266,14 @@ impl Replica {
             let has_lower_rank = configuration.get_rank(member.id) < configuration.get_rank(local_id);
             can_win && (status.position > position || (status.position == position && has_lower_rank))
         });
+        let is_witnessing = rule != Some(RecoveryRule::Majority)
+            && self.state.ballot == highest_ballot
+            && highest_ballot.epoch > position.ballot.epoch
+            && self.voted_for.is_some_and(|candidate_id| candidate_id != local_id && !host.is_suspected(candidate_id));
         let should_defer = has_better_rival
+            || is_witnessing
             || rule == Some(RecoveryRule::Witnesses)
             || (is_election && !configuration.contains(local_id));
-        let is_promised =
-            |answer: &Answer| self.voted_for == Some(answer.member.id) && answer.status.ballot == highest_ballot;
-        let is_witnessing = rule == Some(RecoveryRule::Witnesses)
-            && highest_ballot.is_recovery()
-            && self.get_answers().iter().any(is_promised);
         let timeout_us = if is_witnessing { WITNESS_TIMEOUT_US } else { DEFERRAL_TIMEOUT_US };
         let election = self.get_election();
         if !election.is_deferral_over {
@@ -303,9 +311,9 @@ impl Replica {
         if self.highest_reported_ballot > ballot || (ballot.is_recovery() && self.is_recovery_vetoed()) {
             return self.get_election().abandon_campaign(now_us, host);
         }
-        let Some(rule) = self.find_rule(host, |answer| answer.has_voted).filter(|_| self.storage.is_promise_durable())
-        else {
-            return;
+        let quorum = self.find_quorum(host, |answer| answer.has_voted).filter(|_| self.storage.is_promise_durable());
+        let Some(Quorum { rule, is_disk_lost }) = quorum else {
+            return self.get_election().phase = Phase::Campaigning;
         };
         let mut control = Control { ballot, configuration: None, recovery_rule: None };
         if ballot.is_recovery() {
@@ -319,14 +327,14 @@ impl Replica {
             return;
         }
         let election = self.get_election();
-        if rule == RecoveryRule::Witnesses && election.phase != Phase::Witnessed {
-            if election.is_deferral_over {
-                election.phase = Phase::AwaitingWitnesses;
+        election.phase = match (rule, election.phase) {
+            (RecoveryRule::Majority, _) | (_, Phase::Witnessed) | (RecoveryRule::AllNodes, Phase::HistoryChecked) => {
+                let (answers, payload) = (std::mem::take(&mut election.answers), control.get_payload());
+                return self.become_leader(now_us, control, &payload, &answers, host);
             }
-            return;
-        }
-        let answers = std::mem::take(&mut election.answers);
-        let payload = control.get_payload();
-        self.become_leader(now_us, control, &payload, &answers, host);
+            (RecoveryRule::AllNodes, _) => Phase::CheckingHistory(HistoryCheck { is_disk_lost }),
+            (RecoveryRule::Witnesses, _) if election.is_deferral_over => Phase::AwaitingWitnesses,
+            (RecoveryRule::Witnesses, _) => Phase::Campaigning,
+        };
     }
 }

@@ -32,7 +32,7 @@ pub(super) struct Administration {
 
 #[derive(Clone, Debug, Hash)]
 pub(super) struct Leader {
-    /// The other voters, the learner, and a departing member until its removal is committed.
+    /// The other voters, the learner, and until a change is committed the departing member and restarted voters.
     pub peers: Vec<Progress>,
     /// The log length that includes this leader's first entry. Nothing shorter is committed by counting copies.
     pub first_length: u32,

@@ -1,8 +1,8 @@
 //! Replacing a voter and transferring leadership.
 //!
-//! A replacement has five steps: the new member catches up as a learner, the joint configuration commits, a witness
-//! receives it, the final configuration commits, and the old member is told. A new leader finishes a change that
-//! reached the log and forgets one that did not.
+//! A replacement has five steps: the new member catches up as a learner, the joint configuration commits, a witness or
+//! all three outgoing nodes receive it, the final configuration commits, and the old member is told. A new leader
+//! finishes a change that reached the log and forgets one that did not.
 
 use framelog_protocol::{Member, MemberId};
 
@@ -129,7 +129,8 @@ impl Replica {
     /// Returns the log length that a player must receive before this leader completes a move to another node.
     ///
     /// The two nodes that miss a move, one cut off and one restored from an old disk, could otherwise recover the room
-    /// by witnesses while the other two carry on. A player who has the joint configuration refuses their logs.
+    /// by witnesses while the other two carry on. A player who has the joint configuration refuses their logs. No
+    /// player is needed once all outgoing nodes have it, because any two of them then include an undamaged copy.
     #[inline]
     pub fn get_awaited_receipt(&self) -> Option<u32> {
         let RoleState::Leader(leader) = &self.role else { return None };
@@ -137,7 +138,16 @@ impl Replica {
             return None;
         }
         let (position, configuration) = self.log.get_configurations(self.log.get_length()).next()?;
-        (configuration.is_move() && leader.administration.receipt_length < position.length).then_some(position.length)
+        let has_entry = |voter: &Member| {
+            let node_id = voter.id.node_id;
+            let is_matched =
+                |peer: &Progress| peer.member.id.node_id == node_id && peer.matched_length >= position.length;
+            leader.peers.iter().any(is_matched)
+                || (leader.get_local().id.node_id == node_id && self.storage.get_durable_length() >= position.length)
+        };
+        let is_received = leader.administration.receipt_length >= position.length
+            || configuration.get_halves()[0].iter().all(has_entry);
+        (configuration.is_move() && !is_received).then_some(position.length)
     }
 
     /// Reports that a player has acknowledged `length` entries, or that this room cannot recover by witnesses.
@@ -215,7 +225,14 @@ impl Replica {
         let is_previous_boot = |member: &Member| member.id.node_id == sender.id.node_id && host.is_suspected(member.id);
         let voter_id = self.get_members().find(|voter| is_previous_boot(voter)).map(|voter| voter.id);
         let replaced_id = replacement.filter(|(_, learner)| is_previous_boot(learner)).map(|(old_id, _)| old_id);
-        if let Some(old_id) = voter_id.or(replaced_id) {
+        if voter_id.is_some()
+            && self.get_awaited_receipt().is_some()
+            && let RoleState::Leader(leader) = &mut self.role
+        {
+            // It cannot become a voter before the move completes, but its copy may be what completes it.
+            leader.peers.retain(|peer| peer.half_mask != 0 || peer.member.id.node_id != sender.id.node_id);
+            leader.peers.push(Progress::new(*sender, self.log.get_length()));
+        } else if let Some(old_id) = voter_id.or(replaced_id) {
             // After a refusal the next poll or probe leads here again.
             let _ = self.replace_member(now_us, old_id, *sender, host);
         }

@@ -16,7 +16,7 @@ use self::election::Election;
 use self::follower::Follower;
 use self::leader::Leader;
 pub use self::membership::MembershipError;
-pub use self::recovery::{Recovery, WitnessOutcome, WitnessReport};
+pub use self::recovery::{HistoryCheck, Recovery, WitnessOutcome, WitnessReport};
 use self::storage::Storage;
 use crate::ballot::Position;
 use crate::configuration::{Configuration, has_distinct_servers};

@@ -1,7 +1,8 @@
-//! The room layer's part in recovery rule 3: collecting the players' reports.
+//! The room layer's part in recovery rules 2 and 3: collecting the players' reports.
 
 use super::election::Phase;
 use super::{Replica, RoleState};
+use crate::ballot::Position;
 use crate::{Ballot, Host, RecoveryRule};
 
 /// A recovery entry in the log.
@@ -36,6 +37,13 @@ pub enum WitnessOutcome {
     Superseded,
 }
 
+/// The last step of rule 2. With two damaged disks the best log can lack confirmed entries, and only players can tell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct HistoryCheck {
+    /// One disk is known to be lost, so one more damaged disk suffices.
+    pub is_disk_lost: bool,
+}
+
 impl Replica {
     /// Notes that a client has connected. That shows a restored replica that the room is recent, so a member that knows
     /// nothing of it has missed its creation and not outlived its tombstone.
@@ -43,14 +51,39 @@ impl Replica {
         self.has_client_contact = true;
     }
 
-    /// Returns the proposed epoch while a recovery of this replica's log needs witnesses.
+    pub fn has_client_contact(&self) -> bool {
+        self.has_client_contact
+    }
+
+    /// Returns the proposed epoch while a recovery of this replica's log asks for witnesses. It needs them all, unless
+    /// [`Self::get_history_check`] returns a value.
     ///
     /// The witnesses are all seats that have not left or expired within the commit length, each on the connection that
     /// its latest claim names. Two nodes have already promised the epoch, so no lower one can resume.
     pub fn get_witness_request(&self) -> Option<u64> {
-        let is_waiting =
-            matches!(&self.role, RoleState::Candidate(election) if election.phase == Phase::AwaitingWitnesses);
-        is_waiting.then_some(self.state.ballot.epoch)
+        let RoleState::Candidate(election) = &self.role else { return None };
+        matches!(election.phase, Phase::AwaitingWitnesses | Phase::CheckingHistory(_))
+            .then_some(self.state.ballot.epoch)
+    }
+
+    /// Returns a value while a recovery by all nodes waits for [`Self::finish_history_check`].
+    pub fn get_history_check(&self) -> Option<HistoryCheck> {
+        let RoleState::Candidate(election) = &self.role else { return None };
+        if let Phase::CheckingHistory(check) = election.phase { Some(check) } else { None }
+    }
+
+    /// Completes the recovery, or if players have entries that the log lacks, durably rules out this log and all worse
+    /// ones. The room then stays paused unless a better log appears.
+    pub fn finish_history_check(&mut self, now_us: u64, is_log_complete: bool, host: &mut impl Host) {
+        let (Some(_), RoleState::Candidate(election)) = (self.get_history_check(), &mut self.role) else { return };
+        if is_log_complete {
+            election.phase = Phase::HistoryChecked;
+        } else {
+            election.abandon_campaign(now_us, host);
+            self.state.floor = Position { length: self.log.get_length() + 1, ..self.log.get_last_position() };
+            self.write_state(host);
+        }
+        self.advance(now_us, host);
     }
 
     /// Answers the request for `epoch` with the reports of all its witnesses.
@@ -61,7 +94,7 @@ impl Replica {
         reports: &[WitnessReport],
         host: &mut impl Host,
     ) -> WitnessOutcome {
-        let is_current = self.get_witness_request() == Some(epoch);
+        let is_current = self.get_witness_request() == Some(epoch) && self.get_history_check().is_none();
         let (RoleState::Candidate(election), true) = (&mut self.role, is_current) else {
             return WitnessOutcome::Superseded;
         };

@@ -135,5 +135,5 @@ fn the_largest_members_and_payloads_fit_a_message() {
             }
         }
     }
-    assert!(replicas[3].as_ref().is_some_and(|replica| replica.get_members().count() == 4));
+    assert!(replicas[3].as_ref().is_some_and(|replica| replica.is_voter(members[3].id)));
 }

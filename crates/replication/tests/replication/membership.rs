@@ -13,6 +13,17 @@ fn is_tombstone(simulation: &Simulation, index: usize) -> bool {
     matches!(simulation.world.get_node(index).slot, Slot::Tombstone(_))
 }
 
+/// Returns a room whose move from node 2 to node 3 is committed as joint, with node 2 and the player cut off.
+fn start_move_without_outgoing_node() -> Simulation {
+    let mut simulation = Simulation::start(4);
+    simulation.is_player_connected = false;
+    simulation.isolate(2);
+    assert!(simulation.world.replace_member(0, 2, 3));
+    simulation.play_frames(20);
+    assert_eq!(get_voters(&simulation, 0), [0, 1, 3, 2]);
+    simulation
+}
+
 #[test]
 fn a_follower_is_replaced_without_delaying_a_frame() {
     let mut simulation = Simulation::start(4);
@@ -99,12 +110,22 @@ fn a_promoted_learner_that_has_not_heard_of_its_promotion_votes() {
 }
 
 #[test]
-fn a_move_stays_joint_until_a_player_has_it_even_across_a_failover() {
-    let mut simulation = Simulation::start(4);
-    simulation.is_player_connected = false;
-    assert!(simulation.world.replace_member(0, 2, 3));
+fn a_move_that_an_outgoing_node_missed_stays_joint_until_a_player_has_it_even_across_a_transfer() {
+    let mut simulation = start_move_without_outgoing_node();
+    simulation.world.call(0, |replica, now_us, host| replica.transfer_leadership(now_us, None, host));
     simulation.play_frames(20);
+    assert!(simulation.get_replica(1).is_leader());
+    assert_eq!(get_voters(&simulation, 1), [0, 1, 3, 2]);
+    assert_eq!(simulation.get_replica(1).get_commit_length(), simulation.get_replica(1).get_log().get_length());
+    simulation.is_player_connected = true;
+    simulation.wait_until(|simulation| get_voters(simulation, 1) == [0, 1, 3]);
+}
+
+#[test]
+fn a_new_leader_keeps_a_move_joint_if_it_cannot_know_that_its_predecessor_has_it() {
+    let mut simulation = start_move_without_outgoing_node();
     simulation.isolate(0);
+    (1..4).for_each(|index| simulation.set_link_down(2, index, false));
     simulation.play_frames(20);
     assert_eq!(get_voters(&simulation, 1), [0, 1, 3, 2]);
     assert_eq!(simulation.get_replica(1).get_commit_length(), simulation.get_replica(1).get_log().get_length());
@@ -113,14 +134,46 @@ fn a_move_stays_joint_until_a_player_has_it_even_across_a_failover() {
 }
 
 #[test]
+fn a_move_needs_no_player_once_all_outgoing_nodes_have_it() {
+    for record_count in [None, Some(0), Some(5)] {
+        let mut simulation = start_move_without_outgoing_node();
+        record_count.inspect(|record_count| simulation.restart(2, *record_count));
+        simulation.reconnect(2);
+        assert_eq!(simulation.wait_until_settled(), 0);
+        assert_eq!(get_voters(&simulation, 0), [0, 1, 3]);
+    }
+}
+
+#[test]
+fn a_committed_move_survives_two_empty_disks_in_its_outgoing_half() {
+    for is_outgoing_node_back in [true, false] {
+        let mut simulation = start_move_without_outgoing_node();
+        let length = simulation.get_replica(0).get_commit_length();
+        (1..3).for_each(|index| simulation.restart(index, 0));
+        if is_outgoing_node_back {
+            simulation.reconnect(2);
+        } else {
+            simulation.play_frames(20);
+            assert_eq!(simulation.get_replica(0).get_commit_length(), length, "two nodes need the witness");
+            simulation.is_player_connected = true;
+        }
+        let leader = simulation.wait_until_settled();
+        assert_eq!(get_voters(&simulation, leader), [0, 1, 3]);
+        assert!(simulation.get_replica(leader).get_commit_length() > length);
+    }
+}
+
+#[test]
 fn a_joint_configuration_needs_a_majority_of_each_half() {
     for isolated in [2, 3] {
         let mut simulation = Simulation::start(4);
         simulation.is_player_connected = false;
         assert!(simulation.world.replace_member(0, 2, 3));
-        simulation.run_for(100);
-        let length = simulation.get_replica(0).get_commit_length();
+        // Node 1 never gets the joint configuration, which therefore stays in force.
         simulation.isolate(1);
+        simulation.run_for(100);
+        assert_eq!(get_voters(&simulation, 0), [0, 1, 3, 2]);
+        let length = simulation.get_replica(0).get_commit_length();
         simulation.isolate(isolated);
         simulation.play_frames(2);
         assert_eq!(simulation.get_replica(0).get_commit_length(), length);

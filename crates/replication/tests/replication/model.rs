@@ -113,7 +113,8 @@ impl State {
             self.is_player_receiving && (player.can_receive(replica) || player.find_receipt(replica).is_some())
         });
         let requests = replicas().filter(|(_, replica)| replica.get_witness_request().is_some());
-        let requests = requests.filter(|(_, replica)| player.has_testimony(replica));
+        let requests =
+            requests.filter(|(_, replica)| replica.get_history_check().is_some() || player.has_testimony(replica));
         (detections.map(|node| Step::DetectLiveness { node }))
             .chain(servers.map(|(node, _)| Step::ServePlayer { node }))
             .chain((0..world.packets.len()).map(|packet_index| Step::Deliver { packet_index }))
@@ -151,7 +152,11 @@ impl State {
             }
             Step::Sync { node } => self.world.sync(node, self.world.get_node(node).host.records.len()),
             Step::ServePlayer { node } => self.world.deliver_to_player(node),
-            Step::Testify { node } => drop(self.world.testify(node)),
+            Step::Testify { node } => {
+                // Within the fault model rule 2 must be safe without any player.
+                self.world.check_history(node, false);
+                self.world.testify(node);
+            }
             Step::ExpireTimers { node } => {
                 self.timeout_count += 1;
                 self.world.set_time(node, self.world.get_node(node).now_us + CLOCK_STEP_US);

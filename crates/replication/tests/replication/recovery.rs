@@ -81,6 +81,18 @@ fn rule_2_counts_an_intact_disk_that_never_received_the_room() {
 }
 
 #[test]
+fn rule_2_with_a_wiped_and_an_old_disk_stops_for_good_once_the_player_objects() {
+    let mut simulation = create_old_disk_and_lagging_follower(true);
+    simulation.restart(2, 0);
+    simulation.cut_power(1);
+    simulation.reconnect(2);
+    assert_paused(&mut simulation, [0, 1]);
+    simulation.is_player_connected = false;
+    (0..3).for_each(|index| simulation.cut_power(index));
+    assert_paused(&mut simulation, [0, 1]);
+}
+
+#[test]
 fn rule_3_two_logs_recover_only_once_the_player_testifies() {
     let mut simulation = Simulation::start(3);
     simulation.is_player_connected = false;

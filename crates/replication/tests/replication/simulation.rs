@@ -202,6 +202,7 @@ impl Simulation {
         if self.now_ms.is_multiple_of(1000) {
             self.world.update_node(index, Node::notify_former_members);
         }
+        self.world.check_history(index, self.is_player_connected);
         if self.is_player_connected {
             self.world.note_client_contact(index);
             self.world.report_player_epoch(index);

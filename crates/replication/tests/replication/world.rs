@@ -237,9 +237,23 @@ impl World {
         }
     }
 
+    /// Finishes the node's history check, if it has one. An absent player raises no objection.
+    pub fn check_history(&mut self, index: usize, is_player_present: bool) {
+        let Some(replica) =
+            self.nodes[index].node.get_replica().filter(|replica| replica.get_history_check().is_some())
+        else {
+            return;
+        };
+        let report = is_player_present.then(|| self.checker.player.testify(replica.get_ballot().epoch));
+        let is_complete =
+            report.is_none_or(|report| replica.get_log().get_hash(report.length) == Some(report.chain_hash));
+        self.call(index, |replica, now_us, host| replica.finish_history_check(now_us, is_complete, host));
+    }
+
     /// Has the player answer the node's request for witnesses, if it has one.
     pub fn testify(&mut self, index: usize) -> Option<WitnessOutcome> {
-        let epoch = self.find_replica(index)?.get_witness_request()?;
+        let epoch =
+            self.find_replica(index).filter(|replica| replica.get_history_check().is_none())?.get_witness_request()?;
         let report = self.checker.player.testify(epoch);
         self.call(index, |replica, now_us, host| replica.submit_witness_reports(now_us, epoch, &[report], host))
     }

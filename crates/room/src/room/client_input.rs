@@ -2,10 +2,7 @@
 
 use std::net::SocketAddr;
 
-use framelog_protocol::{
-    ConnectionId, Hello, History, MemberId, OpenError, SeatSet, SeatState, SessionId, Upstream, Witness,
-};
-use framelog_replication::WitnessReport;
+use framelog_protocol::{ConnectionId, Hello, History, MemberId, OpenError, SeatSet, SeatState, SessionId, Upstream};
 
 use super::Room;
 use crate::Host;
@@ -16,7 +13,7 @@ use crate::message::RoomMessage;
 pub(super) const ACTIVITY_TIMEOUT_US: u64 = 2_500_000;
 /// The next recovery attempt must exceed the epoch that a witness reports, so a false report could use up all epochs.
 /// A witness that claims a lead of more than 4,096 attempts counts as missing.
-const MAX_EPOCH_LEAD: u64 = 4096 << 32;
+pub(super) const MAX_EPOCH_LEAD: u64 = 4096 << 32;
 
 /// The player's connection that a message came on.
 #[derive(Clone, Copy)]
@@ -171,24 +168,5 @@ impl Room {
             );
         }
         has_changed
-    }
-
-    /// Keeps the testimony of the session that the latest claim in the log names.
-    fn store_witness_report(&mut self, seats: SeatSet, session_id: SessionId, upstream: &Upstream) -> bool {
-        let is_plausible = |witness: &Witness| {
-            self.replica.get_witness_request() == Some(witness.nonce)
-                && upstream.epoch.saturating_sub(witness.nonce) <= MAX_EPOCH_LEAD
-        };
-        let Some(witness) = upstream.witness.filter(is_plausible) else { return false };
-        let Some(history) = self.get_witness_history() else { return false };
-        let is_holder = history.get_group_state(seats).is_some_and(|state| state.session_id == Some(session_id));
-        let Some(player) = self.seats.find_player(&history, seats).filter(|_| is_holder) else { return false };
-        let report = WitnessReport {
-            length: upstream.acknowledged_length,
-            chain_hash: witness.hash,
-            highest_epoch: upstream.epoch,
-        };
-        player.witness = Some((witness.nonce, report));
-        true
     }
 }

@@ -11,7 +11,6 @@ const POLL_INTERVAL_US: u64 = 10_000;
 /// A room that has not confirmed this long after a majority's return is stuck.
 const RESUME_TIMEOUT_US: u64 = 5_000_000;
 const REDUNDANCY_TIMEOUT_US: u64 = 15_000_000;
-const RECEIPT_TIMEOUT_US: u64 = 10_000_000;
 const WIPE_OBSERVATION_US: u64 = 1_500_000;
 const MIN_REMAINING_US: u64 = 500_000;
 const CATCH_UP_TIMEOUT_US: u64 = 10_000_000;
@@ -61,19 +60,12 @@ impl Simulation {
         })
     }
 
-    /// A move to another node completes only once a player has acknowledged it, which absent or faulty ones may not.
     pub(super) fn wait_for_redundancy(&mut self, has_reliable_players: bool) -> Result<u64, String> {
-        let excuse_us = if has_reliable_players { u64::MAX } else { self.now_us + RECEIPT_TIMEOUT_US };
         self.wait_for_rooms(
             REDUNDANCY_TIMEOUT_US,
             "redundancy is not restored",
             has_reliable_players,
-            |simulation, room_id, length| {
-                let is_awaiting_player = || {
-                    simulation.find_leader(room_id).is_some_and(|(_, leader)| leader.get_awaited_receipt().is_some())
-                };
-                simulation.is_redundant(room_id, length) || simulation.now_us >= excuse_us && is_awaiting_player()
-            },
+            Self::is_redundant,
         )
     }
 

@@ -105,3 +105,32 @@ fn a_server_with_a_failing_disk_exits_and_rejoins() {
         { at_s = 5, kind = "kill", target = "successor", expect = "failover" }"#;
     assert_metric_at_most(&simulate_faults(3, 7, faults), "failover_stall_max_ms", 150.0);
 }
+
+/// Server 0 falls behind, and `third_disk` and an old copy replace the two disks that have all frames.
+fn format_two_damaged_disks(third_disk: &str) -> String {
+    format_power_loss(1.0, "zone:0", "failover", "restart_after_s = 2.5")
+        + &format_power_loss(3.0, "zone:1", "abort", &format!("restart_after_s = 0.5, {}", DISKS[3]))
+        + &format_power_loss(3.0, "zone:2", "abort", &format!("restart_after_s = 0.5, {third_disk}"))
+}
+
+#[test]
+fn players_stop_a_recovery_by_all_servers_that_would_shorten_the_history() {
+    for third_disk in [DISKS[2], DISKS[3]] {
+        let outcome = simulate_faults(3, 40, &format_two_damaged_disks(third_disk));
+        assert_eq!(outcome.coverage.get_count("room.lost"), ROOM_COUNT as u64, "{third_disk}");
+        assert_eq!(outcome.coverage.get_count("room.recoveries_by_all_replicas"), 0, "{third_disk}");
+        assert!(get_metric(&outcome, "abort_notice_max_ms") > 0.0);
+    }
+}
+
+#[test]
+fn former_members_that_return_together_with_old_disks_start_no_second_log() {
+    let mut faults = String::new();
+    for zone in 0..3 {
+        let fields =
+            format!(r#"restart_after_s = {}, disk = "snapshot", snapshot_age_s = {}"#, 15 - 5 * zone, 5 * zone + 1);
+        faults += &format_power_loss(f64::from(2 + 5 * zone), &format!("zone:{zone}"), "failover", &fields);
+    }
+    let outcome = simulate_faults(6, 22, &faults);
+    assert_eq!(outcome.coverage.get_count("room.recoveries_by_all_replicas"), 0);
+}
