@@ -1,0 +1,83 @@
+# Run with `promtool test rules deploy/alerts.test.yml`. Each alert must fire for "failing" and not for "healthy".
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - interval: 15s
+    input_series:
+      - { series: 'up{job="framelog", instance="failing"}', values: 0x20 }
+      - { series: 'up{job="framelog", instance="healthy"}', values: 1x20 }
+      - { series: 'framelog_leaderless_rooms{instance="failing"}', values: 3x20 }
+      - { series: 'framelog_leaderless_rooms{instance="healthy"}', values: 0 0 0 0 0 0 0 0 3 }
+      - { series: 'framelog_under_replicated_rooms{instance="failing"}', values: 3x20 }
+      - { series: 'framelog_under_replicated_rooms{instance="healthy"}', values: 0 0 0 0 0 0 3 3 3 }
+      - { series: 'framelog_turn_duration_seconds_sum{instance="failing"}', values: 0+12x60 }
+      - { series: 'framelog_turn_duration_seconds_sum{instance="healthy"}', values: 0+8x60 }
+      - { series: 'framelog_wal_sync_duration_seconds_bucket{instance="failing", le="0.008"}', values: 0+950x60 }
+      - { series: 'framelog_wal_sync_duration_seconds_bucket{instance="healthy", le="0.008"}', values: 0+995x60 }
+      - { series: 'framelog_wal_sync_duration_seconds_bucket{instance="failing", le="0.016"}', values: 0+1000x60 }
+      - { series: 'framelog_wal_sync_duration_seconds_bucket{instance="healthy", le="0.016"}', values: 0+1000x60 }
+      - { series: 'framelog_wal_sync_duration_seconds_bucket{instance="failing", le="+Inf"}', values: 0+1000x60 }
+      - { series: 'framelog_wal_sync_duration_seconds_bucket{instance="healthy", le="+Inf"}', values: 0+1000x60 }
+      - { series: 'framelog_unhealthy{instance="failing"}', values: 1x20 }
+      - { series: 'framelog_unhealthy{instance="healthy"}', values: 0x17 1x2 }
+      - { series: 'framelog_false_suspicions_total{instance="failing"}', values: 0+1x60 }
+      - { series: 'framelog_false_suspicions_total{instance="healthy"}', values: 0x30 5x30 }
+      - { series: 'framelog_peer_incompatible_datagrams_total{instance="failing"}', values: 0+5x20 }
+      - { series: 'framelog_peer_incompatible_datagrams_total{instance="healthy"}', values: 0 9x20 }
+      - { series: 'framelog_archive_errors_total{instance="failing"}', values: 0x10 1x10 }
+      - { series: 'framelog_archive_errors_total{instance="healthy"}', values: 0x20 }
+      # Under 1% of the creations are refused for 5 minutes, and then 5%.
+      - { series: framelog_created_rooms_total, values: 0+1000x60 }
+      - { series: framelog_refused_rooms_total, values: 0+5x20 150+50x39 }
+    alert_rule_test:
+      - alertname: FramelogServerDown
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { instance: failing, job: framelog, severity: warning }
+            exp_annotations: { summary: "failing does not answer." }
+      - alertname: FramelogRoomsPaused
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { instance: failing, severity: critical }
+            exp_annotations: { summary: "3 rooms on failing have no leader." }
+      - alertname: FramelogUnderReplicated
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { instance: failing, severity: critical }
+            exp_annotations: { summary: "3 rooms led by failing would pause at one more failure." }
+      - alertname: FramelogEventLoopBusy
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { instance: failing, severity: warning }
+            exp_annotations: { summary: "failing has too little CPU left to absorb the loss of a zone." }
+      - alertname: FramelogSlowDisk
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { instance: failing, severity: warning }
+            exp_annotations: { summary: "fdatasync on failing takes over 8 ms at p99." }
+      - alertname: FramelogUnhealthy
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { instance: failing, severity: warning }
+            exp_annotations: { summary: "failing stalls, or its disk or links are slow." }
+      - alertname: FramelogFalseSuspicions
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { instance: failing, severity: warning }
+            exp_annotations: { summary: "failing keeps suspecting peers that are alive." }
+      - alertname: FramelogIncompatiblePeer
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { instance: failing, severity: warning }
+            exp_annotations: { summary: "failing gets datagrams of another version or cluster secret." }
+      - alertname: FramelogArchiveErrors
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { instance: failing, severity: warning }
+            exp_annotations: { summary: "failing cannot read or write replay files." }
+      - { alertname: FramelogRefusingRooms, eval_time: 5m, exp_alerts: [] }
+      - alertname: FramelogRefusingRooms
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations: { summary: "Over 1% of room creations are refused." }
