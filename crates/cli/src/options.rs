@@ -1,7 +1,7 @@
 //! Options that several subcommands share.
 
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Context;
@@ -46,11 +46,15 @@ impl ReportOptions {
 
     /// Fails before a long run if the report could not be saved after it.
     pub fn check_directory(&self) -> anyhow::Result<()> {
-        let directory = self.report.as_deref().and_then(|path| path.parent());
-        match directory.filter(|directory| !directory.as_os_str().is_empty() && !directory.is_dir()) {
-            Some(directory) => anyhow::bail!("the directory of --report, {}, does not exist", directory.display()),
-            None => Ok(()),
-        }
+        check_output_directory("report", self.report.as_deref())
+    }
+}
+
+/// Fails if `path`, the output file of the option `flag`, is in a directory that does not exist.
+pub fn check_output_directory(flag: &str, path: Option<&Path>) -> anyhow::Result<()> {
+    match path.and_then(Path::parent).filter(|directory| !directory.as_os_str().is_empty() && !directory.is_dir()) {
+        Some(directory) => anyhow::bail!("the directory of --{flag}, {}, does not exist", directory.display()),
+        None => Ok(()),
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::crypto::ring;
@@ -35,7 +35,9 @@ impl Credentials {
         };
         let read_chain = async {
             let pem = read_pem(certificate_path).await?;
-            anyhow::Ok(CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<Vec<_>, _>>()?)
+            let chain = CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<Vec<_>, _>>()?;
+            ensure!(!chain.is_empty(), "the file has no PEM certificate");
+            Ok(chain)
         };
         let read_key =
             async { anyhow::Ok(PrivateKeyDer::from_pem_slice(read_pem(private_key_path).await?.as_bytes())?) };

@@ -16,6 +16,8 @@ use crate::{DecodeError, Grant, KeyId, Reader, RoomId, RoomSettings, SeatSet, Wr
 
 pub const TOKEN_VERSION: u8 = 1;
 const MAX_ADDRESS_COUNT: usize = 4;
+/// Every token is longer, and a room id or an API key that is passed by mistake is not.
+const MIN_TOKEN_TEXT_BYTES: usize = 65;
 const MAX_TOKEN_TEXT_BYTES: usize = 512;
 
 /// The secret that a token's holder shares with the servers.
@@ -100,6 +102,9 @@ impl FromStr for Token {
         let text = text.trim_start_matches('\u{feff}').trim();
         if text.len() > MAX_TOKEN_TEXT_BYTES {
             return Err(DecodeError::Invalid("token: longer than 512 characters"));
+        }
+        if text.len() < MIN_TOKEN_TEXT_BYTES {
+            return Err(DecodeError::Invalid("token: too short; expected one of the `tokens` from the room API"));
         }
         let bytes = URL_SAFE_NO_PAD.decode(text).map_err(|_| DecodeError::Invalid("token: not URL-safe Base64"))?;
         let reader = &mut Reader::new(&bytes);

@@ -48,6 +48,12 @@ fn a_token_survives_a_text_file() {
 }
 
 #[test]
+fn a_room_id_in_place_of_a_token_is_not_taken_for_another_token_version() {
+    let error = "5f0c2e7a91b3d468".parse::<Token>().unwrap_err();
+    assert!(error.to_string().contains("too short"), "{error}");
+}
+
+#[test]
 fn a_token_opens_only_its_own_seat_and_room() {
     let token = issue_token(OLD_SECRET);
     let other_seat = Token { grant: Grant::Player { seats: SeatSet::from_seat(2) }, ..token.clone() };

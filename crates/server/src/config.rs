@@ -117,7 +117,7 @@ pub struct ServeOptions {
     /// Four-seat 60 Hz rooms that one thread can lead; admission leaves room for a lost zone [default: by cores and memory]
     #[arg(long, env = "FRAMELOG_MAX_ROOMS_PER_THREAD", value_name = "COUNT")]
     pub max_rooms_per_thread: Option<u32>,
-    /// How long results and replays of ended rooms are kept [default: 3600]
+    /// How long results and replays of ended rooms are kept, and never less than 60 [default: 3600]
     #[arg(long, env = "FRAMELOG_RETENTION_S", value_name = "SECONDS")]
     pub retention_s: Option<u32>,
     /// How long the server tries to move its rooms after SIGTERM before it exits [default: 20]
@@ -215,9 +215,10 @@ impl ServeOptions {
         let mut seeds = self.seeds.or(file.seeds).unwrap_or_default();
         seeds = seeds.iter().map(|seed| seed.trim().to_owned()).filter(|seed| !seed.is_empty()).collect();
         for seed in &seeds {
-            let has_port =
-                seed.rsplit_once(':').is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
-            ensure!(has_port, "each of --seeds must have the form HOST:PORT, but one is {seed:?}");
+            let is_host = |host: &str| !host.is_empty() && !host.contains(['/', ' ']);
+            let is_valid =
+                seed.rsplit_once(':').is_some_and(|(host, port)| is_host(host) && port.parse::<u16>().is_ok());
+            ensure!(is_valid, "each of --seeds must have the form HOST:PORT, but one is {seed:?}");
         }
         let max_rooms_per_thread = self.max_rooms_per_thread.or(file.max_rooms_per_thread);
         ensure!(max_rooms_per_thread != Some(0), "--max-rooms-per-thread must be at least 1");
@@ -267,18 +268,21 @@ pub fn read_secrets(
     flag: &str,
     sources: impl IntoIterator<Item = (Option<Secret>, Option<PathBuf>)>,
 ) -> Result<Vec<Secret>> {
-    let text = match sources.into_iter().find(|source| *source != (None, None)).unwrap_or_default() {
-        (Some(_), Some(_)) => bail!("--{flag} and --{flag}-file exclude each other"),
-        (Some(secret), None) => secret.0,
-        (None, Some(path)) => read_text_file(&path)?,
-        (None, None) => String::new(),
-    };
-    let secrets = text.split([',', '\n']).map(str::trim).filter(|secret| !secret.is_empty());
-    let secrets: Vec<Secret> = secrets.map(|secret| Secret(secret.to_owned())).collect();
     let variable = format!("FRAMELOG_{}", flag.to_uppercase().replace('-', "_"));
+    let (text, source_name) = match sources.into_iter().find(|source| *source != (None, None)).unwrap_or_default() {
+        (Some(_), Some(_)) => bail!("--{flag} (or {variable}) and --{flag}-file exclude each other"),
+        (Some(secret), None) => (secret.0, format!("--{flag} (or {variable})")),
+        (None, Some(path)) => (read_text_file(&path)?, format!("--{flag}-file {}", path.display())),
+        (None, None) => {
+            bail!("--{flag}, --{flag}-file or {variable} is required; generate one with `openssl rand -hex 32`")
+        }
+    };
+    let secrets = text.split([',', '\n', '\r']).map(str::trim).filter(|secret| !secret.is_empty());
+    let secrets: Vec<Secret> = secrets.map(|secret| Secret(secret.to_owned())).collect();
+    ensure!(!secrets.is_empty(), "{source_name} is empty; generate a value with `openssl rand -hex 32`");
     ensure!(
-        !secrets.is_empty(),
-        "--{flag}, --{flag}-file or {variable} is required; generate one with `openssl rand -hex 32`"
+        !secrets.iter().any(|secret| secret.0.starts_with("# ")),
+        "{source_name} has a comment line, which would count as a secret; remove it"
     );
     if let Some(secret) = secrets.iter().find(|secret| secret.0.len() < MIN_SECRET_BYTES) {
         bail!("each --{flag} must have at least {MIN_SECRET_BYTES} bytes, but one has {}", secret.0.len());
@@ -289,12 +293,16 @@ pub fn read_secrets(
 fn resolve_advertised_address(flag: &str, text: Option<String>, listen_address: SocketAddr) -> Result<SocketAddr> {
     let address = match text {
         Some(text) => {
-            let addresses = text.to_socket_addrs().with_context(|| format!("cannot resolve --{flag} {text:?}"))?;
+            let addresses =
+                text.to_socket_addrs().with_context(|| format!("cannot resolve --{flag} {text:?} as HOST:PORT"))?;
             let address = addresses.min_by_key(|address| address.is_ipv6() != listen_address.is_ipv6());
             address.with_context(|| format!("--{flag} {text:?} has no address"))?
         }
         None => listen_address,
     };
-    ensure!(!address.ip().is_unspecified(), "--{flag} must be an address that others can reach, but is {address}");
+    ensure!(
+        !address.ip().is_unspecified(),
+        "--{flag} must be an address that others can reach, but is {address}; it is required with a wildcard listen address"
+    );
     Ok(address)
 }

@@ -22,6 +22,7 @@ use crate::thread_handle::{Command, ThreadHandle};
 use crate::{IoFactory, LogFormat, ServerConfig};
 
 const SEED_RESOLUTION_INTERVAL: Duration = Duration::from_secs(5);
+const READINESS_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// How long threads get to finish their current write once the server stops.
 const STOP_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -117,6 +118,7 @@ pub async fn serve(
     let result = tokio::select! {
         failure = failures.recv() => failure.map_or(Ok(()), Err),
         () = drain_on_request => Ok(()),
+        never = warn_until_ready(config, &threads[0]) => match never {},
         never = serve_connections(listener, router, MAX_CONNECTION_COUNT) => match never {},
         never = resolve_seeds_periodically(config, &threads) => match never {},
     };
@@ -145,6 +147,23 @@ async fn broadcast_command(threads: &[ThreadHandle], build_command: impl Fn() ->
     for thread in threads {
         thread.send_command(build_command()).await;
     }
+}
+
+/// A server with wrong seeds or a wrong cluster secret gets no answer, so it has no other error to report.
+async fn warn_until_ready(config: &ServerConfig, thread: &ThreadHandle) -> std::convert::Infallible {
+    let mut next_warning = Instant::now() + READINESS_WARNING_INTERVAL;
+    while !thread.take_snapshot().await.is_some_and(|snapshot| snapshot.is_ready) {
+        if Instant::now() >= next_warning {
+            next_warning = Instant::now() + READINESS_WARNING_INTERVAL;
+            tracing::warn!(
+                seeds = config.seeds.join(","),
+                "not ready: a cluster needs three servers; check that they run, that --seeds has their peer addresses, \
+                 that UDP reaches those, and that all have the same cluster secret"
+            );
+        }
+        sleep(Duration::from_secs(1)).await;
+    }
+    std::future::pending().await
 }
 
 /// A seed whose name does not resolve keeps its last addresses. Thread 0 is always a seed of its own server's threads.

@@ -149,6 +149,10 @@ fn flags_override_the_file_and_errors_do_not_quote_secrets() {
             "--advertise must be an address that others can reach",
         ),
         ("api_key = 'hidden-hidden-hidden'\nseeds = ['host']", "HOST:PORT"),
+        ("api_key = 'hidden-hidden-hidden'\nseeds = ['http://host:7800']", "HOST:PORT"),
+        ("api_key = 'hidden-hidden-hidden'\nseeds = ['first:7800 second:7800']", "HOST:PORT"),
+        ("api_key_file = '/dev/null'", "--api-key-file /dev/null is empty"),
+        (r##"api_key = "# the key of the matchmaker\nhidden-hidden-hidden""##, "has a comment line"),
     ] {
         let error = format!("{:#}", resolve_options(lines).unwrap_err());
         assert!(error.contains(expected) && !error.contains("hidden"), "{error}");

@@ -22,6 +22,7 @@ pub struct Arguments {
 }
 
 pub fn execute_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    arguments.report.check_directory()?;
     let record = SavedRecord::open(&arguments.directory)?;
     let exit_status = arguments.report.publish_report(&record.check()?)?;
     if let Some(path) = &arguments.export_jsonl {

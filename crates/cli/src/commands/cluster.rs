@@ -12,6 +12,9 @@ pub struct Arguments {
     /// The number of server processes; at least 3.
     #[arg(long, default_value_t = 3, value_name = "COUNT")]
     servers: usize,
+    /// The number of event loops of each server.
+    #[arg(long, default_value_t = 1, value_name = "COUNT")]
+    threads: u16,
     /// Also accept browser clients, and print the gateway URL for each server.
     #[arg(long)]
     gateways: bool,
@@ -24,6 +27,7 @@ pub fn execute_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     framelog_runner::install_signal_handlers()?;
     let mut cluster = LocalCluster::start(ClusterOptions {
         server_arguments: arguments.server_arguments,
+        thread_count: arguments.threads,
         has_gateways: arguments.gateways,
         ..ClusterOptions::new(std::env::current_exe()?, arguments.servers)
     })?;

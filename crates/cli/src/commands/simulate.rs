@@ -11,6 +11,8 @@ use anyhow::Context;
 use framelog_scenario::{Scenario, SizeName};
 use framelog_simulator::{RunOptions, draw_scenario, enable_trace, run_scenario, run_seeds};
 
+use crate::options::check_output_directory;
+
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The scenario file.
@@ -26,7 +28,7 @@ pub struct Arguments {
     #[arg(long, value_name = "FILE", conflicts_with = "seeds")]
     server_report: Option<PathBuf>,
     /// Save the clients' record in this directory, for `framelog check`.
-    #[arg(long, value_name = "DIR")]
+    #[arg(long, value_name = "DIRECTORY")]
     record: Option<PathBuf>,
     /// Run random clusters and faults instead of a scenario: the seeds from A up to but excluding B, or one seed.
     #[arg(long, value_name = "A..B", value_parser = parse_seeds, conflicts_with_all = ["scenario", "size", "report", "record"])]
@@ -52,6 +54,8 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, String> {
 }
 
 pub fn execute_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    check_output_directory("report", arguments.report.as_deref())?;
+    check_output_directory("server-report", arguments.server_report.as_deref())?;
     let mut thread_count = arguments.threads.map_or_else(std::thread::available_parallelism, Ok)?.get();
     if let Some(filter) = &arguments.trace {
         enable_trace(filter).with_context(|| format!("invalid --trace filter `{filter}`"))?;

@@ -8,12 +8,13 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use framelog_server::api::{ErrorResponse, NodeState, NodeStatus, StatusResponse};
 use framelog_server::{Secret, read_secrets};
+use ureq::tls::{RootCerts, TlsConfig};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// HTTP API of any server of the cluster
+    /// HTTP API of any server of the cluster. HTTPS trusts the system's certificates, or those in SSL_CERT_FILE
     #[arg(long, env = "FRAMELOG_API_URL", default_value = "http://127.0.0.1:7900")]
     url: String,
     /// Bearer key of that API
@@ -33,6 +34,7 @@ pub fn execute_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let scheme = if arguments.url.contains("://") { "" } else { "http://" };
     let url = format!("{scheme}{}/v1/status", arguments.url.trim_end_matches('/'));
     let config = ureq::config::Config::builder().http_status_as_error(false).timeout_global(Some(TIMEOUT)).proxy(None);
+    let config = config.tls_config(TlsConfig::builder().root_certs(RootCerts::PlatformVerifier).build());
     let request =
         config.build().new_agent().get(&url).header("Authorization", format!("Bearer {}", api_keys[0].get_text()));
     let mut response = request.call().with_context(|| format!("cannot reach {url}"))?;

@@ -57,6 +57,8 @@ fn invalid_requests_exit_with_2_and_name_the_cause() {
     let directory = create_directory_with_scenario(1.0, "colour = 1");
     assert!(run_command(directory.path(), "run test.toml", 2).contains("colour"));
     assert!(run_command(directory.path(), "run absent.toml", 2).contains("absent.toml"));
+    assert!(run_command(directory.path(), "simulate test.toml --report absent/a", 2).contains("absent, does not"));
+    assert!(run_command(directory.path(), "cluster --threads 0", 2).contains("threads, but 0 were"));
     assert!(run_command(directory.path(), "cluster --servers 2", 2).contains("between 3 and"));
     assert!(run_command(directory.path(), "cluster -- --no-such-flag", 2).contains("--no-such-flag"));
 }
