@@ -25,6 +25,9 @@ pub struct Arguments {
     /// Threads of each of the three servers
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=16))]
     threads: u16,
+    /// Interval at which the veth rig polls a busy receive queue; 0 wakes its thread for each packet
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=2000))]
+    interrupt_delay_us: u32,
     /// Measured time of each run
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(3..))]
     duration_s: u64,
@@ -34,7 +37,7 @@ pub struct Arguments {
     /// The framelog binary [default: the one beside this program]
     #[arg(long)]
     framelog: Option<PathBuf>,
-    /// Write a `perf record` profile of the first server of each run to this file
+    /// Write a `perf record` profile of the first server's cores in each run to this file
     #[arg(long, value_name = "FILE")]
     profile: Option<PathBuf>,
 }
@@ -65,6 +68,7 @@ pub fn compare_contenders(arguments: &Arguments) -> Result<()> {
             rig_kind,
             cpus: CpuAssignment::from_allowed_cpus(arguments.threads.into(), rig_kind)?,
             thread_count: arguments.threads,
+            interrupt_delay_us: arguments.interrupt_delay_us,
             duration_s: arguments.duration_s,
             framelog_path: arguments.framelog.clone().unwrap_or(std::env::current_exe()?.with_file_name("framelog")),
             profile_path: arguments.profile.clone(),
@@ -90,7 +94,8 @@ fn measure_and_print(setup: &Setup, contender: Contender, rooms_per_thread: usiz
     let run = measure_contender(setup, contender, rooms_per_thread, seed)?;
     let (usage, quality) = (&run.usage, &run.quality);
     eprintln!(
-        "{} {} at {rooms_per_thread}: {:.0} rooms/core; cores {:.2} + receive {:.2} + disk {:.2}; p99 +{:.1} ms; missed {:.4}%{}",
+        "{} {} at {rooms_per_thread}: {:.0} rooms/core; cores {:.2} + receive {:.2} + disk {:.2}; p99 +{:.1} ms; missed {:.4}%; \
+         players {:.0}% busy; {:.2} cores stolen{}",
         get_name(&setup.rig_kind),
         get_name(&contender),
         run.get_rooms_per_core(),
@@ -99,6 +104,8 @@ fn measure_and_print(setup: &Setup, contender: Contender, rooms_per_thread: usiz
         usage.disk_cores,
         quality.added_latency_p99_ms,
         100.0 * quality.missed_share,
+        100.0 * usage.player_utilization,
+        usage.stolen_cores,
         quality.find_defect().map_or(String::new(), |defect| format!("; INVALID: {defect}"))
     );
     Ok(run)

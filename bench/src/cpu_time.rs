@@ -15,6 +15,10 @@ pub struct CpuUsage {
     pub process_cores: f64,
     pub receive_cores: f64,
     pub disk_cores: f64,
+    /// The busy share of the players' cores. It does not count as the servers' cost.
+    pub player_utilization: f64,
+    /// The time for which the hypervisor withheld any core of the machine.
+    pub stolen_cores: f64,
 }
 
 /// Returns the ids of the processes and kernel threads whose names start with one of `prefixes`.
@@ -37,24 +41,54 @@ fn read_thread_times_ns(pids: &[u32]) -> HashMap<PathBuf, u64> {
     threads.filter_map(|thread| read_time_ns(thread.path())).collect()
 }
 
+/// The columns of a line of /proc/stat, in hundredths of a second.
+const IDLE_COLUMNS: [usize; 2] = [3, 4];
+const STEAL_COLUMNS: [usize; 1] = [7];
+
+/// Returns the sum of `columns` over the lines of /proc/stat whose name `is_selected` accepts, in seconds.
+fn read_cpu_time_s(columns: &[usize], is_selected: impl Fn(&str) -> bool) -> f64 {
+    let text = fs::read_to_string("/proc/stat").unwrap_or_default();
+    let lines = text.lines().filter_map(|line| line.split_once(' ')).filter(|(name, _)| is_selected(name));
+    let values = lines.flat_map(|(_, values)| values.split_whitespace().enumerate());
+    values
+        .filter(|(column, _)| columns.contains(column))
+        .filter_map(|(_, value)| value.parse::<f64>().ok())
+        .sum::<f64>()
+        / 100.0
+}
+
 pub struct CpuSample {
+    mean_player_idle_s: f64,
+    stolen_s: f64,
     times_ns: [HashMap<PathBuf, u64>; 3],
     instant: Instant,
 }
 
 impl CpuSample {
-    pub fn take(server_pids: &[u32], receive_pids: &[u32]) -> Self {
+    pub fn take(server_pids: &[u32], receive_pids: &[u32], player_cpus: &[usize]) -> Self {
         let disk_pids = find_tasks(&DISK_THREAD_PREFIXES);
-        Self { instant: Instant::now(), times_ns: [server_pids, receive_pids, &disk_pids].map(read_thread_times_ns) }
+        let is_player_cpu = |name: &str| player_cpus.iter().any(|cpu| name == format!("cpu{cpu}"));
+        Self {
+            instant: Instant::now(),
+            times_ns: [server_pids, receive_pids, &disk_pids].map(read_thread_times_ns),
+            mean_player_idle_s: read_cpu_time_s(&IDLE_COLUMNS, is_player_cpu) / player_cpus.len() as f64,
+            stolen_s: read_cpu_time_s(&STEAL_COLUMNS, |name| name == "cpu"),
+        }
     }
 
     pub fn get_usage_since(&self, start: &Self) -> CpuUsage {
+        let duration_s = (self.instant - start.instant).as_secs_f64();
         let [process_cores, receive_cores, disk_cores] = std::array::from_fn(|index| {
             let get_increase =
                 |(path, end_ns): (_, &u64)| end_ns.saturating_sub(*start.times_ns[index].get(path).unwrap_or(&0));
-            self.times_ns[index].iter().map(get_increase).sum::<u64>() as f64
-                / (self.instant - start.instant).as_nanos() as f64
+            self.times_ns[index].iter().map(get_increase).sum::<u64>() as f64 / 1e9 / duration_s
         });
-        CpuUsage { process_cores, receive_cores, disk_cores }
+        CpuUsage {
+            process_cores,
+            receive_cores,
+            disk_cores,
+            player_utilization: 1.0 - (self.mean_player_idle_s - start.mean_player_idle_s) / duration_s,
+            stolen_cores: (self.stolen_s - start.stolen_s) / duration_s,
+        }
     }
 }

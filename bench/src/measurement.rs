@@ -55,6 +55,7 @@ pub struct Setup {
     pub rig_kind: RigKind,
     pub cpus: CpuAssignment,
     pub thread_count: u16,
+    pub interrupt_delay_us: u32,
     pub duration_s: u64,
     pub framelog_path: PathBuf,
     pub profile_path: Option<PathBuf>,
@@ -111,7 +112,8 @@ pub fn measure_contender(
     rooms_per_thread: usize,
     seed: u64,
 ) -> Result<Measurement> {
-    let (rig, directory) = (Rig::create(setup.rig_kind, setup.thread_count)?, ScratchDirectory::create()?);
+    let rig = Rig::create(setup.rig_kind, setup.thread_count, setup.interrupt_delay_us)?;
+    let directory = ScratchDirectory::create()?;
     let run = Run { setup, rig, directory, contender, rooms_per_thread, seed };
     let mut servers = (0..SERVER_COUNT).map(|index| run.start_server(index)).collect::<Result<Vec<_>>>()?;
     run.wait_for_servers(&mut servers)?;
@@ -121,11 +123,14 @@ pub fn measure_contender(
     let mut players = run.spawn_logged(run.build_players_command()?, "players", &setup.cpus.players)?;
     sleep_interruptibly(WARMUP + START_MARGIN)?;
     let window = Duration::from_secs(setup.duration_s) - START_MARGIN;
-    let profiler =
-        setup.profile_path.as_deref().map(|path| start_profiler(path, server_pids[0], window)).transpose()?;
-    let start = CpuSample::take(&server_pids, &receive_pids);
+    let profiler = setup
+        .profile_path
+        .as_deref()
+        .map(|path| start_profiler(path, setup.cpus.list_first_server_cpus(), window))
+        .transpose()?;
+    let start = CpuSample::take(&server_pids, &receive_pids, &setup.cpus.players);
     sleep_interruptibly(window)?;
-    let usage = CpuSample::take(&server_pids, &receive_pids).get_usage_since(&start);
+    let usage = CpuSample::take(&server_pids, &receive_pids, &setup.cpus.players).get_usage_since(&start);
     profiler.map(|mut profiler| wait_for_exit(&mut profiler)).transpose()?;
     // Status 1 means that a check failed, which the report says too.
     let status = wait_for_exit(&mut players)?;
@@ -282,9 +287,10 @@ pub fn build_scenario(values: &[(&str, u64)]) -> String {
     SCENARIO.lines().map(replace_value).collect()
 }
 
-fn start_profiler(path: &Path, pid: u32, duration: Duration) -> Result<ChildProcess> {
+fn start_profiler(path: &Path, cpus: Vec<usize>, duration: Duration) -> Result<ChildProcess> {
+    let cpu_list = cpus.iter().map(usize::to_string).collect::<Vec<_>>().join(",");
     let mut command = Command::new("perf");
-    command.args(["record", "-q", "-g", "-p", &pid.to_string(), "-o"]).arg(path).args([
+    command.args(["record", "-q", "-g", "-C", &cpu_list, "-o"]).arg(path).args([
         "--",
         "sleep",
         &duration.as_secs().to_string(),

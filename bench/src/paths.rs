@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use framelog_client::{RequestSource, SessionConfig};
 use framelog_net::{BatchedUdpSocket, DatagramSocket};
 use framelog_protocol::DatagramQueue;
-use framelog_runner::{ApiClient, ChildProcess, ClusterOptions, LocalCluster, ScratchDirectory};
+use framelog_runner::{ApiCallError, ApiClient, ChildProcess, ClusterOptions, LocalCluster, ScratchDirectory};
 use framelog_server::api::CreateRoomRequest;
 use hdrhistogram::Histogram;
 
@@ -79,7 +79,9 @@ pub fn measure_paths(arguments: &Arguments) -> Result<()> {
         ..Default::default()
     };
     println!("client, µs per frame: {}", format_quantiles(&measure_client(cluster.get_api_client(0), &request)?));
-    println!("room creation, ms: {}", format_quantiles(&measure_creation(&cluster, &request)?));
+    let latencies_us = measure_creation(&cluster, &request)?;
+    let refused_count = u64::from(CREATIONS_PER_SERVER_S * PROBE_DURATION_S) * SERVER_COUNT as u64 - latencies_us.len();
+    println!("room creation, ms: {}; {refused_count} refused at capacity", format_quantiles(&latencies_us));
     let resident_bytes = cluster.read_usage(0).context("server 0 has exited")?.resident_bytes;
     println!("server 0: {core_count:.2} cores, {} MiB resident", resident_bytes >> 20);
     ensure!(wait_for_exit(&mut players)?.success(), "the load failed its checks");
@@ -96,6 +98,7 @@ pub fn measure_paths(arguments: &Arguments) -> Result<()> {
 }
 
 /// Creates rooms on a fixed schedule. A latency counts from the scheduled time, so a slow request hides no other.
+/// An overloaded cluster refuses rooms by design, and those requests have no sample.
 fn measure_creation(cluster: &LocalCluster, request: &CreateRoomRequest) -> Result<Histogram<u64>> {
     let (start, request) =
         (Instant::now(), CreateRoomRequest { join_timeout_ms: Some(100), frame_limit: Some(1), ..request.clone() });
@@ -104,8 +107,11 @@ fn measure_creation(cluster: &LocalCluster, request: &CreateRoomRequest) -> Resu
         for index in 0..CREATIONS_PER_SERVER_S * PROBE_DURATION_S {
             let due = start + Duration::from_secs(index.into()) / CREATIONS_PER_SERVER_S;
             std::thread::sleep(due.saturating_duration_since(Instant::now()));
-            api.create_room(&request, Some(&format!("{}-{index}", api.get_base_url())))?;
-            latencies_us += due.elapsed().as_micros() as u64;
+            match api.create_room(&request, Some(&format!("{}-{index}", api.get_base_url()))) {
+                Ok(_) => latencies_us += due.elapsed().as_micros() as u64,
+                Err(ApiCallError::Refused { detail, .. }) if detail.code == "at_capacity" => {}
+                Err(error) => return Err(error).context("cannot create a room"),
+            }
         }
         anyhow::Ok(latencies_us)
     };
