@@ -10,8 +10,8 @@ use crate::rig::{CpuAssignment, RigKind};
 
 /// A load that every contender carries.
 const FIRST_ROOMS_PER_THREAD: usize = 80;
-/// The search aims at this share of a core per server thread, with kernel threads counted.
-const TARGET_UTILIZATION: f64 = 0.8;
+/// The search aims at this utilization of the servers' cores. Above 0.9, framelog refuses new rooms.
+const TARGET_UTILIZATION: f64 = 0.85;
 const MAX_SEARCH_STEP_COUNT: usize = 5;
 
 #[derive(clap::Args)]
@@ -120,7 +120,8 @@ fn search_load(setup: &Setup, contender: Contender) -> Result<usize> {
             Some(_) if load > FIRST_ROOMS_PER_THREAD => invalid_load = load,
             _ => valid_load = load,
         }
-        load = ((TARGET_UTILIZATION * run.get_rooms_per_core()) as usize).min(valid_load.midpoint(invalid_load));
+        let target_load = TARGET_UTILIZATION * run.quality.served_room_count / run.usage.process_cores;
+        load = (target_load as usize).min(valid_load.midpoint(invalid_load));
         if load <= valid_load + valid_load / 20 {
             break;
         }

@@ -12,7 +12,7 @@ use framelog_server::api::CreateRoomRequest;
 use hdrhistogram::Histogram;
 
 use crate::measurement::{WARMUP, build_scenario, sleep_interruptibly, wait_for_exit};
-use crate::rig::{CpuAssignment, RigKind, SERVER_COUNT};
+use crate::rig::{CpuAssignment, RigKind, SERVER_COUNT, pin_thread};
 
 /// Ten times the rate of a server with 500 three-minute matches.
 const CREATIONS_PER_SERVER_S: u32 = 30;
@@ -36,13 +36,15 @@ pub struct Arguments {
 
 fn format_quantiles(samples: &Histogram<u64>) -> String {
     let [p50, p99, max] = [0.5, 0.99, 1.0].map(|quantile| samples.value_at_quantile(quantile) as f64 / 1e3);
-    format!("p50 {p50:.1}, p99 {p99:.1}, max {max:.1} of {}", samples.len())
+    format!("mean {:.1}, p50 {p50:.1}, p99 {p99:.1}, max {max:.1} of {}", samples.mean() / 1e3, samples.len())
 }
 
 pub fn measure_paths(arguments: &Arguments) -> Result<()> {
     framelog_runner::install_signal_handlers()?;
     let (program, directory) = (std::env::current_exe()?.with_file_name("framelog"), ScratchDirectory::create()?);
-    let cpus = CpuAssignment::from_allowed_cpus(arguments.threads.into(), RigKind::Loopback)?;
+    let mut cpus = CpuAssignment::from_allowed_cpus(arguments.threads.into(), RigKind::Loopback)?;
+    // The probes get a core of their own, so that their times do not include waiting for the load.
+    pin_thread(None, cpus.players.pop().expect("the players have at least two cores"))?;
     let mut cluster = LocalCluster::start(ClusterOptions {
         thread_count: arguments.threads,
         server_cpus: cpus.servers,
@@ -54,7 +56,7 @@ pub fn measure_paths(arguments: &Arguments) -> Result<()> {
         ("rooms", room_count),
         ("duration_s", arguments.duration_s),
         ("input_bytes", arguments.input_bytes),
-        ("load_generator_cores", room_count.div_ceil(100).min(cpus.players.len() as u64 - 1)),
+        ("load_generator_cores", room_count.div_ceil(100).min(cpus.players.len() as u64 - 1).max(1)),
     ];
     std::fs::write(directory.get_path().join("scenario.toml"), build_scenario(&values))?;
     let addresses: Vec<_> = (0..SERVER_COUNT).map(|index| cluster.get_api_address(index).to_string()).collect();

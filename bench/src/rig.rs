@@ -170,10 +170,15 @@ impl Drop for Rig {
 fn pin_interface_threads(interface: &str, cpu: usize) -> Result<Vec<u32>> {
     let pids = find_tasks(&[format!("napi/{interface}")]);
     ensure!(!pids.is_empty(), "interface {interface} has no NAPI thread, so its receive cost cannot be counted");
+    pids.iter().try_for_each(|&pid| pin_thread(Pid::from_raw(pid as i32), cpu))?;
+    Ok(pids)
+}
+
+/// Restricts the thread `pid`, or else the calling one, to `cpu`.
+pub fn pin_thread(pid: Option<Pid>, cpu: usize) -> Result<()> {
     let mut cpu_set = CpuSet::new();
     cpu_set.set(cpu);
-    pids.iter().try_for_each(|&pid| sched_setaffinity(Pid::from_raw(pid as i32), &cpu_set))?;
-    Ok(pids)
+    Ok(sched_setaffinity(pid, &cpu_set)?)
 }
 
 fn run_script(script: &str) -> Result<()> {
