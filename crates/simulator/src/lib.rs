@@ -13,6 +13,7 @@ mod invariants;
 mod load_shard;
 mod network;
 mod node_thread;
+mod parallel;
 mod scenario_run;
 mod seed;
 mod server;

@@ -134,6 +134,15 @@ impl Network {
         Some(rtt_us / 2 + infrastructure.server_jitter_ms.sample_ms_as_us(stream))
     }
 
+    /// Returns the end of the window that starts at the earliest of `event_times_us`, but at most `limit_us`.
+    pub fn get_window_end_us(&self, event_times_us: impl Iterator<Item = u64>, limit_us: u64) -> u64 {
+        limit_us.min(event_times_us.fold(limit_us, u64::min) + self.lookahead_us)
+    }
+
+    pub fn get_next_arrival_us(&self, mailbox_index: usize) -> u64 {
+        self.mailboxes[mailbox_index].earliest_us.load(Relaxed)
+    }
+
     /// Renumbers virtual time so that `origin_us` becomes 0.
     pub fn move_origin(&mut self, origin_us: u64) {
         for mailbox in &mut self.mailboxes {
@@ -180,7 +189,7 @@ impl Endpoint {
     }
 
     pub fn get_next_arrival_us(&self, network: &Network) -> u64 {
-        network.mailboxes[self.mailbox_index].earliest_us.load(Relaxed)
+        network.get_next_arrival_us(self.mailbox_index)
     }
 
     /// Moves the messages that arrive before `end_us` to `arrivals`.

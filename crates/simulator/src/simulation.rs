@@ -14,6 +14,7 @@ use crate::coverage::Coverage;
 use crate::invariants::{Invariants, MAX_CHECKED_SERVER_COUNT};
 use crate::load_shard::LoadShard;
 use crate::network::Network;
+use crate::parallel::run_windows;
 use crate::server::{Server, ServerSettings};
 use crate::trace::set_trace_context;
 
@@ -144,35 +145,22 @@ impl Simulation {
         })
     }
 
-    /// Runs the next window that has events, up to `limit_us`. Returns whether a process exited in it.
+    /// Runs the next window that has events, or several in a parallel run, up to `limit_us`. Returns whether a process
+    /// exited in the last of them.
     fn run_window(&mut self, limit_us: u64) -> bool {
         let Self { network, servers, shards, api_servers, .. } = self;
-        let server_times = servers.iter().map(|server| server.get_next_event_us(network));
-        let start_us =
-            server_times.chain(shards.iter().map(|shard| shard.get_next_event_us(network))).fold(limit_us, u64::min);
-        let end_us = limit_us.min(start_us + network.lookahead_us);
-        self.now_us = end_us;
-        let due_servers = servers.iter_mut().filter(|server| server.get_next_event_us(network) < end_us);
-        let due_shards = shards.iter_mut().filter(|shard| shard.get_next_event_us(network) < end_us);
         if self.is_parallel {
-            let (due_servers, due_shards) = (Vec::from_iter(due_servers), Vec::from_iter(due_shards));
-            rayon::join(
-                || {
-                    due_servers
-                        .into_par_iter()
-                        .with_max_len(4)
-                        .for_each(|server| server.run_until(network, end_us, None))
-                },
-                || {
-                    due_shards
-                        .into_par_iter()
-                        .with_max_len(2)
-                        .for_each(|shard| shard.run_until(network, api_servers, end_us))
-                },
-            );
+            let thread_count = rayon::current_num_threads();
+            self.now_us = run_windows(network, (servers, shards), api_servers, self.now_us..limit_us, thread_count);
         } else {
-            due_servers.for_each(|server| server.run_until(network, end_us, self.invariants.as_mut()));
-            for shard in due_shards {
+            let server_times_us = servers.iter().map(|server| server.get_next_event_us(network));
+            let shard_times_us = shards.iter().map(|shard| shard.get_next_event_us(network));
+            let end_us = network.get_window_end_us(server_times_us.chain(shard_times_us), limit_us);
+            self.now_us = end_us;
+            for server in servers.iter_mut().filter(|server| server.get_next_event_us(network) < end_us) {
+                server.run_until(network, end_us, self.invariants.as_mut());
+            }
+            for shard in shards.iter_mut().filter(|shard| shard.get_next_event_us(network) < end_us) {
                 shard.run_until(network, api_servers, end_us);
                 self.invariants.iter_mut().for_each(|invariants| invariants.check_clients(&shard.population));
             }
