@@ -37,7 +37,7 @@ placement suggestion, which gives three choices for no extra round trip.
 - **A follower's committed state is true but not current.** After 150 ms without the leader I let a follower answer, and a
   freshly restarted one reported an ended room as running.
 
-**Left open.** If every node that knew a key stays away for over 10 s, a retry makes a second room. Closing that would stop
+**Left open** (narrowed in [second-rooms.md](second-rooms.md)). If every node that knew a key stays away for over 10 s, a retry makes a second room. Closing that would stop
 all creation for as long as any two servers in different zones are down.
 
 **Directory traffic.** Refreshing every record every 20 s would cost 5,000 datagrams a second per node at an hour of

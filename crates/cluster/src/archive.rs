@@ -26,6 +26,8 @@ pub enum ArchiveRequest {
     Read { read_id: u64, room_id: RoomId, offset: u64, byte_count: usize },
     /// Delete the room's file if it exists.
     Delete { room_id: RoomId },
+    /// Replace the node's member file atomically. On failure, call [`crate::Cluster::handle_member_file_error`].
+    WriteMembers { bytes: Vec<u8> },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -121,6 +123,10 @@ impl Archive {
             self.error_total += u64::from(reply.is_none());
             self.replies.push_back((caller, reply.unwrap_or(Reply::Unreadable)));
         }
+    }
+
+    pub fn push_request(&mut self, request: ArchiveRequest) {
+        self.requests.push_back(request);
     }
 
     pub fn poll_request(&mut self) -> Option<ArchiveRequest> {

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use framelog_protocol::{Member, NodeId, RoomId};
 use rand::RngExt;
 
+use crate::member_file::decode_member_file;
 use crate::message::{Context, Outbox};
 use crate::operation::{CreationRequest, QueryKind, RoomQuery, StatusQuery, validate_creation};
 use crate::state::{MAX_OPERATION_COUNT, State};
@@ -200,6 +201,18 @@ impl Cluster {
         let state = &mut self.state;
         state.archive.restore_room(room_id);
         state.holdings.insert_ended_room(room_id, now_us + state.get_retention_us().saturating_sub(age_us), None);
+    }
+
+    /// Takes the content of the last [`ArchiveRequest::WriteMembers`] of an earlier run. Call it before any other method.
+    pub fn restore_members(&mut self, now_us: u64, bytes: &[u8]) {
+        match decode_member_file(bytes) {
+            Some(members) => self.state.membership.restore_members(now_us, members),
+            None => tracing::warn!("the member file has a wrong checksum or version, and is ignored"),
+        }
+    }
+
+    pub fn handle_member_file_error(&mut self) {
+        self.state.member_file.retry_write(self.state.now_us);
     }
 
     pub fn poll_archive_request(&mut self) -> Option<ArchiveRequest> {

@@ -46,7 +46,7 @@ pub(crate) enum KeyEvidence {
     None,
     /// A replica that has not learned whether its entry 0 is committed, so its room may have tokens.
     Uncommitted,
-    /// A room that lost a race is ended without players, so it ranks below the one that won.
+    /// A room that has players has tokens, so it is the one that the hash is bound to.
     Replica {
         binding: KeyBinding,
         has_players: bool,
@@ -57,13 +57,20 @@ pub(crate) enum KeyEvidence {
 
 impl KeyEvidence {
     /// Returns a key that is greatest for the most reliable evidence.
-    pub fn get_rank(&self) -> (Ballot, u8) {
+    pub fn get_rank(&self) -> (u8, Ballot) {
         match self {
-            Self::None => (Ballot::default(), 0),
-            Self::Uncommitted => (Ballot::default(), 1),
-            Self::Replica { has_players: false, has_ended: true, .. } => (Ballot::default(), 2),
-            Self::Accepted(ballot, _) => (*ballot, 3),
-            Self::Replica { has_players, .. } => (Ballot::default(), 4 + u8::from(*has_players)),
+            Self::None => (0, Ballot::default()),
+            Self::Uncommitted => (1, Ballot::default()),
+            Self::Replica { has_players: false, has_ended, .. } => (3 - u8::from(*has_ended), Ballot::default()),
+            Self::Accepted(ballot, _) => (4, *ballot),
+            Self::Replica { has_players: true, .. } => (5, Ballot::default()),
+        }
+    }
+
+    pub fn get_binding(&self) -> Option<&KeyBinding> {
+        match self {
+            Self::None | Self::Uncommitted => None,
+            Self::Replica { binding, .. } | Self::Accepted(_, binding) => Some(binding),
         }
     }
 }
@@ -72,6 +79,7 @@ impl KeyEvidence {
 struct KeyRecord {
     promised: Ballot,
     accepted: Option<(Ballot, Box<KeyBinding>)>,
+    has_full_history: bool,
     expiry_s: u32,
 }
 
@@ -110,6 +118,14 @@ impl Directory {
     pub fn find_binding(&self, idempotency_hash: u128) -> Option<KeyEvidence> {
         let (ballot, binding) = self.keys.get(&idempotency_hash)?.accepted.as_ref()?;
         Some(KeyEvidence::Accepted(*ballot, KeyBinding::clone(binding)))
+    }
+
+    /// Returns whether the record began empty on an established owner, which `is_established` says of the present.
+    pub fn update_history(&mut self, idempotency_hash: u128, is_established: bool) -> bool {
+        self.keys.get_mut(&idempotency_hash).is_some_and(|record| {
+            record.has_full_history = is_established && (record.has_full_history || record.accepted.is_none());
+            record.has_full_history
+        })
     }
 
     fn renew_key(&mut self, now_us: u64, idempotency_hash: u128, lifetime_s: u32) -> &mut KeyRecord {

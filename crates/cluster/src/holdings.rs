@@ -52,6 +52,9 @@ pub(crate) struct Holdings {
     /// The last room checked since the view changed, and how many remain.
     scan_cursor: Option<RoomId>,
     unscanned_count: usize,
+    /// When the last publication that failed is repeated.
+    last_retry_us: u64,
+    pending_publication_count: usize,
 }
 
 impl Holdings {
@@ -124,12 +127,25 @@ impl Holdings {
         }
     }
 
-    pub fn retry_publication(&mut self, now_us: u64, room_id: RoomId) {
-        self.reschedule_room(room_id, now_us + RETRY_DELAY_US);
+    pub fn finish_publication(&mut self, now_us: u64, room_id: RoomId, is_acknowledged: bool) {
+        self.pending_publication_count -= 1;
+        if !is_acknowledged {
+            self.last_retry_us = now_us + RETRY_DELAY_US;
+            self.reschedule_room(room_id, self.last_retry_us);
+        }
+    }
+
+    /// Returns whether the owners in `view` have acknowledged every room.
+    pub fn is_published(&self, now_us: u64, view: &View) -> bool {
+        self.view_fingerprint == view.fingerprint
+            && self.pending_publication_count == 0
+            && now_us >= self.last_retry_us
+            && !self.has_backlog(now_us)
     }
 
     /// Returns the owners and the request that tell the directory the room's state, and schedules the next publication.
     pub fn prepare_publication(&mut self, now_us: u64, view: &View, room_id: RoomId) -> (Owners, Request) {
+        self.pending_publication_count += 1;
         let owners = view.get_owners(Shard::from_room_id(room_id));
         let Some(holding) = self.rooms.get_mut(&room_id) else {
             return (owners, Request::Publish { room_id, lifetime_s: 0, binding: None });

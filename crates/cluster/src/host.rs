@@ -32,6 +32,9 @@ pub trait Host {
     /// Returns the local replicas whose entry 0, committed or not, has `idempotency_hash`. It may scan all rooms.
     fn find_rooms(&self, idempotency_hash: u128) -> Vec<RoomId>;
 
+    /// Returns whether [`Self::get_room`] is `None` for any local replica. It may scan all rooms.
+    fn has_uncommitted_rooms(&self) -> bool;
+
     /// Proposes the end of a room that the local node leads. It may be called repeatedly.
     fn end_room(&mut self, room_id: RoomId);
 

@@ -3,6 +3,7 @@
 
 mod api;
 mod archive;
+mod catch_up;
 mod cluster;
 mod config;
 mod copysets;
@@ -10,6 +11,7 @@ mod directory;
 mod holdings;
 mod host;
 mod identity;
+mod member_file;
 mod membership;
 mod message;
 mod operation;

@@ -14,6 +14,7 @@ use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
 use crate::identity::{BUCKET_COUNT, Identity, Record, get_bucket, is_down};
+use crate::member_file::UNKNOWN_BOOT_ID;
 use crate::message::{Context, Message};
 use crate::view::{View, ViewEntry, hash_member_id, mix_bits};
 use crate::{MAX_MESSAGE_BYTES, NodeState};
@@ -26,6 +27,9 @@ const SUSPICION_TIMEOUT: Duration = Duration::from_secs(3);
 const CHALLENGE_INTERVAL_US: u64 = 250_000;
 /// How long a change of membership counts as recent. Holders have published their rooms to the new owners by then.
 const HANDOVER_DURATION_US: u64 = 10_000_000;
+/// How long a failed node counts toward a majority, in a view that has one and in a view that has none.
+const VOTER_LIFETIME_US: u64 = 60_000_000;
+const MINORITY_VOTER_LIFETIME_US: u64 = 600_000_000;
 /// A starting node trusts its member list once that has not changed for this long, or after `MAX_SETTLE_US`.
 const SETTLE_US: u64 = 350_000;
 const MAX_SETTLE_US: u64 = 3_000_000;
@@ -57,6 +61,8 @@ pub(crate) struct Membership {
     is_view_stale: bool,
     /// When each node that changed recently was first seen in its current state.
     changed_members: BTreeMap<MemberId, u64>,
+    /// When each failed node that is still a voter was first seen as failed.
+    failed_voters: BTreeMap<NodeId, u64>,
     /// When the view first had three servers, and when it last changed.
     usable_since_us: Option<u64>,
     last_change_us: u64,
@@ -96,6 +102,7 @@ impl Membership {
             view: View::default(),
             is_view_stale: true,
             changed_members: BTreeMap::new(),
+            failed_voters: BTreeMap::new(),
             usable_since_us: None,
             last_change_us: 0,
             next_challenge_us: 0,
@@ -111,6 +118,22 @@ impl Membership {
     /// Returns the membership as of the last [`Self::advance`].
     pub fn get_view(&self) -> &View {
         &self.view
+    }
+
+    pub fn get_generation(&self) -> u32 {
+        self.foca.identity().generation
+    }
+
+    /// Adds the members that an earlier run knew. Gossip probes and spreads them, and the view lists each as failed until
+    /// a run of it is heard of.
+    pub fn restore_members(&mut self, now_us: u64, members: Vec<Member>) {
+        let local_node_id = self.foca.identity().addr();
+        let remote_members = members.into_iter().filter(|member| member.id.node_id != local_node_id);
+        let records =
+            remote_members.map(|member| Record::alive(Identity { member, generation: 0, is_draining: false }));
+        log_error(self.foca.apply_many(records, false, &mut self.runtime));
+        self.is_view_stale = true;
+        self.refresh_view(now_us);
     }
 
     pub fn begin_drain(&mut self, now_us: u64) {
@@ -221,13 +244,20 @@ impl Membership {
     }
 
     fn update_settling(&mut self, now_us: u64) {
-        if self.view.known_server_count >= 3 {
+        if self.view.known_server_count >= 3 && self.view.alive_server_count >= 2 {
             let usable_since_us = *self.usable_since_us.get_or_insert(now_us);
             self.view.is_settled |= now_us >= (self.last_change_us + SETTLE_US).min(usable_since_us + MAX_SETTLE_US);
         }
         let changed_count = self.changed_members.len();
-        self.changed_members.retain(|_, seen_us| now_us < *seen_us + HANDOVER_DURATION_US);
-        self.is_view_stale |= self.changed_members.len() != changed_count;
+        self.changed_members.retain(|_, seen_us| {
+            // Without a majority nothing is handed over: the missing nodes may be running and creating rooms.
+            *seen_us = if self.view.has_majority { *seen_us } else { now_us };
+            now_us < *seen_us + HANDOVER_DURATION_US
+        });
+        let voter_count = self.failed_voters.len();
+        let lifetime_us = if self.view.has_majority { VOTER_LIFETIME_US } else { MINORITY_VOTER_LIFETIME_US };
+        self.failed_voters.retain(|_, failed_us| now_us < *failed_us + lifetime_us);
+        self.is_view_stale |= self.changed_members.len() != changed_count || self.failed_voters.len() != voter_count;
     }
 
     /// Pulls from one running node, and from one seed and one failed node that the view does not list as running.
@@ -322,9 +352,10 @@ impl Membership {
             return;
         }
         let mut changed_members = std::mem::take(&mut self.changed_members);
+        let mut failed_voters = BTreeMap::new();
         let entries = self.iter_records().map(|record| {
             let Identity { member, is_draining, .. } = *record.id();
-            let state = match (is_down(&record), is_draining) {
+            let state = match (is_down(&record) || member.id.boot_id == UNKNOWN_BOOT_ID, is_draining) {
                 (true, _) => NodeState::Down,
                 (false, true) => NodeState::Draining,
                 (false, false) => NodeState::Alive,
@@ -334,14 +365,20 @@ impl Membership {
                 changed_members.insert(member.id, now_us);
             }
             let has_failed = state == NodeState::Down && !is_draining;
-            ViewEntry { member, state, has_failed, has_changed: changed_members.contains_key(&member.id) }
+            let failed_us = match old_entry {
+                Some(old) if old.has_failed => self.failed_voters.get(&member.id.node_id).copied(),
+                _ => Some(now_us),
+            };
+            failed_voters.extend(failed_us.filter(|_| has_failed).map(|failed_us| (member.id.node_id, failed_us)));
+            let is_voter = state != NodeState::Down || failed_voters.contains_key(&member.id.node_id);
+            ViewEntry { member, state, has_failed, has_changed: changed_members.contains_key(&member.id), is_voter }
         });
         let mut view = View::new(entries.collect());
         view.is_settled = self.view.is_settled;
         if view.fingerprint != self.view.fingerprint {
             self.last_change_us = now_us;
         }
-        (self.view, self.changed_members) = (view, changed_members);
+        (self.view, self.changed_members, self.failed_voters) = (view, changed_members, failed_voters);
     }
 
     fn schedule_timer(&mut self, now_us: u64, delay: Duration, timer: Timer<Identity>) {

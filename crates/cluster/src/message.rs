@@ -5,8 +5,9 @@ use std::net::SocketAddr;
 
 use arrayvec::ArrayVec;
 use framelog_protocol::{Creation, Member, NodeId, RoomId};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
+use crate::catch_up::CatchUpMessage;
 use crate::copysets::CopysetMessage;
 use crate::directory::{Ballot, KeyBinding, KeyEvidence, MAX_HOLDER_COUNT};
 use crate::membership::MembershipMessage;
@@ -21,6 +22,7 @@ pub(crate) enum Message {
     Copyset(CopysetMessage),
     Request(CallId, Request),
     Reply(CallId, Reply),
+    CatchUp(CatchUpMessage),
 }
 
 /// Identifies one request and its retransmissions.
@@ -81,6 +83,36 @@ pub(crate) enum Request {
     GetLoad,
 }
 
+impl Request {
+    pub fn is_vote(&self) -> bool {
+        matches!(self, Self::Prepare { .. } | Self::SearchKey { .. } | Self::Accept { .. })
+    }
+}
+
+/// How far an owner's promise can be relied on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct OwnerDetails {
+    /// The owners that have all records of the shard, in the sender's view. Empty while the sender catches up.
+    pub established_owners: ArrayVec<NodeId, 3>,
+    /// The sender was an established owner before it heard of any room for the hash.
+    pub has_full_history: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct SearchDetails {
+    /// Two different rooms are enough to show that the hash has several.
+    pub room_ids: ArrayVec<RoomId, 2>,
+    pub is_catching_up: bool,
+    /// The nodes in the sender's member list that may have unpublished rooms, and those that count toward a majority.
+    pub node_count: u32,
+    pub voter_count: u32,
+}
+
+/// Decodes an optional last field of a message.
+fn decode_trailer<'a, D: Deserializer<'a>, T: Deserialize<'a> + Default>(deserializer: D) -> Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Reply {
     /// The request was received and its final reply follows.
@@ -91,9 +123,11 @@ pub(crate) enum Reply {
     Promised {
         accepted: Option<(Ballot, KeyBinding)>,
         placement: Result<Box<Placement>, UnavailableReason>,
+        #[serde(deserialize_with = "decode_trailer")]
+        details: Option<OwnerDetails>,
     },
     Preempted(Ballot),
-    Searched(KeyEvidence),
+    Searched(KeyEvidence, #[serde(deserialize_with = "decode_trailer")] SearchDetails),
     /// `is_complete` is false while the owner has run too briefly to have received all publications.
     Holders {
         node_ids: ArrayVec<NodeId, MAX_HOLDER_COUNT>,

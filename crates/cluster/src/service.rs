@@ -1,13 +1,14 @@
 //! Answers to other nodes' requests, in the roles of coordinator, directory owner, first leader and holder.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use arrayvec::ArrayVec;
 use framelog_protocol::{Creation, Member, RoomId};
 use rand::Rng;
 
 use crate::archive::ArchivePart;
 use crate::directory::{KeyBinding, KeyEvidence};
-use crate::message::{Caller, Context, Reply, Request};
+use crate::message::{Caller, Context, OwnerDetails, Reply, Request, SearchDetails};
 use crate::operation::Coordination;
 use crate::placement::get_room_cost;
 use crate::state::{MAX_OPERATION_COUNT, State};
@@ -87,7 +88,8 @@ impl State {
                     Ok(accepted) => {
                         let salt = self.rng.next_u64();
                         let placement = self.create_planner(context.host).suggest_placement(cost, salt);
-                        Reply::Promised { accepted, placement: placement.map(Box::new) }
+                        let details = Some(self.describe_ownership(idempotency_hash));
+                        Reply::Promised { accepted, placement: placement.map(Box::new), details }
                     }
                     Err(promised) => Reply::Preempted(promised),
                 }
@@ -114,7 +116,7 @@ impl State {
             }
             Request::SearchKey { idempotency_hash, ballot } => {
                 match self.directory.promise_ballot(now_us, idempotency_hash, ballot) {
-                    Ok(_) => Reply::Searched(self.search_key(context.host, idempotency_hash)),
+                    Ok(_) => self.search_key(context.host, idempotency_hash),
                     Err(promised) => Reply::Preempted(promised),
                 }
             }
@@ -122,20 +124,41 @@ impl State {
         })
     }
 
-    fn search_key(&self, host: &dyn Host, idempotency_hash: u128) -> KeyEvidence {
-        let describe_replica = |room_id| {
+    fn describe_ownership(&mut self, idempotency_hash: u128) -> OwnerDetails {
+        let owners = self.membership.get_view().get_established_owners(Shard::from_idempotency_hash(idempotency_hash));
+        let established_owners: ArrayVec<_, 3> =
+            owners.iter().filter(|_| self.catch_up.is_complete()).map(|owner| owner.id.node_id).collect();
+        let is_established = established_owners.contains(&self.local.id.node_id);
+        OwnerDetails {
+            established_owners,
+            has_full_history: self.directory.update_history(idempotency_hash, is_established),
+        }
+    }
+
+    fn search_key(&self, host: &dyn Host, idempotency_hash: u128) -> Reply {
+        let recorded = self.directory.find_binding(idempotency_hash);
+        let recorded_binding = recorded.as_ref().and_then(KeyEvidence::get_binding);
+        let describe_replica = |&room_id| {
             let Some(room) = host.get_room(room_id) else { return KeyEvidence::Uncommitted };
+            let binding = recorded_binding.filter(|binding| binding.room_id == room_id);
+            let binding = binding.or(self.holdings.get_binding(room_id));
             KeyEvidence::Replica {
-                binding: self.holdings.get_binding(room_id).cloned().unwrap_or_else(|| KeyBinding::new(room_id, &room)),
+                binding: binding.cloned().unwrap_or_else(|| KeyBinding::new(room_id, &room)),
                 has_players: room.history.get_seats().iter().any(|seat| seat.claim_count > 0),
                 has_ended: room.history.has_ended(),
             }
         };
-        let replicas = host.find_rooms(idempotency_hash).into_iter().map(describe_replica);
-        replicas
-            .chain(self.directory.find_binding(idempotency_hash))
-            .max_by_key(KeyEvidence::get_rank)
-            .unwrap_or(KeyEvidence::None)
+        let mut room_ids = BTreeSet::from_iter(host.find_rooms(idempotency_hash));
+        let evidence = room_ids.iter().map(describe_replica).chain(recorded.clone()).max_by_key(KeyEvidence::get_rank);
+        room_ids.extend(recorded_binding.map(|binding| binding.room_id));
+        let view = self.membership.get_view();
+        let details = SearchDetails {
+            room_ids: room_ids.into_iter().take(2).collect(),
+            is_catching_up: !self.catch_up.is_complete(),
+            node_count: view.recent_node_count,
+            voter_count: view.voter_count,
+        };
+        Reply::Searched(evidence.unwrap_or(KeyEvidence::None), details)
     }
 
     fn coordinate_creation(&mut self, context: &mut Context, caller: Caller, creation: Creation) -> Option<Reply> {

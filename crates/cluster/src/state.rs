@@ -8,15 +8,17 @@ use rand::{Rng, RngExt, SeedableRng};
 use rustc_hash::FxHashMap;
 
 use crate::archive::Archive;
+use crate::catch_up::{CatchUp, CatchUpMessage};
 use crate::copysets::Copysets;
 use crate::directory::{Directory, KeyBinding};
 use crate::holdings::{DueWork, Holdings};
+use crate::member_file::MemberFile;
 use crate::membership::Membership;
 use crate::message::{Caller, Context, Message, Reply};
 use crate::operation::{Operation, Outcome, Publication, QueryKind, RoomQuery, Round};
 use crate::placement::Planner;
 use crate::service::RecentCreations;
-use crate::{ApiResponse, ClusterConfig, Host, NodeLoad, RoomInfo};
+use crate::{ApiResponse, ArchiveRequest, ClusterConfig, Host, NodeLoad, NodeState, RoomInfo};
 
 const MAINTENANCE_INTERVAL_US: u64 = 50_000;
 /// The timer resolution while operations or publications are pending.
@@ -37,6 +39,8 @@ pub(crate) struct State {
     pub is_overloaded: bool,
     pub rng: StdRng,
     pub membership: Membership,
+    pub member_file: MemberFile,
+    pub catch_up: CatchUp,
     pub copysets: Copysets,
     pub directory: Directory,
     pub holdings: Holdings,
@@ -71,6 +75,8 @@ impl State {
             now_us,
             is_overloaded: false,
             rng,
+            member_file: MemberFile::default(),
+            catch_up: CatchUp::new(now_us, 0, 0),
             copysets: Copysets::default(),
             directory: Directory::default(),
             holdings: Holdings::default(),
@@ -136,6 +142,15 @@ impl State {
                 let load = self.get_load(context.host);
                 self.copysets.handle_message(context, sender, message, load);
             }
+            Message::CatchUp(CatchUpMessage::Request { attempt_id, node_count }) => {
+                if self.can_confirm_catch_up(context, sender, node_count) {
+                    let confirmation = CatchUpMessage::Confirmation { attempt_id };
+                    context.send_message(sender.peer_address, Message::CatchUp(confirmation));
+                }
+            }
+            Message::CatchUp(CatchUpMessage::Confirmation { attempt_id }) => {
+                self.catch_up.handle_confirmation(sender.id, attempt_id);
+            }
             Message::Request(call_id, request) => {
                 let caller = Caller { peer_address: sender.peer_address, call_id };
                 if let Some(reply) = self.serve_request(context, sender, caller, request) {
@@ -144,10 +159,32 @@ impl State {
             }
             Message::Reply(call_id, reply) => {
                 if let Some((round, _)) = self.operations.get_mut(&call_id.operation_id) {
-                    round.handle_reply(context.now_us, call_id.call_index, reply);
+                    round.handle_reply(context.now_us, sender, call_id.call_index, reply);
                     self.poll_operation(context, call_id.operation_id);
                 }
             }
+        }
+    }
+
+    fn can_confirm_catch_up(&self, context: &Context, sender: &Member, node_count: u32) -> bool {
+        let view = self.membership.get_view();
+        view.get_entry(sender.id.node_id).is_some_and(|entry| entry.member == *sender && entry.state != NodeState::Down)
+            && node_count >= view.recent_node_count
+            && self.changed_rooms.is_empty()
+            && self.holdings.is_published(context.now_us, view)
+            && !context.host.has_uncommitted_rooms()
+    }
+
+    fn advance_membership(&mut self, context: &mut Context) {
+        self.membership.advance(context);
+        let (view, generation) = (self.membership.get_view(), self.membership.get_generation());
+        if self.catch_up.is_outdated(view, generation) {
+            self.catch_up = CatchUp::new(context.now_us, context.now_us, generation);
+        } else {
+            self.catch_up.advance(context, view);
+        }
+        if let Some(bytes) = self.member_file.encode_changes(context.now_us, view) {
+            self.archive.push_request(ArchiveRequest::WriteMembers { bytes });
         }
     }
 
@@ -176,8 +213,9 @@ impl State {
                 self.locating_rooms.remove(&room_id);
                 self.room_locations.extend(location.map(|location| (room_id, location)));
             }
-            Outcome::Published { is_acknowledged: true, .. } => {}
-            Outcome::Published { room_id, .. } => self.holdings.retry_publication(context.now_us, room_id),
+            Outcome::Published { room_id, is_acknowledged } => {
+                self.holdings.finish_publication(context.now_us, room_id, is_acknowledged);
+            }
         }
     }
 
@@ -208,7 +246,7 @@ impl State {
         }
         if now_us >= self.next_maintenance_us {
             self.next_maintenance_us = now_us + MAINTENANCE_INTERVAL_US;
-            self.membership.advance(context);
+            self.advance_membership(context);
             let load = self.get_load(context.host);
             self.copysets.advance(context, self.membership.get_view(), &mut self.rng, load);
             self.directory.remove_expired(now_us);

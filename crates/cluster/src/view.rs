@@ -61,6 +61,15 @@ pub(crate) struct ViewEntry {
     pub has_failed: bool,
     /// Joined or departed so recently that the records of its shards may not have been handed over.
     pub has_changed: bool,
+    /// Running, or failed so recently that it may be running behind a partition.
+    pub is_voter: bool,
+}
+
+impl ViewEntry {
+    /// Returns whether the node may be the only one that knows of a room.
+    pub fn may_have_unpublished_rooms(&self) -> bool {
+        self.state != NodeState::Down || self.has_changed
+    }
 }
 
 /// A node, in the compact form that rendezvous hashing scans.
@@ -88,6 +97,11 @@ pub(crate) struct View {
     pub fingerprint: u64,
     /// False at first, while the member list is still growing.
     pub is_settled: bool,
+    /// Whether the running nodes are a majority of the voters.
+    pub has_majority: bool,
+    pub voter_count: u32,
+    /// The nodes that may have unpublished rooms.
+    pub recent_node_count: u32,
     has_new_nodes: bool,
 }
 
@@ -122,8 +136,15 @@ impl View {
         view.alive_server_count = view.candidates.chunk_by(|left, right| left.server_id == right.server_id).count();
         view.known_server_count = entries.chunk_by(is_same_server).count();
         view.admission_share = compute_admission_share(&entries, view.candidates.len());
+        view.voter_count = entries.iter().filter(|entry| entry.is_voter).count() as u32;
+        view.recent_node_count = entries.iter().filter(|entry| entry.may_have_unpublished_rooms()).count() as u32;
+        view.has_majority = is_majority(&entries, |entry| entry.state != NodeState::Down);
         view.entries = entries;
         view
+    }
+
+    pub fn is_majority(&self, is_included: impl Fn(MemberId) -> bool) -> bool {
+        is_majority(&self.entries, |entry| is_included(entry.member.id))
     }
 
     pub fn get_entries(&self) -> &[ViewEntry] {
@@ -190,6 +211,28 @@ impl View {
 
 fn is_same_server(left: &ViewEntry, right: &ViewEntry) -> bool {
     left.member.id.node_id.server_id == right.member.id.node_id.server_id
+}
+
+/// Returns whether the included voters have more than half of the servers' weight, or half with the lowest server id.
+/// Of three or more zones none weighs half, so that the others are a majority without it.
+fn is_majority(entries: &[ViewEntry], is_included: impl Fn(&ViewEntry) -> bool) -> bool {
+    const TOLERANCE: f64 = 1e-6;
+    // The numbers of voting and of included servers.
+    let mut zones = BTreeMap::<Zone, (f64, f64)>::new();
+    let mut has_first_server = None;
+    for server in entries.chunk_by(is_same_server).filter(|server| server.iter().any(|entry| entry.is_voter)) {
+        let is_server_included = server.iter().any(&is_included);
+        has_first_server.get_or_insert(is_server_included);
+        let zone = zones.entry(server[0].member.zone).or_default();
+        *zone = (zone.0 + 1.0, zone.1 + f64::from(is_server_included));
+    }
+    let server_count: f64 = zones.values().map(|zone| zone.0).sum();
+    let get_margin = |&(size, included_count): &(f64, f64)| {
+        let weight = if zones.len() >= 3 { size.min(server_count - size - 0.5) } else { size };
+        weight * (2.0 * included_count / size - 1.0)
+    };
+    let margin: f64 = zones.values().map(get_margin).sum();
+    margin > TOLERANCE || margin > -TOLERANCE && has_first_server == Some(true)
 }
 
 /// Reserves the capacity of the largest zone, or of the largest server with fewer than three zones, and releases that

@@ -65,6 +65,10 @@ impl framelog_cluster::Host for ClusterHost<'_> {
             .collect()
     }
 
+    fn has_uncommitted_rooms(&self) -> bool {
+        self.rooms.iter().any(|slot| slot.room.get_history().is_none())
+    }
+
     fn end_room(&mut self, room_id: RoomId) {
         if let Some(index) = self.rooms.find_index(room_id)
             && let Some(slot) = self.rooms.get_slot(index)

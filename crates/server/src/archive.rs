@@ -1,4 +1,4 @@
-//! The replay files of one node. A thread of their own keeps their I/O away from the event loop and the WAL.
+//! The replay files and the member file of one node. A thread of their own keeps their I/O away from the event loop and the WAL.
 
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
@@ -12,6 +12,7 @@ use framelog_protocol::RoomId;
 use crate::thread_handle::{Command, ThreadHandle};
 
 const REPLAY_EXTENSION: &str = "replay";
+const MEMBER_FILE_NAME: &str = "members";
 const TEMPORARY_EXTENSION: &str = "partial";
 
 pub(crate) struct Archive {
@@ -37,6 +38,14 @@ impl Archive {
         Ok((Self { directory: directory.to_owned() }, rooms))
     }
 
+    /// Returns `None` if no earlier run has written the file.
+    pub fn read_member_file(&self) -> io::Result<Option<Vec<u8>>> {
+        match fs::read(self.directory.join(MEMBER_FILE_NAME)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
     /// Performs `requests` in order until their sender is dropped, and reports the results to `event_loop`.
     pub fn serve_requests(&self, requests: Receiver<ArchiveRequest>, event_loop: &ThreadHandle) {
         for request in requests {
@@ -53,6 +62,12 @@ impl Archive {
                     Err(error) if error.kind() == io::ErrorKind::NotFound => {}
                     result => _ = log_failure("delete", room_id, result),
                 },
+                ArchiveRequest::WriteMembers { bytes } => {
+                    if let Err(error) = write_file_atomically(&self.directory.join(MEMBER_FILE_NAME), &bytes) {
+                        tracing::warn!(%error, "cannot write the member file");
+                        event_loop.send_command_blocking(Command::RetryMemberFileWrite);
+                    }
+                }
             }
         }
     }

@@ -150,6 +150,12 @@ impl ServerContext {
         let replay_path = self.data_directory.get_replay_path(thread_index);
         let (archive, archived_rooms) =
             Archive::open(&replay_path).with_context(|| format!("cannot open {}", replay_path.display()))?;
+        let member_file = archive.read_member_file();
+        if let Some(bytes) =
+            member_file.with_context(|| format!("cannot read the member file in {}", replay_path.display()))?
+        {
+            node.get_cluster().restore_members(self.clock.get_time_us(), &bytes);
+        }
         for (room_id, age) in archived_rooms {
             node.get_cluster().restore_archived_room(self.clock.get_time_us(), room_id, age.as_micros() as u64);
         }

@@ -20,6 +20,7 @@ pub(crate) enum Command {
     CallApi(ApiRequest, oneshot::Sender<ApiResponse>),
     TakeSnapshot(oneshot::Sender<ThreadSnapshot>),
     SetSeedAddresses(Vec<SocketAddr>),
+    RetryMemberFileWrite,
     CompleteArchiveWrite {
         room_id: RoomId,
         is_successful: bool,

@@ -41,6 +41,7 @@ pub(crate) struct NodeFiles {
     pub wal_disk: Disk,
     /// The time at which each replay file was written, and its content.
     pub archive: FxHashMap<RoomId, (u64, Vec<u8>)>,
+    pub member_file: Option<Vec<u8>>,
 }
 
 /// A batch that is written and not yet synchronized.
@@ -66,6 +67,7 @@ pub(crate) struct NodeThread {
     pub api_requests: Vec<(u64, ApiRequest)>,
     pub api_callers: FxHashMap<u64, ApiCaller>,
     archive: FxHashMap<RoomId, (u64, Vec<u8>)>,
+    member_file: Option<Vec<u8>>,
     peer_socket: SocketQueue,
     client_socket: SocketQueue,
     client_datagrams: DatagramQueue,
@@ -83,6 +85,9 @@ impl NodeThread {
             Wal::open(files.wal_disk, segment_bytes, |sequence, bytes| node.restore_batch(sequence, bytes))
                 .unwrap_or_else(|error| panic!("node {} cannot open its WAL: {error}", member.id.node_id));
         tracing::info!(boot_id = format_args!("{:x}", member.id.boot_id.0), ?report, "started");
+        if let Some(bytes) = &files.member_file {
+            node.get_cluster().restore_members(local_us, bytes);
+        }
         for (room_id, (written_us, _)) in &files.archive {
             node.get_cluster().restore_archived_room(local_us, *room_id, wall_time_us.saturating_sub(*written_us));
         }
@@ -98,6 +103,7 @@ impl NodeThread {
             api_requests: Vec::new(),
             api_callers: FxHashMap::default(),
             archive: files.archive,
+            member_file: files.member_file,
             peer_socket: SocketQueue::default(),
             client_socket: SocketQueue::default(),
             client_datagrams: DatagramQueue::default(),
@@ -107,11 +113,15 @@ impl NodeThread {
     }
 
     pub fn into_files(self) -> NodeFiles {
-        NodeFiles { wal_disk: self.wal.into_storage(), archive: self.archive }
+        NodeFiles { wal_disk: self.wal.into_storage(), archive: self.archive, member_file: self.member_file }
     }
 
     pub fn copy_files(&mut self) -> NodeFiles {
-        NodeFiles { wal_disk: self.wal.get_storage().clone(), archive: self.archive.clone() }
+        NodeFiles {
+            wal_disk: self.wal.get_storage().clone(),
+            archive: self.archive.clone(),
+            member_file: self.member_file.clone(),
+        }
     }
 
     /// Queues a datagram on a socket. Returns false if the socket's buffer of `buffer_bytes` is full.
@@ -188,6 +198,10 @@ impl NodeThread {
                     cluster.handle_archive_read(read_id, self.archive.get(&room_id).map(|(_, file)| read_range(file)));
                 }
                 ArchiveRequest::Delete { room_id } => drop(self.archive.remove(&room_id)),
+                ArchiveRequest::WriteMembers { bytes } => match self.wal.get_storage().errno {
+                    None => self.member_file = Some(bytes),
+                    Some(_) => cluster.handle_member_file_error(),
+                },
             }
         }
     }

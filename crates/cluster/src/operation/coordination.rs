@@ -3,16 +3,16 @@
 //! The room is created between the two phases, so a bound room always has a committed entry 0 and no room id is ever
 //! created twice. If another coordinator's room wins, this one's is ended; nobody has tokens for it.
 //!
-//! Owners keep their state in memory, and a new owner starts with none. Unless two established owners deny knowing the
-//! hash, the coordinator therefore asks every node to search its replicas before it creates a room.
-
-use std::collections::BTreeSet;
+//! Owners keep their state in memory, and a new owner starts with none. Unless two owners confirm each other as
+//! established, every node therefore takes part in both phases, and searches its replicas in the first.
 
 use framelog_protocol::{Creation, Member};
 
+use super::creation::KEYLESS_HASH_MASK;
+use super::search::SearchResult;
 use super::{JOIN_TIMEOUT_US, Operation, Outcome, Round, SILENCE_TIMEOUT_US, STRAGGLER_TIMEOUT_US};
 use crate::directory::{Ballot, KeyBinding, KeyEvidence};
-use crate::message::{Context, Reply, Request};
+use crate::message::{Context, OwnerDetails, Reply, Request};
 use crate::placement::{Placement, get_room_cost};
 use crate::view::{Shard, View, mix_bits};
 use crate::{NodeState, UnavailableReason};
@@ -33,15 +33,24 @@ enum Step {
     Accept(KeyBinding),
 }
 
+/// Whose acceptance completes phase 2.
+enum Quorum {
+    /// Two of these established owners.
+    Owners(Vec<Member>),
+    AllNodes(SearchResult),
+}
+
 pub(crate) struct Coordination {
     creation: Creation,
     started_us: u64,
     ballot: Ballot,
     step: Step,
-    /// The nodes that were asked to promise `ballot`: up to three owners, then others, which can only veto.
-    owners: Vec<Member>,
-    /// How many of `owners` count toward a quorum.
-    voter_count: usize,
+    /// The nodes that were asked to promise `ballot`.
+    acceptors: Vec<Member>,
+    quorum: Quorum,
+    /// The fingerprint of the view in which the hash was found to have no room. Until a node restarts, a room without an
+    /// accepted proposal has no tokens.
+    unbound_fingerprint: Option<u64>,
     /// The untried suggestions, best last.
     placements: Vec<Placement>,
     /// Why the latest placement failed.
@@ -59,8 +68,9 @@ impl Coordination {
             started_us: now_us,
             ballot: Ballot { round: 0, coordinator_id },
             step: Step::Wait { until_us: now_us },
-            owners: Vec::new(),
-            voter_count: 0,
+            acceptors: Vec::new(),
+            quorum: Quorum::Owners(Vec::new()),
+            unbound_fingerprint: None,
             placements: Vec::new(),
             refusal: UnavailableReason::TooFewServers,
             created_room: None,
@@ -69,20 +79,19 @@ impl Coordination {
 
     fn begin_prepare(&mut self, round: &mut Round, context: &mut Context, view: &View) -> Decision {
         let idempotency_hash = self.creation.idempotency_hash;
-        self.owners = view.get_recent_owners(Shard::from_idempotency_hash(idempotency_hash));
+        self.acceptors = view.get_recent_owners(Shard::from_idempotency_hash(idempotency_hash));
         // With part of the member list, this coordinator could ask other owners than a retry's does.
         if !view.is_settled && (view.known_server_count >= 3 || context.now_us < self.started_us + JOIN_TIMEOUT_US) {
             return None;
         }
-        if !view.is_settled || self.owners.len() < QUORUM_SIZE {
+        if !view.is_settled || self.acceptors.len() < QUORUM_SIZE {
             return Some(Err(UnavailableReason::TooFewServers));
         }
-        self.voter_count = self.owners.len().min(3);
         self.ballot.round = self.ballot.round.saturating_add(1);
         let cost = get_room_cost(&self.creation.settings);
         round.broadcast_request(
             context,
-            &self.owners,
+            &self.acceptors,
             Request::Prepare { idempotency_hash, ballot: self.ballot, cost },
         );
         self.step = Step::Prepare;
@@ -98,39 +107,27 @@ impl Coordination {
         round.restart(context.now_us);
     }
 
-    /// Returns whether a quorum has granted the current phase. Starts over if it cannot.
-    fn check_quorum(&mut self, round: &mut Round, context: &Context) -> bool {
-        let mut grant_count = 0;
-        for (sender, reply) in round.iter_replies() {
-            match reply {
-                Reply::Promised { .. } | Reply::Done
-                    if self.owners.iter().take(self.voter_count).any(|owner| owner == sender) =>
-                {
-                    grant_count += 1
-                }
-                _ => {}
-            }
-        }
-        let has_quorum = grant_count >= QUORUM_SIZE;
-        // Owners change and lose their state in restarts, so quorums may not intersect. All that can answer are heard.
-        let needs_all_replies = matches!(self.step, Step::Prepare) || self.owners.len() > self.voter_count;
-        let is_preempted = find_preempting_round(round).is_some() && (!has_quorum || needs_all_replies);
-        if is_preempted || (!has_quorum && round.is_older_than(context, PHASE_TIMEOUT_US)) {
+    /// Returns whether the current phase `has_quorum` and no node vetoes it. Starts over if it cannot succeed.
+    fn check_quorum(&mut self, round: &mut Round, context: &Context, has_quorum: bool) -> bool {
+        if find_preempting_round(round).is_some() || (!has_quorum && round.is_older_than(context, PHASE_TIMEOUT_US)) {
             self.start_over(round, context);
             return false;
         }
-        has_quorum && (!needs_all_replies || round.is_settled(context, STRAGGLER_TIMEOUT_US))
+        has_quorum
     }
 
     fn poll_prepare(&mut self, round: &mut Round, context: &mut Context, view: &View) -> Decision {
-        if !self.check_quorum(round, context) {
+        let has_quorum = round.iter_replies().count() >= QUORUM_SIZE;
+        if !self.check_quorum(round, context, has_quorum) || !round.is_settled(context, STRAGGLER_TIMEOUT_US) {
             return None;
         }
         let mut newest: Option<&(Ballot, KeyBinding)> = None;
+        let mut owners: Vec<(Member, OwnerDetails)> = Vec::new();
         self.placements.clear();
-        for (_, reply) in round.iter_replies() {
-            let Reply::Promised { accepted, placement } = reply else { continue };
+        for (sender, reply) in round.iter_replies() {
+            let Reply::Promised { accepted, placement, details } = reply else { continue };
             newest = newest.into_iter().chain(accepted).max_by_key(|(ballot, _)| *ballot);
+            owners.push((*sender, details.clone().unwrap_or_else(|| self.assume_owner_details(view))));
             match placement {
                 Ok(placement) => self.placements.push(Placement::clone(placement)),
                 Err(UnavailableReason::AtCapacity) => self.refusal = UnavailableReason::AtCapacity,
@@ -138,52 +135,92 @@ impl Coordination {
             }
         }
         self.placements.sort_by_key(|placement| std::cmp::Reverse(placement.get_rank()));
-        let established_owners =
-            view.get_established_owners(Shard::from_idempotency_hash(self.creation.idempotency_hash));
-        let is_conclusive =
-            round.iter_replies().filter(|(owner, _)| established_owners.contains(owner)).count() >= QUORUM_SIZE;
-        // A binding at the default ballot is only a holder's report, which may be of a room that lost a race.
-        let newest = newest.filter(|(ballot, _)| is_conclusive || *ballot != Ballot::default());
-        match newest.map(|(_, binding)| binding).or(self.created_room.as_ref().map(|(binding, _)| binding)).cloned() {
-            Some(binding) => self.begin_accept(round, context, binding),
-            None if is_conclusive => self.begin_create(round, context),
-            None => {
-                let running = view.get_entries().iter().filter(|entry| entry.state != NodeState::Down);
-                let members: Vec<Member> = running.map(|entry| entry.member).collect();
-                let request =
-                    Request::SearchKey { idempotency_hash: self.creation.idempotency_hash, ballot: self.ballot };
-                round.broadcast_request(context, &members, request);
-                // Two coordinators may disagree on the owners, so every searched node gets a veto in phase 2.
-                let others: Vec<Member> = members.into_iter().filter(|member| !self.owners.contains(member)).collect();
-                self.owners.extend(others);
-                self.step = Step::Search;
-                None
-            }
+        // A binding at the default ballot is a holder's report. It may be of a room that lost a race, unless the owners
+        // would know the winner.
+        if newest.is_some_and(|(ballot, _)| *ballot == Ballot::default()) {
+            owners.retain(|(_, details)| details.has_full_history);
         }
+        let voters = match self.creation.idempotency_hash & KEYLESS_HASH_MASK {
+            0 => self.acceptors.clone(),
+            _ => find_established_owners(&owners),
+        };
+        if voters.is_empty() {
+            return self.begin_search(round, context, view);
+        }
+        self.quorum = Quorum::Owners(voters);
+        match newest.map(|(_, binding)| binding).or(self.get_created_binding()).cloned() {
+            Some(binding) => self.begin_accept(round, context, binding),
+            None => self.begin_create(round, context),
+        }
+    }
+
+    fn assume_owner_details(&self, view: &View) -> OwnerDetails {
+        let owners = view.get_established_owners(Shard::from_idempotency_hash(self.creation.idempotency_hash));
+        OwnerDetails {
+            established_owners: owners.iter().map(|owner| owner.id.node_id).collect(),
+            has_full_history: false,
+        }
+    }
+
+    fn get_created_binding(&self) -> Option<&KeyBinding> {
+        self.created_room.as_ref().map(|(binding, _)| binding)
+    }
+
+    fn begin_search(&mut self, round: &mut Round, context: &mut Context, view: &View) -> Decision {
+        let running = view.get_entries().iter().filter(|entry| entry.state != NodeState::Down);
+        self.acceptors = running.map(|entry| entry.member).collect();
+        let request = Request::SearchKey { idempotency_hash: self.creation.idempotency_hash, ballot: self.ballot };
+        round.broadcast_request(context, &self.acceptors, request);
+        self.step = Step::Search;
+        None
     }
 
     fn poll_search(&mut self, round: &mut Round, context: &mut Context, view: &View) -> Decision {
         if !round.is_settled(context, STRAGGLER_TIMEOUT_US) {
             return None;
         }
+        let mut result = SearchResult::new(round);
+        if let KeyEvidence::Replica { binding, has_players: true, .. } = result.evidence {
+            return self.finish_binding(round, context, binding);
+        }
+        let is_exhaustive = result.is_exhaustive(round, view);
         if find_preempting_round(round).is_some() {
             self.start_over(round, context);
             return None;
         }
-        let replies = round
-            .iter_replies()
-            .filter_map(|(_, reply)| if let Reply::Searched(evidence) = reply { Some(evidence) } else { None });
-        match replies.max_by_key(|evidence| evidence.get_rank()).cloned() {
-            Some(KeyEvidence::Accepted(_, binding) | KeyEvidence::Replica { binding, .. }) => {
-                return self.begin_accept(round, context, binding);
-            }
-            Some(KeyEvidence::None) if is_search_exhaustive(round, view) => return self.begin_create(round, context),
-            _ if round.is_complete() || round.is_older_than(context, PHASE_TIMEOUT_US) => {
+        result.room_ids.extend(self.get_created_binding().map(|binding| binding.room_id));
+        if is_exhaustive && result.room_ids.is_empty() && matches!(result.evidence, KeyEvidence::None) {
+            self.unbound_fingerprint = Some(view.fingerprint);
+        }
+        let is_unbound = self.unbound_fingerprint == Some(view.fingerprint);
+        // Of several rooms without an accepted proposal, any may have tokens. Its first player will show which.
+        let reported_binding = self.get_created_binding().or(result.evidence.get_binding());
+        let binding =
+            result.get_proposed_binding().or(reported_binding.filter(|_| is_unbound || result.room_ids.len() == 1));
+        let binding = binding.cloned();
+        if !is_exhaustive || (binding.is_none() && !is_unbound) {
+            if round.is_complete() || round.is_older_than(context, PHASE_TIMEOUT_US) {
                 self.step = Step::Wait { until_us: context.now_us + STRAGGLER_TIMEOUT_US };
             }
-            _ => {}
+            return None;
         }
-        None
+        self.quorum = Quorum::AllNodes(result);
+        match binding {
+            Some(binding) => self.begin_accept(round, context, binding),
+            None => self.begin_create(round, context),
+        }
+    }
+
+    fn poll_accept(&mut self, round: &mut Round, context: &mut Context, view: &View, binding: KeyBinding) -> Decision {
+        let has_quorum = match &self.quorum {
+            Quorum::Owners(voters) => {
+                round.iter_replies().filter(|(sender, _)| voters.contains(sender)).count() >= QUORUM_SIZE
+            }
+            Quorum::AllNodes(result) => {
+                round.is_settled(context, STRAGGLER_TIMEOUT_US) && result.is_exhaustive(round, view)
+            }
+        };
+        if self.check_quorum(round, context, has_quorum) { self.finish_binding(round, context, binding) } else { None }
     }
 
     fn begin_create(&mut self, round: &mut Round, context: &mut Context) -> Decision {
@@ -224,7 +261,7 @@ impl Coordination {
     fn begin_accept(&mut self, round: &mut Round, context: &mut Context, binding: KeyBinding) -> Decision {
         round.broadcast_request(
             context,
-            &self.owners,
+            &self.acceptors,
             Request::Accept { ballot: self.ballot, binding: binding.clone() },
         );
         self.step = Step::Accept(binding);
@@ -247,17 +284,17 @@ fn find_preempting_round(round: &Round) -> Option<u32> {
         .max()
 }
 
-/// Returns whether any room that has tokens is on a node that answered. Its entry 0 is on two servers, and in two zones
-/// if there are three, so one server or zone may be missing.
-fn is_search_exhaustive(round: &Round, view: &View) -> bool {
-    let silent = round.calls.iter().filter(|call| call.reply.is_none()).map(|call| &call.target);
-    let failed = view.get_entries().iter().filter(|entry| entry.state == NodeState::Down && entry.has_changed);
-    let missing: Vec<&Member> = silent.chain(failed.map(|entry| &entry.member)).collect();
-    let Some(first) = missing.first() else { return true };
-    let other_zones =
-        BTreeSet::from_iter(view.iter_alive().map(|member| member.zone).filter(|zone| *zone != first.zone));
-    missing.iter().all(|member| member.id.node_id.server_id == first.id.node_id.server_id)
-        || other_zones.len() >= 2 && missing.iter().all(|member| member.zone == first.zone)
+/// Returns the largest group of at least two `owners` of which each lists all as established, or else none.
+fn find_established_owners(owners: &[(Member, OwnerDetails)]) -> Vec<Member> {
+    let find_group = |(_, first): &(Member, OwnerDetails)| {
+        let is_listed = |details: &OwnerDetails, owner: &Member| details.established_owners.contains(&owner.id.node_id);
+        let group = Vec::from_iter(
+            owners.iter().filter(|(owner, details)| is_listed(first, owner) && is_listed(details, owner)),
+        );
+        let is_confirmed = |owner: &Member| group.iter().all(|(_, details)| is_listed(details, owner));
+        Vec::from_iter(group.iter().map(|(owner, _)| *owner).filter(is_confirmed))
+    };
+    owners.iter().map(find_group).filter(|group| group.len() >= QUORUM_SIZE).max_by_key(Vec::len).unwrap_or_default()
 }
 
 impl Operation for Coordination {
@@ -268,10 +305,7 @@ impl Operation for Coordination {
             Step::Prepare => self.poll_prepare(round, context, view),
             Step::Search => self.poll_search(round, context, view),
             Step::Create => self.poll_create(round, context),
-            Step::Accept(binding) => {
-                let binding = binding.clone();
-                if self.check_quorum(round, context) { self.finish_binding(round, context, binding) } else { None }
-            }
+            Step::Accept(binding) => self.poll_accept(round, context, view, binding.clone()),
         };
         if decision.is_none() && matches!(self.step, Step::Wait { until_us } if until_us <= context.now_us) {
             decision = self.begin_prepare(round, context, view);

@@ -11,6 +11,8 @@ use crate::view::{Shard, View};
 use crate::{ApiError, ApiResponse, CreatedRoom, MAX_IDEMPOTENCY_KEY_BYTES, SeatToken, UnavailableReason};
 
 const TIMEOUT_US: u64 = 3_500_000;
+/// These bits are 0 in the hash of a request without a key. It cannot be repeated, so it needs no search or majority.
+pub(super) const KEYLESS_HASH_MASK: u128 = (1 << 56) - 1;
 
 /// Returns entry 0 for a request, in a canonical form. `random_hash` stands in for a missing key.
 pub(crate) fn validate_creation(
@@ -45,7 +47,8 @@ pub(crate) fn validate_creation(
     }
     seat_groups.extend((0..settings.seat_count).filter(|&seat| !grouped_seats.contains(seat)).map(SeatSet::from_seat));
     seat_groups.sort_unstable_by_key(|group| group.iter().next());
-    let idempotency_hash = idempotency_key.map_or(random_hash, |key| xxhash_rust::xxh3::xxh3_128(key.as_bytes()));
+    let idempotency_hash =
+        idempotency_key.map_or(random_hash & !KEYLESS_HASH_MASK, |key| xxhash_rust::xxh3::xxh3_128(key.as_bytes()));
     Ok(Creation { settings, idempotency_hash, seat_groups: seat_groups.into_iter().collect() })
 }
 

@@ -5,6 +5,7 @@ mod coordination;
 mod creation;
 mod publication;
 mod query;
+mod search;
 mod status;
 
 pub(crate) use coordination::Coordination;
@@ -101,9 +102,11 @@ impl Round {
         }
     }
 
-    pub fn handle_reply(&mut self, now_us: u64, call_index: u32, reply: Reply) {
+    pub fn handle_reply(&mut self, now_us: u64, sender: &Member, call_index: u32, reply: Reply) {
         let index = call_index.checked_sub(self.first_call_index);
         match (index.and_then(|index| self.calls.get_mut(index as usize)), reply) {
+            // A later run of the target has forgotten the promises and values that the caller counts on.
+            (Some(call), _) if call.request.is_vote() && call.target.id != sender.id => {}
             (Some(call), Reply::InProgress) => call.heard_us = now_us,
             (Some(call), reply) => _ = call.reply.get_or_insert(reply),
             (None, _) => {}

@@ -17,6 +17,7 @@ use rand::{RngExt, SeedableRng};
 pub const SETTINGS: RoomSettings =
     RoomSettings { seat_count: 4, tick_hz: 60, input_bytes: 8, join_timeout_ms: 30_000, frame_limit: 10_000 };
 const STEP_US: u64 = 1000;
+const REPAIR_INTERVAL_US: u64 = 200_000;
 const FIRST_PORT: u16 = 10_000;
 
 pub fn build_create_request(idempotency_key: Option<&str>) -> ApiRequest {
@@ -36,7 +37,22 @@ pub fn get_node_index(member: &Member) -> usize {
 pub struct ModelRoom {
     pub members: [Member; 3],
     pub history: History,
-    is_committed: bool,
+    pub is_committed: bool,
+    /// The nodes that restarted with this room on their disk. They do not know its state until they reach another holder.
+    pub restored_nodes: BTreeMap<NodeId, bool>,
+    /// The members that never received the room.
+    pub absent_members: Vec<Member>,
+}
+
+impl ModelRoom {
+    pub fn is_held_by(&self, member: &Member) -> bool {
+        self.members.contains(member) && !self.absent_members.contains(member)
+            || self.restored_nodes.contains_key(&member.id.node_id)
+    }
+
+    fn is_committed_at(&self, member: &Member) -> bool {
+        self.is_committed && self.is_held_by(member) && self.restored_nodes.get(&member.id.node_id) != Some(&false)
+    }
 }
 
 #[derive(Default)]
@@ -51,7 +67,10 @@ pub struct TestNode {
     pub member: Member,
     pub cluster: Option<Cluster>,
     pub files: BTreeMap<RoomId, (u64, Vec<u8>)>,
+    pub member_file: Option<Vec<u8>>,
     pub has_failing_disk: bool,
+    /// A paused node runs no timers and receives nothing.
+    pub is_paused: bool,
     /// Messages pass only between nodes on the same side.
     pub side: usize,
 }
@@ -71,15 +90,23 @@ impl Host for TestHost<'_> {
         assert_eq!(members[0], self.local);
         assert_eq!(BTreeSet::from(members.map(|member| member.id.node_id.server_id)).len(), 3);
         let history = History::from_first_entry(&encode_entry(Entry::Created(creation.clone()))).unwrap();
-        let previous = self.world.rooms.insert(room_id, ModelRoom { members, history, is_committed: false });
+        let previous = self.world.rooms.insert(
+            room_id,
+            ModelRoom {
+                members,
+                history,
+                is_committed: false,
+                restored_nodes: BTreeMap::new(),
+                absent_members: members[1..].to_vec(),
+            },
+        );
         assert!(previous.is_none(), "room {room_id} was created twice");
         self.world.room_ids.entry(creation.idempotency_hash).or_default().push(room_id);
         self.world.uncommitted_rooms.insert(room_id);
     }
 
     fn get_room(&self, room_id: RoomId) -> Option<LocalRoom<'_>> {
-        let room =
-            self.world.rooms.get(&room_id).filter(|room| room.is_committed && room.members.contains(&self.local))?;
+        let room = self.world.rooms.get(&room_id).filter(|room| room.is_committed_at(&self.local))?;
         Some(LocalRoom {
             history: &room.history,
             replicas: room.members.to_vec(),
@@ -90,7 +117,11 @@ impl Host for TestHost<'_> {
 
     fn find_rooms(&self, idempotency_hash: u128) -> Vec<RoomId> {
         let room_ids = self.world.room_ids.get(&idempotency_hash).into_iter().flatten().copied();
-        room_ids.filter(|room_id| self.world.rooms[room_id].members.contains(&self.local)).collect()
+        room_ids.filter(|room_id| self.world.rooms[room_id].is_held_by(&self.local)).collect()
+    }
+
+    fn has_uncommitted_rooms(&self) -> bool {
+        self.world.rooms.values().any(|room| room.is_held_by(&self.local) && !room.is_committed_at(&self.local))
     }
 
     fn end_room(&mut self, room_id: RoomId) {
@@ -126,6 +157,8 @@ pub struct Network {
     pub world: World,
     pub config: ClusterConfig,
     pub loss_probability: f64,
+    /// The pairs of sender and receiver between which all messages are lost.
+    pub blocked_links: BTreeSet<(usize, usize)>,
     pub rng: StdRng,
     pub responses: BTreeMap<u64, ApiResponse>,
     next_request_id: u64,
@@ -141,6 +174,7 @@ impl Network {
             world: World::default(),
             config: ClusterConfig { seed_addresses, ..ClusterConfig::default() },
             loss_probability: 0.0,
+            blocked_links: BTreeSet::new(),
             rng: StdRng::seed_from_u64(seed),
             responses: BTreeMap::new(),
             next_request_id: 0,
@@ -170,22 +204,56 @@ impl Network {
                 member,
                 cluster: None,
                 files: BTreeMap::new(),
+                member_file: None,
                 has_failing_disk: false,
+                is_paused: false,
                 side: 0,
             });
             self.start_node(self.nodes.len() - 1);
         }
     }
 
-    /// Starts or restarts a node. It keeps its archive files and loses its replicas.
+    /// Starts or restarts a node. It keeps its files and loses its replicas.
     pub fn start_node(&mut self, index: usize) {
         let node = &mut self.nodes[index];
+        node.is_paused = false;
+        self.world.rooms.values_mut().for_each(|room| _ = room.restored_nodes.remove(&node.member.id.node_id));
         node.member.id.boot_id = BootId(self.rng.random());
         let cluster =
             node.cluster.insert(Cluster::new(self.config.clone(), node.member, self.rng.random(), self.now_us));
+        if let Some(bytes) = &node.member_file {
+            cluster.restore_members(self.now_us, bytes);
+        }
         for (room_id, (written_us, _)) in &node.files {
             cluster.restore_archived_room(self.now_us, *room_id, self.now_us - written_us);
         }
+    }
+
+    /// Restarts a node with its replicas.
+    pub fn restore_node(&mut self, index: usize) {
+        let member = self.nodes[index].member;
+        let rooms = self.world.rooms.iter().filter(|(_, room)| room.is_held_by(&member));
+        let room_ids = Vec::from_iter(rooms.map(|(room_id, _)| *room_id));
+        self.start_node(index);
+        for room_id in room_ids {
+            self.world.rooms.get_mut(&room_id).unwrap().restored_nodes.insert(member.id.node_id, false);
+        }
+    }
+
+    pub fn start_node_with_empty_disk(&mut self, index: usize) {
+        (self.nodes[index].files, self.nodes[index].member_file) = (BTreeMap::new(), None);
+        self.start_node(index);
+    }
+
+    fn is_reachable(&self, sender: usize, receiver: usize) -> bool {
+        self.nodes
+            .get(receiver)
+            .is_some_and(|node| node.cluster.is_some() && !node.is_paused && node.side == self.nodes[sender].side)
+            && !self.blocked_links.contains(&(sender, receiver))
+    }
+
+    fn is_connected(&self, left: usize, right: usize) -> bool {
+        self.is_reachable(left, right) && self.is_reachable(right, left)
     }
 
     pub fn stop_node(&mut self, index: usize) {
@@ -226,16 +294,17 @@ impl Network {
     fn run_step(&mut self) {
         self.now_us += STEP_US;
         self.commit_entries();
+        if self.now_us.is_multiple_of(REPAIR_INTERVAL_US) {
+            self.repair_rooms();
+        }
         for (sender, destination, bytes) in std::mem::take(&mut self.world.messages) {
-            let (index, side) =
-                (usize::from(destination.port() - FIRST_PORT), self.nodes[get_node_index(&sender)].side);
-            let is_reachable = self.nodes.get(index).is_some_and(|node| node.cluster.is_some() && node.side == side);
-            if is_reachable && !self.rng.random_bool(self.loss_probability) {
+            let index = usize::from(destination.port() - FIRST_PORT);
+            if self.is_reachable(get_node_index(&sender), index) && !self.rng.random_bool(self.loss_probability) {
                 self.call_node(index, |cluster, now_us, host| cluster.handle_message(now_us, host, &sender, &bytes));
             }
         }
         for node in &mut self.nodes {
-            let Some(cluster) = &mut node.cluster else { continue };
+            let Some(cluster) = node.cluster.as_mut().filter(|_| !node.is_paused) else { continue };
             cluster.advance(self.now_us, &mut TestHost { local: node.member, world: &mut self.world });
             while let Some((request_id, response)) = cluster.poll_api_response() {
                 assert!(
@@ -254,6 +323,7 @@ impl Network {
                         cluster.handle_archive_read(read_id, node.files.get(&room_id).map(|(_, file)| read(file)));
                     }
                     ArchiveRequest::Delete { room_id } => _ = node.files.remove(&room_id),
+                    ArchiveRequest::WriteMembers { bytes } => node.member_file = Some(bytes),
                 }
             }
         }
@@ -261,20 +331,47 @@ impl Network {
 
     fn commit_entries(&mut self) {
         for room_id in std::mem::take(&mut self.world.uncommitted_rooms) {
-            let room = self.world.rooms.get_mut(&room_id).unwrap();
-            let side = self.nodes[get_node_index(&room.members[0])].side;
-            let is_running = room.members.map(|member| {
-                let node = &self.nodes[get_node_index(&member)];
-                node.member == member && node.cluster.is_some() && node.side == side
+            let members = self.world.rooms[&room_id].members;
+            let is_running = members.map(|member| {
+                self.nodes[get_node_index(&member)].member == member
+                    && self.is_connected(get_node_index(&members[0]), get_node_index(&member))
             });
+            let room = self.world.rooms.get_mut(&room_id).unwrap();
             if !(is_running[0] && (is_running[1] || is_running[2])) {
                 self.world.uncommitted_rooms.insert(room_id);
                 continue;
             }
+            room.absent_members.retain(|absent| !members.iter().zip(is_running).any(|pair| pair == (absent, true)));
             if std::mem::replace(&mut room.is_committed, true) {
                 let end = End { reason: EndReason::Requested, last_agreed_frame: None };
                 room.history.apply(&encode_entry(Entry::Ended(end))).unwrap();
             }
+            self.mark_room_changed(room_id);
+        }
+    }
+
+    /// Brings each absent or restored replica of a committed room up to date if it reaches another holder.
+    fn repair_rooms(&mut self) {
+        let mut repairs = Vec::new();
+        let needs_repair = |room: &ModelRoom| !room.absent_members.is_empty() || !room.restored_nodes.is_empty();
+        for (room_id, room) in self.world.rooms.iter().filter(|(_, room)| room.is_committed && needs_repair(room)) {
+            let indices = room.members.map(|member| get_node_index(&member));
+            for index in indices {
+                let member = self.nodes[index].member;
+                let is_source = |other: &usize| {
+                    *other != index && room.is_held_by(&self.nodes[*other].member) && self.is_connected(index, *other)
+                };
+                let is_behind = room.absent_members.contains(&member)
+                    || room.restored_nodes.get(&member.id.node_id) == Some(&false);
+                if is_behind && indices.iter().any(is_source) {
+                    repairs.push((*room_id, member));
+                }
+            }
+        }
+        for (room_id, member) in repairs {
+            let room = self.world.rooms.get_mut(&room_id).unwrap();
+            room.absent_members.retain(|absent| *absent != member);
+            room.restored_nodes.entry(member.id.node_id).and_modify(|is_current| *is_current = true);
             self.mark_room_changed(room_id);
         }
     }

@@ -140,3 +140,79 @@ fn retries_agree_across_crashes_and_loss() {
         assert!(rooms.values().all(|room| !network.world.rooms[&room.room_id].history.has_ended()), "seed {seed}");
     }
 }
+
+/// Fails if a request for `key` on any of `indices` returns another room than `room`.
+#[track_caller]
+fn assert_no_second_room(network: &mut Network, indices: &[usize], key: &str, room: &CreatedRoom) {
+    for index in indices {
+        match network.create_room(*index, Some(key)) {
+            Ok(other) => assert_eq!(other.room_id, room.room_id, "node {index}"),
+            Err(error) => assert!(matches!(error, ApiError::Unavailable { .. }), "node {index}: {error}"),
+        }
+    }
+}
+
+#[test]
+fn a_zone_that_is_cut_off_binds_no_key_while_the_others_do() {
+    let mut network = Network::new(23).with_servers(6);
+    network.run_for_ms(10_000);
+    [0, 3].into_iter().for_each(|index| network.nodes[index].side = 1);
+    for round in 0..6 {
+        let key = format!("key {round}");
+        let room = network.create_room(1, Some(&key)).unwrap();
+        assert_no_second_room(&mut network, &[0, 3], &key, &room);
+        network.run_for_ms(10_000);
+    }
+}
+
+#[test]
+fn creation_with_a_key_resumes_ten_minutes_after_a_majority_is_lost() {
+    let mut network = Network::new(24).with_servers(7);
+    (3..7).for_each(|index| network.stop_node(index));
+    network.run_for_ms(590_000);
+    assert!(network.create_room(0, Some("key")).is_err());
+    assert!(network.create_room(0, None).is_ok());
+    network.run_for_ms(30_000);
+    assert!(network.create_room(0, Some("key")).is_ok());
+}
+
+#[test]
+fn restarted_servers_remember_the_members_that_are_still_down() {
+    for seed in 0..10 {
+        let mut network = Network::new(seed).with_servers(7);
+        let room = network.create_room(0, Some("key")).unwrap();
+        let holders = network.world.rooms[&room.room_id].members.map(|member| get_node_index(&member));
+        let others = Vec::from_iter((0..7).filter(|index| !holders.contains(index)));
+        (0..7).for_each(|index| network.stop_node(index));
+        others.iter().for_each(|index| network.restore_node(*index));
+        network.run_for_ms(1000);
+        assert_no_second_room(&mut network, &others[..2], "key", &room);
+    }
+}
+
+#[test]
+fn a_server_with_an_empty_disk_does_not_deny_a_room_whose_other_copy_is_unreachable() {
+    for seed in 0..10 {
+        let mut network = Network::new(seed).with_servers(3);
+        network.run_for_ms(10_000);
+        network.nodes[2].is_paused = true;
+        let room = network.create_room(0, Some("key")).unwrap();
+        (network.nodes[1].is_paused, network.nodes[2].is_paused) = (true, false);
+        network.start_node_with_empty_disk(0);
+        assert_no_second_room(&mut network, &[2, 0], "key", &room);
+        network.nodes[1].is_paused = false;
+        network.wait_until_converged(10_000);
+        assert_eq!(network.create_room(2, Some("key")), Ok(room), "seed {seed}");
+    }
+}
+
+#[test]
+fn three_servers_bind_keys_throughout_a_rolling_restart_with_empty_disks() {
+    let mut network = Network::new(25).with_servers(3);
+    for index in 0..3 {
+        network.stop_node(index);
+        assert!(network.create_room((index + 1) % 3, Some(&format!("key {index}"))).is_ok(), "node {index}");
+        network.start_node_with_empty_disk(index);
+        network.run_for_ms(2500);
+    }
+}

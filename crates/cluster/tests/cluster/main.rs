@@ -4,4 +4,5 @@ mod harness;
 mod idempotency;
 mod membership;
 mod placement;
+mod random_faults;
 mod room_api;
