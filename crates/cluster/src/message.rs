@@ -128,7 +128,7 @@ pub(crate) enum Reply {
     },
     Preempted(Ballot),
     Searched(KeyEvidence, #[serde(deserialize_with = "decode_trailer")] SearchDetails),
-    /// `is_complete` is false while the owner has run too briefly to have received all publications.
+    /// `is_complete` is false while the owner may not have received all publications.
     Holders {
         node_ids: ArrayVec<NodeId, MAX_HOLDER_COUNT>,
         is_complete: bool,

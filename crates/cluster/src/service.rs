@@ -106,7 +106,7 @@ impl State {
             }
             Request::FindHolders(room_id) => Reply::Holders {
                 node_ids: self.directory.find_holders(room_id),
-                is_complete: now_us >= self.started_us + DIRECTORY_WARMUP_US,
+                is_complete: self.has_all_records(now_us, Shard::from_room_id(room_id)),
             },
             Request::DescribeRoom { room_id, should_end } => {
                 return self.describe_room(context, caller, room_id, should_end);
@@ -122,6 +122,12 @@ impl State {
             }
             Request::GetLoad => Reply::Load(self.get_load(context.host)),
         })
+    }
+
+    fn has_all_records(&self, now_us: u64, shard: Shard) -> bool {
+        now_us >= self.started_us + DIRECTORY_WARMUP_US
+            && self.catch_up.is_complete()
+            && self.membership.get_view().get_owners_before_departures(shard).contains(&self.local)
     }
 
     fn describe_ownership(&mut self, idempotency_hash: u128) -> OwnerDetails {

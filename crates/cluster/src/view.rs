@@ -186,9 +186,13 @@ impl View {
 
     /// Returns the owners of `shard` that were its owners before the recent changes too, and so have all of its records.
     pub fn get_established_owners(&self, shard: Shard) -> Owners {
-        let mut owners = self.choose_owners(shard, self.candidates.iter().chain(&self.departed_candidates));
+        let mut owners = self.get_owners_before_departures(shard);
         owners.retain(|owner| self.get_entry(owner.id.node_id).is_some_and(|entry| !entry.has_changed));
         owners
+    }
+
+    pub fn get_owners_before_departures(&self, shard: Shard) -> Owners {
+        self.choose_owners(shard, self.candidates.iter().chain(&self.departed_candidates))
     }
 
     fn choose_owners<'a>(&self, shard: Shard, candidates: impl Iterator<Item = &'a Candidate> + Clone) -> Owners {

@@ -173,3 +173,25 @@ fn a_room_whose_holders_are_down_is_unavailable_rather_than_missing() {
         assert!(matches!(result, Err(ApiError::Unavailable { .. })), "{result:?}");
     }
 }
+
+#[test]
+fn a_zone_that_is_cut_off_reports_no_live_room_as_missing() {
+    let mut network = Network::new(40).with_servers(9);
+    let room_ids = Vec::from_iter((0..20).map(|_| network.create_room(1, None).unwrap().room_id));
+    [0, 3, 6].into_iter().for_each(|index| network.nodes[index].side = 1);
+    for round in 0..12 {
+        if round == 8 {
+            [0, 3, 6].into_iter().for_each(|index| network.start_node(index));
+        }
+        let request_ids = Vec::from_iter(
+            room_ids.iter().map(|&room_id| network.send_request(0, ApiRequest::InspectRoom { room_id })),
+        );
+        for request_id in request_ids {
+            assert_ne!(
+                network.wait_for_response(request_id),
+                ApiResponse::Error(ApiError::RoomNotFound),
+                "round {round}"
+            );
+        }
+    }
+}
