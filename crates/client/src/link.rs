@@ -38,6 +38,8 @@ pub(crate) struct Link {
     pub replica_list_version: u8,
     pub path_challenge: Option<u32>,
     pub witness_request: Option<u64>,
+    /// For how long the room had been without a leader, or not found, at this server's latest answer.
+    pub unavailable_s: u32,
     /// When the oldest message since the latest answer was sent.
     unanswered_since_us: Option<u64>,
     /// The replica has said, without authentication, that it does not know the channel.
@@ -59,6 +61,7 @@ impl Link {
             replica_list_version: 0,
             path_challenge: None,
             witness_request: None,
+            unavailable_s: 0,
             unanswered_since_us: None,
             is_channel_unknown: false,
             next_hello_us: 0,

@@ -2,10 +2,11 @@
 
 mod balance;
 mod client_input;
-mod former_members;
+mod locations;
 mod maintenance;
 mod peer_input;
 mod repair;
+mod restarts;
 
 use framelog_cluster::{ApiRequest, ApiResponse, Cluster, ClusterConfig};
 use framelog_protocol::{DatagramQueue, DecodeError, KeyRing, Member, RoomId};
@@ -14,7 +15,7 @@ use framelog_room::Room;
 use rand::Rng;
 use rustc_hash::FxHashMap;
 
-use self::client_input::RoomLocations;
+use self::locations::RoomLocations;
 use self::maintenance::Maintenance;
 use self::repair::Repair;
 use crate::NodeMetrics;

@@ -17,6 +17,7 @@ const HAS_REPLICAS: u32 = 1 << 7;
 const HAS_PATH_CHALLENGE: u32 = 1 << 8;
 const HAS_WITNESS_REQUEST: u32 = 1 << 9;
 const HAS_REFUSAL: u32 = 1 << 10;
+const HAS_UNAVAILABLE_TIME: u32 = 1 << 11;
 
 const ROOM_TIME_UNIT_US: i64 = 32;
 const HOLD_TIME_UNIT_US: u64 = 256;
@@ -114,6 +115,8 @@ pub struct Downstream<'a> {
     /// puts a `Witness` with it into the messages to this replica, for as long as the request is repeated.
     pub witness_request: Option<u64>,
     pub refusal: Option<Refusal>,
+    /// For how many whole seconds the replica has had no leader. It is not sent together with `entries`.
+    pub unavailable_s: u32,
     pub entries: Option<EntrySpan<'a>>,
 }
 
@@ -127,6 +130,7 @@ impl<'a> Downstream<'a> {
 
     #[inline]
     pub fn encode(&self, writer: &mut impl Writer) {
+        let has_unavailable_time = self.unavailable_s > 0 && self.entries.is_none();
         let flags = [
             (self.role == ReplicaRole::Leader, IS_LEADER),
             (self.role == ReplicaRole::Follower, HAS_LIVE_LEADER),
@@ -139,6 +143,7 @@ impl<'a> Downstream<'a> {
             (self.path_challenge.is_some(), HAS_PATH_CHALLENGE),
             (self.witness_request.is_some(), HAS_WITNESS_REQUEST),
             (self.refusal.is_some(), HAS_REFUSAL),
+            (has_unavailable_time, HAS_UNAVAILABLE_TIME),
         ];
         writer.write_flags(flags);
         if self.epoch != 0 {
@@ -166,6 +171,9 @@ impl<'a> Downstream<'a> {
         }
         if let Some(refusal) = self.refusal {
             writer.write_u8(refusal as u8);
+        }
+        if has_unavailable_time {
+            writer.write_varint(self.unavailable_s);
         }
         if let Some(span) = self.entries {
             writer.write_varint(span.first_index);
@@ -205,6 +213,10 @@ impl<'a> Downstream<'a> {
             path_challenge: reader.read_if(has_flag(HAS_PATH_CHALLENGE), Reader::read_u32)?,
             witness_request: reader.read_if(has_flag(HAS_WITNESS_REQUEST), Reader::read_u64)?,
             refusal: reader.read_if(has_flag(HAS_REFUSAL), Refusal::decode)?,
+            unavailable_s: match has_flag(HAS_UNAVAILABLE_TIME) && !has_flag(HAS_ENTRIES) {
+                true => reader.read_varint()?,
+                false => 0,
+            },
             entries: reader.read_if(has_flag(HAS_ENTRIES), |reader| {
                 Ok(EntrySpan {
                     first_index: reader.read_varint()?,

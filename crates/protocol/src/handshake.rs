@@ -39,6 +39,10 @@ pub enum HelloReply {
     /// This node has no replica of the room. Try these addresses, and retry; the list is empty if it knows none.
     Redirect(AddressList),
     Refused(Refusal),
+    /// This node has not found the room since a client first asked for it, this many seconds ago. Retry.
+    NotFound {
+        unavailable_s: u32,
+    },
 }
 
 impl Hello {
@@ -93,6 +97,10 @@ impl Hello {
                 addresses.encode(buffer);
             }
             HelloReply::Refused(refusal) => buffer.write_bytes(&[2, *refusal as u8]),
+            HelloReply::NotFound { unavailable_s } => {
+                buffer.write_u8(3);
+                buffer.write_varint(*unavailable_s);
+            }
         }
         self.derive_cipher(server_nonce).seal(Direction::FromResponder, 0, buffer, body_start);
     }
@@ -116,6 +124,7 @@ impl Hello {
             }
             1 => (HelloReply::Redirect(AddressList::decode(reader)?), None),
             2 => (HelloReply::Refused(Refusal::decode(reader)?), None),
+            3 => (HelloReply::NotFound { unavailable_s: reader.read_varint()? }, None),
             _ => return Err(DecodeError::Invalid("hello reply").into()),
         })
     }

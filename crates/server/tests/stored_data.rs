@@ -38,12 +38,16 @@ struct StoredCluster {
 
 impl StoredCluster {
     fn start() -> Self {
+        Self::start_in_subnet([101, 0])
+    }
+
+    fn start_in_subnet(subnet: [u8; 2]) -> Self {
         let address_lock = File::create(std::env::temp_dir().join("framelog-stored-data-test.lock")).unwrap();
         address_lock.lock().unwrap();
         let directory = tempfile::tempdir().unwrap();
         let copy_status = Command::new("cp").arg("-R").arg(get_fixture_path("data/.")).arg(directory.path()).status();
         assert!(copy_status.unwrap().success());
-        let servers = start_cluster(&build_options_in_subnet([101, 0], 3, directory.path()));
+        let servers = start_cluster(&build_options_in_subnet(subnet, 3, directory.path()));
         Self { servers, _directory: directory, _address_lock: address_lock }
     }
 }
@@ -106,4 +110,12 @@ fn a_running_match_continues_with_its_tokens_and_a_checkpoint() {
     play_until("both seats play again", &mut players, |players| {
         players[2].confirmed_frames.iter().any(|frame| frame.chunks(4).all(is_new_input))
     });
+}
+
+#[test]
+fn a_running_room_recovers_after_all_servers_have_changed_their_addresses() {
+    let cluster = StoredCluster::start_in_subnet([101, 1]);
+    let room_id = read_json_fixture("running.creation.json")["room_id"].take();
+    let path = format!("/v1/rooms/{}", room_id.as_str().unwrap());
+    wait_until("the room has a leader", || cluster.servers[0].call("GET", &path, "").status == 200);
 }

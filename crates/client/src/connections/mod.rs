@@ -53,6 +53,7 @@ pub(crate) struct Connections {
     /// In the order of the latest replica list: the leader, then its successors.
     links: Vec<Link>,
     leader: Option<SocketAddr>,
+    has_known_leader: bool,
     /// The follower that is the primary instead of the leader.
     serving_follower: Option<SocketAddr>,
     epoch: u64,
@@ -80,6 +81,7 @@ impl Connections {
         Self {
             links: token.addresses.iter().copied().map(Link::new).collect(),
             leader: None,
+            has_known_leader: false,
             serving_follower: None,
             epoch: 0,
             term: 0,
@@ -128,6 +130,12 @@ impl Connections {
     /// Returns the wire version of a server that rejected the handshake, if no handshake has succeeded.
     pub fn get_mismatched_version(&self) -> Option<u8> {
         self.mismatched_version.filter(|_| !self.links.iter().any(Link::is_open))
+    }
+
+    /// Returns the longest time for which a server reports the room as unavailable, or 0 once any has named a leader.
+    pub fn get_reported_unavailable_s(&self) -> u32 {
+        let reports = self.links.iter().filter(|_| !self.has_known_leader).map(|link| link.unavailable_s);
+        reports.max().unwrap_or(0)
     }
 
     fn get_primary(&self) -> Option<SocketAddr> {

@@ -68,7 +68,11 @@ impl Connections {
                 }
                 match reply {
                     HelloReply::Welcome(_) => {}
-                    HelloReply::Redirect(addresses) => self.add_links(&addresses),
+                    HelloReply::Redirect(addresses) => {
+                        self.links[index].unavailable_s = 0;
+                        self.add_links(&addresses);
+                    }
+                    HelloReply::NotFound { unavailable_s } => self.links[index].unavailable_s = unavailable_s,
                     HelloReply::Refused(refusal) => {
                         let message = Downstream { refusal: Some(refusal), ..Downstream::default() };
                         return Some(Received { message, sent_us: None });
@@ -100,6 +104,7 @@ impl Connections {
         link.is_reply_due |= witness_request.is_some() && witness_request != link.witness_request;
         link.path_challenge = message.path_challenge;
         link.witness_request = witness_request;
+        link.unavailable_s = message.unavailable_s;
         let is_reached = message.timing.is_none_or(|timing| link.update_echo(timing.echoed_sequence));
         let sent_us = message.timing.and_then(|timing| link.get_send_time_us(now_us, timing.echoed_sequence));
         if let Some(replicas) = &message.replicas {
@@ -159,7 +164,7 @@ impl Connections {
             }
             ReplicaRole::Follower | ReplicaRole::Leaderless => return,
         };
-        self.term = message.term;
+        (self.term, self.has_known_leader) = (message.term, true);
         if self.leader.replace(leader) != Some(leader) {
             if message.replicas.is_none() {
                 self.request_replica_list(leader);

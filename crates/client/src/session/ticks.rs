@@ -6,8 +6,8 @@ use crate::{AdvanceReport, Observer, SessionError};
 
 /// A longer interval between two `advance` calls means that the app was suspended.
 const MAX_CALL_INTERVAL_US: u64 = 1_000_000;
-/// A join fails after this long if servers answer only with another wire version.
-const VERSION_MISMATCH_TIMEOUT_US: u64 = 3_000_000;
+/// A join fails after this long if servers answer only with another wire version, or that the room has long been paused.
+const NEGATIVE_ANSWER_TIMEOUT_US: u64 = 3_000_000;
 /// A spectator plays two frames per tick while it has buffered more than the first duration, and catches up at full
 /// speed above the second. The buffer thereby settles at the size that the link's jitter needs.
 const SPECTATOR_BUFFER_US: u64 = 100_000;
@@ -64,15 +64,17 @@ impl Session {
     fn check_timeout(&mut self, now_us: u64) {
         self.stalled_us += now_us.saturating_sub(self.now_us).min(MAX_CALL_INTERVAL_US);
         self.now_us = self.now_us.max(now_us);
-        if self.stalled_us < VERSION_MISMATCH_TIMEOUT_US.min(u64::from(self.config.pause_timeout_ms) * 1000)
+        if self.stalled_us < NEGATIVE_ANSWER_TIMEOUT_US.min(u64::from(self.config.pause_timeout_ms) * 1000)
             || self.lifecycle != Lifecycle::Active
             || self.log.has_ended()
         {
             return;
         }
+        // The pause may have begun before this session, as it has for a relaunched app.
+        let reported_us = u64::from(self.connections.get_reported_unavailable_s()) * 1_000_000;
         if let Some(server_version) = self.connections.get_mismatched_version() {
             self.lifecycle = Lifecycle::Failed(SessionError::VersionMismatch { server_version });
-        } else if self.stalled_us >= u64::from(self.config.pause_timeout_ms) * 1000 {
+        } else if self.stalled_us.max(reported_us) >= u64::from(self.config.pause_timeout_ms) * 1000 {
             self.lifecycle = Lifecycle::Failed(SessionError::TimedOut { timeout_ms: self.config.pause_timeout_ms });
         }
     }

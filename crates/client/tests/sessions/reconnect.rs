@@ -148,6 +148,27 @@ fn endless_pause_ends_with_an_explicit_error() {
 }
 
 #[test]
+fn relaunch_does_not_restart_the_pause_timeout_of_a_wiped_room() {
+    for wiped_count in [2, 3] {
+        let config = SessionConfig { pause_timeout_ms: 10_000, ..Default::default() };
+        let mut world = World::with_players(SETTINGS, config);
+        world.run_for_ms(1500);
+        // A leader that has not yet stepped down would copy its log to the empty disks.
+        world.is_running[..wiped_count].fill(false);
+        world.run_for_ms(200);
+        (0..wiped_count).for_each(|index| world.wipe_node(index));
+        world.is_running.fill(true);
+        for expected in [SessionState::Joining, SessionState::Failed(SessionError::TimedOut { timeout_ms: 10_000 })] {
+            world.run_for_ms(2000);
+            world.players.iter_mut().for_each(|player| player.set_link_up(false));
+            let index = world.add_player(&world.get_token(0), config);
+            world.run_for_ms(4000);
+            assert_eq!(world.players[index].session.get_state(), expected, "{wiped_count} disks");
+        }
+    }
+}
+
+#[test]
 fn absent_player_gets_the_rest_of_a_match_that_ended_meanwhile() {
     let mut world = World::with_players(RoomSettings { frame_limit: 300, ..SETTINGS }, SessionConfig::default());
     world.run_for_ms(1500);

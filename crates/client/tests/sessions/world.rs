@@ -46,10 +46,10 @@ fn find_node(address: SocketAddr) -> Option<usize> {
     (0..3).find(|&index| get_node_address(index, address.port()) == address)
 }
 
-fn create_node(index: usize) -> Node {
+fn create_node(index: usize, now_us: u64) -> Node {
     let node_id = NodeId { server_id: ServerId(index as u32), thread_index: 0 };
     let local = Member {
-        id: MemberId { node_id, boot_id: BootId(index as u64 + 1) },
+        id: MemberId { node_id, boot_id: BootId(now_us + index as u64 + 1) },
         zone: Zone::from(&index.to_string()).unwrap(),
         peer_address: get_node_address(index, PEER_PORT),
         client_address: get_node_address(index, CLIENT_PORT),
@@ -57,7 +57,8 @@ fn create_node(index: usize) -> Node {
     let seed_addresses = (0..3).map(|index| get_node_address(index, PEER_PORT)).collect();
     let cluster = ClusterConfig { seed_addresses, ..ClusterConfig::default() };
     let key_ring = KeyRing::new([[7; 32]]).unwrap();
-    Node::new(NodeConfig { local, key_ring, random_seed: [index as u8; 32], cluster }, 0)
+    let random_seed = [index as u8 + if now_us == 0 { 0 } else { 3 }; 32];
+    Node::new(NodeConfig { local, key_ring, random_seed, cluster }, now_us)
 }
 
 impl World {
@@ -67,7 +68,7 @@ impl World {
             now_us: 0,
             players: Vec::new(),
             is_running: [true; 3],
-            nodes: (0..3).map(create_node).collect(),
+            nodes: (0..3).map(|index| create_node(index, 0)).collect(),
             room: None,
             in_flight: BTreeMap::new(),
             sent_count: 0,
@@ -96,6 +97,11 @@ impl World {
         let mut world = Self::with_players(SETTINGS, SessionConfig::default());
         world.run_for_ms(1500);
         world
+    }
+
+    /// Restarts a node with an empty disk, at most once.
+    pub fn wipe_node(&mut self, index: usize) {
+        self.nodes[index] = create_node(index, self.now_us);
     }
 
     pub fn get_room(&self) -> &CreatedRoom {

@@ -2,42 +2,14 @@
 
 use std::net::SocketAddr;
 
-use framelog_cluster::{Cluster, RoomLocation};
 use framelog_protocol::{
-    AddressList, ConnectionId, DatagramQueue, DecodeError, Hello, HelloReply, OpenError, PacketKind, Refusal, RoomId,
+    ConnectionId, DatagramQueue, DecodeError, Hello, HelloReply, OpenError, PacketKind, Refusal,
     UPSTREAM_OVERHEAD_BYTES, encode_version_mismatch,
 };
 use framelog_room::CONNECTION_SERIAL_BITS;
 use rand::Rng;
-use rustc_hash::FxHashMap;
 
 use super::Node;
-
-const LOCATION_LIFETIME_US: u64 = 2_000_000;
-const MAX_LOCATION_COUNT: usize = 8192;
-
-/// The replies for rooms that clients asked this node for, each with its expiry. A client's retry finds its reply here.
-#[derive(Debug, Default)]
-pub(super) struct RoomLocations(FxHashMap<RoomId, (HelloReply, u64)>);
-
-impl RoomLocations {
-    #[inline]
-    pub fn collect(&mut self, now_us: u64, cluster: &mut Cluster) {
-        while let Some((room_id, location)) = cluster.poll_room_location() {
-            let reply = match location {
-                RoomLocation::Nodes(addresses) => HelloReply::Redirect(addresses.into_iter().collect()),
-                RoomLocation::Archived => HelloReply::Refused(Refusal::RoomEnded),
-            };
-            if self.0.len() < MAX_LOCATION_COUNT {
-                self.0.insert(room_id, (reply, now_us + LOCATION_LIFETIME_US));
-            }
-        }
-    }
-
-    pub fn remove_expired(&mut self, now_us: u64) {
-        self.0.retain(|_, (_, expiry_us)| now_us < *expiry_us);
-    }
-}
 
 impl Node {
     /// Takes in and clears a batch of datagrams, each with its source. Their cache misses overlap, so this is faster
@@ -107,11 +79,8 @@ impl Node {
         }
         let reply = if self.rooms.tombstones.get(&room_id).is_some_and(|slot| slot.tombstone.is_ended()) {
             HelloReply::Refused(Refusal::RoomEnded)
-        } else if let Some((reply, _)) = self.locations.0.get(&room_id) {
-            reply.clone()
         } else {
-            self.cluster.locate_room(room_id);
-            HelloReply::Redirect(AddressList::default())
+            self.locations.get_reply(now_us, room_id, &mut self.cluster)
         };
         let server_nonce = self.context.random.random();
         self.context.client_datagrams.push_with(source, |buffer| hello.seal_reply(&server_nonce, &reply, buffer));

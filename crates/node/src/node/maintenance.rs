@@ -48,12 +48,12 @@ impl Node {
         for index in (self.maintenance.step_index..self.rooms.get_index_limit()).step_by(STEPS_PER_CYCLE as usize) {
             self.maintain_room(index);
             self.improve_placement(index);
-            self.notify_former_members(index);
+            self.contact_restarted_nodes(index);
         }
         // A former member that has restarted with an old disk may be about to recover its old configuration.
         let fingerprint = self.cluster.get_view_fingerprint();
         if std::mem::replace(&mut self.maintenance.view_fingerprint, fingerprint) != fingerprint {
-            (0..self.rooms.get_index_limit()).for_each(|index| self.notify_former_members(index));
+            (0..self.rooms.get_index_limit()).for_each(|index| self.contact_restarted_nodes(index));
         }
         self.maintenance.step_index = (self.maintenance.step_index + 1) % STEPS_PER_CYCLE;
         if self.maintenance.step_index == 0 {

@@ -1,6 +1,6 @@
 //! The exchange of statuses, by which replicas learn of a lost leader, a restarted node or their own removal.
 
-use framelog_protocol::{Member, MemberId};
+use framelog_protocol::{Member, MemberId, NodeId};
 
 use super::{Replica, RoleState};
 use crate::Host;
@@ -10,6 +10,19 @@ use crate::quorum::Answer;
 use crate::status::{Activity, Status, Vote};
 
 impl Replica {
+    /// Has a replica without a leader poll the members that have restarted at another address than its log names.
+    /// Call it like [`Self::notify_former_members`].
+    pub fn poll_readdressed_members(&self, find_member: impl Fn(NodeId) -> Option<Member>, host: &mut impl Host) {
+        let local_node_id = host.get_local().id.node_id;
+        let is_candidate = matches!(self.role, RoleState::Candidate(_));
+        for member in self.get_members().filter(|member| is_candidate && member.id.node_id != local_node_id) {
+            if let Some(current) = find_member(member.id.node_id).filter(|new| new.peer_address != member.peer_address)
+            {
+                self.send_poll(&current, host);
+            }
+        }
+    }
+
     pub(super) fn send_poll(&self, recipient: &Member, host: &mut impl Host) {
         Message::Poll(self.get_status(recipient.id, host)).send(recipient, host);
     }

@@ -33,6 +33,11 @@ impl Room {
         self.ending.map_or(committed_length, |ending| ending.length)
     }
 
+    #[inline]
+    fn get_unavailable_s(&self, now_us: u64) -> u32 {
+        self.leaderless_since_us.map_or(0, |since_us| (now_us.saturating_sub(since_us) / 1_000_000) as u32)
+    }
+
     /// Sends what is due, and returns when paced traffic continues.
     #[inline]
     pub(super) fn deliver(&mut self, now_us: u64, host: &mut impl Host) -> u64 {
@@ -54,6 +59,7 @@ impl Room {
         let (history, witness_request) = (self.committed.as_ref(), self.replica.get_witness_request());
         let committed_length = self.get_deliverable_length();
         let is_source = self.sequencer.is_some() || self.ending.is_some() || now_us < self.handover_until_us;
+        let unavailable_s = self.get_unavailable_s(now_us);
         let mut deadline_us = u64::MAX;
         for connection in self.connections.get_players() {
             let is_streaming = connection.wants_entries(now_us) && (is_source || connection.wants_relay);
@@ -67,7 +73,7 @@ impl Room {
                 is_seated: access == Access::Seated,
                 refusal: if let Access::Refused(refusal) = access { Some(refusal) } else { None },
                 witness_request,
-                ..build_status(&self.replica, self.status_version, connection)
+                ..build_status(&self.replica, self.status_version, unavailable_s, connection)
             };
             let offer = Offer {
                 visible_length: if is_streaming && status.is_seated { committed_length } else { 0 },
@@ -86,6 +92,7 @@ impl Room {
         let history = self.committed.as_ref().filter(|_| self.sequencer.is_none() || self.ending.is_some());
         let deliverable_length = self.get_deliverable_length();
         let ended_duration_us = self.ending.map(|ending| now_us - ending.committed_us);
+        let unavailable_s = self.get_unavailable_s(now_us);
         let mut deadline_us = u64::MAX;
         for connection in self.connections.get_spectators() {
             let Grant::Spectator { delay_ms } = connection.grant else { continue };
@@ -100,7 +107,7 @@ impl Room {
                 let offer = Offer {
                     status: Downstream {
                         is_seated: true,
-                        ..build_status(&self.replica, self.status_version, connection)
+                        ..build_status(&self.replica, self.status_version, unavailable_s, connection)
                     },
                     log: self.replica.get_log(),
                     visible_length,
@@ -115,7 +122,12 @@ impl Room {
 }
 
 #[inline]
-fn build_status(replica: &Replica, status_version: u32, connection: &Connection) -> Downstream<'static> {
+fn build_status(
+    replica: &Replica,
+    status_version: u32,
+    unavailable_s: u32,
+    connection: &Connection,
+) -> Downstream<'static> {
     let version = (status_version % 255) as u8 + 1;
     let needs_replicas = connection.replica_list_version != version && connection.is_path_validated();
     Downstream {
@@ -126,6 +138,7 @@ fn build_status(replica: &Replica, status_version: u32, connection: &Connection)
         },
         epoch: replica.get_committed_epoch(),
         term: replica.get_ballot().term,
+        unavailable_s,
         replicas: needs_replicas.then(|| {
             let members = replica.get_leader().into_iter().chain(replica.get_successor()).chain(replica.get_members());
             ReplicaList { version, addresses: members.map(|member| member.client_address).collect() }

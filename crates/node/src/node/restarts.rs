@@ -1,4 +1,4 @@
-//! Restoring the tombstones of rooms' former members, whose restarts gossip reports.
+//! Contacting nodes whose restart only gossip reports: former members of a room, and members at a new address.
 
 use super::Node;
 use crate::room_table::SlotIndex;
@@ -7,12 +7,13 @@ use crate::room_table::SlotIndex;
 const MAX_TOMBSTONE_NOTICE_COUNT: usize = 1024;
 
 impl Node {
-    pub(super) fn notify_former_members(&mut self, index: SlotIndex) {
+    pub(super) fn contact_restarted_nodes(&mut self, index: SlotIndex) {
         let Self { context, rooms, cluster, .. } = self;
         let Some(slot) = rooms.get_slot(index) else { return };
         let now_us = context.now_us;
         slot.room.update_replica(now_us, &mut context.get_host(slot.room_id), |replica, host| {
-            replica.notify_former_members(|node_id| cluster.get_member(node_id), host)
+            replica.notify_former_members(|node_id| cluster.get_member(node_id), host);
+            replica.poll_readdressed_members(|node_id| cluster.get_member(node_id), host);
         });
     }
 

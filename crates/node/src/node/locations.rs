@@ -1,0 +1,61 @@
+//! What to tell clients that ask for a room of which this node has no replica.
+
+use framelog_cluster::{Cluster, RoomLocation};
+use framelog_protocol::{AddressList, HelloReply, Refusal, RoomId};
+use rustc_hash::FxHashMap;
+
+const LOCATION_LIFETIME_US: u64 = 2_000_000;
+/// How long an unsuccessful search is remembered after the latest hello. It bridges the relaunch of an app.
+const SEARCH_LIFETIME_US: u64 = 120_000_000;
+/// The limit of each map.
+const MAX_ROOM_COUNT: usize = 8192;
+
+#[derive(Debug)]
+struct Search {
+    started_us: u64,
+    expiry_us: u64,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct RoomLocations {
+    /// The reply for each located room, with its expiry. A client's retry finds it here.
+    replies: FxHashMap<RoomId, (HelloReply, u64)>,
+    searches: FxHashMap<RoomId, Search>,
+}
+
+impl RoomLocations {
+    /// Returns the reply to a hello, and starts a search unless the room was located recently.
+    pub fn get_reply(&mut self, now_us: u64, room_id: RoomId, cluster: &mut Cluster) -> HelloReply {
+        if let Some((reply, _)) = self.replies.get(&room_id) {
+            return reply.clone();
+        }
+        cluster.locate_room(room_id);
+        let started_us = self.searches.remove(&room_id).map_or(now_us, |search| search.started_us);
+        if self.searches.len() < MAX_ROOM_COUNT {
+            self.searches.insert(room_id, Search { started_us, expiry_us: now_us + SEARCH_LIFETIME_US });
+        }
+        match (now_us.saturating_sub(started_us) / 1_000_000) as u32 {
+            0 => HelloReply::Redirect(AddressList::default()),
+            unavailable_s => HelloReply::NotFound { unavailable_s },
+        }
+    }
+
+    #[inline]
+    pub fn collect(&mut self, now_us: u64, cluster: &mut Cluster) {
+        while let Some((room_id, location)) = cluster.poll_room_location() {
+            let reply = match location {
+                RoomLocation::Nodes(addresses) => HelloReply::Redirect(addresses.into_iter().collect()),
+                RoomLocation::Archived => HelloReply::Refused(Refusal::RoomEnded),
+            };
+            self.searches.remove(&room_id);
+            if self.replies.len() < MAX_ROOM_COUNT {
+                self.replies.insert(room_id, (reply, now_us + LOCATION_LIFETIME_US));
+            }
+        }
+    }
+
+    pub fn remove_expired(&mut self, now_us: u64) {
+        self.replies.retain(|_, (_, expiry_us)| now_us < *expiry_us);
+        self.searches.retain(|_, search| now_us < search.expiry_us);
+    }
+}
