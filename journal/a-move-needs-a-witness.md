@@ -52,3 +52,18 @@ with 83.6 million states, three restarts with 77.4, witnesses with a player outa
 **Why the model has budgets.** One move, one restart with any old disk and two partitions on four nodes did not finish
 in 7 minutes on 8 cores. Forks of this kind need five or six faults at particular steps and an otherwise ordinary
 schedule, so the scheduler is deterministic and the faults are what is enumerated.
+
+## Later: all three outgoing nodes are as good as a player
+
+The fork needs two outgoing nodes without the joint entry, and one old disk explains only one of them. So if all three
+have synced it, no player is needed (b2e14a2). A drain always meets that, since the leaving node is alive. A node that
+restarts during the move is sent the log without a vote, so an empty disk counts too once it has caught up.
+
+Returning to the old configuration, the idea above, would not have helped: the room would be left with two copies.
+
+That leaves a dead outgoing node with every player offline. A second wiped disk then used to end the match although two
+current copies existed. But once the joint entry is known to be committed, the incoming half holds every committed
+entry, and the outgoing half's promises only exclude a rival recovery. They need no logs for that. The simulator's
+exemption for moves that wait for a player is gone.
+
+The former members' fork is closed as far as it can be: see [repairing tombstones](repairing-tombstones.md).

@@ -14,14 +14,14 @@ at the time of discovery; seed numbers are not given because any change to the c
 | A client held entries that a later recovery replaced | 1 in 20,000 | They were replication's own, after the end of the match, and an ended room recovers without witnesses. No frame differed. | Clients get nothing beyond the end. |
 | One idempotency key made two rooms, without any fault | 1 in 700 | A node reported ready while its member list still differed from its peers'. | Readiness waits for a settled list; see `idempotency.md` for what remains. |
 
-## Not fixed: former members that all lose their tombstones
+## Former members that all lose their tombstones
 
 A room moved from three servers to three others. Then, one at a time and each while the room had three good copies, one
 former member was wiped and the two others were restored from snapshots older than the move. No tombstone was left, so
 they recovered the old configuration by rule 2 and ran a second log under the room's id. Re-replication repairs a
 replica, but nothing repairs a tombstone, so "one damaged disk until the room is repaired" does not exclude this. No
 client was served from that log in the run; one that returns with only its token could be. The fault generator still
-produces the case, and such a seed fails.
+produces the case. [Repairing tombstones](repairing-tombstones.md) has the fix.
 
 ## Stuck rooms
 
@@ -67,7 +67,7 @@ and was tightened again.
 At commit 7ee1a25, 13 seeds failed. One was the fork above. Seven had a process that the simulator had paused after its
 exit. Four were a single log with no client present to ask for it, for which the design waits. In one, a spectator's join
 got no answer after the room had moved to other servers.
-Its cause was not found.
+Its cause was found later, and is in [repairing tombstones](repairing-tombstones.md).
 
 At commit 56ba5db the same range again had 13 failures, all of another kind: a repeated creation request made a second
 room. The checker had excused that under faults on two or more servers, and no longer does. The fork and the spectator

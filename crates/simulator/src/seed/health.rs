@@ -40,8 +40,11 @@ impl Simulation {
         threads.filter_map(move |thread| Some((thread.member.id, thread.node.get_room(room_id)?.get_replica())))
     }
 
-    pub(super) fn count_logs(&self, room_id: RoomId) -> usize {
-        self.get_replicas(room_id).filter(|(_, replica)| replica.get_log().get_length() > 0).count()
+    /// Returns whether one log is left and no client has asked its node for the room since it started. That node cannot
+    /// tell the room from one that ended long ago, and does not recover it.
+    pub(super) fn is_dormant(&self, room_id: RoomId) -> bool {
+        let mut replicas = self.get_replicas(room_id).filter(|(_, replica)| replica.get_log().get_length() > 0);
+        replicas.next().is_some_and(|(_, replica)| !replica.has_client_contact()) && replicas.next().is_none()
     }
 
     pub(super) fn find_history(&self, member_id: MemberId, room_id: RoomId) -> Option<&History> {

@@ -26,21 +26,28 @@ impl Simulation {
         is_satisfied: impl Fn(&Self, RoomId, usize) -> bool,
     ) -> Result<u64, String> {
         let start_us = self.now_us;
-        let mut waiting_rooms: Vec<_> =
-            self.get_live_rooms().map(|(room_id, room)| (room_id, room.get_committed_hashes().len())).collect();
+        let mut waiting_rooms: Vec<_> = self
+            .get_live_rooms()
+            .map(|(room_id, room)| (room_id, room.get_committed_hashes().len(), start_us))
+            .collect();
         loop {
             let rooms = &self.get_invariants().rooms;
-            waiting_rooms.retain(|&(room_id, length)| {
-                // A replica that may be the only trace of a room recovers it only once a client asks for it. The record
-                // shows whether a client that was present went unanswered.
-                let may_be_unused = !has_reliable_players && self.count_logs(room_id) <= 1;
-                let is_exempt = may_be_unused && self.now_us >= start_us + timeout_us;
-                !(rooms[&room_id].has_ended || is_exempt || is_satisfied(self, room_id, length))
+            waiting_rooms.retain_mut(|(room_id, length, since_us)| {
+                // The timeout of a dormant room starts when a client asks for it. The record shows whether a client
+                // that was present went unanswered.
+                let is_dormant = !has_reliable_players && self.is_dormant(*room_id);
+                if is_dormant {
+                    *since_us = self.now_us;
+                }
+                let is_exempt = is_dormant && self.now_us >= start_us + timeout_us;
+                !(rooms[room_id].has_ended || is_exempt || is_satisfied(self, *room_id, *length))
             });
-            let Some((room_id, _)) = waiting_rooms.first() else { return Ok(self.now_us - start_us) };
-            if self.now_us >= start_us + timeout_us {
-                let (timeout_s, start_s) = (timeout_us as f64 / 1e6, start_us as f64 / 1e6);
-                let replicas = self.describe_room(*room_id);
+            let Some(&(room_id, _, since_us)) = waiting_rooms.iter().min_by_key(|(.., since_us)| *since_us) else {
+                return Ok(self.now_us - start_us);
+            };
+            if self.now_us >= since_us + timeout_us {
+                let (timeout_s, start_s) = (timeout_us as f64 / 1e6, since_us as f64 / 1e6);
+                let replicas = self.describe_room(room_id);
                 return Err(format!("{problem} within {timeout_s} s from {start_s:.3}: room {room_id}{replicas}"));
             }
             self.run_checked(self.now_us + POLL_INTERVAL_US)?;
