@@ -7,8 +7,6 @@ use crate::view::{View, hash_node_id};
 
 const FILE_VERSION: u8 = 1;
 const WRITE_INTERVAL_US: u64 = 250_000;
-/// Stands for the unknown run of a node that is only known from the file. Any gossiped run supersedes it.
-pub(crate) const UNKNOWN_BOOT_ID: BootId = BootId(0);
 
 #[derive(Default)]
 pub(crate) struct MemberFile {
@@ -28,7 +26,7 @@ impl MemberFile {
         if std::mem::replace(&mut self.written_hash, hash) == hash {
             return None;
         }
-        let members = voters.map(|member| Member { id: MemberId { boot_id: UNKNOWN_BOOT_ID, ..member.id }, ..member });
+        let members = voters.map(|member| Member { id: MemberId { boot_id: BootId::UNKNOWN, ..member.id }, ..member });
         let mut bytes =
             postcard::to_stdvec(&(FILE_VERSION, Vec::from_iter(members))).expect("members are serializable");
         bytes.extend(xxh3_64(&bytes).to_le_bytes());

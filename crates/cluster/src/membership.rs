@@ -7,14 +7,13 @@ use std::num::{NonZeroU8, NonZeroUsize};
 use std::time::Duration;
 
 use foca::{AccumulatingRuntime, Foca, Identity as _, NoCustomBroadcast, PeriodicParams, PostcardCodec, State, Timer};
-use framelog_protocol::{Member, MemberId, NodeId};
+use framelog_protocol::{BootId, Member, MemberId, NodeId};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
 use crate::identity::{BUCKET_COUNT, Identity, Record, get_bucket, is_down};
-use crate::member_file::UNKNOWN_BOOT_ID;
 use crate::message::{Context, Message};
 use crate::view::{View, ViewEntry, hash_member_id, mix_bits};
 use crate::{MAX_MESSAGE_BYTES, NodeState};
@@ -355,7 +354,7 @@ impl Membership {
         let mut failed_voters = BTreeMap::new();
         let entries = self.iter_records().map(|record| {
             let Identity { member, is_draining, .. } = *record.id();
-            let state = match (is_down(&record) || member.id.boot_id == UNKNOWN_BOOT_ID, is_draining) {
+            let state = match (is_down(&record) || member.id.boot_id == BootId::UNKNOWN, is_draining) {
                 (true, _) => NodeState::Down,
                 (false, true) => NodeState::Draining,
                 (false, false) => NodeState::Alive,

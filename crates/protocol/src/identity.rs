@@ -41,6 +41,11 @@ pub struct ServerId(pub u32);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct BootId(pub u64);
 
+impl BootId {
+    /// Stands for a node of which no boot is known. No process has it.
+    pub const UNKNOWN: Self = Self(0);
+}
+
 /// One thread of a server, with its own sockets and WAL. It is constant across restarts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId {

@@ -1,6 +1,6 @@
 //! A node's description of its own state for a room: the content of polls, of their answers and of votes.
 
-use framelog_protocol::{DecodeError, MemberId, Reader, Writer};
+use framelog_protocol::{BootId, DecodeError, MemberId, Reader, Writer};
 
 use crate::ballot::Position;
 use crate::configuration::CommittedNodes;
@@ -62,9 +62,10 @@ impl Status {
     }
 
     /// Returns whether the sender's disk received everything that `voter`, a boot of its node, has acknowledged. A node
-    /// that lost its disk and has copied only part of the log again did not.
+    /// that lost its disk and has copied only part of the log again did not. A voter that never ran has acknowledged
+    /// nothing.
     pub fn covers(&self, voter: MemberId) -> bool {
-        self.has_joined || self.disk_boots.contains(&(voter.boot_id.0 as u32))
+        self.has_joined || voter.boot_id == BootId::UNKNOWN || self.disk_boots.contains(&(voter.boot_id.0 as u32))
     }
 
     /// Returns whether the sender has a leader that a candidate whose log ends at `position` must leave alone.

@@ -1,9 +1,11 @@
 //! Restarts with intact, old and empty disks.
 
+use framelog_protocol::BootId;
 use framelog_replication::{RecoveryRule, Role, WitnessOutcome};
 
 use crate::node::{Node, Slot};
 use crate::simulation::Simulation;
+use crate::world::World;
 
 fn get_rule(simulation: &Simulation, index: usize) -> Option<RecoveryRule> {
     simulation.get_replica(index).get_last_recovery().map(|recovery| recovery.rule)
@@ -78,6 +80,34 @@ fn rule_2_counts_an_intact_disk_that_never_received_the_room() {
     assert_eq!(simulation.wait_until_settled(), 0);
     assert_eq!(simulation.get_replica(0).get_commit_length(), 7);
     assert_eq!(get_rule(&simulation, 0), Some(RecoveryRule::AllNodes));
+}
+
+#[test]
+fn rule_2_counts_the_node_of_a_voter_that_never_ran() {
+    let mut simulation = Simulation::new(3, 0);
+    simulation.world = World::with_boots(3, [1, 1, BootId::UNKNOWN.0]);
+    simulation.isolate(2);
+    simulation.play_frames(5);
+    simulation.restart(0, 0);
+    simulation.reconnect(2);
+    assert_eq!(simulation.wait_until_settled(), 1);
+    assert_eq!(get_rule(&simulation, 1), Some(RecoveryRule::AllNodes));
+}
+
+#[test]
+fn rule_4_an_uncommitted_move_does_not_replace_two_empty_disks() {
+    let mut simulation = Simulation::start(4);
+    (1..3).for_each(|index| simulation.set_link_down(0, index, true));
+    assert!(simulation.world.replace_member(0, 2, 3));
+    simulation.run_for(20);
+    assert!(simulation.get_replica(3).is_changing_membership());
+    simulation.isolate(3);
+    simulation.play_frames(20);
+    assert!(simulation.get_replica(1).get_commit_length() > simulation.get_replica(0).get_log().get_length());
+    simulation.is_player_connected = false;
+    (1..3).for_each(|index| simulation.restart(index, 0));
+    simulation.is_link_down = Default::default();
+    assert_paused(&mut simulation, [0, 3]);
 }
 
 #[test]

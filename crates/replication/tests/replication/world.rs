@@ -53,11 +53,16 @@ pub struct World {
 impl World {
     /// Returns `node_count` nodes, of which node 0 has just created the room on nodes 0, 1 and 2.
     pub fn new(node_count: usize) -> Self {
+        Self::with_boots(node_count, [1; 3])
+    }
+
+    /// Like [`Self::new`], with the boots that the first configuration names. Each node runs boot 1.
+    pub fn with_boots(node_count: usize, boots: [u64; 3]) -> Self {
         let share = |index| SharedNode { node: Arc::new(Node::new(index)), cached_hash: Arc::default() };
         let mut world =
             Self { nodes: (0..node_count).map(share).collect(), packets: Vec::new(), checker: Checker::default() };
         world.update_node(0, |node| {
-            let members = [0, 1, 2].map(|index| create_member(index, 1));
+            let members = [0, 1, 2].map(|index| create_member(index, boots[index]));
             let replica = Replica::create(0, members, b"room", &mut node.host).expect("the members are valid");
             node.slot = Slot::Replica(Box::new(replica));
         });
