@@ -101,6 +101,7 @@ impl Link {
     pub fn send_hello_if_due(
         &mut self,
         now_us: u64,
+        sequence: u32,
         create_hello: impl FnOnce() -> Hello,
         datagrams: &mut DatagramQueue,
         observer: &mut impl Observer,
@@ -110,6 +111,7 @@ impl Link {
             return;
         }
         let hello = self.hello.get_or_insert_with(|| Box::new(create_hello()));
+        hello.sequence = sequence;
         datagrams.push_with(self.address, |buffer| hello.seal(buffer));
         observer.on_handshake_sent(self.address);
         self.next_hello_us = now_us + self.hello_interval_us;

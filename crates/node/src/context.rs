@@ -31,6 +31,8 @@ pub(crate) struct Context {
     pub wal: WalBatches,
     pub tick_phases: TickPhases,
     pub client_datagrams: DatagramQueue,
+    /// Since when the client socket has had unread datagrams, if it has not been read in time or to its end.
+    pub client_backlog_since_us: Option<u64>,
     pub counters: NodeCounters,
     pub room_counters: RoomCounters,
     replica_catch_up_budget: TokenBucket,
@@ -53,6 +55,7 @@ impl Context {
             wal: WalBatches::new(),
             tick_phases: TickPhases::default(),
             client_datagrams: DatagramQueue::default(),
+            client_backlog_since_us: None,
             counters: NodeCounters::default(),
             room_counters: RoomCounters::default(),
             replica_catch_up_budget: TokenBucket::new(room_count * REPLICA_CATCH_UP_BYTES_PER_ROOM_S),
@@ -131,6 +134,11 @@ impl framelog_room::Host for RoomHost<'_> {
     #[inline]
     fn get_client_datagrams(&mut self) -> &mut DatagramQueue {
         &mut self.context.client_datagrams
+    }
+
+    #[inline]
+    fn get_client_queue_delay_us(&self) -> u64 {
+        self.context.client_backlog_since_us.map_or(0, |since_us| self.context.now_us.saturating_sub(since_us))
     }
 
     fn take_datagram_budget(&mut self, class: TrafficClass) -> bool {

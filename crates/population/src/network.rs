@@ -154,6 +154,12 @@ impl Network {
         }
     }
 
+    /// Returns the client that sent a packet, if it is on an uplink and the client still uses its socket.
+    pub fn find_sender(&self, packet_index: u32) -> Option<u32> {
+        let packet = &self.packets[packet_index as usize];
+        self.find_client_index(packet.socket_id).filter(|_| packet.direction == Direction::Uplink)
+    }
+
     /// Completes a packet whose timer has expired: sends it, or returns it if it reaches a client.
     #[inline]
     pub fn complete_packet(

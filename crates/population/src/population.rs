@@ -9,7 +9,7 @@ use std::sync::Arc;
 use framelog_client::{DatagramQueue, Session, SessionConfig};
 use framelog_cluster::{ApiRequest, ApiResponse};
 use framelog_protocol::Token;
-use framelog_record::{ClientInfo, Recorder, RefusalReason, Role, RoomInfo, ShardRecord};
+use framelog_record::{ClientEvent, ClientInfo, Recorder, RefusalReason, Role, RoomInfo, ShardRecord};
 use framelog_scenario::{
     ActionKind, Arrivals, ClientPlan, ClientRole, Impairments, InvalidInputVariant, Link, Quit, RoomArrival, RoomPlan,
     Scenario, Size,
@@ -28,6 +28,8 @@ use crate::{PopulationIo, SocketId};
 
 /// A match that a pause has delayed is ended through the API this long after the measured time.
 const FORCED_END_DELAY_US: u64 = 10_000_000;
+/// A datagram that leaves later than this after its arrival time is recorded again, because it lengthens a silence.
+const MAX_UNRECORDED_PACKET_LATENESS_US: u64 = 100_000;
 /// How long a client with a forged token keeps trying to join.
 const INTRUSION_DURATION_US: u64 = 1_000_000;
 
@@ -193,6 +195,12 @@ impl Population {
         let Some((due_us, timer)) = self.context.network.timers.pop_due(now_us) else { return false };
         match timer {
             Timer::Packet { packet_index } => {
+                if now_us - due_us > MAX_UNRECORDED_PACKET_LATENESS_US
+                    && let Some(client_index) = self.context.network.find_sender(packet_index)
+                {
+                    let event = ClientEvent::PacketDelayed { lateness_us: now_us - due_us };
+                    self.context.recorder.record(now_us, self.clients[client_index as usize].identity.handle, event);
+                }
                 if let Some(packet) = self.context.network.complete_packet(now_us, packet_index, io) {
                     let client = &mut self.clients[packet.client_index as usize];
                     client.handle_datagram(now_us, packet.source, packet.payload, &mut self.context.recorder);

@@ -1,12 +1,13 @@
 //! The one round trip that opens a [`Channel`], with symmetric cryptography only.
 //!
 //! A client repeats the same [`Hello`] until it gets a reply, and draws a new nonce once it has accepted a welcome:
-//! two channels from one welcome would reuse nonces. A hello can be replayed, so it changes nothing in a room. The
-//! seat is claimed by the first upstream message, which only the live holder of the token can seal.
+//! two channels from one welcome would reuse nonces. A hello can be replayed, so it claims no seat, and restarts the
+//! reconnect window only if its sequence is new. The seat is claimed by the first upstream message, which only the live
+//! holder of the token can seal.
 //!
-//! A server forgets a connection that sent nothing for 5 s after its welcome or for 30 s later on, and all of them
-//! when it restarts. It cannot answer on a forgotten connection, so a client that gets no answer from a replica
-//! sends a new hello there, while it keeps using the old channel.
+//! A server forgets a spectator's connection that sent nothing for 5 s after its welcome or for 30 s later on, and all
+//! connections when it restarts. It cannot answer on a forgotten connection, so a client that gets no answer from a
+//! replica sends a new hello there, while it keeps using the old channel.
 
 use crate::cipher::{Cipher, Direction};
 use crate::{
@@ -29,6 +30,8 @@ pub struct Hello {
     pub grant: Grant,
     pub session_id: SessionId,
     pub client_nonce: HandshakeNonce,
+    /// Rises within a session, also when a hello is repeated, which tells a repetition from a replay.
+    pub sequence: u32,
     client_key: ClientKey,
 }
 
@@ -48,7 +51,7 @@ pub enum HelloReply {
 impl Hello {
     pub fn new(token: &Token, session_id: SessionId, client_nonce: HandshakeNonce) -> Self {
         let Token { key_id, room_id, grant, client_key, .. } = *token;
-        Self { key_id, room_id, grant, session_id, client_nonce, client_key }
+        Self { key_id, room_id, grant, session_id, client_nonce, sequence: 0, client_key }
     }
 
     /// Appends the hello datagram to `buffer`.
@@ -60,6 +63,7 @@ impl Hello {
         self.grant.encode(buffer);
         buffer.write_u64(self.session_id.0);
         buffer.write_bytes(&self.client_nonce);
+        buffer.write_u32(self.sequence);
         buffer.resize(start + SIGNED_BYTES, 0);
         let signature = blake3::keyed_hash(&self.client_key.0, &buffer[start..]);
         buffer.write_bytes(signature.as_bytes());
@@ -73,13 +77,14 @@ impl Hello {
             return Err(DecodeError::Invalid("hello size").into());
         }
         let (key_id, room_id, grant) = (KeyId(reader.read_u32()?), RoomId(reader.read_u64()?), Grant::decode(reader)?);
-        let (session_id, client_nonce) = (SessionId(reader.read_u64()?), reader.read_array()?);
+        let (session_id, client_nonce, sequence) =
+            (SessionId(reader.read_u64()?), reader.read_array()?, reader.read_u32()?);
         let client_key = key_ring.derive_client_key(key_id, room_id, grant).ok_or(OpenError::UnknownKey)?;
         // `blake3::Hash` compares in constant time.
         if blake3::keyed_hash(&client_key.0, &datagram[..SIGNED_BYTES]) != datagram[SIGNED_BYTES..] {
             return Err(OpenError::Forged);
         }
-        Ok(Self { key_id, room_id, grant, session_id, client_nonce, client_key })
+        Ok(Self { key_id, room_id, grant, session_id, client_nonce, sequence, client_key })
     }
 
     /// Appends the reply datagram to `buffer`. One `server_nonce` must never seal two different replies.

@@ -218,4 +218,8 @@ pub enum ClientEvent<'a> {
     },
     /// The client ended the match with an explicit error, such as a timeout.
     Aborted,
+    /// A stalled load generator delivered a datagram only now, `lateness_us` later than its `PacketSent` said.
+    PacketDelayed {
+        lateness_us: u64,
+    },
 }

@@ -185,7 +185,7 @@ pub(crate) struct Absence {
     pub restored_us: Option<u64>,
     /// When the catch-up after it completed.
     pub caught_up_us: Option<u64>,
-    /// The room's frame count at `restored_us`.
+    /// The room's frame count at `restored_us`, with the frames that it may have confirmed while no player was connected.
     pub restored_frame_count: u32,
 }
 
@@ -207,6 +207,9 @@ pub(crate) struct ClientSummary {
     pub delivered_frame_count: u32,
     /// Long intervals in which the link delivered none of this client's packets.
     pub silences: Vec<Interval>,
+    /// The indices of the `silences` after which no server answered before the next one.
+    #[serde(default)]
+    pub unanswered_return_indices: Vec<usize>,
     /// When the first and the newest of this client's confirmed inputs were sent.
     pub confirmed_input_times: Option<Interval>,
     pub absences: Vec<Absence>,
@@ -234,6 +237,7 @@ impl ClientSummary {
             outcome: None,
             delivered_frame_count: 0,
             silences: Vec::new(),
+            unanswered_return_indices: Vec::new(),
             confirmed_input_times: None,
             absences: Vec::new(),
             selections: Vec::new(),

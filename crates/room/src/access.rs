@@ -1,18 +1,38 @@
 //! Whether a player's session is served, still waits for its claim, or is refused. Only committed entries decide
 //! who holds a seat.
 
-use framelog_protocol::{Entry, History, RECONNECT_WINDOW_MS, Refusal, SeatSet, SessionId};
+use framelog_protocol::{Entry, History, Refusal, SeatSet, SessionId};
 use framelog_replication::Log;
 
-use crate::seats::{HANDSHAKE_GRACE_US, Player, Seats, get_presence_timeout_us};
+use crate::Host;
+use crate::contact::RECONNECT_WINDOW_US;
+use crate::seats::{Player, Seats, get_presence_timeout_us};
 
-const RECONNECT_WINDOW_US: u64 = RECONNECT_WINDOW_MS as u64 * 1000;
+/// A backlog on the client socket postpones an expiry by at most this long, so that overload keeps no room forever.
+const MAX_EXPIRY_DELAY_US: u64 = 5_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Access {
     Pending,
     Seated,
     Refused(Refusal),
+}
+
+/// Returns how long an expiry is postponed, because a timely return may be in the client socket's queue.
+#[inline]
+pub(crate) fn get_expiry_delay_us(host: &impl Host) -> u64 {
+    host.get_client_queue_delay_us().min(MAX_EXPIRY_DELAY_US)
+}
+
+/// Returns how long `seats` had been silent at the newest frame of `history`. The presence timeout had passed by their
+/// first absent frame.
+#[inline]
+pub(crate) fn get_logged_absence_us(history: &History, seats: SeatSet) -> u64 {
+    let settings = history.get_settings();
+    match history.get_group_state(seats).map_or(0, |state| state.absent_frame_count) {
+        0 => 0,
+        frame_count => settings.get_frame_time_us(frame_count - 1) + get_presence_timeout_us(settings),
+    }
 }
 
 /// Returns the standing of `session_id` after the committed `history`.
@@ -26,6 +46,7 @@ pub(crate) fn get_access(
     table: &Seats,
     seats: SeatSet,
     session_id: SessionId,
+    host: &impl Host,
 ) -> Access {
     if let Some(refusal) = history.get_refusal(seats, session_id) {
         return Access::Refused(refusal);
@@ -37,39 +58,23 @@ pub(crate) fn get_access(
     let is_admitted = |player: &Player| {
         let has_finished = player.has_finished || history.has_finished(seats);
         let is_owed_frames = holder == Some(session_id) || (holder.is_some() && !has_finished);
-        player.seats == seats && now_us < player.access_deadline_us.max(player.handshake_until_us) && is_owed_frames
+        let deadline_us = player.access_deadline_us.max(player.contact.get_deadline_us());
+        player.seats == seats && now_us < deadline_us + get_expiry_delay_us(host) && is_owed_frames
     };
     if table.players.iter().any(is_admitted) { Access::Seated } else { Access::Refused(Refusal::RoomEnded) }
 }
 
-/// Starts the rest of each player's reconnect window when the end of `history` is committed.
-pub(crate) fn start_access_deadlines(now_us: u64, history: &History, log: &Log, table: &mut Seats) {
-    let settings = history.get_settings();
+/// Starts the rest of each player's reconnect window when the end of `history` is committed. If `is_replay`, the match
+/// may have ended long ago. The log shows no return since then, so the whole window starts.
+pub(crate) fn start_access_deadlines(now_us: u64, is_replay: bool, history: &History, log: &Log, table: &mut Seats) {
     table.initialize(history);
     table.inputs = None;
     for player in &mut table.players {
-        let absence_us = match history.get_group_state(player.seats).map_or(0, |state| state.absent_frame_count) {
-            0 => 0,
-            frame_count => settings.get_frame_time_us(frame_count - 1) + get_presence_timeout_us(settings),
-        };
+        let absence_us = if is_replay { 0 } else { get_logged_absence_us(history, player.seats) };
         player.access_deadline_us = now_us + RECONNECT_WINDOW_US.saturating_sub(absence_us);
         // After a restart these entries may not be known to be committed, but what they state is true anyway.
         let finished = Ok(Entry::Finished { seats: player.seats });
         let mut later_payloads = log.get_payloads(history.get_length(), log.get_length());
         player.has_finished |= later_payloads.any(|payload| Entry::decode(payload) == finished);
     }
-}
-
-/// Notes a hello with the token of `seats`, which is a first attempt to return if it comes within the reconnect window.
-pub(crate) fn note_handshake(now_us: u64, history: &History, table: &mut Seats, seats: SeatSet) {
-    if let Some(player) = table.find_player(history, seats)
-        && (!history.has_ended() || now_us < player.access_deadline_us)
-    {
-        player.handshake_until_us = now_us + HANDSHAKE_GRACE_US;
-    }
-}
-
-/// Notes a message from a seated player of an ended room.
-pub(crate) fn extend_access(now_us: u64, player: &mut Player) {
-    player.access_deadline_us = now_us + RECONNECT_WINDOW_US;
 }

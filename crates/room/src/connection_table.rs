@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use framelog_protocol::{ConnectionId, Grant, HandshakeNonce, Hello, HelloReply, prefetch};
+use framelog_protocol::{ConnectionId, Grant, HandshakeNonce, Hello, HelloReply, SeatSet, prefetch};
 
 use crate::Host;
 use crate::connection::Connection;
@@ -34,6 +34,10 @@ impl ConnectionTable {
     #[inline]
     pub fn get_players(&mut self) -> &mut [Connection] {
         &mut self.connections[..self.player_count]
+    }
+
+    pub fn has_player(&self, seats: SeatSet) -> bool {
+        self.connections[..self.player_count].iter().any(|connection| connection.grant.get_seats() == seats)
     }
 
     #[inline]
@@ -135,8 +139,9 @@ impl ConnectionTable {
         }
     }
 
+    /// Removes idle spectators. A player's connections stay, so that the first datagram of a return is recognized.
     pub fn remove_idle(&mut self, now_us: u64) {
-        for index in (0..self.ids.len()).rev() {
+        for index in (self.player_count..self.ids.len()).rev() {
             let connection = &self.connections[index];
             let timeout_us = if connection.is_established { IDLE_TIMEOUT_US } else { HANDSHAKE_TIMEOUT_US };
             if now_us > connection.last_received_us + timeout_us {

@@ -35,6 +35,9 @@ pub trait Host: framelog_replication::Host {
 
     fn get_client_datagrams(&mut self) -> &mut DatagramQueue;
 
+    /// Returns how long the datagrams that are now read from the client socket may have been queued there.
+    fn get_client_queue_delay_us(&self) -> u64;
+
     /// Returns whether one more datagram of `class` may be sent now, and counts it if so.
     fn take_datagram_budget(&mut self, class: TrafficClass) -> bool;
 

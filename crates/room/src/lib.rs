@@ -7,6 +7,7 @@ mod access;
 mod checksums;
 mod connection;
 mod connection_table;
+mod contact;
 mod deadline;
 mod host;
 mod input_buffer;

@@ -12,6 +12,9 @@ pub(crate) enum RoomMessage<'a> {
     Progress { schedule_id: u8, room_time_us: i64, player_acknowledged_length: u32 },
     /// From a follower with spectators, which needs `Progress` often.
     Subscribe,
+    /// From any replica: it has heard the player, whose reconnect window lasts for `remaining_us` more. It is encoded
+    /// as a `Subscribe` with a body, because a server that does not know a kind discards the rest of the datagram.
+    Contact { seats: SeatSet, remaining_us: u64 },
     /// From a follower: a message from a client that may not reach the leader, with its connection's `claim_count`.
     Relay { seats: SeatSet, session_id: SessionId, claim_count: u8, upstream: Upstream<'a> },
 }
@@ -25,6 +28,11 @@ impl<'a> RoomMessage<'a> {
                 writer.write_varint(player_acknowledged_length);
             }
             Self::Subscribe => writer.write_u8(1),
+            Self::Contact { seats, remaining_us } => {
+                writer.write_u8(1);
+                writer.write_u16(seats.0);
+                writer.write_varint(remaining_us);
+            }
             Self::Relay { seats, session_id, claim_count, mut upstream } => {
                 writer.write_u8(2);
                 writer.write_u16(seats.0);
@@ -51,7 +59,8 @@ impl<'a> RoomMessage<'a> {
                 room_time_us: reader.read_signed_varint()?,
                 player_acknowledged_length: reader.read_varint()?,
             },
-            1 => Self::Subscribe,
+            1 if reader.is_empty() => Self::Subscribe,
+            1 => Self::Contact { seats: SeatSet(reader.read_u16()?), remaining_us: reader.read_varint()? },
             2 => Self::Relay {
                 seats: SeatSet(reader.read_u16()?),
                 session_id: SessionId(reader.read_u64()?),

@@ -1,6 +1,7 @@
 //! The state of one replica, and the step that brings it up to date with its log and the time.
 
 mod client_input;
+mod contacts;
 mod delivery;
 mod peer_input;
 mod prefetch;
@@ -18,6 +19,8 @@ use crate::sequencer::{Sequencer, SequencerContext};
 use crate::spectator_limit::SpectatorLimit;
 
 const HANDOVER_DURATION_US: u64 = 500_000;
+/// For this long a new or restored replica applies old entries rather than following the match.
+const REPLAY_DURATION_US: u64 = 2_000_000;
 
 /// The replica's view of who leads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,6 +48,10 @@ pub struct Room {
     seats: Seats,
     connections: ConnectionTable,
     standing: Option<Standing>,
+    /// When `committed` last grew.
+    commit_us: u64,
+    /// When the contacts that the log does not show are next reported.
+    next_contact_report_us: u64,
     /// Changes with the leader, the members and the phase.
     status_version: u32,
     /// Until this time some player wants entries from this replica, or an answer.
@@ -80,6 +87,8 @@ impl Room {
             seats: Seats::default(),
             connections: ConnectionTable::default(),
             standing: None,
+            commit_us: now_us,
+            next_contact_report_us: u64::MAX,
             status_version: 0,
             players_active_until_us: 0,
             spectator_deadline_us: u64::MAX,
@@ -160,7 +169,9 @@ impl Room {
         self.history_check.iter_mut().for_each(|(_, deadline_us)| *deadline_us += stall_us);
         if let Some(ending) = &mut self.ending {
             ending.committed_us = now_us.min(ending.committed_us + stall_us);
-            self.seats.players.iter_mut().for_each(|player| player.access_deadline_us += stall_us);
+            for player in &mut self.seats.players {
+                player.access_deadline_us = player.access_deadline_us.max(player.contact.get_deadline_us()) + stall_us;
+            }
         }
     }
 
@@ -195,15 +206,21 @@ impl Room {
         if self.sequencer.is_some() && (now_us >= self.next_progress_us || self.schedule != old_schedule) {
             self.report_progress(now_us, host);
         }
-        deadline_us = deadline_us.min(self.deliver(now_us, host));
+        if now_us >= self.next_contact_report_us {
+            self.report_contacts(now_us, host);
+        }
+        deadline_us = deadline_us.min(self.deliver(now_us, host)).min(self.next_contact_report_us);
         deadline_us.min(self.replica.get_next_deadline_us().unwrap_or(u64::MAX))
     }
 
     #[inline]
     fn get_sequencer(&mut self, now_us: u64) -> Option<(&mut Sequencer, SequencerContext<'_>)> {
         let committed_frame_count = self.committed.as_ref().map_or(0, History::get_frame_count);
-        let Self { replica, seats, schedule, sequencer, .. } = self;
-        Some((sequencer.as_mut()?, SequencerContext { now_us, replica, seats, schedule, committed_frame_count }))
+        let Self { replica, seats, connections, schedule, sequencer, .. } = self;
+        Some((
+            sequencer.as_mut()?,
+            SequencerContext { now_us, replica, seats, connections, schedule, committed_frame_count },
+        ))
     }
 
     /// Applies newly committed entries, and starts or stops sequencing as the replica's role has changed.
@@ -240,6 +257,7 @@ impl Room {
 
     #[inline]
     fn apply_committed_entries(&mut self, now_us: u64) -> Result<(), DecodeError> {
+        let is_replay = std::mem::replace(&mut self.commit_us, now_us) < self.created_us + REPLAY_DURATION_US;
         let log = self.replica.get_log();
         let history = match &mut self.committed {
             Some(history) => history,
@@ -260,7 +278,7 @@ impl Room {
                 Entry::Ended(_) => {
                     self.status_version += 1;
                     self.ending = Some(Ending { length: history.get_length(), committed_us: now_us });
-                    start_access_deadlines(now_us, history, log, &mut self.seats);
+                    start_access_deadlines(now_us, is_replay, history, log, &mut self.seats);
                 }
                 _ => {}
             }
@@ -299,8 +317,9 @@ impl Room {
             }
             let log = self.replica.get_log();
             let tail = decode_history(log, self.committed.clone(), log.get_length())?;
-            let Self { replica, seats, schedule, .. } = self;
-            let mut context = SequencerContext { now_us, replica, seats, schedule, committed_frame_count: 0 };
+            let Self { replica, seats, connections, schedule, .. } = self;
+            let mut context =
+                SequencerContext { now_us, replica, seats, connections, schedule, committed_frame_count: 0 };
             self.sequencer = Some(Box::new(Sequencer::new(&mut context, tail, self.created_us)));
             self.next_progress_us = 0;
             self.notify_players(now_us);

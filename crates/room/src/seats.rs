@@ -3,6 +3,7 @@
 use framelog_protocol::{History, MemberId, RoomSettings, SeatSet, SessionId, SlotKind, Upstream};
 use framelog_replication::WitnessReport;
 
+use crate::contact::Contact;
 use crate::deadline::LatenessBudget;
 use crate::input_buffer::{FrameArrivals, InputBuffer};
 
@@ -10,9 +11,6 @@ use crate::input_buffer::{FrameArrivals, InputBuffer};
 const RELAY_INTERVAL_US: u64 = 2_000;
 /// Covers the messages that a link releases together after it held them for a second.
 const RELAY_BURST_COUNT: u64 = 64;
-
-/// A return counts from its hello. A hello can be a replay, so it extends the reconnect window by at most this long.
-pub(crate) const HANDSHAKE_GRACE_US: u64 = 800_000;
 
 /// Returns how long a client may be silent before it counts as absent and its stream stops.
 #[inline]
@@ -34,16 +32,17 @@ pub(crate) struct Player {
     /// The player was heard and no frame has recorded that yet, as in a pause. The next frame restarts its reconnect
     /// window even if the player is silent again by then.
     pub has_unrecorded_contact: bool,
+    /// The frames that this leader has closed since the latest contact. Stalls prolong presence, but not this count.
+    pub silent_frame_count: u32,
     pub wait_tolerance_us: u64,
     pub lateness_budget: LatenessBudget,
     /// The follower that relays this player's messages and since when, while no message arrives directly.
     pub relay: Option<(MemberId, u64)>,
     /// The epoch that the latest testimony was asked for, and the testimony.
     pub witness: Option<(u64, WitnessReport)>,
-    /// In an ended room: the time from which the token is refused.
+    /// In an ended room: the end of the reconnect window that was running at the end.
     pub access_deadline_us: u64,
-    /// The player has begun a handshake, and has until this time to complete it.
-    pub handshake_until_us: u64,
+    pub contact: Contact,
     /// A session's game has had the last frame. A follower may hear this before it learns of the commit.
     pub has_finished: bool,
     /// The time up to which this replica has spent the player's budget of relayed messages.

@@ -4,18 +4,21 @@
 
 use arrayvec::ArrayVec;
 use framelog_protocol::{
-    End, EndReason, Entry, FrameDelta, History, MAX_FRAME_INPUT_BYTES, Member, Phase, RECONNECT_WINDOW_MS, SeatSet,
-    SeatStatus, SessionId, SlotKind, SlotKinds, Upstream,
+    End, EndReason, Entry, FrameDelta, History, MAX_FRAME_INPUT_BYTES, Member, Phase, SeatSet, SeatStatus, SessionId,
+    SlotKind, SlotKinds, Upstream,
 };
 use framelog_replication::{Ballot, Replica};
 
 use crate::Host;
+use crate::access::{get_expiry_delay_us, get_logged_absence_us};
 use crate::checksums::ChecksumComparer;
+use crate::connection_table::ConnectionTable;
+use crate::contact::RECONNECT_WINDOW_US;
 use crate::deadline::{DeadlinePolicy, LatenessBudget};
 use crate::input_buffer::FrameArrivals;
 use crate::resumption::{Resumption, ResumptionStep};
 use crate::schedule::Schedule;
-use crate::seats::{HANDSHAKE_GRACE_US, Seats, get_presence_timeout_us};
+use crate::seats::{Seats, get_presence_timeout_us};
 
 /// The time from the start entry until frame 0 is due, in which clients align their clocks.
 const START_LEAD_US: u64 = 400_000;
@@ -33,6 +36,9 @@ const MAX_UNCOMMITTED_US: u64 = 300_000;
 /// A new leader waits at least this long for claims, because none could commit while the room had no leader.
 const TAKEOVER_JOIN_GRACE_US: u64 = 2_000_000;
 
+/// A leader that has no connection of a player cannot read its datagrams, and adds this to the window for a new handshake.
+const HANDSHAKE_GRACE_US: u64 = 700_000;
+
 /// A complete frame closes up to this long before it is due, which takes the clients' safety margin out of the latency.
 const MAX_EARLY_CLOSE_US: u64 = 5000;
 
@@ -41,6 +47,7 @@ pub(crate) struct SequencerContext<'a> {
     pub now_us: u64,
     pub replica: &'a mut Replica,
     pub seats: &'a mut Seats,
+    pub connections: &'a ConnectionTable,
     pub schedule: &'a mut Option<Schedule>,
     pub committed_frame_count: u32,
 }
@@ -66,6 +73,7 @@ impl Sequencer {
         let (now_us, settings) = (context.now_us, tail.get_settings());
         context.seats.discard_superseded_inputs(&tail);
         context.seats.assume_presence(now_us, &tail);
+        context.seats.players.iter_mut().for_each(|player| player.silent_frame_count = 0);
         if tail.get_frame_count() > 0 {
             context
                 .seats
@@ -285,9 +293,13 @@ impl Sequencer {
         let (mut kinds, mut changed_seats) = (SlotKinds::default(), SeatSet::EMPTY);
         let mut changed_inputs = ArrayVec::<u8, MAX_FRAME_INPUT_BYTES>::new();
         let mut present_seats = SeatSet::EMPTY;
+        let settings = self.tail.get_settings();
+        let presence_frame_count = settings.count_frames(get_presence_timeout_us(settings)) + 1;
         for player in &mut context.seats.players {
             let is_present = player.is_present(context.now_us);
-            let is_heard = std::mem::take(&mut player.has_unrecorded_contact) || is_present;
+            let has_contact = std::mem::take(&mut player.has_unrecorded_contact);
+            player.silent_frame_count = if has_contact { 0 } else { player.silent_frame_count.saturating_add(1) };
+            let is_heard = has_contact || (is_present && player.silent_frame_count <= presence_frame_count);
             present_seats.0 |= if is_heard { player.seats.0 } else { 0 };
             if player.seats.is_subset(arrivals.received) {
                 player.returning_until_us = 0;
@@ -323,16 +335,15 @@ impl Sequencer {
         }
     }
 
-    /// Expires the seats that have been silent for the reconnect window, of which the presence timeout had passed
-    /// by their first absent frame.
+    /// Expires the seats that both the log and all replicas' contacts show as silent for the reconnect window.
     fn expire_seats(&mut self, context: &mut SequencerContext, host: &mut impl Host) {
-        let settings = *self.tail.get_settings();
-        let absence_limit_us = u64::from(RECONNECT_WINDOW_MS) * 1000 - get_presence_timeout_us(&settings);
+        let delay_us = get_expiry_delay_us(host);
         for player in &context.seats.players {
-            let absent_frame_count =
-                self.tail.get_group_state(player.seats).map_or(0, |state| state.absent_frame_count);
-            let grace_us = if context.now_us < player.handshake_until_us { HANDSHAKE_GRACE_US } else { 0 };
-            if settings.get_frame_time_us(absent_frame_count.saturating_sub(1)) >= absence_limit_us + grace_us
+            let absence_us = get_logged_absence_us(&self.tail, player.seats);
+            if absence_us >= RECONNECT_WINDOW_US + delay_us
+                && (absence_us >= RECONNECT_WINDOW_US + delay_us + HANDSHAKE_GRACE_US
+                    || context.connections.has_player(player.seats))
+                && context.now_us >= player.contact.get_deadline_us() + delay_us
                 && self.propose(context.replica, Entry::Expired { seats: player.seats }, host)
             {
                 host.get_counters().expired_seat_total += 1;

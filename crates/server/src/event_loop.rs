@@ -119,6 +119,7 @@ impl EventLoop {
         let mut has_backlog = self.receive_peer_datagrams(now_us)?;
         if now_us >= self.next_client_read_us || self.pacing.turn_interval_us == 0 {
             let has_client_backlog = self.receive_client_datagrams(now_us)?;
+            self.node.set_client_backlog(now_us, has_client_backlog);
             self.next_client_read_us = if has_client_backlog { 0 } else { now_us + self.pacing.turn_interval_us };
             has_backlog |= has_client_backlog;
         }

@@ -148,6 +148,7 @@ impl NodeThread {
             self.client_datagrams.push(datagram.source.into(), &datagram.payload);
         }
         self.node.handle_client_datagrams(local_us, &mut self.client_datagrams);
+        self.node.set_client_backlog(local_us, !self.client_socket.datagrams.is_empty());
         for (request_id, request) in self.api_requests.drain(..) {
             self.node.handle_api_request(local_us, request_id, request);
         }

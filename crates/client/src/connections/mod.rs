@@ -69,7 +69,11 @@ pub(crate) struct Connections {
     expects_backlog: bool,
     /// When the hedging budget is full again.
     hedge_budget_full_us: u64,
+    /// Probes go to all replicas at once, so that even a brief return reaches one that has a majority.
+    next_probe_us: u64,
     mismatched_version: Option<u8>,
+    /// The number of calls of `send`, which is the sequence of the hellos in the latest one.
+    round_count: u32,
     session_id: SessionId,
     token: Box<Token>,
     rng: Box<StdRng>,
@@ -92,7 +96,9 @@ impl Connections {
             leader_answer_count: 0,
             expects_backlog: false,
             hedge_budget_full_us: 0,
+            next_probe_us: 0,
             mismatched_version: None,
+            round_count: 0,
             session_id: SessionId(rng.random()),
             token: Box::new(token),
             rng,
@@ -175,6 +181,7 @@ impl Connections {
         observer: &mut impl Observer,
     ) {
         let now_us = round.now_us;
+        self.round_count = self.round_count.saturating_add(1);
         let silence_us = now_us.saturating_sub(self.primary_heard_us);
         let unreached_us = now_us.saturating_sub(self.primary_reached_us);
         if unreached_us >= BOOTSTRAP_TIMEOUT_US && self.links.len() + self.token.addresses.len() <= MAX_LINK_COUNT {
@@ -185,12 +192,16 @@ impl Connections {
             || silence_us >= round.silence_timeout_us
             || unreached_us >= round.silence_timeout_us + ECHO_TIMEOUT_EXTRA_US;
         let is_interrupted = self.is_interrupted(now_us);
+        let is_probe_due = is_interrupted && !round.is_reply_only && now_us >= self.next_probe_us;
+        if is_probe_due {
+            self.next_probe_us = now_us + PROBE_INTERVAL_US;
+        }
         self.expects_backlog = is_interrupted || round.has_backlog;
         let mut hedge_count = if primary.is_none() || unreached_us >= HEDGE_TO_ALL_US { MAX_LINK_COUNT } else { 1 };
 
         for link in &mut self.links {
             let create_hello = || Hello::new(&self.token, self.session_id, self.rng.random());
-            link.send_hello_if_due(now_us, create_hello, datagrams, observer);
+            link.send_hello_if_due(now_us, self.round_count, create_hello, datagrams, observer);
             if !link.is_open() {
                 continue;
             }
@@ -200,7 +211,7 @@ impl Connections {
             let is_due = if link.is_reply_due || round.is_reply_only {
                 link.is_reply_due
             } else if is_interrupted {
-                idle_us >= PROBE_INTERVAL_US
+                is_probe_due
             } else if is_hedge {
                 let has_budget = self.hedge_budget_full_us < now_us + MAX_HEDGE_BURST_COUNT * HEDGE_REFILL_US;
                 let is_hedged = hedge_count > 0 && has_budget;

@@ -4,7 +4,7 @@ use framelog_client::{
     Checkpoint, Event, JoinError, Refusal, RoomSettings, Session, SessionConfig, SessionError, SessionState,
 };
 
-use crate::player::Player;
+use crate::player::{Execution, Player};
 use crate::world::{SETTINGS, World};
 
 const SEAT_EXPIRED: SessionState = SessionState::Failed(SessionError::Refused(Refusal::SeatExpired));
@@ -93,6 +93,106 @@ fn player_returning_after_the_window_is_refused_for_good() {
         world.run_for_ms(500);
         assert_eq!(world.players[relaunched].session.get_state(), SEAT_EXPIRED);
         assert!(world.players[relaunched].confirmed_hashes.is_empty());
+    }
+}
+
+/// Takes player 0 offline for 15 s, lets only the nodes in `reached_nodes` hear it for 150 ms without an answer, and
+/// takes it offline for `absence_ms` more. `disturb` runs before the brief return.
+fn run_brief_return(
+    mut world: World,
+    reached_nodes: [bool; 3],
+    absence_ms: u64,
+    disturb: impl FnOnce(&mut World),
+) -> SessionState {
+    world.players[0].set_link_up(false);
+    world.run_for_ms(15_000);
+    disturb(&mut world);
+    world.players[0].uplink.is_blocked = reached_nodes.map(|is_reached| !is_reached);
+    world.run_for_ms(150);
+    world.players[0].set_link_up(false);
+    world.run_for_ms(50);
+    world.is_running = [true; 3];
+    world.run_for_ms(absence_ms - 50);
+    world.players[0].uplink.is_blocked = reached_nodes;
+    world.players[0].downlink.is_blocked = [false; 3];
+    world.run_for_ms(2000);
+    world.players[0].session.get_state()
+}
+
+#[test]
+fn brief_return_to_any_one_replica_restarts_the_window() {
+    let relaunch = |world: &mut World| {
+        world.players[0] = Player::new(0, &world.get_token(0), SessionConfig::default(), None, world.now_us);
+        world.players[0].set_link_up(false);
+    };
+    for node_index in 0..3 {
+        let reached_nodes = std::array::from_fn(|index| index == node_index);
+        for (frame_limit, expected_state) in [(100_000, SessionState::Playing), (300, SessionState::Ended)] {
+            for (is_relaunched, is_paused) in [(false, false), (false, true), (true, false), (true, true)] {
+                let run = |absence_ms| {
+                    let mut world = World::with_players(RoomSettings { frame_limit, ..SETTINGS }, Default::default());
+                    world.run_for_ms(1500);
+                    run_brief_return(world, reached_nodes, absence_ms, |world| {
+                        if is_paused {
+                            world.is_running = reached_nodes;
+                            world.run_for_ms(1000);
+                        }
+                        if is_relaunched {
+                            relaunch(world);
+                        }
+                    })
+                };
+                let case = format!("node {node_index}, {frame_limit} frames, {is_relaunched}, {is_paused}");
+                assert_eq!(run(19_200), expected_state, "{case}");
+                assert!(matches!(run(21_000), SessionState::Failed(SessionError::Refused(_))), "{case}");
+            }
+        }
+    }
+}
+
+#[test]
+fn relaunch_in_time_keeps_its_seat_through_a_slow_handshake() {
+    let mut world = World::start_match();
+    world.players[0].execution = Execution::Stalled;
+    world.run_for_ms(19_450);
+    world.players[0] = Player::new(0, &world.get_token(0), SessionConfig::default(), None, world.now_us);
+    world.players[0].downlink.hold_until_us = world.now_us + 2_000_000;
+    world.run_for_ms(3000);
+    world.measure_for_ms(1000);
+    world.players[0].assert_plays_cleanly(60);
+}
+
+#[test]
+fn ended_room_serves_a_player_for_as_long_as_it_returns_in_time() {
+    let mut world = World::with_players(
+        RoomSettings { frame_limit: 300, ..SETTINGS },
+        SessionConfig { pause_timeout_ms: 120_000, ..Default::default() },
+    );
+    world.run_for_ms(1500);
+    for _ in 0..4 {
+        world.players[0].set_link_up(false);
+        world.run_for_ms(19_000);
+        world.players[0].uplink.is_blocked = [false; 3];
+        world.run_for_ms(150);
+    }
+    world.players[0].set_link_up(true);
+    world.run_for_ms(1000);
+    assert_eq!(world.players[0].events.last(), Some(&Event::Ended { frame_count: 300 }));
+}
+
+#[test]
+fn seat_outlasts_a_backlog_on_the_leaders_client_socket() {
+    for (backlog_ms, is_seated) in [(3000, true), (7500, false)] {
+        let mut world = World::start_match();
+        let leader = world.get_leader();
+        world.players[0].set_link_up(false);
+        world.run_for_ms(18_100);
+        // The return is in the socket's queue for all this time.
+        world.has_client_backlog[leader] = true;
+        world.run_for_ms(backlog_ms);
+        world.players[0].set_link_up(true);
+        world.run_for_ms(1000);
+        assert_eq!(world.players[0].session.get_state() != SEAT_EXPIRED, is_seated, "{backlog_ms} ms");
     }
 }
 

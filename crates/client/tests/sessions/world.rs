@@ -29,6 +29,8 @@ pub struct World {
     pub players: Vec<Player>,
     /// A node that is not running receives nothing and sends nothing.
     pub is_running: [bool; 3],
+    /// What the driver tells each node about its client socket.
+    pub has_client_backlog: [bool; 3],
     nodes: Vec<Node>,
     room: Option<CreatedRoom>,
     /// Keyed by arrival time and send order.
@@ -69,6 +71,7 @@ impl World {
             players: Vec::new(),
             is_running: [true; 3],
             nodes: (0..3).map(|index| create_node(index, 0)).collect(),
+            has_client_backlog: [false; 3],
             room: None,
             in_flight: BTreeMap::new(),
             sent_count: 0,
@@ -184,6 +187,7 @@ impl World {
             return;
         }
         let (node, now_us) = (&mut self.nodes[index], self.now_us);
+        node.set_client_backlog(now_us, self.has_client_backlog[index]);
         node.advance(now_us);
         if let Some(sequence) = node.poll_wal_batch(&mut self.wal_buffer) {
             self.wal_buffer.clear();

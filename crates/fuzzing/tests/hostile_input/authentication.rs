@@ -121,8 +121,9 @@ fn the_token_of_an_ended_match_gets_no_frames_after_a_restart() {
 }
 
 #[test]
-fn a_return_counts_from_its_hello_but_hellos_hold_no_seat() {
-    for (has_ended, silence_us) in [(false, 20_200_000), (false, 21_000_000), (true, 20_200_000), (true, 21_000_000)] {
+fn a_return_counts_from_its_hello_but_replayed_hellos_hold_no_seat() {
+    // The first hello comes at 19 s, and the later ones repeat its sequence.
+    for (has_ended, silence_us) in [(false, 38_500_000), (false, 39_500_000), (true, 38_500_000), (true, 39_500_000)] {
         let mut cluster = TestCluster::start();
         let (path, token) = ((get_client_address(10), cluster.find_leader().unwrap()), cluster.tokens[1].clone());
         cluster.players.pop();
@@ -139,13 +140,28 @@ fn a_return_counts_from_its_hello_but_hellos_hold_no_seat() {
         send_each_tick(&mut cluster, path, &mut client, 5, |client| {
             encode_upstream(&Upstream { path_response: client.path_challenge, ..client.build_request() })
         });
-        assert_eq!(client.history.is_some(), silence_us < 21_000_000);
+        assert_eq!(client.history.is_some(), silence_us < 39_500_000);
         assert_eq!(
             client.history.is_none() && client.refusal.is_some(),
-            silence_us == 21_000_000,
+            silence_us == 39_500_000,
             "has_ended = {has_ended}, silence_us = {silence_us}"
         );
     }
+}
+
+#[test]
+fn a_replay_of_the_hello_that_joined_holds_no_seat() {
+    let mut cluster = TestCluster::start();
+    let (path, token) = ((get_client_address(10), cluster.find_leader().unwrap()), cluster.tokens[1].clone());
+    cluster.players.pop();
+    let mut client = cluster.connect_client(path.0, path.1, &token, 1);
+    send_each_tick(&mut cluster, path, &mut client, 5, |client| encode_upstream(&client.build_request()));
+    for _ in 0..41 {
+        cluster.send_to_client_port(path.0, path.1, client.seal_hello());
+        cluster.run_for_us(500_000);
+    }
+    send_each_tick(&mut cluster, path, &mut client, 5, |client| encode_upstream(&client.build_request()));
+    assert_eq!(client.refusal, Some(Refusal::SeatExpired));
 }
 
 #[test]

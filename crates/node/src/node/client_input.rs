@@ -28,10 +28,20 @@ impl Node {
         datagrams.clear();
     }
 
+    /// Notes whether the latest read left datagrams in the client socket. Seats expire later while it does.
+    pub fn set_client_backlog(&mut self, now_us: u64, has_backlog: bool) {
+        self.has_client_backlog = has_backlog;
+        let since_us = &mut self.context.client_backlog_since_us;
+        *since_us = since_us.or(Some(now_us)).filter(|_| has_backlog);
+    }
+
     /// Takes in a datagram from the client socket, which it may decrypt in place.
     #[inline]
     pub fn handle_client_datagram(&mut self, now_us: u64, source: SocketAddr, datagram: &mut [u8]) {
         self.begin_call(now_us);
+        if now_us > self.expected_advance_us {
+            self.context.client_backlog_since_us.get_or_insert(self.expected_advance_us);
+        }
         let result = match PacketKind::from_datagram(datagram) {
             Some(PacketKind::Hello) => self.handle_hello(now_us, source, datagram),
             _ => self.handle_upstream(now_us, source, datagram),
@@ -74,7 +84,9 @@ impl Node {
             && let Some(slot) = self.rooms.get_slot(index)
         {
             let id_prefix = index << CONNECTION_SERIAL_BITS;
-            slot.room.handle_hello(now_us, source, &hello, id_prefix, &mut self.context.get_host(room_id));
+            if slot.room.handle_hello(now_us, source, &hello, id_prefix, &mut self.context.get_host(room_id)) {
+                self.rooms.mark_pending(index);
+            }
             return Ok(());
         }
         let reply = if self.rooms.tombstones.get(&room_id).is_some_and(|slot| slot.tombstone.is_ended()) {

@@ -10,7 +10,7 @@ const STEP_INTERVAL_US: u64 = 20_000;
 const STEPS_PER_CYCLE: u32 = 50;
 /// How long an ended room keeps serving its players.
 const ENDED_ROOM_LIFETIME_US: u64 = 60_000_000;
-/// Delayed spectators keep an ended room for at most this long.
+/// Delayed spectators and returning players keep an ended room for at most this long.
 const MAX_ENDED_ROOM_LIFETIME_US: u64 = 3_600_000_000;
 /// A replica without a leader is given up after this long. Its players have ended the match well before.
 const LEADERLESS_LIFETIME_US: u64 = 900_000_000;
@@ -74,8 +74,8 @@ impl Node {
         monitor_contacts(&mut self.context, room.get_replica());
         self.maintenance.visited_state_bytes +=
             room.get_replica().get_log().get_byte_count() as u64 + FIXED_STATE_BYTES;
-        let lifetime_us =
-            if room.has_active_spectators() { MAX_ENDED_ROOM_LIFETIME_US } else { ENDED_ROOM_LIFETIME_US };
+        let has_readers = room.has_active_spectators() || room.has_unfinished_players(now_us);
+        let lifetime_us = if has_readers { MAX_ENDED_ROOM_LIFETIME_US } else { ENDED_ROOM_LIFETIME_US };
         let is_abandoned =
             room.get_leaderless_since_us().is_some_and(|since_us| now_us > since_us + LEADERLESS_LIFETIME_US);
         if room.get_ended_us().map_or(is_abandoned, |ended_us| now_us > ended_us + lifetime_us) {

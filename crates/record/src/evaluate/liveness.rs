@@ -5,7 +5,7 @@ use crate::ViolationKind::*;
 use crate::series::Interval;
 use crate::summary::{ClientSummary, MIN_SILENCE_US, Outcome, RoomSummary, Seconds};
 use crate::violation::Violations;
-use crate::{AbsenceKind, CreationReply, Expectation, RefusalReason, Role};
+use crate::{AbsenceKind, CreationReply, Expectation, RefusalReason, Role, Timeline};
 
 /// After a silence up to this long a client must get its seat back.
 const MUST_ACCEPT_US: u64 = 19_500_000;
@@ -13,8 +13,6 @@ const MUST_ACCEPT_US: u64 = 19_500_000;
 const MUST_REFUSE_US: u64 = 21_000_000;
 /// A failover may stop the reconnect timer for as long as it may stall the room.
 const FAILOVER_ALLOWANCE_US: u64 = 300_000;
-/// A return between two absences that is shorter than this may not suffice for a handshake.
-const MIN_RETURN_US: u64 = 500_000;
 /// An ended room stays readable at least this long.
 const ENDED_ROOM_RETENTION_US: u64 = 60_000_000;
 /// A client that the run stops sooner than this after its attempt or return is not owed an answer.
@@ -32,6 +30,7 @@ pub(super) enum MatchOutcome {
 pub(super) struct LivenessChecker<'a> {
     pub room: &'a RoomSummary,
     pub windows: &'a RoomWindows<'a>,
+    pub timeline: &'a Timeline,
     pub violations: &'a mut Violations,
 }
 
@@ -99,20 +98,25 @@ impl LivenessChecker<'_> {
             .filter(|fault| !matches!(fault.expect, Expectation::None | Expectation::Failover)))
         .map(|fault| Interval::new(fault.start_us, fault.heal_us.unwrap_or(end_us)));
         let all_time = Interval::new(self.room.lifetime.start_us, end_us);
-
-        let mut reachable_times =
-            all_time.subtract(client.silences.iter().copied().chain(downlink_outages).chain(blocked_times));
-        reachable_times.retain(|time| client.absences.len() < 2 || time.get_duration_us() >= MIN_RETURN_US);
-        // Without a majority nothing can record a return, so outages that only a pause separates add up.
-        let pauses: Vec<_> =
-            (self.room.stalls.iter().copied()).filter(|stall| self.windows.overlaps_pause(*stall)).collect();
-        let recorded_times =
-            reachable_times.iter().copied().filter(|time| !time.subtract(pauses.iter().copied()).is_empty());
-        let sum_unpaused_us =
-            |outage: Interval| outage.subtract(pauses.iter().copied()).into_iter().map(Interval::get_duration_us).sum();
-        let joined_outages_us = all_time.subtract(recorded_times).into_iter().map(sum_unpaused_us);
+        // The packet that ends a silence separates it from the next, even if no other packet follows.
+        let silences = client.silences.iter().map(|silence| Interval::new(silence.start_us + 1, silence.end_us));
+        let reachable_times = all_time.subtract(silences.chain(downlink_outages).chain(blocked_times));
         let outages_us = all_time.subtract(reachable_times).into_iter().map(Interval::get_duration_us);
-        outages_us.chain(joined_outages_us).max().unwrap_or(0)
+        outages_us.chain(self.iter_joined_silences_us(client)).max().unwrap_or(0)
+    }
+
+    /// Sums the silences between which no packet may have been through. The record does not name a packet's server, so
+    /// that is a return which got no answer, in a room that outlived a server's stop or isolation.
+    fn iter_joined_silences_us(&self, client: &ClientSummary) -> impl Iterator<Item = u64> {
+        let mut total_us = 0;
+        client.silences.windows(2).enumerate().map(move |(index, pair)| {
+            let time = Interval::new(self.room.lifetime.start_us, pair[1].end_us);
+            let mut isolations = self.timeline.servers.iter().flat_map(|server| &server.isolations);
+            let is_lost = client.unanswered_return_indices.contains(&index)
+                && isolations.any(|&(start_us, end_us)| start_us > 0 && Interval::new(start_us, end_us).overlaps(time));
+            total_us = if is_lost { total_us + pair[0].get_duration_us() } else { 0 };
+            total_us + pair[1].get_duration_us()
+        })
     }
 
     /// P20: a repeated creation request makes one room, under any fault. A server that cannot tell must refuse.
@@ -218,8 +222,7 @@ impl LivenessChecker<'_> {
             return;
         };
         let Some(input_times) = client.confirmed_input_times else { return };
-        let frame_count = self.room.frame_count - absence.restored_frame_count;
-        // If all players were away, frames that they first receive now may have been confirmed long ago.
+        let frame_count = self.room.frame_count.saturating_sub(absence.restored_frame_count);
         let play_us = self.room.play_time.map_or(0, |play_time| play_time.end_us.saturating_sub(restored_us));
         let is_overdue = play_us.min(u64::from(frame_count) * self.room.get_period_us()) >= ANSWER_TIMEOUT_US;
         if input_times.end_us < restored_us

@@ -60,7 +60,8 @@ impl RoomEvaluator<'_> {
     fn evaluate_room(&mut self) {
         let (room, windows) = (self.room, self.windows);
         let match_outcome =
-            LivenessChecker { room, windows, violations: &mut self.result.totals.violations }.check_room();
+            LivenessChecker { room, windows, timeline: self.timeline, violations: &mut self.result.totals.violations }
+                .check_room();
         self.count_room(match_outcome);
         self.add_load();
         self.find_unprovoked_failovers();

@@ -9,6 +9,8 @@ use crate::{AbsenceKind, ClientInfo, RoomInfo};
 const REBIND_WINDOW_US: u64 = 500_000;
 /// A freeze accounts for a skipped frame that is confirmed within this time.
 const FREEZE_CREDIT_LIFETIME_US: u64 = 2_000_000;
+/// The size of the notice with which a server says that it cannot tell who sent a datagram.
+const UNKNOWN_NOTICE_WIRE_BYTES: u32 = 5 + framelog_scenario::IP_UDP_HEADER_BYTES as u32;
 
 /// The state of an online player.
 #[derive(Clone, Copy)]
@@ -234,9 +236,30 @@ impl PlayerTracker {
     #[inline]
     pub fn handle_uplink_arrival(&mut self, arrival_us: u64) {
         if arrival_us > self.last_uplink_arrival_us + MIN_SILENCE_US {
+            self.summary.unanswered_return_indices.push(self.summary.silences.len());
             self.summary.silences.push(Interval::new(self.last_uplink_arrival_us, arrival_us));
         }
         self.last_uplink_arrival_us = self.last_uplink_arrival_us.max(arrival_us);
+    }
+
+    #[inline]
+    pub fn handle_packet_received(&mut self, now_us: u64, wire_bytes: u32) {
+        let ClientSummary { silences, unanswered_return_indices, .. } = &mut self.summary;
+        unanswered_return_indices.pop_if(|index| {
+            let is_answer =
+                wire_bytes > UNKNOWN_NOTICE_WIRE_BYTES && now_us < self.last_uplink_arrival_us + MIN_SILENCE_US;
+            is_answer && *index + 1 == silences.len() && silences[*index].end_us <= now_us
+        });
+    }
+
+    /// Moves an arrival that was due `lateness_us` ago to `now_us`, and with it the end of the silence before it.
+    pub fn handle_delayed_arrival(&mut self, now_us: u64, lateness_us: u64) {
+        let due_times = now_us.saturating_sub(lateness_us)..now_us;
+        if let Some(silence) = self.summary.silences.last_mut().filter(|silence| due_times.contains(&silence.end_us)) {
+            silence.end_us = now_us;
+            self.last_uplink_arrival_us = self.last_uplink_arrival_us.max(now_us);
+        }
+        self.handle_uplink_arrival(now_us);
     }
 
     /// Records the end of the client's match; `None` if the room closes without one. Only the first outcome counts.

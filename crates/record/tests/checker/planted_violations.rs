@@ -230,6 +230,44 @@ fn an_absence_that_overlaps_a_downlink_outage_counts_as_a_whole() {
     assert_clean(&run);
 }
 
+/// Seat 3 is silent from 5 s to 15 s, has one packet through, and is silent again until its refusal at 30 s.
+fn create_run_with_brief_return() -> Run {
+    let mut run = create_run_with_lost_seat(25_000, EXPIRY);
+    run.rooms[0].add_step(15 * SECOND_US, 3, ClientEvent::AbsenceEnded);
+    run.rooms[0].add_step(15 * SECOND_US, 3, ClientEvent::PacketSent { wire_bytes: 50, delay_us: Some(10_000) });
+    run.rooms[0].add_step(15 * SECOND_US, 3, ClientEvent::AbsenceStarted { kind: AbsenceKind::LinkDown });
+    run
+}
+
+#[test]
+fn one_packet_restarts_the_reconnect_window() {
+    assert_violation(&create_run_with_brief_return(), SeatViolations, "longest silence was 15.000 s");
+}
+
+#[test]
+fn a_return_beside_a_stopped_server_counts_if_any_server_answers() {
+    let mut run = create_run_with_brief_return();
+    run.timeline.servers[2].isolations.push((14 * SECOND_US, 16 * SECOND_US));
+    run.add_fault(Expectation::Pause, 14 * SECOND_US..16 * SECOND_US);
+    assert_clean(&run);
+    run.rooms[0].add_step(15 * SECOND_US + LATENCY_US, 3, ClientEvent::PacketReceived { wire_bytes: 80 });
+    assert_violation(&run, SeatViolations, "longest silence was 15.000 s");
+}
+
+#[test]
+fn a_silence_lasts_until_a_stalled_load_generator_delivers_the_packet() {
+    for (lateness_us, is_violation) in [(200_000, true), (2 * SECOND_US, false)] {
+        let mut run = create_run_with_lost_seat(18_100, None);
+        let delivered_us = 23_110_000 + lateness_us;
+        run.rooms[0].add_step(delivered_us, 3, ClientEvent::PacketDelayed { lateness_us });
+        run.rooms[0].add_step(delivered_us + LATENCY_US, 3, EXPIRY.unwrap());
+        match is_violation {
+            true => assert_violation(&run, SeatViolations, "longest silence was 18.310 s"),
+            false => assert_clean(&run),
+        }
+    }
+}
+
 #[test]
 fn either_answer_is_valid_near_the_boundary() {
     for absence_ms in [19_600, 20_900] {

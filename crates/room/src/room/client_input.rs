@@ -5,8 +5,9 @@ use std::net::SocketAddr;
 use framelog_protocol::{ConnectionId, Hello, History, MemberId, OpenError, SeatSet, SeatState, SessionId, Upstream};
 
 use super::Room;
+use super::contacts::MAX_CONTACT_QUEUE_DELAY_US;
 use crate::Host;
-use crate::access::{Access, extend_access, get_access, note_handshake};
+use crate::access::{Access, get_access};
 use crate::message::RoomMessage;
 
 /// No stream outlasts its latest request by this long, at any tick rate.
@@ -24,7 +25,8 @@ pub(super) struct Sender {
 }
 
 impl Room {
-    /// Answers an authentic hello. `id_prefix` holds the high bits of the connection's id.
+    /// Answers an authentic hello, and returns whether the room needs [`Room::advance`]. `id_prefix` holds the high bits
+    /// of the connection's id.
     pub fn handle_hello(
         &mut self,
         now_us: u64,
@@ -32,14 +34,15 @@ impl Room {
         hello: &Hello,
         id_prefix: u32,
         host: &mut impl Host,
-    ) {
+    ) -> bool {
         self.replica.note_client_contact();
-        if let Some(history) = &self.committed {
-            note_handshake(now_us, history, &mut self.seats, hello.grant.get_seats());
-        }
-        let claim_count =
-            self.get_newest_history().map_or(0, |history| history.get_claim_count(hello.grant.get_seats()));
+        let seats = hello.grant.get_seats();
+        let claim_count = self.get_newest_history().map_or(0, |history| history.get_claim_count(seats));
         self.connections.accept(now_us, source, hello, id_prefix, claim_count, host);
+        let Some(history) = &self.committed else { return false };
+        !matches!(get_access(now_us, history, &self.seats, seats, hello.session_id, host), Access::Refused(_))
+            && self.seats.find_player(history, seats).is_some_and(|player| player.contact.accept_hello(hello))
+            && self.note_contact(now_us, seats, host)
     }
 
     #[inline]
@@ -117,7 +120,10 @@ impl Room {
                 || sequencer.can_close_early(&context);
         }
         let Some(history) = &self.committed else { return has_changed };
-        let access = get_access(now_us, history, &self.seats, seats, session_id);
+        let access = get_access(now_us, history, &self.seats, seats, session_id, host);
+        has_changed |=
+            relay.is_none() && !matches!(access, Access::Refused(_)) && self.note_contact(now_us, seats, host);
+        let Some(history) = &self.committed else { return has_changed };
         // The player has testified to a recovery that failed, and discards this epoch.
         let is_ahead = (1..=MAX_EPOCH_LEAD).contains(&upstream.epoch.saturating_sub(self.replica.get_ballot().epoch));
         if is_ahead && !matches!(access, Access::Refused(_)) && self.replica.exceed_epoch(now_us, upstream.epoch, host)
@@ -142,21 +148,18 @@ impl Room {
                 None if upstream.wants_entries && !upstream.wants_relay && relay.is_none() => player.relay = None,
                 None => {}
             }
-            match self.ending {
-                Some(_) => extend_access(now_us, player),
-                None if self.sequencer.is_none() => {
-                    self.seats.handle_upstream(now_us, history, seats, session_id, upstream)
-                }
-                None => {}
+            if self.ending.is_none() && self.sequencer.is_none() {
+                self.seats.handle_upstream(now_us, history, seats, session_id, upstream);
             }
         }
         // An absent player may have returned just before its seat expires, and does not yet know who leads.
         let is_absent = || history.get_group_state(seats).is_some_and(|state| state.absent_frame_count > 0);
+        let is_recent = host.get_client_queue_delay_us() <= MAX_CONTACT_QUEUE_DELAY_US;
         if self.sequencer.is_none()
             && relay.is_none()
             && (self.ending.is_none() || is_ahead)
             && !matches!(access, Access::Refused(_))
-            && (upstream.wants_relay || is_ahead || now_us < self.handover_until_us || is_absent())
+            && (upstream.wants_relay || is_ahead || (is_recent && (now_us < self.handover_until_us || is_absent())))
             && let Some(leader) = self.replica.get_leader()
             && self.seats.find_player(history, seats).is_some_and(|player| player.take_relay_budget(now_us))
         {

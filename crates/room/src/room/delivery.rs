@@ -67,8 +67,8 @@ impl Room {
                 continue;
             }
             let (seats, session_id) = (connection.grant.get_seats(), connection.session_id);
-            let access =
-                history.map_or(Access::Pending, |history| get_access(now_us, history, &self.seats, seats, session_id));
+            let access = history
+                .map_or(Access::Pending, |history| get_access(now_us, history, &self.seats, seats, session_id, host));
             let status = Downstream {
                 is_seated: access == Access::Seated,
                 refusal: if let Access::Refused(refusal) = access { Some(refusal) } else { None },

@@ -60,6 +60,7 @@ impl Room {
                     _ = self.replica.transfer_leadership(now_us, Some(relay), host);
                 }
             }
+            RoomMessage::Contact { seats, remaining_us } => self.handle_contact_report(now_us, seats, remaining_us),
             RoomMessage::Subscribe | RoomMessage::Relay { .. } => {}
         }
         Ok(())

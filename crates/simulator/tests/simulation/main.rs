@@ -4,6 +4,7 @@ mod client_scripts;
 mod determinism;
 mod gray_failures;
 mod operations;
+mod reconnects;
 mod recovery;
 mod seeds;
 

@@ -57,6 +57,10 @@ pub(crate) struct RoomChecker {
     min_stall_us: u64,
     /// The start of the current wait for a new frame. `None` while no player is connected, and outside the match.
     waiting_since_us: Option<u64>,
+    /// The time in which the match ran with no player connected, less the frames received since. The room may have
+    /// confirmed this much more than any client has received.
+    unobserved_us: u64,
+    unobserved_since_us: Option<u64>,
 }
 
 impl RoomChecker {
@@ -83,6 +87,8 @@ impl RoomChecker {
             recent_receipts: [Receipt { frame: u32::MAX, received_us: 0, sent_us: None }; RECENT_FRAME_COUNT],
             min_stall_us: MIN_STALL_US.max(3 * summary.get_period_us()),
             waiting_since_us: None,
+            unobserved_us: 0,
+            unobserved_since_us: None,
             summary,
         }
     }
@@ -201,6 +207,7 @@ impl RoomChecker {
                 }
             }
             ClientEvent::PacketReceived { wire_bytes } => {
+                client.player.handle_packet_received(now_us, wire_bytes);
                 samples.downlink_bytes += u64::from(wire_bytes) * u64::from(is_sampled);
             }
             _ => self.handle_session_event(context, now_us, index, event),
@@ -223,7 +230,12 @@ impl RoomChecker {
                 }
             }
             ClientEvent::AbsenceStarted { kind } => player.handle_absence_started(now_us, kind),
-            ClientEvent::AbsenceEnded => player.handle_absence_ended(now_us, self.summary.frame_count),
+            ClientEvent::AbsenceEnded => {
+                let unobserved_us =
+                    self.unobserved_us + self.unobserved_since_us.map_or(0, |since_us| now_us.saturating_sub(since_us));
+                let unobserved_frame_count = (unobserved_us / self.summary.get_period_us()) as u32;
+                player.handle_absence_ended(now_us, self.summary.frame_count + unobserved_frame_count);
+            }
             ClientEvent::Restarted { next_frame } => {
                 player.summary.delivered_frame_count = next_frame;
                 client.received_frame_count = next_frame;
@@ -233,6 +245,7 @@ impl RoomChecker {
                     holder.take_if(|holder| *holder == index);
                 }
             }
+            ClientEvent::PacketDelayed { lateness_us } => player.handle_delayed_arrival(now_us, lateness_us),
             ClientEvent::Rebound => player.handle_rebind(now_us),
             ClientEvent::Selected { event_index } => player.summary.selections.push((event_index, now_us)),
             ClientEvent::Refused { reason } => player.finish(now_us, Some(Outcome::Refused(reason))),
@@ -252,7 +265,12 @@ impl RoomChecker {
         let room = &self.summary;
         let is_playing = (1..room.info.frame_limit).contains(&room.frame_count) && room.final_frame_count.is_none();
         let mut sessions = self.seat_sessions.iter().flatten();
-        if is_playing && sessions.any(|&index| self.clients[index].player.is_connected()) {
+        let is_observed = sessions.any(|&index| self.clients[index].player.is_connected());
+        let unobserved_since_us = (is_playing && !is_observed).then_some(now_us);
+        if let Some(since_us) = std::mem::replace(&mut self.unobserved_since_us, unobserved_since_us) {
+            self.unobserved_us += now_us.saturating_sub(since_us);
+        }
+        if is_playing && is_observed {
             self.waiting_since_us.get_or_insert(now_us);
         } else {
             self.end_waiting(now_us);
@@ -323,6 +341,7 @@ impl RoomChecker {
         context.totals.confirmed_frame_count += u64::from(context.measured_time.contains(now_us));
         self.end_waiting(now_us);
         self.update_waiting(now_us);
+        self.unobserved_us = self.unobserved_us.saturating_sub(self.summary.get_period_us());
     }
 
     pub fn finish(mut self, context: &mut StreamContext, now_us: u64) -> RoomSummary {

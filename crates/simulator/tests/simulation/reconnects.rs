@@ -1,0 +1,57 @@
+//! The reconnect window holds at both of its limits while servers are paused, throttled or restarted.
+
+use framelog_scenario::Scenario;
+
+use crate::{create_scenario, simulate_scenario};
+
+/// Takes `fraction` of the players offline at 2 s, for between `min_s` and `max_s`.
+fn add_outage(scenario: &mut Scenario, fraction: f64, (min_s, max_s): (f64, f64)) {
+    let text = format!(
+        r#"at_s = 2
+        kind = "outage"
+        select = "players"
+        fraction = {fraction}
+        absence_s = {{ dist = "uniform", min = {min_s}, max = {max_s} }}"#
+    );
+    scenario.client_events.push(toml::from_str(&text).unwrap());
+}
+
+#[test]
+fn a_return_in_time_is_accepted_under_any_fault() {
+    for fields in [
+        r#"at_s = 20.5, kind = "pause", target = "busiest", expect = "failover", duration_s = 2"#,
+        r#"at_s = 19, kind = "cpu_throttle", target = "all", expect = "degraded", quota_ms = 0.6, period_ms = 100, duration_s = 5"#,
+        r#"at_s = 10, kind = "power_loss", target = "all", expect = "pause", restart_after_s = 0.1, disk = "intact""#,
+    ] {
+        let mut scenario = create_scenario(3, 27, &format!("{{ {fields} }}"));
+        scenario.profiles.get_mut("probe").unwrap().base_rtt_ms = 300.0.into();
+        add_outage(&mut scenario, 0.6, (19.0, 19.4));
+        simulate_scenario(&scenario);
+    }
+}
+
+#[test]
+fn datagrams_that_a_paused_server_reads_late_do_not_extend_the_window() {
+    let fault = r#"{ at_s = 1.9, kind = "pause", target = "busiest", expect = "failover", duration_s = 2.5 }"#;
+    let mut scenario = create_scenario(3, 27, fault);
+    add_outage(&mut scenario, 0.6, (21.5, 22.0));
+    simulate_scenario(&scenario);
+}
+
+#[test]
+fn repeated_stalls_of_all_servers_do_not_extend_the_window() {
+    let fault = r#"{ at_s = 1, kind = "pause", target = "all", expect = "none", duration_s = 0.28, repeat_count = 20, repeat_interval_s = 0.3 }"#;
+    let mut scenario = create_scenario(3, 29, fault);
+    add_outage(&mut scenario, 0.4, (22.0, 22.5));
+    let outcome = simulate_scenario(&scenario);
+    assert!(outcome.coverage.get_count("room.expired_seats") >= 5, "{:?}", outcome.coverage);
+}
+
+#[test]
+fn frames_that_were_confirmed_while_all_players_were_away_need_no_input() {
+    let fault = r#"{ at_s = 19, kind = "pause", target = "all", expect = "pause", duration_s = 13 }"#;
+    let mut scenario = create_scenario(3, 35, fault);
+    scenario.room_classes[0].match_length_s = 18.0.into();
+    add_outage(&mut scenario, 1.0, (18.0, 18.1));
+    simulate_scenario(&scenario);
+}

@@ -1,0 +1,55 @@
+# The reconnect window
+
+**Problem.** Runs on starved CPUs refused players after 18.1 s and 19.45 s, and the checker had two rules that were weaker
+than the promise: a return under 0.5 s, or one that fell into a pause, did not restart the 19.5 s. The window was decided by
+the log alone, and the log records only what a leader hears while it closes frames.
+
+## Method
+
+The 100,000 seeds almost never hold two absences of nearly 20 s. So a generator drew scenario files of 10 rooms: an
+absence of 15 to 19.3 s, a return of 0.03 to 2 s and a second absence of 18 to 23 s, or chains of suspensions and
+relaunches, at 10 to 250 ms RTT. One of ten faults (pauses, power loss, throttling, partitions, a rolling restart) falls
+just before a return. All figures are simulated unless marked.
+
+| Product, under the strict checker | Scenarios with a seat violation |
+|---|---|
+| `2fad00d` | 31 of 400, 6 of them without any fault |
+| With contacts shared between replicas | 20 of 400, before the checker knew of stopped servers |
+| With everything below | 0 of 3,000 |
+
+## Causes
+
+| Cause | Fix |
+|---|---|
+| A hello only added 0.8 s, and only on the leader. A slower handshake lost the seat: the 19.45 s refusal | A hello restarts the window |
+| A contact with a follower, in a pause or after the end stayed on that replica. Each replica of an ended room ran its own window, from keepalives up to 3 s old, and any one could refuse for good | A replica repeats each contact that the log does not show to the others, every 250 ms |
+| A replica forgot a connection 5 s after its welcome or 30 s after its last message, so the first datagram of a return was unreadable | Players' connections stay. There are at most eight per token |
+| Probes went to each replica on its own timer, so a brief return could reach only an isolated one | They go to all at once |
+| A restarted leader needs a notice and a hello before it can recognize anyone | It adds 0.7 s for a player of whom it has no connection |
+| An ended room was retired after 60 s, and after a restart it counted the absence at the end as still running | It stays while a player is within the window, and a replica that replays the end gives the whole window |
+| An overloaded thread closes frames on time but reads its client socket late | Expiry waits for the age of the backlog, at most 5 s |
+| Too late: a follower that woke from a pause took its queued datagrams for a return | A follower dates them by the start of the backlog, plus 0.5 s |
+| Too late: each stall of the leader prolonged a silent player's presence. With servers running 20 ms in 300, returns after 23 s were seated (real processes) | Presence also ends after 250 ms of frames |
+
+The 18.1 s refusal left no record. Three of these causes can produce it: the ended room, the backlog, and the stalled load
+generator below.
+
+**Hellos can be replayed,** which is why they had counted for so little. Remembering nonces does not work, because a
+client repeats one hello until it is answered. The hello's padding was already signed, so it now holds a sequence that
+rises with each repetition. A replay counts at most once on each replica that missed the original. Clients of `2fad00d`
+send zero, so only their first hello of a session counts.
+
+**Rejected:** a log entry for each contact. It cannot commit in a pause, which is when it is needed, and servers of
+`2fad00d` reject unknown entries. **Rejected:** restarting the window after each pause, which breaks the 21 s limit.
+
+## The checker
+
+- Both weak rules are gone, and one packet now separates two silences.
+- One rule is new. A packet to a dead server is not *through*, no design can count it, and the record does not name a packet's
+  destination. So once a server has been stopped or cut off in a room's lifetime, a return counts only if some server
+  answered it. The client's tests cover unanswered returns exactly, for each replica.
+- The record dated a packet by the link's schedule, even if a starved load generator sent it seconds later. It now
+  records the delay.
+- The four violations [on separate machines](separate-machines.md) were the checker's. With all players away, frames that
+  were confirmed during the absence and delivered after a pause looked like 10 s of play without an input.
+  `frames_that_were_confirmed_while_all_players_were_away_need_no_input` reproduces them.
