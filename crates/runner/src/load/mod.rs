@@ -26,6 +26,10 @@ use crate::{ApiClient, RunDescription, ShardFile};
 const TURN_INTERVAL_US: u64 = 250;
 /// Bounds a turn, so that the clock and the sockets are read often even when the shard is behind.
 const TIMERS_PER_TURN: usize = 512;
+/// A shard that is later than this empties each socket. It visits one less often than frames arrive, so a single read
+/// would leave the client ever further behind its room.
+const MAX_SINGLE_READ_LATENESS_US: u64 = 10_000;
+const MAX_READS_PER_SOCKET: usize = 256;
 const MAX_PREFETCH_US: u64 = 2000;
 const PROGRESS_INTERVAL_US: u64 = 500_000;
 /// A shard that starts later than this would create its first rooms in a burst and misreport their times.
@@ -151,9 +155,11 @@ fn create_io(config: &ShardConfig) -> Result<RealIo> {
 /// Returns whether datagrams or due timers may be left.
 fn run_turn(population: &mut Population, io: &mut RealIo, clock: &ScenarioClock) -> Result<bool> {
     let now_us = clock.get_time_us();
-    let mut has_backlog = io
-        .sockets
-        .receive(|socket_id, source, payload| population.handle_datagram(now_us, socket_id, source, payload))?;
+    let is_late = now_us.saturating_sub(population.get_next_deadline_us()) > MAX_SINGLE_READ_LATENESS_US;
+    let read_count = if is_late { MAX_READS_PER_SOCKET } else { 1 };
+    let mut has_backlog = io.sockets.receive(read_count, |socket_id, source, payload| {
+        population.handle_datagram(now_us, socket_id, source, payload)
+    })?;
     let now_us = clock.get_time_us();
     while let Some((request_id, response)) = io.api_caller.poll_response() {
         population.handle_api_response(now_us, request_id, response);

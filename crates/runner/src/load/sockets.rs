@@ -68,9 +68,13 @@ impl ClientSockets {
         }
     }
 
-    /// Reads one datagram from each of a batch of readable sockets, without blocking. Returns `true` if the batch
-    /// was full.
-    pub fn receive(&mut self, mut handle_datagram: impl FnMut(SocketId, SocketAddr, &[u8])) -> io::Result<bool> {
+    /// Reads up to `max_count` datagrams from each of a batch of readable sockets, without blocking. Returns `true` if
+    /// the batch was full.
+    pub fn receive(
+        &mut self,
+        max_count: usize,
+        mut handle_datagram: impl FnMut(SocketId, SocketAddr, &[u8]),
+    ) -> io::Result<bool> {
         self.events.clear();
         match epoll::wait(&self.epoll, spare_capacity(&mut self.events), Some(&Timespec::default())) {
             Ok(_) | Err(rustix::io::Errno::INTR) => {}
@@ -79,9 +83,9 @@ impl ClientSockets {
         let mut buffer = [0; 2048];
         for event in &self.events {
             let socket_id = SocketId(event.data.u64() as u32);
-            if let Some(socket) = &self.sockets[socket_id.0 as usize]
-                && let Ok((byte_count, source)) = socket.recv_from(&mut buffer)
-            {
+            let Some(socket) = &self.sockets[socket_id.0 as usize] else { continue };
+            for _ in 0..max_count {
+                let Ok((byte_count, source)) = socket.recv_from(&mut buffer) else { break };
                 handle_datagram(socket_id, source, &buffer[..byte_count]);
             }
         }
