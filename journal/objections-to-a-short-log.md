@@ -12,7 +12,7 @@ other history. The servers cannot tell this from one wiped disk alone, which mus
 | Ask for a bounded time, and stop only on an objection | Built, in b2e14a2 |
 
 An objection cannot be verified, and a lying player must not be able to void a match after an ordinary power loss. So
-with three logs it takes more than half of the seats, which two old disks nearly always produce. With a known lost disk
+with three logs the objectors must outnumber the seats that confirm the log. With a known lost disk
 one suffices, as in rule 3. The verdict is a floor just above the best log, written to the WAL. Without that the room
 would recover as soon as the objectors had given up.
 
@@ -22,6 +22,7 @@ would recover as soon as the objectors had given up.
 |---|---|---|
 | 2 of the first 60 seeds | A test client with a stuck acknowledgement reports its true hash with an old length. That read as an objection, so one buggy client ended the match | The hash alone decides: it must be nowhere in the log |
 | 3 of 5,000 seeds | I corrected the length on receipt, but a report stored while rule 3 applied was judged after the third node arrived | It is corrected when the verdict is due, which also bounds the scans of the log |
+| The independent promise check | With three logs I asked for more than half of all seats, so an absent player outvoted the only connected one, and a spectator got the shorter history | Silent seats abstain. A liar can now end a match after a power loss if its roommates are all away |
 
 **Cost.** Simulated, from the heal until a seed's slowest room confirms: p50 90 ms, p99 590 ms and p99.9 750 ms before
 (100,000 seeds), and 250, 1,580 and 2,050 ms after (10,000 seeds). The tail is rooms that no client has asked for, which
@@ -36,4 +37,4 @@ After such a verdict, or two wiped disks, the only explicit end was the client's
 |---|---|
 | A final refusal, "room lost" (on paper) | A stale former member, or a node whose directory is partitioned, would refuse players of a healthy room for good |
 | Keep the timer in the checkpoint (on paper) | An app may relaunch with only its token |
-| Servers report how long the room has been unavailable | Built. The client applies its own `pause_timeout_ms`, and only while it has heard of no leader for its first 3 s |
+| Servers report how long the room has been unavailable | Built. The client applies its own `pause_timeout_ms`, to the shortest time reported, and only if it has heard of no leader in its first 3 s. I first took the longest, which a stale replica could supply |

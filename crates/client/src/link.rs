@@ -39,7 +39,8 @@ pub(crate) struct Link {
     pub path_challenge: Option<u32>,
     pub witness_request: Option<u64>,
     /// For how long the room had been without a leader, or not found, at this server's latest answer.
-    pub unavailable_s: u32,
+    /// `None` if the server has not answered, or has referred to others.
+    pub unavailable_s: Option<u32>,
     /// When the oldest message since the latest answer was sent.
     unanswered_since_us: Option<u64>,
     /// The replica has said, without authentication, that it does not know the channel.
@@ -61,7 +62,7 @@ impl Link {
             replica_list_version: 0,
             path_challenge: None,
             witness_request: None,
-            unavailable_s: 0,
+            unavailable_s: None,
             unanswered_since_us: None,
             is_channel_unknown: false,
             next_hello_us: 0,

@@ -138,10 +138,11 @@ impl Connections {
         self.mismatched_version.filter(|_| !self.links.iter().any(Link::is_open))
     }
 
-    /// Returns the longest time for which a server reports the room as unavailable, or 0 once any has named a leader.
+    /// Returns the shortest time for which a server reports the room as unavailable, or 0 once any has named a leader.
+    /// A longer time may be that of a former replica that is cut off from the others.
     pub fn get_reported_unavailable_s(&self) -> u32 {
-        let reports = self.links.iter().filter(|_| !self.has_known_leader).map(|link| link.unavailable_s);
-        reports.max().unwrap_or(0)
+        let reports = self.links.iter().filter(|_| !self.has_known_leader).filter_map(|link| link.unavailable_s);
+        reports.min().unwrap_or(0)
     }
 
     fn get_primary(&self) -> Option<SocketAddr> {

@@ -69,10 +69,10 @@ impl Connections {
                 match reply {
                     HelloReply::Welcome(_) => {}
                     HelloReply::Redirect(addresses) => {
-                        self.links[index].unavailable_s = 0;
+                        self.links[index].unavailable_s = addresses.is_empty().then_some(0);
                         self.add_links(&addresses);
                     }
-                    HelloReply::NotFound { unavailable_s } => self.links[index].unavailable_s = unavailable_s,
+                    HelloReply::NotFound { unavailable_s } => self.links[index].unavailable_s = Some(unavailable_s),
                     HelloReply::Refused(refusal) => {
                         let message = Downstream { refusal: Some(refusal), ..Downstream::default() };
                         return Some(Received { message, sent_us: None });
@@ -104,7 +104,7 @@ impl Connections {
         link.is_reply_due |= witness_request.is_some() && witness_request != link.witness_request;
         link.path_challenge = message.path_challenge;
         link.witness_request = witness_request;
-        link.unavailable_s = message.unavailable_s;
+        link.unavailable_s = Some(message.unavailable_s);
         let is_reached = message.timing.is_none_or(|timing| link.update_echo(timing.echoed_sequence));
         let sent_us = message.timing.and_then(|timing| link.get_send_time_us(now_us, timing.echoed_sequence));
         if let Some(replicas) = &message.replicas {

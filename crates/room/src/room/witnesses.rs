@@ -69,7 +69,7 @@ impl Room {
     }
 
     /// An objection cannot be verified. With three logs it implies two old disks, which is less likely than a lie, so
-    /// it then takes more than half of the seats.
+    /// the objectors must then outnumber the seats that confirm the log.
     fn check_history(
         &mut self,
         now_us: u64,
@@ -86,15 +86,17 @@ impl Room {
         let earlier = self.history_check.filter(|(checked_epoch, _)| *checked_epoch == epoch);
         let deadline_us = earlier.map_or(u64::MAX, |(_, deadline_us)| deadline_us).min(now_us + timeout_us);
         self.history_check = Some((epoch, deadline_us));
-        let tolerated_count = if check.is_disk_lost { 0 } else { reports.len() / 2 };
+        let is_complete =
+            |objection_count, support_count| objection_count <= if check.is_disk_lost { 0 } else { support_count };
         let objection_count = reports.iter().flatten().filter(|report| self.is_objection(report)).count();
-        let silent_count = reports.iter().filter(|report| report.is_none()).count();
-        let is_log_complete = objection_count <= tolerated_count;
+        let support_count = reports.iter().flatten().count() - objection_count;
+        let silent_count = if now_us < deadline_us { reports.len() - objection_count - support_count } else { 0 };
+        let is_log_complete = is_complete(objection_count + silent_count, support_count);
+        if !is_log_complete && is_complete(objection_count, support_count + silent_count) {
+            return deadline_us;
+        }
         if !is_log_complete && self.correct_report_lengths() {
             return now_us;
-        }
-        if is_log_complete && objection_count + silent_count > tolerated_count && now_us < deadline_us {
-            return deadline_us;
         }
         if !is_log_complete {
             tracing::error!(objection_count, "the room is lost: players have confirmed entries that no replica has");

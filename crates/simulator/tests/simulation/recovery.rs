@@ -2,7 +2,7 @@
 
 use framelog_simulator::{RunOptions, run_scenario};
 
-use crate::{ROOM_COUNT, assert_metric_at_most, create_scenario, get_metric, simulate_faults};
+use crate::{ROOM_COUNT, assert_metric_at_most, create_scenario, get_metric, simulate_faults, simulate_scenario};
 
 const DISKS: [&str; 4] =
     [r#"disk = "intact""#, r#"disk = "torn_tail""#, r#"disk = "empty""#, r#"disk = "snapshot", snapshot_age_s = 1.5"#];
@@ -133,4 +133,12 @@ fn former_members_that_return_together_with_old_disks_start_no_second_log() {
     }
     let outcome = simulate_faults(6, 22, &faults);
     assert_eq!(outcome.coverage.get_count("room.recoveries_by_all_replicas"), 0);
+}
+
+#[test]
+fn absent_players_do_not_outvote_one_that_has_frames_beyond_three_logs() {
+    let mut scenario = create_scenario(3, 40, &format_two_damaged_disks(DISKS[3]));
+    let event = r#"{"at_s": 2.9, "kind": "outage", "select": "seats:0,1", "fraction": 1, "absence_s": 4}"#;
+    scenario.client_events.push(serde_json::from_str(event).unwrap());
+    assert_eq!(simulate_scenario(&scenario).coverage.get_count("room.lost"), ROOM_COUNT as u64);
 }
