@@ -84,7 +84,12 @@ export class Framelog {
 }
 
 async function fetchBytes(url: URL): Promise<ArrayBuffer> {
-  const response = await fetch(url);
+  const response = await fetch(url).catch((cause: unknown) => {
+    throw new Error(
+      `cannot load ${url.href}; outside a browser, pass the file's bytes to Framelog.load`,
+      { cause },
+    );
+  });
   if (!response.ok) {
     throw new Error(`cannot load ${url.href}: HTTP status ${response.status}`);
   }

@@ -12,7 +12,8 @@ const RECONNECT_INTERVAL_MS = 250;
 export interface GatewayOptions {
   /**
    * Returns the gateway of the server whose UDP address is `address`, as `https://HOST:PORT`, or as `http://HOST:PORT`
-   * for a gateway without certificate files. Datagrams to a server without a gateway are dropped.
+   * for a gateway without certificate files. Datagrams to a server without a gateway are dropped, with one
+   * warning on the console.
    */
   getGatewayUrl: (address: string) => string | undefined;
 }
@@ -22,6 +23,7 @@ export class GatewayTransport implements Transport {
   onDatagram: Transport["onDatagram"] = () => undefined;
   readonly #options: GatewayOptions;
   readonly #connections = new Map<string, GatewayConnection>();
+  readonly #addressesWithoutGateway = new Set<string>();
 
   constructor(options: GatewayOptions) {
     this.#options = options;
@@ -36,6 +38,7 @@ export class GatewayTransport implements Transport {
     ) {
       const gatewayUrl = this.#options.getGatewayUrl(destination);
       if (gatewayUrl === undefined) {
+        this.#warnOfMissingGateway(destination);
         return;
       }
       const url = new URL(
@@ -58,5 +61,12 @@ export class GatewayTransport implements Transport {
   close(): void {
     this.#connections.forEach((connection) => connection.close());
     this.#connections.clear();
+  }
+
+  #warnOfMissingGateway(address: string): void {
+    if (!this.#addressesWithoutGateway.has(address)) {
+      this.#addressesWithoutGateway.add(address);
+      console.warn(`framelog: getGatewayUrl returned no URL for ${address}`);
+    }
   }
 }

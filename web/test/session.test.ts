@@ -5,6 +5,7 @@ import { test } from "node:test";
 import {
   Framelog,
   FramelogError,
+  GatewayTransport,
   type Session,
   type SessionEvent,
 } from "framelog-client";
@@ -167,4 +168,17 @@ await test("a second session resumes from a checkpoint, takes the seat and is to
   } finally {
     await demo.stop();
   }
+});
+
+await test("loading from a file URL says to pass the bytes", async () => {
+  await assert.rejects(Framelog.load(), /pass the file's bytes/);
+});
+
+await test("a server without a gateway URL is reported once", (context) => {
+  const warn = context.mock.method(console, "warn", () => undefined);
+  const transport = new GatewayTransport({ getGatewayUrl: () => undefined });
+  transport.send("192.0.2.1:7700", Uint8Array.of(1));
+  transport.send("192.0.2.1:7700", Uint8Array.of(2));
+  assert.equal(warn.mock.callCount(), 1);
+  assert.match(String(warn.mock.calls[0]?.arguments[0]), /192\.0\.2\.1:7700/);
 });
