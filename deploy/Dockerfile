@@ -5,7 +5,7 @@ COPY . .
 RUN cargo build --release --locked -p framelog && strip target/release/framelog
 
 FROM debian:bookworm-slim
-RUN useradd --system --uid 10001 framelog && install -d -o framelog /var/lib/framelog
+RUN useradd --uid 10001 framelog && install -d -o framelog /var/lib/framelog
 COPY --from=build /source/target/release/framelog /usr/local/bin/framelog
 USER 10001
 ENV FRAMELOG_DATA_DIRECTORY=/var/lib/framelog FRAMELOG_LISTEN=0.0.0.0:7700 FRAMELOG_LOG_FORMAT=json

@@ -26,6 +26,8 @@ tests:
       - { series: 'framelog_peer_incompatible_datagrams_total{instance="healthy"}', values: 0 9x20 }
       - { series: 'framelog_archive_errors_total{instance="failing"}', values: 0x10 1x10 }
       - { series: 'framelog_archive_errors_total{instance="healthy"}', values: 0x20 }
+      - { series: 'framelog_lost_rooms_total{instance="failing"}', values: 0x10 1x10 }
+      - { series: 'framelog_lost_rooms_total{instance="healthy"}', values: 0x20 }
       # Under 1% of the creations are refused for 5 minutes, and then 5%.
       - { series: framelog_created_rooms_total, values: 0+1000x60 }
       - { series: framelog_refused_rooms_total, values: 0+5x20 150+50x39 }
@@ -75,6 +77,11 @@ tests:
         exp_alerts:
           - exp_labels: { instance: failing, severity: warning }
             exp_annotations: { summary: "failing cannot read or write replay files." }
+      - alertname: FramelogRoomsLost
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { instance: failing, severity: critical }
+            exp_annotations: { summary: "Players had confirmed frames that the disks of failing and its peers lack." }
       - { alertname: FramelogRefusingRooms, eval_time: 5m, exp_alerts: [] }
       - alertname: FramelogRefusingRooms
         eval_time: 10m

@@ -16,6 +16,10 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations: { summary: "{{ $value }} rooms led by {{ $labels.instance }} would pause at one more failure." }
+      - alert: FramelogRoomsLost
+        expr: increase(framelog_lost_rooms_total[15m]) > 0
+        labels: { severity: critical }
+        annotations: { summary: "Players had confirmed frames that the disks of {{ $labels.instance }} and its peers lack." }
       - alert: FramelogRefusingRooms
         expr: sum(rate(framelog_refused_rooms_total[2m])) > 0.01 * sum(rate(framelog_created_rooms_total[2m]))
         for: 2m
