@@ -6,6 +6,7 @@
 
 mod certificate;
 mod relay;
+mod scheduling;
 mod web_socket;
 mod web_transport;
 
@@ -27,8 +28,6 @@ use crate::certificate::Credentials;
 /// How long a browser may take from its first packet to an open connection.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const CERTIFICATE_RELOAD_INTERVAL: Duration = Duration::from_secs(3600);
-/// The gateway's threads get about a tenth of a core that they share with a busy server thread.
-const THREAD_NICENESS: i32 = 10;
 /// File descriptors that the gateway leaves to the WALs, the replays and the API.
 const RESERVED_FILE_COUNT: u64 = 2048;
 /// A WebSocket connection holds a TCP and a UDP socket.
@@ -78,12 +77,12 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    /// Binds the sockets and starts serving on threads of its own, at a low scheduling priority.
+    /// Binds the sockets and starts serving on threads of its own, which get only CPU time that no other thread needs.
     pub async fn start(config: GatewayConfig) -> Result<Self> {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(config.thread_count)
             .thread_name("gateway")
-            .on_thread_start(lower_thread_priority)
+            .on_thread_start(scheduling::use_idle_policy)
             .enable_all()
             .build()?;
         let local_address = config.listen_address;
@@ -103,15 +102,6 @@ impl Drop for Gateway {
         if let Some(runtime) = self.runtime.take() {
             runtime.shutdown_background();
         }
-    }
-}
-
-/// Only on Linux does a niceness belong to a thread and not to the process.
-fn lower_thread_priority() {
-    if cfg!(target_os = "linux")
-        && let Err(error) = rustix::process::nice(THREAD_NICENESS)
-    {
-        tracing::warn!(%error, "cannot lower the priority of a gateway thread");
     }
 }
 

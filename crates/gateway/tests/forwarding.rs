@@ -144,3 +144,14 @@ async fn certificate_files_enable_tls_for_web_socket() {
     socket.send(Message::binary(vec![3])).await.unwrap();
     assert_eq!(socket.next().await.unwrap().unwrap(), Message::binary(vec![3]));
 }
+
+#[tokio::test]
+async fn gateway_threads_have_the_idle_policy_and_the_caller_does_not() {
+    const POLICY_FIELD_INDEX: usize = 40;
+    let has_idle_policy = |stat: &str| stat.split(' ').nth(POLICY_FIELD_INDEX) == Some(&libc::SCHED_IDLE.to_string());
+    let _gateway = Gateway::start(build_config().await).await.unwrap();
+    let tasks = std::fs::read_dir("/proc/self/task").unwrap();
+    let mut stats = tasks.filter_map(|task| std::fs::read_to_string(task.ok()?.path().join("stat")).ok());
+    assert!(stats.any(|stat| stat.contains("(gateway)") && has_idle_policy(&stat)));
+    assert!(!has_idle_policy(&std::fs::read_to_string("/proc/thread-self/stat").unwrap()));
+}
