@@ -1,15 +1,10 @@
 //! Simulates a scenario at another cluster size, and measures each server's heap. `docs/fleet.md` has its results.
 
-use std::alloc::System;
 use std::path::PathBuf;
 
 use clap::Parser;
 use framelog_scenario::Scenario;
 use framelog_simulator::{RunOptions, ServerFigures, run_scenario};
-use stats_alloc::{INSTRUMENTED_SYSTEM, StatsAlloc};
-
-#[global_allocator]
-static ALLOCATOR: &StatsAlloc<System> = &INSTRUMENTED_SYSTEM;
 
 #[derive(Parser)]
 struct Arguments {
@@ -20,6 +15,12 @@ struct Arguments {
     rooms_per_server: usize,
     #[arg(long)]
     threads: Option<usize>,
+    /// Replaces the scenario's `warmup_s`.
+    #[arg(long)]
+    warmup_s: Option<f64>,
+    /// Replaces the scenario's `duration_s`.
+    #[arg(long)]
+    duration_s: Option<f64>,
     /// Also run without the scenario's faults, and print the largest gain in rooms that they cause on one server.
     #[arg(long)]
     compare: bool,
@@ -30,9 +31,15 @@ fn main() -> anyhow::Result<()> {
     let mut scenario = Scenario::load(&arguments.scenario)?;
     scenario.size.single_machine.servers = arguments.servers;
     scenario.size.single_machine.rooms = arguments.servers * arguments.rooms_per_server;
-    let get_heap_bytes = || ALLOCATOR.stats().bytes_allocated - ALLOCATOR.stats().bytes_deallocated;
-    let options =
-        RunOptions { get_heap_bytes: Some(get_heap_bytes), thread_count: arguments.threads, ..RunOptions::default() };
+    scenario.warmup_s = arguments.warmup_s.unwrap_or(scenario.warmup_s);
+    scenario.duration_s = arguments.duration_s.unwrap_or(scenario.duration_s);
+    // Its counters are per thread. Shared ones would make the threads contend at every allocation.
+    let measure_heap_bytes = |nodes| -allocation_counter::measure(|| drop(nodes)).bytes_current as usize;
+    let options = RunOptions {
+        measure_heap_bytes: Some(measure_heap_bytes),
+        thread_count: arguments.threads,
+        ..RunOptions::default()
+    };
     let outcome = run_scenario(&scenario, &options, |_, _| {})?;
     println!("{}\n{}", outcome.servers, outcome.report);
     if arguments.compare {

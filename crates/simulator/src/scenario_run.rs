@@ -4,6 +4,7 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use framelog_node::Node;
 use framelog_protocol::KeyRing;
 use framelog_record::Report;
 use framelog_scenario::{Scenario, Size, SizeName};
@@ -27,9 +28,9 @@ pub struct RunOptions {
     pub size_name: SizeName,
     /// Where to save the clients' record.
     pub record_directory: Option<PathBuf>,
-    /// Returns the bytes that the process has allocated. With it, [`ServerFigures::heap_bytes`] is measured by
-    /// dropping each node at the end of the run.
-    pub get_heap_bytes: Option<fn() -> usize>,
+    /// Drops the nodes of one server at the end of the run, and returns the bytes that this frees, for
+    /// [`ServerFigures::heap_bytes`].
+    pub measure_heap_bytes: Option<fn(Vec<Node>) -> usize>,
     /// The most threads to use; all cores by default. It does not change the result.
     pub thread_count: Option<usize>,
     /// Uses all those threads even if the run is too small to gain from them.
@@ -65,12 +66,9 @@ pub fn run_scenario(
     let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().map_err(io::Error::other)?;
     let mut figures = pool.install(|| run_phases(&mut simulation, report_progress));
     let coverage = simulation.get_coverage();
-    if let Some(get_heap_bytes) = options.get_heap_bytes {
+    if let Some(measure_heap_bytes) = options.measure_heap_bytes {
         for (server, figures) in simulation.servers.iter_mut().zip(&mut figures) {
-            let nodes: Vec<_> = server.threads.drain(..).map(|thread| thread.node).collect();
-            let total_bytes = get_heap_bytes();
-            drop(nodes);
-            figures.heap_bytes = Some(total_bytes.saturating_sub(get_heap_bytes()));
+            figures.heap_bytes = Some(measure_heap_bytes(server.threads.drain(..).map(|thread| thread.node).collect()));
         }
     }
     Ok(RunOutcome {

@@ -66,7 +66,7 @@ pub struct ServerFigures {
     pub peer_count: usize,
     /// The longest time from SIGTERM until the process exited by itself.
     pub drain_s: Option<f64>,
-    /// The heap of the server's nodes, if [`crate::RunOptions::get_heap_bytes`] is set.
+    /// The heap of the server's nodes, if [`crate::RunOptions::measure_heap_bytes`] is set.
     pub heap_bytes: Option<usize>,
 }
 
