@@ -30,7 +30,30 @@ The profile is flat: kernel 37% (`sendto` 21%, which on loopback includes delive
 checker about 14%, and no other function over 7%. In the one function that was annotated, the samples sit on the first
 load from each structure. A client is touched four times a frame, milliseconds apart, so it is cold each time.
 
-Huge pages gained 2 to 8%, within the noise, and were not kept. Not tried: prefetching the next timers' clients, and a
+Huge pages gained 2 to 8%, within the noise, and were not kept. Not tried: a
 cheaper player that skips the rollback session, which would no longer test the real client.
 
 So 3,000 rooms saturate a 32-core machine, and those runs are void as speed measurements. Their gates still count.
+
+## Prefetching the next events (0cc22a5)
+
+The annotated profile of the simulator's shards showed the same thing at every level: socket table, packet pool, NAT
+entries, client slab, links, channel, checker. Each load depends on the previous one, so the misses do not overlap.
+
+| Option | Result |
+|---|---|
+| Run each room for several milliseconds at a time | Not built. A shard could lag the servers by the shortest uplink delay, 7.5 ms, without any change of results. But a session is used twice in 16.7 ms, so a block of 7.5 ms rarely reuses it, and real sockets gain nothing. |
+| Deliver datagrams only at the client's next tick | Not built. It halves the cold visits, but changes the measured latencies and the order of the checker's events. |
+| **Take the timers of the next turn, and prefetch one level of pointers in each pass over them** | Chosen. The simulator's report stays the same, byte for byte. |
+
+Real processes: three servers, 750 rooms, five shards, 12 reserved cores, old and new alternately.
+
+| CPU time for each player-frame | Before | After |
+|---|---|---|
+| User space | 10.4, 10.2, 10.3 µs | 7.1, 7.2, 6.9 µs |
+| Kernel | 10.3, 10.5, 10.3 µs | 11.2, 10.5, 10.7 µs |
+| Sum | 20.7 µs | 17.9 µs |
+
+I had hoped to halve user space. The passes themselves take a sixth of it, and much of the rest is real work:
+AES-GCM, the game with its rollbacks, and its hashes. The kernel's share is one `sendto` with its loopback delivery and
+one `recvfrom` on a socket of its own, which is what makes the servers see real clients. It is now the limit.

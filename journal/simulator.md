@@ -43,3 +43,30 @@ go through one `FaultPlan`, which the process runner also executes.
   recovery commits the adopted log's older entries first, under their older epoch. The invariant had to look at later epochs.
 - *Expected:* bugs in the consensus rules. *Found:* one fork, which needs three damaged disks. The other
   bugs were in liveness, and in the soft state around the log. See `simulator-bugs.md`.
+
+## What 150,000 rooms cost
+
+The recorded cost was 12 ms of CPU per room and virtual second, ten CPU hours for the region. The first profile, on one
+thread, measured 4.3 ms: 6,000 rooms, 18 µs for each player-frame. About a third was production server code, and the
+rest clients, games, links and the checker. So a part of the 12 ms was never the simulation's work. I did not reproduce
+that figure; idle threads that spin, and the shared counters of the `fleet` example's allocator, are the likely causes.
+
+Each change leaves the JSON report identical. Times are real, on a shared VM, one run each, old and new side by side.
+
+| Change | Run | CPU time |
+|---|---|---|
+| Prefetch the clients' state (`load-generator.md`) | 3,000 rooms, 1 thread | 29.0 → 22.4 s, and 35.0 → 27.6 s |
+| Give nodes their client datagrams in batches, as the server does | The same | 27.6 → 26.8 s |
+| Both | 12,000 rooms, 12 reserved cores | 145 → 124 s; elapsed 23.6 → 18.7 s |
+| Own scheduler in place of Rayon's parallel iterators (2a8212b) | The same | 124 → 91 s; elapsed 18.7 → 16.7 s |
+| The same | 3,000 rooms, 6 threads, 3 runnable threads a core | 36.8 → 37.0 s; elapsed 23.1 → 22.8 s |
+
+**Wrong guess.** On the busy machine 10 threads used 1.5 cores, with 3 million involuntary context switches in another
+run, and I blamed Rayon's `sched_yield` between windows. The new scheduler has no coordinating thread and never yields,
+and it got the same 1.5 cores. The kernel was sharing the CPU equally between sessions, and any preempted thread still
+holds up its window. The scheduler stays for the 27% that it saves on free cores.
+
+The aim of "several times cheaper" was missed: the gain is 1.3 times on one thread and 1.6 times on twelve. The profile
+is now flat. Prefetch passes take 10%, mailboxes and their allocations about 9%, and no other harness function over 4%.
+The remainder is the production code under test, with a cold cache. Sharing one game among a room's clients, or
+skipping the encryption, would be cheaper and would check less.
