@@ -23,7 +23,7 @@ use wtransport::{ClientConfig, Endpoint};
 const WARMUP_US: u64 = 3_000_000;
 
 #[derive(Clone, Copy)]
-enum Transport {
+enum Protocol {
     Udp,
     WebSocket(u16),
     WebTransport(u16),
@@ -38,12 +38,12 @@ struct Samples {
 
 /// Carries one session's datagrams to and from `server` until the session ends.
 async fn run_connection(
-    transport: Transport,
+    protocol: Protocol,
     server: SocketAddr,
     mut upstream: UnboundedReceiver<Vec<u8>>,
     downstream: UnboundedSender<(SocketAddr, Vec<u8>)>,
 ) -> Result<()> {
-    let (Transport::WebSocket(gateway_port) | Transport::WebTransport(gateway_port)) = transport else {
+    let (Protocol::WebSocket(gateway_port) | Protocol::WebTransport(gateway_port)) = protocol else {
         let (socket, mut buffer) = (UdpSocket::bind((server.ip(), 0)).await?, [0; MAX_DATAGRAM_BYTES]);
         loop {
             tokio::select! {
@@ -58,7 +58,7 @@ async fn run_connection(
     stream.set_nodelay(true)?;
     let (mut socket, _) = client_async(format!("ws://{location}"), stream).await?;
     let certificate_hash = socket.next().await.context("the gateway closed")??.into_text()?;
-    if let Transport::WebSocket(_) = transport {
+    if let Protocol::WebSocket(_) = protocol {
         loop {
             tokio::select! {
                 datagram = upstream.recv() => socket.send(Message::binary(datagram.context("the session ended")?)).await?,
@@ -79,7 +79,7 @@ async fn run_connection(
     }
 }
 
-async fn play_session(token: String, transport: Transport, duration: Duration) -> Result<Samples> {
+async fn play_session(token: String, protocol: Protocol, duration: Duration) -> Result<Samples> {
     let (start, mut samples) = (Instant::now(), Samples::default());
     let get_now_us = || start.elapsed().as_micros() as u64;
     let mut session = Session::new(&token, SessionConfig::default(), rand::random(), 0)?;
@@ -113,7 +113,7 @@ async fn play_session(token: String, transport: Transport, duration: Duration) -
         for (server, datagram) in queue.iter() {
             if connections.get(&server).is_none_or(UnboundedSender::is_closed) {
                 let (sender, upstream) = unbounded_channel();
-                tokio::spawn(run_connection(transport, server, upstream, downstream.clone()));
+                tokio::spawn(run_connection(protocol, server, upstream, downstream.clone()));
                 connections.insert(server, sender);
             }
             _ = connections[&server].send(datagram.to_vec());
@@ -126,19 +126,19 @@ async fn play_session(token: String, transport: Transport, duration: Duration) -
 #[tokio::main]
 async fn main() -> Result<()> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
-    let [transport, gateway_port, duration_s] = arguments.as_slice() else {
+    let [protocol, gateway_port, duration_s] = arguments.as_slice() else {
         bail!("usage: browser_load udp|websocket|webtransport GATEWAY_PORT DURATION_S < tokens");
     };
     let gateway_port = gateway_port.parse().context("invalid GATEWAY_PORT")?;
-    let transport = match transport.as_str() {
-        "udp" => Transport::Udp,
-        "websocket" => Transport::WebSocket(gateway_port),
-        "webtransport" => Transport::WebTransport(gateway_port),
-        _ => bail!("the transport must be udp, websocket or webtransport, but is {transport:?}"),
+    let protocol = match protocol.as_str() {
+        "udp" => Protocol::Udp,
+        "websocket" => Protocol::WebSocket(gateway_port),
+        "webtransport" => Protocol::WebTransport(gateway_port),
+        _ => bail!("the protocol must be udp, websocket or webtransport, but is {protocol:?}"),
     };
     let duration = Duration::from_secs(duration_s.parse().context("invalid DURATION_S")?);
     let tokens: Vec<String> = std::io::stdin().lines().collect::<Result<_, _>>()?;
-    let tasks = tokens.into_iter().map(|token| tokio::spawn(play_session(token, transport, duration)));
+    let tasks = tokens.into_iter().map(|token| tokio::spawn(play_session(token, protocol, duration)));
     let sessions: Vec<Samples> = try_join_all(tasks).await?.into_iter().collect::<Result<_>>()?;
 
     let mut round_trips_us: Vec<u64> = sessions.iter().flat_map(|samples| samples.round_trips_us.clone()).collect();
