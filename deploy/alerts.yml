@@ -20,6 +20,11 @@ groups:
         expr: increase(framelog_lost_rooms_total[15m]) > 0
         labels: { severity: critical }
         annotations: { summary: "Players had confirmed frames that the disks of {{ $labels.instance }} and its peers lack." }
+      - alert: FramelogReplaysUnderReplicated
+        expr: framelog_under_replicated_replays > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $value }} replays on {{ $labels.instance }} have fewer than three copies." }
       - alert: FramelogRefusingRooms
         expr: sum(rate(framelog_refused_rooms_total[2m])) > 0.01 * sum(rate(framelog_created_rooms_total[2m]))
         for: 2m

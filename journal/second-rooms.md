@@ -36,3 +36,14 @@ my first fix:
   replaces a lost majority, so it stays outside the guarantees, and the test adds no server during a partition.
 
 An existing test caught a needless loss: half of a split cluster refused requests without a key. Those skip all of this.
+
+## On real processes
+
+With the fix, partitions of six and nine servers made no second room in about 4,000 repetitions (113 of 719 keys had one before). One
+case remained: all six servers killed and three restarted. After 10 s the three regarded the others as handed over, and
+10 of 202 repetitions made a room. Nothing had been handed over, because all holders were down. Three or more servers that
+fail together across zones now stay missing for 60 s, by when their rooms' clients have given up. Holding every failed
+server that long would refuse a quarter of the keys of six servers after any two crashes (computed).
+
+The same runs gave 404 for live rooms, from owners that had only just inherited the shard. An owner now calls its answer
+complete only if it has caught up and did not get the shard from a node that has just left.

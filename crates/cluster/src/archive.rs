@@ -20,8 +20,8 @@ const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
 /// File I/O that the driver performs in order, off the event loop, on one file per room and node.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ArchiveRequest {
-    /// Replace the room's file atomically, then call [`crate::Cluster::handle_archive_written`].
-    Write { room_id: RoomId, bytes: Vec<u8> },
+    /// Replace the room's file atomically, dated `age_us` ago, then call [`crate::Cluster::handle_archive_written`].
+    Write { room_id: RoomId, bytes: Vec<u8>, age_us: u64 },
     /// Read up to `byte_count` bytes, fewer at the end of the file, then call [`crate::Cluster::handle_archive_read`].
     Read { read_id: u64, room_id: RoomId, offset: u64, byte_count: usize },
     /// Delete the room's file if it exists.
@@ -49,7 +49,7 @@ pub(crate) struct Archive {
 }
 
 impl Archive {
-    pub fn insert_room(&mut self, info: RoomInfo, replay: &[u8]) {
+    pub fn insert_room(&mut self, info: RoomInfo, replay: &[u8], age_us: u64) {
         let room_id = info.room_id;
         if self.unwritten_files.values().map(Vec::len).sum::<usize>() > MAX_UNWRITTEN_BYTES {
             self.error_total += 1;
@@ -60,7 +60,7 @@ impl Archive {
         bytes.extend_from_slice(replay);
         self.replay_sizes.insert(room_id, Some(replay.len() as u64));
         self.unwritten_files.insert(room_id, bytes.clone());
-        self.requests.push_back(ArchiveRequest::Write { room_id, bytes });
+        self.requests.push_back(ArchiveRequest::Write { room_id, bytes, age_us });
     }
 
     pub fn restore_room(&mut self, room_id: RoomId) {
@@ -76,6 +76,10 @@ impl Archive {
 
     pub fn contains_room(&self, room_id: RoomId) -> bool {
         self.replay_sizes.contains_key(&room_id)
+    }
+
+    pub fn is_written(&self, room_id: RoomId) -> bool {
+        !self.unwritten_files.contains_key(&room_id)
     }
 
     pub fn get_room_count(&self) -> usize {

@@ -74,7 +74,7 @@ impl CatchUp {
             .filter(|(_, entry)| entry.may_have_unpublished_rooms() && entry.member.id != local_id)
             .filter(|(_, entry)| !attempt.confirmed_members.contains(&entry.member.id))
             .peekable();
-        if unconfirmed.peek().is_none() || context.now_us >= attempt.deadline_us {
+        if unconfirmed.peek().is_none() || context.now_us >= attempt.deadline_us && !view.has_mass_failure {
             self.attempt = None;
             return;
         }

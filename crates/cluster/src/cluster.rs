@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use framelog_protocol::{Member, NodeId, RoomId};
 use rand::RngExt;
 
+use crate::archive_copies::OTHER_COPY_COUNT;
 use crate::member_file::decode_member_file;
 use crate::message::{Context, Outbox};
 use crate::operation::{CreationRequest, QueryKind, RoomQuery, StatusQuery, validate_creation};
@@ -27,6 +28,8 @@ pub struct ClusterMetrics {
     pub peer_count: usize,
     pub directory_record_count: usize,
     pub archived_room_count: usize,
+    /// Local archive files that are not known to have two copies on other running servers.
+    pub under_replicated_replay_count: usize,
     /// Rooms of which the local node was the first leader.
     pub created_room_total: u64,
     /// Creation requests that the local node coordinated and refused.
@@ -163,6 +166,12 @@ impl Cluster {
         self.state.membership.begin_drain(self.state.now_us);
     }
 
+    /// Returns whether each archive file has two copies on servers that stay, or a copy on each of those.
+    pub fn is_archive_handed_over(&self) -> bool {
+        let view = self.state.membership.get_view();
+        !view.has_majority || self.state.archive_copies.is_handed_over(view)
+    }
+
     /// Announces that this node is about to exit.
     pub fn leave(&mut self, now_us: u64, host: &mut dyn Host) {
         self.begin_drain();
@@ -189,6 +198,7 @@ impl Cluster {
             peer_count: state.copysets.get_peer_members().len(),
             directory_record_count: state.directory.get_record_count(),
             archived_room_count: state.archive.get_room_count(),
+            under_replicated_replay_count: state.archive_copies.count_files_below(OTHER_COPY_COUNT, view),
             created_room_total: state.created_room_total,
             refused_room_total: state.refused_room_total,
             archive_error_total: state.archive.error_total,
@@ -200,6 +210,7 @@ impl Cluster {
     pub fn restore_archived_room(&mut self, now_us: u64, room_id: RoomId, age_us: u64) {
         let state = &mut self.state;
         state.archive.restore_room(room_id);
+        state.archive_copies.insert_room(now_us, room_id, std::iter::empty());
         state.holdings.insert_ended_room(room_id, now_us + state.get_retention_us().saturating_sub(age_us), None);
     }
 

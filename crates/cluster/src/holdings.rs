@@ -69,6 +69,13 @@ impl Holdings {
         self.rooms.get(&room_id).is_some_and(|holding| matches!(holding.state, HoldingState::Ended { .. }))
     }
 
+    pub fn get_expiry_us(&self, room_id: RoomId) -> Option<u64> {
+        match self.rooms.get(&room_id)?.state {
+            HoldingState::Live(_) => None,
+            HoldingState::Ended { expiry_us, .. } => Some(expiry_us),
+        }
+    }
+
     /// Records the state of a live replica. Returns whether it is new.
     pub fn update_live_room(&mut self, room_id: RoomId, room: &LocalRoom, local_id: MemberId) -> bool {
         let is_leader = room.leader == Some(local_id);

@@ -3,6 +3,7 @@
 
 mod api;
 mod archive;
+mod archive_copies;
 mod catch_up;
 mod cluster;
 mod config;

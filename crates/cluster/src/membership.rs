@@ -26,7 +26,8 @@ const SUSPICION_TIMEOUT: Duration = Duration::from_secs(3);
 const CHALLENGE_INTERVAL_US: u64 = 250_000;
 /// How long a change of membership counts as recent. Holders have published their rooms to the new owners by then.
 const HANDOVER_DURATION_US: u64 = 10_000_000;
-/// How long a failed node counts toward a majority, in a view that has one and in a view that has none.
+/// How long a failed node counts toward a majority, in a view that has one and in a view that has none. The
+/// first is the default pause timeout of clients, after which a room on failed nodes has ended for its players.
 const VOTER_LIFETIME_US: u64 = 60_000_000;
 const MINORITY_VOTER_LIFETIME_US: u64 = 600_000_000;
 /// A starting node trusts its member list once that has not changed for this long, or after `MAX_SETTLE_US`.
@@ -248,10 +249,11 @@ impl Membership {
             self.view.is_settled |= now_us >= (self.last_change_us + SETTLE_US).min(usable_since_us + MAX_SETTLE_US);
         }
         let changed_count = self.changed_members.len();
-        self.changed_members.retain(|_, seen_us| {
+        self.changed_members.retain(|member_id, seen_us| {
             // Without a majority nothing is handed over: the missing nodes may be running and creating rooms.
             *seen_us = if self.view.has_majority { *seen_us } else { now_us };
             now_us < *seen_us + HANDOVER_DURATION_US
+                || self.view.has_mass_failure && self.failed_voters.contains_key(&member_id.node_id)
         });
         let voter_count = self.failed_voters.len();
         let lifetime_us = if self.view.has_majority { VOTER_LIFETIME_US } else { MINORITY_VOTER_LIFETIME_US };

@@ -81,6 +81,12 @@ pub(crate) enum Request {
         offset: u64,
     },
     GetLoad,
+    /// Download this replay from the sender, and keep it for `lifetime_s`. The reply is `Done` once it is on disk.
+    CopyReplay {
+        info: Box<RoomInfo>,
+        replay_size: u64,
+        lifetime_s: u32,
+    },
 }
 
 impl Request {

@@ -9,7 +9,7 @@ use rand::Rng;
 use crate::archive::ArchivePart;
 use crate::directory::{KeyBinding, KeyEvidence};
 use crate::message::{Caller, Context, OwnerDetails, Reply, Request, SearchDetails};
-use crate::operation::Coordination;
+use crate::operation::{Coordination, Download};
 use crate::placement::get_room_cost;
 use crate::state::{MAX_OPERATION_COUNT, State};
 use crate::view::Shard;
@@ -20,6 +20,7 @@ const DIRECTORY_WARMUP_US: u64 = 2_000_000;
 /// How long a first leader maps repeated requests to the same room. It exceeds the life of any coordinator.
 const CREATION_LIFETIME_US: u64 = 5_000_000;
 const MAX_CALLER_COUNT: usize = 64;
+const MAX_DOWNLOAD_COUNT: usize = 4;
 
 struct RecentCreation {
     room_id: RoomId,
@@ -120,8 +121,35 @@ impl State {
                     Err(promised) => Reply::Preempted(promised),
                 }
             }
+            Request::CopyReplay { info, replay_size, lifetime_s } => {
+                let (room_id, expiry_us) = (info.room_id, now_us + u64::from(lifetime_s) * 1_000_000);
+                return self.copy_replay(
+                    context,
+                    caller,
+                    room_id,
+                    Download::new(*sender, info, replay_size, expiry_us),
+                );
+            }
             Request::GetLoad => Reply::Load(self.get_load(context.host)),
         })
+    }
+
+    /// The caller retransmits its request until the file is on disk.
+    fn copy_replay(
+        &mut self,
+        context: &mut Context,
+        caller: Caller,
+        room_id: RoomId,
+        download: Download,
+    ) -> Option<Reply> {
+        if self.archive.get_replay_size(room_id).is_some() {
+            return self.archive.is_written(room_id).then_some(Reply::Done);
+        }
+        if self.download_callers.len() < MAX_DOWNLOAD_COUNT && !self.download_callers.contains_key(&room_id) {
+            self.download_callers.insert(room_id, caller);
+            self.start_operation(context, download);
+        }
+        Some(Reply::InProgress)
     }
 
     fn has_all_records(&self, now_us: u64, shard: Shard) -> bool {

@@ -8,6 +8,7 @@ use rand::{Rng, RngExt, SeedableRng};
 use rustc_hash::FxHashMap;
 
 use crate::archive::Archive;
+use crate::archive_copies::ArchiveCopies;
 use crate::catch_up::{CatchUp, CatchUpMessage};
 use crate::copysets::Copysets;
 use crate::directory::{Directory, KeyBinding};
@@ -15,7 +16,7 @@ use crate::holdings::{DueWork, Holdings};
 use crate::member_file::MemberFile;
 use crate::membership::Membership;
 use crate::message::{Caller, Context, Message, Reply};
-use crate::operation::{Operation, Outcome, Publication, QueryKind, RoomQuery, Round};
+use crate::operation::{CopyCheck, Operation, Outcome, Publication, QueryKind, RoomQuery, Round};
 use crate::placement::Planner;
 use crate::service::RecentCreations;
 use crate::{ApiResponse, ArchiveRequest, ClusterConfig, Host, NodeLoad, NodeState, RoomInfo};
@@ -45,6 +46,9 @@ pub(crate) struct State {
     pub directory: Directory,
     pub holdings: Holdings,
     pub archive: Archive,
+    pub archive_copies: ArchiveCopies,
+    /// The node that asked for each replay that is being downloaded.
+    pub download_callers: BTreeMap<RoomId, Caller>,
     pub recent_creations: RecentCreations,
     pub operations: BTreeMap<u64, (Round, Box<dyn Operation>)>,
     next_operation_id: u64,
@@ -81,6 +85,8 @@ impl State {
             directory: Directory::default(),
             holdings: Holdings::default(),
             archive: Archive::default(),
+            archive_copies: ArchiveCopies::default(),
+            download_callers: BTreeMap::new(),
             recent_creations: RecentCreations::default(),
             operations: BTreeMap::new(),
             coordination_callers: FxHashMap::default(),
@@ -213,6 +219,14 @@ impl State {
                 self.locating_rooms.remove(&room_id);
                 self.room_locations.extend(location.map(|location| (room_id, location)));
             }
+            Outcome::CopiesChecked { room_id, holders } => self.archive_copies.finish_check(room_id, holders),
+            Outcome::Downloaded { info, replay, expiry_us } => {
+                match (self.download_callers.remove(&info.room_id), replay) {
+                    (_, Some(replay)) => self.store_copy(context, *info, &replay, expiry_us),
+                    (Some(caller), None) => context.send_reply(caller, Reply::Unreadable),
+                    (None, None) => {}
+                }
+            }
             Outcome::Published { room_id, is_acknowledged } => {
                 self.holdings.finish_publication(context.now_us, room_id, is_acknowledged);
             }
@@ -259,6 +273,7 @@ impl State {
             }
         }
         self.maintain_holdings(context);
+        self.check_archive_copies(context);
         let is_idle = self.operations.is_empty() && !self.holdings.has_backlog(now_us);
         self.next_tick_us = if is_idle { self.next_maintenance_us } else { now_us + TICK_INTERVAL_US };
     }
@@ -271,9 +286,29 @@ impl State {
                 Some(DueWork::Expire(room_id)) => {
                     self.holdings.remove_room(room_id);
                     self.archive.remove_room(room_id);
+                    self.archive_copies.remove_room(room_id);
                 }
                 None => break,
             }
+        }
+    }
+
+    fn check_archive_copies(&mut self, context: &mut Context) {
+        let (now_us, is_draining) = (context.now_us, self.is_draining());
+        while let Some(check) = self.archive_copies.start_next_check(now_us, self.membership.get_view(), is_draining) {
+            let expiry_us = self.holdings.get_expiry_us(check.room_id).unwrap_or(now_us);
+            self.start_operation(context, CopyCheck::new(check, self.local.id.node_id, expiry_us));
+        }
+    }
+
+    fn store_copy(&mut self, context: &mut Context, info: RoomInfo, replay: &[u8], expiry_us: u64) {
+        let (room_id, now_us) = (info.room_id, context.now_us);
+        self.archive.insert_room(info, replay, (now_us + self.get_retention_us()).saturating_sub(expiry_us));
+        if self.archive.contains_room(room_id) {
+            let binding = self.holdings.get_binding(room_id).cloned();
+            self.holdings.insert_ended_room(room_id, expiry_us, binding);
+            self.archive_copies.insert_room(now_us, room_id, std::iter::empty());
+            self.publish_room(context, room_id);
         }
     }
 
@@ -290,7 +325,9 @@ impl State {
                 let binding =
                     self.holdings.get_binding(room_id).cloned().unwrap_or_else(|| KeyBinding::new(room_id, &room));
                 if let Some(replay) = context.host.encode_replay(room_id) {
-                    self.archive.insert_room(RoomInfo::new(room_id, room), &replay);
+                    let others = room.replicas.iter().filter(|member| member.id.node_id != self.local.id.node_id);
+                    self.archive_copies.insert_room(context.now_us, room_id, others.map(|member| member.id));
+                    self.archive.insert_room(RoomInfo::new(room_id, room), &replay, 0);
                 }
                 self.holdings.insert_ended_room(room_id, context.now_us + self.get_retention_us(), Some(binding));
                 true

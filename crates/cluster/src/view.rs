@@ -1,6 +1,6 @@
 //! A snapshot of the membership, indexed for placement and rendezvous hashing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use arrayvec::ArrayVec;
 use framelog_protocol::{Member, MemberId, NodeId, RoomId, ServerId, Zone};
@@ -99,6 +99,8 @@ pub(crate) struct View {
     pub is_settled: bool,
     /// Whether the running nodes are a majority of the voters.
     pub has_majority: bool,
+    /// Enough servers have failed together to hold every replica of a room, which nobody then publishes.
+    pub has_mass_failure: bool,
     pub voter_count: u32,
     /// The nodes that may have unpublished rooms.
     pub recent_node_count: u32,
@@ -140,7 +142,22 @@ impl View {
         view.recent_node_count = entries.iter().filter(|entry| entry.may_have_unpublished_rooms()).count() as u32;
         view.has_majority = is_majority(&entries, |entry| entry.state != NodeState::Down);
         view.entries = entries;
+        let failed = view.entries.iter().filter(|entry| entry.has_failed && entry.has_changed && entry.is_voter);
+        let failed = Vec::from_iter(failed.map(|entry| &entry.member));
+        let server_count =
+            failed.chunk_by(|left, right| left.id.node_id.server_id == right.id.node_id.server_id).count();
+        view.has_mass_failure = server_count >= 3 && !view.is_one_failure_domain(&failed);
         view
+    }
+
+    /// Returns whether `members` are on one server, or in one zone while two others are running.
+    pub fn is_one_failure_domain(&self, members: &[&Member]) -> bool {
+        let Some(first) = members.first() else { return true };
+        let running = self.entries.iter().filter(|entry| entry.state != NodeState::Down);
+        let other_zones =
+            BTreeSet::from_iter(running.map(|entry| entry.member.zone).filter(|zone| *zone != first.zone));
+        members.iter().all(|member| member.id.node_id.server_id == first.id.node_id.server_id)
+            || other_zones.len() >= 2 && members.iter().all(|member| member.zone == first.zone)
     }
 
     pub fn is_majority(&self, is_included: impl Fn(MemberId) -> bool) -> bool {

@@ -28,7 +28,8 @@ pub struct NodeMetrics {
     pub live_replica_count: usize,
     /// Replicas of rooms that have not ended and that know no leader.
     pub leaderless_room_count: usize,
-    /// Led rooms with a suspected voter or an unfinished membership change.
+    /// Led rooms with a suspected voter or an unfinished membership change, and replicas of ended rooms with a
+    /// suspected voter that still owe frames to a client.
     pub under_replicated_room_count: usize,
     pub ended_room_count: usize,
     pub tombstone_count: usize,

@@ -268,11 +268,14 @@ impl Node {
             let replica = room.get_replica();
             metrics.connection_count += room.get_connection_count();
             metrics.log_byte_count += replica.get_log().get_byte_count();
+            let has_suspected_voter = || replica.get_members().any(|member| detector.is_suspected(member.id));
             if room.get_ended_us().is_some() {
                 metrics.ended_room_count += 1;
+                // An ended room's replicas do not move, so a deploy has to wait until its clients are served.
+                metrics.under_replicated_room_count +=
+                    usize::from(has_suspected_voter() && room.is_owing_frames(self.context.now_us));
                 continue;
             }
-            let has_suspected_voter = || replica.get_members().any(|member| detector.is_suspected(member.id));
             let is_joint = replica.get_members().count() > 3;
             metrics.live_replica_count += 1;
             metrics.led_room_count += usize::from(replica.is_leader());

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::Receiver;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use framelog_cluster::ArchiveRequest;
 use framelog_protocol::RoomId;
@@ -50,8 +50,9 @@ impl Archive {
     pub fn serve_requests(&self, requests: Receiver<ArchiveRequest>, event_loop: &ThreadHandle) {
         for request in requests {
             match request {
-                ArchiveRequest::Write { room_id, bytes } => {
-                    let is_successful = log_failure("write", room_id, self.write_replay(room_id, &bytes)).is_some();
+                ArchiveRequest::Write { room_id, bytes, age_us } => {
+                    let is_successful =
+                        log_failure("write", room_id, self.write_replay(room_id, &bytes, age_us)).is_some();
                     event_loop.send_command_blocking(Command::CompleteArchiveWrite { room_id, is_successful });
                 }
                 ArchiveRequest::Read { read_id, room_id, offset, byte_count } => {
@@ -76,8 +77,13 @@ impl Archive {
         self.directory.join(format!("{room_id}.{extension}"))
     }
 
-    fn write_replay(&self, room_id: RoomId, bytes: &[u8]) -> io::Result<()> {
-        write_file_atomically(&self.get_path(room_id, REPLAY_EXTENSION), bytes)
+    fn write_replay(&self, room_id: RoomId, bytes: &[u8], age_us: u64) -> io::Result<()> {
+        let path = self.get_path(room_id, REPLAY_EXTENSION);
+        write_file_atomically(&path, bytes)?;
+        if age_us > 0 {
+            File::options().write(true).open(path)?.set_modified(SystemTime::now() - Duration::from_micros(age_us))?;
+        }
+        Ok(())
     }
 
     fn read_replay(&self, room_id: RoomId, offset: u64, byte_count: usize) -> io::Result<Vec<u8>> {

@@ -186,10 +186,10 @@ impl NodeThread {
         let cluster = self.node.get_cluster();
         while let Some(request) = cluster.poll_archive_request() {
             match request {
-                ArchiveRequest::Write { room_id, bytes } => {
+                ArchiveRequest::Write { room_id, bytes, age_us } => {
                     let is_successful = self.wal.get_storage().errno.is_none();
                     if is_successful {
-                        self.archive.insert(room_id, (wall_time_us, bytes));
+                        self.archive.insert(room_id, (wall_time_us.saturating_sub(age_us), bytes));
                     }
                     cluster.handle_archive_written(room_id, is_successful);
                 }

@@ -2,23 +2,28 @@
 //! whenever a reply arrives or a tick passes.
 
 mod coordination;
+mod copy_check;
 mod creation;
+mod download;
 mod publication;
 mod query;
 mod search;
 mod status;
 
 pub(crate) use coordination::Coordination;
+pub(crate) use copy_check::CopyCheck;
 pub(crate) use creation::{CreationRequest, validate_creation};
+pub(crate) use download::Download;
 use framelog_protocol::{Member, RoomId};
 pub(crate) use publication::Publication;
 pub(crate) use query::{QueryKind, RoomQuery};
 pub(crate) use status::StatusQuery;
 
+use crate::archive_copies::OtherHolders;
 use crate::directory::KeyBinding;
 use crate::message::{CallId, Context, Message, Reply, Request};
 use crate::view::View;
-use crate::{ApiResponse, UnavailableReason};
+use crate::{ApiResponse, RoomInfo, UnavailableReason};
 
 const RETRANSMIT_INTERVAL_US: u64 = 40_000;
 /// How long a round waits for the remaining nodes once it has enough replies to continue.
@@ -34,6 +39,8 @@ pub(crate) enum Outcome {
     Coordinated { idempotency_hash: u128, result: Result<KeyBinding, UnavailableReason> },
     Located { room_id: RoomId, location: Option<crate::RoomLocation> },
     Published { room_id: RoomId, is_acknowledged: bool },
+    CopiesChecked { room_id: RoomId, holders: OtherHolders },
+    Downloaded { info: Box<RoomInfo>, replay: Option<Vec<u8>>, expiry_us: u64 },
 }
 
 pub(crate) trait Operation: Send {

@@ -2,10 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use framelog_protocol::{Member, MemberId, RoomId};
+use framelog_protocol::{MemberId, RoomId};
 
 use super::Round;
-use crate::NodeState;
 use crate::directory::{Ballot, KeyBinding, KeyEvidence};
 use crate::message::Reply;
 use crate::view::View;
@@ -70,12 +69,6 @@ impl SearchResult {
             return true;
         }
         let is_reliable = |id| responders.contains(&id) && self.caught_up_members.contains(&id);
-        let missing: Vec<&Member> = members.filter(|member| !is_reliable(member.id)).collect();
-        let first = missing[0];
-        let running = entries.iter().filter(|entry| entry.state != NodeState::Down);
-        let other_zones =
-            BTreeSet::from_iter(running.map(|entry| entry.member.zone).filter(|zone| *zone != first.zone));
-        missing.iter().all(|member| member.id.node_id.server_id == first.id.node_id.server_id)
-            || other_zones.len() >= 2 && missing.iter().all(|member| member.zone == first.zone)
+        view.is_one_failure_domain(&Vec::from_iter(members.filter(|member| !is_reliable(member.id))))
     }
 }

@@ -314,8 +314,10 @@ impl Network {
             }
             while let Some(request) = cluster.poll_archive_request() {
                 match request {
-                    ArchiveRequest::Write { room_id, bytes } => {
-                        node.files.extend((!node.has_failing_disk).then_some((room_id, (self.now_us, bytes))));
+                    ArchiveRequest::Write { room_id, bytes, age_us } => {
+                        node.files.extend(
+                            (!node.has_failing_disk).then_some((room_id, (self.now_us.saturating_sub(age_us), bytes))),
+                        );
                         cluster.handle_archive_written(room_id, !node.has_failing_disk);
                     }
                     ArchiveRequest::Read { read_id, room_id, offset, byte_count } => {

@@ -1,6 +1,6 @@
 use std::collections::BTreeMap;
 
-use framelog_cluster::{ApiError, ApiRequest, CreatedRoom};
+use framelog_cluster::{ApiError, ApiRequest, ApiResponse, CreatedRoom};
 use framelog_protocol::{RoomSettings, SeatSet};
 use rand::RngExt;
 
@@ -214,5 +214,26 @@ fn three_servers_bind_keys_throughout_a_rolling_restart_with_empty_disks() {
         assert!(network.create_room((index + 1) % 3, Some(&format!("key {index}"))).is_ok(), "node {index}");
         network.start_node_with_empty_disk(index);
         network.run_for_ms(2500);
+    }
+}
+
+#[test]
+fn a_room_on_three_failed_servers_is_neither_missing_nor_created_again_for_a_minute() {
+    for seed in 0..10 {
+        let mut network = Network::new(seed).with_servers(9);
+        let room = network.create_room(0, Some("key")).unwrap();
+        let holders = network.world.rooms[&room.room_id].members.map(|member| get_node_index(&member));
+        let others = Vec::from_iter((0..9).filter(|index| !holders.contains(index)));
+        let end_us = network.now_us + 50_000_000;
+        (0..9).for_each(|index| network.stop_node(index));
+        others.iter().for_each(|index| network.restore_node(*index));
+        while network.now_us < end_us {
+            network.run_for_ms(1000);
+            assert_no_second_room(&mut network, &others[..1], "key", &room);
+            let response = network.call_api(others[1], ApiRequest::InspectRoom { room_id: room.room_id });
+            assert_ne!(response, ApiResponse::Error(ApiError::RoomNotFound), "seed {seed}");
+        }
+        network.run_for_ms(15_000);
+        assert!(network.create_room(others[0], Some("other key")).is_ok(), "seed {seed}");
     }
 }

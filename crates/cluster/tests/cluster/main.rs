@@ -1,5 +1,6 @@
 //! The control planes of many nodes on virtual time, over a model of rooms that stands in for the replicated log.
 
+mod archive_copies;
 mod harness;
 mod idempotency;
 mod membership;

@@ -11,7 +11,7 @@ fn query_room(network: &mut Network, index: usize, request: ApiRequest) -> Resul
     }
 }
 
-fn download_replay(network: &mut Network, index: usize, room_id: RoomId) -> Result<Vec<u8>, ApiError> {
+pub fn download_replay(network: &mut Network, index: usize, room_id: RoomId) -> Result<Vec<u8>, ApiError> {
     let mut replay = Vec::new();
     loop {
         match network.call_api(index, ApiRequest::ReadReplay { room_id, offset: replay.len() as u64 }) {
@@ -26,7 +26,7 @@ fn download_replay(network: &mut Network, index: usize, room_id: RoomId) -> Resu
     }
 }
 
-fn create_ended_room(network: &mut Network) -> RoomInfo {
+pub fn create_ended_room(network: &mut Network) -> RoomInfo {
     let room_id = network.create_room(0, None).unwrap().room_id;
     query_room(network, 1, ApiRequest::EndRoom { room_id }).unwrap()
 }

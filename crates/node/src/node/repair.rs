@@ -75,7 +75,7 @@ impl Node {
     }
 
     /// Returns whether the node can exit without interrupting a match: it leads nothing, and each replica that
-    /// could not move away has two other live voters.
+    /// could not move away has two other live voters, and each replay two other copies.
     pub fn is_drained(&self) -> bool {
         self.repair.is_drained
     }
@@ -238,6 +238,7 @@ impl Node {
         // A room that was placed here just before the drain began may still be on its way.
         let settle_us = if live_rooms().next().is_none() { DRAIN_SETTLE_US / 10 } else { DRAIN_SETTLE_US };
         self.repair.is_drained = now_us >= self.repair.last_move_us + settle_us
+            && self.cluster.is_archive_handed_over()
             && live_rooms().all(|slot| is_dispensable(slot.room.get_replica()));
     }
 }

@@ -25,6 +25,19 @@ impl Room {
         self.spectator_deadline_us != u64::MAX
     }
 
+    /// Returns whether the match has ended, and a spectator or a player who may still return lacks its last frames.
+    pub fn is_owing_frames(&self, now_us: u64) -> bool {
+        let Some(history) = self.committed.as_ref().filter(|history| history.has_ended()) else { return false };
+        self.has_active_spectators()
+            || self.seats.players.iter().any(|player| {
+                let has_finished = player.has_finished || history.has_finished(player.seats);
+                let is_seated = history
+                    .get_group_state(player.seats)
+                    .is_some_and(|state| state.session_id.is_some() && !state.is_closed());
+                is_seated && !has_finished && now_us < player.access_deadline_us
+            })
+    }
+
     /// Entries after the end are replication's own, and stay here: an ended room recovers without witnesses, which may
     /// replace them.
     #[inline]

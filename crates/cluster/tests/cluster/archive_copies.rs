@@ -1,0 +1,101 @@
+use framelog_cluster::ApiError;
+use framelog_protocol::RoomId;
+
+use crate::harness::{Network, build_replay};
+use crate::room_api::{create_ended_room, download_replay};
+
+fn create_replays(network: &mut Network, room_count: usize) -> Vec<RoomId> {
+    let room_ids = (0..room_count).map(|_| create_ended_room(network).room_id).collect();
+    network.run_for_ms(3000);
+    room_ids
+}
+
+/// Returns the time until no node reports a missing copy.
+#[track_caller]
+fn wait_until_replicated(network: &mut Network) -> u64 {
+    let start_us = network.now_us;
+    while network.get_metrics().iter().any(|metrics| metrics.under_replicated_replay_count > 0) {
+        assert!(network.now_us < start_us + 40_000_000, "replays are under-replicated after 40 s");
+        network.run_for_ms(10);
+    }
+    (network.now_us - start_us) / 1000
+}
+
+fn count_copies(network: &Network, room_id: RoomId) -> usize {
+    let has_copy = |file: &(u64, Vec<u8>)| file.1.ends_with(&build_replay(room_id));
+    network.nodes.iter().filter(|node| node.cluster.is_some() && node.files.get(&room_id).is_some_and(has_copy)).count()
+}
+
+#[test]
+fn replays_outlast_a_rolling_restart_with_empty_disks_until_their_retention_ends() {
+    for server_count in [3, 6, 12] {
+        let mut network = Network::new(50);
+        network.config.replay_retention_s = 100;
+        let mut network = network.with_servers(server_count);
+        let room_ids = create_replays(&mut network, 20);
+        network.loss_probability = 0.02;
+        for zone_index in 0..3 {
+            (zone_index..server_count).step_by(3).for_each(|index| network.start_node_with_empty_disk(index));
+            network.wait_until_converged(5000);
+            wait_until_replicated(&mut network);
+            assert!(room_ids.iter().all(|room_id| count_copies(&network, *room_id) >= 3), "{server_count} servers");
+        }
+        (0..server_count).for_each(|index| network.start_node(index));
+        network.run_for_ms(100_000 - network.now_us / 1000);
+        for room_id in &room_ids {
+            assert_eq!(download_replay(&mut network, 0, *room_id), Ok(build_replay(*room_id)));
+        }
+        network.run_for_ms(15_000);
+        assert_eq!(download_replay(&mut network, 0, room_ids[0]), Err(ApiError::RoomNotFound));
+        assert!(network.nodes.iter().all(|node| node.files.is_empty()), "{server_count} servers");
+    }
+}
+
+#[test]
+fn the_copies_of_a_lost_server_are_replaced_and_those_of_a_restarted_one_are_not() {
+    let mut network = Network::new(51).with_servers(9);
+    let room_ids = create_replays(&mut network, 30);
+    network.stop_node(4);
+    network.run_for_ms(10_000);
+    network.start_node(4);
+    network.run_for_ms(30_000);
+    assert!(room_ids.iter().all(|room_id| count_copies(&network, *room_id) == 3));
+    network.stop_node(4);
+    network.run_for_ms(8000);
+    assert!(room_ids.iter().any(|room_id| count_copies(&network, *room_id) == 2));
+    wait_until_replicated(&mut network);
+    assert!(room_ids.iter().all(|room_id| count_copies(&network, *room_id) == 3));
+}
+
+#[test]
+fn servers_that_drain_together_hand_over_their_replays() {
+    let mut network = Network::new(52).with_servers(3);
+    let room_ids = create_replays(&mut network, 20);
+    let mut network = network.with_servers(3);
+    (0..3).for_each(|index| network.call_node(index, |cluster, _, _| cluster.begin_drain()));
+    network.run_for_ms(100);
+    for index in 0..3 {
+        while !network.call_node(index, |cluster, _, _| cluster.is_archive_handed_over()) {
+            assert!(network.now_us < 20_000_000, "node {index} has not handed over its replays");
+            network.run_for_ms(10);
+        }
+        network.call_node(index, |cluster, now_us, host| cluster.leave(now_us, host));
+        network.stop_node(index);
+    }
+    assert!(room_ids.iter().all(|room_id| count_copies(&network, *room_id) >= 2));
+    wait_until_replicated(&mut network);
+    assert!(room_ids.iter().all(|room_id| count_copies(&network, *room_id) == 3));
+}
+
+#[test]
+fn a_node_downloads_between_2_and_7_megabytes_a_second_from_the_intact_copy() {
+    let mut network = Network::new(53).with_servers(3);
+    let room_ids = create_replays(&mut network, 200);
+    network.nodes[1].files.get_mut(&room_ids[0]).unwrap().1.truncate(40_000);
+    network.start_node_with_empty_disk(0);
+    network.wait_until_converged(5000);
+    let bytes_per_ms = 200 * build_replay(room_ids[0]).len() as u64 / wait_until_replicated(&mut network);
+    assert!((2000..7000).contains(&bytes_per_ms), "{bytes_per_ms} bytes a millisecond");
+    assert_eq!(network.nodes[0].files[&room_ids[0]].1, network.nodes[2].files[&room_ids[0]].1);
+    assert_eq!(network.nodes[0].files.len(), 200);
+}
