@@ -47,3 +47,6 @@ server that long would refuse a quarter of the keys of six servers after any two
 
 The same runs gave 404 for live rooms, from owners that had only just inherited the shard. An owner now calls its answer
 complete only if it has caught up and did not get the shard from a node that has just left.
+
+The next run had one second room in 200, at the moment that the first of the three returned: the other two were no longer
+a mass failure, and their 10 s had long passed. The 10 s now start when the mass failure ends.

@@ -66,6 +66,9 @@ impl CatchUp {
 
     pub fn advance(&mut self, context: &mut Context, view: &View) {
         let Some(attempt) = &mut self.attempt else { return };
+        if view.has_mass_failure {
+            attempt.deadline_us = context.now_us + TIMEOUT_US;
+        }
         let (entries, local_id) = (view.get_entries(), context.local.id);
         let first_index = attempt.next_index.min(entries.len());
         let mut unconfirmed = (first_index..entries.len())
@@ -74,7 +77,7 @@ impl CatchUp {
             .filter(|(_, entry)| entry.may_have_unpublished_rooms() && entry.member.id != local_id)
             .filter(|(_, entry)| !attempt.confirmed_members.contains(&entry.member.id))
             .peekable();
-        if unconfirmed.peek().is_none() || context.now_us >= attempt.deadline_us && !view.has_mass_failure {
+        if unconfirmed.peek().is_none() || context.now_us >= attempt.deadline_us {
             self.attempt = None;
             return;
         }

@@ -250,10 +250,11 @@ impl Membership {
         }
         let changed_count = self.changed_members.len();
         self.changed_members.retain(|member_id, seen_us| {
-            // Without a majority nothing is handed over: the missing nodes may be running and creating rooms.
-            *seen_us = if self.view.has_majority { *seen_us } else { now_us };
+            // Nothing is handed over while the missing nodes may be a running majority, or all holders of a room.
+            let is_held_back = !self.view.has_majority
+                || self.view.has_mass_failure && self.failed_voters.contains_key(&member_id.node_id);
+            *seen_us = if is_held_back { now_us } else { *seen_us };
             now_us < *seen_us + HANDOVER_DURATION_US
-                || self.view.has_mass_failure && self.failed_voters.contains_key(&member_id.node_id)
         });
         let voter_count = self.failed_voters.len();
         let lifetime_us = if self.view.has_majority { VOTER_LIFETIME_US } else { MINORITY_VOTER_LIFETIME_US };

@@ -233,7 +233,24 @@ fn a_room_on_three_failed_servers_is_neither_missing_nor_created_again_for_a_min
             let response = network.call_api(others[1], ApiRequest::InspectRoom { room_id: room.room_id });
             assert_ne!(response, ApiResponse::Error(ApiError::RoomNotFound), "seed {seed}");
         }
-        network.run_for_ms(15_000);
+        network.run_for_ms(25_000);
         assert!(network.create_room(others[0], Some("other key")).is_ok(), "seed {seed}");
+    }
+}
+
+#[test]
+fn the_first_of_several_failed_servers_to_return_does_not_stand_for_the_rest() {
+    for seed in 0..10 {
+        let mut network = Network::new(seed).with_servers(9);
+        let room = network.create_room(0, Some("key")).unwrap();
+        let members = network.world.rooms[&room.room_id].members;
+        let holders = members.map(|member| get_node_index(&member));
+        let others = Vec::from_iter((0..9).filter(|index| !holders.contains(index)));
+        (0..9).for_each(|index| network.stop_node(index));
+        others.iter().for_each(|index| network.restore_node(*index));
+        network.run_for_ms(20_000);
+        network.start_node_with_empty_disk(holders[0]);
+        network.run_for_ms(1000);
+        assert_no_second_room(&mut network, &others[..2], "key", &room);
     }
 }
