@@ -110,6 +110,7 @@ fn run_phases(simulation: &mut Simulation, mut report_progress: impl FnMut(u64, 
         for thread in &mut server.threads {
             let metrics = thread.node.get_metrics();
             figures.led_room_count += metrics.led_room_count;
+            figures.under_replicated_room_count += metrics.under_replicated_room_count;
             figures.peer_count += metrics.monitored_peer_count;
             figures.replica_count += metrics.live_replica_count;
             figures.wal_disk_bytes += thread.wal.get_storage().get_byte_count();

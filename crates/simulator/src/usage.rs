@@ -61,6 +61,7 @@ pub struct ServerFigures {
     pub dropped_datagrams_per_s: f64,
     pub led_room_count: usize,
     pub replica_count: usize,
+    pub under_replicated_room_count: usize,
     pub wal_disk_bytes: usize,
     /// The nodes with which this server exchanges heartbeats.
     pub peer_count: usize,

@@ -1,6 +1,8 @@
 //! Planned changes of the cluster end no match and cause no noticeable stall.
 
-use crate::{ROOM_COUNT, assert_metric_at_most, get_metric, simulate_faults};
+use framelog_simulator::{RunOptions, run_scenario};
+
+use crate::{ROOM_COUNT, assert_metric_at_most, create_scenario, get_metric, simulate_faults};
 
 #[test]
 fn a_rolling_restart_with_empty_disks_ends_no_match() {
@@ -23,4 +25,19 @@ fn an_added_server_takes_the_replicas_of_a_removed_one() {
     assert_eq!(outcome.servers.0[3].replica_count, ROOM_COUNT);
     assert_eq!(outcome.servers.0[0].replica_count, 0);
     assert_metric_at_most(&outcome, "failover_stall_max_ms", 50.0);
+}
+
+#[test]
+fn an_ended_room_is_under_replicated_only_while_a_player_lacks_its_last_frames() {
+    let count_under_replicated_rooms = |faults: &str| {
+        let crash = r#"{ at_s = 3, kind = "power_loss", target = "zone:0", expect = "failover" }"#;
+        let mut scenario = create_scenario(3, 4, &format!("{faults} {crash}"));
+        scenario.room_classes[0].match_length_s = 4.0.into();
+        let servers = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap().servers.0;
+        assert!(servers.iter().all(|server| server.replica_count == 0), "every match has ended");
+        servers.iter().map(|server| server.under_replicated_room_count).sum::<usize>()
+    };
+    assert_eq!(count_under_replicated_rooms(""), 0);
+    let outage = r#"{ at_s = 1, kind = "partition", target = "all", peer = "clients:0.25", duration_s = 5, expect = "degraded" },"#;
+    assert!(count_under_replicated_rooms(outage) > 0);
 }
