@@ -1,7 +1,8 @@
 //! Moving leadership and replicas off dead, unhealthy and draining nodes, a few rooms at a time.
 //!
 //! The leader of each room decides. Overload moves rooms only while ill health is the exception among a node's peers:
-//! in a cluster that is overloaded everywhere, each move would add work and pass the overload on.
+//! in a cluster that is overloaded everywhere, each move would add work and pass the overload on. See
+//! journal/overload-everywhere.md.
 
 use std::collections::BTreeSet;
 

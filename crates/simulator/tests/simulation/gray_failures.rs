@@ -1,7 +1,7 @@
 //! A server that is impaired but not dead costs time at most, and loses its rooms to healthy ones.
 
 use framelog_scenario::GilbertElliott;
-use framelog_simulator::RunOutcome;
+use framelog_simulator::{RunOptions, RunOutcome, run_scenario};
 
 use crate::{assert_metric_at_most, create_scenario, get_metric, simulate_faults, simulate_scenario};
 
@@ -110,4 +110,18 @@ fn players_keep_up_with_the_largest_frames_on_a_lossy_link() {
     profile.gilbert_elliott =
         Some(GilbertElliott { mean_good_ms: 1e6, mean_bad_ms: 1.0, loss_good: 0.03, loss_bad: 0.03 });
     assert_metric_at_most(&simulate_scenario(&scenario), "probe_latency_p99_ms", 2000.0);
+}
+
+/// Every server has just too little CPU for its rooms. See journal/overload-everywhere.md.
+#[test]
+fn a_cluster_that_is_overloaded_everywhere_does_not_pass_its_rooms_around() {
+    const ROOM_COUNT: usize = 400;
+    let faults =
+        r#"{ at_s = 1, target = "all", expect = "degraded", kind = "cpu_throttle", quota_ms = 2.8, period_ms = 30 }"#;
+    let mut scenario = create_scenario(6, 8, faults);
+    (scenario.infrastructure.zones, scenario.size.single_machine.rooms) = (3, ROOM_COUNT);
+    let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
+    let transfer_count = outcome.coverage.get_count("node.leadership_transfers");
+    assert_eq!(outcome.report.violation_count, 0, "{}", outcome.report);
+    assert!((1..ROOM_COUNT as u64 / 2).contains(&transfer_count), "{transfer_count} leadership transfers");
 }
