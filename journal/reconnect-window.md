@@ -46,8 +46,8 @@ send zero, so only their first hello of a session counts.
 
 - Both weak rules are gone, and one packet now separates two silences.
 - One rule is new. A packet to a dead server is not *through*, no design can count it, and the record does not name a packet's
-  destination. So once a server has been stopped or cut off in a room's lifetime, a return counts only if some server
-  answered it. The client's tests cover unanswered returns exactly, for each replica.
+  destination. So once a server has been stopped or cut off in a room's lifetime, a return that no server
+  answered counts only if it lasted 0.5 s with all servers running. The client's tests cover unanswered returns exactly, for each replica.
 - The record dated a packet by the link's schedule, even if a starved load generator sent it seconds later. It now
   records the delay.
 - The four violations [on separate machines](separate-machines.md) were the checker's. With all players away, frames that

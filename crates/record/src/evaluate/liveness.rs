@@ -13,6 +13,8 @@ const MUST_ACCEPT_US: u64 = 19_500_000;
 const MUST_REFUSE_US: u64 = 21_000_000;
 /// A failover may stop the reconnect timer for as long as it may stall the room.
 const FAILOVER_ALLOWANCE_US: u64 = 300_000;
+/// With all servers running, a return of this length reaches one that knows the client.
+const MAX_LOST_RETURN_US: u64 = 500_000;
 /// An ended room stays readable at least this long.
 const ENDED_ROOM_RETENTION_US: u64 = 60_000_000;
 /// A client that the run stops sooner than this after its attempt or return is not owed an answer.
@@ -106,14 +108,19 @@ impl LivenessChecker<'_> {
     }
 
     /// Sums the silences between which no packet may have been through. The record does not name a packet's server, so
-    /// that is a return which got no answer, in a room that outlived a server's stop or isolation.
+    /// that is a brief return which got no answer, in a room that outlived a server's stop or isolation.
     fn iter_joined_silences_us(&self, client: &ClientSummary) -> impl Iterator<Item = u64> {
         let mut total_us = 0;
         client.silences.windows(2).enumerate().map(move |(index, pair)| {
             let time = Interval::new(self.room.lifetime.start_us, pair[1].end_us);
-            let mut isolations = self.timeline.servers.iter().flat_map(|server| &server.isolations);
+            let mut isolations = (self.timeline.servers.iter().flat_map(|server| &server.isolations))
+                .filter(|(start_us, _)| *start_us > 0)
+                .map(|&(start_us, end_us)| Interval::new(start_us, end_us));
+            let return_time = Interval::new(pair[0].end_us, pair[1].start_us);
+            let reachable_times = return_time.subtract(isolations.clone());
             let is_lost = client.unanswered_return_indices.contains(&index)
-                && isolations.any(|&(start_us, end_us)| start_us > 0 && Interval::new(start_us, end_us).overlaps(time));
+                && reachable_times.into_iter().map(Interval::get_duration_us).sum::<u64>() < MAX_LOST_RETURN_US
+                && isolations.any(|isolation| isolation.overlaps(time));
             total_us = if is_lost { total_us + pair[0].get_duration_us() } else { 0 };
             total_us + pair[1].get_duration_us()
         })

@@ -255,6 +255,18 @@ fn a_return_beside_a_stopped_server_counts_if_any_server_answers() {
 }
 
 #[test]
+fn a_long_return_counts_even_if_no_server_answers() {
+    let mut run = create_run_with_brief_return();
+    run.timeline.servers[2].isolations.push((2 * SECOND_US, 3 * SECOND_US));
+    for time_us in (15 * SECOND_US..25 * SECOND_US).step_by(100_000) {
+        run.rooms[0].add_step(time_us, 3, ClientEvent::PacketSent { wire_bytes: 50, delay_us: Some(10_000) });
+    }
+    run.rooms[0].steps.retain(|step| !matches!(step.event, ClientEvent::Refused { .. }));
+    run.rooms[0].add_step(40 * SECOND_US, 3, EXPIRY.unwrap());
+    assert_violation(&run, SeatViolations, "longest silence was 10.010 s");
+}
+
+#[test]
 fn a_silence_lasts_until_a_stalled_load_generator_delivers_the_packet() {
     for (lateness_us, is_violation) in [(200_000, true), (2 * SECOND_US, false)] {
         let mut run = create_run_with_lost_seat(18_100, None);
