@@ -154,7 +154,8 @@ impl TickClock {
     }
 
     /// Takes the server's report on the datagram sent at `sent_us`. On a new schedule the ticks continue from
-    /// `next_input_frame`, because those that ran during a pause sampled no inputs.
+    /// `next_input_frame`, because those that ran during a pause sampled no inputs. A leader whose clock was frozen
+    /// reports such a step under the old schedule's id.
     pub fn handle_timing(&mut self, now_us: u64, sent_us: u64, timing: &Timing, next_input_frame: u32) {
         let (now_us, sent_us) = (now_us as i64, sent_us as i64);
         let rtt_us = (now_us - sent_us - timing.hold_time_us as i64).max(0);
@@ -165,7 +166,8 @@ impl TickClock {
 
         let Some(schedule) = self.schedule.as_mut().filter(|schedule| {
             schedule.id == timing.schedule_id
-                && schedule.base_origin_us.get() - origin_us <= rtt_us + CLOCK_STEP_THRESHOLD_US
+                && (-MAX_SLEW_AHEAD_US..=rtt_us + CLOCK_STEP_THRESHOLD_US)
+                    .contains(&(schedule.base_origin_us.get() - origin_us))
         }) else {
             self.tick_count = self.tick_count.min(next_input_frame);
             self.schedule = Some(Schedule {

@@ -21,6 +21,8 @@ use crate::{MAX_MESSAGE_BYTES, NodeState};
 const MAX_PAYLOAD_BYTES: usize = MAX_MESSAGE_BYTES - 8;
 const MIN_SYNC_INTERVAL_US: u64 = 100_000;
 const MAX_SYNC_INTERVAL_US: u64 = 2_000_000;
+/// The seeds that a starting node asks in one round, so that a small cluster knows itself after one round trip.
+const STARTING_SEED_COUNT: usize = 3;
 /// Longer than a 2 s pause, which must not change the membership.
 const SUSPICION_TIMEOUT: Duration = Duration::from_secs(3);
 const CHALLENGE_INTERVAL_US: u64 = 250_000;
@@ -31,7 +33,7 @@ const HANDOVER_DURATION_US: u64 = 10_000_000;
 const VOTER_LIFETIME_US: u64 = 60_000_000;
 const MINORITY_VOTER_LIFETIME_US: u64 = 600_000_000;
 /// A starting node trusts its member list once that has not changed for this long, or after `MAX_SETTLE_US`.
-const SETTLE_US: u64 = 350_000;
+const SETTLE_US: u64 = 300_000;
 const MAX_SETTLE_US: u64 = 3_000_000;
 const DOWN_RECORD_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 
@@ -269,16 +271,18 @@ impl Membership {
         let running_addresses = || remote_entries().filter(|entry| entry.state != NodeState::Down).map(get_address);
         let remote_seeds = self.seed_addresses.iter().filter(|seed| **seed != context.local.peer_address);
         let absent_seeds = remote_seeds.filter(|seed| running_addresses().all(|known| known != **seed));
+        let seed_count = if self.view.is_settled { 1 } else { STARTING_SEED_COUNT };
+        let mut seed_targets = [None; STARTING_SEED_COUNT];
+        absent_seeds.copied().map(Some).sample_fill(&mut self.rng, &mut seed_targets[..seed_count]);
         let targets = [
             self.unknown_sender.take().or_else(|| running_addresses().choose(&mut self.rng)),
-            absent_seeds.copied().choose(&mut self.rng),
             remote_entries().filter(|entry| entry.has_failed).map(get_address).choose(&mut self.rng),
         ];
         let digest = MembershipMessage::Digest {
             sender: Box::new(self.get_local_record()),
             bucket_hashes: self.compute_bucket_hashes(),
         };
-        for target in targets.into_iter().flatten() {
+        for target in targets.into_iter().chain(seed_targets).flatten() {
             context.send_message(target, Message::Membership(digest.clone()));
         }
     }

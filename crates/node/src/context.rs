@@ -18,6 +18,8 @@ use crate::{NodeConfig, NodeCounters};
 const REPLICA_CATCH_UP_BYTES_PER_ROOM_S: u64 = 50_000;
 const BACKGROUND_DATAGRAMS_PER_ROOM_S: u64 = 50;
 const MIN_BUDGET_ROOM_COUNT: u64 = 100;
+/// Players who fall silent at a higher rate share an outage, and waiting for each would delay all their roommates.
+const SPIKE_WAITS_PER_S: u64 = 100;
 
 pub(crate) struct Context {
     /// The time of the call in progress.
@@ -39,6 +41,7 @@ pub(crate) struct Context {
     client_catch_up_budget: TokenBucket,
     spectator_budget: TokenBucket,
     notice_budget: TokenBucket,
+    spike_budget: TokenBucket,
 }
 
 impl Context {
@@ -61,6 +64,7 @@ impl Context {
             replica_catch_up_budget: TokenBucket::new(room_count * REPLICA_CATCH_UP_BYTES_PER_ROOM_S),
             client_catch_up_budget: TokenBucket::new(room_count * BACKGROUND_DATAGRAMS_PER_ROOM_S),
             notice_budget: TokenBucket::new(room_count * BACKGROUND_DATAGRAMS_PER_ROOM_S),
+            spike_budget: TokenBucket::new(SPIKE_WAITS_PER_S),
             spectator_budget: TokenBucket::new(room_count * BACKGROUND_DATAGRAMS_PER_ROOM_S),
         }
     }
@@ -147,6 +151,10 @@ impl framelog_room::Host for RoomHost<'_> {
             TrafficClass::Spectator => &mut self.context.spectator_budget,
         };
         budget.take(self.context.now_us, 1)
+    }
+
+    fn take_spike_budget(&mut self) -> bool {
+        self.context.spike_budget.take(self.context.now_us, 1)
     }
 
     fn choose_tick_phase(&mut self, members: &[Member]) -> u32 {

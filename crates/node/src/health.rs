@@ -45,9 +45,8 @@ impl Health {
     /// Notes that the node runs `lateness_us` after its deadline, and returns the part that is a stall.
     #[inline]
     pub fn add_lateness(&mut self, lateness_us: u64) -> u64 {
-        let stall_us = lateness_us.saturating_sub(STALL_THRESHOLD_US);
-        self.stalled_us += stall_us;
-        stall_us
+        self.stalled_us += if lateness_us > STALL_THRESHOLD_US { lateness_us } else { 0 };
+        lateness_us.saturating_sub(STALL_THRESHOLD_US)
     }
 
     pub fn start_sync(&mut self, now_us: u64) {

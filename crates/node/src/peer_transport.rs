@@ -16,6 +16,10 @@ use crate::peer_message::{Condition, Echo, Heartbeat, PeerMessage};
 pub(crate) const HEARTBEAT_INTERVAL_US: u64 = 10_000;
 /// A heartbeat is echoed for this long. Afterwards the peer learns that this node does not hear it.
 const ECHO_LIFETIME_US: u64 = 50_000;
+/// This often, enough datagrams are padded to the full size for their loss to mark the link as lossy. A lightly loaded
+/// link would otherwise hide a size limit until a catch-up needs it.
+const PATH_PROBE_INTERVAL_US: u64 = 2_000_000;
+const PATH_PROBE_DATAGRAM_COUNT: u8 = 4;
 const OUTBOUND_IDLE_TIMEOUT_US: u64 = 30_000_000;
 /// A link that the peer has not echoed for this long is replaced, so that it is newer than any that the peer closed.
 const UNECHOED_LINK_LIFETIME_US: u64 = 60_000_000;
@@ -35,6 +39,9 @@ struct OutboundLink {
     /// The peer's latest heartbeat said the same of this node's datagrams. They are then padded to the full size, so
     /// that a path which drops only large ones fails completely, and does not look alive through its heartbeats.
     has_outbound_loss: bool,
+    /// The datagrams that are still to be padded as a path probe, and when the next probe starts.
+    probe_datagram_count: u8,
+    next_probe_us: u64,
     sealer: PeerSealer,
     /// When `sealer` is replaced, unless the peer echoes a heartbeat before.
     renewal_us: u64,
@@ -95,6 +102,8 @@ impl PeerTransport {
                 heard: None,
                 has_inbound_loss: false,
                 has_outbound_loss: false,
+                probe_datagram_count: 0,
+                next_probe_us: now_us + PATH_PROBE_INTERVAL_US,
                 sealer,
                 renewal_us: now_us + UNECHOED_LINK_LIFETIME_US,
             })
@@ -120,6 +129,10 @@ impl PeerTransport {
             };
             PeerMessage::Heartbeat(heartbeat).encode(&mut link.plaintext);
             link.last_sent_us = now_us;
+            if now_us >= link.next_probe_us {
+                (link.probe_datagram_count, link.next_probe_us) =
+                    (PATH_PROBE_DATAGRAM_COUNT, now_us + PATH_PROBE_INTERVAL_US);
+            }
             self.open_addresses.push(address);
         }
         (link, &mut self.datagrams)
@@ -240,7 +253,9 @@ impl PeerTransport {
 
 impl OutboundLink {
     fn seal(&mut self, address: SocketAddr, datagrams: &mut DatagramQueue) {
-        if self.has_outbound_loss && self.plaintext.len() < MAX_PEER_MESSAGE_BYTES {
+        let is_padded = self.has_outbound_loss || self.probe_datagram_count > 0;
+        self.probe_datagram_count = self.probe_datagram_count.saturating_sub(1);
+        if is_padded && self.plaintext.len() < MAX_PEER_MESSAGE_BYTES {
             PeerMessage::Padding.encode(&mut self.plaintext);
             self.plaintext.resize(MAX_PEER_MESSAGE_BYTES, 0);
         }

@@ -2,8 +2,8 @@
 //!
 //! Waiting saves one player's input and deepens every roommate's rollback. So a frame waits only while no roommate
 //! would freeze, and each wait draws on the late player's budget, which refills slowly. The budget's size follows the
-//! lateness that the player has recovered from: a jittery link is waited for, whereas silence on a link that has
-//! always been punctual is taken for a disconnect. See `journal/adaptive-deadline.md`.
+//! lateness that the player has recovered from: a jittery link is waited for often, and a punctual one for a single
+//! spike, unless many players fall silent together. See `journal/adaptive-deadline.md`.
 
 use framelog_protocol::SeatSet;
 
@@ -29,6 +29,10 @@ const SCHEDULING_NOISE_US: u64 = 3000;
 const MAX_FREE_WAIT_US: u64 = 15_000;
 /// The time in which an empty budget refills.
 const BUDGET_REFILL_US: u64 = 5_000_000;
+/// A punctual player who falls silent is waited for beyond its budget, in case its route has become longer: for this
+/// long, and at most once in this interval.
+const SPIKE_WAIT_LIMIT_US: u64 = 65_000;
+const SPIKE_INTERVAL_US: u64 = 30_000_000;
 /// The peak lateness decays by one microsecond in this many.
 const PEAK_DECAY_DIVISOR: u64 = 2000;
 const MAX_PEAK_US: u64 = 60_000;
@@ -45,6 +49,8 @@ pub(crate) struct LatenessBudget {
     updated_us: u64,
     /// The due time of the first frame that was awaited since the player's latest message.
     late_since_us: Option<u64>,
+    /// The end of the latest wait beyond the budget.
+    spike_end_us: Option<u64>,
 }
 
 impl LatenessBudget {
@@ -84,6 +90,15 @@ impl LatenessBudget {
         remaining_us.min(tolerance_us) + overrun_us.min(OVERRUN_WAIT_LIMIT_US.saturating_sub(tolerance_us))
     }
 
+    /// Starts a wait beyond the budget if a punctual player has been silent since a due time and has had none recently.
+    fn start_spike_wait(&mut self, now_us: u64, tolerance_us: u64, take_spike_budget: impl FnOnce() -> bool) {
+        let end_us = self.late_since_us.map_or(0, |since_us| since_us + tolerance_us.min(SPIKE_WAIT_LIMIT_US));
+        let is_rare = self.spike_end_us.is_none_or(|previous_us| now_us >= previous_us + SPIKE_INTERVAL_US);
+        if now_us < end_us && self.peak_lateness_us <= INHERITED_PEAK_US && is_rare && take_spike_budget() {
+            self.spike_end_us = Some(end_us);
+        }
+    }
+
     fn charge(&mut self, wait_us: u64, tolerance_us: u64) {
         let cost_us = wait_us.min(tolerance_us) + wait_us.saturating_sub(tolerance_us) * OVERRUN_COST_FACTOR;
         self.spent_us = (self.spent_us + cost_us.saturating_sub(self.get_free_wait_us())).min(self.get_capacity_us());
@@ -112,6 +127,7 @@ impl DeadlinePolicy {
         due_us: u64,
         players: &mut [Player],
         awaited: SeatSet,
+        mut take_spike_budget: impl FnMut() -> bool,
     ) -> Option<u64> {
         if awaited.is_empty() && self.awaited.is_empty() {
             return None;
@@ -121,12 +137,19 @@ impl DeadlinePolicy {
             player.lateness_budget.refill(now_us);
             player.lateness_budget.late_since_us.get_or_insert(due_us);
         }
-        let get_player_deadline_us = |late: &Player| {
-            let wait_us = late.lateness_budget.get_wait_us(get_tolerance_us(now_us, players, late.seats));
-            (due_us + wait_us).max(self.grace_end_us)
-        };
-        let late_players = players.iter().filter(|player| player.seats.is_subset(awaited));
-        let deadline_us = late_players.map(get_player_deadline_us).max().filter(|deadline_us| *deadline_us > now_us);
+        let mut deadline_us = None;
+        for index in 0..players.len() {
+            if players[index].seats.is_subset(awaited) {
+                let tolerance_us = get_tolerance_us(now_us, players, players[index].seats);
+                let budget = &mut players[index].lateness_budget;
+                let paid_until_us = (due_us + budget.get_wait_us(tolerance_us)).max(self.grace_end_us);
+                if paid_until_us <= now_us {
+                    budget.start_spike_wait(now_us, tolerance_us, &mut take_spike_budget);
+                }
+                deadline_us = deadline_us.max(Some(paid_until_us)).max(budget.spike_end_us);
+            }
+        }
+        let deadline_us = deadline_us.filter(|deadline_us| *deadline_us > now_us);
 
         let still_awaited = if deadline_us.is_some() { awaited } else { SeatSet::EMPTY };
         let finished = SeatSet(std::mem::replace(&mut self.awaited, still_awaited).0 & !still_awaited.0);

@@ -270,9 +270,13 @@ impl Sequencer {
             context.seats.players.iter_mut().for_each(|player| player.is_playing &= !player.seats.is_subset(awaited));
         }
         let deadline_us = match step {
-            ResumptionStep::ApplyDeadline => {
-                self.deadline_policy.get_deadline_us(now_us, now_us - overdue_us, &mut context.seats.players, awaited)
-            }
+            ResumptionStep::ApplyDeadline => self.deadline_policy.get_deadline_us(
+                now_us,
+                now_us - overdue_us,
+                &mut context.seats.players,
+                awaited,
+                || host.take_spike_budget(),
+            ),
             ResumptionStep::WaitUntil(deadline_us) => Some(deadline_us),
             ResumptionStep::Close => {
                 self.deadline_policy = DeadlinePolicy::resume(now_us + PAUSE_GRACE_US);

@@ -35,6 +35,7 @@ impl Coverage {
         self.add_count("node.replacements", node.replacement_total);
         self.add_count("room.created", metrics.cluster.created_room_total);
         self.add_count("room.frames", room.sequenced_frame_total);
+        self.add_count("room.late_inputs", room.late_input_total);
         self.add_count("room.takeovers", room.takeover_total);
         self.add_count("room.recoveries_by_all_replicas", room.recovery_by_all_replicas_total);
         self.add_count("room.recoveries_by_witnesses", room.recovery_by_witnesses_total);

@@ -22,8 +22,7 @@ fn latency_follows_a_route_change_in_both_directions() {
     let mut world = World::start_match();
     world.players[0].set_rtt_ms(140);
     world.measure_for_ms(1500);
-    // A link that was always punctual is not waited for until it is heard again, 60 ms later.
-    assert!(world.players[0].stats.missed_count <= 4, "{:?}", world.players[0].stats);
+    assert_eq!(world.players[0].stats.missed_count, 0);
     world.measure_for_ms(5000);
     assert!(world.players[1].stats.max_latency_us < 30_000, "{:?}", world.players[1].stats);
 

@@ -217,8 +217,7 @@ fn room_resumes_from_a_pause_of_any_length_without_misses_or_further_freezes() {
             while world.players[1].get_confirmed_frame_count() == confirmed_frame_count {
                 world.run_for_ms(1);
             }
-            // The frames that the old leader had proposed come first, and the queued ones once both players are heard.
-            world.run_for_ms(200);
+            world.run_for_ms(40);
             let frozen_counts: Vec<_> = world.players.iter().map(|player| player.stats.frozen_count).collect();
             world.run_for_ms(2000);
             for (player, frozen_count) in world.players.iter().zip(frozen_counts) {

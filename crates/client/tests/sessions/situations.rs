@@ -178,7 +178,7 @@ fn frames_follow_a_phone_to_its_new_address_at_once() {
 
     let stats = &world.players[0].stats;
     assert!(stats.first_receipt_us.unwrap() - switch_us <= 60_000 + 17_000, "{stats:?}");
-    assert!(stats.missed_count <= 2 && stats.frozen_count == 0, "{stats:?}");
+    assert_eq!((stats.missed_count, stats.frozen_count), (0, 0));
     world.players[1].assert_plays_cleanly(180);
 }
 

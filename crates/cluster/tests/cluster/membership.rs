@@ -4,16 +4,16 @@ use rand::RngExt;
 use crate::harness::{Network, build_create_request};
 
 #[test]
-fn three_servers_create_rooms_within_a_second_of_starting() {
+fn three_servers_create_rooms_within_half_a_second_of_starting() {
     for seed in 0..20 {
         let mut network = Network::new(seed);
         (0..3).for_each(|zone_index| network.add_server(zone_index, 1));
-        network.run_for_ms(700);
+        network.run_for_ms(400);
         for index in 0..3 {
             assert!(network.call_node(index, |cluster, _, _| cluster.is_ready()));
             network.create_room(index, None).unwrap();
         }
-        assert!(network.now_us <= 800_000, "seed {seed}: {} us", network.now_us);
+        assert!(network.now_us <= 500_000, "seed {seed}: {} us", network.now_us);
     }
 }
 

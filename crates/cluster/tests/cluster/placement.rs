@@ -157,7 +157,7 @@ fn a_large_room_costs_more_capacity() {
     let settings = RoomSettings { seat_count: 16, tick_hz: 120, ..SETTINGS };
     let request = ApiRequest::CreateRoom { settings, seat_groups: Vec::new(), idempotency_key: None };
     let admitted_count = (0..60).filter(|_| unwrap_creation(network.call_api(0, request.clone())).is_ok()).count();
-    assert!((27..=33).contains(&admitted_count), "{admitted_count} of 3 * 80 / 8 rooms");
+    assert!((27..=31).contains(&admitted_count), "{admitted_count} of 3 * 80 / 8 rooms");
 }
 
 #[test]

@@ -61,6 +61,11 @@ fn rooms_leave_a_server_with_lossy_links() {
 
 #[test]
 fn rooms_leave_a_server_whose_large_packets_vanish() {
+    assert_rooms_move_away(r#"kind = "mtu_blackhole", mtu_bytes = 200"#, 300.0);
+}
+
+#[test]
+fn rooms_leave_a_server_through_which_no_frame_fits() {
     // Heartbeats fit, and no datagram with a frame does.
     let faults = r#"{ at_s = 1, target = "busiest", expect = "degraded", kind = "mtu_blackhole", mtu_bytes = 250 }"#;
     let mut scenario = create_scenario(4, 8, faults);

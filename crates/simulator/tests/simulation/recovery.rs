@@ -95,6 +95,10 @@ fn rooms_pause_without_a_majority_and_resume_unchanged() {
         );
         let outcome = simulate_faults(3, 6, &faults);
         assert_metric_at_most(&outcome, "resume_max_ms", 1000.0);
+        assert_eq!(outcome.coverage.get_count("room.late_inputs"), 0, "{kind}");
+        // A leader whose clock was frozen has seen no pause, so only the third server's rooms move their schedules.
+        let rebased_count = if kind.contains("freeze") { outcome.servers.0[2].led_room_count } else { ROOM_COUNT };
+        assert!(outcome.coverage.get_count("room.schedule_rebases") >= rebased_count as u64, "{kind}");
     }
 }
 
