@@ -15,6 +15,8 @@ pub(crate) const MAX_HOLDER_COUNT: usize = 6;
 pub(crate) const PUBLICATION_LIFETIME_S: u32 = 600;
 /// How long a promise without an accepted value lasts. It exceeds the life of any coordinator.
 const PROMISE_LIFETIME_S: u32 = 10;
+/// How long a node that only took part in a search keeps the result. Owners and holders keep it for the room's life.
+const SEARCHED_BINDING_LIFETIME_S: u32 = 20;
 const SWEEP_INTERVAL_S: u32 = 5;
 
 /// A Paxos ballot. The default is lower than any that a coordinator uses.
@@ -157,8 +159,15 @@ impl Directory {
     }
 
     /// Fails with the higher ballot that was already promised.
-    pub fn accept_binding(&mut self, now_us: u64, ballot: Ballot, binding: KeyBinding) -> Result<(), Ballot> {
-        let record = self.renew_key(now_us, binding.creation.idempotency_hash, PUBLICATION_LIFETIME_S);
+    pub fn accept_binding(
+        &mut self,
+        now_us: u64,
+        ballot: Ballot,
+        binding: KeyBinding,
+        is_owner: bool,
+    ) -> Result<(), Ballot> {
+        let lifetime_s = if is_owner { PUBLICATION_LIFETIME_S } else { SEARCHED_BINDING_LIFETIME_S };
+        let record = self.renew_key(now_us, binding.creation.idempotency_hash, lifetime_s);
         if ballot < record.promised {
             return Err(record.promised);
         }
@@ -176,6 +185,7 @@ impl Directory {
                 holders.retain(|holder| holder.1 >= now_s);
                 !holders.is_empty()
             });
+            self.keys.shrink_to(2 * self.keys.len());
         }
     }
 }

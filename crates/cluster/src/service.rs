@@ -96,7 +96,11 @@ impl State {
                 }
             }
             Request::Accept { ballot, binding } => {
-                self.directory.accept_binding(now_us, ballot, binding).map_or_else(Reply::Preempted, |()| Reply::Done)
+                let shard = Shard::from_room_id(binding.room_id);
+                let is_owner = self.membership.get_view().get_recent_owners(shard).contains(&self.local);
+                self.directory
+                    .accept_binding(now_us, ballot, binding, is_owner)
+                    .map_or_else(Reply::Preempted, |()| Reply::Done)
             }
             Request::Publish { room_id, lifetime_s, binding } => {
                 self.directory.publish_holder(now_us, room_id, sender.id.node_id, lifetime_s);

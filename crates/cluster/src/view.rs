@@ -133,6 +133,8 @@ impl View {
                 add_candidate(&mut view.departed_candidates, entry_index, entry);
             }
         }
+        entries.shrink_to_fit();
+        view.candidates.shrink_to_fit();
         view.has_new_nodes = view.candidates.iter().any(|candidate| candidate.is_new);
 
         view.alive_server_count = view.candidates.chunk_by(|left, right| left.server_id == right.server_id).count();

@@ -64,6 +64,12 @@ impl DatagramQueue {
         self.datagrams.is_empty()
     }
 
+    /// Frees unused capacity beyond about `byte_count`.
+    pub fn shrink_to(&mut self, byte_count: usize) {
+        self.bytes.shrink_to(byte_count);
+        self.datagrams.shrink_to(byte_count / MAX_DATAGRAM_BYTES);
+    }
+
     pub fn clear(&mut self) {
         self.bytes.clear();
         self.datagrams.clear();
