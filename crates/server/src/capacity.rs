@@ -2,8 +2,10 @@
 
 use std::fs;
 
-/// About what saturates one core (docs/performance.md). With three zones, admission stops at two thirds of it.
+/// About what saturates one core (docs/performance.md).
 const ROOMS_PER_CORE: u64 = 450;
+/// A thread carries its whole capacity after the loss of a zone, so that leaves slack. See journal/default-capacity.md.
+const MAX_ROOMS_PER_THREAD: u64 = 340;
 /// With a single core, the kernel's receive path and the WAL writer compete with the event loop.
 const ROOMS_ON_A_SINGLE_CORE: u64 = 100;
 /// One led and two followed rooms with an hour of history each, at 8-byte inputs.
@@ -19,7 +21,7 @@ fn compute_room_capacity(thread_count: u64, core_count: u64, memory_bytes: u64) 
     // A quarter of the cores, and at least one, is left to the kernel and the other threads.
     let cpu_room_count = (ROOMS_PER_CORE * (core_count - core_count.div_ceil(4))).max(ROOMS_ON_A_SINGLE_CORE);
     let room_count = cpu_room_count.min(memory_bytes / MEMORY_BYTES_PER_ROOM);
-    (room_count / thread_count).clamp(1, ROOMS_PER_CORE) as u32
+    (room_count / thread_count).clamp(1, MAX_ROOMS_PER_THREAD) as u32
 }
 
 /// Returns the smaller of the machine's memory and the limits of this process's control groups.
@@ -42,7 +44,7 @@ mod tests {
 
     #[test]
     fn capacity_is_bounded_by_cores_and_memory() {
-        assert_eq!(compute_room_capacity(1, 32, 64 << 30), 450);
+        assert_eq!(compute_room_capacity(1, 32, 64 << 30), 340);
         assert_eq!(compute_room_capacity(1, 1, 4 << 30), 100);
         assert_eq!(compute_room_capacity(4, 4, 16 << 30), 337);
         assert_eq!(compute_room_capacity(8, 2, 16 << 30), 56);
