@@ -254,3 +254,21 @@ fn the_first_of_several_failed_servers_to_return_does_not_stand_for_the_rest() {
         assert_no_second_room(&mut network, &others[..2], "key", &room);
     }
 }
+
+#[test]
+fn no_key_is_refused_in_the_80_seconds_after_a_zone_loss_that_follows_a_restart() {
+    let mut network = Network::new(26);
+    (0..12).for_each(|index| network.add_server(index % 3, 2));
+    network.run_for_ms(15_000);
+    (0..2).for_each(|index| network.start_node_with_empty_disk(index));
+    network.run_for_ms(5000);
+    (0..24).filter(|index| index / 2 % 3 == 1).for_each(|index| network.stop_node(index));
+    let mut request_ids = Vec::new();
+    for request_index in 0..1600 {
+        let request = build_create_request(Some(&format!("key {request_index}")));
+        request_ids.push(network.send_request(request_index % 4 * 6, request));
+        network.run_for_ms(50);
+    }
+    let results = request_ids.into_iter().map(|id| unwrap_creation(network.wait_for_response(id))).enumerate();
+    assert_eq!(Vec::from_iter(results.filter_map(|(index, result)| Some((index, result.err()?)))), []);
+}
