@@ -29,5 +29,11 @@ move. Instead of reconfiguring ended logs, such a room counts in `framelog_under
 **Measured.** On real processes, rolling restarts with empty disks of three servers, of six, and of six with SIGKILL kept
 every result and replay. At `2fad00d` the same script got 404 for the rooms that had ended over 60 s before.
 
-**Not done.** Nothing reads the files periodically, so damage is found only at a download or after a restart, and a check
-reads only the header. Copies that were made while a zone was down do not move back to it.
+**A wrong guess: the header's checksum is enough.** A check on real processes flipped one bit in the body of one server's
+files. That server returned them with status 200, they counted as copies, and a deploy spread them to all three disks: 43
+of 88 downloads were wrong. The API streams chunks from any holder, so it cannot verify before it answers. The holder
+does, on its archive thread, before any read that comes over 2 s after the last verification. A copy is verified again
+when it is complete.
+
+**Not done.** Nothing reads the files periodically, so damage is found only at a request or after a restart. Copies that
+were made while a zone was down do not move back to it.

@@ -3,8 +3,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use framelog_protocol::RoomId;
-use rustc_hash::FxHashMap;
+use framelog_protocol::{Replay, RoomId};
+use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::RoomInfo;
@@ -13,6 +13,8 @@ use crate::message::{Caller, REPLAY_PIECE_BYTES, Reply};
 const ARCHIVE_VERSION: u8 = 1;
 const HEADER_BYTES: usize = 256;
 const CHECKSUM_BYTES: usize = 8;
+/// A file is verified again before a read that comes this long after the last verification, at most.
+const VERIFICATION_LIFETIME_US: u64 = 2_000_000;
 const MAX_PENDING_READ_COUNT: usize = 512;
 /// The limit on files held in memory because the disk is slow or failing. Other replicas have copies.
 const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
@@ -24,6 +26,8 @@ pub enum ArchiveRequest {
     Write { room_id: RoomId, bytes: Vec<u8>, age_us: u64 },
     /// Read up to `byte_count` bytes, fewer at the end of the file, then call [`crate::Cluster::handle_archive_read`].
     Read { read_id: u64, room_id: RoomId, offset: u64, byte_count: usize },
+    /// Pass the whole file to [`is_archive_file_intact`], then call [`crate::Cluster::handle_archive_verified`].
+    Verify { room_id: RoomId },
     /// Delete the room's file if it exists.
     Delete { room_id: RoomId },
     /// Replace the node's member file atomically. On failure, call [`crate::Cluster::handle_member_file_error`].
@@ -41,7 +45,11 @@ pub(crate) struct Archive {
     /// The size of each replay; `None` for a file of an earlier run.
     replay_sizes: FxHashMap<RoomId, Option<u64>>,
     unwritten_files: FxHashMap<RoomId, Vec<u8>>,
-    pending_reads: BTreeMap<u64, (Caller, ArchivePart)>,
+    /// The files that need no verification until `verification_expiry_us`, and those that failed their last one.
+    verified_rooms: FxHashSet<RoomId>,
+    verification_expiry_us: u64,
+    corrupt_rooms: FxHashSet<RoomId>,
+    pending_reads: BTreeMap<u64, (Caller, RoomId, ArchivePart)>,
     next_read_id: u64,
     requests: VecDeque<ArchiveRequest>,
     replies: VecDeque<(Caller, Reply)>,
@@ -59,6 +67,7 @@ impl Archive {
         let mut bytes = encode_header(&RoomInfo { leader: None, replicas: Vec::new(), ..info }, replay.len() as u64);
         bytes.extend_from_slice(replay);
         self.replay_sizes.insert(room_id, Some(replay.len() as u64));
+        self.corrupt_rooms.remove(&room_id);
         self.unwritten_files.insert(room_id, bytes.clone());
         self.requests.push_back(ArchiveRequest::Write { room_id, bytes, age_us });
     }
@@ -69,6 +78,7 @@ impl Archive {
 
     pub fn remove_room(&mut self, room_id: RoomId) {
         self.unwritten_files.remove(&room_id);
+        self.corrupt_rooms.remove(&room_id);
         if self.replay_sizes.remove(&room_id).is_some() {
             self.requests.push_back(ArchiveRequest::Delete { room_id });
         }
@@ -103,10 +113,11 @@ impl Archive {
             let tail = &file[offset.min(file.len() as u64) as usize..];
             return Some(decode_part(part, tail[..byte_count.min(tail.len())].to_vec()).unwrap_or(Reply::Unreadable));
         }
-        let is_repeated = self.pending_reads.values().any(|(pending_caller, _)| *pending_caller == caller);
+        let is_repeated = self.pending_reads.values().any(|(pending_caller, ..)| *pending_caller == caller);
         if !is_repeated && self.pending_reads.len() < MAX_PENDING_READ_COUNT {
+            self.verify_file(room_id);
             self.next_read_id += 1;
-            self.pending_reads.insert(self.next_read_id, (caller, part));
+            self.pending_reads.insert(self.next_read_id, (caller, room_id, part));
             self.requests.push_back(ArchiveRequest::Read { read_id: self.next_read_id, room_id, offset, byte_count });
         }
         None
@@ -121,9 +132,35 @@ impl Archive {
         }
     }
 
+    /// Has the file verified before the next read of it, unless it was recently.
+    pub fn verify_file(&mut self, room_id: RoomId) {
+        if self.contains_room(room_id) && self.is_written(room_id) && self.verified_rooms.insert(room_id) {
+            self.requests.push_back(ArchiveRequest::Verify { room_id });
+        }
+    }
+
+    /// Returns whether the file is newly found to be corrupt.
+    pub fn handle_verified(&mut self, room_id: RoomId, is_intact: bool) -> bool {
+        // A result for a file that has been replaced or deleted since is void.
+        if is_intact || !self.is_written(room_id) || !self.contains_room(room_id) {
+            self.corrupt_rooms.remove(&room_id);
+            return false;
+        }
+        self.replay_sizes.insert(room_id, None);
+        self.corrupt_rooms.insert(room_id)
+    }
+
+    pub fn expire_verifications(&mut self, now_us: u64) {
+        if now_us >= self.verification_expiry_us {
+            (self.verified_rooms, self.verification_expiry_us) =
+                (FxHashSet::default(), now_us + VERIFICATION_LIFETIME_US);
+        }
+    }
+
     pub fn handle_read(&mut self, read_id: u64, bytes: Option<Vec<u8>>) {
-        if let Some((caller, part)) = self.pending_reads.remove(&read_id) {
-            let reply = bytes.and_then(|bytes| decode_part(part, bytes));
+        if let Some((caller, room_id, part)) = self.pending_reads.remove(&read_id) {
+            let reply =
+                bytes.filter(|_| !self.corrupt_rooms.contains(&room_id)).and_then(|bytes| decode_part(part, bytes));
             self.error_total += u64::from(reply.is_none());
             self.replies.push_back((caller, reply.unwrap_or(Reply::Unreadable)));
         }
@@ -144,6 +181,13 @@ impl Archive {
     pub fn poll_reply(&mut self) -> Option<(Caller, Reply)> {
         self.replies.pop_front()
     }
+}
+
+/// Checks the header's checksum and the replay's digest.
+pub fn is_archive_file_intact(file: &[u8]) -> bool {
+    file.split_at_checked(HEADER_BYTES).is_some_and(|(header, replay)| {
+        decode_part(ArchivePart::Header, header.to_vec()).is_some() && Replay::has_valid_digest(replay)
+    })
 }
 
 fn encode_header(info: &RoomInfo, replay_size: u64) -> Vec<u8> {

@@ -235,6 +235,15 @@ impl Cluster {
         self.state.archive.handle_written(room_id, is_successful);
     }
 
+    /// Completes [`ArchiveRequest::Verify`]. A file that cannot be read is not intact.
+    pub fn handle_archive_verified(&mut self, room_id: RoomId, is_intact: bool) {
+        let state = &mut self.state;
+        if state.archive.handle_verified(room_id, is_intact) {
+            tracing::warn!(%room_id, "a replay file is corrupt or unreadable, and is replaced from another copy");
+            state.archive_copies.insert_room(state.now_us, room_id, std::iter::empty());
+        }
+    }
+
     /// Completes [`ArchiveRequest::Read`]. `bytes` is `None` if the read failed.
     pub fn handle_archive_read(&mut self, read_id: u64, bytes: Option<Vec<u8>>) {
         self.state.archive.handle_read(read_id, bytes);

@@ -22,7 +22,7 @@ mod state;
 mod view;
 
 pub use api::*;
-pub use archive::ArchiveRequest;
+pub use archive::{ArchiveRequest, is_archive_file_intact};
 pub use cluster::{Cluster, ClusterMetrics};
 pub use config::ClusterConfig;
 pub use host::{Host, LocalRoom, MAX_MESSAGE_BYTES};

@@ -149,11 +149,22 @@ impl State {
         if self.archive.get_replay_size(room_id).is_some() {
             return self.archive.is_written(room_id).then_some(Reply::Done);
         }
+        self.start_download(context, room_id, Some(caller), download);
+        Some(Reply::InProgress)
+    }
+
+    /// Does nothing if the replay is already being downloaded, or too many others are.
+    pub fn start_download(
+        &mut self,
+        context: &mut Context,
+        room_id: RoomId,
+        caller: Option<Caller>,
+        download: Download,
+    ) {
         if self.download_callers.len() < MAX_DOWNLOAD_COUNT && !self.download_callers.contains_key(&room_id) {
             self.download_callers.insert(room_id, caller);
             self.start_operation(context, download);
         }
-        Some(Reply::InProgress)
     }
 
     fn has_all_records(&self, now_us: u64, shard: Shard) -> bool {
@@ -267,6 +278,7 @@ impl State {
             context.host.end_room(room_id);
         }
         let replay_size = self.archive.get_replay_size(room_id);
+        self.archive.verify_file(room_id);
         if replay_size.is_none() && self.archive.contains_room(room_id) {
             return self.archive.read_part(caller, room_id, ArchivePart::Header);
         }

@@ -8,7 +8,7 @@ use rand::{Rng, RngExt, SeedableRng};
 use rustc_hash::FxHashMap;
 
 use crate::archive::Archive;
-use crate::archive_copies::ArchiveCopies;
+use crate::archive_copies::{ArchiveCopies, OtherHolders};
 use crate::catch_up::{CatchUp, CatchUpMessage};
 use crate::copysets::Copysets;
 use crate::directory::{Directory, KeyBinding};
@@ -47,8 +47,8 @@ pub(crate) struct State {
     pub holdings: Holdings,
     pub archive: Archive,
     pub archive_copies: ArchiveCopies,
-    /// The node that asked for each replay that is being downloaded.
-    pub download_callers: BTreeMap<RoomId, Caller>,
+    /// The node, if any, that asked for each replay that is being downloaded.
+    pub download_callers: BTreeMap<RoomId, Option<Caller>>,
     pub recent_creations: RecentCreations,
     pub operations: BTreeMap<u64, (Round, Box<dyn Operation>)>,
     next_operation_id: u64,
@@ -220,8 +220,12 @@ impl State {
                 self.room_locations.extend(location.map(|location| (room_id, location)));
             }
             Outcome::CopiesChecked { room_id, holders } => self.archive_copies.finish_check(room_id, holders),
+            Outcome::IntactCopyFound { room_id, download } => {
+                self.archive_copies.finish_check(room_id, OtherHolders::new());
+                self.start_download(context, room_id, None, *download);
+            }
             Outcome::Downloaded { info, replay, expiry_us } => {
-                match (self.download_callers.remove(&info.room_id), replay) {
+                match (self.download_callers.remove(&info.room_id).flatten(), replay) {
                     (_, Some(replay)) => self.store_copy(context, *info, &replay, expiry_us),
                     (Some(caller), None) => context.send_reply(caller, Reply::Unreadable),
                     (None, None) => {}
@@ -264,6 +268,7 @@ impl State {
             let load = self.get_load(context.host);
             self.copysets.advance(context, self.membership.get_view(), &mut self.rng, load);
             self.directory.remove_expired(now_us);
+            self.archive.expire_verifications(now_us);
             self.recent_creations.remove_expired(now_us);
         }
         for operation_id in self.operations.keys().copied().collect::<Vec<_>>() {

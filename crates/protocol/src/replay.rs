@@ -27,6 +27,10 @@ impl<'a> Replay<'a> {
         file
     }
 
+    pub fn has_valid_digest(file: &[u8]) -> bool {
+        file.split_last_chunk().is_some_and(|(content, digest)| blake3::hash(content) == *digest)
+    }
+
     /// Checks the digest and every entry of `file`.
     pub fn decode(file: &'a [u8]) -> Result<Self, DecodeError> {
         let mut reader = Reader::new(file);
@@ -35,8 +39,9 @@ impl<'a> Replay<'a> {
         }
         reader.read_version("replay", REPLAY_VERSION)?;
         let room_id = RoomId(reader.read_u64()?);
-        let (stream, digest) = reader.read_remaining().split_last_chunk().ok_or(DecodeError::Truncated)?;
-        if blake3::hash(&file[..file.len() - blake3::OUT_LEN]) != *digest {
+        let (stream, _) =
+            reader.read_remaining().split_last_chunk::<{ blake3::OUT_LEN }>().ok_or(DecodeError::Truncated)?;
+        if !Self::has_valid_digest(file) {
             return Err(DecodeError::Invalid("replay digest: the file is corrupt or truncated"));
         }
         let mut payloads = split_entries(stream);

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, SystemTime};
 
-use framelog_cluster::ArchiveRequest;
+use framelog_cluster::{ArchiveRequest, is_archive_file_intact};
 use framelog_protocol::RoomId;
 
 use crate::thread_handle::{Command, ThreadHandle};
@@ -58,6 +58,11 @@ impl Archive {
                 ArchiveRequest::Read { read_id, room_id, offset, byte_count } => {
                     let bytes = log_failure("read", room_id, self.read_replay(room_id, offset, byte_count));
                     event_loop.send_command_blocking(Command::CompleteArchiveRead { read_id, bytes });
+                }
+                ArchiveRequest::Verify { room_id } => {
+                    let file = log_failure("read", room_id, fs::read(self.get_path(room_id, REPLAY_EXTENSION)));
+                    let is_intact = file.is_some_and(|file| is_archive_file_intact(&file));
+                    event_loop.send_command_blocking(Command::CompleteArchiveVerification { room_id, is_intact });
                 }
                 ArchiveRequest::Delete { room_id } => match fs::remove_file(self.get_path(room_id, REPLAY_EXTENSION)) {
                     Err(error) if error.kind() == io::ErrorKind::NotFound => {}

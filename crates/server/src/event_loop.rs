@@ -182,6 +182,9 @@ impl EventLoop {
                 Command::TakeSnapshot(response) => _ = response.send(self.take_snapshot()),
                 Command::SetSeedAddresses(addresses) => self.node.get_cluster().set_seed_addresses(addresses),
                 Command::RetryMemberFileWrite => self.node.get_cluster().handle_member_file_error(),
+                Command::CompleteArchiveVerification { room_id, is_intact } => {
+                    self.node.get_cluster().handle_archive_verified(room_id, is_intact);
+                }
                 Command::CompleteArchiveWrite { room_id, is_successful } => {
                     self.node.get_cluster().handle_archive_written(room_id, is_successful);
                 }

@@ -21,6 +21,10 @@ pub(crate) enum Command {
     TakeSnapshot(oneshot::Sender<ThreadSnapshot>),
     SetSeedAddresses(Vec<SocketAddr>),
     RetryMemberFileWrite,
+    CompleteArchiveVerification {
+        room_id: RoomId,
+        is_intact: bool,
+    },
     CompleteArchiveWrite {
         room_id: RoomId,
         is_successful: bool,

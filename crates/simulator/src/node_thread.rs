@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 
-use framelog_cluster::{ApiRequest, ArchiveRequest};
+use framelog_cluster::{ApiRequest, ArchiveRequest, is_archive_file_intact};
 use framelog_node::{Node, NodeConfig, Pacing};
 use framelog_protocol::{DatagramQueue, Member, RoomId, prefetch};
 use framelog_wal::Wal;
@@ -197,6 +197,10 @@ impl NodeThread {
                     let read_range =
                         |file: &[u8]| file.iter().skip(offset as usize).take(byte_count).copied().collect();
                     cluster.handle_archive_read(read_id, self.archive.get(&room_id).map(|(_, file)| read_range(file)));
+                }
+                ArchiveRequest::Verify { room_id } => {
+                    let is_intact = self.archive.get(&room_id).is_some_and(|(_, file)| is_archive_file_intact(file));
+                    cluster.handle_archive_verified(room_id, is_intact);
                 }
                 ArchiveRequest::Delete { room_id } => drop(self.archive.remove(&room_id)),
                 ArchiveRequest::WriteMembers { bytes } => match self.wal.get_storage().errno {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use framelog_protocol::{Member, NodeId, RoomId};
 
-use super::{Operation, Outcome, Round, SILENCE_TIMEOUT_US};
+use super::{Download, Operation, Outcome, Round, SILENCE_TIMEOUT_US};
 use crate::archive_copies::{DueCheck, OTHER_COPY_COUNT, OtherHolders};
 use crate::copysets::{is_in_other_zone, is_on_other_server};
 use crate::message::{Context, Reply, Request};
@@ -70,21 +70,22 @@ impl CopyCheck {
         eligible.max_by_key(get_rank).copied()
     }
 
-    /// Returns the description of the local file, if it is intact.
-    fn collect_holders(&mut self, round: &Round, context: &Context, view: &View) -> Option<(Box<RoomInfo>, u64)> {
-        let mut local_file = None;
+    fn collect_holders(&mut self, round: &Round, view: &View) {
         self.holders.clear();
-        for (sender, reply) in round.iter_replies() {
-            let Reply::Room { info, replay_size: Some(replay_size), .. } = reply else { continue };
-            if !view.is_departed(sender.id) && is_on_other_server(sender, &self.holders) {
-                self.holders.push(*sender);
-            }
-            if *sender == context.local {
-                local_file = Some((Box::new(RoomInfo { replicas: Vec::new(), ..*info.clone() }), *replay_size));
+        for (holder, ..) in iter_intact_files(round) {
+            if !view.is_departed(holder.id) && is_on_other_server(&holder, &self.holders) {
+                self.holders.push(holder);
             }
         }
-        local_file
     }
+}
+
+/// Returns the holder, the result and the replay size of each.
+fn iter_intact_files(round: &Round) -> impl Iterator<Item = (Member, Box<RoomInfo>, u64)> {
+    round.iter_replies().filter_map(|(sender, reply)| {
+        let Reply::Room { info, replay_size: Some(replay_size), .. } = reply else { return None };
+        Some((*sender, Box::new(RoomInfo { replicas: Vec::new(), ..*info.clone() }), *replay_size))
+    })
 }
 
 impl Operation for CopyCheck {
@@ -99,7 +100,14 @@ impl Operation for CopyCheck {
                 self.step = Step::Describe { has_asked_directory: false };
             }
             Step::Describe { has_asked_directory } => {
-                let local_file = self.collect_holders(round, context, view);
+                self.collect_holders(round, view);
+                let mut files = Vec::from_iter(iter_intact_files(round));
+                let local_index = files.iter().position(|(holder, ..)| *holder == context.local);
+                if local_index.is_none() && !files.is_empty() {
+                    let (source, info, replay_size) = files.swap_remove(self.pass_count as usize % files.len());
+                    let download = Box::new(Download::new(source, info, replay_size, self.expiry_us));
+                    return Some(Outcome::IntactCopyFound { room_id: self.room_id, download });
+                }
                 if self.get_other_holders(context).is_full() {
                     return self.finish_check(context);
                 }
@@ -109,7 +117,9 @@ impl Operation for CopyCheck {
                     self.step = Step::FindHolders;
                     return None;
                 }
-                let Some(((info, replay_size), target)) = local_file.zip(self.choose_target(view)) else {
+                let Some(((_, info, replay_size), target)) =
+                    local_index.map(|index| files.swap_remove(index)).zip(self.choose_target(view))
+                else {
                     return self.finish_check(context);
                 };
                 let lifetime_s = self.expiry_us.saturating_sub(context.now_us).div_ceil(1_000_000) as u32;

@@ -1,6 +1,6 @@
 //! Reads a replay from the node that asked for a copy of it, at a bounded rate.
 
-use framelog_protocol::Member;
+use framelog_protocol::{Member, Replay};
 
 use super::{Operation, Outcome, Round};
 use crate::RoomInfo;
@@ -38,9 +38,8 @@ impl Operation for Download {
                 self.replay.extend_from_slice(piece);
             }
         }
-        let is_intact = self.replay.len() as u64 == self.requested_bytes;
-        if !is_intact || self.requested_bytes == self.replay_size {
-            let replay = is_intact.then(|| std::mem::take(&mut self.replay));
+        if self.replay.len() as u64 != self.requested_bytes || self.requested_bytes == self.replay_size {
+            let replay = Some(std::mem::take(&mut self.replay)).filter(|replay| Replay::has_valid_digest(replay));
             return Some(Outcome::Downloaded { info: self.info.clone(), replay, expiry_us: self.expiry_us });
         }
         round.restart(context.now_us);

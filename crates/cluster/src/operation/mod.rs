@@ -35,12 +35,36 @@ const SILENCE_TIMEOUT_US: u64 = 150_000;
 const JOIN_TIMEOUT_US: u64 = 1_000_000;
 
 pub(crate) enum Outcome {
-    Response { request_id: u64, response: ApiResponse },
-    Coordinated { idempotency_hash: u128, result: Result<KeyBinding, UnavailableReason> },
-    Located { room_id: RoomId, location: Option<crate::RoomLocation> },
-    Published { room_id: RoomId, is_acknowledged: bool },
-    CopiesChecked { room_id: RoomId, holders: OtherHolders },
-    Downloaded { info: Box<RoomInfo>, replay: Option<Vec<u8>>, expiry_us: u64 },
+    Response {
+        request_id: u64,
+        response: ApiResponse,
+    },
+    Coordinated {
+        idempotency_hash: u128,
+        result: Result<KeyBinding, UnavailableReason>,
+    },
+    Located {
+        room_id: RoomId,
+        location: Option<crate::RoomLocation>,
+    },
+    Published {
+        room_id: RoomId,
+        is_acknowledged: bool,
+    },
+    CopiesChecked {
+        room_id: RoomId,
+        holders: OtherHolders,
+    },
+    /// The local file is corrupt, and `download` reads an intact copy.
+    IntactCopyFound {
+        room_id: RoomId,
+        download: Box<Download>,
+    },
+    Downloaded {
+        info: Box<RoomInfo>,
+        replay: Option<Vec<u8>>,
+        expiry_us: u64,
+    },
 }
 
 pub(crate) trait Operation: Send {

@@ -99,3 +99,23 @@ fn a_node_downloads_between_2_and_7_megabytes_a_second_from_the_intact_copy() {
     assert_eq!(network.nodes[0].files[&room_ids[0]].1, network.nodes[2].files[&room_ids[0]].1);
     assert_eq!(network.nodes[0].files.len(), 200);
 }
+
+#[test]
+fn a_corrupt_replay_is_neither_served_nor_copied_and_is_replaced() {
+    for (corrupt_index, is_restarted) in [(0, false), (1, false), (2, false), (0, true), (1, true), (2, true)] {
+        let mut network = Network::new(54).with_servers(3);
+        let room_id = create_replays(&mut network, 1)[0];
+        network.run_for_ms(2000);
+        network.nodes[corrupt_index].files.get_mut(&room_id).unwrap().1[40_000] ^= 1;
+        if is_restarted {
+            network.start_node(corrupt_index);
+            network.start_node_with_empty_disk((corrupt_index + 1) % 3);
+            network.wait_until_converged(5000);
+        }
+        for index in 0..3 {
+            assert_eq!(download_replay(&mut network, index, room_id), Ok(build_replay(room_id)));
+        }
+        wait_until_replicated(&mut network);
+        assert_eq!(count_copies(&network, room_id), 3, "node {corrupt_index}, is_restarted = {is_restarted}");
+    }
+}

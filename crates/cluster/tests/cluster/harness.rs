@@ -5,11 +5,11 @@ use std::net::SocketAddr;
 
 use framelog_cluster::{
     ApiError, ApiRequest, ApiResponse, ArchiveRequest, Cluster, ClusterConfig, ClusterMetrics, CreatedRoom, Host,
-    LocalRoom, MAX_MESSAGE_BYTES,
+    LocalRoom, MAX_MESSAGE_BYTES, is_archive_file_intact,
 };
 use framelog_protocol::{
-    BootId, Creation, End, EndReason, Entry, Grant, History, Member, MemberId, NodeId, RoomId, RoomSettings, ServerId,
-    Zone,
+    BootId, Creation, End, EndReason, Entry, Grant, History, Member, MemberId, NodeId, Replay, RoomId, RoomSettings,
+    ServerId, Zone,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -26,7 +26,8 @@ pub fn build_create_request(idempotency_key: Option<&str>) -> ApiRequest {
 }
 
 pub fn build_replay(room_id: RoomId) -> Vec<u8> {
-    (0..75_001u64).map(|index| (index.wrapping_mul(room_id.0 | 1) >> 20) as u8).collect()
+    let stream = Vec::from_iter((0..75_001u64).map(|index| (index.wrapping_mul(room_id.0 | 1) >> 20) as u8));
+    Replay::encode(room_id, &stream)
 }
 
 pub fn get_node_index(member: &Member) -> usize {
@@ -323,6 +324,10 @@ impl Network {
                     ArchiveRequest::Read { read_id, room_id, offset, byte_count } => {
                         let read = |file: &[u8]| file.iter().skip(offset as usize).take(byte_count).copied().collect();
                         cluster.handle_archive_read(read_id, node.files.get(&room_id).map(|(_, file)| read(file)));
+                    }
+                    ArchiveRequest::Verify { room_id } => {
+                        let is_intact = node.files.get(&room_id).is_some_and(|(_, file)| is_archive_file_intact(file));
+                        cluster.handle_archive_verified(room_id, is_intact);
                     }
                     ArchiveRequest::Delete { room_id } => _ = node.files.remove(&room_id),
                     ArchiveRequest::WriteMembers { bytes } => node.member_file = Some(bytes),
