@@ -15,6 +15,9 @@ const MIN_SUSPICION_TIMEOUT_US: u64 = 50_000;
 const MAX_SUSPICION_TIMEOUT_US: u64 = 150_000;
 /// A peer that is heard again after less silence than this was suspected in error.
 const FALSE_ALARM_SILENCE_US: u64 = 300_000;
+/// Only a second false alarm within this time raises the timeout. A single one predicts nothing, and a raised timeout
+/// delays the next real failover.
+const FALSE_ALARM_MEMORY_US: u64 = 10_000_000;
 /// A raised timeout falls by one microsecond in this many.
 const TIMEOUT_DECAY_DIVISOR: u64 = 500;
 /// The time that a newly monitored peer gets to start its echoes.
@@ -30,6 +33,7 @@ pub(crate) struct Peer {
     /// When a heartbeat last showed that the link works both ways, moved forward by this node's own stalls.
     last_live_us: u64,
     timeout_us: u64,
+    last_false_alarm_us: Option<u64>,
     pub suspected_since_us: Option<u64>,
     pub condition: Condition,
     /// Since when `condition` is not fit.
@@ -68,6 +72,7 @@ impl FailureDetector {
                 member: *member,
                 last_live_us: now_us + FIRST_CONTACT_GRACE_US,
                 timeout_us: MIN_SUSPICION_TIMEOUT_US,
+                last_false_alarm_us: None,
                 suspected_since_us: None,
                 condition: Condition::default(),
                 unfit_since_us: None,
@@ -136,7 +141,10 @@ impl FailureDetector {
             let silence_us = now_us.saturating_sub(peer.last_live_us);
             tracing::info!(peer = %sender.id.node_id, silence_ms = silence_us / 1000, "a suspected peer is live again");
             if silence_us < FALSE_ALARM_SILENCE_US {
-                peer.timeout_us = (peer.timeout_us * 3 / 2).min(MAX_SUSPICION_TIMEOUT_US);
+                let previous_us = peer.last_false_alarm_us.replace(now_us);
+                if previous_us.is_some_and(|previous_us| now_us < previous_us + FALSE_ALARM_MEMORY_US) {
+                    peer.timeout_us = (peer.timeout_us * 3 / 2).min(MAX_SUSPICION_TIMEOUT_US);
+                }
                 counters.false_suspicion_total += 1;
             }
             self.changed_peers.push(sender.id);

@@ -95,6 +95,18 @@ fn flapping_links_and_pauses_near_the_timeout_stall_rooms_briefly() {
 }
 
 #[test]
+fn one_false_alarm_does_not_slow_the_next_failover() {
+    let faults = r#"
+        { at_s = 1, kind = "partition", target = "zone:0", expect = "pause", duration_s = 0.08 },
+        { at_s = 1, kind = "partition", target = "zone:1", expect = "pause", duration_s = 0.08 },
+        { at_s = 3, kind = "power_loss", target = "busiest", expect = "failover" }"#;
+    let outcome = simulate_faults(3, 5, faults);
+    assert!(outcome.coverage.get_count("node.false_suspicions") >= 4, "{:?}", outcome.coverage);
+    let stall_ms = outcome.report.faults[2].metrics.get("failover_stall_max_ms").unwrap();
+    assert!(stall_ms <= 80.0, "{}", outcome.report);
+}
+
+#[test]
 fn a_wall_clock_step_has_no_effect() {
     let outcome = simulate_faults(
         3,
