@@ -99,3 +99,25 @@ impl ReplayWindow {
         Ok(body)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The digest was computed by release 0.1.0, so every size of datagram is still sealed as its programs expect.
+    #[test]
+    fn sealed_datagrams_match_wire_version_1() {
+        let (cipher, mut hasher) = (Cipher::derive(&[1; 32], &[b"context"]), blake3::Hasher::new());
+        for byte_count in 0..=crate::MAX_DATAGRAM_BYTES {
+            let plaintext: Vec<u8> = (0..byte_count).map(|index| index as u8).collect();
+            let (mut datagram, sequence) = (plaintext.clone(), byte_count as u32);
+            cipher.seal(Direction::FromResponder, sequence, &mut datagram, 0);
+            hasher.update(&datagram);
+            assert_eq!(cipher.open(Direction::FromResponder, sequence, &mut datagram), Ok(plaintext.as_slice()));
+        }
+        assert_eq!(
+            hasher.finalize().to_hex().as_str(),
+            "d70b5cfb8f6d484e796ea0ad84ba68a2f83db5632486bf39ff9d3c809680a82d"
+        );
+    }
+}
