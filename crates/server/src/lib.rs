@@ -10,6 +10,7 @@ mod gateway_config;
 mod http;
 mod io_factory;
 mod metrics;
+mod scheduling;
 mod startup;
 mod supervisor;
 mod thread_handle;

@@ -17,6 +17,7 @@ use crate::capacity::estimate_room_capacity;
 use crate::data_directory::DataDirectory;
 use crate::event_loop::Clock;
 use crate::http::{MAX_CONNECTION_COUNT, build_router, serve_connections};
+use crate::scheduling::disable_huge_pages;
 use crate::startup::ServerContext;
 use crate::thread_handle::{Command, ThreadHandle};
 use crate::{IoFactory, LogFormat, ServerConfig};
@@ -46,6 +47,7 @@ impl Spawner {
 /// drain early. The server logs to standard error, at the level in `RUST_LOG`.
 pub fn run(config: ServerConfig, io_factory: Arc<dyn IoFactory>) -> Result<()> {
     initialize_logging(config.log_format);
+    disable_huge_pages();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let result = runtime.block_on(async {
         let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);

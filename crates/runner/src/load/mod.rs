@@ -108,6 +108,8 @@ pub fn run_shard(config: &ShardConfig, mut report_progress: impl FnMut(LoadProgr
     );
     ensure!(!config.api_addresses.is_empty(), "a shard needs at least one API address");
     let (scenario, clock) = (Arc::new(run.parse_scenario()?), ScenarioClock::new(run.start_unix_us));
+    // The first access to a huge page can stop the shard for many milliseconds, which would count as latency.
+    rustix::thread::disable_transparent_huge_pages(true).context("cannot disable transparent huge pages")?;
     let mut io = create_io(config)?;
     let mut recorder = Recorder::new(&scenario);
     if let Some(directory) = &config.record_directory {
