@@ -17,6 +17,7 @@ use crate::archive::Archive;
 use crate::data_directory::DataDirectory;
 use crate::event_loop::{Clock, EventLoop, LoopIo};
 use crate::metrics::WalMetrics;
+use crate::scheduling::pin_thread_if_no_core_is_spare;
 use crate::supervisor::Spawner;
 use crate::thread_handle::{Command, ThreadHandle};
 use crate::wal_writer::create_wal_channel;
@@ -146,6 +147,7 @@ impl ServerContext {
         spawner: Spawner,
     ) -> Result<()> {
         let _span = tracing::info_span!("node", server_id = self.config.server_id.0, thread_index).entered();
+        pin_thread_if_no_core_is_spare(thread_index, self.config.thread_count);
         let (mut node, wal) = self.restore_node(thread_index)?;
         let replay_path = self.data_directory.get_replay_path(thread_index);
         let (archive, archived_rooms) =
