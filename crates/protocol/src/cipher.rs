@@ -5,7 +5,7 @@
 
 use aes_gcm::aead::consts::U12;
 use aes_gcm::aes::Aes128Enc;
-use aes_gcm::{AeadInPlace, AesGcm, KeyInit};
+use aes_gcm::{AeadInOut, AesGcm, KeyInit};
 
 use crate::DecodeError;
 
@@ -39,7 +39,7 @@ impl Cipher {
     pub fn derive(parent_key: &[u8; 32], context: &[&[u8]]) -> Self {
         let mut hasher = blake3::Hasher::new_keyed(parent_key);
         context.iter().for_each(|part| _ = hasher.update(part));
-        Self(AesGcm::new(hasher.finalize().as_bytes()[..16].into()))
+        Self(AesGcm::new_from_slice(&hasher.finalize().as_bytes()[..16]).expect("an AES-128 key has 16 bytes"))
     }
 
     /// Encrypts `buffer[body_start..]` in place and appends the tag.
@@ -48,7 +48,7 @@ impl Cipher {
     #[inline]
     pub fn seal(&self, direction: Direction, sequence: u32, buffer: &mut Vec<u8>, body_start: usize) {
         let nonce = build_nonce(direction, sequence);
-        let tag = self.0.encrypt_in_place_detached(&nonce.into(), &[], &mut buffer[body_start..]);
+        let tag = self.0.encrypt_inout_detached(&nonce.into(), &[], (&mut buffer[body_start..]).into());
         buffer.extend_from_slice(&tag.expect("a datagram is below the AES-GCM length limit"));
     }
 
@@ -57,7 +57,8 @@ impl Cipher {
     pub fn open<'a>(&self, direction: Direction, sequence: u32, sealed: &'a mut [u8]) -> Result<&'a [u8], OpenError> {
         let (body, tag) = sealed.split_last_chunk_mut::<TAG_BYTES>().ok_or(DecodeError::Truncated)?;
         let nonce = build_nonce(direction, sequence);
-        self.0.decrypt_in_place_detached(&nonce.into(), &[], body, &(*tag).into()).map_err(|_| OpenError::Forged)?;
+        let result = self.0.decrypt_inout_detached(&nonce.into(), &[], (&mut *body).into(), &(*tag).into());
+        result.map_err(|_| OpenError::Forged)?;
         Ok(body)
     }
 }
