@@ -2,11 +2,9 @@
 
 mod snapshot;
 
-use arrayvec::ArrayVec;
-
 use crate::{
-    Creation, DecodeError, Desync, End, Entry, FrameDelta, INITIAL_CHAIN_HASH, MAX_SEAT_COUNT, Refusal, RoomSettings,
-    SeatSet, SessionId, SlotKind, SlotKinds, extend_chain_hash,
+    Creation, DecodeError, Desync, End, Entry, FrameDelta, INITIAL_CHAIN_HASH, Refusal, RoomSettings, SeatSet,
+    SessionId, SlotKind, SlotKinds, extend_chain_hash,
 };
 
 /// How often one token may claim its seats. Each relaunch of an app is one claim; a reconnect is none.
@@ -78,7 +76,7 @@ pub struct History {
     /// Each seat's latest input, `input_bytes` each.
     inputs: Box<[u8]>,
     creation: Creation,
-    seats: ArrayVec<SeatState, MAX_SEAT_COUNT>,
+    seats: Vec<SeatState>,
     superseded_sessions: Vec<(SeatSet, SessionId)>,
     desync: Option<Desync>,
     /// Not part of a snapshot, because clients get no entry after the end.
@@ -101,7 +99,7 @@ impl History {
             kinds: SlotKinds::default(),
             inputs: vec![0; seat_count * input_bytes].into(),
             creation,
-            seats: std::iter::repeat_n(SeatState::default(), seat_count).collect(),
+            seats: vec![SeatState::default(); seat_count],
             superseded_sessions: Vec::new(),
             desync: None,
             finished_seats: SeatSet::EMPTY,

@@ -55,7 +55,7 @@ pub struct Log {
     /// The control entries and their indices, in order.
     controls: Vec<(u32, Arc<Control>)>,
     /// The boundary at each recent length, indexed by that length modulo `RECENT_COUNT`.
-    recent: [Boundary; RECENT_COUNT as usize],
+    recent: Box<[Boundary; RECENT_COUNT as usize]>,
 }
 
 impl Default for Log {
@@ -67,7 +67,7 @@ impl Default for Log {
             last_ballot: Ballot::default(),
             checkpoints: vec![Boundary::INITIAL],
             controls: Vec::new(),
-            recent: [Boundary::INITIAL; RECENT_COUNT as usize],
+            recent: Box::new([Boundary::INITIAL; _]),
         }
     }
 }
@@ -95,6 +95,9 @@ impl Log {
     #[inline]
     pub(crate) fn prefetch_tail(&self) {
         framelog_protocol::prefetch(&self.bytes[self.bytes.len().saturating_sub(48)..]);
+        for length in [self.length.wrapping_sub(3), self.length + 1] {
+            framelog_protocol::prefetch(&self.recent[(length % RECENT_COUNT) as usize]);
+        }
     }
 
     /// Returns the chain hash of the first `length` entries, or `None` if the log is shorter.

@@ -18,7 +18,7 @@ pub(crate) struct FrameArrivals {
 pub(crate) struct InputBuffer {
     input_bytes: usize,
     frame_bytes: usize,
-    arrivals: [FrameArrivals; FRAME_CAPACITY as usize],
+    arrivals: Box<[FrameArrivals; FRAME_CAPACITY as usize]>,
     inputs: Box<[u8]>,
 }
 
@@ -28,7 +28,7 @@ impl InputBuffer {
         Self {
             input_bytes: settings.input_bytes,
             frame_bytes,
-            arrivals: [FrameArrivals::default(); _],
+            arrivals: Box::new([FrameArrivals::default(); _]),
             inputs: vec![0; frame_bytes * FRAME_CAPACITY as usize].into(),
         }
     }
@@ -61,12 +61,13 @@ impl InputBuffer {
 
     #[inline]
     pub fn prefetch_frame(&self, frame: u32) {
+        prefetch(&self.arrivals[(frame % FRAME_CAPACITY) as usize]);
         prefetch(&self.inputs[(frame % FRAME_CAPACITY) as usize * self.frame_bytes..][..self.frame_bytes]);
     }
 
     /// Discards everything that `seats` have sent.
     pub fn clear(&mut self, seats: SeatSet) {
-        for arrivals in &mut self.arrivals {
+        for arrivals in self.arrivals.iter_mut() {
             arrivals.received.0 &= !seats.0;
             arrivals.skipped.0 &= !seats.0;
         }

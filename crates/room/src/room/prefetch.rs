@@ -13,6 +13,7 @@ impl Room {
         self.committed.iter().for_each(|history| prefetch(history.get_latest_inputs()));
         if let Some(sequencer) = &self.sequencer {
             prefetch(sequencer.as_ref());
+            self.committed.iter().for_each(|history| prefetch(history.get_seats()));
             prefetch(self.seats.players.as_slice());
             self.seats.inputs.iter().for_each(|inputs| prefetch(inputs.as_ref()));
             self.connections.prefetch_ids();
@@ -33,6 +34,7 @@ impl Room {
         self.connections.prefetch_connection(connection_id);
         if let (Some(sequencer), Some(inputs)) = (&self.sequencer, &self.seats.inputs) {
             prefetch(sequencer.tail.get_latest_inputs());
+            prefetch(sequencer.tail.get_seats());
             inputs.prefetch_frame(sequencer.tail.get_frame_count());
         }
     }
