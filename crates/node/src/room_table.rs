@@ -23,10 +23,22 @@ pub(crate) struct Slot {
     /// The room's status version that the cluster was last told of.
     pub reported_status_version: Option<u32>,
     pub wal_base_sequence: u64,
-    /// The earliest time for which the timer heap holds this room.
+}
+
+/// When a room must be advanced. It is apart from the room, so that scheduling does not load the room into the cache.
+#[derive(Clone, Copy)]
+struct Wakeup {
+    /// The deadline that the room's latest step returned.
+    deadline_us: u64,
+    /// The earliest time for which the timer heap holds this room. It is at most `deadline_us`.
     timer_us: u64,
     is_pending: bool,
     is_waiting_for_sync: bool,
+}
+
+impl Wakeup {
+    const NONE: Self =
+        Self { deadline_us: u64::MAX, timer_us: u64::MAX, is_pending: false, is_waiting_for_sync: false };
 }
 
 pub(crate) struct TombstoneSlot {
@@ -38,6 +50,8 @@ pub(crate) struct TombstoneSlot {
 #[derive(Default)]
 pub(crate) struct RoomTable {
     slots: Vec<Option<Box<Slot>>>,
+    /// One for each of `slots`.
+    wakeups: Vec<Wakeup>,
     free_indices: Vec<SlotIndex>,
     indices: FxHashMap<RoomId, SlotIndex>,
     pub tombstones: BTreeMap<RoomId, TombstoneSlot>,
@@ -98,6 +112,7 @@ impl RoomTable {
         context.wal.move_base(room_id, None, Some(wal_base_sequence));
         let index = self.free_indices.pop().unwrap_or_else(|| {
             self.slots.push(None);
+            self.wakeups.push(Wakeup::NONE);
             self.get_index_limit() - 1
         });
         self.slots[index as usize] = Some(Box::new(Slot {
@@ -105,9 +120,6 @@ impl RoomTable {
             room: Room::new(context.now_us, replica),
             reported_status_version: None,
             wal_base_sequence,
-            timer_us: u64::MAX,
-            is_pending: false,
-            is_waiting_for_sync: false,
         }));
         assert!(self.indices.insert(room_id, index).is_none(), "room {room_id} already has a replica on this node");
         context.tick_phases.replica_count = self.indices.len();
@@ -138,6 +150,7 @@ impl RoomTable {
         let Some(slot) = self.slots[index as usize].take() else { return };
         let Slot { room_id, room, wal_base_sequence, .. } = *slot;
         self.indices.remove(&room_id);
+        self.wakeups[index as usize] = Wakeup::NONE;
         self.free_indices.push(index);
         // An ended tombstone refuses players and makes the other replicas retire. They may still owe the last frames
         // when this one is merely removed.
@@ -150,14 +163,14 @@ impl RoomTable {
     /// Schedules the room's next step for the node's next `advance`.
     #[inline]
     pub fn mark_pending(&mut self, index: SlotIndex) {
-        if self.get_slot(index).is_some_and(|slot| !std::mem::replace(&mut slot.is_pending, true)) {
+        if !std::mem::replace(&mut self.wakeups[index as usize].is_pending, true) {
             self.pending.push(index);
         }
     }
 
     pub fn handle_wal_synced(&mut self) {
         while let Some(index) = self.waiting_for_sync.pop() {
-            if self.get_slot(index).is_some_and(|slot| std::mem::take(&mut slot.is_waiting_for_sync)) {
+            if std::mem::take(&mut self.wakeups[index as usize].is_waiting_for_sync) {
                 self.mark_pending(index);
             }
         }
@@ -166,10 +179,21 @@ impl RoomTable {
     pub fn fire_timers(&mut self, now_us: u64) {
         while let Some(&Reverse((timer_us, index))) = self.timers.peek().filter(|timer| timer.0.0 <= now_us) {
             self.timers.pop();
-            if let Some(slot) = self.get_slot(index).filter(|slot| slot.timer_us == timer_us) {
-                slot.timer_us = u64::MAX;
-                self.mark_pending(index);
+            let wakeup = &mut self.wakeups[index as usize];
+            if wakeup.timer_us == timer_us {
+                wakeup.timer_us = u64::MAX;
+                // A frame that closed early has moved the deadline on, and the room has nothing to do yet.
+                if wakeup.deadline_us > now_us { self.arm_timer(index) } else { self.mark_pending(index) }
             }
+        }
+    }
+
+    #[inline]
+    fn arm_timer(&mut self, index: SlotIndex) {
+        let wakeup = &mut self.wakeups[index as usize];
+        if wakeup.deadline_us < wakeup.timer_us {
+            wakeup.timer_us = wakeup.deadline_us;
+            self.timers.push(Reverse((wakeup.timer_us, index)));
         }
     }
 
@@ -183,17 +207,15 @@ impl RoomTable {
             room.prefetch_state();
             room.prefetch_players();
         }
+        let wakeup = &mut self.wakeups[index as usize];
+        wakeup.is_pending = false;
         let Some(slot) = &mut self.slots[index as usize] else { return Some(index) };
         let _span = tracing::debug_span!("room", id = %slot.room_id).entered();
-        slot.is_pending = false;
-        let deadline_us = slot.room.advance(now_us, &mut context.get_host(slot.room_id)).max(now_us + 1);
-        if deadline_us < slot.timer_us {
-            slot.timer_us = deadline_us;
-            self.timers.push(Reverse((deadline_us, index)));
-        }
-        if slot.room.get_replica().is_waiting_for_sync() && !std::mem::replace(&mut slot.is_waiting_for_sync, true) {
+        wakeup.deadline_us = slot.room.advance(now_us, &mut context.get_host(slot.room_id)).max(now_us + 1);
+        if slot.room.get_replica().is_waiting_for_sync() && !std::mem::replace(&mut wakeup.is_waiting_for_sync, true) {
             self.waiting_for_sync.push(index);
         }
+        self.arm_timer(index);
         Some(index)
     }
 
