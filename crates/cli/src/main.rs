@@ -8,7 +8,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
-/// It puts the heap on huge pages, which spares a server most of its TLB misses. See journal/socket-path.md.
+/// It puts the heap of a simulation on huge pages. Servers and load shards turn them off: see journal/latency-tail.md.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
