@@ -1,7 +1,8 @@
 # Why a repeated request still made a second room
 
 **Problem.** At `2fad00d`, 13 of 100,000 simulator seeds and one run on six real machines gave two rooms for one
-idempotency key. I traced every Paxos message of each seed. The guess had been one rare race. There were five causes.
+idempotency key. I traced every Paxos message of each seed. The guess had been one rare race. There were five causes. Any change of timing
+redraws a seed, so that the 13 pass now proves little; the test below is the evidence.
 
 | Cause | Seeds | Fix |
 |---|---|---|
@@ -27,8 +28,8 @@ had handed over to each other and ran as "three servers with one down". Binding 
 ## A denser test
 
 A simulator seed has a few keys. `random_faults.rs` runs the control plane alone, with about 440 successful repetitions
-a seed under crashes, restarts, empty disks, pauses, partitions, one-way links and joins. It failed 2 of 2,000 seeds of
-my first fix:
+a seed under crashes, restarts, empty disks, pauses, partitions, one-way links and joins. It fails 17 of its 64 seeds at
+`2fad00d`, against 1 in 8,000 for the simulator, and none of 2,000 at `c68d8e5`. It failed 2 of 2,000 seeds of my first fix:
 
 - A node that had been in a minority for 14 s regarded the absent majority as handed over, and ignored two of them just
   after the partition healed. A view without a majority now hands nothing over.
