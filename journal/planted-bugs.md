@@ -20,3 +20,8 @@ without any bug, for a client that outlived its ended room, and is not counted.
   disk and two particular partitions. Only scripted tests guard them in CI.
 - The first run showed three bugs that no scripted test caught, and one of them, the durable length kept at a
   truncation, escaped the random test too. Two got a test. The third fails the random test at its fourth seed.
+
+**Four more bugs** came with the tombstone repair, the objections and the moves without a player, and the whole table
+was measured again with the script at commit 0eea840. Only scripted tests find the four: three need a second damaged disk,
+which the random checks exclude or seldom reach. Recovery from two logs without witnesses now takes 229 simulator seeds
+instead of 6, and 280 of the random test instead of 11, because the planted rule 2 still hears objections.

@@ -72,3 +72,14 @@ Its cause was found later, and is in [repairing tombstones](repairing-tombstones
 At commit 56ba5db the same range again had 13 failures, all of another kind: a repeated creation request made a second
 room. The checker had excused that under faults on two or more servers, and no longer does. The fork and the spectator
 were absent only because other changes had moved the seeds. The range took 692 s on 8 threads, or 55 ms a seed.
+
+## Tokens of a match that had already run out
+
+One seed in 85,000 (22776 at commit e139c58). A room was created, its coordinator lost power before replying, and the
+repeated request was refused for 8 s because a server that might know the key was down. Meanwhile the join timeout
+passed, the six-frame match ran without players, and the tokens that finally came were refused.
+
+Each step was as documented, so the checker could have excused it. But a matchmaker that is still asking has given no
+token to anyone, and the join timeout is meant for players who have one. The key search that such a request causes reaches
+the replicas, and now restarts the timeout until the first claim. A request that reaches no replica for the whole
+timeout can still get the tokens of an ended room, whose players are then refused explicitly.
