@@ -80,6 +80,6 @@ repeated request was refused for 8 s because a server that might know the key wa
 passed, the six-frame match ran without players, and the tokens that finally came were refused.
 
 Each step was as documented, so the checker could have excused it. But a matchmaker that is still asking has given no
-token to anyone, and the join timeout is meant for players who have one. The key search that such a request causes reaches
-the replicas, and now restarts the timeout until the first claim. A request that reaches no replica for the whole
-timeout can still get the tokens of an ended room, whose players are then refused explicitly.
+token to anyone, and the join timeout is meant for players who have one. My first fix (052ffa5) let the key
+search of a repeated request restart the timeout. That misses a request that reaches no replica, and makes the start
+depend on the directory, so it was removed. The fix belongs in the sequencer, where a room that nobody has joined can wait.

@@ -38,9 +38,6 @@ pub trait Host {
     /// Proposes the end of a room that the local node leads. It may be called repeatedly.
     fn end_room(&mut self, room_id: RoomId);
 
-    /// Starts the join timeout of a local replica again, unless a player has joined.
-    fn restart_join_timeout(&mut self, room_id: RoomId);
-
     /// Returns the replay file of an ended room. Every replica must return the same bytes.
     fn encode_replay(&self, room_id: RoomId) -> Option<Vec<u8>>;
 

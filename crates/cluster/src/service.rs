@@ -184,10 +184,7 @@ impl State {
         }
     }
 
-    fn search_key(&self, host: &mut dyn Host, idempotency_hash: u128) -> Reply {
-        let mut room_ids = BTreeSet::from_iter(host.find_rooms(idempotency_hash));
-        // The caller is still repeating its request, so the players may have no tokens yet.
-        room_ids.iter().for_each(|room_id| host.restart_join_timeout(*room_id));
+    fn search_key(&self, host: &dyn Host, idempotency_hash: u128) -> Reply {
         let recorded = self.directory.find_binding(idempotency_hash);
         let recorded_binding = recorded.as_ref().and_then(KeyEvidence::get_binding);
         let describe_replica = |&room_id| {
@@ -200,6 +197,7 @@ impl State {
                 has_ended: room.history.has_ended(),
             }
         };
+        let mut room_ids = BTreeSet::from_iter(host.find_rooms(idempotency_hash));
         let evidence = room_ids.iter().map(describe_replica).chain(recorded.clone()).max_by_key(KeyEvidence::get_rank);
         room_ids.extend(recorded_binding.map(|binding| binding.room_id));
         let view = self.membership.get_view();

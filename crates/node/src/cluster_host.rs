@@ -69,12 +69,6 @@ impl framelog_cluster::Host for ClusterHost<'_> {
         self.rooms.iter().any(|slot| slot.room.get_history().is_none())
     }
 
-    fn restart_join_timeout(&mut self, room_id: RoomId) {
-        if let Some(slot) = self.rooms.find_index(room_id).and_then(|index| self.rooms.get_slot(index)) {
-            slot.room.restart_join_timeout(self.context.now_us);
-        }
-    }
-
     fn end_room(&mut self, room_id: RoomId) {
         if let Some(index) = self.rooms.find_index(room_id)
             && let Some(slot) = self.rooms.get_slot(index)

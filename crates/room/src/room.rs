@@ -181,18 +181,6 @@ impl Room {
         Some(Replay::encode(room_id, stream))
     }
 
-    /// Counts the join timeout from `now_us`, unless a player has joined.
-    pub fn restart_join_timeout(&mut self, now_us: u64) {
-        let history = self.get_newest_history();
-        if history.is_some_and(|history| history.get_seats().iter().any(|seat| seat.claim_count > 0)) {
-            return;
-        }
-        self.created_us = now_us;
-        if let Some(sequencer) = &mut self.sequencer {
-            sequencer.join_deadline_us = now_us + u64::from(sequencer.tail.get_settings().join_timeout_ms) * 1000;
-        }
-    }
-
     /// Proposes the end of the match, if this replica leads. Call [`Room::advance`] afterwards.
     pub fn end(&mut self, host: &mut impl Host) {
         if let Some(sequencer) = &mut self.sequencer {

@@ -147,19 +147,3 @@ fn invalid_token_or_config_is_an_error_that_names_the_cause() {
     let error = join(&token, SessionConfig { input_delay_frames: 31, ..Default::default() }).unwrap_err();
     assert_eq!(error.to_string(), "input_delay_frames must be between 0 and 30, but is 31");
 }
-
-#[test]
-fn join_timeout_does_not_expire_while_the_creation_request_is_being_repeated() {
-    let mut world = World::with_room(SETTINGS, Vec::new());
-    let settings = RoomSettings { join_timeout_ms: 1000, frame_limit: 6, ..SETTINGS };
-    let request = ApiRequest::CreateRoom { settings, seat_groups: Vec::new(), idempotency_key: Some("match".into()) };
-    let mut token = String::new();
-    for _ in 0..4 {
-        let ApiResponse::Created(room) = world.call_api(request.clone()) else { panic!("the room was not created") };
-        token.clone_from(&room.tokens[0].token);
-        world.run_for_ms(700);
-    }
-    world.add_player(&token, SessionConfig::default());
-    world.run_for_ms(1500);
-    assert_eq!(world.players[0].events.last(), Some(&Event::Ended { frame_count: 6 }));
-}

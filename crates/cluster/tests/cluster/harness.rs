@@ -125,8 +125,6 @@ impl Host for TestHost<'_> {
         self.world.rooms.values().any(|room| room.is_held_by(&self.local) && !room.is_committed_at(&self.local))
     }
 
-    fn restart_join_timeout(&mut self, _: RoomId) {}
-
     fn end_room(&mut self, room_id: RoomId) {
         self.world.uncommitted_rooms.insert(room_id);
     }

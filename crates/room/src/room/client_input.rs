@@ -46,7 +46,7 @@ impl Room {
     }
 
     #[inline]
-    pub(super) fn get_newest_history(&self) -> Option<&History> {
+    fn get_newest_history(&self) -> Option<&History> {
         self.sequencer.as_ref().map(|sequencer| &sequencer.tail).or(self.committed.as_ref())
     }
 
