@@ -29,6 +29,11 @@ would recover as soon as the objectors had given up.
 wait 1.5 s and have nobody to keep waiting. A room whose players are connected waits one round of testimony, and 750 ms
 if a disk is lost and a seat is silent.
 
+On separate machines, six servers with 620 rooms resumed 1.8 to 2.8 s after a power loss, against a target of 1 s, and
+I suspected this wait. In the one case that I traced, counted from the last process start, it was 0.03 to 0.07 s for the
+running matches that I sampled. Replaying 80 MB of WAL took 0.70 s, rebuilding the rooms 0.23 s, and the sequencer's wait
+for an absent player up to 0.45 s. Only four rooms without a client waited the 1.5 s. Replay was not profiled.
+
 ## The end of a lost room
 
 After such a verdict, or two wiped disks, the only explicit end was the client's 60 s timer, and a relaunch reset it.
