@@ -28,6 +28,8 @@ tests:
       - { series: 'framelog_archive_errors_total{instance="healthy"}', values: 0x20 }
       - { series: 'framelog_lost_rooms_total{instance="failing"}', values: 0x10 1x10 }
       - { series: 'framelog_lost_rooms_total{instance="healthy"}', values: 0x20 }
+      - { series: 'framelog_under_replicated_replays{instance="failing"}', values: 3x140 }
+      - { series: 'framelog_under_replicated_replays{instance="healthy"}', values: 0x100 3x40 }
       # Under 1% of the creations are refused for 5 minutes, and then 5%.
       - { series: framelog_created_rooms_total, values: 0+1000x60 }
       - { series: framelog_refused_rooms_total, values: 0+5x20 150+50x39 }
@@ -82,6 +84,11 @@ tests:
         exp_alerts:
           - exp_labels: { instance: failing, severity: critical }
             exp_annotations: { summary: "Players had confirmed frames that the disks of failing and its peers lack." }
+      - alertname: FramelogReplaysUnderReplicated
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: { instance: failing, severity: warning }
+            exp_annotations: { summary: "3 replays on failing have fewer than three copies." }
       - { alertname: FramelogRefusingRooms, eval_time: 5m, exp_alerts: [] }
       - alertname: FramelogRefusingRooms
         eval_time: 10m
