@@ -32,6 +32,8 @@ fat LTO.
 
 ## Does it slow the UDP path?
 
+### First measurement, at niceness 10
+
 Real processes: three one-core servers, 100 rooms, 7 s measured, probes at 20 ms RTT, runs alternating without and with
 300 WebSocket connections that together send about 13,500 unauthenticated datagrams a second and reconnect every 5 s.
 The machine was busy on its other cores, so p99 is noisy. Probe latency in ms:
@@ -48,6 +50,40 @@ shared core: p99 rose in all three pairs, by 2 to 12 ms. On another core no p99 
 1.1 to 1.2 ms at p50 remains there too, so it probably comes from the node receiving half as many datagrams again and
 not from the gateway; the control, the same load over plain UDP, was not run. `SCHED_IDLE` is the next thing to try for
 the shared core, at the risk of starving browser players. WebTransport load was not measured.
+
+### With a control, and under `SCHED_IDLE`
+
+The first measurement lacked a control and used unauthenticated datagrams. `browser_load` now plays real sessions over
+UDP, WebSocket or WebTransport. Each of three servers is confined to one core with its gateway, the WALs are on tmpfs
+because other programs were using the disk, and `framelog run --api` measures 100 native rooms for 7 s beside 400 such
+players. The machine's other cores were busy and p99 moved by several milliseconds between equal runs, so I also read the
+event loops' run queue delay from `/proc/PID/task/TID/schedstat`, which is far steadier.
+
+| 400 more players | Gateway policy | Native p99, ms | Event loop's wait for its core, µs per wake-up |
+|---|---|---|---|
+| None | | 23.7, 23.8, 25.6 | 3, 5, 5 |
+| UDP | | 25.3, 25.6, 27.4 | 5, 8, 10 |
+| WebSocket | Niceness 10 | 26.4, 25.7, 31.1 | 31, 24, 53 |
+| WebSocket | **`SCHED_IDLE`** | 25.5, 25.6, 28.4 | 8, 10, 24 |
+| WebTransport | Niceness 10 | 25.7, 25.7, 30.7 | 31, 32, 45 |
+| WebTransport | **`SCHED_IDLE`** | 25.2, 25.3, 27.9 | 11, 12, 20 |
+
+- The 1.2 ms at p50 that I had put down to "more datagrams" appears with the UDP control too. It is the cost of twice
+  the rooms, not of the gateway.
+- `SCHED_IDLE` alone cuts the wait to between a half and a quarter, and the worst p99 increase over the control from 3.7 ms
+  to 1.0 ms.
+- I expected it to remove the large outliers, and it did not: with either policy, WebTransport runs often had a p99 of
+  29 to 32 ms (7 of 9 runs). With `MIMALLOC_ALLOW_THP=0` three of three had 25.1 to 25.2, which pointed at huge-page
+  faults. Servers no longer use huge pages, and the table is from after that change. They may also explain the 12 ms of the
+  first measurement.
+- `SCHED_BATCH` with niceness 10 was no better than niceness alone (32.4 against 29.7 ms, one noisy run).
+- Keeping the gateway off the event loops' cores was not built. It needs a spare core, and with one the kernel already
+  places the threads apart.
+
+The price is paid by browser players when a core is full. With 800 WebTransport players the three cores were saturated under
+either policy; their late inputs were 0.2%, 0.8% and 6.6% at niceness 10, and 0.6%, 7.5% and 0.3% under `SCHED_IDLE`, so no
+difference shows through the noise. The demo page with Chromium and all servers on two cores had a round trip of 46 to
+61 ms at niceness 10 and 43 to 52 ms under `SCHED_IDLE`, with 40 ms added, and at most 2 missed inputs in 8 s with either.
 
 ## Found on the way
 
