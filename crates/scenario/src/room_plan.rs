@@ -6,7 +6,7 @@ use crate::actions::{draw_actions, find_spectator_join_us};
 use crate::{Action, PROBE_PROFILE, RandomStream, RoomArrival, Scenario};
 
 /// How long after its last scripted join a room starts without the players who are missing.
-const JOIN_TIMEOUT_MARGIN_US: u64 = 5_000_000;
+pub const JOIN_TIMEOUT_MARGIN_US: u64 = 5_000_000;
 /// Matches are shortened so that they end this long after the measured time.
 const END_MARGIN_US: u64 = 1_000_000;
 

@@ -1,5 +1,7 @@
 //! The promises about answers: the reconnect window (P5 to P7, P22), finished matches (P15) and joins (P20).
 
+use framelog_scenario::JOIN_TIMEOUT_MARGIN_US;
+
 use super::windows::RoomWindows;
 use crate::ViolationKind::*;
 use crate::series::Interval;
@@ -172,7 +174,7 @@ impl LivenessChecker<'_> {
         let has_ended = reason == RefusalReason::Other
             && client.joined_us.is_none()
             && !has_continued
-            && (self.room.is_end_requested || is_join_delayed);
+            && (self.room.is_end_requested || is_join_delayed || self.has_match_preceded_tokens());
         if outage_us <= MUST_ACCEPT_US
             && !has_winning_rival
             && !has_restarted_rival
@@ -183,6 +185,15 @@ impl LivenessChecker<'_> {
             let detail = format_args!("was refused at {time} with {reason:?}, but its longest silence was {outage}");
             self.report(SeatViolations, client, detail);
         }
+    }
+
+    /// Returns whether the tokens came so late that the room can have reached its join timeout, and then its last frame,
+    /// before the scripted joins.
+    fn has_match_preceded_tokens(&self) -> bool {
+        let room = self.room;
+        let match_us = u64::from(room.info.frame_limit) * room.get_period_us();
+        let earliest_end_us = room.lifetime.start_us + JOIN_TIMEOUT_MARGIN_US + match_us;
+        room.creation_reply.is_some_and(|(reply_us, _)| reply_us >= earliest_end_us)
     }
 
     /// P7: a client that returns after the reconnect window gets a refusal, and neither a seat nor silence.

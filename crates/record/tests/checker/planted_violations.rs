@@ -315,6 +315,22 @@ fn a_delayed_join_is_refused_only_if_the_room_has_ended() {
 }
 
 #[test]
+fn a_first_join_is_refused_only_if_the_match_can_have_ended_before_its_tokens_came() {
+    let create_run = |creation_reply_us| {
+        let mut run = Run::from_script(Script::default());
+        let mut room =
+            Room { creation_reply_us, match_length_us: 3 * SECOND_US, steps: Vec::new(), ..run.rooms[0].clone() };
+        let refusal = ClientEvent::Refused { reason: RefusalReason::Other };
+        (0..SEAT_COUNT).for_each(|seat| room.add_step(creation_reply_us + LATENCY_US, seat, refusal));
+        run.rooms.push(room);
+        run
+    };
+    assert_violation(&create_run(0), SeatViolations, "with Other");
+    assert_violation(&create_run(7_900_000), SeatViolations, "with Other");
+    assert_clean(&create_run(8_100_000));
+}
+
+#[test]
 fn a_refusal_is_final() {
     let mut run = create_run_with_absence(20_000);
     run.rooms[0].add_step(25 * SECOND_US + LATENCY_US, 3, EXPIRY.unwrap());
@@ -403,7 +419,7 @@ fn every_join_and_creation_request_needs_an_answer() {
     }
     assert_violation(&run, UnansweredJoins, "the join at 0.000 s got no answer");
     let mut run = create_run();
-    run.rooms.push(Room { creation_replies: Vec::new(), roles: Vec::new(), steps: Vec::new() });
+    run.rooms.push(Room { creation_replies: Vec::new(), roles: Vec::new(), steps: Vec::new(), ..run.rooms[0].clone() });
     assert_violation(&run, UnansweredJoins, "room 1: the creation request got no answer");
 }
 

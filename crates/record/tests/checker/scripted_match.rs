@@ -67,6 +67,9 @@ pub struct Step {
 #[derive(Clone)]
 pub struct Room {
     pub creation_replies: Vec<CreationReply>,
+    /// When the replies arrive and the clients start.
+    pub creation_reply_us: u64,
+    pub match_length_us: u64,
     pub roles: Vec<Role>,
     pub steps: Vec<Step>,
 }
@@ -74,8 +77,13 @@ pub struct Room {
 impl Room {
     pub fn new(script: &Script) -> Self {
         let roles = (0..SEAT_COUNT).map(|seat| Role::Player { seat }).collect();
-        let mut room =
-            Self { creation_replies: vec![CreationReply::Admitted { room_id: 0xab }], roles, steps: Vec::new() };
+        let mut room = Self {
+            creation_replies: vec![CreationReply::Admitted { room_id: 0xab }],
+            creation_reply_us: 0,
+            match_length_us: 40 * SECOND_US,
+            roles,
+            steps: Vec::new(),
+        };
         (0..SEAT_COUNT).for_each(|seat| room.add_step(SECOND_US / 2, seat, ClientEvent::Joined { seat: Some(seat) }));
         let mut arena = Arena::new(SEAT_COUNT);
         let mut confirmed_times_us: Vec<u64> = Vec::new();
@@ -154,13 +162,20 @@ impl Room {
     }
 
     fn record_steps(&self, scenario: &Scenario, recorder: &mut Recorder, room_index: u64) {
-        let match_length_us = 40 * SECOND_US;
+        let match_length_us = self.match_length_us;
         let arrival =
             RoomArrival { room_index, class_index: 0, time_us: 0, match_length_us, is_probe: true, spectator_count: 0 };
         let room = recorder.open_room(0, RoomInfo::new(scenario, &RoomPlan::new(scenario, arrival)));
-        self.creation_replies.iter().for_each(|&reply| recorder.record_creation_reply(0, room, reply));
-        let add_client =
-            |&role| recorder.add_client(0, room, ClientInfo { role, profile: "probe".into(), is_faulty: false });
+        self.creation_replies
+            .iter()
+            .for_each(|&reply| recorder.record_creation_reply(self.creation_reply_us, room, reply));
+        let add_client = |&role| {
+            recorder.add_client(
+                self.creation_reply_us,
+                room,
+                ClientInfo { role, profile: "probe".into(), is_faulty: false },
+            )
+        };
         let clients: Vec<_> = self.roles.iter().map(add_client).collect();
         let mut steps = self.steps.clone();
         steps.sort_by_key(|step| step.time_us);
