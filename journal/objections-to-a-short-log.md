@@ -22,6 +22,7 @@ would recover as soon as the objectors had given up.
 |---|---|---|
 | 2 of the first 60 seeds | A test client with a stuck acknowledgement reports its true hash with an old length. That read as an objection, so one buggy client ended the match | The hash alone decides: it must be nowhere in the log |
 | 3 of 5,000 seeds | I corrected the length on receipt, but a report stored while rule 3 applied was judged after the third node arrived | It is corrected when the verdict is due, which also bounds the scans of the log |
+| 1 of 110,000 seeds | A former member and a promoted learner, neither in the other's configuration, took the voters' promises from each other every 100 ms. Without the wait the better one had always won at once | For 2 s a node that has promised refuses a worse log, unless it suspects its candidate |
 | The independent promise check | With three logs I asked for more than half of all seats, so an absent player outvoted the only connected one, and a spectator got the shorter history | Silent seats abstain. A liar can now end a match after a power loss if its roommates are all away |
 
 **Cost.** Simulated, from the heal until a seed's slowest room confirms: p50 90 ms, p99 590 ms and p99.9 750 ms before
@@ -42,4 +43,4 @@ After such a verdict, or two wiped disks, the only explicit end was the client's
 |---|---|
 | A final refusal, "room lost" (on paper) | A stale former member, or a node whose directory is partitioned, would refuse players of a healthy room for good |
 | Keep the timer in the checkpoint (on paper) | An app may relaunch with only its token |
-| Servers report how long the room has been unavailable | Built. The client applies its own `pause_timeout_ms`, to the shortest time reported, and only if it has heard of no leader in its first 3 s. I first took the longest, which a stale replica could supply |
+| Servers report how long the room has been unavailable | Built. The client applies its own `pause_timeout_ms`, to the shortest time reported, and only if it has heard of no leader in its first 3 s. I first took the longest, which a stale replica could supply, and counted a server's clock jump as pause, which one seed in 110,000 found |

@@ -166,6 +166,7 @@ impl Room {
     pub fn discount_stall(&mut self, now_us: u64, stall_us: u64) {
         self.created_us = now_us.min(self.created_us + stall_us);
         self.sequencer.iter_mut().for_each(|sequencer| sequencer.join_deadline_us += stall_us);
+        self.leaderless_since_us.iter_mut().for_each(|since_us| *since_us = now_us.min(*since_us + stall_us));
         self.history_check.iter_mut().for_each(|(_, deadline_us)| *deadline_us += stall_us);
         if let Some(ending) = &mut self.ending {
             ending.committed_us = now_us.min(ending.committed_us + stall_us);

@@ -356,3 +356,20 @@ fn first_player_may_join_for_20_s_after_the_join_timeout() {
         assert_eq!(player.stats.confirmed_frame_count > 200, is_seated, "{:?}", player.stats);
     }
 }
+
+#[test]
+fn stall_of_a_server_does_not_count_as_a_reported_pause() {
+    for wiped_count in [2, 3] {
+        let config = SessionConfig { pause_timeout_ms: 10_000, ..Default::default() };
+        let mut world = World::with_players(SETTINGS, config);
+        world.run_for_ms(1500);
+        world.is_running.fill(false);
+        (0..wiped_count).for_each(|index| world.wipe_node(index));
+        world.is_running[2] = true;
+        world.run_for_ms(1000);
+        world.now_us += 30_000_000;
+        let index = world.add_player(&world.get_token(0), config);
+        world.run_for_ms(4000);
+        assert_eq!(world.players[index].session.get_state(), SessionState::Joining, "{wiped_count} disks");
+    }
+}

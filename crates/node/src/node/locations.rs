@@ -12,7 +12,8 @@ const MAX_ROOM_COUNT: usize = 8192;
 
 #[derive(Debug)]
 struct Search {
-    started_us: u64,
+    /// Counted in maintenance cycles, so that a stall or a clock jump adds nothing.
+    duration_s: u32,
     expiry_us: u64,
 }
 
@@ -30,11 +31,11 @@ impl RoomLocations {
             return reply.clone();
         }
         cluster.locate_room(room_id);
-        let started_us = self.searches.remove(&room_id).map_or(now_us, |search| search.started_us);
+        let duration_s = self.searches.remove(&room_id).map_or(0, |search| search.duration_s);
         if self.searches.len() < MAX_ROOM_COUNT {
-            self.searches.insert(room_id, Search { started_us, expiry_us: now_us + SEARCH_LIFETIME_US });
+            self.searches.insert(room_id, Search { duration_s, expiry_us: now_us + SEARCH_LIFETIME_US });
         }
-        match (now_us.saturating_sub(started_us) / 1_000_000) as u32 {
+        match duration_s.saturating_sub(1) {
             0 => HelloReply::Redirect(AddressList::default()),
             unavailable_s => HelloReply::NotFound { unavailable_s },
         }
@@ -54,8 +55,10 @@ impl RoomLocations {
         }
     }
 
-    pub fn remove_expired(&mut self, now_us: u64) {
+    /// Call it once a second.
+    pub fn finish_cycle(&mut self, now_us: u64) {
         self.replies.retain(|_, (_, expiry_us)| now_us < *expiry_us);
         self.searches.retain(|_, search| now_us < search.expiry_us);
+        self.searches.values_mut().for_each(|search| search.duration_s += 1);
     }
 }

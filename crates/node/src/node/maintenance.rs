@@ -98,7 +98,7 @@ impl Node {
             !is_expired
         });
         context.transport.remove_idle_links(context.now_us);
-        self.locations.remove_expired(context.now_us);
+        self.locations.finish_cycle(context.now_us);
         let tombstone_bytes = self.rooms.tombstones.len() as u64 * FIXED_STATE_BYTES;
         self.maintenance.state_bytes =
             Some(std::mem::take(&mut self.maintenance.visited_state_bytes) + tombstone_bytes);

@@ -56,6 +56,8 @@ pub(super) struct Election {
     is_deferral_over: bool,
     /// The end of the log that this replica has voted for.
     pub supported_position: Position,
+    /// Until then a promised candidate that is live keeps this replica from supporting a worse log. Checked on demand.
+    promise_timeout: Deadline,
     /// The candidate to tell once the promise is durable.
     promise_recipient: Option<Member>,
 }
@@ -70,6 +72,7 @@ impl Election {
             deferral: Deadline::NEVER,
             is_deferral_over: false,
             supported_position: Position::default(),
+            promise_timeout: Deadline::NEVER,
             promise_recipient: None,
         })
     }
@@ -124,18 +127,34 @@ impl Replica {
         self.check_leader_liveness(now_us, host);
         let has_other_leader = self.get_leader().is_some_and(|leader| leader.id != candidate.id)
             && self.state.ballot.epoch >= position.ballot.epoch;
-        if ballot > self.state.ballot && position >= self.get_effective_position() && (is_transfer || !has_other_leader)
+        let is_preferred = !ballot.is_recovery() || !self.has_better_candidate(now_us, position, host);
+        if ballot > self.state.ballot
+            && position >= self.get_effective_position()
+            && (is_transfer || (!has_other_leader && is_preferred))
         {
             self.raise_ballot(ballot, host);
             self.voted_for = Some(candidate.id);
             let mut election = Election::new(now_us + VOTE_TIMEOUT_US);
             election.phase = Phase::Yielding;
             election.supported_position = position;
+            election.promise_timeout = Deadline::after(now_us, WITNESS_TIMEOUT_US);
             election.promise_recipient = Some(*candidate);
             self.role = RoleState::Candidate(election);
         } else {
             self.send_status(candidate, host);
         }
+    }
+
+    /// Returns whether this replica has recently promised an epoch to a live candidate whose log exceeds `position`.
+    ///
+    /// Candidates with different configurations may not hear each other. They would otherwise take the promises from each
+    /// other faster than the players answer.
+    fn has_better_candidate(&self, now_us: u64, position: Position, host: &impl Host) -> bool {
+        let RoleState::Candidate(election) = &self.role else { return false };
+        election.supported_position > position
+            && self.state.ballot.is_recovery()
+            && !election.promise_timeout.is_due(now_us)
+            && self.voted_for.is_some_and(|candidate_id| !host.is_suspected(candidate_id))
     }
 
     pub(super) fn handle_transfer(&mut self, now_us: u64, position: Position, host: &mut impl Host) {
@@ -254,7 +273,8 @@ impl Replica {
         let rule = self.find_rule(host, |answer| self.is_supporter(answer));
         // A log enters an epoch only through that epoch's recovery entry.
         let is_election = rule == Some(RecoveryRule::Majority) && highest_ballot.epoch == position.ballot.epoch;
-        let is_possible = is_election || (rule.is_some() && !self.is_recovery_vetoed());
+        let is_possible = is_election
+            || (rule.is_some() && !self.is_recovery_vetoed() && !self.has_better_candidate(now_us, position, host));
         let Some(configuration) = self.get_candidate_configuration().filter(|_| is_possible) else {
             let election = self.get_election();
             (election.deferral, election.is_deferral_over) = (Deadline::NEVER, false);

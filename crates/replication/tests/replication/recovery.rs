@@ -111,6 +111,28 @@ fn rule_4_an_uncommitted_move_does_not_replace_two_empty_disks() {
 }
 
 #[test]
+fn rule_2_finishes_although_a_former_member_that_its_coordinator_does_not_know_campaigns() {
+    let mut simulation = Simulation::start(5);
+    // Node 2 has its removal in its log, but does not learn that it is committed, and no other node records that.
+    assert!(simulation.world.replace_member(0, 2, 3));
+    simulation.wait_until(|simulation| !simulation.get_replica(2).is_voter(simulation.world.get_member(2).id));
+    simulation.isolate(2);
+    let record_counts = [0, 1, 2, 3].map(|index| simulation.get_record_count(index));
+    // Only node 4 keeps the next joint configuration.
+    simulation.run_for(10);
+    simulation.is_player_connected = false;
+    (simulation.sync_duration_ms[0], simulation.is_link_down[0][1], simulation.is_link_down[0][3]) = (1000, true, true);
+    assert!(simulation.world.replace_member(0, 1, 4));
+    simulation.run_for(20);
+    assert_eq!(simulation.get_replica(4).get_members().count(), 4);
+    (0..4).for_each(|index| simulation.restart(index, record_counts[index]));
+    simulation.cut_power(4);
+    (simulation.is_link_down, simulation.sync_duration_ms[0]) = (Default::default(), 1);
+    simulation.history_check_duration_ms = 750;
+    assert!(simulation.wait_until(|simulation| simulation.world.get_leaders().next().is_some()) < 1500);
+}
+
+#[test]
 fn rule_2_with_a_wiped_and_an_old_disk_stops_for_good_once_the_player_objects() {
     let mut simulation = create_old_disk_and_lagging_follower(true);
     simulation.restart(2, 0);

@@ -26,11 +26,15 @@ pub struct Simulation {
     pub duplicate_probability: f64,
     /// Whether the player receives from every running node and answers requests for witnesses.
     pub is_player_connected: bool,
+    /// How long a history check takes.
+    pub history_check_duration_ms: u64,
     pub sent_count: u64,
     /// Keyed by arrival time and sequence number.
     in_flight: BTreeMap<(u64, u64), Packet>,
     /// The completion time and record count of each node's running sync.
     running_syncs: [Option<(u64, usize)>; MAX_NODE_COUNT],
+    /// The epoch and start time of each node's latest history check.
+    history_checks: [(u64, u64); MAX_NODE_COUNT],
     last_heard_ms: [[u64; MAX_NODE_COUNT]; MAX_NODE_COUNT],
     proposal_count: u32,
 }
@@ -49,6 +53,8 @@ impl Simulation {
             loss_probability: 0.0,
             duplicate_probability: 0.0,
             is_player_connected: true,
+            history_check_duration_ms: 0,
+            history_checks: Default::default(),
             sent_count: 0,
             in_flight: BTreeMap::new(),
             running_syncs: Default::default(),
@@ -202,7 +208,15 @@ impl Simulation {
         if self.now_ms.is_multiple_of(1000) {
             self.world.update_node(index, Node::notify_former_members);
         }
-        self.world.check_history(index, self.is_player_connected);
+        if let Some(replica) = self.world.find_replica(index).filter(|replica| replica.get_history_check().is_some()) {
+            let (epoch, check) = (replica.get_ballot().epoch, &mut self.history_checks[index]);
+            if check.0 != epoch {
+                *check = (epoch, self.now_ms);
+            }
+            if self.now_ms >= check.1 + self.history_check_duration_ms {
+                self.world.check_history(index, self.is_player_connected);
+            }
+        }
         if self.is_player_connected {
             self.world.note_client_contact(index);
             self.world.report_player_epoch(index);
