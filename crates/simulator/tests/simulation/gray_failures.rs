@@ -103,7 +103,7 @@ fn one_false_alarm_does_not_slow_the_next_failover() {
     let outcome = simulate_faults(3, 5, faults);
     assert!(outcome.coverage.get_count("node.false_suspicions") >= 4, "{:?}", outcome.coverage);
     let stall_ms = outcome.report.faults[2].metrics.get("failover_stall_max_ms").unwrap();
-    assert!(stall_ms <= 80.0, "{}", outcome.report);
+    assert!(stall_ms <= 70.0, "{}", outcome.report);
 }
 
 #[test]
