@@ -50,6 +50,26 @@ the roommates one late frame instead of fifteen. With lag switches in 3% of seat
 A limit of 120 ms instead of 75 ms halves misses at window 30 (0.37 against 0.69) for two more frames of p99 rollback. We
 stayed at 75 ms, so that no gap between frames exceeds 100 ms.
 
+## One wait for a longer route
+
+Rule 4 said that 0 missed inputs at a route change could not be had. For one player that is true: a longer route and a
+disconnect look alike for 60 ms. But the cost that the rule avoids shows when *many* players drop, and a thread can see that. So a
+punctual player who falls silent now gets one wait of up to 65 ms in 30 s, within its roommates' tolerance, and a thread grants
+100 of them a second. Both tests are back at 0.
+
+| Simulated | Before | One wait for any player | One wait for punctual players (chosen) |
+|---|---|---|---|
+| Missed at a route change, and at a new address | 4, 2 | not run | 0, 0 |
+| Mixed, window 30: freeze and missed, times the reference | 1.26, 0.166 | 1.34, 0.168 | 1.30, 0.165 |
+| Mixed, window 8: the same | 0.526, 0.366 | 0.532, 0.369 | 0.535, 0.364 |
+| Window 8, seeds 11 to 13: freeze | 0.536, 0.513, 0.584 | | 0.538, 0.513, 0.582 |
+| Window 8, seeds 11 to 13: missed | 0.323, 0.320, 0.396 | | 0.321, 0.323, 0.394 |
+| Reconnect storm: roommates' p99 rise and longest stall, ms | 2.9, 41 | 3.3, 95 | 2.9, 85 |
+
+The differences on mixed networks change sign between seeds. Window 30 was run with one seed only, where freezes went from
+0.390% to 0.398% on `weak_cellular`. The price is the last row: the roommates of a player who drops alone get four frames late
+instead of one. They roll back further, and do not freeze.
+
 ## After a pause
 
 Clients sample 750 ms of inputs into a stall, so that a failover loses none. The first sequencer rebased its schedule and
@@ -58,4 +78,9 @@ waits up to 450 ms for the players, closes their queued frames at once, and reba
 sampled. A test over nine pause lengths then found three more ways to lose inputs: a leader that counted its own stall as
 the players' silence (21 inputs), a grace period shorter than the round trip (3), and a client that skipped frames which the
 server was still waiting for (8). That test first forbade freezes from 40 ms after the first confirmation. One remains at 120 ms
-RTT while the leader waits to hear every player, and the test now allows 200 ms for it.
+RTT while the leader waits to hear every player, and the test allowed 200 ms for it for a while. It is back at 40 ms, which it meets since
+[the reconnect window's changes](reconnect-window.md), probably because a client now probes all replicas at once.
+
+A dropped assertion on rebases had hidden a fourth way. A leader whose clock was frozen sees no pause and keeps its schedule's
+id, so its clients moved their clocks but not their tick counts, and lost 1.25 s of inputs each. A client now treats a step of
+over 300 ms as a new schedule.

@@ -42,6 +42,24 @@ send zero, so only their first hello of a session counts.
 **Rejected:** a log entry for each contact. It cannot commit in a pause, which is when it is needed, and servers of
 `2fad00d` reject unknown entries. **Rejected:** restarting the window after each pause, which breaks the 21 s limit.
 
+## Real processes under overload
+
+Three servers, 150 rooms and the load generator shared one core, with a pause of the busiest server every 6 s and absences of
+18 to 19.45 s. The generator ran 130 to 730 ms late at p99.
+
+| Build | Seat violations |
+|---|---|
+| `2fad00d` | One refusal after 19.26 s, and one player who returned and placed no input |
+| With the fixes above, two runs | 9 and 14. One was a refusal, and the others that were listed placed no input |
+| With the load generator fixed too, two runs | 0 and 0 |
+
+The generator read one datagram from a socket per visit. Starved, it visited each 13 times a second while 60 frames arrived,
+so its clients were 20 s behind. They sampled no inputs, and took a paused leader for alive. It now empties the sockets when it is late.
+The 194 refused first joins of the [hour of churn](benchmark.md) did not recur in these runs; the hour was not repeated.
+
+One limit remains. A client whose last datagrams reach only a paused server is dated by the start of that pause plus 0.5 s.
+A running client sends to the other replicas after 35 ms, so this needs a client that has stalled too.
+
 ## The checker
 
 - Both weak rules are gone, and one packet now separates two silences.

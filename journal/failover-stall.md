@@ -1,0 +1,64 @@
+# The failover stall under load
+
+**Problem.** A silent leader death stalled rooms for 67 to 87 ms at light load and for up to 258 ms at 500 rooms a server. The
+targets are a p99 of 100 ms and a maximum of 150 ms. All figures are from real processes unless marked.
+
+## The stages
+
+Four servers of one core with 250 rooms each, which is the load per thread of `scenarios/leader-deaths.toml`, and eight load
+generator cores, 0.5 to 1.1 ms late at p99. A temporary patch kept the times of each room's takeover in memory. The ranges
+are over six successors in three faults.
+
+| Stage | Time | Note |
+|---|---|---|
+| From the last frame to the death | 0 to 17 ms | The tick's phase; not measured |
+| Detection | 50 ms | The timeout |
+| Election of 140 to 190 rooms | 6 to 13 ms | Two round trips and a sync. A successor wins all its rooms in one turn |
+| First new frame proposed, earliest room | 1 ms | Players at 20 ms RTT have already sent their inputs to the successor |
+| Its commit | 10 to 25 ms | A sync takes 0.5 ms on average and a round trip 1 ms, so this is queueing in two busy threads |
+| Stall of probe rooms | p50 82 to 94 ms, p99 91 to 104 ms | Simulated, 6 servers at this load, with the shorter timeout below: 67 and 68 ms |
+
+The median room on Wi-Fi and cellular links proposes 40 ms later than the earliest, because it waits for its slowest player's inputs.
+
+**Wrong guesses:** that hundreds of elections at once, or the disk, made the stall. Together they are about a tenth of it.
+
+## Changes
+
+| Change | Gain by itself | Cost |
+|---|---|---|
+| Only a second false alarm within 10 s raises the timeout (`f90d788`) | Simulated: a failover 2 s after an 80 ms partition stalls 67 ms instead of 77 | One more false alarm before a flapping link is tolerated |
+| A busy link's timeout omits the 10 ms heartbeat interval (`05244cf`) | The table below | A thread that stops for 40 to 50 ms now loses its rooms |
+
+The setup above, three seeds of three faults, alternately:
+
+| Timeout | p50 per fault | p99 per fault | Faults with p99 <= 100 ms | Freezes, misses | Other rooms' p99 rise | Unprovoked failovers |
+|---|---|---|---|---|---|---|
+| 50 ms | 84 to 97 ms | 90 to 107 ms | 4 of 9 | 0, 0 | 3 to 52 ms | 1 |
+| 40 ms when busy | 74 to 88 ms | 81 to 99 ms | 9 of 9 | 0, 0 | 1.5 to 27 ms | 1 |
+
+Every false alarm in these runs was a silence of over 50 ms, so the longer timeout would have had it too. The machine's other
+cores were busy with builds.
+
+## At full size
+
+`scenarios/leader-deaths.toml` with seven faults, three seeds, alternately, on an otherwise idle 32-core AMD EPYC VM.
+
+| Over 21 faults | `2fad00d` | `05244cf` |
+|---|---|---|
+| p50 per fault: median | 87 ms | 79 ms |
+| p99 per fault: median, worst | 119, 166 ms | 104, 202 ms |
+| Longest stall | 168 ms | 224 ms |
+| Faults with missed probe inputs | 10 | 5 |
+| Unprovoked failovers | 1 | 8 |
+| Load generator late, p99 | 17 to 20 ms | 17 to 22 ms |
+
+These runs are void as speed measurements: 3,000 rooms saturate 18 load generator cores, and probe latency is 120 to 134 ms at p99
+outside faults. That delay is in every stall, freeze and bystander figure. The unprovoked failovers are a real
+warning, though: on a saturated machine the two changes trade more of them for shorter stalls.
+
+## What is left
+
+- Other rooms' p99 rises by 0.1 ms in simulation and by 1.5 to 27 ms on real processes. With four servers each survivor gains a third
+  more rooms at about 70% utilization, so queueing is the likely cause. It was not profiled.
+- The commit is the largest stage that depends on load. Untried: no leader notice to players who already send to the successor,
+  which is 600 datagrams in that time, and a vote request without the poll before it.
