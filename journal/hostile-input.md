@@ -26,7 +26,9 @@ reader, had none.
 for each link costs a round trip before every directory query to a distant node. Ordered link ids cost about 24 bytes for
 each boot of each sender. Their trap: with two addresses for one node, an old link that is still in use can rank below
 a closed one, and would be refused for ever after a long partition. So a sender replaces a link that has had no echo for
-60 s, which is less than the 90 s after which a receiver closes one.
+60 s, which is less than the 90 s after which a receiver forgets one. Closing idle links after 3 s, to save memory
+(`5dfe6a1`), sprang that trap: on real processes with a second seed address, a 6 s partition became a 60 s outage. Now
+only the cipher goes after 3 s, and the link keeps its own position for 90 s. The rooms resume 40 ms after the heal.
 
 **A false alarm.** libFuzzer reported a WAL that returned a batch which was never written. It had learned the 64-bit
 checksum from the traced comparison and forged a record, in 1.4 million runs. The checksum is for damage, not for an

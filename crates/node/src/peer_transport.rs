@@ -9,7 +9,7 @@ use framelog_protocol::{
 };
 use rustc_hash::FxHashMap;
 
-use crate::link_ids::{ClosedLinks, LinkIdGenerator};
+use crate::link_ids::{ClosedLinks, LinkIdGenerator, UNECHOED_LINK_LIFETIME_US};
 use crate::loss_estimator::LossEstimator;
 use crate::peer_message::{Condition, Echo, Heartbeat, PeerMessage};
 
@@ -22,8 +22,6 @@ const PATH_PROBE_INTERVAL_US: u64 = 2_000_000;
 const PATH_PROBE_DATAGRAM_COUNT: u8 = 4;
 /// Gossip reaches random nodes, and each link holds a cipher, so a long timeout would make memory grow with the cluster.
 const IDLE_TIMEOUT_US: u64 = 3_000_000;
-/// A link that the peer has not echoed for this long is replaced, so that it is newer than any that the peer closed.
-const UNECHOED_LINK_LIFETIME_US: u64 = 60_000_000;
 
 /// The send queue gives back what a burst, such as member lists for many joining nodes, has made it grow beyond this.
 const RETAINED_QUEUE_BYTES: usize = 256 << 10;
@@ -246,8 +244,9 @@ impl PeerTransport {
     pub fn remove_idle_links(&mut self, now_us: u64) {
         self.outbound.retain(|_, link| !link.plaintext.is_empty() || now_us < link.last_sent_us + IDLE_TIMEOUT_US);
         for (link_id, link) in self.inbound.extract_if(|_, link| now_us >= link.last_received_us + IDLE_TIMEOUT_US) {
-            self.closed_links.insert(link_id, link.opener.get_highest_sequence());
+            self.closed_links.insert(now_us, link_id, link.opener.get_highest_sequence());
         }
+        self.closed_links.remove_expired(now_us);
         self.outbound.shrink_to(2 * self.outbound.len());
         self.inbound.shrink_to(2 * self.inbound.len());
         self.datagrams.shrink_to(RETAINED_QUEUE_BYTES);
