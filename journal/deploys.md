@@ -42,3 +42,28 @@ of three replicas down, which must pause. The scenario has its earlier timing ag
 
 I estimated 4 ms of CPU per room-second from small runs. At over 100,000 rooms it was 12 ms, probably from cache misses,
 since every window touches other rooms: over half an hour on 12 cores for 12 virtual seconds. I stopped at 1.8 s.
+
+## 150,000 rooms, the second attempt
+
+The cost was 3.6 ms of CPU per room-second (`simulator.md`), and the run passed at the first try, on 2a8212b, in 44 minutes
+on 1.6 to 5 cores. `region-permanent-loss.toml` was written first and tried at a tenth of the size. The pause comes 5 s after
+the crash, so the gate holds only if the dead server's replicas have been replaced.
+
+- I first replaced `region.toml` with it. A review pointed out that no large run then had a return with an empty disk,
+  so both files exist.
+- I expected the 5 s after the zone loss to include the replacement of 150,000 replicas. The tenth-size run ended with two
+  replicas a room, because a mass absence waits 12 s. Including it would have doubled the cost, so the scenario ends
+  after 3 s, and the replacement ran at 12 servers only. There it refused 7 rooms, which is not diagnosed.
+- No stall depends on the size: the longest is 83 ms with 30 servers and 81 ms with 300.
+
+## Many real processes, and real drains
+
+On 12 cores, 51 and 66 servers passed the same scenario, with stalls up to 74 and 77 ms. Two runs with 100 servers failed: stalls of
+7 and 11 s, and 53 and 125 seat violations. I blamed the shared disk, but tmpfs changed little; 11 of the 12 cores were busy.
+The seat violations were not reproduced in the simulator with slow disks. Other starved runs traced the same violation to
+the load generator, which read one datagram at each visit of a socket (1ef0fbd). I did not repeat the runs with 100.
+
+Four-seat rooms at 500 a server do not fit on 12 cores, so the real drains have two seats. They missed the 50 ms goal with
+and without huge pages (57 and 61 ms with, 98 and 62 ms without). The simulator gives 39 ms for the same file, and 17 ms
+for the other rooms, against 42 to 94 ms. So the excess is outside the protocol and the cost model: either the shared
+cores, or work that the model does not charge, such as copying a minute of log for each moved replica.
