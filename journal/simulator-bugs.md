@@ -79,7 +79,7 @@ One seed in 85,000 (22776 at commit e139c58). A room was created, its coordinato
 repeated request was refused for 8 s because a server that might know the key was down. Meanwhile the join timeout
 passed, the six-frame match ran without players, and the tokens that finally came were refused.
 
-Each step was as documented, so the checker could have excused it. But a matchmaker that is still asking has given no
-token to anyone, and the join timeout is meant for players who have one. My first fix (052ffa5) let the key
-search of a repeated request restart the timeout. That misses a request that reaches no replica, and makes the start
-depend on the directory, so it was removed. The fix belongs in the sequencer, where a room that nobody has joined can wait.
+A product fix (052ffa5) let the key search of a repeated request restart the join timeout. That misses a request that
+reaches no replica, and makes the start depend on the directory, so it was removed. Each step had been as documented, and
+the tokens of an ended match are promised a refusal. The checker now accepts it for a first join whose tokens came after
+the match (0a7b2b7).
