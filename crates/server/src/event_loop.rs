@@ -23,8 +23,8 @@ const MAX_PEER_BATCHES_PER_TURN: usize = 256;
 const MAX_CLIENT_BATCHES_PER_TURN: usize = 16;
 /// About 0.2 ms of work, after which the peers and the WAL are served again: other rooms' commits wait for them.
 const MAX_CLIENT_SENDS_PER_TURN: usize = 48;
-/// A longer queue is sent at once, so that it cannot grow under overload.
-const MAX_QUEUED_CLIENT_DATAGRAMS: usize = 512;
+/// A turn sends at least the queue's length divided by this, so that the queue stays bounded under overload.
+const CLIENT_QUEUE_DIVISOR: usize = 3;
 const MAX_COMMANDS_PER_TURN: usize = 32;
 /// If a turn has taken this long before its timers run, the peer socket is read again first.
 const STALL_THRESHOLD_US: u64 = 5000;
@@ -204,8 +204,7 @@ impl EventLoop {
     /// Sends up to `max_count` datagrams, or more if the queue is long, and returns whether any are left.
     fn send_client_datagrams(&mut self, max_count: usize) -> bool {
         let queue = self.node.get_client_datagrams();
-        let count = if queue.len() > MAX_QUEUED_CLIENT_DATAGRAMS { usize::MAX } else { max_count };
-        queue.move_front(count, &mut self.datagram_batch);
+        queue.move_front(max_count.max(queue.len() / CLIENT_QUEUE_DIVISOR), &mut self.datagram_batch);
         self.metrics.client.send_and_record(&mut *self.io.client_socket, &mut self.datagram_batch);
         !queue.is_empty()
     }
