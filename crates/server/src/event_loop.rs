@@ -216,7 +216,7 @@ impl EventLoop {
         if now_us >= self.next_sync_us || self.pacing.turn_interval_us == 0 {
             self.io.wal.submit_batch(|buffer| {
                 let sequence = node.poll_wal_batch(buffer)?;
-                self.next_sync_us = now_us + self.pacing.turn_interval_us * 3 / 2;
+                self.next_sync_us = now_us + self.pacing.turn_interval_us * 5 / 2;
                 Some((sequence, node.get_wal_release_sequence()))
             });
         }
