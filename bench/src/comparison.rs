@@ -25,9 +25,6 @@ pub struct Arguments {
     /// Threads of each of the three servers
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=16))]
     threads: u16,
-    /// Interval at which the veth rig polls a busy receive queue; 0 wakes its thread for each packet
-    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=2000))]
-    interrupt_delay_us: u32,
     /// Measured time of each run
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(3..))]
     duration_s: u64,
@@ -68,7 +65,6 @@ pub fn compare_contenders(arguments: &Arguments) -> Result<()> {
             rig_kind,
             cpus: CpuAssignment::from_allowed_cpus(arguments.threads.into(), rig_kind)?,
             thread_count: arguments.threads,
-            interrupt_delay_us: arguments.interrupt_delay_us,
             duration_s: arguments.duration_s,
             framelog_path: arguments.framelog.clone().unwrap_or(std::env::current_exe()?.with_file_name("framelog")),
             profile_path: arguments.profile.clone(),

@@ -55,7 +55,6 @@ pub struct Setup {
     pub rig_kind: RigKind,
     pub cpus: CpuAssignment,
     pub thread_count: u16,
-    pub interrupt_delay_us: u32,
     pub duration_s: u64,
     pub framelog_path: PathBuf,
     pub profile_path: Option<PathBuf>,
@@ -112,7 +111,7 @@ pub fn measure_contender(
     rooms_per_thread: usize,
     seed: u64,
 ) -> Result<Measurement> {
-    let rig = Rig::create(setup.rig_kind, setup.thread_count, setup.interrupt_delay_us)?;
+    let rig = Rig::create(setup.rig_kind, setup.thread_count)?;
     let directory = ScratchDirectory::create()?;
     let run = Run { setup, rig, directory, contender, rooms_per_thread, seed };
     let mut servers = (0..SERVER_COUNT).map(|index| run.start_server(index)).collect::<Result<Vec<_>>>()?;

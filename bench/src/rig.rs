@@ -75,14 +75,12 @@ pub struct Rig {
 }
 
 impl Rig {
-    /// On veth, a busy receive queue is polled every `interrupt_delay_us`, as with a card's interrupt moderation. With 0,
-    /// each packet that finds the queue empty wakes its thread.
-    pub fn create(kind: RigKind, queue_count: u16, interrupt_delay_us: u32) -> Result<Self> {
+    pub fn create(kind: RigKind, queue_count: u16) -> Result<Self> {
         let rig = Self { kind, id: std::process::id() as u16 };
         if kind == RigKind::Loopback {
             return Ok(rig);
         }
-        let (hub, delay_ns) = (rig.get_namespace(Host::Players), 1000 * u64::from(interrupt_delay_us));
+        let hub = rig.get_namespace(Host::Players);
         run_script(&format!("ip netns add {hub}; ip netns exec {hub} sh -c 'echo 1 > /proc/sys/net/ipv4/ip_forward'"))?;
         for index in 0..SERVER_COUNT {
             let (namespace, [server_end, hub_end]) =
@@ -97,9 +95,7 @@ impl Rig {
                     "ip -n {namespace} address add 10.200.{index}.{host}/24 dev {interface}
                      ip -n {namespace} link set lo up; ip -n {namespace} link set {interface} up
                      ip netns exec {namespace} ethtool -K {interface} gro on tso off
-                     ip netns exec {namespace} sh -c 'echo 1 > /sys/class/net/{interface}/threaded'
-                     ip netns exec {namespace} sh -c 'echo 2 > /sys/class/net/{interface}/napi_defer_hard_irqs'
-                     ip netns exec {namespace} sh -c 'echo {delay_ns} > /sys/class/net/{interface}/gro_flush_timeout'"
+                     ip netns exec {namespace} sh -c 'echo 1 > /sys/class/net/{interface}/threaded'"
                 ))?;
             }
             run_script(&format!("ip -n {namespace} route add default via 10.200.{index}.2"))?;
