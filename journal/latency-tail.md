@@ -9,7 +9,7 @@ system calls, page faults and context switches then showed what a thread did in 
 
 ## Cause 1: huge pages
 
-mimalloc had been kept for its huge pages without a measurement. In 24 s at 220 rooms, on a busy machine, 9 of the 17
+mimalloc had been kept for its huge pages without a measurement. In 24 s at 220 rooms, on a busy machine, 10 of the 17
 longest gaps were one page fault each, of 7.6 to 17.3 ms, spent in `init_pages_in_batches`. The host provides a VM's
 memory on first access, so clearing 2 MiB is 512 faults of the host. The heap grows for the first four minutes of a
 load, so a run of 5 s meets such a fault by chance, and a long one meets it every few seconds. A stall costs several
@@ -54,7 +54,7 @@ pinned, because several servers on one machine would all choose the same cores.
 
 The other long gaps have no samples at all, and come with stolen time. The benchmark now prints it beside each run.
 Cores are also not equal: the bare echo, which shares nothing between threads, carries 657–680 rooms per core on three
-cores and 602–624 on twelve. So 3.7 is the most that any program can reach with four threads here.
+cores and 602–624 on twelve. So about 3.7 is the most that any program can reach with four threads here.
 
 ## Wrong guesses
 

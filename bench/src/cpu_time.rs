@@ -5,6 +5,10 @@ use std::fs;
 use std::path::PathBuf;
 use std::time::Instant;
 
+use anyhow::{Context, Result};
+
+use crate::rig::CpuAssignment;
+
 /// Name prefixes of the kernel threads that complete disk writes. They serve the whole machine.
 const DISK_THREAD_PREFIXES: [&str; 3] = ["jbd2/", "xfsaild/", "kworker/"];
 
@@ -14,6 +18,7 @@ pub struct CpuUsage {
     /// All threads of the servers, user and system time.
     pub process_cores: f64,
     pub receive_cores: f64,
+    /// The disk's kernel threads, and the busy time of the core that gets its interrupts.
     pub disk_cores: f64,
     /// The busy share of the players' cores. It does not count as the servers' cost.
     pub player_utilization: f64,
@@ -30,6 +35,21 @@ pub fn find_tasks(prefixes: &[impl AsRef<str>]) -> Vec<u32> {
         .filter_map(|entry| entry.file_name().to_str()?.parse().ok());
     let has_prefix = |name: String| prefixes.iter().any(|prefix| name.starts_with(prefix.as_ref()));
     pids.filter(|pid| fs::read_to_string(format!("/proc/{pid}/comm")).is_ok_and(has_prefix)).collect()
+}
+
+/// Returns how many interrupts of devices each core has handled.
+pub fn count_device_interrupts() -> Result<HashMap<usize, u64>> {
+    let text = fs::read_to_string("/proc/interrupts").context("cannot read /proc/interrupts")?;
+    let names = text.lines().next().unwrap_or_default().split_whitespace();
+    let cpus: Vec<usize> = names.filter_map(|name| name.strip_prefix("CPU")?.parse().ok()).collect();
+    let lines = text.lines().filter_map(|line| line.split_once(':'));
+    let mut counts = HashMap::new();
+    for (_, values) in lines.filter(|(number, _)| number.trim().parse::<u32>().is_ok()) {
+        for (&cpu, value) in cpus.iter().zip(values.split_whitespace()) {
+            *counts.entry(cpu).or_default() += value.parse::<u64>()?;
+        }
+    }
+    Ok(counts)
 }
 
 fn read_thread_times_ns(pids: &[u32]) -> HashMap<PathBuf, u64> {
@@ -59,19 +79,21 @@ fn read_cpu_time_s(columns: &[usize], is_selected: impl Fn(&str) -> bool) -> f64
 
 pub struct CpuSample {
     mean_player_idle_s: f64,
+    disk_idle_s: f64,
     stolen_s: f64,
     times_ns: [HashMap<PathBuf, u64>; 3],
     instant: Instant,
 }
 
 impl CpuSample {
-    pub fn take(server_pids: &[u32], receive_pids: &[u32], player_cpus: &[usize]) -> Self {
+    pub fn take(server_pids: &[u32], receive_pids: &[u32], cpus: &CpuAssignment) -> Self {
         let disk_pids = find_tasks(&DISK_THREAD_PREFIXES);
-        let is_player_cpu = |name: &str| player_cpus.iter().any(|cpu| name == format!("cpu{cpu}"));
+        let is_player_cpu = |name: &str| cpus.players.iter().any(|cpu| name == format!("cpu{cpu}"));
         Self {
             instant: Instant::now(),
             times_ns: [server_pids, receive_pids, &disk_pids].map(read_thread_times_ns),
-            mean_player_idle_s: read_cpu_time_s(&IDLE_COLUMNS, is_player_cpu) / player_cpus.len() as f64,
+            mean_player_idle_s: read_cpu_time_s(&IDLE_COLUMNS, is_player_cpu) / cpus.players.len() as f64,
+            disk_idle_s: read_cpu_time_s(&IDLE_COLUMNS, |name| name == format!("cpu{}", cpus.disk)),
             stolen_s: read_cpu_time_s(&STEAL_COLUMNS, |name| name == "cpu"),
         }
     }
@@ -86,7 +108,7 @@ impl CpuSample {
         CpuUsage {
             process_cores,
             receive_cores,
-            disk_cores,
+            disk_cores: disk_cores + (1.0 - (self.disk_idle_s - start.disk_idle_s) / duration_s).max(0.0),
             player_utilization: 1.0 - (self.mean_player_idle_s - start.mean_player_idle_s) / duration_s,
             stolen_cores: (self.stolen_s - start.stolen_s) / duration_s,
         }

@@ -127,9 +127,9 @@ pub fn measure_contender(
         .as_deref()
         .map(|path| start_profiler(path, setup.cpus.list_first_server_cpus(), window))
         .transpose()?;
-    let start = CpuSample::take(&server_pids, &receive_pids, &setup.cpus.players);
+    let start = CpuSample::take(&server_pids, &receive_pids, &setup.cpus);
     sleep_interruptibly(window)?;
-    let usage = CpuSample::take(&server_pids, &receive_pids, &setup.cpus.players).get_usage_since(&start);
+    let usage = CpuSample::take(&server_pids, &receive_pids, &setup.cpus).get_usage_since(&start);
     profiler.map(|mut profiler| wait_for_exit(&mut profiler)).transpose()?;
     // Status 1 means that a check failed, which the report says too.
     let status = wait_for_exit(&mut players)?;

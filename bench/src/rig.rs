@@ -11,7 +11,7 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use rustix::thread::{CpuSet, Pid, sched_setaffinity};
 
-use crate::cpu_time::find_tasks;
+use crate::cpu_time::{count_device_interrupts, find_tasks};
 
 pub const SERVER_COUNT: usize = 3;
 const MIN_PLAYER_CPU_COUNT: usize = 2;
@@ -30,6 +30,8 @@ pub struct CpuAssignment {
     server_receive: Vec<usize>,
     /// The same for the players' ends.
     player_receive: Vec<usize>,
+    /// The core that gets the most device interrupts, which are the disk's. Nothing is assigned to it.
+    pub disk: usize,
     pub players: Vec<usize>,
 }
 
@@ -37,12 +39,16 @@ impl CpuAssignment {
     pub fn from_allowed_cpus(thread_count: usize, rig_kind: RigKind) -> Result<Self> {
         let mut players = framelog_runner::get_allowed_cpus()?;
         let receive_count = if rig_kind == RigKind::Veth { SERVER_COUNT } else { 0 };
-        let required_count = SERVER_COUNT * thread_count + 2 * receive_count + MIN_PLAYER_CPU_COUNT;
+        let required_count = SERVER_COUNT * thread_count + 2 * receive_count + 1 + MIN_PLAYER_CPU_COUNT;
         ensure!(
             players.len() >= required_count,
             "the benchmark needs {required_count} cores, but has {}",
             players.len()
         );
+        let interrupt_counts = count_device_interrupts()?;
+        players.sort_by_key(|&cpu| interrupt_counts.get(&cpu));
+        let disk = players.pop().expect("the count of cores was checked");
+        players.sort_unstable();
         // The last cores go to the servers, because the first ones get most of a machine's other work.
         let mut take_cpus = |count| players.split_off(players.len() - count);
         let servers = (0..SERVER_COUNT).map(|_| take_cpus(thread_count)).collect();
@@ -50,6 +56,7 @@ impl CpuAssignment {
             servers,
             server_receive: take_cpus(receive_count),
             player_receive: take_cpus(receive_count),
+            disk,
             players,
         })
     }
