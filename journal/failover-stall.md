@@ -27,7 +27,8 @@ The median room on Wi-Fi and cellular links proposes 40 ms later than the earlie
 | Change | Gain by itself | Cost |
 |---|---|---|
 | Only a second false alarm within 10 s raises the timeout (`f90d788`) | Simulated: a failover 2 s after an 80 ms partition stalls 67 ms instead of 77 | One more false alarm before a flapping link is tolerated |
-| A busy link's timeout omits the 10 ms heartbeat interval (`05244cf`) | The table below | A thread that stops for 40 to 50 ms now loses its rooms |
+| A busy link's timeout omits the 10 ms heartbeat interval (`05244cf`, removed) | About 9 ms; the table below | A thread that stops for 40 to 50 ms loses its rooms |
+| No leader notice to players who already send to the successor (a temporary patch) | None: the earliest commit came 15 to 28 ms after its proposal, against 10 to 33 ms | Three faults against six, on a noisy machine |
 
 The setup above, three seeds of three faults, alternately:
 
@@ -53,12 +54,26 @@ cores were busy with builds.
 | Load generator late, p99 | 17 to 20 ms | 17 to 22 ms |
 
 These runs are void as speed measurements: 3,000 rooms saturate 18 load generator cores, and probe latency is 120 to 134 ms at p99
-outside faults. That delay is in every stall, freeze and bystander figure. The unprovoked failovers are a real
-warning, though: on a saturated machine the two changes trade more of them for shorter stalls.
+outside faults. That delay is in every stall, freeze and bystander figure.
+
+## Unprovoked failovers, and why the shorter timeout was removed
+
+Runs of 270 s without faults, on 12 cores of a machine whose other cores and disk were busy with builds:
+
+| Load | Timeout | Server-hours | Unprovoked failovers |
+|---|---|---|---|
+| 6 servers, 125 rooms each | 50 ms | 0.45 | 0 |
+| 6 servers, 125 rooms each | 40 ms when busy | 0.45 | 0 |
+| 4 servers, 240 rooms each | 40 ms when busy | 0.3 | 5. The logs show two episodes: silences of 47 to 49 ms, and of 58 to 156 ms |
+
+One of those episodes needed the shorter timeout, and at full size the count rose from 1 to 8. A thread stalls for 40 to 50 ms
+far more often than a server dies, and each false failover costs more than the 9 ms that a real one gains. The shorter timeout
+also did not bring the full-size p99 under 100 ms. So the timeout is 50 ms again. Less than one unprovoked failover per
+server-hour is not shown: that needs hours on an idle machine.
 
 ## What is left
 
 - Other rooms' p99 rises by 0.1 ms in simulation and by 1.5 to 27 ms on real processes. With four servers each survivor gains a third
   more rooms at about 70% utilization, so queueing is the likely cause. It was not profiled.
-- The commit is the largest stage that depends on load. Untried: no leader notice to players who already send to the successor,
-  which is 600 datagrams in that time, and a vote request without the poll before it.
+- The commit is the largest stage that depends on load. A vote request without the poll before it would save a round trip,
+  and was not tried.

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 
 use crate::NodeCounters;
 use crate::peer_message::{Condition, Heartbeat};
-use crate::peer_transport::{HEARTBEAT_INTERVAL_US, PeerTransport};
+use crate::peer_transport::PeerTransport;
 
 const MIN_SUSPICION_TIMEOUT_US: u64 = 50_000;
 /// With a tick and an election, this keeps a failover under 300 ms even after false alarms.
@@ -20,8 +20,6 @@ const FALSE_ALARM_SILENCE_US: u64 = 300_000;
 const FALSE_ALARM_MEMORY_US: u64 = 10_000_000;
 /// A raised timeout falls by one microsecond in this many.
 const TIMEOUT_DECAY_DIVISOR: u64 = 500;
-/// The longest recent gap between heartbeats falls by one microsecond in this many.
-const GAP_DECAY_DIVISOR: u64 = 20;
 /// The time that a newly monitored peer gets to start its echoes.
 const FIRST_CONTACT_GRACE_US: u64 = 100_000;
 /// Longer than an overloaded node looks healthy after it has shed its rooms.
@@ -35,8 +33,6 @@ pub(crate) struct Peer {
     /// When a heartbeat last showed that the link works both ways, moved forward by this node's own stalls.
     last_live_us: u64,
     timeout_us: u64,
-    /// The longest recent gap between heartbeats, up to their interval. It is shorter on a busy link.
-    heartbeat_gap_us: u64,
     last_false_alarm_us: Option<u64>,
     pub suspected_since_us: Option<u64>,
     pub condition: Condition,
@@ -76,7 +72,6 @@ impl FailureDetector {
                 member: *member,
                 last_live_us: now_us + FIRST_CONTACT_GRACE_US,
                 timeout_us: MIN_SUSPICION_TIMEOUT_US,
-                heartbeat_gap_us: HEARTBEAT_INTERVAL_US,
                 last_false_alarm_us: None,
                 suspected_since_us: None,
                 condition: Condition::default(),
@@ -154,9 +149,7 @@ impl FailureDetector {
             }
             self.changed_peers.push(sender.id);
         }
-        let gap_us = now_us.saturating_sub(std::mem::replace(&mut peer.last_live_us, now_us));
-        peer.heartbeat_gap_us =
-            peer.heartbeat_gap_us.saturating_sub(gap_us / GAP_DECAY_DIVISOR).max(gap_us).min(HEARTBEAT_INTERVAL_US);
+        peer.last_live_us = now_us;
     }
 
     /// Discounts a time in which this node did not run, and so could neither hear nor be echoed.
@@ -189,10 +182,8 @@ impl FailureDetector {
                 if peer.suspected_since_us.is_some() {
                     continue;
                 }
-                // The timeout allows for one heartbeat interval, which a busy link does not need.
-                let suspicion_us = peer.last_live_us + peer.timeout_us + peer.heartbeat_gap_us - HEARTBEAT_INTERVAL_US;
-                if now_us < suspicion_us {
-                    deadline_us = deadline_us.min(suspicion_us);
+                if now_us < peer.last_live_us + peer.timeout_us {
+                    deadline_us = deadline_us.min(peer.last_live_us + peer.timeout_us);
                 } else {
                     peer.suspected_since_us = Some(now_us);
                     self.changed_peers.push(peer.member.id);
