@@ -55,6 +55,8 @@ the crash, so the gate holds only if the dead server's replicas have been replac
   replicas a room, because a mass absence waits 12 s. Including it would have doubled the cost, so the scenario ends
   after 3 s, and the replacement ran at 12 servers only. There it refused 7 rooms, which is not diagnosed.
 - No stall depends on the size: the longest is 83 ms with 30 servers and 81 ms with 300.
+- The full size was not repeated on later code. On 53d2269, with the newer recovery rules and failure detector, the longest
+  stall fell from 83 to 75 ms at a tenth of the size, and from 77 to 75 ms with 1,000 servers.
 
 ## Many real processes, and real drains
 
@@ -64,6 +66,7 @@ The seat violations were not reproduced in the simulator with slow disks. Other 
 the load generator, which read one datagram at each visit of a socket (1ef0fbd). I did not repeat the runs with 100.
 
 Four-seat rooms at 500 a server do not fit on 12 cores, so the real drains have two seats. They missed the 50 ms goal with
-and without huge pages (57 and 61 ms with, 98 and 62 ms without). The simulator gives 39 ms for the same file, and 17 ms
+and without huge pages (57 and 61 ms with, 98 and 62 ms without; 98 and 72 ms on 53d2269).
+The simulator gives 39 ms for the same file, and 17 ms
 for the other rooms, against 42 to 94 ms. So the excess is outside the protocol and the cost model: either the shared
 cores, or work that the model does not charge, such as copying a minute of log for each moved replica.
