@@ -34,7 +34,10 @@ pub fn execute_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let scheme = if arguments.url.contains("://") { "" } else { "http://" };
     let url = format!("{scheme}{}/v1/status", arguments.url.trim_end_matches('/'));
     let config = ureq::config::Config::builder().http_status_as_error(false).timeout_global(Some(TIMEOUT)).proxy(None);
-    let config = config.tls_config(TlsConfig::builder().root_certs(RootCerts::PlatformVerifier).build());
+    #[allow(deprecated, reason = "the gateway uses ring, and rustls cannot choose between two providers")]
+    let tls_config =
+        TlsConfig::builder().unversioned_rustls_crypto_provider(rustls::crypto::ring::default_provider().into());
+    let config = config.tls_config(tls_config.root_certs(RootCerts::PlatformVerifier).build());
     let request =
         config.build().new_agent().get(&url).header("Authorization", format!("Bearer {}", api_keys[0].get_text()));
     let mut response = request.call().with_context(|| format!("cannot reach {url}"))?;
