@@ -19,7 +19,7 @@ The plan was to approach the roofline's 300 rooms on a 2-core VM. The tunnel's p
 
 None of them had a safety violation. In the run that missed its gate, every stall over 220 ms was on one of the 21 load
 generator machines, and the same machine was unremarkable at the lower load. So the 300-server run used 100 rooms a
-server. It met the same symptom on 2 of 212 machines and missed the gate too. It was not repeated at a lower load.
+server. It met the same symptom on 2 of 212 machines and missed the gate too. `stalls-at-scale.md` has the diagnosis and the later runs.
 
 A ceiling found on 6 servers was too optimistic for 30, and that of 30 for 300: the gate takes the worst machine.
 
@@ -60,5 +60,26 @@ runs of a similar sequence, with matches that outlast it, had no violation.
 At `8a55eda`, with the fix, the same scenario ran for 21 minutes, not 30, on servers of 4 cores in place of 2 and with
 more zone faults in the draw. No match was lost, no seat violation recurred, and the 17 zone faults stalled at most 143 ms.
 
-It found one more defect, which is open: a creation request that was repeated under the same idempotency key made a second room. By its index, the room was requested
-at about the time that one zone was cut off. The two room ids share their directory shard. The cause is not established.
+It found one more defect, which `563fe69` addresses: a creation request that was repeated under the same idempotency key made a second room. By its index, the room was requested
+at about the time that one zone was cut off. The two room ids share their directory shard. The cause of that instance was not established.
+
+## The full 30 minutes
+
+At `caafc45`, after the fixes to creation, recovery and seats. `docs/scale.md` has the figures: 106 faults and no violation. It was harder than
+the earlier runs: 621 rooms, the behaviors of `phones.toml`, short matches for more creations, and damaged disks in whole zones.
+
+Each server's heartbeats now also go to the other servers, so partitions that leave the clients connected are in the timeline, and
+the minority check applies to them. Lossy links and slow disks are still not in it, so they excuse nothing. The machines' clocks differed by up to 81 ms at the start and
+drift by up to 35 ppm, so they are stepped before the run and the tolerance is 100 ms.
+
+The 1 s target for resuming is missed: 1.8 to 2.8 s after the nine power losses of all servers, and 1.7 to 2.0 s after the five losses of two zones, against
+956 ms at 367 rooms. This is not caused by the new recovery rules alone: a 7-minute rehearsal at `2fad00d` with 599 rooms took 1.7 s after two zones. The logs of one case, from the last start:
+
+| Step | Time |
+|---|---|
+| Replay of an 80 MB WAL | 0.70 s |
+| Rebuilding the rooms | 0.23 s |
+| Recovery, with the players' history check | 0.03-0.07 s |
+| The sequencer waits for an absent player | up to 0.45 s |
+
+Every running match had resumed after 1.43 s. Four rooms that nobody had joined yet took 1.71 s, because such a room waits 1.5 s for objections.

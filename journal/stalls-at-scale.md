@@ -69,3 +69,35 @@ too is an inference: no logs of that run were kept.
 The limit is packets per tunnel thread, so the large run uses more machines with fewer cores, 3 each. Before framelog starts, all of them exchange
 24,000 plain UDP datagrams a second with 250 peers for 12 s. The 300 with the lowest round trip become servers, the next ones generate load,
 and the worst 5% stay idle: 2 of the 270 one-core machines were far worse than the rest in both runs. The loads are fixed in advance and all are reported.
+
+## The rehearsal
+
+At `b1af2ad`, whose failure detector raises its timeout only after repeated false alarms: 25 servers with 100 rooms each, and 24 load generators.
+
+| Shards on each machine | Tick lateness p99 | Probe latency p50 | Longest stall at a fault |
+|---|---|---|---|
+| 1 | 15.4 ms | 61 ms | 206 ms |
+| 2, chosen | 4.3 ms | 45 ms | 299 ms |
+
+The followers' timeouts were now 50 ms in all but one case of the worst fault. The longest stalls came with one server whose machine lost 47-87% of a core to steal: after a
+death both survivors are needed, so the slower one sets the stall. It was a different machine in each run, and both had ranked in the better half, so the ranking removes only
+the machines that are always bad. 100 rooms a server was therefore the edge, and the loads were fixed at 50, 75 and 100.
+
+## The result
+
+`docs/scale.md` has the three runs, at `b1af2ad`. The gate held at 15,000 and 22,500 rooms with 111 and 231 ms, and was missed at 30,000 with 525 ms. Nothing was repeated.
+
+At 30,000 rooms, hit rooms stalled 88-135 ms at the median, against 183 ms for the earlier run's worst fault. The detector and the machines both changed, so the gain of either alone is unknown.
+The target of 100 ms at p99 is missed at every load: at 15,000 rooms the four faults had 107, 83, 93 and 89 ms, each over 5 to 12 probe rooms.
+
+Of the 18 hit rooms that stalled over 180 ms, 14 went to a successor whose machine lost over 30% of a core to steal, against a median of 7-13%. All those successors had a timeout of
+50 ms, and the worst, behind the 525 ms, suspected the dead leader only after 276 ms. That fits packets waiting in a tunnel, or a node that discounts its own stalls; the logs do not tell which.
+The canary's longest round trip from a server rose from 218 ms to 881 and 1,284 ms over the three loads.
+
+## A mistake
+
+Probe rooms are every fifth room, and rooms are dealt to shards in rotation. With 580 shards, all probe rooms fell on 58 of the 290 load generator machines, which
+showed only afterwards, as machines without any gap. The rehearsals' shard counts were not multiples of 5, nor is that of a run on 212 machines with up to four shards each. So the
+gate sampled every server but a fifth of the load generators, and the worst of those were outside it. At 15,000 rooms no machine's canary took over 149 ms during a fault, or lost a datagram.
+At 22,500, one machine without probe rooms reached 587 ms during a fault and dropped 9,329 packets in the run, so that pass is less certain. `docs/scale.md` now asks for a prime shard count. The better fix, dealing
+rooms by a hash of their index, is not made.
