@@ -5,7 +5,108 @@ checker rule can be relaxed until a failure goes away. Someone who had written n
 with a second checker, on real processes. That checker and its scenarios are kept outside this repository, so that they
 are not tuned along with it.
 
-## Method
+## The second check
+
+The first check's scripts were lost, so this checker was written anew, again from the promises and not from `crates/record`.
+
+### Method
+
+- **The checker** reads the JSON Lines export, compares whole values, and shares only the arena with the product. It found
+  all 47 violations that were planted in a real record, at least one for each of its rules.
+- **Seven scenarios** ran under `framelog run --record`, with 3 to 6 servers, 12 to 150 live rooms and every kind of
+  server fault except `remove_servers` and `auxiliary_outage`. Only the one with 150 rooms is timed, and it runs alone.
+- **Twenty scripts** drove the HTTP API and real clients against plain `framelog serve` processes in a network
+  namespace. Their clients write the same record, and each downloaded replay joins it as one more spectator. The
+  matchmaker reaches both sides of a partition, and repeats each key for as long as the script runs.
+- **Upgrades.** Some scripts start on `2fad00d` and restart into the new build, with clients of either version.
+- Data directories are on tmpfs. A power loss is the runner's cut of unsynchronized bytes, so no real disk was tested.
+
+### Verdicts at `dd5f996`
+
+Measured on real processes, in one run after the last change of behavior: 775 rooms and 1,059,692 frames.
+
+| Promise | Checks | Verdict |
+|---|---|---|
+| One confirmed set per frame, also after moves, old disks and frozen clocks | 8.4 million frames and 12.9 million entries | Holds |
+| No confirmation by an isolated server or without a majority | 4.1 million receipts | Holds |
+| Each input is what was sent, or a marker | 3.2 million inputs | Holds |
+| Frames in order; states equal an offline replay; prediction within its window | 3.7 to 4.3 million each | Holds |
+| No frame lost, and one last frame. Two empty or old disks end a match explicitly while a player is connected | 2,851 ends and replays | Holds |
+| Results and replays survive deploys with empty disks, and one corrupt file | 5,927 downloads | Holds |
+| A return within 19.5 s gets the seat and plays again, under pauses, restarts and starved servers | 2,343 players, 240 of them away for over 18 s | Holds, up to 19.47 s |
+| A return after 21 s is refused for good | 71 returns | Holds |
+| A token opens only its seat, and the newer session wins | 4,489 events of invalid clients, 29 takeovers | Holds |
+| Every join is answered, also at addresses that the room has left | 2,928, at most 940 ms | Holds |
+| A repeated creation makes one room, and a live room is never 404 | 7,854 repetitions, 2,016 inspections | Holds |
+| Frames resume within 300 ms, at a second death too | 156 stalls, at most 110 ms | Holds |
+| A pause ends, and every match ends | At most 1,358 ms; 2,928 clients | Holds |
+| Clean links miss almost nothing, feel no delay and keep the full rate | 2 of 584,192 missed, 20 of 611,702 delayed, rate 1.0000 | Holds |
+| A quarter of the players return at once; half of the addresses change | Catch-up at most 469 ms, healthy players' stalls at most 111 ms | Holds at 150 rooms |
+| `2fad00d` upgrades by a rolling restart with old clients, and by a full stop with old or new ones | 3 scripts | Holds |
+| 150,000 rooms, a storm of 150,000 reconnects, frame 65,536, each profile against the reference | | Not checked here |
+
+The fixes cost availability. In the scripts that partition and restart servers most of the time, 32% of the creation
+requests with a key got 503, against 15% at `2fad00d`. The longest resumption rose from 898 ms, because a recovery now
+waits for silent players.
+
+No script enters the cases that the guarantees exclude, and three of those give a wrong answer and not an error: a key whose
+servers all stay away for long or lose their disks, old former members that are also cut off from the current ones, and two damaged
+disks with no player to object.
+
+The worse runs:
+
+| Run | Result |
+|---|---|
+| The whole check at `982ce97` | It failed on the closed peer links below, and all else held. Resumption took up to 1,756 ms and catch-up 981 ms; the longest failover stall was 95 ms |
+| The whole check at `2fad00d` | It failed as below. The longest failover stall was 97 ms |
+| Late returns and power loss on cores shared with builds, at `2ece0f1` and `caafc45` | All held. Resumption took up to 1,757 ms, and playing again up to 1,346 ms |
+
+### What it found
+
+The first check had passed the release. These are all measured on real processes, at `2fad00d` unless a commit is named.
+
+| Finding | Size | Outcome |
+|---|---|---|
+| A repeated creation made a second room: in a zone that was cut off, on both sides of an even split, and on the first servers back after a restart of all | 113 of 719, 78 of 726 and 62 of 727 keys | Fixed in `563fe69`. With exactly half of the servers back, 21 of 641 keys remained; fixed in `10b03be` and `d9cf083` |
+| A server that was cut off answered 404 for a live room | 20 of 182 requests in a zone partition | Fixed in `cd2893f` |
+| Three former members that returned together with old disks forked the room. A relaunched player played in the fork, and `/result` gave either history | 8 of 8 rooms | Repaired tombstones (`ca9cd2a`) lost the race with the recovery, and changed nothing here. Fixed in `b2e14a2` |
+| With two old disks a room went on from a shorter history although its only connected player objected (at `2ece0f1`) | 3 of 3 such rooms | A silent seat had counted as support. Fixed in `caafc45` |
+| A player got its seat back after 22 to 26 s while the servers stalled but confirmed at full rate | 3 of 6 | Stalls had prolonged the player's presence. Fixed in `6541f4d` |
+| Results and replays were gone after a rolling restart with empty disks | 10 of 10 rooms that had ended over 60 s before | Fixed in `10b03be` |
+| One flipped bit in a replay file was served with status 200, and the new repair copied it over the lost intact files (at `9cc75ef`) | 43 of 88 downloads | Fixed in `c68d8e5` |
+| Closing idle peer links after 3 s (`5dfe6a1`) turned a partition of 6 s into an outage of 60 s, if a seed address differed from the advertised one | 12 of 12 players timed out | Found by reading the diff. The receiver took the older of two links for a replay. Fixed in `a97ab57` |
+
+The simulator had shown second rooms in 13 of 100,000 seeds, which made them look rare. Many of mine came over 10 s into a
+fault, and most seeds' faults are over by then. The project's checker saw none of the late acceptances, because it
+excludes the time of a fault. My first deploy script passed too: an ended room stays a replica for 60 s,
+so the script has to wait that long before it tests the files.
+
+Four of the checker's own rules were wrong, and were corrected before the final run without a second reviewer. It had
+counted the hello of an app that lived for 1 µs as a return, ignored the silence after a client's last packet, owed a seat
+to a first join after the end, and blamed the service for a timeout during the client's own absence of 60 s.
+
+### Review of changed tests and checker rules
+
+| Change | Verdict |
+|---|---|
+| The region scenario lost its restart with an empty disk and got new timing (`f9a51a8`) | Not as strict, and the old file had not been shown wrong. Restored in `35cecf3`; the new one is a second scenario |
+| Three tests keep a move joint by cutting off an outgoing node, not only the player (`b2e14a2`) | The rule changed, and this is the remaining route to that state. As strict |
+| Seeds no longer excuse a move that waits for a player (`b2e14a2`), nor a room with one log that a client has asked for (`72faab2`) | Stricter |
+| A refusal 2 s after a timely hello is no longer expected (`6541f4d`) | The test contradicted the promise. Its two replacements are as strict about replayed hellos |
+| Brief returns and returns in a pause count (`6541f4d`) | Stricter, but a new rule excused an unanswered return of any length after any server fault. Bounded to 0.5 s in `04863bc` |
+| A late load generator lengthens a silence, and frames that nobody could see need no input (`6541f4d`) | Sound |
+| The cluster's model rooms can be absent, restored and uncommitted (`563fe69`) | Stricter |
+| Creation must resume 25 s, not 15 s, after that test's last check (`d9cf083`) | The limit followed the product: keys now wait 70 s for servers that failed together. The test was ten minutes old, and the documents state the cost |
+| Every limit that the first check found loosened is back (`e139c58`) | Verified against the earlier values. With a frozen clock, "no late input" replaces part of the rebase count, and is stricter |
+| A first join may be refused if its tokens came after the join timeout and the whole match (`0a7b2b7`) | The rule was wrong: such a join is owed an answer, not a seat. The exception is narrow, and both sides of its limit are tested |
+| The default capacity's test expects 340 rooms, not 450 (`173c684`); a failover's limit fell from 80 to 70 ms (`20f7007`) | The first follows a deliberate change, and the second is stricter |
+
+One defect was found by reading and never reproduced: a relaunched client took the longest pause that any server reported, so one stale replica
+could end its match after 3 s (`847c292`, fixed in `caafc45`).
+
+## The first check
+
+### Method
 
 - **Records.** Ten scenarios ran under `framelog run --record`, with 3 to 6 servers and 25 to 120 live rooms (4 in the
   one used for planting). Their faults: power loss of all servers with torn, empty and old disks; two of three killed and
@@ -17,7 +118,7 @@ are not tuned along with it.
   repeated creations across ten kinds of crash, absences of 19.0 to 22 s across three restarts, edited tokens, tokens
   of ended matches, and results and replays after restarts.
 
-## Verdicts at `12bdfe8`
+### Verdicts at `12bdfe8`
 
 Measured on real processes: 1,221 rooms and 1,020,034 frames. The promises are those of [the guarantees](../docs/guarantees.md).
 
@@ -52,7 +153,7 @@ The worse runs, all on a machine that was shared with builds:
 | Another seed, at `46dc260` | 36 ms in the timed scenario | All else held. 2.4% of clean inputs were missed and the rate was 0.991. That scenario and seed on free cores, at 0.6 ms: none of 469,869 missed, rate 1.0000, stall 91 ms |
 | The final run above | 7 ms in the timed scenario | Its figures are upper bounds, not speed measurements |
 
-## What the first pass found, at `c19b579`
+### What the first pass found, at `c19b579`
 
 No frame was forked, lost, altered or reordered in any run. Everything else was at the edges of a match.
 
@@ -76,7 +177,7 @@ the edit hit its address hints; it now mixes two tokens' grants and keys. The wi
 allows an explicit end, and a copy with intact disks allows none. A client that was relaunched or suspended was called
 stuck before its own 60 s timeout had run.
 
-## Review of changed tests and checker rules
+### Review of changed tests and checker rules
 
 | Change | Verdict |
 |---|---|
@@ -84,16 +185,16 @@ stuck before its own 60 s timeout had run.
 | WAL damage: an exact prefix instead of a count (`72ebd2c`) | The test was wrong; the replacement is stricter |
 | A restarted app is a new session (`da835d2`); a return to an ended match and overlapping downlink outages (`11306d3`); absent time owes no answer (`028eaf9`); the unknown-connection notice (`a04cc50`, `58b0ab2`); an epoch that the leader does not follow (`7ee1a25`) | The tests were wrong; the replacements are as strict |
 | A paused server's buffer separates two isolations (`4cfdafc`) | Sound. The second checker joins the times without a majority, and found nothing |
-| Returns under 0.5 s, or only during a pause, do not reset the 19.5 s (`4cfdafc`) | Weaker than the promise. The second checker has no such rule |
+| Returns under 0.5 s, or only during a pause, do not reset the 19.5 s (`4cfdafc`) | Weaker than the promise. Removed in `6541f4d` |
 | Seeds skip their final fault unless rooms are redundant, and excuse a move that waits for an absent player (`da320ab`, `028eaf9`, `63d8c23`) | They match the documented fault model. "Redundancy is restored" holds only while a player is present |
 | Pauses are asserted by latency, not by the stall (`70995d4`) | The old figure did not exist. Equivalent |
-| The MTU test got a larger MTU and larger frames (`4cfdafc`); a count of rebases was dropped (`643f81a`) | A changed workload and a lost assertion, with no replacement |
+| The MTU test got a larger MTU and larger frames (`4cfdafc`); a count of rebases was dropped (`643f81a`) | A changed workload and a lost assertion. Both are restored in `e139c58` |
 | First frame at a new address 77 → 94 ms (`27d3652`); latency after a thin catch-up 150 → 300 ms (`357e07e`); one player asserted instead of all (`53d1704`) | The tests were right. Restored in `68313b1`, and they pass |
-| Missed inputs at a route change 0 → 4 and at a new address 0 → 2 (`a49654f`); a 40 → 200 ms allowance after a pause; start in 0.5 → 0.8 s and 31 → 33 rooms admitted (`a607fc7`) | The tests were right, and the limits followed the product. Not restored. None concerns safety; [adaptive-deadline](adaptive-deadline.md) has the trade-off for the first three |
+| Missed inputs at a route change 0 → 4 and at a new address 0 → 2 (`a49654f`); a 40 → 200 ms allowance after a pause; start in 0.5 → 0.8 s and 31 → 33 rooms admitted (`a607fc7`) | The tests were right, and the limits had followed the product. All are restored in `e139c58` |
 | The region scenario's timing (`a792cfc`) | The shortened version was wrong: it expected a failover with two of three replicas down. The earlier file is restored exactly |
 | The hostile client asks for a relay until it is seated (`8324124`) | Only the setup changed, and it is as strict. The cause of the one timeout that prompted it is not confirmed |
 
-## After the last fix
+### After the last fix
 
 `f41caf3` made a room start at its join timeout even if nobody has joined. The whole check was repeated on it, unchanged:
 every promise held, and the second checker again found all 31 planted violations. The longest failover stall was 79 ms.
