@@ -44,6 +44,8 @@ cheaper. It has spent its savings on smaller bursts, which is what makes the fig
 
 ## Open results
 
+latency-tail.md and memory-under-churn.md have since explained these.
+
 - **Four threads carry 2.7× the rooms of one, at best.** At 200 rooms a thread p99 is 10–14 ms, so even that is not
   valid; 265 saturates. Rooms per core falls from 389–452 to 321–331. Threads share no state, but each has 8 peers
   instead of 2, so peer datagrams are smaller, and twelve WALs share one disk. Neither cause was isolated by a profile.

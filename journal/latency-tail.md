@@ -47,10 +47,26 @@ one core per thread now pins them (`5beefd6`). At 260 rooms a thread, which is b
 | Not pinned | 10.6, 11.6, 7.2% | +19.7, +39.6, +10.1 ms | 6, 23, 4 |
 | Pinned | 7.4, 8.5, 7.4% | +6.9, +10.8, +5.3 ms | 1, 1, 1 |
 
-The one loop that remains saturated shows the price: it cannot leave a slow core. A server with spare cores is not
+The one loop that remains saturated shows the price: it cannot leave a core that has other work. A server with spare cores is not
 pinned, because several servers on one machine would all choose the same cores.
 
-## Cause 3: the host
+## Cause 3: the disk's interrupts
+
+After pinning, one loop of twelve was still overloaded at a mean load of 70%, with turns of 16 to 32 ms. The first guesses were a slow
+core and uneven placement, but the threads led 49 to 52 rooms each in a check. `/proc/interrupts` had the answer: the disk has one
+interrupt, on the last core, and the benchmark gave that core to a server. The thread there completed the requests of all twelve
+WALs. The benchmark now leaves that core free and counts its busy time (`9f677fd`).
+
+With all of these changes, against `2fad00d` on the same corrected rig:
+
+| p99 above the round trip | Before | After |
+|---|---|---|
+| Four threads, 230 rooms each, three runs in turn | 21.0, 17.6, 15.3 ms | 8.9, 12.1, 8.9 ms |
+| 230 s at 500 rooms on two threads, one run each; the earlier one on the old rig | 38 ms | 8.3 ms |
+
+The long run was not repeated with each change alone.
+
+## Cause 4: the host
 
 The other long gaps have no samples at all, and come with stolen time. The benchmark now prints it beside each run.
 Cores are also not equal: the bare echo, which shares nothing between threads, carries 657–680 rooms per core on three
