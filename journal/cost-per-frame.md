@@ -28,7 +28,7 @@ User time over system time, at 300 rooms a server with three clusters running at
 |---|---|---|
 | Before | 0.393, 0.404, 0.430 | |
 | `aes-gcm` 0.11 (`74c11b6`) | 0.398, 0.402, 0.444 | No gain at 8-byte inputs. Kept for large datagrams. |
-| Sparse arrays moved out of the prefetched state (`6e9a059`) | 0.391, 0.414, 0.396 | Not separable: these runs were on slower cores, and overloaded |
+| Sparse arrays moved out of the prefetched state (`6e9a059`) | 0.391, 0.414, 0.396 | Not separable: the cluster on these cores was overloaded in every run |
 | Wake-up times apart from the rooms, and no step for an outdated timer (`c1beff6`) | 0.404, 0.373, 0.402 | Kept. With the row above, about 5% of user time, which is within the noise. |
 | The result, with fat LTO and one codegen unit | 0.373, 0.364, 0.387 | Rejected: 1% of a server, for a serial link |
 | The result, without prefetching | 0.485, 0.528, 0.527 | Prefetching stays: it saves a quarter of user time |

@@ -22,9 +22,9 @@ off with `prctl`, which also holds where the system's setting is `always` (`8068
 |---|---|
 | mimalloc on huge pages | 0.339, 0.353, 0.338 |
 | mimalloc on small pages (chosen) | 0.378, 0.377, 0.416 |
-| glibc's allocator | 0.371, 0.407, 0.377 |
+| glibc's allocator, on cores where every variant was overloaded | 0.371, 0.407, 0.377 |
 
-So huge pages save an eighth of user time, or 3% of a server. The two allocators are equal for a server, and mimalloc
+So huge pages save an eighth of user time, or 3% of a server. No difference between the allocators showed, and mimalloc
 stays because simulations, which have no deadlines, keep its huge pages. A thread that touches pages ahead of the
 allocator would have both advantages, and was not built.
 
