@@ -83,3 +83,6 @@ The 1 s target for resuming is missed: 1.8 to 2.8 s after the nine power losses 
 | The sequencer waits for an absent player | up to 0.45 s |
 
 Every running match had resumed after 1.43 s. Four rooms that nobody had joined yet took 1.71 s, because such a room waits 1.5 s for objections.
+
+The failure detector and the replay archive changed after that run, so ten minutes were repeated with a new seed at `dd5f996`: 31 faults, two of them power losses of
+all servers. All 4,642 matches completed without a violation, and resuming took 1.4 to 2.0 s.
