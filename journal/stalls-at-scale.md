@@ -99,5 +99,8 @@ The canary's longest round trip from a server rose from 218 ms to 881 and 1,284 
 Probe rooms are every fifth room, and rooms are dealt to shards in rotation. With 580 shards, all probe rooms fell on 58 of the 290 load generator machines, which
 showed only afterwards, as machines without any gap. The rehearsals' shard counts were not multiples of 5, nor is that of a run on 212 machines with up to four shards each. So the
 gate sampled every server but a fifth of the load generators, and the worst of those were outside it. At 15,000 rooms no machine's canary took over 149 ms during a fault, or lost a datagram.
-At 22,500, one machine without probe rooms reached 587 ms during a fault and dropped 9,329 packets in the run, so that pass is less certain. `docs/scale.md` now asks for a prime shard count. The better fix, dealing
-rooms by a hash of their index, is not made.
+At 22,500, one machine without probe rooms reached 587 ms during a fault and dropped 9,329 packets in the run, so that pass is less certain. `docs/scale.md` then asked for a prime shard count, which is no fix.
+
+Dealing rooms by a hash of their index would spread the probes, but leave shards of 25 rooms with 25 ± 5, and the busiest
+shard sets a run's lateness. `Arrivals::select_shard` keeps the rounds of one room for each shard, and gives a round's
+probe rooms to the shards that are next in a rotation of their own. Both counts then differ by at most 1 at every shard count.

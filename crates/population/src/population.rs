@@ -57,7 +57,7 @@ pub struct Progress {
     pub knockout_count: u64,
 }
 
-/// The rooms of a scenario whose index is `shard_index` modulo `shard_count`, and their clients.
+/// One shard's rooms (see [`Arrivals::select_shard`]), and their clients.
 ///
 /// Call `advance` after each round of `handle_*` calls and at `get_next_deadline_us`, until `is_finished`.
 pub struct Population {
@@ -86,7 +86,7 @@ impl Population {
             datagrams: DatagramQueue::default(),
             spawn_requests: Vec::new(),
         };
-        let arrivals = Arrivals::new(&scenario, &size).skip(shard_index).step_by(shard_count);
+        let arrivals = Arrivals::new(&scenario, &size).select_shard(shard_index, shard_count);
         let mut population = Self {
             scenario,
             run_id,
@@ -100,7 +100,7 @@ impl Population {
             ended_token: None,
             prefetch_batch: prefetch::Batch::default(),
         };
-        arrivals.for_each(|arrival| population.schedule_arrival(arrival));
+        arrivals.into_iter().for_each(|arrival| population.schedule_arrival(arrival));
         for end_us in [population.scenario.get_measurement_end_us(), population.scenario.get_drain_end_us()] {
             population.context.network.timers.insert(end_us, Timer::Arrival);
         }

@@ -56,6 +56,19 @@ impl Arrivals {
         arrivals.iter_mut().zip(0..).for_each(|(arrival, room_index)| arrival.room_index = room_index);
         Self(arrivals.into_iter())
     }
+
+    /// Returns the rooms of one shard, in time order. Each shard gets one of every `shard_count` consecutive rooms, and
+    /// the probe rooms go to the shards in a rotation of their own, so both counts differ by at most 1 between shards.
+    pub fn select_shard(self, shard_index: usize, shard_count: usize) -> Vec<RoomArrival> {
+        let mut first_shard_index = 0;
+        let select_room = |round: &[RoomArrival]| {
+            let probes = round.iter().filter(|arrival| arrival.is_probe);
+            let position = (shard_index + shard_count - first_shard_index) % shard_count;
+            first_shard_index = (first_shard_index + probes.clone().count()) % shard_count;
+            probes.chain(round.iter().filter(|arrival| !arrival.is_probe)).nth(position).copied()
+        };
+        self.0.as_slice().chunks(shard_count).filter_map(select_room).collect()
+    }
 }
 
 impl Iterator for Arrivals {

@@ -1,6 +1,6 @@
 use std::collections::BTreeSet;
 
-use framelog_scenario::{ActionKind, Arrivals, Direction, Link, RoomPlan, Scenario};
+use framelog_scenario::{ActionKind, Arrivals, Direction, Link, RoomArrival, RoomPlan, Scenario};
 
 const ROOM_COUNT: f64 = 2000.0;
 
@@ -55,6 +55,31 @@ fn load_is_steady_from_the_end_of_the_warm_up() {
         assert!((load - 1.0).abs() < 0.06, "the load at {at_s} s is {load}");
     }
     assert_eq!(plans.iter().filter(|plan| plan.arrival.is_probe).count(), plans.len().div_ceil(5));
+}
+
+#[test]
+fn every_shard_count_spreads_rooms_and_probes_evenly() {
+    for probe_fraction in [0.0, 0.2, 0.5, 0.7] {
+        let (scenario, plans) = create_plans(&format!("probe_fraction = {probe_fraction}"), "");
+        for shard_count in [1, 2, 5, 7, 10, 25, 60] {
+            let select_shard =
+                |index| Arrivals::new(&scenario, &scenario.size.single_machine).select_shard(index, shard_count);
+            let shards = Vec::from_iter((0..shard_count).map(select_shard));
+            let get_spread = |is_counted: fn(&&RoomArrival) -> bool| {
+                let counts = shards.iter().map(|shard| shard.iter().filter(is_counted).count());
+                counts.clone().max().unwrap() - counts.min().unwrap()
+            };
+            let spreads = [
+                get_spread(|_| true),
+                get_spread(|arrival| arrival.room_index < 1234),
+                get_spread(|arrival| arrival.is_probe),
+            ];
+            assert!(spreads.iter().all(|spread| *spread <= 1), "{shard_count} shards, {probe_fraction}: {spreads:?}");
+            let mut arrivals = shards.concat();
+            arrivals.sort_by_key(|arrival| arrival.room_index);
+            assert!(arrivals.iter().eq(plans.iter().map(|plan| &plan.arrival)), "each room is in one shard");
+        }
+    }
 }
 
 #[test]
