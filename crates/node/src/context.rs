@@ -21,6 +21,14 @@ const MIN_BUDGET_ROOM_COUNT: u64 = 100;
 /// Players who fall silent at a higher rate share an outage, and waiting for each would delay all their roommates.
 const SPIKE_WAITS_PER_S: u64 = 100;
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Delivery {
+    Allowed,
+    Blocked,
+    /// The room had something to send while it was blocked.
+    Deferred,
+}
+
 pub(crate) struct Context {
     /// The time of the call in progress.
     pub now_us: u64,
@@ -33,6 +41,8 @@ pub(crate) struct Context {
     pub wal: WalBatches,
     pub tick_phases: TickPhases,
     pub client_datagrams: DatagramQueue,
+    /// What becomes of the players' datagrams of the room that is being advanced.
+    pub delivery: Delivery,
     /// Since when the client socket has had unread datagrams, if it has not been read in time or to its end.
     pub client_backlog_since_us: Option<u64>,
     pub counters: NodeCounters,
@@ -58,6 +68,7 @@ impl Context {
             wal: WalBatches::new(),
             tick_phases: TickPhases::default(),
             client_datagrams: DatagramQueue::default(),
+            delivery: Delivery::Allowed,
             client_backlog_since_us: None,
             counters: NodeCounters::default(),
             room_counters: RoomCounters::default(),
@@ -138,6 +149,14 @@ impl framelog_room::Host for RoomHost<'_> {
     #[inline]
     fn get_client_datagrams(&mut self) -> &mut DatagramQueue {
         &mut self.context.client_datagrams
+    }
+
+    #[inline]
+    fn defer_delivery(&mut self) -> bool {
+        if self.context.delivery == Delivery::Blocked {
+            self.context.delivery = Delivery::Deferred;
+        }
+        self.context.delivery == Delivery::Deferred
     }
 
     #[inline]

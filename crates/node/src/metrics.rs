@@ -17,6 +17,8 @@ pub struct NodeCounters {
     pub leadership_transfer_total: u64,
     /// Replicas that were given up after a long time without a leader.
     pub abandoned_replica_total: u64,
+    /// Times that a room had to wait before it sent to its players, because the send queue was full.
+    pub deferred_delivery_total: u64,
     pub wal_byte_total: u64,
 }
 

@@ -163,7 +163,7 @@ impl Node {
             return self.context.now_us + BOOT_POLL_INTERVAL_US;
         }
         let deadlines_us = [
-            self.rooms.get_next_deadline_us(),
+            if self.rooms.has_deferred_deliveries() { 0 } else { self.rooms.get_next_deadline_us() },
             self.context.detector.get_next_deadline_us(),
             self.cluster.get_next_deadline_us(),
             self.maintenance.get_next_deadline_us(),

@@ -1,19 +1,23 @@
 //! The rooms and tombstones of one node, and which rooms have work to do.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
 use framelog_protocol::{RoomId, prefetch};
 use framelog_replication::{Replica, RoomState, Tombstone};
 use framelog_room::{CONNECTION_SERIAL_BITS, Room};
 use rustc_hash::FxHashMap;
 
-use crate::context::Context;
+use crate::context::{Context, Delivery};
 
 /// A connection id has this many values for the slot of its room.
 const MAX_SLOT_COUNT: usize = 1 << (u32::BITS - CONNECTION_SERIAL_BITS);
 /// How long a removed or ended replica vetoes recoveries and answers its players.
 const TOMBSTONE_LIFETIME_US: u64 = 1_800_000_000;
+
+/// While this many datagrams wait for the client socket, about 2 ms of work, rooms are queued instead of adding more.
+/// An overloaded node so sends several frames in one datagram, and keeps reading inputs. See journal/overload-cliff.md.
+const MAX_QUEUED_CLIENT_DATAGRAM_COUNT: usize = 256;
 
 pub(crate) type SlotIndex = u32;
 
@@ -34,11 +38,17 @@ struct Wakeup {
     timer_us: u64,
     is_pending: bool,
     is_waiting_for_sync: bool,
+    is_waiting_for_delivery: bool,
 }
 
 impl Wakeup {
-    const NONE: Self =
-        Self { deadline_us: u64::MAX, timer_us: u64::MAX, is_pending: false, is_waiting_for_sync: false };
+    const NONE: Self = Self {
+        deadline_us: u64::MAX,
+        timer_us: u64::MAX,
+        is_pending: false,
+        is_waiting_for_sync: false,
+        is_waiting_for_delivery: false,
+    };
 }
 
 pub(crate) struct TombstoneSlot {
@@ -59,6 +69,8 @@ pub(crate) struct RoomTable {
     timers: BinaryHeap<Reverse<(u64, SlotIndex)>>,
     pending: Vec<SlotIndex>,
     waiting_for_sync: Vec<SlotIndex>,
+    /// The rooms that have datagrams for their players, longest waiting first.
+    waiting_for_delivery: VecDeque<SlotIndex>,
 }
 
 impl RoomTable {
@@ -197,26 +209,53 @@ impl RoomTable {
         }
     }
 
-    /// Advances one pending room, and returns its index.
+    /// Advances one room that is pending, or else one whose delivery is next, and returns its index.
     #[inline]
     pub fn advance_next_room(&mut self, context: &mut Context) -> Option<SlotIndex> {
-        let (index, now_us) = (self.pending.pop()?, context.now_us);
-        let get_upcoming_index = |distance: usize| self.pending.iter().rev().nth(distance).copied();
-        get_upcoming_index(3).into_iter().for_each(|index| self.prefetch_slot(index));
-        if let Some(room) = get_upcoming_index(1).and_then(|index| self.get_room(index)) {
-            room.prefetch_state();
-            room.prefetch_players();
-        }
-        let wakeup = &mut self.wakeups[index as usize];
-        wakeup.is_pending = false;
+        let has_queue_space = context.client_datagrams.len() < MAX_QUEUED_CLIENT_DATAGRAM_COUNT;
+        let (index, may_deliver) = match self.pending.pop() {
+            Some(index) => {
+                self.prefetch_upcoming(self.pending.iter().rev());
+                self.wakeups[index as usize].is_pending = false;
+                (index, has_queue_space && self.waiting_for_delivery.is_empty())
+            }
+            None if has_queue_space => {
+                let index = self.waiting_for_delivery.pop_front()?;
+                self.prefetch_upcoming(self.waiting_for_delivery.iter());
+                self.wakeups[index as usize].is_waiting_for_delivery = false;
+                (index, true)
+            }
+            None => return None,
+        };
+        let (wakeup, now_us) = (&mut self.wakeups[index as usize], context.now_us);
         let Some(slot) = &mut self.slots[index as usize] else { return Some(index) };
         let _span = tracing::debug_span!("room", id = %slot.room_id).entered();
+        context.delivery = if may_deliver { Delivery::Allowed } else { Delivery::Blocked };
         wakeup.deadline_us = slot.room.advance(now_us, &mut context.get_host(slot.room_id)).max(now_us + 1);
         if slot.room.get_replica().is_waiting_for_sync() && !std::mem::replace(&mut wakeup.is_waiting_for_sync, true) {
             self.waiting_for_sync.push(index);
         }
+        if context.delivery == Delivery::Deferred && !std::mem::replace(&mut wakeup.is_waiting_for_delivery, true) {
+            self.waiting_for_delivery.push_back(index);
+            context.counters.deferred_delivery_total += 1;
+        }
         self.arm_timer(index);
         Some(index)
+    }
+
+    #[inline]
+    fn prefetch_upcoming<'a>(&self, mut indices: impl Iterator<Item = &'a SlotIndex>) {
+        let (second_index, fourth_index) = (indices.nth(1), indices.nth(1));
+        fourth_index.into_iter().for_each(|index| self.prefetch_slot(*index));
+        if let Some(room) = second_index.and_then(|index| self.get_room(*index)) {
+            room.prefetch_state();
+            room.prefetch_players();
+        }
+    }
+
+    /// Returns whether rooms wait for the driver to send the queued client datagrams.
+    pub fn has_deferred_deliveries(&self) -> bool {
+        !self.waiting_for_delivery.is_empty()
     }
 
     pub fn get_next_deadline_us(&self) -> u64 {

@@ -160,6 +160,7 @@ const COUNTERS: &[MetricDefinition] = &[
     ("false_suspicions", "Suspected peers that were heard again shortly afterwards", |thread| thread.node.counters.false_suspicion_total),
     ("replica_replacements", "Replacements of replicas that this thread started", |thread| thread.node.counters.replacement_total),
     ("leadership_transfers", "Leadership transfers that this thread started", |thread| thread.node.counters.leadership_transfer_total),
+    ("deferred_deliveries", "Times that a room's frames waited because the send queue was full", |thread| thread.node.counters.deferred_delivery_total),
     ("abandoned_replicas", "Replicas given up after a long time without a leader", |thread| thread.node.counters.abandoned_replica_total),
     ("lost_rooms", "Rooms whose players had confirmed frames that no replica had", |thread| thread.node.room_counters.lost_room_total),
     ("wal_written_bytes", "Bytes of WAL batches made durable", |thread| thread.wal.written_bytes.get()),

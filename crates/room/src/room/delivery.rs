@@ -55,8 +55,10 @@ impl Room {
     #[inline]
     pub(super) fn deliver(&mut self, now_us: u64, host: &mut impl Host) -> u64 {
         let mut deadline_us = u64::MAX;
-        if self.players_active_until_us != 0 {
-            deadline_us = self.deliver_to_players(now_us, host);
+        if self.players_active_until_us != 0
+            && let Some(retry_us) = self.deliver_to_players(now_us, host)
+        {
+            deadline_us = retry_us;
             if now_us >= self.players_active_until_us {
                 self.players_active_until_us = 0;
             }
@@ -67,8 +69,9 @@ impl Room {
         deadline_us.min(self.spectator_deadline_us)
     }
 
+    /// Returns `None` if the host defers the delivery.
     #[inline]
-    fn deliver_to_players(&mut self, now_us: u64, host: &mut impl Host) -> u64 {
+    fn deliver_to_players(&mut self, now_us: u64, host: &mut impl Host) -> Option<u64> {
         let (history, witness_request) = (self.committed.as_ref(), self.replica.get_witness_request());
         let committed_length = self.get_deliverable_length();
         let is_source = self.sequencer.is_some() || self.ending.is_some() || now_us < self.handover_until_us;
@@ -78,6 +81,9 @@ impl Room {
             let is_streaming = connection.wants_entries(now_us) && (is_source || connection.wants_relay);
             if !connection.has_work(if is_streaming { committed_length } else { 0 }) {
                 continue;
+            }
+            if host.defer_delivery() {
+                return None;
             }
             let (seats, session_id) = (connection.grant.get_seats(), connection.session_id);
             let access = history
@@ -97,7 +103,7 @@ impl Room {
             };
             deadline_us = deadline_us.min(connection.send(now_us, offer, host).unwrap_or(u64::MAX));
         }
-        deadline_us
+        Some(deadline_us)
     }
 
     /// The leader leaves spectators to the followers, so that they cannot delay its frames.

@@ -142,3 +142,17 @@ fn a_cluster_that_is_overloaded_everywhere_does_not_pass_its_rooms_around() {
     assert_eq!(outcome.report.violation_count, 0, "{}", outcome.report);
     assert!((1..ROOM_COUNT as u64 / 2).contains(&transfer_count), "{transfer_count} leadership transfers");
 }
+
+/// The quota is too small for one datagram per player and frame. See journal/overload-cliff.md.
+#[test]
+fn overloaded_servers_combine_frames_and_miss_no_input() {
+    let faults =
+        r#"{ at_s = 0.5, target = "all", expect = "none", kind = "cpu_throttle", quota_ms = 0.17, period_ms = 1 }"#;
+    let mut scenario = create_scenario(3, 4, faults);
+    scenario.size.single_machine.rooms = 450;
+    let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
+    assert_eq!(outcome.report.violation_count, 0, "{}", outcome.report);
+    assert_metric_at_most(&outcome, "probe_missed_share_max", 0.0);
+    assert_metric_at_most(&outcome, "probe_latency_p99_ms", 80.0);
+    assert!(outcome.coverage.get_count("node.deferred_deliveries") > 0);
+}
