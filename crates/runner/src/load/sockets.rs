@@ -1,13 +1,13 @@
 //! One real UDP socket for each client, behind one epoll instance.
 
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::os::fd::OwnedFd;
 
 use framelog_population::SocketId;
 use rustix::buffer::spare_capacity;
 use rustix::event::{Timespec, epoll};
-use rustix::net::{AddressFamily, SocketFlags, SocketType};
+use rustix::net::{AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType, sockopt};
 use rustix::process::{Resource, Rlimit};
 
 /// The most sockets read in one call of [`ClientSockets::receive`], so that a burst does not delay due ticks.
@@ -20,7 +20,7 @@ pub struct ClientSockets {
     epoll: OwnedFd,
     events: Vec<epoll::Event>,
     /// Indexed by socket id.
-    sockets: Vec<Option<UdpSocket>>,
+    sockets: Vec<Option<OwnedFd>>,
     /// The servers are on loopback, so each public IP address of the scenario can be a distinct source address.
     is_loopback: bool,
 }
@@ -44,6 +44,8 @@ impl ClientSockets {
         };
         let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
         let socket = rustix::net::socket_with(AddressFamily::INET, SocketType::DGRAM, flags, None)?;
+        // An unfragmentable datagram needs no IPv4 identification, which the kernel draws from a table of all cores.
+        sockopt::set_ip_mtu_discover(&socket, sockopt::Ipv4PathMtuDiscovery::PROBE)?;
         rustix::net::bind(&socket, &SocketAddr::from((source_ip, 0)))?;
         // Level-triggered: one `recvfrom` for each event suffices, where edge-triggered needs a second one that fails.
         epoll::add(&self.epoll, &socket, epoll::EventData::new_u64(socket_id.0.into()), epoll::EventFlags::IN)?;
@@ -51,7 +53,7 @@ impl ClientSockets {
         if index >= self.sockets.len() {
             self.sockets.resize_with(index + 1, || None);
         }
-        self.sockets[index] = Some(socket.into());
+        self.sockets[index] = Some(socket);
         Ok(())
     }
 
@@ -64,7 +66,7 @@ impl ClientSockets {
     /// A datagram that the kernel refuses is lost, as it would be for a real client.
     pub fn send(&self, socket_id: SocketId, destination: SocketAddr, payload: &[u8]) {
         if let Some(Some(socket)) = self.sockets.get(socket_id.0 as usize) {
-            let _ = socket.send_to(payload, destination);
+            let _ = rustix::net::sendto(socket, payload, SendFlags::empty(), &destination);
         }
     }
 
@@ -85,7 +87,9 @@ impl ClientSockets {
             let socket_id = SocketId(event.data.u64() as u32);
             let Some(socket) = &self.sockets[socket_id.0 as usize] else { continue };
             for _ in 0..max_count {
-                let Ok((byte_count, source)) = socket.recv_from(&mut buffer) else { break };
+                let received = rustix::net::recvfrom(socket, &mut buffer, RecvFlags::empty());
+                let Ok((byte_count, _, Some(source))) = received else { break };
+                let source = source.try_into().expect("an IPv4 socket receives from IPv4 addresses");
                 handle_datagram(socket_id, source, &buffer[..byte_count]);
             }
         }
