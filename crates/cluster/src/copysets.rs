@@ -11,9 +11,9 @@ use framelog_protocol::{Member, MemberId};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
-use crate::NodeLoad;
 use crate::message::{Context, Message};
 use crate::view::{View, count_zones, hash_member_id, hash_members, mix_bits};
+use crate::{Host, NodeLoad};
 
 const MIN_COPYSET_COUNT: usize = 6;
 const MAX_COPYSET_COUNT: usize = 8;
@@ -112,6 +112,19 @@ impl Copysets {
         members.sort_unstable_by_key(|member| member.id);
         members.dedup_by_key(|member| member.id);
         members
+    }
+
+    /// Returns whether a third of the peers are suspected, or two servers of a zone in which no peer is live. One zone
+    /// can have well under a third of a node's peers.
+    pub fn suspects_zone_loss(&self, now_us: u64, host: &dyn Host) -> bool {
+        let is_suspected = |peer: &Peer| host.is_suspected(peer.member.id);
+        let suspected = Vec::from_iter(self.peers.values().filter(|peer| is_suspected(peer)).map(|peer| peer.member));
+        let is_in_lost_zone = |member: &Member| {
+            let mut zone_peers = self.peers.values().filter(|peer| peer.member.zone == member.zone);
+            suspected.iter().any(|other| other.zone == member.zone && is_on_other_server(other, &[*member]))
+                && zone_peers.all(|peer| is_suspected(peer) || !peer.is_reporting(now_us))
+        };
+        3 * suspected.len() >= self.peers.len().max(1) || suspected.iter().any(is_in_lost_zone)
     }
 
     pub fn handle_message(&mut self, context: &mut Context, sender: &Member, message: CopysetMessage, load: NodeLoad) {

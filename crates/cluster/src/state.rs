@@ -119,11 +119,10 @@ impl State {
         }
     }
 
-    /// The reserve is released as soon as a third of the peers are suspected, because gossip takes seconds to confirm it.
+    /// The reserve is released as soon as the peers suggest a zone loss, because gossip takes seconds to confirm it.
     pub fn get_admission_share(&self, host: &dyn Host) -> f32 {
-        let peers = &self.copysets.peers;
-        let suspected_count = peers.keys().filter(|member_id| host.is_suspected(**member_id)).count();
-        if 3 * suspected_count >= peers.len().max(1) { 1.0 } else { self.membership.get_view().admission_share }
+        let is_zone_lost = self.copysets.suspects_zone_loss(self.now_us, host);
+        if is_zone_lost { 1.0 } else { self.membership.get_view().admission_share }
     }
 
     pub fn create_planner<'a>(&'a mut self, host: &'a dyn Host) -> Planner<'a> {

@@ -62,6 +62,8 @@ pub struct World {
     room_ids: BTreeMap<u128, Vec<RoomId>>,
     uncommitted_rooms: BTreeSet<RoomId>,
     pub messages: Vec<(Member, SocketAddr, Vec<u8>)>,
+    /// The members that every node's failure detector suspects.
+    pub suspected_members: BTreeSet<MemberId>,
 }
 
 pub struct TestNode {
@@ -137,8 +139,8 @@ impl Host for TestHost<'_> {
         format!("{room_id} {grant:?} {addresses:?}")
     }
 
-    fn is_suspected(&self, _: MemberId) -> bool {
-        false
+    fn is_suspected(&self, member_id: MemberId) -> bool {
+        self.world.suspected_members.contains(&member_id)
     }
 
     fn can_accept_rooms(&self) -> bool {

@@ -150,6 +150,25 @@ fn admission_reserves_a_zone_and_refuses_quickly() {
 }
 
 #[test]
+fn a_lost_zone_releases_the_reserve_even_if_it_has_under_a_third_of_the_peers() {
+    let mut network = Network::new(15);
+    network.config.room_capacity = 50;
+    (0..20).for_each(|index| network.add_server(index % 5, 1));
+    network.run_for_ms(5000);
+    network.create_rooms(0, 1200, 400);
+    assert_eq!(network.create_rooms(0, 50, 100), 0, "the cluster is at its admission share");
+    let mut crash_nodes = |indices: &[usize]| {
+        for &index in indices {
+            network.stop_node(index);
+            network.world.suspected_members.insert(network.nodes[index].member.id);
+        }
+        network.create_rooms(0, 50, 100)
+    };
+    assert_eq!(crash_nodes(&[4]), 0, "one server is no zone");
+    assert_eq!(crash_nodes(&[9, 14, 19]), 50);
+}
+
+#[test]
 fn a_large_room_costs_more_capacity() {
     let mut network = Network::new(11);
     network.config.room_capacity = 120;
