@@ -130,7 +130,7 @@ impl Cluster {
     /// Returns the current run of a node that gossip reports as running.
     pub fn get_member(&self, node_id: NodeId) -> Option<Member> {
         let entry = self.state.membership.get_view().get_entry(node_id)?;
-        (entry.state != NodeState::Down).then_some(entry.member)
+        (entry.state != NodeState::Down).then_some(*entry.member)
     }
 
     /// Returns a value that changes when a node joins, leaves or restarts.
@@ -275,7 +275,7 @@ impl State {
             }
             ApiRequest::GetStatus => {
                 let entries = self.membership.get_view().get_entries().iter();
-                let nodes = entries.map(|entry| NodeStatus { member: entry.member, state: entry.state, load: None });
+                let nodes = entries.map(|entry| NodeStatus { member: *entry.member, state: entry.state, load: None });
                 let status = ClusterStatus { local: self.local, is_ready: self.is_ready(), nodes: nodes.collect() };
                 self.start_operation(context, StatusQuery::new(request_id, status));
                 return Ok(());

@@ -1,5 +1,7 @@
 //! The entries of the gossiped member list.
 
+use std::sync::Arc;
+
 use foca::{Identity as _, State};
 use framelog_protocol::{Member, NodeId};
 use serde::{Deserialize, Serialize};
@@ -11,22 +13,52 @@ pub(crate) const BUCKET_COUNT: usize = 32;
 
 /// A node as gossip knows it. Of two identities of one node the higher `generation` wins. A node raises its generation
 /// above any that it hears of, so a restart needs neither a clock nor a disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "IdentityFields", into = "IdentityFields")]
 pub(crate) struct Identity {
-    pub member: Member,
+    /// That of `member`. `foca` scans its list by this field for every update.
+    node_id: NodeId,
+    /// Shared with the view, so that a node stores each member once.
+    pub member: Arc<Member>,
     pub generation: u32,
     pub is_draining: bool,
+}
+
+/// The wire form of an [`Identity`]: `member`, `generation` and `is_draining`.
+type IdentityFields = (Member, u32, bool);
+
+impl From<IdentityFields> for Identity {
+    fn from((member, generation, is_draining): IdentityFields) -> Self {
+        Self { node_id: member.id.node_id, member: Arc::new(member), generation, is_draining }
+    }
+}
+
+impl From<Identity> for IdentityFields {
+    fn from(identity: Identity) -> Self {
+        (*identity.member, identity.generation, identity.is_draining)
+    }
+}
+
+impl Identity {
+    /// Returns the identity with which `member` starts.
+    pub fn new(member: Member) -> Self {
+        Self::from((member, 0, false))
+    }
+
+    pub fn with_generation(&self, generation: u32) -> Self {
+        Self { generation, ..self.clone() }
+    }
 }
 
 impl foca::Identity for Identity {
     type Addr = NodeId;
 
     fn renew(&self) -> Option<Self> {
-        Some(Self { generation: self.generation.checked_add(1)?, ..*self })
+        Some(self.with_generation(self.generation.checked_add(1)?))
     }
 
     fn addr(&self) -> NodeId {
-        self.member.id.node_id
+        self.node_id
     }
 
     fn win_addr_conflict(&self, other: &Self) -> bool {

@@ -21,7 +21,7 @@ impl MemberFile {
             return None;
         }
         self.next_write_us = now_us + WRITE_INTERVAL_US;
-        let voters = view.get_entries().iter().filter(|entry| entry.is_voter).map(|entry| entry.member);
+        let voters = view.get_entries().iter().filter(|entry| entry.is_voter).map(|entry| *entry.member);
         let hash = voters.clone().fold(0u64, |sum, member| sum.wrapping_add(hash_node_id(member.id.node_id)));
         if std::mem::replace(&mut self.written_hash, hash) == hash {
             return None;

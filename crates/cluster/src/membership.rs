@@ -92,7 +92,7 @@ impl Membership {
             periodic_announce_to_down_members: None,
             periodic_gossip: Some(PeriodicParams { frequency: Duration::from_millis(200), num_members: fanout }),
         };
-        let identity = Identity { member: local, generation: 0, is_draining: false };
+        let identity = Identity::new(local);
         let mut membership = Self {
             foca: Foca::new(identity, config, SmallRng::seed_from_u64(random_seed), PostcardCodec),
             runtime: AccumulatingRuntime::new(),
@@ -131,17 +131,16 @@ impl Membership {
     pub fn restore_members(&mut self, now_us: u64, members: Vec<Member>) {
         let local_node_id = self.foca.identity().addr();
         let remote_members = members.into_iter().filter(|member| member.id.node_id != local_node_id);
-        let records =
-            remote_members.map(|member| Record::alive(Identity { member, generation: 0, is_draining: false }));
+        let records = remote_members.map(|member| Record::alive(Identity::new(member)));
         log_error(self.foca.apply_many(records, false, &mut self.runtime));
         self.is_view_stale = true;
         self.refresh_view(now_us);
     }
 
     pub fn begin_drain(&mut self, now_us: u64) {
-        let local = *self.foca.identity();
-        if !local.is_draining {
-            self.supersede_identity(Identity { is_draining: true, ..local });
+        let mut local = self.foca.identity().clone();
+        if !std::mem::replace(&mut local.is_draining, true) {
+            self.supersede_identity(local);
             self.refresh_view(now_us);
         }
     }
@@ -235,7 +234,7 @@ impl Membership {
         self.next_challenge_us = context.now_us + CHALLENGE_INTERVAL_US;
         let suspects = self.timers.values().filter_map(|timer| match timer {
             Timer::ChangeSuspectToDown { member_id, incarnation, .. } => {
-                Some(Record::new(*member_id, *incarnation, State::Suspect))
+                Some(Record::new(member_id.clone(), *incarnation, State::Suspect))
             }
             _ => None,
         });
@@ -288,7 +287,7 @@ impl Membership {
     }
 
     fn apply_record(&mut self, context: &mut Context, sender: &Member, record: Record) {
-        let (local, identity) = (*self.foca.identity(), *record.id());
+        let (local, identity) = (self.foca.identity().clone(), record.id().clone());
         if identity.addr() == local.addr() {
             if identity == local && record.state() == State::Alive {
                 return;
@@ -298,7 +297,7 @@ impl Membership {
                     let other_address = identity.member.peer_address;
                     tracing::warn!(node_id = %local.addr(), %other_address, "another address has used this server id");
                 }
-                self.supersede_identity(Identity { generation: identity.generation, ..local });
+                self.supersede_identity(local.with_generation(identity.generation));
             }
             return send_records(context, sender.peer_address, vec![self.get_local_record()]);
         }
@@ -334,7 +333,7 @@ impl Membership {
     }
 
     fn get_local_record(&self) -> Record {
-        Record::alive(*self.foca.identity())
+        Record::alive(self.foca.identity().clone())
     }
 
     fn iter_records(&self) -> impl Iterator<Item = Record> {
@@ -360,7 +359,7 @@ impl Membership {
         let mut changed_members = std::mem::take(&mut self.changed_members);
         let mut failed_voters = BTreeMap::new();
         let entries = self.iter_records().map(|record| {
-            let Identity { member, is_draining, .. } = *record.id();
+            let Identity { member, is_draining, .. } = record.id().clone();
             let state = match (is_down(&record) || member.id.boot_id == BootId::UNKNOWN, is_draining) {
                 (true, _) => NodeState::Down,
                 (false, true) => NodeState::Draining,
@@ -377,7 +376,7 @@ impl Membership {
             };
             failed_voters.extend(failed_us.filter(|_| has_failed).map(|failed_us| (member.id.node_id, failed_us)));
             let is_voter = state != NodeState::Down || failed_voters.contains_key(&member.id.node_id);
-            ViewEntry { member, state, has_failed, has_changed: changed_members.contains_key(&member.id), is_voter }
+            ViewEntry { has_changed: changed_members.contains_key(&member.id), member, state, has_failed, is_voter }
         });
         let mut view = View::new(entries.collect());
         view.is_settled = self.view.is_settled;
@@ -393,14 +392,16 @@ impl Membership {
     }
 
     fn flush_runtime(&mut self, context: &mut Context) {
-        while let Some((target, bytes)) = self.runtime.to_send() {
+        // Its queues would otherwise keep the capacity for a whole member list.
+        let mut runtime = std::mem::take(&mut self.runtime);
+        while let Some((target, bytes)) = runtime.to_send() {
             context
                 .send_message(target.member.peer_address, Message::Membership(MembershipMessage::Swim(bytes.into())));
         }
-        while let Some((delay, timer)) = self.runtime.to_schedule() {
+        while let Some((delay, timer)) = runtime.to_schedule() {
             self.schedule_timer(context.now_us, delay, timer);
         }
-        while let Some(notification) = self.runtime.to_notify() {
+        while let Some(notification) = runtime.to_notify() {
             if let foca::OwnedNotification::MemberDown(identity) = notification {
                 tracing::info!(node_id = %identity.addr(), has_drained = identity.is_draining, "a node is down");
             }

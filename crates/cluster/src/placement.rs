@@ -204,7 +204,7 @@ impl Planner<'_> {
         let best_peer = peers.filter(is_eligible).map(rate_candidate).min();
         // The whole view is scanned only if no peer will do.
         let best = best_peer.filter(|(rank, _)| rank.2 == Suitability::Available && !rank.1).or_else(|| {
-            let members = self.view.get_entries().iter().map(|entry| &entry.member);
+            let members = self.view.get_entries().iter().map(|entry| &*entry.member);
             members.filter(is_eligible).map(rate_candidate).chain(best_peer).min()
         });
         best.map(|(rank, member)| (member, rank.2))
@@ -217,7 +217,7 @@ impl Planner<'_> {
             entry.state == NodeState::Alive && entry.member.id != leaving.id && !self.host.is_suspected(entry.member.id)
         });
         if let Some(entry) = restarted.filter(|entry| is_on_other_server(&entry.member, &remaining)) {
-            return Some(entry.member);
+            return Some(*entry.member);
         }
         let cost = self.get_cost(room_id);
         let (replacement, suitability) = self.choose_follower(&remaining, Some(leaving), cost, room_id.0)?;

@@ -173,7 +173,8 @@ impl State {
 
     fn can_confirm_catch_up(&self, context: &Context, sender: &Member, node_count: u32) -> bool {
         let view = self.membership.get_view();
-        view.get_entry(sender.id.node_id).is_some_and(|entry| entry.member == *sender && entry.state != NodeState::Down)
+        view.get_entry(sender.id.node_id)
+            .is_some_and(|entry| *entry.member == *sender && entry.state != NodeState::Down)
             && node_count >= view.recent_node_count
             && self.changed_rooms.is_empty()
             && self.holdings.is_published(context.now_us, view)

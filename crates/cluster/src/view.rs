@@ -1,9 +1,11 @@
 //! A snapshot of the membership, indexed for placement and rendezvous hashing.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
 
 use arrayvec::ArrayVec;
-use framelog_protocol::{Member, MemberId, NodeId, RoomId, ServerId, Zone};
+use framelog_protocol::{Member, MemberId, NodeId, RoomId, Zone};
 
 use crate::NodeState;
 
@@ -53,9 +55,9 @@ pub(crate) fn count_zones<'a>(members: impl IntoIterator<Item = &'a Member> + Cl
     zones().enumerate().filter(|(index, zone)| !zones().take(*index).any(|earlier| earlier == *zone)).count()
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Debug)]
 pub(crate) struct ViewEntry {
-    pub member: Member,
+    pub member: Arc<Member>,
     pub state: NodeState,
     /// Down without having drained, so its rooms burden the others.
     pub has_failed: bool,
@@ -75,10 +77,8 @@ impl ViewEntry {
 /// A node, in the compact form that rendezvous hashing scans.
 struct Candidate {
     node_hash: u64,
-    server_id: ServerId,
     zone_index: u32,
     entry_index: u32,
-    is_new: bool,
 }
 
 #[derive(Default)]
@@ -113,31 +113,28 @@ impl View {
         let mut zone_indices = BTreeMap::<Zone, u32>::new();
         let mut view = Self::default();
         let mut add_candidate = |candidates: &mut Vec<Candidate>, entry_index: usize, entry: &ViewEntry| {
-            let node_id = entry.member.id.node_id;
             let next_zone_index = zone_indices.len() as u32;
             candidates.push(Candidate {
-                node_hash: hash_node_id(node_id),
-                server_id: node_id.server_id,
+                node_hash: hash_node_id(entry.member.id.node_id),
                 zone_index: *zone_indices.entry(entry.member.zone).or_insert(next_zone_index),
                 entry_index: entry_index as u32,
-                is_new: entry.has_changed,
             });
             zone_indices.len()
         };
-        for (entry_index, entry) in entries.iter().enumerate().filter(|(_, entry)| entry.state == NodeState::Alive) {
+        for (entry_index, entry) in entries.iter().enumerate().filter(|(_, entry)| is_alive(entry)) {
             view.alive_zone_count = add_candidate(&mut view.candidates, entry_index, entry);
             view.fingerprint = view.fingerprint.wrapping_add(hash_member_id(entry.member.id));
         }
         for (entry_index, entry) in entries.iter().enumerate() {
-            if entry.state != NodeState::Alive && entry.has_changed {
+            if !is_alive(entry) && entry.has_changed {
                 add_candidate(&mut view.departed_candidates, entry_index, entry);
             }
         }
         entries.shrink_to_fit();
         view.candidates.shrink_to_fit();
-        view.has_new_nodes = view.candidates.iter().any(|candidate| candidate.is_new);
+        view.has_new_nodes = entries.iter().any(|entry| is_alive(entry) && entry.has_changed);
 
-        view.alive_server_count = view.candidates.chunk_by(|left, right| left.server_id == right.server_id).count();
+        view.alive_server_count = entries.chunk_by(is_same_server).filter(|server| server.iter().any(is_alive)).count();
         view.known_server_count = entries.chunk_by(is_same_server).count();
         view.admission_share = compute_admission_share(&entries, view.candidates.len());
         view.voter_count = entries.iter().filter(|entry| entry.is_voter).count() as u32;
@@ -145,7 +142,7 @@ impl View {
         view.has_majority = is_majority(&entries, |entry| entry.state != NodeState::Down);
         view.entries = entries;
         let failed = view.entries.iter().filter(|entry| entry.has_failed && entry.has_changed && entry.is_voter);
-        let failed = Vec::from_iter(failed.map(|entry| &entry.member));
+        let failed = Vec::from_iter(failed.map(|entry| &*entry.member));
         let server_count =
             failed.chunk_by(|left, right| left.id.node_id.server_id == right.id.node_id.server_id).count();
         view.has_mass_failure = server_count >= 3 && !view.is_one_failure_domain(&failed);
@@ -177,7 +174,7 @@ impl View {
 
     /// Returns the nodes that are neither down nor draining.
     pub fn iter_alive(&self) -> impl ExactSizeIterator<Item = &Member> {
-        self.candidates.iter().map(|candidate| &self.entries[candidate.entry_index as usize].member)
+        self.candidates.iter().map(|candidate| &*self.get_candidate_entry(candidate).member)
     }
 
     /// Returns whether `member_id` is known to be down, draining or replaced by another run of its node.
@@ -196,7 +193,10 @@ impl View {
     pub fn get_recent_owners(&self, shard: Shard) -> Vec<Member> {
         let owners = self.get_owners(shard);
         let former_owners = if self.has_new_nodes {
-            self.choose_owners(shard, self.candidates.iter().filter(|candidate| !candidate.is_new))
+            self.choose_owners(
+                shard,
+                self.candidates.iter().filter(|candidate| !self.get_candidate_entry(candidate).has_changed),
+            )
         } else {
             Owners::new()
         };
@@ -214,22 +214,40 @@ impl View {
         self.choose_owners(shard, self.candidates.iter().chain(&self.departed_candidates))
     }
 
+    fn get_candidate_entry(&self, candidate: &Candidate) -> &ViewEntry {
+        &self.entries[candidate.entry_index as usize]
+    }
+
+    /// Returns the indices of the entries on the server of `candidate`.
+    fn find_server_entries(&self, candidate: &Candidate) -> Range<usize> {
+        let (earlier, later) = self.entries.split_at(candidate.entry_index as usize);
+        let is_on_server = |entry: &&ViewEntry| is_same_server(entry, &later[0]);
+        earlier.len() - earlier.iter().rev().take_while(is_on_server).count()
+            ..earlier.len() + later.iter().take_while(is_on_server).count()
+    }
+
     fn choose_owners<'a>(&self, shard: Shard, candidates: impl Iterator<Item = &'a Candidate> + Clone) -> Owners {
         let shard_hash = mix_bits(u64::from(shard.0) | 1 << 63);
-        let mut chosen = ArrayVec::<&Candidate, 3>::new();
+        let mut chosen = ArrayVec::<(&Candidate, Range<usize>), 3>::new();
         while !chosen.is_full() {
             let best = candidates
                 .clone()
-                .filter(|candidate| chosen.iter().all(|owner| owner.server_id != candidate.server_id))
+                .filter(|candidate| {
+                    chosen.iter().all(|(_, server)| !server.contains(&(candidate.entry_index as usize)))
+                })
                 .max_by_key(|candidate| {
-                    let is_new_zone = chosen.iter().all(|owner| owner.zone_index != candidate.zone_index);
+                    let is_new_zone = chosen.iter().all(|(owner, _)| owner.zone_index != candidate.zone_index);
                     u64::from(is_new_zone) << 63 | mix_bits(candidate.node_hash ^ shard_hash) >> 1
                 });
             let Some(best) = best else { break };
-            chosen.push(best);
+            chosen.push((best, self.find_server_entries(best)));
         }
-        chosen.iter().map(|owner| self.entries[owner.entry_index as usize].member).collect()
+        chosen.iter().map(|(owner, _)| *self.get_candidate_entry(owner).member).collect()
     }
+}
+
+fn is_alive(entry: &ViewEntry) -> bool {
+    entry.state == NodeState::Alive
 }
 
 fn is_same_server(left: &ViewEntry, right: &ViewEntry) -> bool {

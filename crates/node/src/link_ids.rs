@@ -5,10 +5,8 @@
 //! rejects everything that was sent on closed links. A sender that knows a node by two addresses has two links to it,
 //! so each closed link keeps a position of its own for as long as the sender may go on using it.
 
-use std::collections::VecDeque;
-
 use framelog_protocol::LinkId;
-use rustc_hash::FxHashMap;
+use rustc_hash::FxHashSet;
 
 /// The oldest senders are forgotten beyond this many. It covers 65 restarts of each of 1,000 nodes.
 const MAX_SENDER_COUNT: usize = 1 << 16;
@@ -16,7 +14,8 @@ const MAX_SENDER_COUNT: usize = 1 << 16;
 /// A sender replaces a link that the peer has not echoed for this long, so that it is newer than any that the peer closed.
 pub(crate) const UNECHOED_LINK_LIFETIME_US: u64 = 60_000_000;
 /// How long a closed link can be opened again, whatever newer links of its sender were closed.
-const REOPENING_PERIOD_US: u64 = UNECHOED_LINK_LIFETIME_US * 3 / 2;
+const REOPENING_PERIOD_S: u32 = (UNECHOED_LINK_LIFETIME_US * 3 / 2_000_000) as u32;
+const GROWTH_LINK_COUNT: usize = 64;
 
 type Prefix = [u8; 8];
 
@@ -45,44 +44,76 @@ impl LinkIdGenerator {
     }
 }
 
+struct ClosedLink {
+    prefix: Prefix,
+    counter: u32,
+    highest_sequence: u32,
+    closed_s: u32,
+}
+
+/// The newest closed link of each sender, and the other links that were closed recently.
 #[derive(Default)]
 pub(crate) struct ClosedLinks {
-    /// The sequence number of the latest datagram on each recently closed link, and when that link was closed.
-    recent_links: FxHashMap<LinkId, (u32, u64)>,
-    /// The counter and the sequence number of each sender's latest datagram on a closed link.
-    positions: FxHashMap<Prefix, (u32, u32)>,
-    insertion_order: VecDeque<Prefix>,
+    /// Ordered by prefix and counter. There is one for every node of the cluster, and a map would take twice the memory.
+    links: Vec<ClosedLink>,
+}
+
+fn convert_to_seconds(time_us: u64) -> u32 {
+    (time_us / 1_000_000) as u32
 }
 
 impl ClosedLinks {
+    fn find_index(&self, prefix: Prefix, counter: u32) -> Result<usize, usize> {
+        self.links.binary_search_by_key(&(prefix, counter), |link| (link.prefix, link.counter))
+    }
+
     pub fn insert(&mut self, now_us: u64, link_id: LinkId, highest_sequence: u32) {
-        self.recent_links.insert(link_id, (highest_sequence, now_us));
         let (prefix, counter) = split_link_id(link_id);
-        let position = self.positions.entry(prefix).or_insert_with(|| {
-            self.insertion_order.push_back(prefix);
-            (0, 0)
-        });
-        *position = (counter, highest_sequence).max(*position);
-        if self.insertion_order.len() > MAX_SENDER_COUNT {
-            self.insertion_order.pop_front().and_then(|oldest| self.positions.remove(&oldest));
+        let link = ClosedLink { prefix, counter, highest_sequence, closed_s: convert_to_seconds(now_us) };
+        match self.find_index(prefix, counter) {
+            Ok(index) => self.links[index] = link,
+            Err(index) => {
+                if self.links.len() == self.links.capacity() {
+                    self.links.reserve_exact(GROWTH_LINK_COUNT);
+                }
+                self.links.insert(index, link);
+            }
         }
     }
 
     pub fn remove_expired(&mut self, now_us: u64) {
-        self.recent_links.retain(|_, (_, closed_us)| now_us < *closed_us + REOPENING_PERIOD_US);
-        self.recent_links.shrink_to(2 * self.recent_links.len());
+        let now_s = convert_to_seconds(now_us);
+        self.links.dedup_by(|newer, older| {
+            let is_expired = newer.prefix == older.prefix && now_s >= older.closed_s + REOPENING_PERIOD_S;
+            if is_expired {
+                std::mem::swap(newer, older);
+            }
+            is_expired
+        });
+        if self.links.len() > MAX_SENDER_COUNT {
+            self.remove_oldest_senders();
+        }
+        self.links.shrink_to(self.links.len() + GROWTH_LINK_COUNT);
+    }
+
+    fn remove_oldest_senders(&mut self) {
+        let senders = self.links.chunk_by(|left, right| left.prefix == right.prefix);
+        let mut senders =
+            Vec::from_iter(senders.map(|links| (links.iter().map(|link| link.closed_s).max(), links[0].prefix)));
+        if let Some(excess_count @ 1..) = senders.len().checked_sub(MAX_SENDER_COUNT) {
+            let oldest_senders = senders.select_nth_unstable(excess_count).0;
+            let prefixes = FxHashSet::from_iter(oldest_senders.iter().map(|(_, prefix)| *prefix));
+            self.links.retain(|link| !prefixes.contains(&link.prefix));
+        }
     }
 
     /// Returns the sequence number up to which datagrams on `link_id` are replays.
     pub fn get_sequence_floor(&self, link_id: LinkId) -> u32 {
-        if let Some((highest_sequence, _)) = self.recent_links.get(&link_id) {
-            return *highest_sequence;
-        }
         let (prefix, counter) = split_link_id(link_id);
-        match self.positions.get(&prefix) {
-            Some(&(closed_counter, _)) if counter < closed_counter => u32::MAX,
-            Some(&(closed_counter, sequence)) if counter == closed_counter => sequence,
-            _ => 0,
+        match self.find_index(prefix, counter) {
+            Ok(index) => self.links[index].highest_sequence,
+            Err(index) if self.links.get(index).is_some_and(|newer| newer.prefix == prefix) => u32::MAX,
+            Err(_) => 0,
         }
     }
 }
@@ -100,7 +131,18 @@ mod tests {
         links.insert(0, older_id, 900);
         links.remove_expired(UNECHOED_LINK_LIFETIME_US);
         assert_eq!([older_id, newer_id].map(|id| links.get_sequence_floor(id)), [900, 5]);
-        links.remove_expired(REOPENING_PERIOD_US);
+        links.remove_expired(u64::from(REOPENING_PERIOD_S) * 1_000_000);
         assert_eq!([older_id, newer_id].map(|id| links.get_sequence_floor(id)), [u32::MAX, 5]);
+    }
+
+    #[test]
+    fn only_the_senders_beyond_the_limit_are_forgotten() {
+        let create_link_id =
+            |sender_index: usize| LinkIdGenerator::new((sender_index as u64).to_be_bytes()).generate_id();
+        let mut links = ClosedLinks::default();
+        (0..=MAX_SENDER_COUNT).for_each(|index| links.insert(index as u64 * 1_000_000, create_link_id(index), 7));
+        links.remove_expired(2 * MAX_SENDER_COUNT as u64 * 1_000_000);
+        assert_eq!(links.get_sequence_floor(create_link_id(0)), 0);
+        assert!((1..=MAX_SENDER_COUNT).all(|index| links.get_sequence_floor(create_link_id(index)) == 7));
     }
 }

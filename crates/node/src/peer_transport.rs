@@ -20,11 +20,12 @@ const ECHO_LIFETIME_US: u64 = 50_000;
 /// link would otherwise hide a size limit until a catch-up needs it.
 const PATH_PROBE_INTERVAL_US: u64 = 2_000_000;
 const PATH_PROBE_DATAGRAM_COUNT: u8 = 4;
-/// Gossip reaches random nodes, and each link holds a cipher, so a long timeout would make memory grow with the cluster.
-const IDLE_TIMEOUT_US: u64 = 3_000_000;
+/// Gossip and the directory reach random nodes, and each link holds a cipher, so a long timeout would make memory grow
+/// with the cluster. It exceeds the interval of load reports, which would otherwise each leave a closed link behind.
+const IDLE_TIMEOUT_US: u64 = 400_000;
 
 /// The send queue gives back what a burst, such as member lists for many joining nodes, has made it grow beyond this.
-const RETAINED_QUEUE_BYTES: usize = 256 << 10;
+const RETAINED_QUEUE_BYTES: usize = 16 << 10;
 
 struct OutboundLink {
     /// The open datagram; empty between rounds.
@@ -246,9 +247,13 @@ impl PeerTransport {
         for (link_id, link) in self.inbound.extract_if(|_, link| now_us >= link.last_received_us + IDLE_TIMEOUT_US) {
             self.closed_links.insert(now_us, link_id, link.opener.get_highest_sequence());
         }
-        self.closed_links.remove_expired(now_us);
         self.outbound.shrink_to(2 * self.outbound.len());
         self.inbound.shrink_to(2 * self.inbound.len());
+    }
+
+    pub fn release_unused_memory(&mut self, now_us: u64) {
+        self.closed_links.remove_expired(now_us);
+        self.open_addresses.shrink_to(self.outbound.len());
         self.datagrams.shrink_to(RETAINED_QUEUE_BYTES);
     }
 }

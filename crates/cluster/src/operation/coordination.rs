@@ -168,7 +168,7 @@ impl Coordination {
 
     fn begin_search(&mut self, round: &mut Round, context: &mut Context, view: &View) -> Decision {
         let running = view.get_entries().iter().filter(|entry| entry.state != NodeState::Down);
-        self.acceptors = running.map(|entry| entry.member).collect();
+        self.acceptors = running.map(|entry| *entry.member).collect();
         let request = Request::SearchKey { idempotency_hash: self.creation.idempotency_hash, ballot: self.ballot };
         round.broadcast_request(context, &self.acceptors, request);
         self.step = Step::Search;

@@ -44,8 +44,8 @@ impl CopyCheck {
 
     fn describe_candidates(&mut self, round: &mut Round, context: &mut Context, view: &View) {
         let entries = self.candidates.iter().filter_map(|node_id| view.get_entry(*node_id));
-        let entries = entries.filter(|entry| entry.state == NodeState::Alive || entry.member == context.local);
-        let members = Vec::from_iter(entries.map(|entry| entry.member));
+        let entries = entries.filter(|entry| entry.state == NodeState::Alive || *entry.member == context.local);
+        let members = Vec::from_iter(entries.map(|entry| *entry.member));
         round.broadcast_request(context, &members, Request::DescribeRoom { room_id: self.room_id, should_end: false });
     }
 

@@ -93,7 +93,7 @@ impl RoomQuery {
             return None;
         }
         let entries = node_ids.iter().filter_map(|&node_id| view.get_entry(node_id));
-        let holders: Vec<Member> = entries.filter(|e| e.state != NodeState::Down).map(|entry| entry.member).collect();
+        let holders: Vec<Member> = entries.filter(|e| e.state != NodeState::Down).map(|entry| *entry.member).collect();
         self.step = Step::Describe { is_exhaustive: complete_reply_count >= 2 && holders.len() == node_ids.len() };
         let request = Request::DescribeRoom { room_id: self.room_id, should_end: self.kind == QueryKind::End };
         round.broadcast_request(context, &holders, request);

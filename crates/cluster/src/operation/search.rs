@@ -64,7 +64,7 @@ impl SearchResult {
         if self.node_count > entries.len() || !knows_all_voters || !view.is_majority(|id| responders.contains(&id)) {
             return false;
         }
-        let members = entries.iter().filter(|entry| entry.may_have_unpublished_rooms()).map(|entry| &entry.member);
+        let members = entries.iter().filter(|entry| entry.may_have_unpublished_rooms()).map(|entry| &*entry.member);
         if members.clone().all(|member| responders.contains(&member.id)) {
             return true;
         }

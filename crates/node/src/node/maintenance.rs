@@ -60,6 +60,7 @@ impl Node {
             self.finish_cycle();
             self.notify_former_members_of_ended_rooms();
         }
+        self.context.transport.remove_idle_links(now_us);
         self.update_condition();
         self.repair_rooms();
         self.balance_leadership();
@@ -97,7 +98,7 @@ impl Node {
             }
             !is_expired
         });
-        context.transport.remove_idle_links(context.now_us);
+        context.transport.release_unused_memory(context.now_us);
         self.locations.finish_cycle(context.now_us);
         let tombstone_bytes = self.rooms.tombstones.len() as u64 * FIXED_STATE_BYTES;
         self.maintenance.state_bytes =
