@@ -3,6 +3,7 @@
 mod client_input;
 mod contacts;
 mod delivery;
+mod handover;
 mod peer_input;
 mod prefetch;
 mod witnesses;
@@ -10,6 +11,8 @@ mod witnesses;
 use framelog_protocol::{DecodeError, EndReason, Entry, History, MemberId, Replay, RoomId};
 use framelog_replication::{Ballot, Log, RecoveryRule, Replica, Role};
 
+use self::handover::HANDOVER_DURATION_US;
+pub(crate) use self::handover::PlannedTransfer;
 use crate::Host;
 use crate::access::start_access_deadlines;
 use crate::connection_table::ConnectionTable;
@@ -18,7 +21,6 @@ use crate::seats::Seats;
 use crate::sequencer::{Sequencer, SequencerContext};
 use crate::spectator_limit::SpectatorLimit;
 
-const HANDOVER_DURATION_US: u64 = 500_000;
 /// For this long a new or restored replica applies old entries rather than following the match.
 const REPLAY_DURATION_US: u64 = 2_000_000;
 
@@ -198,6 +200,7 @@ impl Room {
             deadline_us = sequencer.advance(&mut context, host);
         }
         self.confirm_receipt();
+        self.start_planned_transfer(now_us, deadline_us, host);
         self.replica.advance(now_us, host);
         self.follow_log(now_us, host);
         // The replica's own promise, once durable, may have been the last one that a request for witnesses needed.

@@ -17,6 +17,7 @@ use crate::contact::RECONNECT_WINDOW_US;
 use crate::deadline::{DeadlinePolicy, LatenessBudget};
 use crate::input_buffer::FrameArrivals;
 use crate::resumption::{Resumption, ResumptionStep};
+use crate::room::PlannedTransfer;
 use crate::schedule::Schedule;
 use crate::seats::{Seats, get_presence_timeout_us};
 
@@ -66,6 +67,8 @@ pub(crate) struct Sequencer {
     deadline_policy: DeadlinePolicy,
     resumption: Resumption,
     checksums: Option<Box<ChecksumComparer>>,
+    pub planned_transfer: Option<PlannedTransfer>,
+    pub started_us: u64,
 }
 
 impl Sequencer {
@@ -96,6 +99,8 @@ impl Sequencer {
             deadline_policy: DeadlinePolicy::resume(now_us),
             resumption: Resumption::default(),
             checksums: None,
+            planned_transfer: None,
+            started_us: now_us,
         }
     }
 

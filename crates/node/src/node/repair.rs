@@ -27,14 +27,15 @@ const MAX_SPREADING_REPLACEMENT_COUNT: usize = 16;
 /// The transfers in one maintenance step. 500 rooms take 0.6 s, and an unhealthy node sheds half as fast.
 const DRAIN_TRANSFERS_PER_STEP: usize = 16;
 const UNHEALTHY_TRANSFERS_PER_STEP: usize = 8;
-/// A draining node from which no replica has moved for this long has nowhere to move the rest.
+/// A draining node from which nothing has moved for this long has nowhere to move the rest. It exceeds the handover,
+/// for which a new leader keeps its predecessor.
 const DRAIN_SETTLE_US: u64 = 1_000_000;
 
 #[derive(Debug, Default)]
 pub(super) struct Repair {
     /// The slot at which the next step starts, so that rooms that cannot be repaired do not starve the others.
     next_index: SlotIndex,
-    /// When the drain began or a replica last moved away. A match that ends is no such progress.
+    /// When the drain began, or leadership or a replica last moved away. A match that ends is no such progress.
     pub last_move_us: u64,
     is_drained: bool,
 }
@@ -117,6 +118,7 @@ impl Node {
             }
             if transfer_budget > 0 && self.transfer_leadership(index) {
                 transfer_budget -= 1;
+                self.repair.last_move_us = now_us;
             } else if self.replace_member(index, replacement_budget > 0) {
                 replacement_budget -= 1;
                 self.repair.next_index = index + 1;
@@ -134,18 +136,13 @@ impl Node {
     }
 
     pub(super) fn transfer_room(&mut self, index: SlotIndex, target: MemberId) -> bool {
-        let now_us = self.context.now_us;
-        let Some(slot) = self.rooms.get_slot(index).filter(|slot| slot.room.get_replica().can_propose()) else {
-            return false;
-        };
-
-        let host = &mut self.context.get_host(slot.room_id);
-        let result = slot
-            .room
-            .update_replica(now_us, host, |replica, host| replica.transfer_leadership(now_us, Some(target), host));
-        self.context.counters.leadership_transfer_total += u64::from(result.is_ok());
-        self.rooms.mark_pending(index);
-        result.is_ok()
+        let is_planned =
+            self.rooms.get_slot(index).is_some_and(|slot| slot.room.plan_transfer(self.context.now_us, target));
+        if is_planned {
+            self.context.counters.leadership_transfer_total += 1;
+            self.rooms.mark_pending(index);
+        }
+        is_planned
     }
 
     /// Drops a learner that has failed. If `may_start`, it then looks for a voter to replace, and returns whether
@@ -166,7 +163,9 @@ impl Node {
             }
             return false;
         }
-        let leaving = find_leaving_member(now_us, detector, replica);
+        // A live predecessor still serves the players who have not switched, which its removal would end.
+        let is_needed = |leaving: &Member| slot.room.is_taking_over(now_us) && !detector.is_suspected(leaving.id);
+        let leaving = find_leaving_member(now_us, detector, replica).filter(|leaving| !is_needed(leaving));
         let Some(leaving) = leaving.filter(|_| may_start && !replica.is_changing_membership()) else { return false };
         let members: Vec<Member> = replica.get_members().copied().collect();
         let (cluster, host) = self.split_cluster();

@@ -177,20 +177,24 @@ impl Replica {
         Ok(())
     }
 
+    /// Returns the voter to which [`Self::transfer_leadership`] would hand over now.
+    pub fn find_transfer_target(&self, target_id: Option<MemberId>) -> Option<MemberId> {
+        let RoleState::Leader(leader) = &self.role else { return None };
+        let min_length = self.log.get_length().saturating_sub(MAX_TRANSFER_LAG).max(leader.first_length);
+        let is_ready = |peer: &Progress| !peer.is_suspected && peer.matched_length >= min_length;
+        let mut voter_ids = self.log.get_configuration()?.get_final_voters().iter().map(|voter| voter.id);
+        voter_ids.find(|&voter_id| {
+            target_id.is_none_or(|target_id| target_id == voter_id)
+                && leader.peers.iter().any(|peer| peer.member.id == voter_id && is_ready(peer))
+        })
+    }
+
     fn begin_transfer(&mut self, now_us: u64, target_id: Option<MemberId>) -> Result<(), MembershipError> {
-        let (RoleState::Leader(leader), Some(configuration)) = (&mut self.role, self.log.get_configuration()) else {
-            return Err(MembershipError::NotLeader);
-        };
+        let target_id = self.find_transfer_target(target_id);
+        let RoleState::Leader(leader) = &mut self.role else { return Err(MembershipError::NotLeader) };
         if leader.administration.transfer.is_some() {
             return Ok(());
         }
-        let min_length = self.log.get_length().saturating_sub(MAX_TRANSFER_LAG).max(leader.first_length);
-        let is_ready = |peer: &Progress| !peer.is_suspected && peer.matched_length >= min_length;
-        let mut voter_ids = configuration.get_final_voters().iter().map(|voter| voter.id);
-        let target_id = voter_ids.find(|&voter_id| {
-            target_id.is_none_or(|target_id| target_id == voter_id)
-                && leader.peers.iter().any(|peer| peer.member.id == voter_id && is_ready(peer))
-        });
         leader.administration.transfer = Some(Transfer {
             target_id: target_id.ok_or(MembershipError::NoTarget)?,
             is_ordered: false,

@@ -2,7 +2,7 @@
 
 use framelog_simulator::{RunOptions, run_scenario};
 
-use crate::{ROOM_COUNT, assert_metric_at_most, create_scenario, get_metric, simulate_faults};
+use crate::{ROOM_COUNT, assert_metric_at_most, create_scenario, get_metric, simulate_faults, simulate_scenario};
 
 #[test]
 fn a_rolling_restart_with_empty_disks_ends_no_match() {
@@ -12,6 +12,18 @@ fn a_rolling_restart_with_empty_disks_ends_no_match() {
         assert_eq!(outcome.report.faults.len(), server_count);
         assert_eq!(get_metric(&outcome, "completed_matches"), ROOM_COUNT as f64);
         assert_metric_at_most(&outcome, "failover_stall_max_ms", 50.0);
+    }
+}
+
+#[test]
+fn a_drain_costs_near_players_no_tick_and_distant_players_one() {
+    for (round_trip_ms, max_stall_ms) in [(20.0, 27.0), (100.0, 36.0)] {
+        let faults = r#"{ at_s = 1, kind = "rolling_restart", target = "all", expect = "failover", batch_interval_s = 3, grace_s = 2.5, restart_after_s = 0.2, disk = "empty" }"#;
+        let mut scenario = create_scenario(5, 16, faults);
+        scenario.profiles.get_mut("probe").unwrap().base_rtt_ms = round_trip_ms.into();
+        let outcome = simulate_scenario(&scenario);
+        assert_metric_at_most(&outcome, "failover_stall_max_ms", max_stall_ms);
+        assert_metric_at_most(&outcome, "failover_missed_count", 0.0);
     }
 }
 
