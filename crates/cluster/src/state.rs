@@ -28,6 +28,8 @@ const TICK_INTERVAL_US: u64 = 10_000;
 const PUBLICATION_BATCH_SIZE: usize = 16;
 /// Renewals wait while this many operations are pending, which leaves the rest to requests.
 const BACKGROUND_OPERATION_LIMIT: usize = 256;
+/// The replays that one `advance` hashes and copies, about 2 ms of work. Many matches can end at once.
+const MAX_ARCHIVED_BYTES_PER_ADVANCE: usize = 512 << 10;
 pub(crate) const MAX_OPERATION_COUNT: usize = 4096;
 const MIN_RETENTION_S: u32 = 60;
 
@@ -244,8 +246,11 @@ impl State {
 
     pub fn advance(&mut self, context: &mut Context) {
         let now_us = context.now_us;
-        while let Some(room_id) = self.changed_rooms.pop_first() {
-            self.synchronize_room(context, room_id);
+        let mut archived_byte_count = 0;
+        while archived_byte_count < MAX_ARCHIVED_BYTES_PER_ADVANCE
+            && let Some(room_id) = self.changed_rooms.pop_first()
+        {
+            archived_byte_count += self.synchronize_room(context, room_id);
         }
         while let Some(room_id) = self.unstarted_locations.pop() {
             self.start_operation(context, RoomQuery::new(now_us, 0, room_id, QueryKind::Locate));
@@ -322,8 +327,10 @@ impl State {
         self.start_operation(context, Publication::new(room_id, owners, request));
     }
 
-    /// Brings the load, the archive and the directory up to date with a local replica.
-    pub fn synchronize_room(&mut self, context: &mut Context, room_id: RoomId) {
+    /// Brings the load, the archive and the directory up to date with a local replica. Returns the size of the replay
+    /// that it archived, or 0.
+    pub fn synchronize_room(&mut self, context: &mut Context, room_id: RoomId) -> usize {
+        let mut archived_byte_count = 0;
         let needs_publication = match context.host.get_room(room_id) {
             room if self.holdings.has_ended(room_id) => self.holdings.update_ended_room(room_id, room.as_ref()),
             Some(room) if room.history.has_ended() => {
@@ -333,6 +340,7 @@ impl State {
                     let others = room.replicas.iter().filter(|member| member.id.node_id != self.local.id.node_id);
                     self.archive_copies.insert_room(context.now_us, room_id, others.map(|member| member.id));
                     self.archive.insert_room(RoomInfo::new(room_id, room), &replay, 0);
+                    archived_byte_count = replay.len();
                 }
                 self.holdings.insert_ended_room(room_id, context.now_us + self.get_retention_us(), Some(binding));
                 true
@@ -350,5 +358,6 @@ impl State {
         if let Some(binding) = self.holdings.get_binding(room_id) {
             self.recent_creations.complete_creation(context, binding);
         }
+        archived_byte_count
     }
 }

@@ -119,3 +119,14 @@ fn a_corrupt_replay_is_neither_served_nor_copied_and_is_replaced() {
         assert_eq!(count_copies(&network, room_id), 3, "node {corrupt_index}, is_restarted = {is_restarted}");
     }
 }
+
+#[test]
+fn matches_that_end_at_once_are_archived_over_several_turns() {
+    let mut network = Network::new(55).with_servers(3);
+    let room_ids = Vec::from_iter((0..40).map(|_| network.create_room(0, None).unwrap().room_id));
+    room_ids.iter().for_each(|&room_id| _ = network.world.uncommitted_rooms.insert(room_id));
+    network.run_for_ms(1);
+    assert!(network.nodes.iter().all(|node| (1..10).contains(&node.files.len())));
+    network.run_for_ms(10);
+    assert!(room_ids.iter().all(|room_id| count_copies(&network, *room_id) == 3));
+}

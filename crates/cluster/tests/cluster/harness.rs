@@ -60,7 +60,8 @@ impl ModelRoom {
 pub struct World {
     pub rooms: BTreeMap<RoomId, ModelRoom>,
     room_ids: BTreeMap<u128, Vec<RoomId>>,
-    uncommitted_rooms: BTreeSet<RoomId>,
+    /// The rooms with an entry to commit: the creation, or else the end.
+    pub uncommitted_rooms: BTreeSet<RoomId>,
     pub messages: Vec<(Member, SocketAddr, Vec<u8>)>,
     /// The members that every node's failure detector suspects.
     pub suspected_members: BTreeSet<MemberId>,
