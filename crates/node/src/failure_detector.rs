@@ -138,9 +138,13 @@ impl FailureDetector {
         // It rises slowly and falls at once, so that only a lasting delay shows, and no stall of this node.
         peer.round_trip_us = round_trip_us.min(peer.round_trip_us + 200);
         if peer.suspected_since_us.take().is_some() {
+            // A peer that no room here depends on owes no heartbeats.
+            let is_monitored = now_us < peer.monitored_until_us;
             let silence_us = now_us.saturating_sub(peer.last_live_us);
-            tracing::info!(peer = %sender.id.node_id, silence_ms = silence_us / 1000, "a suspected peer is live again");
-            if silence_us < FALSE_ALARM_SILENCE_US {
+            if is_monitored {
+                tracing::info!(peer = %sender.id.node_id, silence_ms = silence_us / 1000, "a suspected peer is live again");
+            }
+            if is_monitored && silence_us < FALSE_ALARM_SILENCE_US {
                 let previous_us = peer.last_false_alarm_us.replace(now_us);
                 if previous_us.is_some_and(|previous_us| now_us < previous_us + FALSE_ALARM_MEMORY_US) {
                     peer.timeout_us = (peer.timeout_us * 3 / 2).min(MAX_SUSPICION_TIMEOUT_US);
