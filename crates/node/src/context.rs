@@ -126,8 +126,11 @@ impl framelog_replication::Host for RoomHost<'_> {
         self.context.detector.is_suspected(member_id)
     }
 
-    fn take_catch_up_budget(&mut self, byte_count: usize) -> bool {
-        self.context.replica_catch_up_budget.take(self.context.now_us, byte_count as u64)
+    fn take_catch_up_budget(&mut self, to: &Member, byte_count: usize) -> bool {
+        let Context { now_us, transport, replica_catch_up_budget, .. } = &mut *self.context;
+        transport.take_catch_up_credit(to.peer_address, byte_count, || {
+            replica_catch_up_budget.take(*now_us, byte_count as u64)
+        })
     }
 
     fn get_random(&mut self) -> u64 {

@@ -10,6 +10,8 @@ mod loss_estimator;
 mod metrics;
 mod node;
 mod pacing;
+#[cfg(test)]
+mod peer_link_tests;
 mod peer_message;
 mod peer_transport;
 mod room_table;

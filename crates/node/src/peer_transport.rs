@@ -27,6 +27,10 @@ const IDLE_TIMEOUT_US: u64 = 400_000;
 /// The send queue gives back what a burst, such as member lists for many joining nodes, has made it grow beyond this.
 const RETAINED_QUEUE_BYTES: usize = 16 << 10;
 
+/// The catch-up bytes that may go to a peer after its latest heartbeat, about 1 ms of its work. A peer sends heartbeats
+/// only between turns, so all its leaders together cannot outrun it. See journal/catch-up-flood.md.
+const CATCH_UP_CREDIT_BYTES: u32 = 64 << 10;
+
 struct OutboundLink {
     /// The open datagram; empty between rounds.
     plaintext: Vec<u8>,
@@ -34,6 +38,7 @@ struct OutboundLink {
     target: Option<MemberId>,
     last_sent_us: u64,
     is_monitoring: bool,
+    catch_up_credit_bytes: u32,
     /// The boot id and clock of the latest heartbeat from this address, and when it arrived.
     heard: Option<(BootId, u32, u64)>,
     /// Many datagrams from this address are lost.
@@ -101,6 +106,7 @@ impl PeerTransport {
                 target: None,
                 last_sent_us: 0,
                 is_monitoring: false,
+                catch_up_credit_bytes: CATCH_UP_CREDIT_BYTES,
                 heard: None,
                 has_inbound_loss: false,
                 has_outbound_loss: false,
@@ -172,6 +178,21 @@ impl PeerTransport {
         now_us + HEARTBEAT_INTERVAL_US
     }
 
+    /// Charges `byte_count` to the credit for `address`, if any is left and `take_budget` then agrees.
+    pub fn take_catch_up_credit(
+        &mut self,
+        address: SocketAddr,
+        byte_count: usize,
+        take_budget: impl FnOnce() -> bool,
+    ) -> bool {
+        let Some(link) = self.outbound.get_mut(&address) else { return take_budget() };
+        let is_granted = link.catch_up_credit_bytes > 0 && take_budget();
+        if is_granted {
+            link.catch_up_credit_bytes = link.catch_up_credit_bytes.saturating_sub(byte_count as u32);
+        }
+        is_granted
+    }
+
     /// Notes that no heartbeats are needed from `address` any more.
     pub fn stop_monitoring(&mut self, address: SocketAddr) {
         self.outbound.get_mut(&address).into_iter().for_each(|link| link.is_monitoring = false);
@@ -229,6 +250,7 @@ impl PeerTransport {
         let Some(inbound) = self.inbound.get_mut(link_id) else { return };
         inbound.sender = Some(heartbeat.sender);
         if let Some(link) = self.outbound.get_mut(&heartbeat.sender.peer_address) {
+            link.catch_up_credit_bytes = CATCH_UP_CREDIT_BYTES;
             link.heard = Some((heartbeat.sender.id.boot_id, heartbeat.clock_us, now_us));
             if heartbeat.echo.is_some_and(|echo| echo.boot_id == self.local.id.boot_id) {
                 link.renewal_us = now_us + UNECHOED_LINK_LIFETIME_US;

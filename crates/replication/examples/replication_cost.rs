@@ -53,7 +53,7 @@ impl Host for MemoryHost {
         false
     }
 
-    fn take_catch_up_budget(&mut self, _: usize) -> bool {
+    fn take_catch_up_budget(&mut self, _: &Member, _: usize) -> bool {
         true
     }
 

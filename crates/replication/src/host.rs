@@ -24,8 +24,8 @@ pub trait Host {
     /// Returns whether `member_id` is silent or its node has restarted. A wrong answer costs only time.
     fn is_suspected(&self, member_id: MemberId) -> bool;
 
-    /// Charges `byte_count` to the catch-up budget. Returns false, charging nothing, if the budget is exhausted.
-    fn take_catch_up_budget(&mut self, byte_count: usize) -> bool;
+    /// Charges `byte_count` for `to` to the catch-up budget. Returns false, charging nothing, if that is exhausted.
+    fn take_catch_up_budget(&mut self, to: &Member, byte_count: usize) -> bool;
 
     /// Returns uniformly random bits.
     fn get_random(&mut self) -> u64;

@@ -166,7 +166,7 @@ impl Progress {
             && source.log.get_byte_count() - source.log.get_offset(start) > MAX_MESSAGE_BYTES
             && (self.half_mask == 0 || !source.is_degraded)
             && !self.is_suspected;
-        if is_catch_up && !host.take_catch_up_budget(segment.bytes.len()) {
+        if is_catch_up && !host.take_catch_up_budget(&self.member, segment.bytes.len()) {
             self.is_throttled = true;
             self.deadline = Deadline::after(now_us, BUDGET_RETRY_US);
             return;

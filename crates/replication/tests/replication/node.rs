@@ -88,7 +88,7 @@ impl Host for TestHost {
         index >= MAX_NODE_COUNT || self.is_silent[index] || member_id.boot_id.0 < self.known_boots[index]
     }
 
-    fn take_catch_up_budget(&mut self, byte_count: usize) -> bool {
+    fn take_catch_up_budget(&mut self, _: &Member, byte_count: usize) -> bool {
         let Some(budget) = &mut self.catch_up_budget_bytes else { return true };
         budget.checked_sub(byte_count).map(|remaining| *budget = remaining).is_some()
     }

@@ -1,0 +1,65 @@
+//! The transport and the failure detector of one node, against the heartbeats of one peer.
+
+use framelog_protocol::{BootId, KeyRing, Member, MemberId, NodeId, ServerId};
+
+use crate::NodeCounters;
+use crate::failure_detector::FailureDetector;
+use crate::peer_message::{Condition, Echo, Heartbeat};
+use crate::peer_transport::PeerTransport;
+
+fn create_member(index: u16) -> Member {
+    let (node_id, address) = (NodeId { server_id: ServerId(index.into()), thread_index: 0 }, ([127, 0, 0, 1], index));
+    let id = MemberId { node_id, boot_id: BootId(index.into()) };
+    Member { id, zone: "zone".parse().unwrap(), peer_address: address.into(), client_address: address.into() }
+}
+
+fn create_transport(local: Member) -> PeerTransport {
+    PeerTransport::new(local, KeyRing::new(["the secret of the test cluster"]).unwrap(), [local.id.boot_id.0 as u8; 8])
+}
+
+fn create_heartbeat(sender: Member, receiver: &Member) -> Heartbeat {
+    Heartbeat {
+        sender,
+        condition: Condition::default(),
+        is_monitoring: true,
+        reports_loss: false,
+        has_good_link: true,
+        utilization: 0,
+        clock_us: 0,
+        echo: Some(Echo { boot_id: receiver.id.boot_id, clock_us: 0 }),
+    }
+}
+
+#[test]
+fn catch_up_waits_for_the_peers_next_heartbeat() {
+    let (local, peer) = (create_member(1), create_member(2));
+    let (mut transport, mut peer_transport) = (create_transport(local), create_transport(peer));
+    let count_granted_kib = |transport: &mut PeerTransport| {
+        (0..1000).filter(|_| transport.take_catch_up_credit(peer.peer_address, 1024, || true)).count()
+    };
+    transport.send_heartbeat(0, peer.peer_address, true);
+    assert!(!transport.take_catch_up_credit(peer.peer_address, 1024, || false), "the node's budget applies too");
+    assert_eq!(count_granted_kib(&mut transport), 64);
+
+    peer_transport.send_heartbeat(0, local.peer_address, true);
+    peer_transport.flush();
+    let (link_id, ..) = transport.open(0, peer_transport.datagrams.get_mut(0).unwrap().1).unwrap();
+    (0..3).for_each(|_| transport.handle_heartbeat(0, &link_id, &create_heartbeat(peer, &local)));
+    assert_eq!(count_granted_kib(&mut transport), 64, "credits do not add up");
+}
+
+#[test]
+fn only_the_silence_of_a_monitored_peer_is_a_false_alarm() {
+    let (local, peer) = (create_member(1), create_member(2));
+    for is_monitored in [false, true] {
+        let (mut detector, mut counters) = (FailureDetector::default(), NodeCounters::default());
+        if is_monitored {
+            detector.monitor(0, &peer);
+        }
+        detector.handle_heartbeat(0, &local, &create_heartbeat(peer, &local), &mut counters);
+        detector.advance(100_000, &mut create_transport(local), &mut counters);
+        assert!(detector.is_suspected(peer.id));
+        detector.handle_heartbeat(100_000, &local, &create_heartbeat(peer, &local), &mut counters);
+        assert_eq!(counters.false_suspicion_total, u64::from(is_monitored));
+    }
+}
