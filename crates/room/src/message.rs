@@ -15,7 +15,8 @@ pub(crate) enum RoomMessage<'a> {
     /// From any replica: it has heard the player, whose reconnect window lasts for `remaining_us` more. It is encoded
     /// as a `Subscribe` with a body, because a server that does not know a kind discards the rest of the datagram.
     Contact { seats: SeatSet, remaining_us: u64 },
-    /// From a follower: a message from a client that may not reach the leader, with its connection's `claim_count`.
+    /// From a follower, or a leader that is handing over: a message from a client that may not reach the leader, with
+    /// its connection's `claim_count`.
     Relay { seats: SeatSet, session_id: SessionId, claim_count: u8, upstream: Upstream<'a> },
 }
 

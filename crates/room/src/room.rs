@@ -68,6 +68,8 @@ pub struct Room {
     schedule_estimator: ScheduleEstimator,
     /// Until this time a former leader keeps serving and relaying the players who have not yet switched.
     handover_until_us: u64,
+    /// The target of the latest planned transfer.
+    successor_id: Option<MemberId>,
     /// The latest leader other than this replica.
     previous_leader: Option<MemberId>,
     ending: Option<Ending>,
@@ -99,6 +101,7 @@ impl Room {
             spectator_limit: SpectatorLimit::default(),
             schedule_estimator: ScheduleEstimator::default(),
             handover_until_us: 0,
+            successor_id: None,
             previous_leader: None,
             ending: None,
             created_us: now_us,

@@ -155,17 +155,17 @@ impl Room {
         // An absent player may have returned just before its seat expires, and does not yet know who leads.
         let is_absent = || history.get_group_state(seats).is_some_and(|state| state.absent_frame_count > 0);
         let is_recent = host.get_client_queue_delay_us() <= MAX_CONTACT_QUEUE_DELAY_US;
-        if self.sequencer.is_none()
+        if !self.replica.can_propose()
             && relay.is_none()
             && (self.ending.is_none() || is_ahead)
             && !matches!(access, Access::Refused(_))
             && (upstream.wants_relay || is_ahead || (is_recent && (now_us < self.handover_until_us || is_absent())))
-            && let Some(leader) = self.replica.get_leader()
+            && let Some(leader) = self.get_relay_target(now_us).copied()
             && self.seats.find_player(history, seats).is_some_and(|player| player.take_relay_budget(now_us))
         {
             host.get_counters().relayed_message_total += 1;
             super::peer_input::send_message(
-                leader,
+                &leader,
                 RoomMessage::Relay { seats, session_id, claim_count, upstream: *upstream },
                 host,
             );

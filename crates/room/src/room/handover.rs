@@ -1,6 +1,6 @@
 //! Planned changes of the leader, timed so that players do not notice them. See journal/deploys.md.
 
-use framelog_protocol::MemberId;
+use framelog_protocol::{Member, MemberId};
 
 use super::Room;
 use crate::Host;
@@ -38,9 +38,18 @@ impl Room {
             sequencer.tail.get_frame_count() > plan.frame_count || sequencer_deadline_us > plan.latest_start_us
         };
         if let Some(plan) = sequencer.planned_transfer.take_if(is_due) {
+            (self.successor_id, self.handover_until_us) = (Some(plan.target_id), now_us + HANDOVER_DURATION_US);
             // If the target has fallen behind since, the node plans another transfer.
             _ = self.replica.transfer_leadership(now_us, Some(plan.target_id), host);
         }
+    }
+
+    /// Returns the replica to which this one relays its players: the leader, or the successor until that is elected.
+    #[inline]
+    pub(super) fn get_relay_target(&self, now_us: u64) -> Option<&Member> {
+        let leader = self.replica.get_leader().filter(|_| self.sequencer.is_none());
+        let successor_id = self.successor_id.filter(|_| now_us < self.handover_until_us);
+        leader.or_else(|| self.replica.get_members().find(|member| Some(member.id) == successor_id))
     }
 
     /// Returns whether this leader is so new that players may still reach it only through its predecessor.

@@ -6,6 +6,7 @@ use framelog_protocol::{DecodeError, Member, MemberId};
 use super::Room;
 use super::client_input::Sender;
 use crate::Host;
+use crate::access::{Access, get_access};
 use crate::message::{MAX_ROOM_MESSAGE_BYTES, RoomMessage};
 
 const PROGRESS_INTERVAL_US: u64 = 1_000_000;
@@ -58,6 +59,14 @@ impl Room {
                     tracing::debug!(?relay, "transferring leadership to the replica that most players reach");
                     self.seats.players.iter_mut().for_each(|player| player.relay = None);
                     _ = self.replica.transfer_leadership(now_us, Some(relay), host);
+                }
+            }
+            // This replica may be about to take over from the sender.
+            RoomMessage::Relay { seats, session_id, upstream, .. } if self.sequencer.is_none() => {
+                if let Some(history) = self.committed.as_ref().filter(|history| !history.has_ended())
+                    && get_access(now_us, history, &self.seats, seats, session_id, host) == Access::Seated
+                {
+                    self.seats.handle_upstream(now_us, history, seats, session_id, &upstream);
                 }
             }
             RoomMessage::Contact { seats, remaining_us } => self.handle_contact_report(now_us, seats, remaining_us),

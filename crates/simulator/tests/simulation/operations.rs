@@ -16,11 +16,14 @@ fn a_rolling_restart_with_empty_disks_ends_no_match() {
 }
 
 #[test]
-fn a_drain_costs_near_players_no_tick_and_distant_players_one() {
-    for (round_trip_ms, max_stall_ms) in [(20.0, 27.0), (100.0, 36.0)] {
+fn a_drain_delays_frames_by_at_most_a_tick() {
+    // With slow links and disks the election takes longer than a tick.
+    for (round_trip_ms, server_delay_ms, max_stall_ms) in [(20.0, 1.0, 27.0), (100.0, 1.0, 36.0), (20.0, 5.0, 32.0)] {
         let faults = r#"{ at_s = 1, kind = "rolling_restart", target = "all", expect = "failover", batch_interval_s = 3, grace_s = 2.5, restart_after_s = 0.2, disk = "empty" }"#;
         let mut scenario = create_scenario(5, 16, faults);
         scenario.profiles.get_mut("probe").unwrap().base_rtt_ms = round_trip_ms.into();
+        scenario.infrastructure.inter_zone_rtt_ms = server_delay_ms.into();
+        scenario.infrastructure.fsync_ms = Some(server_delay_ms.into());
         let outcome = simulate_scenario(&scenario);
         assert_metric_at_most(&outcome, "failover_stall_max_ms", max_stall_ms);
         assert_metric_at_most(&outcome, "failover_missed_count", 0.0);
