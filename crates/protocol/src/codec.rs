@@ -52,9 +52,15 @@ impl<'a> Reader<'a> {
 
     #[inline]
     pub fn read_array<const N: usize>(&mut self) -> Result<[u8; N], DecodeError> {
+        self.read_chunk().copied()
+    }
+
+    /// Returns a reference, because an array in a `Result` is stored in pieces, which stalls its load as one integer.
+    #[inline]
+    fn read_chunk<const N: usize>(&mut self) -> Result<&'a [u8; N], DecodeError> {
         let (bytes, remaining) = self.remaining.split_first_chunk().ok_or(DecodeError::Truncated)?;
         self.remaining = remaining;
-        Ok(*bytes)
+        Ok(bytes)
     }
 
     #[inline]
@@ -64,17 +70,17 @@ impl<'a> Reader<'a> {
 
     #[inline]
     pub fn read_u16(&mut self) -> Result<u16, DecodeError> {
-        self.read_array().map(u16::from_le_bytes)
+        self.read_chunk().map(|bytes| u16::from_le_bytes(*bytes))
     }
 
     #[inline]
     pub fn read_u32(&mut self) -> Result<u32, DecodeError> {
-        self.read_array().map(u32::from_le_bytes)
+        self.read_chunk().map(|bytes| u32::from_le_bytes(*bytes))
     }
 
     #[inline]
     pub fn read_u64(&mut self) -> Result<u64, DecodeError> {
-        self.read_array().map(u64::from_le_bytes)
+        self.read_chunk().map(|bytes| u64::from_le_bytes(*bytes))
     }
 
     #[inline]
