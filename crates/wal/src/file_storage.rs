@@ -37,6 +37,18 @@ impl FileStorage {
     }
 }
 
+/// Has the disk read a segment while the previous one is replayed. Direct writes leave nothing in the page cache.
+#[cfg(target_os = "linux")]
+fn start_readahead(path: &Path) -> io::Result<()> {
+    /// The kernel shortens a request to the device's readahead size, of which this is the default.
+    const REQUEST_BYTES: u64 = 128 << 10;
+    let file = File::open(path)?;
+    for offset in (0..file.metadata()?.len()).step_by(REQUEST_BYTES as usize) {
+        rustix::fs::fadvise(&file, offset, std::num::NonZero::new(REQUEST_BYTES), rustix::fs::Advice::WillNeed)?;
+    }
+    Ok(())
+}
+
 impl Storage for FileStorage {
     fn list_segments(&mut self) -> io::Result<Vec<u64>> {
         let mut segment_ids = Vec::new();
@@ -48,7 +60,13 @@ impl Storage for FileStorage {
     }
 
     fn read_segment(&mut self, segment_id: u64) -> io::Result<Vec<u8>> {
-        fs::read(self.get_segment_path(segment_id))
+        let segment = fs::read(self.get_segment_path(segment_id))?;
+        #[cfg(target_os = "linux")]
+        if let Some(next_id) = self.list_segments()?.into_iter().filter(|&id| id > segment_id).min() {
+            // The read of that segment reports any error.
+            _ = start_readahead(&self.get_segment_path(next_id));
+        }
+        Ok(segment)
     }
 
     fn append(&mut self, segment_id: u64, bytes: &[u8]) -> io::Result<()> {
