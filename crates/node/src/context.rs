@@ -18,6 +18,8 @@ use crate::{NodeConfig, NodeCounters};
 const REPLICA_CATCH_UP_BYTES_PER_ROOM_S: u64 = 50_000;
 const BACKGROUND_DATAGRAMS_PER_ROOM_S: u64 = 50;
 const MIN_BUDGET_ROOM_COUNT: u64 = 100;
+/// A restart voids every connection at once. This covers a full node's: three replicas of four players per led room.
+const NOTICE_BURST_US: u64 = 250_000;
 /// Players who fall silent at a higher rate share an outage, and waiting for each would delay all their roommates.
 const SPIKE_WAITS_PER_S: u64 = 100;
 
@@ -74,7 +76,7 @@ impl Context {
             room_counters: RoomCounters::default(),
             replica_catch_up_budget: TokenBucket::new(room_count * REPLICA_CATCH_UP_BYTES_PER_ROOM_S),
             client_catch_up_budget: TokenBucket::new(room_count * BACKGROUND_DATAGRAMS_PER_ROOM_S),
-            notice_budget: TokenBucket::new(room_count * BACKGROUND_DATAGRAMS_PER_ROOM_S),
+            notice_budget: TokenBucket::with_burst(room_count * BACKGROUND_DATAGRAMS_PER_ROOM_S, NOTICE_BURST_US),
             spike_budget: TokenBucket::new(SPIKE_WAITS_PER_S),
             spectator_budget: TokenBucket::new(room_count * BACKGROUND_DATAGRAMS_PER_ROOM_S),
         }

@@ -25,6 +25,8 @@ const MAX_CLIENT_BATCHES_PER_TURN: usize = 16;
 const MAX_CLIENT_SENDS_PER_TURN: usize = 48;
 /// A turn sends at least the queue's length divided by this, so that the queue stays bounded under overload.
 const CLIENT_QUEUE_DIVISOR: usize = 3;
+/// The client socket's buffer holds about this many turns' worth of datagrams.
+const MAX_STARTUP_READ_COUNT: usize = 16;
 const MAX_COMMANDS_PER_TURN: usize = 32;
 /// If a turn has taken this long before its timers run, the peer socket is read again first.
 const STALL_THRESHOLD_US: u64 = 5000;
@@ -95,6 +97,7 @@ impl EventLoop {
     /// Returns when the node is drained or stopped.
     pub fn run(mut self) -> Result<()> {
         set_timer_slack(TIMER_SLACK);
+        self.answer_waiting_clients()?;
         loop {
             let start_us = self.io.clock.get_time_us();
             let received_count = self.metrics.count_received_datagrams();
@@ -112,6 +115,19 @@ impl EventLoop {
                 self.wait_for_work(end_us)?;
             }
         }
+    }
+
+    /// Tells the clients that sent during the WAL replay that their connections are gone. Their new handshakes then
+    /// travel while the first turns rebuild the rooms. See journal/resuming-after-a-power-loss.md.
+    fn answer_waiting_clients(&mut self) -> Result<()> {
+        for _ in 0..MAX_STARTUP_READ_COUNT {
+            let has_backlog = self.receive_client_datagrams(self.io.clock.get_time_us())?;
+            self.send_client_datagrams(usize::MAX);
+            if !has_backlog {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Returns whether input was left for the next turn.
