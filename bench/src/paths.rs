@@ -80,7 +80,10 @@ pub fn measure_paths(arguments: &Arguments) -> Result<()> {
         input_bytes: arguments.input_bytes as usize,
         ..Default::default()
     };
-    println!("client, µs per frame: {}", format_quantiles(&measure_client(cluster.get_api_client(0), &request)?));
+    let client_durations_ns = measure_client(cluster.get_api_client(0), &request)?;
+    println!("client, µs per frame: {}", format_quantiles(&client_durations_ns.iter().cloned().sum()));
+    println!("  first session after a sleep: {}", format_quantiles(&client_durations_ns[0]));
+    println!("  other sessions: {}", format_quantiles(&client_durations_ns[1..].iter().cloned().sum()));
     let latencies_us = measure_creation(&cluster, &request)?;
     let refused_count = u64::from(CREATIONS_PER_SERVER_S * PROBE_DURATION_S) * SERVER_COUNT as u64 - latencies_us.len();
     println!("room creation, ms: {}; {refused_count} refused at capacity", format_quantiles(&latencies_us));
@@ -124,14 +127,16 @@ fn measure_creation(cluster: &LocalCluster, request: &CreateRoomRequest) -> Resu
     })
 }
 
-/// Plays one room at 60 rendered frames a second, and returns the nanoseconds that a session takes for each frame.
-fn measure_client(api: &ApiClient, request: &CreateRoomRequest) -> Result<Histogram<u64>> {
+/// Plays one room at 60 rendered frames a second, and returns the nanoseconds that each session takes for a frame.
+/// The sessions run in turn, so only the first one finds the caches and branch predictors cold, as it would in a game.
+fn measure_client(api: &ApiClient, request: &CreateRoomRequest) -> Result<Vec<Histogram<u64>>> {
     let (room, start, mut clients) = (api.create_room(request, None)?, Instant::now(), Vec::new());
     for (seat, token) in room.tokens.iter().enumerate() {
         let session = framelog_client::Session::new(token, SessionConfig::default(), [seat as u8; 32], 0)?;
         clients.push((session, BatchedUdpSocket::bind(([127, 0, 0, 1], 0).into())?));
     }
-    let (mut durations_ns, mut output, mut received) = (Histogram::new(3)?, DatagramQueue::default(), Vec::new());
+    let mut durations_ns = vec![Histogram::new(3)?; clients.len()];
+    let (mut output, mut received) = (DatagramQueue::default(), Vec::new());
     for frame in 0..60 * PROBE_DURATION_S {
         std::thread::sleep((Duration::from_secs(frame.into()) / 60).saturating_sub(start.elapsed()));
         for (seat, (session, socket)) in clients.iter_mut().enumerate() {
@@ -145,7 +150,7 @@ fn measure_client(api: &ApiClient, request: &CreateRoomRequest) -> Result<Histog
             while session.poll_request().is_some() {}
             session.transmit(now_us, &mut output);
             if report.confirmed_frame_count > 0 {
-                durations_ns += frame_start.elapsed().as_nanos() as u64;
+                durations_ns[seat] += frame_start.elapsed().as_nanos() as u64;
             }
             socket.send(&output);
             output.clear();
