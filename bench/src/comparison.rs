@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use clap::ValueEnum;
 
 use crate::measurement::{Contender, Measurement, Setup, measure_contender};
-use crate::rig::{CpuAssignment, ReceiveOptions, RigKind};
+use crate::rig::{CpuAssignment, RigKind};
 
 /// A load that every contender carries.
 const FIRST_ROOMS_PER_THREAD: usize = 80;
@@ -37,8 +37,6 @@ pub struct Arguments {
     /// Write a `perf record` profile of the first server's cores in each run to this file
     #[arg(long, value_name = "FILE")]
     profile: Option<PathBuf>,
-    #[command(flatten)]
-    receive: ReceiveOptions,
 }
 
 fn parse_entry(text: &str) -> Result<(Contender, Option<usize>), String> {
@@ -65,7 +63,6 @@ pub fn compare_contenders(arguments: &Arguments) -> Result<()> {
     for &rig_kind in &arguments.rigs {
         let setup = Setup {
             rig_kind,
-            receive: arguments.receive,
             cpus: CpuAssignment::from_allowed_cpus(arguments.threads.into(), rig_kind)?,
             thread_count: arguments.threads,
             duration_s: arguments.duration_s,

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cpu_time::{CpuSample, CpuUsage};
 use crate::relay::{PlayersJob, ServerJob, Transport};
-use crate::rig::{CpuAssignment, Host, ReceiveOptions, Rig, RigKind, SERVER_COUNT};
+use crate::rig::{CpuAssignment, Host, Rig, RigKind, SERVER_COUNT};
 
 /// As in scenario.toml.
 pub const WARMUP: Duration = Duration::from_secs(4);
@@ -53,7 +53,6 @@ impl Contender {
 
 pub struct Setup {
     pub rig_kind: RigKind,
-    pub receive: ReceiveOptions,
     pub cpus: CpuAssignment,
     pub thread_count: u16,
     pub duration_s: u64,
@@ -112,7 +111,7 @@ pub fn measure_contender(
     rooms_per_thread: usize,
     seed: u64,
 ) -> Result<Measurement> {
-    let rig = Rig::create(setup.rig_kind, setup.thread_count, setup.receive)?;
+    let rig = Rig::create(setup.rig_kind, setup.thread_count)?;
     let directory = ScratchDirectory::create()?;
     let run = Run { setup, rig, directory, contender, rooms_per_thread, seed };
     let mut servers = (0..SERVER_COUNT).map(|index| run.start_server(index)).collect::<Result<Vec<_>>>()?;

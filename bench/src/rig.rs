@@ -67,60 +67,28 @@ impl CpuAssignment {
     }
 }
 
-/// When and where the receive queues of the veth rig are polled.
-#[derive(Clone, Copy, Debug, clap::Args)]
-pub struct ReceiveOptions {
-    /// Poll the servers' queues at this interval, and not at each packet; 0 disables it
-    #[arg(long, default_value_t = 0)]
-    server_poll_interval_us: u64,
-    /// The same for the players' queues, whose threads a sending server then never wakes
-    #[arg(long, default_value_t = 0)]
-    player_poll_interval_us: u64,
-    /// Run each server's receive threads on the core of its first event loop
-    #[arg(long)]
-    shared_receive_core: bool,
-    /// Let the event loops poll the servers' queues; needs --server-poll-interval-us
-    #[arg(long)]
-    busy_poll: bool,
-    /// Put the players behind the router, which releases their sockets' send buffers as a card's transmission would
-    #[arg(long)]
-    routed_players: bool,
-}
-
 /// A host of the rig.
 #[derive(Clone, Copy)]
 pub enum Host {
     Players,
-    Router,
     Server(usize),
 }
 
 /// Its namespaces are deleted on drop.
 pub struct Rig {
     kind: RigKind,
-    receive: ReceiveOptions,
     /// Keeps the names and addresses of concurrent benchmarks apart.
     id: u16,
 }
 
 impl Rig {
-    pub fn create(kind: RigKind, queue_count: u16, receive: ReceiveOptions) -> Result<Self> {
-        let rig = Self { kind, receive, id: std::process::id() as u16 };
+    pub fn create(kind: RigKind, queue_count: u16) -> Result<Self> {
+        let rig = Self { kind, id: std::process::id() as u16 };
         if kind == RigKind::Loopback {
             return Ok(rig);
         }
-        let hub = rig.get_namespace(Host::Router);
+        let hub = rig.get_namespace(Host::Players);
         run_script(&format!("ip netns add {hub}; ip netns exec {hub} sh -c 'echo 1 > /proc/sys/net/ipv4/ip_forward'"))?;
-        if receive.routed_players {
-            let players = rig.get_namespace(Host::Players);
-            run_script(&format!(
-                "ip netns add {players}
-                 ip link add uplink netns {players} type veth peer name players netns {hub}
-                 ip -n {hub} address add 10.201.0.2/24 dev players; ip -n {hub} link set players up
-                 ip -n {players} address add 10.201.0.1/24 dev uplink; ip -n {players} link set uplink up
-                 ip -n {players} link set lo up; ip -n {players} route add default via 10.201.0.2"
-            ))?;
-        }
         for index in 0..SERVER_COUNT {
             let (namespace, [server_end, hub_end]) =
                 (rig.get_namespace(Host::Server(index)), rig.get_interfaces(index));
@@ -130,14 +98,11 @@ impl Rig {
                  ip link add {server_end} {queues} netns {namespace} type veth peer name {hub_end} {queues} netns {hub}"
             ))?;
             for (namespace, interface, host) in [(&namespace, server_end, 1), (&hub, hub_end, 2)] {
-                let interval_ns = 1000 * [receive.server_poll_interval_us, receive.player_poll_interval_us][host - 1];
                 run_script(&format!(
                     "ip -n {namespace} address add 10.200.{index}.{host}/24 dev {interface}
                      ip -n {namespace} link set lo up; ip -n {namespace} link set {interface} up
                      ip netns exec {namespace} ethtool -K {interface} gro on tso off
-                     ip netns exec {namespace} sh -c 'echo 1 > /sys/class/net/{interface}/threaded'
-                     ip netns exec {namespace} sh -c 'echo 1000 > /sys/class/net/{interface}/napi_defer_hard_irqs'
-                     ip netns exec {namespace} sh -c 'echo {interval_ns} > /sys/class/net/{interface}/gro_flush_timeout'"
+                     ip netns exec {namespace} sh -c 'echo 1 > /sys/class/net/{interface}/threaded'"
                 ))?;
             }
             run_script(&format!("ip -n {namespace} route add default via 10.200.{index}.2"))?;
@@ -162,9 +127,6 @@ impl Rig {
         for (name, _) in std::env::vars_os().filter(|(name, _)| name.as_encoded_bytes().starts_with(b"FRAMELOG_")) {
             command.env_remove(name);
         }
-        if self.receive.busy_poll && matches!(host, Host::Server(_)) {
-            command.env("FRAMELOG_BUSY_POLL", "1");
-        }
         command
     }
 
@@ -174,12 +136,6 @@ impl Rig {
         let mut server_pids = Vec::new();
         for (index, (&server_cpu, &player_cpu)) in cpus.server_receive.iter().zip(&cpus.player_receive).enumerate() {
             let [server_end, hub_end] = self.get_interfaces(index);
-            let server_cpu = if self.receive.shared_receive_core { cpus.servers[index][0] } else { server_cpu };
-            if self.receive.busy_poll {
-                // veth gives an AF_XDP socket no NAPI id. The port's kernel socket learns it from a fragmented datagram.
-                let (hub, ip) = (self.get_namespace(Host::Players), self.get_server_ip(index));
-                run_script(&format!("ip netns exec {hub} bash -c 'head -c 2000 /dev/zero > /dev/udp/{ip}/7700'"))?;
-            }
             server_pids.extend(pin_interface_threads(&server_end, server_cpu)?);
             pin_interface_threads(&hub_end, player_cpu)?;
         }
@@ -188,8 +144,7 @@ impl Rig {
 
     fn get_namespace(&self, host: Host) -> String {
         match host {
-            Host::Players if self.receive.routed_players => format!("framelog-{}-players", self.id),
-            Host::Players | Host::Router => format!("framelog-{}-router", self.id),
+            Host::Players => format!("framelog-{}-players", self.id),
             Host::Server(index) => format!("framelog-{}-server-{index}", self.id),
         }
     }
@@ -203,7 +158,7 @@ impl Rig {
 impl Drop for Rig {
     fn drop(&mut self) {
         if self.kind == RigKind::Veth {
-            for host in (0..SERVER_COUNT).map(Host::Server).chain([Host::Players, Host::Router]) {
+            for host in (0..SERVER_COUNT).map(Host::Server).chain([Host::Players]) {
                 // Deleting the links first is synchronous, so their threads are gone before the next rig starts.
                 let namespace = self.get_namespace(host);
                 if let Host::Server(index) = host {

@@ -118,14 +118,6 @@ impl BatchedUdpSocket {
         // Every datagram fits the smallest MTU. One that may not be fragmented needs no IPv4 identification, which
         // the kernel would draw from a table that all cores share.
         set_socket_option(&socket, libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, &libc::IP_PMTUDISC_PROBE)?;
-        // An experiment, see journal/af-xdp.md: a receive call that finds no datagram polls the interface's queue once.
-        if std::env::var_os("FRAMELOG_BUSY_POLL").is_some() {
-            for (name, value) in
-                [(libc::SO_BUSY_POLL, 1), (libc::SO_PREFER_BUSY_POLL, 1), (libc::SO_BUSY_POLL_BUDGET, 256)]
-            {
-                set_socket_option(&socket, libc::SOL_SOCKET, name, &value)?;
-            }
-        }
         socket.bind(&address.into())?;
         let local_address = socket.local_addr()?.as_socket().expect("an IP socket has an IP address");
         let mut receive_messages = MessageArray::allocate();
