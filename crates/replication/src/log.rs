@@ -266,13 +266,29 @@ impl Log {
 
     #[inline]
     pub(crate) fn push(&mut self, payload: &[u8]) {
+        self.reserve_bytes(payload.len() + 2);
+        self.bytes.write_prefixed(payload);
+        self.index_entry(payload, self.bytes.len());
+    }
+
+    pub(crate) fn push_control(&mut self, control: Arc<Control>, payload: &[u8]) {
+        self.index_control(control);
+        self.push(payload);
+    }
+
+    #[inline]
+    fn reserve_bytes(&mut self, byte_count: usize) {
         // Doubling would leave a third of all log memory unused on average.
-        if self.bytes.capacity() - self.bytes.len() < payload.len() + 2 {
+        if self.bytes.capacity() - self.bytes.len() < byte_count {
             self.bytes.reserve_exact(self.bytes.len() / 4 + 2 * MAX_SEGMENT_BYTES);
         }
-        self.bytes.write_prefixed(payload);
+    }
+
+    /// Counts the next entry, which has `payload` and ends at `end_offset` of the bytes.
+    #[inline(always)]
+    fn index_entry(&mut self, payload: &[u8], end_offset: usize) {
         let hash = extend_chain_hash(self.recent[(self.length % RECENT_COUNT) as usize].hash, payload);
-        let boundary = Boundary { hash, offset: self.bytes.len() as u32 };
+        let boundary = Boundary { hash, offset: end_offset as u32 };
         self.length += 1;
         self.recent[(self.length % RECENT_COUNT) as usize] = boundary;
         if self.length.is_multiple_of(CHECKPOINT_INTERVAL) {
@@ -280,10 +296,10 @@ impl Log {
         }
     }
 
-    pub(crate) fn push_control(&mut self, control: Arc<Control>, payload: &[u8]) {
+    /// Notes that the next entry is a control entry.
+    fn index_control(&mut self, control: Arc<Control>) {
         (self.last_control_index, self.last_ballot) = (self.length, control.ballot);
         self.controls.push((self.length, control));
-        self.push(payload);
     }
 
     fn truncate(&mut self, length: u32) {
@@ -324,11 +340,20 @@ impl Log {
             }
             self.truncate(first_new_index);
         }
-        let mut payloads = iterate_payloads(segment.bytes).skip((first_new_index - segment.start) as usize);
         if let Some(control) = segment.control.as_ref().filter(|_| first_new_index == segment.start) {
-            self.push_control(control.clone(), payloads.next().unwrap_or_default());
+            self.index_control(control.clone());
         }
-        payloads.for_each(|payload| self.push(payload));
+        let mut reader = Reader::new(segment.bytes);
+        for _ in segment.start..first_new_index {
+            reader.read_prefixed().expect("a segment holds whole entries");
+        }
+        // One copy for all entries: a copy of each mispredicts on its size.
+        self.reserve_bytes(reader.get_remaining().len());
+        self.bytes.extend_from_slice(reader.get_remaining());
+        while !reader.is_empty() {
+            let payload = reader.read_prefixed().expect("a segment holds whole entries");
+            self.index_entry(payload, self.bytes.len() - reader.get_remaining().len());
+        }
         Some(Merge { first_new_index, is_truncated })
     }
 }

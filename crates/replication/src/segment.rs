@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use framelog_protocol::{DecodeError, INTERNAL_ENTRY_TAG, Reader, Writer};
+use framelog_protocol::{DecodeError, INTERNAL_ENTRY_TAG, Reader, Writer, get_varint_size};
 
 use crate::configuration::Configuration;
 use crate::{Ballot, MAX_FIRST_PAYLOAD_BYTES, MAX_PAYLOAD_BYTES, RecoveryRule};
@@ -75,7 +75,7 @@ impl<'a> Segment<'a> {
         let bytes = reader.get_remaining();
         let mut end = u64::from(start);
         if let Some(control) = &control {
-            let payload = reader.read_prefixed()?;
+            let payload = read_payload(reader)?;
             let is_valid_first = control.configuration.is_some() && payload.len() <= MAX_FIRST_PAYLOAD_BYTES;
             if !(if start == 0 { is_valid_first } else { payload == control.get_payload() }) {
                 return Err(DecodeError::Invalid("control entry"));
@@ -85,7 +85,7 @@ impl<'a> Segment<'a> {
             return Err(DecodeError::Invalid("entry 0: it has no configuration"));
         }
         while !reader.is_empty() {
-            if !(1..=MAX_PAYLOAD_BYTES).contains(&reader.read_prefixed()?.len()) {
+            if !(1..=MAX_PAYLOAD_BYTES).contains(&read_payload(reader)?.len()) {
                 return Err(DecodeError::Invalid("payload size"));
             }
             end += 1;
@@ -94,4 +94,15 @@ impl<'a> Segment<'a> {
         let end = u32::try_from(end).map_err(|_| DecodeError::Invalid("log length"))?;
         Ok(Self { start, end, commit_length, control, bytes })
     }
+}
+
+/// Reads one entry. A log stores its bytes as they are, so the length prefix must have its shortest form.
+#[inline(always)]
+fn read_payload<'a>(reader: &mut Reader<'a>) -> Result<&'a [u8], DecodeError> {
+    let remaining_bytes = reader.get_remaining().len();
+    let byte_count: usize = reader.read_varint()?;
+    if remaining_bytes - reader.get_remaining().len() != get_varint_size(byte_count as u64) {
+        return Err(DecodeError::Invalid("entry length prefix"));
+    }
+    reader.read_bytes(byte_count)
 }

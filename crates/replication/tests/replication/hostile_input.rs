@@ -92,6 +92,16 @@ fn mutated_records_never_panic() {
 }
 
 #[test]
+fn an_entry_with_a_padded_length_prefix_is_rejected() {
+    // An entries record from index 1, without a control entry, of the payload [7].
+    assert_eq!(Restorer::default().apply_record(&[0, 1, 0, 0x01, 7]), Ok(()));
+    assert_eq!(
+        Restorer::default().apply_record(&[0, 1, 0, 0x81, 0x00, 7]),
+        Err(framelog_protocol::DecodeError::Invalid("entry length prefix"))
+    );
+}
+
+#[test]
 fn the_largest_members_and_payloads_fit_a_message() {
     let address = SocketAddr::from((Ipv6Addr::LOCALHOST, 7000));
     let zone = Zone::from(&"z".repeat(32)).expect("a zone has up to 32 bytes");
