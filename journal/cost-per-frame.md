@@ -63,7 +63,7 @@ The p99 of these runs is mostly the disk's interrupts (latency-tail.md). One syn
 | 128 sends a turn instead of 48 | 486, 501, 385; the last lost 0.6% of inputs |
 
 The receive thread's 11 µs are per packet: it copies each one and frees the sender's buffer. Moderation only replaces its
-wake-ups by timer interrupts. Busy polling was not tried.
+wake-ups by timer interrupts. af-xdp.md has the later trial of busy polling.
 
 ## Rejected on paper
 
@@ -87,5 +87,4 @@ none. On AF_XDP it gave 543, 501 and 499 against 517, 470 and 542.
 ## The client
 
 Its p99 of 40 µs was first blamed on sharing a core with the load. On a core of its own it was 28 µs beside 450 rooms and
-65 µs beside 1,500, at a mean of 7 µs in both. The first of four sessions after each sleep is probably slow from cold
-caches, which a game would have in every frame. That was not profiled.
+65 µs beside 1,500, at a mean of 7 µs in both. client-cost.md has the profile.
