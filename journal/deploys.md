@@ -28,6 +28,16 @@ A run takes ten CPU minutes, so I did not separate the fixes at this size. The f
 Admission released its reserve only when gossip declared the zone down, about 4 s late, and refused 1.5% of a run's
 rooms (12 servers). It now also reacts to the failure detector: 2,483 of 2,483 admitted (9 servers).
 
+With 12 servers and 32 s, a few rooms were still refused: 7 of about 1,060 at first, and 1 on cabb65f. A log of each refusal
+showed nodes at 75% utilization that kept an admission share of 73% for the 4 s until gossip confirmed the loss. The rule
+was "a third of the peers are suspected", and the lost zone had 3 of one node's 10 peers and 4 of another's 13. With four or
+more zones it would seldom have applied. A zone in which two servers are suspected and no peer is live now counts too
+(ba9c627), and the run admits 7,059 of 7,059.
+
+The same log had 26 coordinations that timed out, in the 6 s after the loss. The server that died 8.5 s before the zone had not
+finished its handover, so two failure domains were missing and the search for a key was not exhaustive. That rule prevents second
+rooms, and every retry succeeded, so it stays.
+
 On real machines, a partition of 4 s started about 250 replacements per server and overloaded the survivors. Replacement
 now waits 12 s, not 3, while three or more servers are silent.
 
@@ -53,7 +63,7 @@ the crash, so the gate holds only if the dead server's replicas have been replac
   so both files exist.
 - I expected the 5 s after the zone loss to include the replacement of 150,000 replicas. The tenth-size run ended with two
   replicas a room, because a mass absence waits 12 s. Including it would have doubled the cost, so the scenario ends
-  after 3 s, and the replacement ran at 12 servers only. There it refused 7 rooms, which is not diagnosed.
+  after 3 s, and the replacement ran at 12 servers only. There it refused 7 rooms (see "Zone loss").
 - No stall depends on the size: the longest is 83 ms with 30 servers and 81 ms with 300.
 - The full size was not repeated on later code. On 53d2269, with the newer recovery rules and failure detector, the longest
   stall fell from 83 to 75 ms at a tenth of the size, and from 77 to 75 ms with 1,000 servers.
