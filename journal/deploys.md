@@ -80,3 +80,43 @@ and without huge pages (57 and 61 ms with, 98 and 62 ms without; 98 and 72 ms on
 The simulator gives 39 ms for the same file, and 17 ms
 for the other rooms, against 42 to 94 ms. So the excess is outside the protocol and the cost model: either the shared
 cores, or work that the model does not charge, such as copying a minute of log for each moved replica.
+
+## The stages of a drain's stall
+
+I logged each transfer, role change, frame, commit and client gap with the wall clock, and every slow turn, sync and sleep.
+The conclusion above was half wrong: the protocol had three stages of its own, which the simulator's 39 ms already contained.
+
+| Stage | Real processes | Change |
+|---|---|---|
+| The election blocks frames, from an arbitrary moment of the tick | 6 to 12 ms lightly loaded; with two seats p50 12, p99 20 | 1. Start it right after a frame closes (d98af33) |
+| Inputs that the old leader has buffered, or gets while it knows no leader, wait for the client's next datagram | Up to 2 ticks | 1, and 3. Relay them to the successor before it is elected (569cd66) |
+| The old leader's replica is removed 30 ms later, while it still relays for players who have not switched | About one client round trip | 2. A new leader replaces no live member for 0.5 s (d98af33) |
+
+Simulated, 4 servers and 200 probe rooms, the longest stall of four drains in ms. Each row adds one change.
+
+| | Round trip 20 ms | 60 ms | 100 ms | 20 ms, with 6 ms between zones and 5 ms syncs |
+|---|---|---|---|---|
+| Before | 37 | 77 | 116, and 24 missed inputs | 42 |
+| 1 | 26 | 65 | 104 | |
+| 2 | 25 | 33 | 34 | 42 |
+| 3 | 25 | | 34 | 29 |
+
+Probe players have 20 ms, so no gate had shown the third stage. Change 2 makes a drain up to 0.5 s longer. What remains
+for distant players is one tick: the old leader learns of a commit with the next append.
+
+Real processes at 67bfed8, with and without the two commits, alternately, as in `docs/fleet.md`. The worst of each run's four drains:
+
+| | Before | After |
+|---|---|---|
+| p99 of the drained server's probe rooms | 68, 73, 84 | 37, 38, 41, 55 |
+| Longest stall of any probe room | 74, 80, 85 | 44, 54, 64, 58 |
+
+The machine adds the rest:
+
+- **Other jobs at idle priority** took whole scheduler ticks of 4 ms from servers and generator: turns of 28 ms with 9 ms of CPU.
+  With `sched_autogroup_enabled`, `SCHED_IDLE` ranks a thread only within its session. Even at nice 19 for the whole group the
+  generator was 4 ms late, against 0.5 ms on cores of its own. The earlier runs shared their cores too.
+- **The shared disk** had single syncs of over 32 ms on both threads of a server in one run.
+- **Saturation.** A thread that takes over rooms and copies logs ran turns of 5 to 17 ms, nearly all of it CPU time, for 0.2 s, and the
+  load generator paused for up to 14 ms then. I did not profile those turns. Fewer transfers and copies per step are the
+  next thing to try: a drain takes 2.3 s of the 5 s allowed.

@@ -37,6 +37,7 @@ of `drop_in_place` frames names the owner of every byte. That costs nothing duri
 | Key bindings | 85 | 23 | 23 | None. A run with 12 servers starts in the cluster's first 10 s. |
 | **Heap** | 924 | 1,639 | 1,106 | 915 with 12 servers |
 
+With 40 s of play, 12 and 1,000 servers went from 1,764 and 2,538 KiB (+44%) to 1,765 and 2,007 KiB (+14%).
 The closed links' last figure is computed from the totals; the last profile was of the B-tree below.
 
 - **Links** were the largest part, and gossip was not why. Each replica publishes its room to three random owners, and all matches of
