@@ -148,8 +148,11 @@ fn assign_cpus(size: &Size, server_count: usize, handle_event: impl FnOnce(RunEv
     }
     let (server_cpus, other_cpus) = allowed_cpus.split_at(server_core_count);
     let server_cpus = server_cpus.chunks(size.cores_per_server.unwrap_or(1)).map(<[usize]>::to_vec).collect();
-    // Shards share the remaining CPUs, so their API threads can run beside them.
-    Ok((server_cpus, vec![other_cpus.to_vec(); shard_count]))
+    // With few idle CPUs, the kernel leaves two shards on one of them for many milliseconds. With many, the shards stay
+    // unpinned, because concurrent runs would all choose the same CPUs.
+    let is_pinned = other_cpus.len() < 2 * shard_count;
+    let get_shard_cpus = |index: usize| if is_pinned { vec![other_cpus[index]] } else { other_cpus.to_vec() };
+    Ok((server_cpus, (0..shard_count).map(get_shard_cpus).collect()))
 }
 
 fn build_cluster_options(options: &RunOptions, server_cpus: CpuLists) -> ClusterOptions {
