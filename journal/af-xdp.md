@@ -49,3 +49,22 @@ moving the players' packets costs 20 µs, and would have to cost 8.
 - **The first run lost 1.3–1.7% of inputs.** All rooms shared one tick phase, and AF_XDP sends a burst faster than the
   other end of a veth pair empties its 256-packet ring. Sockets had been slow enough to hide this. See tick phases in
   socket-path.md and benchmark.md.
+
+## Busy polling (`d0b4148`, removed by `67bfed8`)
+
+The receive thread is a third of the cost, so the event loop was made to poll the queue itself (`SO_PREFER_BUSY_POLL`). The trial also
+polled the players' queues on a timer, so that a server never pays for waking them, and put the players behind the router, which frees
+their send buffers as a card would. Each row includes those above it. Three runs in turn, on a host that withheld up to 1.2 cores;
+every framelog run missed the latency limit, so only the ratios say anything.
+
+| Rooms per core | framelog at 400 rooms | ENet at 350 | Ratio |
+|---|---|---|---|
+| The rig as it is | 419, 421, 390 | 401, 372, 380 | 1.03–1.13 |
+| Players' queues polled every 100 µs | 430, 409, 390 | 416, 376, 386 | 1.01–1.09 |
+| Busy polling | 442, 394, 409 | 388, 375, 380 | 1.05–1.14 |
+| Routed players | 524, 482, 452 | 428, 410, 416 | 1.09–1.22 |
+
+Busy polling removes the receive thread and moves its work into the event loop, whose p99 rose from 10–17 ms to 32–57 ms above the
+round trip. The work is per packet, wherever it runs. The last row gains about 15%, but it changes the rig and not the product, and ENet
+gains 9% from it. veth also gives an AF_XDP socket no NAPI id, so the trial had to poll through a kernel socket, and the form that a
+real card needs could not be tested.

@@ -3,7 +3,8 @@
 ## Problem
 
 Each player needs its own UDP socket, emulated link, client session, game and checker, 60 times a second. The aim was
-that this never limits a measurement at 500 rooms a server. **That aim was missed.**
+that this never limits a measurement at 500 rooms a server. **It is met only narrowly:** 3,000 rooms need 18 cores of an
+otherwise idle machine.
 
 ## Design
 
@@ -33,7 +34,7 @@ load from each structure. A client is touched four times a frame, milliseconds a
 Huge pages gained 2 to 8%, within the noise, and were not kept. Not tried: a
 cheaper player that skips the rollback session, which would no longer test the real client.
 
-So 3,000 rooms saturate a 32-core machine, and those runs are void as speed measurements. Their gates still count.
+So 3,000 rooms saturated a 32-core machine, and those runs were void as speed measurements, until the two changes below.
 
 ## Prefetching the next events (0cc22a5)
 
@@ -57,3 +58,20 @@ Real processes: three servers, 750 rooms, five shards, 12 reserved cores, old an
 I had hoped to halve user space. The passes themselves take a sixth of it, and much of the rest is real work:
 AES-GCM, the game with its rollbacks, and its hashes. The kernel's share is one `sendto` with its loopback delivery and
 one `recvfrom` on a socket of its own, which is what makes the servers see real clients. It is now the limit.
+
+## Pinning the shards (0f3ede7)
+
+At full size the generator's ticks were 20 ms late at p99, which made every such run void as a speed measurement, and I had taken
+that for plain saturation. A second wrong guess was the checker's work when a room closes. But a shard spent 0.2 to 1.6% of its time
+runnable and waiting, with idle CPUs nearby: with 18 shards on 20 CPUs, the kernel left two of them on one CPU for many milliseconds.
+Each shard now gets a CPU of its own when fewer than two a shard are spare. The servers' CPUs and the workload are unchanged.
+
+| Real processes, 2,938 to 3,006 rooms; three runs of four faults, alternately | Shared CPUs | Pinned |
+|---|---|---|
+| Ticks late at p99, ms | 20.4, 20.7, 19.7 | 2.4, 0.6, 0.4 |
+| Probe latency p99, ms | 102, 101, 105 | 63, 56, 57 |
+| Stall p99 of a fault, ms | 91 to 137 | 87 to 99 |
+| Frozen probe frames in a fault | 378 to 2,289 | 0 to 277 |
+
+This corrects the measurement and is no gain in the product. Rejected on paper: one socket for all the players of a shard, which
+would spare the servers nothing but would no longer look like real clients.

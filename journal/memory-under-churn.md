@@ -18,8 +18,19 @@ the second run shortened retention: its directory is constant from minute 17, to
 changes by under 1 MiB after minute 33.
 
 What ended rooms retain is therefore about 46 MiB at this rate, and 23 MiB at the rate of 500 three-minute matches. With the
-229 MiB that those matches take, that extrapolates to 255 MiB, against a limit of 512. An hour at that full load was not run.
+229 MiB that those matches take, that extrapolates to 255 MiB, against a limit of 512.
 
 Both runs passed the checker, over 71,797 and 48,344 matches. The checker counted 5 and 4 unprovoked failovers, on cores that
 compilers kept at a load average of about 70. The first run had six false suspicions in two episodes and two periods in which servers reported themselves unhealthy. The second had no
 suspicion, so its four were stalls or handovers, which were not told apart.
+
+## An hour at full load
+
+`bench/run paths --duration-s 4500` at `dd5f996`: three real servers that each lead 500 three-minute matches, on a busy machine. One run.
+
+| Minute | 2 | 10 | 20 | 30 | 40 | 50 | 60 | 70 | 74 |
+|---|---|---|---|---|---|---|---|---|---|
+| The largest server, MiB | 227 | 236 | 245 | 245 | 247 | 248 | 248 | 250 | 253 |
+
+The extrapolation was right: the largest sample was 255 MiB. Memory rises by 8% in the first 30 minutes, and by 3% in the 44 after that.
+When the run ended all its matches at once, a server reached 330 MiB.
