@@ -139,9 +139,10 @@ impl Node {
         self.notify_liveness_changes();
         self.rooms.fire_timers(now_us);
         self.run_maintenance();
+        let mut delivered_count = 0;
         // Each can make work for the other: a creation adds a room, and a commit answers a request.
         loop {
-            while let Some(index) = self.rooms.advance_next_room(&mut self.context) {
+            while let Some(index) = self.rooms.advance_next_room(&mut self.context, &mut delivered_count) {
                 self.report_room_change(index);
             }
             let (cluster, mut host) = self.split_cluster();

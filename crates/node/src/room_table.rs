@@ -18,6 +18,9 @@ const TOMBSTONE_LIFETIME_US: u64 = 1_800_000_000;
 /// While this many datagrams wait for the client socket, about 2 ms of work, rooms are queued instead of adding more.
 /// An overloaded node so sends several frames in one datagram, and keeps reading inputs. See journal/overload-cliff.md.
 const MAX_QUEUED_CLIENT_DATAGRAM_COUNT: usize = 256;
+/// One turn's deliveries may always make up the queue's length divided by this, because replies to hellos and spectators
+/// can fill the queue by themselves. A driver sends a larger share in each turn, so the queue stays bounded.
+const MIN_DELIVERY_SHARE_DIVISOR: usize = 5;
 
 pub(crate) type SlotIndex = u32;
 
@@ -209,10 +212,13 @@ impl RoomTable {
         }
     }
 
-    /// Advances one room that is pending, or else one whose delivery is next, and returns its index.
+    /// Advances one room that is pending, or else one whose delivery is next, and returns its index. `delivered_count`
+    /// accumulates the datagrams that this turn's deliveries have queued.
     #[inline]
-    pub fn advance_next_room(&mut self, context: &mut Context) -> Option<SlotIndex> {
-        let has_queue_space = context.client_datagrams.len() < MAX_QUEUED_CLIENT_DATAGRAM_COUNT;
+    pub fn advance_next_room(&mut self, context: &mut Context, delivered_count: &mut usize) -> Option<SlotIndex> {
+        let queued_count = context.client_datagrams.len();
+        let has_queue_space = queued_count < MAX_QUEUED_CLIENT_DATAGRAM_COUNT
+            || *delivered_count * MIN_DELIVERY_SHARE_DIVISOR < queued_count;
         let (index, may_deliver) = match self.pending.pop() {
             Some(index) => {
                 self.prefetch_upcoming(self.pending.iter().rev());
@@ -232,6 +238,9 @@ impl RoomTable {
         let _span = tracing::debug_span!("room", id = %slot.room_id).entered();
         context.delivery = if may_deliver { Delivery::Allowed } else { Delivery::Blocked };
         wakeup.deadline_us = slot.room.advance(now_us, &mut context.get_host(slot.room_id)).max(now_us + 1);
+        if may_deliver {
+            *delivered_count += context.client_datagrams.len() - queued_count;
+        }
         if slot.room.get_replica().is_waiting_for_sync() && !std::mem::replace(&mut wakeup.is_waiting_for_sync, true) {
             self.waiting_for_sync.push(index);
         }

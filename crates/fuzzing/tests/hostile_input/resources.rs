@@ -75,6 +75,23 @@ fn a_flood_through_a_follower_does_not_reach_the_peer_socket() {
 }
 
 #[test]
+fn replies_to_hellos_do_not_starve_a_running_match() {
+    let mut cluster = TestCluster::start();
+    let hello = RawClient::new(&cluster.tokens[HOSTILE_SEAT], 1, 1).seal_hello();
+    let earlier_frame_count = cluster.players[0].confirmed_frame_count;
+    for _ in 0..250 {
+        // In each turn, the replies alone exceed the length of the send queue at which deliveries are deferred.
+        for node_index in (0..3).flat_map(|node_index| [node_index; 300]) {
+            cluster.send_to_client_port(get_client_address(10), node_index, hello.clone());
+        }
+        cluster.run_for_us(2_000);
+        cluster.inbox.clear();
+    }
+    let frame_count = cluster.players[0].confirmed_frame_count - earlier_frame_count;
+    assert!(frame_count >= 29, "a player got {frame_count} frames in 0.5 s");
+}
+
+#[test]
 fn memory_stays_bounded_under_floods() {
     let mut cluster = TestCluster::start();
     let mut unknown_room = cluster.tokens[0].clone();
