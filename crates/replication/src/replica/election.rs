@@ -172,7 +172,7 @@ impl Replica {
         self.start_campaign(ballot, true, host);
     }
 
-    fn get_election(&mut self) -> &mut Election {
+    pub(super) fn get_election(&mut self) -> &mut Election {
         let RoleState::Candidate(election) = &mut self.role else { unreachable!("the replica is a candidate") };
         election
     }

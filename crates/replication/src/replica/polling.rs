@@ -91,6 +91,10 @@ impl Replica {
         if has_leader_resigned || is_outvoted {
             self.become_candidate(now_us);
         }
+        if is_outvoted {
+            // At once, it would take the third vote before the rival's first append arrives. See journal/duelling-leaders.md.
+            self.get_election().abandon_campaign(now_us, host);
+        }
         match &mut self.role {
             RoleState::Leader(leader) => match leader.find_peer(sender.id) {
                 // A peer that acknowledged entries and now has not even a tombstone has outlived the room.

@@ -1,6 +1,8 @@
 //! Failover, partitions and pauses.
 
 use framelog_replication::{MAX_PAYLOAD_BYTES, ProposeError, Role};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use crate::simulation::{SUSPICION_TIMEOUT_MS, Simulation};
 
@@ -69,6 +71,22 @@ fn a_paused_leader_commits_nothing_after_it_wakes() {
     let length = simulation.world.propose(0, b"expire").expect("node 0 believes that it leads");
     assert_eq!(simulation.wait_until_settled(), 1);
     assert!(simulation.get_replica(0).get_log().get_payloads(0, length).all(|payload| payload != b"expire"));
+}
+
+/// Constant delays keep two candidates in phase. See journal/duelling-leaders.md.
+#[test]
+fn a_leader_that_returns_during_an_election_does_not_duel_with_its_successor() {
+    for seed in 0..2000 {
+        let (mut simulation, mut random) = (Simulation::start(3), SmallRng::seed_from_u64(seed));
+        simulation.link_delay_ms.as_flattened_mut().fill_with(|| random.random_range(0..8));
+        simulation.isolate(0);
+        simulation.propose_frame(7);
+        simulation.run_for(random.random_range(SUSPICION_TIMEOUT_MS..SUSPICION_TIMEOUT_MS + 25));
+        simulation.reconnect(0);
+        simulation.run_for(200);
+        let term = (0..3).map(|index| simulation.get_replica(index).get_ballot().term).max().unwrap();
+        assert!(term <= 5 && simulation.world.find_settled_leader().is_some(), "seed {seed} reached term {term}");
+    }
 }
 
 #[test]

@@ -21,6 +21,8 @@ pub struct Simulation {
     pub is_paused: [bool; MAX_NODE_COUNT],
     pub sync_duration_ms: [u64; MAX_NODE_COUNT],
     pub max_latency_ms: u64,
+    /// A constant delay on top of the random latency, indexed by sender, then recipient.
+    pub link_delay_ms: [[u64; MAX_NODE_COUNT]; MAX_NODE_COUNT],
     pub loss_probability: f64,
     /// The probability that a copy of a message arrives up to 2 s late.
     pub duplicate_probability: f64,
@@ -50,6 +52,7 @@ impl Simulation {
             is_paused: Default::default(),
             sync_duration_ms: [1; MAX_NODE_COUNT],
             max_latency_ms: 1,
+            link_delay_ms: Default::default(),
             loss_probability: 0.0,
             duplicate_probability: 0.0,
             is_player_connected: true,
@@ -190,7 +193,8 @@ impl Simulation {
                 let delay_ms = self.random.random_range(1..2000) >> self.random.random_range(0..8);
                 self.in_flight.insert((self.now_ms + delay_ms, !self.sent_count), packet.clone());
             }
-            let arrival_ms = self.now_ms + self.random.random_range(1..=self.max_latency_ms);
+            let arrival_ms =
+                self.now_ms + self.link_delay_ms[sender][recipient] + self.random.random_range(1..=self.max_latency_ms);
             self.in_flight.insert((arrival_ms, self.sent_count), packet);
         }
     }
