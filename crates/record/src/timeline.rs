@@ -44,7 +44,8 @@ pub struct ServerRecord {
     pub client_addresses: Vec<SocketAddr>,
     /// The `(start_us, end_us)` intervals in which the server certainly exchanged nothing with any other server: it
     /// was down, paused, not yet started, or partitioned from all of them in both directions. `start_us` is taken
-    /// after the injection took effect, and `end_us` before the heal began.
+    /// after the injection took effect, and `end_us` before the heal began. A partition that begins during a pause
+    /// starts a new interval, because the server's socket has queued packets until then.
     pub isolations: Vec<(u64, u64)>,
     /// User and system time of all threads during the measured time. `None` in a simulation.
     pub cpu_time_us: Option<u64>,

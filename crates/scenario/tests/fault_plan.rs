@@ -105,6 +105,17 @@ fn a_partitioned_zone_stays_connected_inside_and_is_not_isolated() {
 }
 
 #[test]
+fn a_partition_during_a_pause_starts_a_new_isolation_but_a_pause_during_a_partition_does_not() {
+    let mut plan = create_plan(
+        r#"{ at_s = 1, kind = "pause", target = "all", duration_s = 2 },
+           { at_s = 2, kind = "partition", target = "all", duration_s = 4 },
+           { at_s = 4, kind = "pause", target = "all", duration_s = 1 }"#,
+    );
+    collect_actions(&mut plan, 0, 30);
+    assert_eq!(plan.get_isolations(1), [(SECOND_US, 2 * SECOND_US), (2 * SECOND_US, 6 * SECOND_US)]);
+}
+
+#[test]
 fn an_exit_is_planned_only_while_a_disk_error_lasts() {
     let mut plan = create_plan(
         r#"{ at_s = 1, kind = "disk_error", errno = "EIO", target = "zone:0", duration_s = 5 },

@@ -78,6 +78,20 @@ impl LivenessChecker<'_> {
             .map(move |absence| Interval::new(absence.start_us, absence.restored_us.unwrap_or(end_us)))
     }
 
+    fn iter_downlink_outages(&self, client: &ClientSummary) -> impl Iterator<Item = Interval> {
+        (self.iter_absences(client).zip(&client.absences))
+            .filter_map(|(time, absence)| (absence.kind == AbsenceKind::DownlinkDown).then_some(time))
+    }
+
+    /// Returns for how long the client's downlink had been down at its end. An outage that was due during another one
+    /// starts 1 µs after that has ended.
+    fn get_final_downlink_outage_us(&self, client: &ClientSummary) -> u64 {
+        let end_us = self.get_end_us(client);
+        let outages = self.iter_downlink_outages(client).map(|time| Interval::new(time.start_us, time.end_us + 1));
+        let receiving_times = Interval::new(self.room.lifetime.start_us, end_us).subtract(outages);
+        receiving_times.last().map_or(0, |time| end_us - time.end_us)
+    }
+
     fn is_abort_allowed(&self, client: &ClientSummary) -> bool {
         self.windows.overlaps_abort(Interval::new(self.room.lifetime.start_us, self.get_end_us(client)))
     }
@@ -93,8 +107,7 @@ impl LivenessChecker<'_> {
     /// Returns the longest time for which the client may have been unable to reach the service or to acknowledge.
     fn get_longest_outage_us(&self, client: &ClientSummary) -> u64 {
         let end_us = self.get_end_us(client);
-        let downlink_outages = (client.absences.iter().filter(|absence| absence.kind == AbsenceKind::DownlinkDown))
-            .map(|absence| Interval::new(absence.start_us, absence.restored_us.unwrap_or(end_us)));
+        let downlink_outages = self.iter_downlink_outages(client);
         let blocked_times =
             self.windows.faults.iter().map(|fault| fault.record).filter(|fault| fault.drops_client_packets);
         // One blocked server among reachable ones is a failover, and no excuse for losing a seat.
@@ -282,6 +295,7 @@ impl LivenessChecker<'_> {
                 _ if is_excused || client.joined_us.is_none() => continue,
                 Some(Outcome::Quit | Outcome::Refused(_)) => continue,
                 Some(Outcome::Completed) if !is_player => continue,
+                Some(Outcome::Aborted) if self.get_final_downlink_outage_us(client) > MUST_ACCEPT_US => continue,
                 Some(Outcome::Completed) => "the service ended the match early",
                 Some(Outcome::Aborted) => "the client gave up on the room",
                 None => "the room is stuck: the client was still waiting",

@@ -25,9 +25,18 @@ impl MinorityChecker {
             // A server is also alone while every other server is isolated.
             let others = connected_times.iter().enumerate().filter(|&(other_index, _)| other_index != index);
             let alone_times = all_time.subtract(others.flat_map(|(_, intervals)| intervals.iter().copied()));
-            let own_times = server.isolations.iter().map(|&(start, end)| Interval::new(start, end));
-            // The two kinds are not joined: the socket buffer of a paused server carries packets from one to the next.
-            let mut intervals = all_time.subtract(all_time.subtract(own_times));
+            let mut intervals: Vec<_> =
+                server.isolations.iter().map(|&(start, end)| Interval::new(start, end)).collect();
+            // Only own isolations that overlap are joined: the socket buffer of a paused server carries packets from
+            // one isolation to the next.
+            intervals.sort_unstable_by_key(|interval| interval.start_us);
+            intervals.dedup_by(|next, previous| {
+                let is_overlapping = next.start_us < previous.end_us;
+                if is_overlapping {
+                    previous.end_us = previous.end_us.max(next.end_us);
+                }
+                is_overlapping
+            });
             intervals.extend(alone_times);
             for interval in &mut intervals {
                 interval.start_us = interval.start_us.saturating_add(timeline.clock_tolerance_us);

@@ -199,6 +199,16 @@ fn one_frame_confirmed_without_a_majority_is_found() {
 }
 
 #[test]
+fn overlapping_isolations_count_as_one_and_adjacent_ones_as_two() {
+    let (sent_us, stall_us) = (get_frame_time_us(600), get_frame_time_us(600) + LATENCY_US + 1..13 * SECOND_US);
+    let mut run = Run::from_script(Script { stall_us, ..Script::default() });
+    run.timeline.servers[0].isolations = vec![(sent_us - 1, sent_us + 1), (sent_us + 1, u64::MAX)];
+    assert_clean(&run);
+    run.timeline.servers[0].isolations[1].0 -= 1;
+    assert_violation(&run, MinorityConfirmations, "frame 600");
+}
+
+#[test]
 fn the_last_server_that_runs_must_not_confirm_new_inputs() {
     let mut run = create_run();
     run.timeline.servers[1].isolations.push((10 * SECOND_US, 20 * SECOND_US));
@@ -407,6 +417,23 @@ fn only_an_abort_fault_explains_an_early_end() {
         assert_violation(&run, UnexplainedRoomLosses, text);
         run.timeline.faults[0].expect = Expectation::Abort;
         assert_clean(&run);
+    }
+}
+
+#[test]
+fn a_client_may_give_up_after_downlink_outages_that_follow_each_other_at_once() {
+    for (gap_us, is_violation) in [(1, false), (2, true)] {
+        let mut run = create_run();
+        let outage = ClientEvent::AbsenceStarted { kind: AbsenceKind::DownlinkDown };
+        let last_us = run.rooms[0].find_receipt(FRAME_COUNT - 1).time_us;
+        run.rooms[0].stop_client(3, last_us, Some(ClientEvent::Aborted));
+        run.rooms[0].add_step(15 * SECOND_US, 3, outage);
+        run.rooms[0].add_step(28 * SECOND_US, 3, ClientEvent::AbsenceEnded);
+        run.rooms[0].add_step(28 * SECOND_US + gap_us, 3, outage);
+        match is_violation {
+            true => assert_violation(&run, UnexplainedRoomLosses, "gave up"),
+            false => assert_clean(&run),
+        }
     }
 }
 

@@ -65,6 +65,8 @@ struct ServerState {
     packet_count_before_fault: i64,
     /// The end of an open interval is `u64::MAX`.
     isolations: Vec<(u64, u64)>,
+    /// The server is paused, and its socket still queues packets from other servers.
+    is_queueing: bool,
 }
 
 impl ServerState {
@@ -309,11 +311,17 @@ impl FaultPlan {
     fn update_isolation(&mut self, now_us: u64, server: usize, may_begin: bool) {
         let other_servers = (0..self.servers.len()).filter(|other| *other != server);
         let state = &mut self.servers[server];
-        let is_isolated = state.process != Process::Running
-            || !state.pauses.is_empty()
-            || state.get_impairments().blocks_servers(other_servers);
+        let is_partitioned = state.get_impairments().blocks_servers(other_servers);
+        let is_isolated = state.process != Process::Running || !state.pauses.is_empty() || is_partitioned;
+        let was_queueing =
+            may_begin && std::mem::replace(&mut state.is_queueing, !state.pauses.is_empty() && !is_partitioned);
         match state.isolations.last_mut().filter(|(_, end_us)| *end_us == u64::MAX) {
             Some((_, end_us)) if !is_isolated => *end_us = now_us,
+            // The server can wake within the partition, and read what the others confirmed before it began.
+            Some((_, end_us)) if was_queueing && is_partitioned => {
+                *end_us = now_us;
+                state.isolations.push((now_us, u64::MAX));
+            }
             None if is_isolated && may_begin => state.isolations.push((now_us, u64::MAX)),
             _ => {}
         }
