@@ -39,6 +39,12 @@ Real processes at full size, three runs of seven faults, alternately, on an othe
 The run with 398 ms missed 17,605 inputs. `e1b9eb7` also makes the load generator's system calls cheaper, and that gain was not
 measured by itself. The best run got worse, so a second cause remained: catch-up-flood.md.
 
+## A bug that it introduced
+
+A review found that replies to hellos and spectators' datagrams count toward the 256 but are never deferred. While they kept the
+queue full, no room sent anything: in a simulated flood of hellos, a player got no frame in 0.5 s. Since `021a463`, a turn's deliveries may
+always make up a fifth of the queue. The default seeds never defer a delivery, so 5,000 were run with a limit of one datagram, and passed.
+
 ## Cost
 
 Under overload a player gets frames in pairs, so a lost datagram costs more. `framelog_deferred_deliveries_total` shows when this happens.

@@ -1,0 +1,51 @@
+# Two leaders that deposed each other for ever
+
+**Problem.** Seeds 0 to 100,000 had passed for so many commits that they had become a regression suite. The next 150,000 failed four
+times. One was a stuck room, with three healthy servers and a term that rose by 170 a second (seed 156144 at `0f3ede7`). All figures
+are simulated.
+
+## The trace
+
+Node 0 leads, is throttled for 65 ms, and returns while 2 and 4 elect a successor. Its log is the longest.
+
+| Time, ms | Event |
+|---|---|
+| 0 | 2 asks for votes in term 1, and 4 grants its vote |
+| 5 | 0 learns of term 1, steps down, and at once asks for votes in term 2 |
+| 8 | 2 becomes leader of term 1 and sends its first entry |
+| 9 | 4 has not seen that entry, so it has no leader, and votes for 0 |
+| 12 | 2 learns of term 2, steps down, and at once asks for votes in term 3. Its unsent first entry makes its log the best. |
+| 13 | 0 becomes leader of term 2, too late in the same way |
+
+Pre-vote does not help, because the status that deposes a leader is also an answer to its poll. A failed *campaign* already waited
+for a random time, but every campaign here succeeds. The seed's nodes take turns every 4 ms, as a loaded server does, which kept
+them in phase. The model check orders messages deterministically between faults, and the scripted tests gave every link the same
+delay, with which the first entry always arrives in time.
+
+## The fix
+
+A leader that is deposed by a higher ballot waits for a random time of up to 15 ms before it campaigns, like a failed candidate.
+
+A test now gives each direction of each link a constant delay of 1 to 8 ms, and returns the leader during the election. Of 30,000 schedules:
+
+| | Before | After |
+|---|---|---|
+| Still duelling after 500 ms | 50 | 0 |
+| More than two elections | 19% | 0.6% |
+| Highest term after 200 ms | 42 | 4 |
+| Until all three replicas agree: p50, p99 | 48, 86 ms | 48, 83 ms |
+
+So the wait costs nothing even at the median. Not built: a voter that refuses other candidates for 100 ms after a vote. That needs no
+luck, but it delays every election whose first candidate fails.
+
+## The other three failures were the checker's
+
+- **A minority confirmation (234621).** A follower was paused, then partitioned, and woke inside the partition. Its socket held three
+  frames that the other two servers had committed before the partition, and it passed them to a spectator. The checker had joined
+  the pause and the partition into one isolation. A partition that begins during a pause now starts a new one. Every other
+  overlap is still joined.
+- **A client that gave up (124170, 242450).** Its room was paused for 30 s, and its downlink was then down for 35 s, in three outages
+  with 1 µs between them. It received nothing, and ended with the explicit error after 60 s, which is right. The checker took each
+  microsecond for a return. It now joins such outages, for this verdict only.
+
+**Lesson.** A fixed range of seeds stops finding bugs once its bugs are fixed. The last sweep of a release should include new ones.
