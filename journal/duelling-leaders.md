@@ -35,17 +35,42 @@ A test now gives each direction of each link a constant delay of 1 to 8 ms, and 
 | Highest term after 200 ms | 42 | 4 |
 | Until all three replicas agree: p50, p99 | 48, 86 ms | 48, 83 ms |
 
+The test host's "random" value is a constant for each boot, so these runs had a fixed wait of 7 to 9 ms.
+
 So the wait costs nothing even at the median. Not built: a voter that refuses other candidates for 100 ms after a vote. That needs no
 luck, but it delays every election whose first candidate fails.
 
+## 15 ms is too short for slow links
+
+A second search used real random values and one-way delays of up to 40 ms. A wait of 15 ms then seldom changes which message arrives
+first. The range of every backoff now doubles with each further term since the last committed entry, up to 240 ms. That needs no
+new state, and the first failed campaign or deposition waits as before. Each cell covers 30,000 schedules, and gives the longest
+time from the heal to a leader that lasts, and the most ballots.
+
+| Faults, one-way delays | Fixed range | Doubling range |
+|---|---|---|
+| The leader returns during the election, up to 8 ms | 98 ms, 6 | 143 ms, 5 |
+| The same, up to 20 ms | 214 ms, 6 | 312 ms, 6 |
+| The same, up to 40 ms | 1,234 ms, 26 | 577 ms, 8 |
+| A partition during a transfer, up to 20 ms | 415 ms, 14 | 224 ms, 6 |
+| Random restarts, pauses, partitions, transfers and epoch changes, up to 40 ms | 2,463 ms, 16 | 788 ms, 8 |
+
+So the worst case on fast links is slower, and p50 and p99 differ by at most 2 ms. Plain failovers, transfers, quorum losses and
+recoveries showed no livelock, and take the same time with both versions (1,500 schedules each).
+
+**Not fixed.** With delays of up to 60 ms, 20 of 90,000 schedules still had no lasting leader after 5 s. In the one traced, the round
+trip exceeded the vote timeout of 100 ms, so each voter campaigned before the first append of its candidate arrived. Doubling
+that timeout too would prolong the wait for a candidate that has died.
+
 ## The other three failures were the checker's
 
-- **A minority confirmation (234621).** A follower was paused, then partitioned, and woke inside the partition. Its socket held three
-  frames that the other two servers had committed before the partition, and it passed them to a spectator. The checker had joined
-  the pause and the partition into one isolation. A partition that begins during a pause now starts a new one. Every other
-  overlap is still joined.
-- **A client that gave up (124170, 242450).** Its room was paused for 30 s, and its downlink was then down for 35 s, in three outages
-  with 1 µs between them. It received nothing, and ended with the explicit error after 60 s, which is right. The checker took each
-  microsecond for a return. It now joins such outages, for this verdict only.
+- **A minority confirmation (234621).** A follower was paused, then partitioned, and woke inside the partition. Its socket held
+  frames that the other two servers had committed before the partition, and it passed one, frame 79, to a spectator. The checker
+  had joined the pause and the partition into one isolation. A partition that begins during a pause now starts a new one. Every
+  other overlap is still joined. The checker thus no longer sees a lone confirmation of an input sent between the pause and the
+  partition, unless it forks the history: a client's record cannot tell it from this relay.
+- **A client that gave up (124170, 242450).** Its room was paused for 31 or 37 s. Before the pause ended its downlink went down,
+  for 35 or 37 s, in four or three outages with 1 µs between them. It received nothing, and ended with the explicit error after 60
+  s, which is right. The checker took each microsecond for a return. It now joins such outages, for this verdict only.
 
 **Lesson.** A fixed range of seeds stops finding bugs once its bugs are fixed. The last sweep of a release should include new ones.

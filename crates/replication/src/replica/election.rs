@@ -94,12 +94,6 @@ impl Election {
         }
     }
 
-    /// Ends a campaign. The random delay separates two candidates that have blocked each other.
-    pub fn abandon_campaign(&mut self, now_us: u64, host: &mut impl Host) {
-        *self = *Self::new(now_us + host.get_random() % ROUND_INTERVAL_US + 1);
-        self.phase = Phase::Yielding;
-    }
-
     fn is_campaigning(&self) -> bool {
         !matches!(self.phase, Phase::Polling | Phase::Yielding)
     }
@@ -108,6 +102,17 @@ impl Election {
 impl Replica {
     pub(super) fn become_candidate(&mut self, now_us: u64) {
         self.role = RoleState::Candidate(Election::new(now_us));
+    }
+
+    /// Ends a campaign or a leadership. The random delay separates two candidates that have blocked each other. It has
+    /// to exceed their link delays, so its range doubles with each further term that has committed nothing.
+    pub(super) fn back_off(&mut self, now_us: u64, host: &mut impl Host) {
+        let (ballot, committed_ballot) = (self.state.ballot, self.log.get_ballot(self.commit_length));
+        let committed_term = if committed_ballot.epoch == ballot.epoch { committed_ballot.term } else { 0 };
+        let exponent = ballot.term.saturating_sub(committed_term).saturating_sub(1).min(MAX_BACKOFF_EXPONENT.into());
+        let mut election = Election::new(now_us + host.get_random() % (ROUND_INTERVAL_US << exponent) + 1);
+        election.phase = Phase::Yielding;
+        self.role = RoleState::Candidate(election);
     }
 
     /// Returns the configuration to campaign in, or `None` if the log is empty or worse than one discarded earlier.
@@ -172,7 +177,7 @@ impl Replica {
         self.start_campaign(ballot, true, host);
     }
 
-    pub(super) fn get_election(&mut self) -> &mut Election {
+    fn get_election(&mut self) -> &mut Election {
         let RoleState::Candidate(election) = &mut self.role else { unreachable!("the replica is a candidate") };
         election
     }
@@ -227,7 +232,7 @@ impl Replica {
         if rule.is_some() && rule == best_rule {
             self.request_votes(false, host);
         } else {
-            self.get_election().abandon_campaign(now_us, host);
+            self.back_off(now_us, host);
         }
     }
 
@@ -329,7 +334,7 @@ impl Replica {
     fn count_votes(&mut self, now_us: u64, host: &mut impl Host) {
         let ballot = self.state.ballot;
         if self.highest_reported_ballot > ballot || (ballot.is_recovery() && self.is_recovery_vetoed()) {
-            return self.get_election().abandon_campaign(now_us, host);
+            return self.back_off(now_us, host);
         }
         let quorum = self.find_quorum(host, |answer| answer.has_voted).filter(|_| self.storage.is_promise_durable());
         let Some(Quorum { rule, is_disk_lost }) = quorum else {

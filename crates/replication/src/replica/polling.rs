@@ -88,12 +88,11 @@ impl Replica {
         let is_outvoted = self.is_leader()
             && status.ballot > self.state.ballot
             && self.get_contacts().any(|contact| contact.id.node_id == sender.id.node_id);
-        if has_leader_resigned || is_outvoted {
+        if has_leader_resigned {
             self.become_candidate(now_us);
-        }
-        if is_outvoted {
+        } else if is_outvoted {
             // At once, it would take the third vote before the rival's first append arrives. See journal/duelling-leaders.md.
-            self.get_election().abandon_campaign(now_us, host);
+            self.back_off(now_us, host);
         }
         match &mut self.role {
             RoleState::Leader(leader) => match leader.find_peer(sender.id) {

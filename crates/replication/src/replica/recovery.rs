@@ -79,7 +79,7 @@ impl Replica {
         if is_log_complete {
             election.phase = Phase::HistoryChecked;
         } else {
-            election.abandon_campaign(now_us, host);
+            self.back_off(now_us, host);
             self.state.floor = Position { length: self.log.get_length() + 1, ..self.log.get_last_position() };
             self.write_state(host);
         }
@@ -104,7 +104,7 @@ impl Replica {
         let highest_epoch = reports.iter().map(|report| report.highest_epoch).fold(epoch, u64::max);
         if highest_epoch > epoch {
             self.highest_reported_ballot = self.highest_reported_ballot.max(Ballot { epoch: highest_epoch, term: 0 });
-            election.abandon_campaign(now_us, host);
+            self.back_off(now_us, host);
             return WitnessOutcome::Superseded;
         }
         election.phase = Phase::Witnessed;

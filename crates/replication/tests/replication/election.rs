@@ -89,6 +89,25 @@ fn a_leader_that_returns_during_an_election_does_not_duel_with_its_successor() {
     }
 }
 
+/// A backoff of at most 15 ms seldom changes the order of arrival on these links.
+#[test]
+fn a_duel_ends_when_link_delays_exceed_the_first_backoff() {
+    for seed in 0..500 {
+        let mut simulation = Simulation::start(3);
+        for (index, delays_ms) in [[0, 20, 28], [19, 0, 21], [16, 38, 0]].iter().enumerate() {
+            simulation.link_delay_ms[index][..3].copy_from_slice(delays_ms);
+            simulation.world.update_node(index, |node| node.host.random_seed = Some(seed * 3 + index as u64));
+        }
+        simulation.isolate(0);
+        simulation.propose_frame(7);
+        simulation.run_for(89);
+        simulation.reconnect(0);
+        simulation.run_for(1000);
+        let term = (0..3).map(|index| simulation.get_replica(index).get_ballot().term).max().unwrap();
+        assert!(term <= 12 && simulation.world.find_settled_leader().is_some(), "seed {seed} reached term {term}");
+    }
+}
+
 #[test]
 fn a_paused_follower_that_fires_its_timers_before_reading_its_socket_disturbs_nothing() {
     let mut simulation = Simulation::start(3);

@@ -8,6 +8,8 @@ use framelog_protocol::{BootId, Member, MemberId, NodeId, ServerId, Zone};
 use framelog_replication::{
     Envelope, Host, MAX_DISK_BOOT_COUNT, MAX_MESSAGE_BYTES, Replica, Restorer, RoomState, Tombstone,
 };
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 pub const MAX_NODE_COUNT: usize = 6;
 
@@ -37,6 +39,8 @@ pub struct TestHost {
     pub known_boots: [u64; MAX_NODE_COUNT],
     pub catch_up_budget_bytes: Option<usize>,
     pub outbox: Vec<(MemberId, Arc<[u8]>)>,
+    /// Without a seed, `get_random` returns a constant, which makes every backoff of a boot equally long.
+    pub random_seed: Option<u64>,
 }
 
 impl TestHost {
@@ -51,6 +55,7 @@ impl TestHost {
             known_boots: [1; MAX_NODE_COUNT],
             catch_up_budget_bytes: None,
             outbox: Vec::new(),
+            random_seed: None,
         }
     }
 
@@ -93,8 +98,13 @@ impl Host for TestHost {
         budget.checked_sub(byte_count).map(|remaining| *budget = remaining).is_some()
     }
 
-    /// Unique to the boot, and lower for later boots, so that no epoch is higher than a forgotten one by luck.
+    /// The constant is unique to the boot, and lower for later boots, so that no epoch is higher than a forgotten one by
+    /// luck.
     fn get_random(&mut self) -> u64 {
+        if let Some(seed) = &mut self.random_seed {
+            *seed = SmallRng::seed_from_u64(*seed).random();
+            return *seed;
+        }
         u64::from(u32::MAX) - (self.local.id.boot_id.0 * 8 + get_node_index(self.local.id) as u64) * 1009
     }
 }
