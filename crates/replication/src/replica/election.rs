@@ -295,11 +295,17 @@ impl Replica {
             && self.state.ballot == highest_ballot
             && highest_ballot.epoch > position.ballot.epoch
             && self.voted_for.is_some_and(|candidate_id| candidate_id != local_id && !host.is_suspected(candidate_id));
+        // A former learner is not polled, so it may not hear its rival, and gets no request for its promise.
+        let is_outbid_learner = !is_election
+            && !configuration.contains_node(local_id.node_id)
+            && highest_ballot > self.state.ballot
+            && highest_ballot.is_recovery();
+        let is_other_recovery_running = is_witnessing || is_outbid_learner;
         let should_defer = has_better_rival
-            || is_witnessing
+            || is_other_recovery_running
             || rule == Some(RecoveryRule::Witnesses)
             || (is_election && !configuration.contains(local_id));
-        let timeout_us = if is_witnessing { WITNESS_TIMEOUT_US } else { DEFERRAL_TIMEOUT_US };
+        let timeout_us = if is_other_recovery_running { WITNESS_TIMEOUT_US } else { DEFERRAL_TIMEOUT_US };
         let election = self.get_election();
         if !election.is_deferral_over {
             election.deferral = election.deferral.min(Deadline::after(now_us, timeout_us));

@@ -132,6 +132,30 @@ fn rule_2_finishes_although_a_former_member_that_its_coordinator_does_not_know_c
     assert!(simulation.wait_until(|simulation| simulation.world.get_leaders().next().is_some()) < 1500);
 }
 
+/// The learners have the whole log, and never poll each other. See journal/duelling-leaders.md.
+#[test]
+fn rule_2_abandoned_learners_do_not_interrupt_the_history_check() {
+    for delay_ms in (0..480).step_by(20) {
+        // No member's disk shows that entry 0 is committed, so none can tell the learners that they are not needed.
+        let mut simulation = Simulation::new(5, 0);
+        simulation.wait_until_settled();
+        for learner_index in [3, 4] {
+            assert!(simulation.world.replace_member(0, 2, learner_index));
+            simulation.wait_until(|simulation| {
+                simulation.world.find_replica(learner_index).is_some_and(|replica| replica.get_log().get_length() == 1)
+            });
+            simulation.isolate(learner_index);
+            simulation.run_for(5);
+        }
+        simulation.history_check_duration_ms = 1500;
+        (0..3).for_each(|index| simulation.cut_power(index));
+        simulation.run_for(delay_ms);
+        simulation.is_link_down = Default::default();
+        let duration_ms = simulation.wait_until(|simulation| simulation.world.get_leaders().next().is_some());
+        assert!(duration_ms < 1600, "recovery took {duration_ms} ms after a delay of {delay_ms} ms");
+    }
+}
+
 #[test]
 fn rule_2_with_a_wiped_and_an_old_disk_stops_for_good_once_the_player_objects() {
     let mut simulation = create_old_disk_and_lagging_follower(true);
