@@ -73,4 +73,25 @@ that timeout too would prolong the wait for a candidate that has died.
   for 35 or 37 s, in four or three outages with 1 µs between them. It received nothing, and ended with the explicit error after 60
   s, which is right. The checker took each microsecond for a return. It now joins such outages, for this verdict only.
 
+## The next 350,000 seeds
+
+Two failed, at `30b67a6`.
+
+**A second duel, in a recovery (430055).** A room had only its first entry, and two aborted moves had left two learners with a copy. All
+servers restarted. No member's disk showed that entry as committed, so none could dismiss the learners, and each learner's log was as
+good as any. They poll only the members, so neither heard the other. Each took the three promises 100 ms after it learned of the
+other's epoch, and the players' history check, which needs 750 ms, never ended.
+
+| Option | Verdict |
+|---|---|
+| A node that has promised refuses *equal* logs for 2 s, as it refuses worse ones | Not built. Three members with equal logs are the usual case, and the last one to return would often wait 2 s. |
+| A node outside its own configuration waits 2 s when it learns of a higher epoch | Chosen. Members are unaffected. |
+
+The first two versions of the regression test passed without the fix: the members knew the commit, and dismissed the learners.
+
+**A refusal after a return of one microsecond (554461), not changed.** A player's uplink was down for 23 s, except for one hello.
+That reached only a server which the room had left meanwhile. It answered with a redirect, and no replica learned of the player.
+The checker takes any answered packet for a return, so the seed fails, and it was left so. To count that hello, the server would have
+to pass it to the replicas in a new peer message, since only they can tell it from a replay. `docs/guarantees.md` lists the case.
+
 **Lesson.** A fixed range of seeds stops finding bugs once its bugs are fixed. The last sweep of a release should include new ones.
