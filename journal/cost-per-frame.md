@@ -84,6 +84,29 @@ wake-ups by timer interrupts. af-xdp.md has the later trial of busy polling.
 At 300 rooms, on another VM, the new code was *worse*: 416, 383 and 361 with one invalid run, against 422, 399 and 393 with
 none. On AF_XDP it gave 543, 501 and 499 against 517, 470 and 542.
 
+`dd5f996` and `30b67a6` in turn, four runs each, on a VM whose host was busy during some of them:
+
+| Rooms per core, and valid runs | `dd5f996` | `30b67a6` |
+|---|---|---|
+| Sockets, 280 rooms | 427, 410, 309, 402; 3 | 381, 355, 405, 412; 4 |
+| Sockets, 300 rooms | 413, 352, 338, 418; 3 | 408, 381, 419, 376; 4 |
+| Four threads, 920 rooms | 320, 304, 266, 330; 1 | 316, 305, 303, 309; 0 |
+| AF_XDP, 500 rooms | 482, 478, 502, 509; 3 | 506, 395, 486, 519; 1 |
+
+The cost did not change beyond the noise. The last two rows sit at the limit of 10 ms, where the machine decides whether a run is valid.
+
+## What remains on sockets
+
+Both at 280 rooms on a busy machine, in µs for each room-frame:
+
+| | Sending | Loopback delivery | `epoll` | Receiving | User space | WAL | Total |
+|---|---|---|---|---|---|---|---|
+| Echo | 13.8 | 10.0 | 2.7 | 2.8 | | | 29.6 |
+| framelog | 15.9 | 12.3 | 3.5 | 4.6 | 13.4 | 3 | about 54 |
+
+0.7 of the echo is 42 µs, of which the kernel's network path takes 36. AES-GCM and the WAL take the other 6, which leaves nothing for
+sequencing and replication.
+
 ## The client
 
 Its p99 of 40 µs was first blamed on sharing a core with the load. On a core of its own it was 28 µs beside 450 rooms and

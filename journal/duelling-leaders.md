@@ -94,4 +94,11 @@ That reached only a server which the room had left meanwhile. It answered with a
 The checker takes any answered packet for a return, so the seed fails, and it was left so. To count that hello, the server would have
 to pass it to the replicas in a new peer message, since only they can tell it from a replay. `docs/guarantees.md` lists the case.
 
+## The next 300,000
+
+One failed, at `4763353` (782313), and nothing was changed. All servers restarted just after a match had ended, and one then died for
+good before the recovery. Two restarted servers need the players' testimony, and the only player's app had been relaunched, so its
+new session could not testify. That is a pause which the guarantees describe. The simulator's last fault assumes that every room has
+recovered, and does not wait for ended ones.
+
 **Lesson.** A fixed range of seeds stops finding bugs once its bugs are fixed. The last sweep of a release should include new ones.

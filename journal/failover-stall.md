@@ -71,9 +71,29 @@ far more often than a server dies, and each false failover costs more than the 9
 also did not bring the full-size p99 under 100 ms. So the timeout is 50 ms again. Less than one unprovoked failover per
 server-hour is not shown: that needs hours on an idle machine.
 
+## After the overload fixes
+
+The full scenario then failed its gate twice, which led to overload-cliff.md, catch-up-flood.md and the pinned shards of
+load-generator.md. Those entries have each change's own gain. Together, in three alternating runs of 21 faults:
+
+| Over 63 faults | `2fad00d` | `147baf5` |
+|---|---|---|
+| Longest stall of each run | 203, 193, 214 ms | 109, 111, 101 ms |
+| Faults with p99 <= 100 ms | 11 | 56 |
+| Faults without a frozen probe frame | 0 | 54 |
+| Faults without a missed probe input | 38 | 62 |
+| Probe latency p50, p99 | 36–40, 113–129 ms | 27, 47–50 ms |
+| Load generator late, p99 | 16 to 20 ms | 0.3 ms |
+| Unprovoked failovers of each run | 4, 4, 4 | 5, 1, 4 |
+| Second death: longest stall of each run | 118, 126, 126 ms | 122, 137, 110 ms |
+
+Much of this is the load generator's gain, and the first column is void as a speed measurement. The unprovoked failovers did not
+improve. The checker counts any change of leader after a gap of 45 ms, from 7 s after a death, so they may be rebalancing; that was not checked.
+
 ## What is left
 
-- Other rooms' p99 rises by 0.1 ms in simulation and by 1.5 to 27 ms on real processes. With four servers each survivor gains a third
-  more rooms at about 70% utilization, so queueing is the likely cause. It was not profiled.
+- Other rooms' p99 rises by 0.1 ms in simulation and by 7 ms at the median on real processes. Each of five survivors gains a fifth
+  more rooms at about 80% utilization, and copies logs to the restarted server. One thread's p99 rises from 9 to about 20 ms above the
+  round trip between 300 and 350 rooms without any fault, so the rise is that of the load. Only spare cores or more servers remove it.
 - The commit is the largest stage that depends on load. A vote request without the poll before it would save a round trip,
   and was not tried.
