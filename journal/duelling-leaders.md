@@ -101,4 +101,6 @@ good before the recovery. Two restarted servers need the players' testimony, and
 new session could not testify. That is a pause which the guarantees describe. The simulator's last fault assumes that every room has
 recovered, and does not wait for ended ones.
 
+Seeds 900,000 to 1,300,000 found two early refusals, which reconnect-window.md describes.
+
 **Lesson.** A fixed range of seeds stops finding bugs once its bugs are fixed. The last sweep of a release should include new ones.

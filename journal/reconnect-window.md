@@ -42,6 +42,27 @@ send zero, so only their first hello of a session counts.
 **Rejected:** a log entry for each contact. It cannot commit in a pause, which is when it is needed, and servers of
 `2fad00d` reject unknown entries. **Rejected:** restarting the window after each pause, which breaks the 21 s limit.
 
+## A return that only memory held
+
+Two of 400,000 new seeds refused a player too early, at `06e1352`. In both, the player had been absent for seconds, returned while the
+room was paused, and left again before it resumed. No frame could record that return, so it existed only as a deadline in memory.
+
+| Seed | What erased the deadline | Refused after |
+|---|---|---|
+| 1226752 | All servers restarted | 18.3 s |
+| 1252682 | The only replica that had heard the player had its monotonic clock jump by 4 s | 16.1 s |
+
+| Option | Verdict |
+|---|---|
+| Every absent player gets the whole window after a recovery | Not built. It breaks the 21 s limit at each power loss. |
+| A replica writes the *frame count* of an unlogged contact to its own WAL | Chosen. Frames do not advance in a pause, and no clock is involved. |
+
+When a recovery commits, each replica that took part turns its notes into contacts again, and reports them as usual. A replica that
+returns later does not, because its log is behind, and the notes would look recent. A note costs one record, and only while the log shows
+the player as absent. It follows the replica's state record after a marker at which `2fad00d` stops reading, so the format keeps its version.
+
+What remains: the note is lost with its disk, and a clock jump still shortens the window if the room resumes without a recovery.
+
 ## Real processes under overload
 
 Three servers, 150 rooms and the load generator shared one core, with a pause of the busiest server every 6 s and absences of

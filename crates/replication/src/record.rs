@@ -5,12 +5,13 @@
 
 use framelog_protocol::{DecodeError, Reader, Writer};
 
+use crate::configuration::CommittedNodes;
 use crate::former_members::FormerMembers;
 use crate::message::Buffer;
 use crate::persistent_state::PersistentState;
 use crate::segment::Segment;
 use crate::status::read_variant;
-use crate::{Host, Log, Replica, Tombstone};
+use crate::{Host, Log, MAX_NOTE_COUNT, Replica, Tombstone};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum RecordType {
@@ -32,12 +33,18 @@ pub(crate) fn write_state(
     record_type: RecordType,
     state: &PersistentState,
     former_members: Option<&FormerMembers>,
+    notes: &[u32],
     host: &mut impl Host,
 ) -> u64 {
     let mut buffer = Buffer::new();
     buffer.write_u8(record_type as u8);
     state.encode(&mut buffer);
     former_members.inspect(|former_members| former_members.encode(&mut buffer));
+    // Only a tombstone has former members, and only a replica has notes.
+    if !notes.is_empty() {
+        CommittedNodes::encode_optional(None, &mut buffer);
+        notes.iter().for_each(|&note| buffer.write_varint(note));
+    }
     host.write_record(&buffer.0)
 }
 
@@ -53,6 +60,7 @@ pub enum RoomState {
 pub struct Restorer {
     state: Option<(RecordType, PersistentState)>,
     former_members: Option<Box<FormerMembers>>,
+    notes: Vec<u32>,
     log: Log,
     commit_length: u32,
 }
@@ -80,6 +88,10 @@ impl Restorer {
                 }
                 self.state = Some((record_type, state));
                 self.former_members = FormerMembers::decode(&mut reader)?;
+                self.notes.clear();
+                while !reader.is_empty() && self.notes.len() < MAX_NOTE_COUNT {
+                    self.notes.push(reader.read_varint()?);
+                }
             }
         }
         Ok(())
@@ -90,9 +102,13 @@ impl Restorer {
     pub fn finish(self, now_us: u64) -> Option<RoomState> {
         let (record_type, state) = self.state?;
         Some(match record_type {
-            RecordType::ReplicaState => {
-                RoomState::Replica(Box::new(Replica::from_parts(now_us, state, self.log, self.commit_length)))
-            }
+            RecordType::ReplicaState => RoomState::Replica(Box::new(Replica::from_parts(
+                now_us,
+                state,
+                self.notes,
+                self.log,
+                self.commit_length,
+            ))),
             _ => RoomState::Tombstone(Tombstone::new(
                 state,
                 record_type == RecordType::EndedTombstone,

@@ -81,7 +81,7 @@ impl Tombstone {
     /// Writes the tombstone to the WAL again. Once the returned batch is durable, the room needs no earlier one.
     pub fn write_snapshot(&self, host: &mut impl Host) -> u64 {
         let record_type = if self.is_ended { RecordType::EndedTombstone } else { RecordType::Tombstone };
-        write_state(record_type, &self.state, self.former_members.as_deref(), host)
+        write_state(record_type, &self.state, self.former_members.as_deref(), &[], host)
     }
 
     pub(crate) fn get_status(&self, host: &impl Host) -> Status {

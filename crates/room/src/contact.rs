@@ -10,7 +10,9 @@ pub(crate) const RECONNECT_WINDOW_US: u64 = RECONNECT_WINDOW_MS as u64 * 1000;
 pub(crate) struct Contact {
     /// The end of the reconnect window that this replica's latest datagram from the player started.
     pub local_deadline_us: u64,
-    /// The same for the other replicas' reports. It is not reported again, because each hop would add its delay.
+    /// The frames that this replica knew to be confirmed at that datagram.
+    pub frame_count: u32,
+    /// As `local_deadline_us`, for the other replicas' reports. It is not reported again, because each hop would add its delay.
     pub reported_deadline_us: u64,
     /// The highest [`Hello::sequence`] of each session.
     hello_sequences: Vec<(SessionId, u32)>,

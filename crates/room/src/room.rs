@@ -252,7 +252,9 @@ impl Room {
             (self.ending, self.spectator_limit) = (None, SpectatorLimit::default());
         }
         if self.committed.as_ref().map_or(0, History::get_length) < self.replica.get_commit_length() {
-            self.apply_committed_entries(now_us)?;
+            if self.apply_committed_entries(now_us)? && self.replica.is_voter(host.get_local().id) {
+                self.restore_contacts(now_us);
+            }
         }
         let leader = self.replica.get_leader().map(|leader| leader.id);
         let standing = Standing { ballot: self.replica.get_ballot(), role: self.replica.get_role(), leader };
@@ -262,8 +264,10 @@ impl Room {
         Ok(())
     }
 
+    /// Returns whether the entries included the log's newest recovery.
     #[inline]
-    fn apply_committed_entries(&mut self, now_us: u64) -> Result<(), DecodeError> {
+    fn apply_committed_entries(&mut self, now_us: u64) -> Result<bool, DecodeError> {
+        let mut has_recovered = false;
         let is_replay = std::mem::replace(&mut self.commit_us, now_us) < self.created_us + REPLAY_DURATION_US;
         let log = self.replica.get_log();
         let history = match &mut self.committed {
@@ -280,6 +284,10 @@ impl Room {
                     self.status_version += 1;
                     // A new member needs the schedule before it can take over without a rebase.
                     self.next_progress_us = 0;
+                    has_recovered |= self
+                        .replica
+                        .get_last_recovery()
+                        .is_some_and(|recovery| recovery.length == history.get_length());
                 }
                 Entry::Started => self.spectator_limit.started_length = Some(history.get_length()),
                 Entry::Ended(_) => {
@@ -290,7 +298,7 @@ impl Room {
                 _ => {}
             }
         }
-        Ok(())
+        Ok(has_recovered)
     }
 
     fn handle_standing_change(

@@ -151,6 +151,32 @@ fn brief_return_to_any_one_replica_restarts_the_window() {
 }
 
 #[test]
+fn return_in_a_pause_restarts_the_window_although_all_replicas_then_restart() {
+    for node_index in 0..3 {
+        let run = |absence_ms: u64| {
+            let mut world = World::start_match();
+            world.players[0].set_link_up(false);
+            world.run_for_ms(15_000);
+            world.is_running = std::array::from_fn(|index| index == node_index);
+            world.run_for_ms(1000);
+            world.players[0].set_link_up(true);
+            world.run_for_ms(300);
+            world.players[0].set_link_up(false);
+            world.run_for_ms(50);
+            (0..3).for_each(|index| world.restart_node(index));
+            world.is_running = [true; 3];
+            world.run_for_ms(absence_ms - 50);
+            world.players[0].set_link_up(true);
+            world.run_for_ms(2000);
+            world.players[0].session.get_state()
+        };
+        assert_eq!(run(19_400), SessionState::Playing, "node {node_index}");
+        // The recovery waits 750 ms for the silent player, and a pause does not count.
+        assert_eq!(run(21_800), SEAT_EXPIRED, "node {node_index}");
+    }
+}
+
+#[test]
 fn relaunch_in_time_keeps_its_seat_through_a_slow_handshake() {
     let mut world = World::start_match();
     world.players[0].execution = Execution::Stalled;

@@ -37,6 +37,8 @@ pub struct World {
     in_flight: BTreeMap<(u64, u64), Datagram>,
     sent_count: u64,
     wal_buffer: Vec<u8>,
+    /// Each node's WAL batches, with their sequences.
+    disks: [Vec<(u64, Vec<u8>)>; 3],
     client_datagrams: DatagramQueue,
 }
 
@@ -76,6 +78,7 @@ impl World {
             in_flight: BTreeMap::new(),
             sent_count: 0,
             wal_buffer: Vec::new(),
+            disks: Default::default(),
             client_datagrams: DatagramQueue::default(),
         };
         world.run_for_ms(3000);
@@ -104,7 +107,16 @@ impl World {
 
     /// Restarts a node with an empty disk, at most once.
     pub fn wipe_node(&mut self, index: usize) {
+        self.disks[index].clear();
+        self.restart_node(index);
+    }
+
+    /// Restarts a node with its disk, at most once.
+    pub fn restart_node(&mut self, index: usize) {
         self.nodes[index] = create_node(index, self.now_us);
+        for (sequence, batch) in &self.disks[index] {
+            self.nodes[index].restore_batch(*sequence, batch).unwrap();
+        }
     }
 
     pub fn get_room(&self) -> &CreatedRoom {
@@ -190,7 +202,7 @@ impl World {
         node.set_client_backlog(now_us, self.has_client_backlog[index]);
         node.advance(now_us);
         if let Some(sequence) = node.poll_wal_batch(&mut self.wal_buffer) {
-            self.wal_buffer.clear();
+            self.disks[index].push((sequence, std::mem::take(&mut self.wal_buffer)));
             node.handle_wal_synced(now_us, sequence);
             node.advance(now_us);
         }

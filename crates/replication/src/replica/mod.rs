@@ -79,6 +79,8 @@ pub struct Replica {
     highest_reported_ballot: Ballot,
     has_client_contact: bool,
     former_members: Option<Box<FormerMembers>>,
+    /// See [`Self::set_note`].
+    notes: Vec<u32>,
 }
 
 impl Replica {
@@ -116,7 +118,13 @@ impl Replica {
         }
     }
 
-    pub(crate) fn from_parts(now_us: u64, mut state: PersistentState, log: Log, commit_length: u32) -> Self {
+    pub(crate) fn from_parts(
+        now_us: u64,
+        mut state: PersistentState,
+        notes: Vec<u32>,
+        log: Log,
+        commit_length: u32,
+    ) -> Self {
         state.ballot = state.ballot.max(log.get_last_position().ballot);
         Self {
             commit_length,
@@ -129,12 +137,13 @@ impl Replica {
             highest_reported_ballot: Ballot::default(),
             has_client_contact: false,
             former_members: None,
+            notes,
         }
     }
 
     /// Returns a replica with an empty log, having written `state`.
     pub(crate) fn start(now_us: u64, state: PersistentState, host: &mut impl Host) -> Self {
-        let replica = Self::from_parts(now_us, state, Log::default(), 0);
+        let replica = Self::from_parts(now_us, state, Vec::new(), Log::default(), 0);
         replica.write_state(host);
         replica
     }

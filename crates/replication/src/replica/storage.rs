@@ -5,7 +5,7 @@ use arrayvec::ArrayVec;
 use super::{Replica, RoleState};
 use crate::message::Message;
 use crate::record::{RecordType, write_entries, write_state};
-use crate::{Ballot, Host, Tombstone};
+use crate::{Ballot, Host, MAX_NOTE_COUNT, Tombstone};
 
 #[derive(Clone, Copy, Debug, Hash)]
 #[repr(C, packed(4))]
@@ -127,8 +127,24 @@ impl Replica {
         tombstone
     }
 
+    /// Keeps `value` in this node's WAL, for the room layer. A note is not replicated, and so needs no leader. `index` is
+    /// below [`MAX_NOTE_COUNT`].
+    pub fn set_note(&mut self, index: usize, value: u32, host: &mut impl Host) {
+        assert!(index < MAX_NOTE_COUNT, "note index {index} is not below {MAX_NOTE_COUNT}");
+        if self.get_note(index) != value && !self.is_removed() {
+            self.notes.resize(self.notes.len().max(index + 1), 0);
+            self.notes[index] = value;
+            self.write_state(host);
+        }
+    }
+
+    /// Returns the value of the latest [`Self::set_note`] for `index` that this node's disk has kept, or 0.
+    pub fn get_note(&self, index: usize) -> u32 {
+        self.notes.get(index).copied().unwrap_or(0)
+    }
+
     pub(super) fn write_state(&self, host: &mut impl Host) -> u64 {
-        write_state(RecordType::ReplicaState, &self.state, None, host)
+        write_state(RecordType::ReplicaState, &self.state, None, &self.notes, host)
     }
 
     /// Moves to a higher `ballot`. A new epoch is a promise that must survive a restart.

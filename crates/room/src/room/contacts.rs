@@ -36,6 +36,9 @@ impl Room {
         let deadline_us = &mut player.contact.local_deadline_us;
         *deadline_us = (now_us + RECONNECT_WINDOW_US).saturating_sub(age_us).max(*deadline_us);
         player.has_unrecorded_contact |= age_us == 0;
+        if age_us == 0 {
+            player.contact.frame_count = history.get_frame_count();
+        }
         let is_due = self.next_contact_report_us == u64::MAX && has_unlogged_contact(player, history, self.commit_us);
         if is_due {
             self.next_contact_report_us = now_us;
@@ -58,13 +61,33 @@ impl Room {
         self.next_contact_report_us = u64::MAX;
         let Some(history) = &self.committed else { return };
         let local_id = host.get_local().id;
-        for player in &self.seats.players {
+        for (index, player) in self.seats.players.iter().enumerate() {
             let remaining_us = player.contact.local_deadline_us.saturating_sub(now_us);
             if remaining_us > 0 && has_unlogged_contact(player, history, self.commit_us) {
                 self.next_contact_report_us = now_us + REPORT_INTERVAL_US;
+                if !history.has_ended() && get_logged_absence_us(history, player.seats) > 0 {
+                    self.replica.set_note(index, player.contact.frame_count.max(self.replica.get_note(index)), host);
+                }
                 for member in self.replica.get_contacts().filter(|member| member.id != local_id) {
                     send_message(member, RoomMessage::Contact { seats: player.seats, remaining_us }, host);
                 }
+            }
+        }
+    }
+
+    /// Restarts the windows of the contacts that [`Self::report_contacts`] has noted on disk. Call it when a recovery in
+    /// which this replica took part is committed: every replica may have restarted, and so forgotten them.
+    pub(super) fn restore_contacts(&mut self, now_us: u64) {
+        let Some(history) = self.committed.as_ref().filter(|history| !history.has_ended()) else { return };
+        self.seats.initialize(history);
+        for (index, player) in self.seats.players.iter_mut().enumerate() {
+            let frame_count = self.replica.get_note(index);
+            if frame_count > 0 {
+                let age_us =
+                    history.get_settings().get_frame_time_us(history.get_frame_count().saturating_sub(frame_count));
+                let deadline_us = &mut player.contact.local_deadline_us;
+                *deadline_us = (now_us + RECONNECT_WINDOW_US).saturating_sub(age_us).max(*deadline_us);
+                self.next_contact_report_us = now_us;
             }
         }
     }
