@@ -251,10 +251,11 @@ impl Room {
         {
             (self.ending, self.spectator_limit) = (None, SpectatorLimit::default());
         }
-        if self.committed.as_ref().map_or(0, History::get_length) < self.replica.get_commit_length() {
-            if self.apply_committed_entries(now_us)? && self.replica.is_voter(host.get_local().id) {
-                self.restore_contacts(now_us);
-            }
+        if self.committed.as_ref().map_or(0, History::get_length) < self.replica.get_commit_length()
+            && self.apply_committed_entries(now_us)?
+            && self.replica.is_voter(host.get_local().id)
+        {
+            self.restore_contacts(now_us);
         }
         let leader = self.replica.get_leader().map(|leader| leader.id);
         let standing = Standing { ballot: self.replica.get_ballot(), role: self.replica.get_role(), leader };
