@@ -71,6 +71,7 @@ pub(crate) fn start_access_deadlines(now_us: u64, is_replay: bool, history: &His
     table.inputs = None;
     for player in &mut table.players {
         let absence_us = if is_replay { 0 } else { get_logged_absence_us(history, player.seats) };
+        let absence_us = absence_us.min(player.contact.get_restored_age_us(history));
         player.access_deadline_us = now_us + RECONNECT_WINDOW_US.saturating_sub(absence_us);
         // After a restart these entries may not be known to be committed, but what they state is true anyway.
         let finished = Ok(Entry::Finished { seats: player.seats });

@@ -15,6 +15,9 @@ pub(crate) enum RoomMessage<'a> {
     /// From any replica: it has heard the player, whose reconnect window lasts for `remaining_us` more. It is encoded
     /// as a `Subscribe` with a body, because a server that does not know a kind discards the rest of the datagram.
     Contact { seats: SeatSet, remaining_us: u64 },
+    /// From any replica: its disk shows that it heard the player when `frame_count` frames were confirmed. It is encoded
+    /// as a `Contact` with a further field.
+    RestoredContact { seats: SeatSet, frame_count: u32 },
     /// From a follower, or a leader that is handing over: a message from a client that may not reach the leader, with
     /// its connection's `claim_count`.
     Relay { seats: SeatSet, session_id: SessionId, claim_count: u8, upstream: Upstream<'a> },
@@ -33,6 +36,10 @@ impl<'a> RoomMessage<'a> {
                 writer.write_u8(1);
                 writer.write_u16(seats.0);
                 writer.write_varint(remaining_us);
+            }
+            Self::RestoredContact { seats, frame_count } => {
+                Self::Contact { seats, remaining_us: 0 }.encode(writer);
+                writer.write_varint(frame_count);
             }
             Self::Relay { seats, session_id, claim_count, mut upstream } => {
                 writer.write_u8(2);
@@ -61,7 +68,14 @@ impl<'a> RoomMessage<'a> {
                 player_acknowledged_length: reader.read_varint()?,
             },
             1 if reader.is_empty() => Self::Subscribe,
-            1 => Self::Contact { seats: SeatSet(reader.read_u16()?), remaining_us: reader.read_varint()? },
+            1 => {
+                let (seats, remaining_us) = (SeatSet(reader.read_u16()?), reader.read_varint()?);
+                if reader.is_empty() {
+                    Self::Contact { seats, remaining_us }
+                } else {
+                    Self::RestoredContact { seats, frame_count: reader.read_varint()? }
+                }
+            }
             2 => Self::Relay {
                 seats: SeatSet(reader.read_u16()?),
                 session_id: SessionId(reader.read_u64()?),

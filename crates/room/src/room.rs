@@ -253,7 +253,6 @@ impl Room {
         }
         if self.committed.as_ref().map_or(0, History::get_length) < self.replica.get_commit_length()
             && self.apply_committed_entries(now_us)?
-            && self.replica.is_voter(host.get_local().id)
         {
             self.restore_contacts(now_us);
         }

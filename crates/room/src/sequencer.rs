@@ -352,6 +352,7 @@ impl Sequencer {
             if absence_us >= RECONNECT_WINDOW_US + delay_us
                 && (absence_us >= RECONNECT_WINDOW_US + delay_us + HANDSHAKE_GRACE_US
                     || context.connections.has_player(player.seats))
+                && player.contact.get_restored_age_us(&self.tail) >= RECONNECT_WINDOW_US + delay_us
                 && context.now_us >= player.contact.get_deadline_us() + delay_us
                 && self.propose(context.replica, Entry::Expired { seats: player.seats }, host)
             {

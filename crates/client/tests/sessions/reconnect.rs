@@ -150,29 +150,65 @@ fn brief_return_to_any_one_replica_restarts_the_window() {
     }
 }
 
+/// Takes player 0 offline for `absence_ms`. It then reaches only `node_index`, in a pause, and all nodes restart 50 ms
+/// after it has left again.
+fn run_return_before_restart(mut world: World, absence_ms: u64, pause_ms: u64, node_index: usize) -> World {
+    world.players[0].set_link_up(false);
+    world.run_for_ms(absence_ms);
+    world.is_running = std::array::from_fn(|index| index == node_index);
+    world.run_for_ms(pause_ms);
+    world.players[0].set_link_up(true);
+    world.run_for_ms(300);
+    world.players[0].set_link_up(false);
+    world.run_for_ms(50);
+    (0..3).for_each(|index| world.restart_node(index));
+    world.is_running = [true; 3];
+    world
+}
+
 #[test]
 fn return_in_a_pause_restarts_the_window_although_all_replicas_then_restart() {
     for node_index in 0..3 {
-        let run = |absence_ms: u64| {
-            let mut world = World::start_match();
-            world.players[0].set_link_up(false);
-            world.run_for_ms(15_000);
-            world.is_running = std::array::from_fn(|index| index == node_index);
-            world.run_for_ms(1000);
-            world.players[0].set_link_up(true);
-            world.run_for_ms(300);
-            world.players[0].set_link_up(false);
-            world.run_for_ms(50);
-            (0..3).for_each(|index| world.restart_node(index));
-            world.is_running = [true; 3];
+        for (absence_ms, expected_state) in [(19_400, SessionState::Playing), (21_000, SEAT_EXPIRED)] {
+            let mut world = run_return_before_restart(World::start_match(), 15_000, 1000, node_index);
             world.run_for_ms(absence_ms - 50);
             world.players[0].set_link_up(true);
             world.run_for_ms(2000);
-            world.players[0].session.get_state()
-        };
-        assert_eq!(run(19_400), SessionState::Playing, "node {node_index}");
-        // The recovery waits 750 ms for the silent player, and a pause does not count.
-        assert_eq!(run(21_800), SEAT_EXPIRED, "node {node_index}");
+            assert_eq!(world.players[0].session.get_state(), expected_state, "node {node_index}");
+        }
+    }
+}
+
+#[test]
+fn frames_queued_in_a_pause_do_not_shorten_the_window_after_a_restart() {
+    let config = SessionConfig { prediction_window_frames: 240, ..SessionConfig::default() };
+    for node_index in 0..3 {
+        let mut world = World::with_players(RoomSettings { tick_hz: 30, ..SETTINGS }, config);
+        world.run_for_ms(1500);
+        let mut world = run_return_before_restart(world, 5000, 4000, node_index);
+        world.run_for_ms(19_350);
+        world.players[0].set_link_up(true);
+        world.run_for_ms(2000);
+        assert_eq!(world.players[0].session.get_state(), SessionState::Playing, "node {node_index}");
+    }
+}
+
+#[test]
+fn replica_that_learns_of_a_recovery_late_reports_the_true_age_of_a_return() {
+    for node_index in 0..3 {
+        for (absence_ms, expected_state) in [(19_400, SessionState::Playing), (21_000, SEAT_EXPIRED)] {
+            let mut world = run_return_before_restart(World::start_match(), 5000, 1000, node_index);
+            // The node has promised the epoch by then, and has not yet learned that the recovery is committed.
+            world.run_for_ms(100);
+            world.is_running[node_index] = false;
+            world.measure_for_ms(10_000);
+            assert!(world.players[1].stats.first_receipt_us.is_some(), "no recovery without node {node_index}");
+            world.is_running[node_index] = true;
+            world.run_for_ms(absence_ms - 10_150);
+            world.players[0].set_link_up(true);
+            world.run_for_ms(2000);
+            assert_eq!(world.players[0].session.get_state(), expected_state, "node {node_index}");
+        }
     }
 }
 

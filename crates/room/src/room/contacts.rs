@@ -56,6 +56,13 @@ impl Room {
         player.has_unrecorded_contact |= remaining_us + REPORT_INTERVAL_US > RECONNECT_WINDOW_US;
     }
 
+    /// Takes in another replica's report that it heard the player of `seats` at `frame_count`, before a recovery.
+    pub(super) fn handle_restored_contact(&mut self, seats: SeatSet, frame_count: u32) {
+        let Some(history) = &self.committed else { return };
+        let Some(player) = self.seats.find_player(history, seats) else { return };
+        player.contact.restore(frame_count, history);
+    }
+
     /// Reports each contact that the log does not show, and repeats that until it does or the window has passed.
     pub(super) fn report_contacts(&mut self, now_us: u64, host: &mut impl Host) {
         self.next_contact_report_us = u64::MAX;
@@ -72,21 +79,27 @@ impl Room {
                     send_message(member, RoomMessage::Contact { seats: player.seats, remaining_us }, host);
                 }
             }
+            let absence_us = get_logged_absence_us(history, player.seats).min(RECONNECT_WINDOW_US);
+            if !history.has_ended() && player.contact.get_restored_age_us(history) < absence_us {
+                self.next_contact_report_us = now_us + REPORT_INTERVAL_US;
+                let frame_count = player.contact.restored_frame_count;
+                for member in self.replica.get_contacts().filter(|member| member.id != local_id) {
+                    send_message(member, RoomMessage::RestoredContact { seats: player.seats, frame_count }, host);
+                }
+            }
         }
     }
 
-    /// Restarts the windows of the contacts that [`Self::report_contacts`] has noted on disk. Call it when a recovery in
-    /// which this replica took part is committed: every replica may have restarted, and so forgotten them.
+    /// Restarts the windows of the contacts that [`Self::report_contacts`] has noted on disk. Call it when a recovery
+    /// is committed: every replica may have restarted, and so forgotten them.
     pub(super) fn restore_contacts(&mut self, now_us: u64) {
         let Some(history) = self.committed.as_ref().filter(|history| !history.has_ended()) else { return };
         self.seats.initialize(history);
         for (index, player) in self.seats.players.iter_mut().enumerate() {
+            player.contact.recovery = self.sequencer.is_some().then_some((history.get_frame_count(), now_us));
             let frame_count = self.replica.get_note(index);
             if frame_count > 0 {
-                let age_us =
-                    history.get_settings().get_frame_time_us(history.get_frame_count().saturating_sub(frame_count));
-                let deadline_us = &mut player.contact.local_deadline_us;
-                *deadline_us = (now_us + RECONNECT_WINDOW_US).saturating_sub(age_us).max(*deadline_us);
+                player.contact.restore(frame_count, history);
                 self.next_contact_report_us = now_us;
             }
         }

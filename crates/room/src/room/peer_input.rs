@@ -70,6 +70,7 @@ impl Room {
                 }
             }
             RoomMessage::Contact { seats, remaining_us } => self.handle_contact_report(now_us, seats, remaining_us),
+            RoomMessage::RestoredContact { seats, frame_count } => self.handle_restored_contact(seats, frame_count),
             RoomMessage::Subscribe | RoomMessage::Relay { .. } => {}
         }
         Ok(())
