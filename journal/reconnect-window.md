@@ -57,11 +57,16 @@ room was paused, and left again before it resumed. No frame could record that re
 | Every absent player gets the whole window after a recovery | Not built. It breaks the 21 s limit at each power loss. |
 | A replica writes the *frame count* of an unlogged contact to its own WAL | Chosen. Frames do not advance in a pause, and no clock is involved. |
 
-When a recovery commits, each replica that took part turns its notes into contacts again, and reports them as usual. A replica that
-returns later does not, because its log is behind, and the notes would look recent. A note costs one record, and only while the log shows
-the player as absent. It follows the replica's state record after a marker at which `2fad00d` stops reading, so the format keeps its version.
+A note costs one record, and only while the log shows the player as absent. It follows the replica's state record, where `2fad00d`
+stops reading, so the format keeps its version.
 
-What remains: the note is lost with its disk, and a clock jump still shortens the window if the room resumes without a recovery.
+The first version (`f4ad511`) had each replica turn its notes into deadlines when it saw a recovery commit. A review broke that: a replica
+that promised the recovery and then stalled for 10 s measured the age in its own short log, and the player was seated after 21 s. My test's
+limit of 21.8 s had been too loose to notice. Since `3ac43ab` a note travels as a frame count, and the leader measures its age. Counting
+frames alone then refused after 19.35 s, because the frames queued in a pause are confirmed at once, so 0.7 s of them are not counted.
+
+What remains: the note is lost with its disk or unreachable with its server, and a clock jump still shortens the window if the room resumes
+without a recovery. Why seed 1252682 now passes was not traced.
 
 ## Real processes under overload
 
