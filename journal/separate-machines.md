@@ -65,7 +65,8 @@ at about the time that one zone was cut off. The two room ids share their direct
 
 ## The full 30 minutes
 
-At `caafc45`, after the fixes to creation, recovery and seats. `docs/scale.md` has the figures: 106 faults and no violation. It was harder than
+At `caafc45`, after the fixes to creation, recovery and seats: 106 faults, 45 of them power losses, no violation in 529 million frame
+receipts, and a longest failover stall of 211 ms. It was harder than
 the earlier runs: 621 rooms, the behaviors of `phones.toml`, short matches for more creations, and damaged disks in whole zones.
 
 Each server's heartbeats now also go to the other servers, so partitions that leave the clients connected are in the timeline, and
@@ -86,3 +87,7 @@ Every running match had resumed after 1.43 s. Four rooms that nobody had joined 
 
 The failure detector and the replay archive changed after that run, so ten minutes were repeated with a new seed at `dd5f996`: 31 faults, two of them power losses of
 all servers. All 4,642 matches completed without a violation, and resuming took 1.4 to 2.0 s.
+
+The full 30 minutes were repeated with new seeds after the changes to elections, overload and restarts; `docs/scale.md` has that run. Resuming
+took 1.3 to 2.0 s after all servers and 1.2 to 1.6 s after two zones. The checker counted 36 unprovoked failovers. The 27 lossy links and
+slow disks are not in the timeline, and rooms are meant to leave such servers, but the two were not matched up.
