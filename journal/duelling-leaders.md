@@ -101,6 +101,8 @@ good before the recovery. Two restarted servers need the players' testimony, and
 new session could not testify. That is a pause which the guarantees describe. The simulator's last fault assumes that every room has
 recovered, and does not wait for ended ones.
 
-Seeds 900,000 to 1,300,000 found two early refusals, which reconnect-window.md describes.
+Seeds 900,000 to 1,300,000 found two early refusals, which reconnect-window.md describes. The 450,000 after those, run with
+their fix, had one failure (1719293, at `3ac43ab`). Two of a room's disks were destroyed in the 13 ms between its creation and its first commit, which
+the seed generator's limit on damaged disks does not cover. The room rightly stayed paused, and nothing was changed.
 
 **Lesson.** A fixed range of seeds stops finding bugs once its bugs are fixed. The last sweep of a release should include new ones.

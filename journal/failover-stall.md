@@ -68,8 +68,7 @@ Runs of 270 s without faults, on 12 cores of a machine whose other cores and dis
 
 One of those episodes needed the shorter timeout, and at full size the count rose from 1 to 8. A thread stalls for 40 to 50 ms
 far more often than a server dies, and each false failover costs more than the 9 ms that a real one gains. The shorter timeout
-also did not bring the full-size p99 under 100 ms. So the timeout is 50 ms again. Less than one unprovoked failover per
-server-hour is not shown: that needs hours on an idle machine.
+also did not bring the full-size p99 under 100 ms. So the timeout is 50 ms again. The next section has the rate on an idle machine.
 
 ## After the overload fixes
 
@@ -88,7 +87,10 @@ load-generator.md. Those entries have each change's own gain. Together, in three
 | Second death: longest stall of each run | 118, 126, 126 ms | 122, 137, 110 ms |
 
 Much of this is the load generator's gain, and the first column is void as a speed measurement. The unprovoked failovers did not
-improve. The checker counts any change of leader after a gap of 45 ms, from 7 s after a death, so they may be rebalancing; that was not checked.
+improve. The checker counts any change of leader after a gap of 45 ms, from 7 s after a death, so I guessed at rebalancing.
+That was wrong or incomplete: six runs without any fault, 1.7 server-hours, counted nine while the servers' counters of suspicions and of
+rebalancing transfers stayed at 0. Two candidates remain unchecked: players on bad links who fall back to a follower's relay, and the
+transfer to that follower, which no counter includes.
 
 ## What is left
 

@@ -61,6 +61,15 @@ The worse runs:
 | The whole check at `2fad00d` | It failed as below. The longest failover stall was 97 ms |
 | Late returns and power loss on cores shared with builds, at `2ece0f1` and `caafc45` | All held. Resumption took up to 1,757 ms, and playing again up to 1,346 ms |
 
+### Repeated at `3ac43ab`
+
+After the last fix, the whole check ran once more, unchanged, on an idle machine: 775 rooms and 1,063,258 frames. Every promise held, and
+all 47 planted violations were found. The longest failover stall was 108 ms, the longest resumption 1,438 ms, and the longest accepted silence
+19.47 s. The three upgrade scripts from `2fad00d` passed.
+
+Reviews of the changes in between found no loosened test. The checker's two corrections are in duelling-leaders.md; one of them makes the
+minority rule slightly weaker, and the reviewer found no stricter rule that is correct.
+
 ### What it found
 
 The first check had passed the release. These are all measured on real processes, at `2fad00d` unless a commit is named.
