@@ -166,15 +166,20 @@ fn run_return_before_restart(mut world: World, absence_ms: u64, pause_ms: u64, n
     world
 }
 
+/// Brings player 0 back after `delay_ms`, and returns the state of its session 2 s later.
+fn reconnect_after(world: &mut World, delay_ms: u64) -> SessionState {
+    world.run_for_ms(delay_ms);
+    world.players[0].set_link_up(true);
+    world.run_for_ms(2000);
+    world.players[0].session.get_state()
+}
+
 #[test]
 fn return_in_a_pause_restarts_the_window_although_all_replicas_then_restart() {
     for node_index in 0..3 {
         for (absence_ms, expected_state) in [(19_400, SessionState::Playing), (21_000, SEAT_EXPIRED)] {
             let mut world = run_return_before_restart(World::start_match(), 15_000, 1000, node_index);
-            world.run_for_ms(absence_ms - 50);
-            world.players[0].set_link_up(true);
-            world.run_for_ms(2000);
-            assert_eq!(world.players[0].session.get_state(), expected_state, "node {node_index}");
+            assert_eq!(reconnect_after(&mut world, absence_ms - 50), expected_state, "node {node_index}");
         }
     }
 }
@@ -186,10 +191,7 @@ fn frames_queued_in_a_pause_do_not_shorten_the_window_after_a_restart() {
         let mut world = World::with_players(RoomSettings { tick_hz: 30, ..SETTINGS }, config);
         world.run_for_ms(1500);
         let mut world = run_return_before_restart(world, 5000, 4000, node_index);
-        world.run_for_ms(19_350);
-        world.players[0].set_link_up(true);
-        world.run_for_ms(2000);
-        assert_eq!(world.players[0].session.get_state(), SessionState::Playing, "node {node_index}");
+        assert_eq!(reconnect_after(&mut world, 19_350), SessionState::Playing, "node {node_index}");
     }
 }
 
@@ -204,10 +206,7 @@ fn replica_that_learns_of_a_recovery_late_reports_the_true_age_of_a_return() {
             world.measure_for_ms(10_000);
             assert!(world.players[1].stats.first_receipt_us.is_some(), "no recovery without node {node_index}");
             world.is_running[node_index] = true;
-            world.run_for_ms(absence_ms - 10_150);
-            world.players[0].set_link_up(true);
-            world.run_for_ms(2000);
-            assert_eq!(world.players[0].session.get_state(), expected_state, "node {node_index}");
+            assert_eq!(reconnect_after(&mut world, absence_ms - 10_150), expected_state, "node {node_index}");
         }
     }
 }

@@ -36,7 +36,6 @@ pub struct World {
     /// Keyed by arrival time and send order.
     in_flight: BTreeMap<(u64, u64), Datagram>,
     sent_count: u64,
-    wal_buffer: Vec<u8>,
     /// Each node's WAL batches, with their sequences.
     disks: [Vec<(u64, Vec<u8>)>; 3],
     client_datagrams: DatagramQueue,
@@ -77,7 +76,6 @@ impl World {
             room: None,
             in_flight: BTreeMap::new(),
             sent_count: 0,
-            wal_buffer: Vec::new(),
             disks: Default::default(),
             client_datagrams: DatagramQueue::default(),
         };
@@ -201,8 +199,9 @@ impl World {
         let (node, now_us) = (&mut self.nodes[index], self.now_us);
         node.set_client_backlog(now_us, self.has_client_backlog[index]);
         node.advance(now_us);
-        if let Some(sequence) = node.poll_wal_batch(&mut self.wal_buffer) {
-            self.disks[index].push((sequence, std::mem::take(&mut self.wal_buffer)));
+        let mut batch = Vec::new();
+        if let Some(sequence) = node.poll_wal_batch(&mut batch) {
+            self.disks[index].push((sequence, batch));
             node.handle_wal_synced(now_us, sequence);
             node.advance(now_us);
         }

@@ -73,6 +73,12 @@ fn a_paused_leader_commits_nothing_after_it_wakes() {
     assert!(simulation.get_replica(0).get_log().get_payloads(0, length).all(|payload| payload != b"expire"));
 }
 
+#[track_caller]
+fn assert_settled_by_term(simulation: &Simulation, max_term: u32, seed: u64) {
+    let term = (0..3).map(|index| simulation.get_replica(index).get_ballot().term).max().unwrap();
+    assert!(term <= max_term && simulation.world.find_settled_leader().is_some(), "seed {seed} reached term {term}");
+}
+
 /// Constant delays keep two candidates in phase. See journal/duelling-leaders.md.
 #[test]
 fn a_leader_that_returns_during_an_election_does_not_duel_with_its_successor() {
@@ -84,8 +90,7 @@ fn a_leader_that_returns_during_an_election_does_not_duel_with_its_successor() {
         simulation.run_for(random.random_range(SUSPICION_TIMEOUT_MS..SUSPICION_TIMEOUT_MS + 25));
         simulation.reconnect(0);
         simulation.run_for(200);
-        let term = (0..3).map(|index| simulation.get_replica(index).get_ballot().term).max().unwrap();
-        assert!(term <= 5 && simulation.world.find_settled_leader().is_some(), "seed {seed} reached term {term}");
+        assert_settled_by_term(&simulation, 5, seed);
     }
 }
 
@@ -103,8 +108,7 @@ fn a_duel_ends_when_link_delays_exceed_the_first_backoff() {
         simulation.run_for(89);
         simulation.reconnect(0);
         simulation.run_for(1000);
-        let term = (0..3).map(|index| simulation.get_replica(index).get_ballot().term).max().unwrap();
-        assert!(term <= 12 && simulation.world.find_settled_leader().is_some(), "seed {seed} reached term {term}");
+        assert_settled_by_term(&simulation, 12, seed);
     }
 }
 

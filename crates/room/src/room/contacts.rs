@@ -3,7 +3,7 @@
 use framelog_protocol::{History, SeatSet};
 
 use super::Room;
-use super::peer_input::send_message;
+use super::peer_input::broadcast_message;
 use crate::Host;
 use crate::access::get_logged_absence_us;
 use crate::contact::RECONNECT_WINDOW_US;
@@ -35,8 +35,8 @@ impl Room {
         };
         let deadline_us = &mut player.contact.local_deadline_us;
         *deadline_us = (now_us + RECONNECT_WINDOW_US).saturating_sub(age_us).max(*deadline_us);
-        player.has_unrecorded_contact |= age_us == 0;
         if age_us == 0 {
+            player.has_unrecorded_contact = true;
             player.contact.frame_count = history.get_frame_count();
         }
         let is_due = self.next_contact_report_us == u64::MAX && has_unlogged_contact(player, history, self.commit_us);
@@ -67,25 +67,21 @@ impl Room {
     pub(super) fn report_contacts(&mut self, now_us: u64, host: &mut impl Host) {
         self.next_contact_report_us = u64::MAX;
         let Some(history) = &self.committed else { return };
-        let local_id = host.get_local().id;
         for (index, player) in self.seats.players.iter().enumerate() {
+            let (seats, absence_us) = (player.seats, get_logged_absence_us(history, player.seats));
             let remaining_us = player.contact.local_deadline_us.saturating_sub(now_us);
             if remaining_us > 0 && has_unlogged_contact(player, history, self.commit_us) {
                 self.next_contact_report_us = now_us + REPORT_INTERVAL_US;
-                if !history.has_ended() && get_logged_absence_us(history, player.seats) > 0 {
+                if !history.has_ended() && absence_us > 0 {
                     self.replica.set_note(index, player.contact.frame_count.max(self.replica.get_note(index)), host);
                 }
-                for member in self.replica.get_contacts().filter(|member| member.id != local_id) {
-                    send_message(member, RoomMessage::Contact { seats: player.seats, remaining_us }, host);
-                }
+                broadcast_message(&self.replica, RoomMessage::Contact { seats, remaining_us }, host);
             }
-            let absence_us = get_logged_absence_us(history, player.seats).min(RECONNECT_WINDOW_US);
-            if !history.has_ended() && player.contact.get_restored_age_us(history) < absence_us {
+            if !history.has_ended() && player.contact.get_restored_age_us(history) < absence_us.min(RECONNECT_WINDOW_US)
+            {
                 self.next_contact_report_us = now_us + REPORT_INTERVAL_US;
                 let frame_count = player.contact.restored_frame_count;
-                for member in self.replica.get_contacts().filter(|member| member.id != local_id) {
-                    send_message(member, RoomMessage::RestoredContact { seats: player.seats, frame_count }, host);
-                }
+                broadcast_message(&self.replica, RoomMessage::RestoredContact { seats, frame_count }, host);
             }
         }
     }

@@ -2,6 +2,7 @@
 
 use arrayvec::ArrayVec;
 use framelog_protocol::{DecodeError, Member, MemberId};
+use framelog_replication::Replica;
 
 use super::Room;
 use super::client_input::Sender;
@@ -19,6 +20,14 @@ pub(super) fn send_message(to: &Member, message: RoomMessage, host: &mut impl Ho
     let mut bytes = ArrayVec::<u8, MAX_ROOM_MESSAGE_BYTES>::new();
     message.encode(&mut bytes);
     host.send_room_message(to, &bytes);
+}
+
+/// Sends `message` to every other node that `replica` is in contact with.
+pub(super) fn broadcast_message(replica: &Replica, message: RoomMessage, host: &mut impl Host) {
+    let local_id = host.get_local().id;
+    for member in replica.get_contacts().filter(|member| member.id != local_id) {
+        send_message(member, message, host);
+    }
 }
 
 impl Room {
@@ -96,11 +105,7 @@ impl Room {
             room_time_us: schedule.get_room_time_us(now_us),
             player_acknowledged_length: self.spectator_limit.player_acknowledged_length,
         };
-        let local_id = host.get_local().id;
-        self.replica
-            .get_contacts()
-            .filter(|member| member.id != local_id)
-            .for_each(|member| send_message(member, message, host));
+        broadcast_message(&self.replica, message, host);
     }
 
     pub(super) fn subscribe_to_progress(&mut self, now_us: u64, host: &mut impl Host) {
