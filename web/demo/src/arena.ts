@@ -1,4 +1,4 @@
-// The game: crates/arena, compiled to WebAssembly.
+// The game: lab/arena, compiled to WebAssembly.
 import type { SeatInput } from "framelog-client";
 
 const CURRENT_STATE = -1;
