@@ -6,7 +6,7 @@ use crate::cipher::{Cipher, Direction, ReplayWindow, TAG_BYTES};
 use crate::{DecodeError, MAX_DATAGRAM_BYTES, OpenError, Reader, Writer};
 
 /// The version of the client and peer wire formats.
-pub const WIRE_VERSION: u8 = 1;
+pub const WIRE_VERSION: u8 = 2;
 /// The kind, connection id, sequence number and tag around an upstream message.
 pub const UPSTREAM_OVERHEAD_BYTES: usize = 9 + TAG_BYTES;
 /// The largest encoded upstream or downstream message.
