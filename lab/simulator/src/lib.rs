@@ -23,6 +23,6 @@ mod usage;
 
 pub use coverage::Coverage;
 pub use scenario_run::{RunOptions, RunOutcome, run_scenario};
-pub use seed::{SeedOutcome, SeedSummary, draw_scenario, run_seed, run_seeds};
+pub use seed::{FIRST_VARIED_SEED, SeedOutcome, SeedSummary, draw_scenario, run_seed, run_seeds};
 pub use trace::enable_trace;
 pub use usage::{ServerFigures, ServerTable};

@@ -2,7 +2,7 @@
 
 use std::net::{SocketAddr, SocketAddrV4};
 
-use framelog_cluster::ApiRequest;
+use framelog_cluster::{ApiRequest, ApiResponse};
 use framelog_population::{Population, PopulationIo, SocketId};
 use framelog_protocol::prefetch;
 use framelog_scenario::RandomStream;
@@ -13,9 +13,12 @@ use crate::network::{Datagram, Endpoint, Message, Network};
 use crate::trace::set_trace_context;
 
 const FIRST_EPHEMERAL_PORT: u16 = 1024;
+/// Marks the ids of the requests of a seed's backend, which shares the shard's endpoint.
+const BACKEND_REQUEST_FLAG: u64 = 1 << 63;
 
 pub(crate) struct LoadShard {
     pub population: Population,
+    pub backend_responses: Vec<(u64, Option<ApiResponse>)>,
     sockets: Sockets,
     deadline_us: u64,
 }
@@ -46,7 +49,7 @@ impl LoadShard {
             socket_ids: FxHashMap::default(),
             next_port: FIRST_EPHEMERAL_PORT,
         };
-        Self { population, sockets, deadline_us: 0 }
+        Self { population, backend_responses: Vec::new(), sockets, deadline_us: 0 }
     }
 
     pub fn get_next_event_us(&self, network: &Network) -> u64 {
@@ -57,6 +60,18 @@ impl LoadShard {
     pub fn end_matches(&mut self, now_us: u64) {
         self.population.end_matches(now_us);
         self.deadline_us = now_us;
+    }
+
+    pub fn send_backend_request(
+        &mut self,
+        network: &Network,
+        now_us: u64,
+        server: usize,
+        request_id: u64,
+        request: ApiRequest,
+    ) {
+        let mut io = ShardIo { sockets: &mut self.sockets, network, api_servers: &[server], now_us };
+        io.send_api_request(request_id | BACKEND_REQUEST_FLAG, request);
     }
 
     /// Runs every event before `end_us`. API requests go to one of `api_servers`, as through a load balancer.
@@ -77,6 +92,9 @@ impl LoadShard {
                         if let Some(&socket_id) = self.sockets.socket_ids.get(&destination) {
                             self.population.handle_datagram(now_us, socket_id, source.into(), &payload);
                         }
+                    }
+                    Message::ApiResponse(response) if response.0 & BACKEND_REQUEST_FLAG != 0 => {
+                        self.backend_responses.push((response.0 & !BACKEND_REQUEST_FLAG, response.1));
                     }
                     Message::ApiResponse(response) => {
                         self.population.handle_api_response(now_us, response.0, response.1)

@@ -15,6 +15,7 @@ use crate::invariants::{Invariants, MAX_CHECKED_SERVER_COUNT};
 use crate::load_shard::LoadShard;
 use crate::network::Network;
 use crate::parallel::run_windows;
+use crate::seed::Backend;
 use crate::server::{Server, ServerSettings};
 use crate::trace::set_trace_context;
 
@@ -38,9 +39,10 @@ pub(crate) struct Simulation {
     pub plan: FaultPlan,
     pub invariants: Option<Invariants>,
     pub is_parallel: bool,
-    network: Network,
+    pub backend: Option<Backend>,
+    pub network: Network,
     server_records: Vec<ServerRecord>,
-    api_servers: Vec<usize>,
+    pub api_servers: Vec<usize>,
     next_sample_us: u64,
 }
 
@@ -96,6 +98,7 @@ impl Simulation {
             shards,
             invariants: is_checked.then(Invariants::default),
             is_parallel: !is_checked && datagrams_per_s >= MIN_PARALLEL_DATAGRAMS_PER_S,
+            backend: None,
             network,
             server_records,
             api_servers: (0..size.servers).collect(),
@@ -113,13 +116,7 @@ impl Simulation {
                 simulation.run_window(end_us);
             }
         };
-        while self.now_us < BOOT_TIMEOUT_US
-            && !self
-                .servers
-                .iter_mut()
-                .flat_map(|server| &mut server.threads)
-                .all(|thread| thread.node.get_cluster().is_ready())
-        {
+        while self.now_us < BOOT_TIMEOUT_US && !self.servers[..self.size.servers].iter_mut().all(Server::is_ready) {
             run_for(self, BOOT_POLL_INTERVAL_US);
         }
         run_for(self, settle_us);

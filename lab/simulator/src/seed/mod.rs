@@ -1,22 +1,29 @@
 //! One randomized run: a phase of faults under the invariants, a heal, the liveness checks and the clients' record.
 
+mod backend;
+mod backend_phases;
 mod damage;
+mod episodes;
 mod faults;
 mod health;
 mod liveness;
 mod random;
 mod shape;
 mod summary;
+mod variation;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use framelog_record::ViolationKind;
-use framelog_scenario::{Scenario, SizeName};
+use framelog_scenario::{Scenario, SizeName, convert_ms_to_us};
 
+pub(crate) use self::backend::Backend;
 use self::faults::FaultGenerator;
 use self::shape::Shape;
 pub use self::summary::{SeedSummary, run_seeds};
+pub use self::variation::FIRST_VARIED_SEED;
+use self::variation::Variation;
 use crate::coverage::Coverage;
 use crate::simulation::Simulation;
 use crate::trace::format_trace_context;
@@ -53,7 +60,7 @@ enum Ending {
 
 /// Returns the cluster, rooms and players of `seed`. Its faults depend on the course of the run and are not included.
 pub fn draw_scenario(seed: u64) -> Scenario {
-    Shape::draw(seed).scenario
+    Shape::draw(seed, &Variation::draw(seed)).scenario
 }
 
 pub fn run_seed(seed: u64) -> SeedOutcome {
@@ -70,20 +77,25 @@ pub fn run_seed(seed: u64) -> SeedOutcome {
 }
 
 fn check_seed(outcome: &mut SeedOutcome) -> Result<(), String> {
-    let Shape { scenario, thread_counts, settings, heal_us, has_reliable_players } = Shape::draw(outcome.seed);
+    let variation = Variation::draw(outcome.seed);
+    let Shape { scenario, thread_counts, settings, heal_us, has_reliable_players } =
+        Shape::draw(outcome.seed, &variation);
     scenario.validate().map_err(|error| format!("the drawn scenario is invalid: {error}"))?;
     tracing::info!(
-        ?thread_counts,
-        heal_us,
-        has_reliable_players,
-        settings.min_turn_interval_us,
-        "seed {}",
-        outcome.seed
-    );
+           ?thread_counts,
+    ?variation,
+    ?scenario.infrastructure,
+    ?scenario.room_classes,
+           heal_us,
+           has_reliable_players,
+           settings.min_turn_interval_us,
+           "seed {}",
+           outcome.seed
+       );
     let size = scenario.get_size(SizeName::SingleMachine);
     let mut simulation =
         Simulation::new(Arc::new(scenario), size, &thread_counts, settings, None).map_err(|error| error.to_string())?;
-    let result = run_phases(&mut simulation, heal_us, has_reliable_players, outcome);
+    let result = run_phases(&mut simulation, &variation, heal_us, has_reliable_players, outcome);
     (outcome.coverage, outcome.duration_us) = (simulation.get_coverage(), simulation.now_us);
     let ending = result?;
     let report = simulation.into_report(None).map_err(|error| error.to_string())?;
@@ -106,11 +118,21 @@ fn check_seed(outcome: &mut SeedOutcome) -> Result<(), String> {
 
 fn run_phases(
     simulation: &mut Simulation,
+    variation: &Variation,
     heal_us: u64,
     has_reliable_players: bool,
     outcome: &mut SeedOutcome,
 ) -> Result<Ending, String> {
     simulation.boot_cluster(0);
+    variation.get_names().for_each(|name| simulation.get_invariants_mut().coverage.add_count(name, 1));
+    if variation.has_backend {
+        let max_rtt_us = convert_ms_to_us(simulation.scenario.infrastructure.inter_zone_rtt_ms.get_bounds().1);
+        simulation.backend = Some(Backend::new(simulation.scenario.derive_stream("backend", 0), max_rtt_us));
+    }
+    simulation.fill_archive(variation.archived_room_count);
+    if variation.is_at_capacity {
+        simulation.fill_capacity(simulation.scenario.get_warmup_end_us())?;
+    }
     let mut generator = FaultGenerator::new(simulation, heal_us);
     while simulation.now_us < heal_us {
         generator.advance(simulation);
@@ -126,21 +148,19 @@ fn run_phases(
     if has_reliable_players {
         outcome.catch_up_us = Some(simulation.wait_for_players()?);
     }
+    let mut random = simulation.scenario.derive_stream("episodes", 0);
+    for episode in &variation.episodes {
+        simulation.run_episode(*episode, &mut random, has_reliable_players)?;
+    }
     let mut random = simulation.scenario.derive_stream("ending", 0);
     if random.draw_bool(0.03) {
-        return simulation.wipe_majority().map(|()| Ending::Interrupted);
+        simulation.wipe_majority()?;
+        return simulation.check_served_results().map(|()| Ending::Interrupted);
     }
     if random.draw_bool(0.4) {
         outcome.resume_after_loss_us = simulation.lose_server(has_reliable_players)?;
     }
     tracing::info!("ENDING the matches");
-    simulation.finish_matches().map(|()| Ending::Finished)
-}
-
-impl Simulation {
-    /// Like [`Self::run_until`], with a violated invariant as the error.
-    fn run_checked(&mut self, end_us: u64) -> Result<(), String> {
-        self.run_until(end_us);
-        self.get_violation().map_or(Ok(()), |violation| Err(violation.to_owned()))
-    }
+    simulation.finish_matches()?;
+    simulation.audit_archive().map(|()| Ending::Finished)
 }

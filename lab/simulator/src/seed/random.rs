@@ -16,6 +16,10 @@ pub(super) trait DrawExt {
         self.draw_between(min.ln(), max.ln()).exp()
     }
 
+    fn shuffle<T>(&mut self, values: &mut [T]) {
+        (1..values.len()).for_each(|index| values.swap(index, self.draw_index(index + 1)));
+    }
+
     fn choose<T: Copy>(&mut self, values: &[T]) -> T {
         values[self.draw_index(values.len())]
     }

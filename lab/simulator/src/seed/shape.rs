@@ -7,7 +7,9 @@ use framelog_scenario::{
     Spike, SpikeMode,
 };
 
+use super::episodes::Episode;
 use super::random::{DrawExt, uniform};
+use super::variation::Variation;
 use crate::server::ServerSettings;
 
 const WARMUP_S: f64 = 1.0;
@@ -25,10 +27,10 @@ pub(super) struct Shape {
 }
 
 impl Shape {
-    pub fn draw(seed: u64) -> Self {
+    pub fn draw(seed: u64, variation: &Variation) -> Self {
         let random = &mut RandomStream::new(seed).derive("shape", 0);
         // Long runs reach the reconnect window, WAL reclamation and the replacement of unhealthy nodes.
-        let is_long = random.draw_bool(0.03);
+        let is_long = random.draw_bool(0.03) || variation.has_large_history;
         let fault_duration_s = if is_long { random.draw_between(20.0, 40.0) } else { random.draw_between(3.0, 9.0) };
         let size = Size {
             servers: random.choose(&[3, 3, 3, 3, 4, 4, 4, 5, 5, 7]),
@@ -38,12 +40,14 @@ impl Shape {
             ..Size::default()
         };
         let has_reliable_players = random.draw_bool(0.5);
+        let duration_s =
+            fault_duration_s + LIVENESS_ALLOWANCE_S + variation.episodes.len() as f64 * Episode::MAX_DURATION_S;
         let scenario = Scenario {
             schema_version: SCHEMA_VERSION,
             name: format!("seed {seed}"),
             seed,
             warmup_s: WARMUP_S,
-            duration_s: fault_duration_s + LIVENESS_ALLOWANCE_S,
+            duration_s,
             size: Sizes { single_machine: size, cluster: None },
             infrastructure: draw_infrastructure(random),
             client: ClientSettings {
@@ -52,7 +56,7 @@ impl Shape {
                 ..ClientSettings::default()
             },
             rooms: draw_rooms(random, fault_duration_s, has_reliable_players),
-            room_classes: draw_room_classes(random, fault_duration_s),
+            room_classes: draw_room_classes(random, duration_s),
             network_mix: [("varied".to_owned(), 1.0)].into(),
             profiles: [
                 (PROBE_PROFILE.to_owned(), Profile { base_rtt_ms: 20.0.into(), ..Profile::default() }),
@@ -64,7 +68,7 @@ impl Shape {
         };
         let max_thread_count = random.choose(&[1, 1, 1, 1, 1, 2, 2, 3]);
         let thread_counts = (0..size.servers + size.spare_servers).map(|_| 1 + random.draw_index(max_thread_count));
-        Self {
+        let mut shape = Self {
             heal_us: scenario.get_time_us(fault_duration_s),
             scenario,
             thread_counts: thread_counts.collect(),
@@ -76,7 +80,9 @@ impl Shape {
                 ..ServerSettings::new(size.servers)
             },
             has_reliable_players,
-        }
+        };
+        variation.apply(&mut shape);
+        shape
     }
 }
 
@@ -114,7 +120,7 @@ fn draw_rooms(random: &mut RandomStream, fault_duration_s: f64, has_reliable_pla
 }
 
 /// Returns a class that outlasts the run, and a class of short matches that start and end during the faults.
-fn draw_room_classes(random: &mut RandomStream, fault_duration_s: f64) -> Vec<RoomClass> {
+fn draw_room_classes(random: &mut RandomStream, duration_s: f64) -> Vec<RoomClass> {
     let mut draw_class = |name: &str, match_length_s, start_at_warmup| {
         let is_large = random.draw_bool(0.04);
         RoomClass {
@@ -130,10 +136,7 @@ fn draw_room_classes(random: &mut RandomStream, fault_duration_s: f64) -> Vec<Ro
             ..RoomClass::default()
         }
     };
-    vec![
-        draw_class("long", (fault_duration_s + LIVENESS_ALLOWANCE_S).into(), true),
-        draw_class("short", uniform(0.3, 3.0), false),
-    ]
+    vec![draw_class("long", duration_s.into(), true), draw_class("short", uniform(0.3, 3.0), false)]
 }
 
 fn draw_profile(random: &mut RandomStream) -> Profile {

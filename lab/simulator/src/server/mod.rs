@@ -139,6 +139,11 @@ impl Server {
         !self.threads.is_empty() && !self.is_draining
     }
 
+    /// Returns whether `/readyz` would succeed.
+    pub fn is_ready(&mut self) -> bool {
+        self.is_serving() && self.threads.iter_mut().all(|thread| thread.node.get_cluster().is_ready())
+    }
+
     /// Runs every event before `end_us`.
     pub fn run_until(&mut self, network: &Network, end_us: u64, mut invariants: Option<&mut Invariants>) {
         let host_start = self.settings.measures_host_time.then(Instant::now);

@@ -1,0 +1,257 @@
+//! Operations and faults that a healed cluster goes through one after the other. Unlike the random faults, each is one
+//! that the service promises to survive without a pause.
+
+use framelog_scenario::{DiskState, Errno, Expectation, Fault, FaultDirection, FaultKind, FaultPeer, RandomStream};
+
+use super::faults::create_fault;
+use super::random::DrawExt;
+use crate::simulation::Simulation;
+
+const POLL_INTERVAL_US: u64 = 10_000;
+/// A death this long after a server became sick must be an ordinary failover (P24).
+const REPAIR_TIMEOUT_US: u64 = 30_000_000;
+/// How long a dead server stays off. The rooms must resume without it.
+const DEATH_DURATION_US: u64 = 6_000_000;
+const MAX_DEATH_DELAY_US: u64 = 1_000_000;
+const DRAIN_TIMEOUT_US: u64 = 30_000_000;
+const READINESS_TIMEOUT_US: u64 = 30_000_000;
+const MAX_DEPLOYED_SERVER_COUNT: usize = 4;
+const MIN_SERVER_COUNT: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Episode {
+    Death,
+    /// One server is sick, and another dies once the repair timeout has passed.
+    SickServer(Sickness),
+    /// Several servers get SIGTERM, together or one after the other, and never return (P34).
+    ScaleIn,
+    ScaleOut,
+    /// Each server restarts with an empty disk as soon as the previous one is ready (P33).
+    EmptyDiskDeploy,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Sickness {
+    HungDisk,
+    FullDisk,
+    CrashLoop,
+    LostPeerLink,
+    NoInbound,
+    NoOutbound,
+    SmallMtu,
+    NoClientPath,
+}
+
+const SICKNESSES: [(Sickness, &str); 8] = [
+    (Sickness::HungDisk, "episode.hung_disk"),
+    (Sickness::FullDisk, "episode.full_disk"),
+    (Sickness::CrashLoop, "episode.crash_loop"),
+    (Sickness::LostPeerLink, "episode.lost_peer_link"),
+    (Sickness::NoInbound, "episode.no_inbound"),
+    (Sickness::NoOutbound, "episode.no_outbound"),
+    (Sickness::SmallMtu, "episode.small_mtu"),
+    (Sickness::NoClientPath, "episode.no_client_path"),
+];
+
+impl Episode {
+    /// An upper bound on the duration of an episode that passes.
+    pub const MAX_DURATION_S: f64 = 300.0;
+
+    pub fn draw(random: &mut RandomStream) -> Self {
+        let sick_server = Self::SickServer(random.choose(&SICKNESSES).0);
+        random.choose(&[Self::Death, Self::Death, sick_server, Self::ScaleIn, Self::ScaleOut, Self::EmptyDiskDeploy])
+    }
+
+    fn get_name(self) -> &'static str {
+        match self {
+            Self::Death => "episode.death",
+            Self::SickServer(sickness) => SICKNESSES[sickness as usize].1,
+            Self::ScaleIn => "episode.scale_in",
+            Self::ScaleOut => "episode.scale_out",
+            Self::EmptyDiskDeploy => "episode.empty_disk_deploy",
+        }
+    }
+}
+
+fn create_power_loss() -> FaultKind {
+    FaultKind::PowerLoss { restart_after_s: None, disk: DiskState::Intact, snapshot_age_s: None }
+}
+
+impl Simulation {
+    /// Runs `episode`, unless too few servers are left for it.
+    pub(super) fn run_episode(
+        &mut self,
+        episode: Episode,
+        random: &mut RandomStream,
+        has_reliable_players: bool,
+    ) -> Result<(), String> {
+        let mut servers = self.get_running_servers();
+        self.wait_for_readiness(&servers)?;
+        self.wait_for_redundancy(has_reliable_players)?;
+        random.shuffle(&mut servers);
+        if matches!(episode, Episode::SickServer(_) | Episode::ScaleIn) && servers.len() <= MIN_SERVER_COUNT {
+            return Ok(());
+        }
+        tracing::info!("EPISODE {episode:?}, servers in the order {servers:?}");
+        self.get_invariants_mut().coverage.add_count(episode.get_name(), 1);
+        let result = match episode {
+            Episode::Death => self.run_death(&servers, random, has_reliable_players),
+            Episode::SickServer(sickness) => self.run_sickness(sickness, &servers, random, has_reliable_players),
+            Episode::ScaleIn => {
+                let removed_count = 1 + random.draw_index(servers.len() - MIN_SERVER_COUNT);
+                self.run_scale_in(&servers[..removed_count], random)
+            }
+            Episode::ScaleOut => self.run_scale_out(&servers, random),
+            Episode::EmptyDiskDeploy => self.run_empty_disk_deploy(&servers),
+        };
+        result.map_err(|failure| format!("in the episode {episode:?}: {failure}"))
+    }
+
+    fn get_running_servers(&self) -> Vec<usize> {
+        self.servers.iter().filter(|server| server.is_serving()).map(|server| server.index).collect()
+    }
+
+    fn inject_survivable_fault(&mut self, kind: FaultKind, duration_us: u64, server: usize, peer: Option<usize>) {
+        let fault = Fault { expect: Expectation::Failover, ..create_fault(kind, Some(duration_us as f64 / 1e6)) };
+        self.plan.inject_fault(self.now_us, &fault, vec![server], peer.map(|peer| vec![peer]));
+    }
+
+    /// Runs for at least one poll interval, in which injected faults begin, and until `is_satisfied`.
+    fn wait_until(
+        &mut self,
+        timeout_us: u64,
+        problem: &str,
+        is_satisfied: impl Fn(&mut Self) -> bool,
+    ) -> Result<(), String> {
+        let start_us = self.now_us;
+        while self.now_us < start_us + timeout_us {
+            self.run_checked(self.now_us + POLL_INTERVAL_US)?;
+            if is_satisfied(self) {
+                return Ok(());
+            }
+        }
+        Err(format!("{problem} within {} s from {:.3}", timeout_us / 1_000_000, start_us as f64 / 1e6))
+    }
+
+    fn wait_for_readiness(&mut self, servers: &[usize]) -> Result<(), String> {
+        servers.iter().try_for_each(|&server| {
+            let problem = format!("server {server} is not ready");
+            self.wait_until(READINESS_TIMEOUT_US, &problem, |simulation| simulation.servers[server].is_ready())
+        })
+    }
+
+    /// Powers off one of `servers`, the leader of a room if there is one, at a random moment of its frames.
+    fn run_death(
+        &mut self,
+        servers: &[usize],
+        random: &mut RandomStream,
+        has_reliable_players: bool,
+    ) -> Result<(), String> {
+        self.run_checked(self.now_us + random.draw_below(MAX_DEATH_DELAY_US))?;
+        let leaders = self.get_live_rooms().filter_map(|(room_id, _)| self.find_leader(room_id));
+        let leader = leaders.map(|(id, _)| id.node_id.server_id.0 as usize).find(|leader| servers.contains(leader));
+        let restart_us = self.now_us + DEATH_DURATION_US;
+        self.inject_survivable_fault(create_power_loss(), DEATH_DURATION_US, leader.unwrap_or(servers[0]), None);
+        // Frames that the dead server had sent may still commit in the first round trips.
+        self.run_checked(self.now_us + 500_000)?;
+        self.wait_for_resumption(has_reliable_players)?;
+        self.run_checked(self.now_us.max(restart_us) + POLL_INTERVAL_US)
+    }
+
+    fn run_sickness(
+        &mut self,
+        sickness: Sickness,
+        servers: &[usize],
+        random: &mut RandomStream,
+        has_reliable_players: bool,
+    ) -> Result<(), String> {
+        let (sick_server, start_us) = (servers[0], self.now_us);
+        let partition = |peer, direction| FaultKind::Partition { peer, direction };
+        let kind = match sickness {
+            Sickness::HungDisk => FaultKind::SlowDisk { fsync_ms: (Episode::MAX_DURATION_S * 1e3).into() },
+            Sickness::FullDisk => FaultKind::DiskError {
+                errno: Errno::Enospc,
+                restart_after_s: Some(1.0.into()),
+                disk: DiskState::Intact,
+                snapshot_age_s: None,
+            },
+            Sickness::CrashLoop => create_power_loss(),
+            Sickness::LostPeerLink => partition(FaultPeer::OtherServers, FaultDirection::Both),
+            Sickness::NoInbound => partition(FaultPeer::OtherServers, FaultDirection::Inbound),
+            Sickness::NoOutbound => partition(FaultPeer::OtherServers, FaultDirection::Outbound),
+            Sickness::SmallMtu => FaultKind::MtuBlackhole {
+                peer: FaultPeer::OtherServers,
+                direction: FaultDirection::Both,
+                mtu_bytes: random.choose(&[576, 1000]),
+            },
+            Sickness::NoClientPath => partition(FaultPeer::Clients { fraction: 1.0 }, FaultDirection::Both),
+        };
+        let peer = (sickness == Sickness::LostPeerLink).then(|| servers[1]);
+        self.set_healthy_servers(servers[1 + usize::from(peer.is_some())..].to_vec());
+        if sickness == Sickness::CrashLoop {
+            self.run_crash_loop(sick_server, start_us + REPAIR_TIMEOUT_US, random)?;
+        }
+        let death_us = self.now_us.max(start_us + REPAIR_TIMEOUT_US);
+        let end_us = death_us + MAX_DEATH_DELAY_US + DEATH_DURATION_US;
+        self.inject_survivable_fault(kind, end_us - self.now_us, sick_server, peer);
+        self.run_checked(death_us)?;
+        self.set_healthy_servers(Vec::new());
+        self.run_death(&servers[1..], random, has_reliable_players)?;
+        self.run_checked(self.now_us.max(end_us))?;
+        // The operator reboots the machine, which also ends a sync that is still hanging.
+        self.inject_survivable_fault(create_power_loss(), POLL_INTERVAL_US, sick_server, None);
+        self.wait_until(READINESS_TIMEOUT_US, "the sick server does not restart", |simulation| {
+            simulation.servers[sick_server].is_serving()
+        })
+    }
+
+    /// Crashes `server` again and again. Returns when its first crash after `end_us` is due.
+    fn run_crash_loop(&mut self, server: usize, end_us: u64, random: &mut RandomStream) -> Result<(), String> {
+        let [down_us, up_us] = [(); 2].map(|()| random.draw_log_uniform(1e5, 4e6) as u64);
+        while self.now_us < end_us {
+            self.inject_survivable_fault(create_power_loss(), down_us, server, None);
+            self.run_checked(self.now_us + down_us + up_us)?;
+        }
+        Ok(())
+    }
+
+    fn run_scale_in(&mut self, servers: &[usize], random: &mut RandomStream) -> Result<(), String> {
+        let max_gap_us = random.choose(&[0, 0, 20_000, 1_000_000]);
+        for &server in servers {
+            let kind = FaultKind::RemoveServers { batch_fraction: None, batch_interval_s: 0.0.into(), grace_s: None };
+            self.inject_survivable_fault(kind, 0, server, None);
+            self.run_checked(self.now_us + random.draw_below(max_gap_us))?;
+        }
+        self.wait_until(DRAIN_TIMEOUT_US, "the drains do not complete", |simulation| {
+            servers.iter().all(|server| simulation.servers[*server].threads.is_empty())
+        })
+    }
+
+    fn run_scale_out(&mut self, running_servers: &[usize], random: &mut RandomStream) -> Result<(), String> {
+        let added_servers = Vec::from_iter((0..self.servers.len()).filter(|server| !running_servers.contains(server)));
+        for &server in &added_servers {
+            self.inject_survivable_fault(FaultKind::AddServers {}, 0, server, None);
+        }
+        self.wait_for_readiness(&added_servers)?;
+        // The backend goes on asking while the directory moves to its new owners.
+        self.run_checked(self.now_us + random.draw_log_uniform(1e5, 25e6) as u64)
+    }
+
+    fn run_empty_disk_deploy(&mut self, servers: &[usize]) -> Result<(), String> {
+        for &server in servers.iter().take(MAX_DEPLOYED_SERVER_COUNT) {
+            let kind = FaultKind::RollingRestart {
+                batch_fraction: None,
+                batch_interval_s: 0.0.into(),
+                grace_s: None,
+                restart_after_s: Some(0.05.into()),
+                disk: DiskState::Empty,
+                snapshot_age_s: None,
+            };
+            self.inject_survivable_fault(kind, 0, server, None);
+            let problem = format!("the drain of server {server} does not complete");
+            self.wait_until(DRAIN_TIMEOUT_US, &problem, |simulation| simulation.servers[server].is_serving())?;
+            self.wait_for_readiness(&[server])?;
+        }
+        Ok(())
+    }
+}

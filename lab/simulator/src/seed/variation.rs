@@ -1,0 +1,106 @@
+//! What a seed adds to its basic shape: the corners of the documented limits, and the episodes that follow the heal.
+//! Each variation is on in a few seeds, independently of the others, so that their combinations occur too.
+
+use framelog_protocol::{MAX_FRAME_INPUT_BYTES, MAX_INPUT_BYTES, MAX_SEAT_COUNT, MAX_TICK_HZ};
+use framelog_scenario::{RandomStream, RoomClass};
+
+use super::episodes::Episode;
+use super::random::{DrawExt, uniform};
+use super::shape::Shape;
+
+/// Lower seeds have no variation, so those that tests and the journal name keep their shape.
+pub const FIRST_VARIED_SEED: u64 = 2_000_000;
+const MAX_SERVER_RTT_MS: f64 = 250.0;
+
+#[derive(Debug, Default)]
+pub(super) struct Variation {
+    /// A backend asks the room API about the rooms throughout the run.
+    pub has_backend: bool,
+    pub has_any_room_shape: bool,
+    pub has_large_history: bool,
+    pub has_distant_zones: bool,
+    /// The backend creates rooms until it is refused, before the faults.
+    pub is_at_capacity: bool,
+    /// How many rooms the backend creates and ends before the faults.
+    pub archived_room_count: usize,
+    pub episodes: Vec<Episode>,
+}
+
+impl Variation {
+    pub fn draw(seed: u64) -> Self {
+        if seed < FIRST_VARIED_SEED {
+            return Self::default();
+        }
+        let random = &mut RandomStream::new(seed).derive("variation", 0);
+        let episode_count = if random.draw_bool(0.2) { random.choose(&[1, 1, 1, 2, 3]) } else { 0 };
+        Self {
+            has_backend: true,
+            has_any_room_shape: random.draw_bool(0.2),
+            has_large_history: random.draw_bool(0.005),
+            has_distant_zones: random.draw_bool(0.05),
+            is_at_capacity: random.draw_bool(0.03),
+            archived_room_count: if random.draw_bool(0.03) { random.draw_log_uniform(5.0, 500.0) as usize } else { 0 },
+            episodes: (0..episode_count).map(|_| Episode::draw(random)).collect(),
+        }
+    }
+
+    /// Iterates over the coverage names of the variations that are on.
+    pub fn get_names(&self) -> impl Iterator<Item = &'static str> {
+        let variations = [
+            (self.has_any_room_shape, "shape.any_room"),
+            (self.has_large_history, "shape.large_history"),
+            (self.has_distant_zones, "shape.distant_zones"),
+            (self.is_at_capacity, "shape.at_capacity"),
+            (self.archived_room_count > 0, "shape.full_archive"),
+        ];
+        variations.into_iter().filter_map(|(is_on, name)| is_on.then_some(name))
+    }
+
+    pub fn apply(&self, shape: &mut Shape) {
+        let random = &mut shape.scenario.derive_stream("varied_shape", 0);
+        let scenario = &mut shape.scenario;
+        if self.has_any_room_shape {
+            scenario.room_classes.iter_mut().for_each(|class| draw_any_room_shape(random, class));
+        }
+        if self.has_large_history {
+            let (class, seat_count) = (&mut scenario.room_classes[0], random.choose(&[8, MAX_SEAT_COUNT]));
+            set_room_shape(class, seat_count, MAX_TICK_HZ as usize, MAX_FRAME_INPUT_BYTES / seat_count);
+            class.input_changes_per_s = (4.0 * f64::from(MAX_TICK_HZ)).into();
+        }
+        if self.has_distant_zones {
+            let max_rtt_ms = draw_with_corners(random, 20, MAX_SERVER_RTT_MS as usize) as f64;
+            scenario.infrastructure.zones = 3;
+            scenario.infrastructure.inter_zone_rtt_ms = uniform(max_rtt_ms * random.choose(&[0.1, 1.0]), max_rtt_ms);
+        }
+        if self.is_at_capacity {
+            shape.settings.room_capacity = random.choose(&[6, 12]);
+        }
+        let size = &mut scenario.size.single_machine;
+        for episode in &self.episodes {
+            match episode {
+                Episode::ScaleIn => size.servers = size.servers.max(random.choose(&[4, 6, 9])),
+                Episode::ScaleOut => size.spare_servers += random.choose(&[1, 3, 6]),
+                Episode::SickServer(_) => size.servers = size.servers.max(4),
+                Episode::Death | Episode::EmptyDiskDeploy => {}
+            }
+        }
+        shape.thread_counts.resize(size.servers + size.spare_servers, 1);
+    }
+}
+
+/// Draws from `min..=max`, with extra weight on both limits.
+fn draw_with_corners(random: &mut RandomStream, min: usize, max: usize) -> usize {
+    let value = random.draw_log_uniform(min as f64, max as f64).round() as usize;
+    random.choose(&[min, max, value, value, value, value])
+}
+
+fn draw_any_room_shape(random: &mut RandomStream, class: &mut RoomClass) {
+    let seat_count = draw_with_corners(random, 1, MAX_SEAT_COUNT);
+    let input_bytes = draw_with_corners(random, 1, MAX_INPUT_BYTES.min(MAX_FRAME_INPUT_BYTES / seat_count));
+    set_room_shape(class, seat_count, draw_with_corners(random, 1, MAX_TICK_HZ as usize), input_bytes);
+}
+
+fn set_room_shape(class: &mut RoomClass, seat_count: usize, tick_hz: usize, input_bytes: usize) {
+    [class.players, class.tick_hz, class.input_bytes] =
+        [seat_count, tick_hz, input_bytes].map(|value| (value as f64).into());
+}
