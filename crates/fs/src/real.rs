@@ -1,0 +1,97 @@
+//! The operating system's file system.
+
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
+use std::{fs, io};
+
+use crate::preallocated_file::PreallocatedFile;
+use crate::{DiskSpace, File, FileSystem};
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RealFileSystem;
+
+impl FileSystem for RealFileSystem {
+    fn create_file(&self, path: &Path) -> io::Result<Box<dyn File>> {
+        Ok(Box::new(RealFile(fs::File::create_new(path)?)))
+    }
+
+    fn create_log_file(&self, path: &Path) -> io::Result<Box<dyn File>> {
+        Ok(Box::new(PreallocatedFile::new(RealFile(fs::File::create_new(path)?), path)?))
+    }
+
+    fn open_file(&self, path: &Path) -> io::Result<Box<dyn File>> {
+        Ok(Box::new(RealFile(fs::File::options().read(true).write(true).open(path)?)))
+    }
+
+    fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
+        fs::rename(source, destination)
+    }
+
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        fs::remove_file(path)
+    }
+
+    fn create_directory(&self, path: &Path) -> io::Result<()> {
+        fs::create_dir(path)
+    }
+
+    fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(path)? {
+            names.extend(entry?.file_name().into_string());
+        }
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    fn sync_directory(&self, path: &Path) -> io::Result<()> {
+        fs::File::open(path)?.sync_all()
+    }
+
+    fn get_disk_space(&self, path: &Path) -> io::Result<DiskSpace> {
+        let status = rustix::fs::statvfs(path)?;
+        Ok(DiskSpace {
+            available_bytes: status.f_bavail.saturating_mul(status.f_frsize),
+            total_bytes: status.f_blocks.saturating_mul(status.f_frsize),
+        })
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct RealFile(fs::File);
+
+impl File for RealFile {
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.0.metadata()?.len())
+    }
+
+    fn read_at(&self, offset: u64, byte_count: usize) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; self.get_length()?.saturating_sub(offset).min(byte_count as u64) as usize];
+        self.0.read_exact_at(&mut bytes, offset)?;
+        Ok(bytes)
+    }
+
+    fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.0.write_all_at(bytes, self.get_length()?)
+    }
+
+    fn truncate(&mut self, length: u64) -> io::Result<()> {
+        self.0.set_len(length)?;
+        self.sync()
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        self.0.sync_data()?;
+        // The kernel synchronizes a deleted file without an error, but no later process can read it.
+        match self.0.metadata()?.nlink() {
+            0 => Err(io::Error::new(io::ErrorKind::NotFound, "the file has been deleted")),
+            _ => Ok(()),
+        }
+    }
+
+    fn evict_cached_pages(&mut self) -> io::Result<()> {
+        #[cfg(target_os = "linux")]
+        rustix::fs::fadvise(&self.0, 0, None, rustix::fs::Advice::DontNeed)?;
+        Ok(())
+    }
+}
