@@ -86,12 +86,9 @@ fn run_ip_commands(commands: &str) {
 
 /// Moves this thread to a new network namespace with a four-queue veth interface, and returns the result of
 /// `create_clients`, which runs in the namespace at the other end. That end is also the gateway to its own loopback
-/// addresses. Returns `None` without root or iproute2.
-fn create_network<T: Send>(create_clients: impl FnOnce() -> T + Send) -> Option<T> {
-    if Command::new("ip").arg("-V").output().is_err() || unshare(CloneFlags::CLONE_NEWNET).is_err() {
-        eprintln!("skipped: AF_XDP tests need root and iproute2");
-        return None;
-    }
+/// addresses.
+fn create_network<T: Send>(create_clients: impl FnOnce() -> T + Send) -> T {
+    unshare(CloneFlags::CLONE_NEWNET).expect("creating a network namespace needs root");
     let thread_path = std::fs::read_link("/proc/thread-self").unwrap();
     let thread_id = thread_path.file_name().unwrap().display().to_string();
     let configure_clients = || {
@@ -109,7 +106,7 @@ fn create_network<T: Send>(create_clients: impl FnOnce() -> T + Send) -> Option<
          address add 2001:db8::3/64 dev server nodad; link set server up; link set lo up;
          route add 198.51.100.0/24 via 192.0.2.2; route add 2001:db8:1::/64 via 2001:db8::2",
     );
-    Some(clients)
+    clients
 }
 
 fn attach_ports(ip: IpAddr, ports: &[u16]) -> Result<Vec<XdpSocket>, XdpError> {
@@ -119,7 +116,7 @@ fn attach_ports(ip: IpAddr, ports: &[u16]) -> Result<Vec<XdpSocket>, XdpError> {
 fn check_xdp([server_ip, other_server_ip, client_ip, routed_client_ip]: [IpAddr; 4]) {
     let create_clients =
         || (0..40).map(|index| bind_client([client_ip, routed_client_ip][index % 2])).collect::<Vec<_>>();
-    let Some(clients) = create_network(create_clients) else { return };
+    let clients = create_network(create_clients);
     let mut servers = attach_ports(server_ip, &[7700, 7701]).unwrap();
     for server in &mut servers {
         let (address, start) = (server.get_local_address(), Instant::now());
@@ -145,18 +142,21 @@ fn check_xdp([server_ip, other_server_ip, client_ip, routed_client_ip]: [IpAddr;
 }
 
 #[test]
+#[ignore = "needs root and iproute2"]
 fn xdp_takes_only_its_own_ipv4_ports_on_all_queues() {
     check_xdp(["192.0.2.1", "192.0.2.3", "192.0.2.2", "198.51.100.1"].map(|ip| ip.parse().unwrap()));
 }
 
 #[test]
+#[ignore = "needs root and iproute2"]
 fn xdp_takes_only_its_own_ipv6_ports_on_all_queues() {
     check_xdp(["2001:db8::1", "2001:db8::3", "2001:db8::2", "2001:db8:1::1"].map(|ip| ip.parse().unwrap()));
 }
 
 #[test]
+#[ignore = "needs root and iproute2"]
 fn a_flooded_xdp_port_does_not_starve_another() {
-    let Some(clients) = create_network(|| [(); 40].map(|()| bind_client([192, 0, 2, 2].into()))) else { return };
+    let clients = create_network(|| [(); 40].map(|()| bind_client([192, 0, 2, 2].into())));
     let mut servers = attach_ports([192, 0, 2, 1].into(), &[7700, 7701]).unwrap();
     let addresses = [0, 1].map(|index| servers[index].get_local_address());
     check_echo(&mut servers[1], addresses[1], &clients, 10);

@@ -28,18 +28,15 @@ profiles.probe.base_rtt_ms = 20
 struct Namespace(ChildProcess);
 
 impl Namespace {
-    /// Returns `None` without root, util-linux or iproute2.
-    fn create() -> Option<Self> {
-        if !Command::new("unshare").args(["--net", "ip", "-V"]).output().is_ok_and(|output| output.status.success()) {
-            eprintln!("skipped: AF_XDP tests need root, util-linux and iproute2");
-            return None;
-        }
+    fn create() -> Self {
+        let output = Command::new("unshare").args(["--net", "ip", "-V"]).output().expect("util-linux is not installed");
+        assert!(output.status.success(), "AF_XDP tests need root and iproute2: {output:?}");
         let mut command = Command::new("unshare");
         command.args(["--net", "sleep", "infinity"]);
         let process = ChildProcess::spawn(command, &[]).unwrap();
         let name_path = format!("/proc/{}/comm", process.get_pid());
         wait_until("the namespace exists", || std::fs::read_to_string(&name_path).unwrap() == "sleep\n");
-        Some(Self(process))
+        Self(process)
     }
 
     fn build_command(&self, program: &str, arguments: &str) -> Command {
@@ -59,7 +56,7 @@ impl Namespace {
 
     /// Returns the namespace of a server at `10.200.index.1`, for which this namespace is the router.
     fn attach_server(&self, index: usize) -> Self {
-        let (server, queues) = (Self::create().unwrap(), "numrxqueues 2 numtxqueues 2");
+        let (server, queues) = (Self::create(), "numrxqueues 2 numtxqueues 2");
         self.run_script(&format!(
             "echo 1 > /proc/sys/net/ipv4/ip_forward
              ip link add link{index} {queues} type veth peer name uplink {queues} netns {}
@@ -79,8 +76,9 @@ fn get_unix_time_s() -> f64 {
 }
 
 #[test]
+#[ignore = "needs root, util-linux and iproute2"]
 fn matches_over_xdp_survive_a_kill_a_cut_link_and_a_pause() {
-    let Some(router) = Namespace::create() else { return };
+    let router = Namespace::create();
     let (directory, hosts) = (tempfile::tempdir().unwrap(), [0, 1, 2].map(|index| router.attach_server(index)));
     let list_addresses = |port| [0, 1, 2].map(|index| format!("10.200.{index}.1:{port}")).join(",");
     let start_server = |index: usize| {
@@ -147,8 +145,9 @@ fn matches_over_xdp_survive_a_kill_a_cut_link_and_a_pause() {
 }
 
 #[test]
+#[ignore = "needs root, util-linux and iproute2"]
 fn xdp_names_the_missing_privilege() {
-    let Some(router) = Namespace::create() else { return };
+    let router = Namespace::create();
     let (directory, host) = (tempfile::tempdir().unwrap(), router.attach_server(0));
     for (capabilities, expected) in
         [("-bpf,-sys_admin", "CAP_BPF"), ("-net_raw", "CAP_NET_RAW"), ("-ipc_lock", "CAP_IPC_LOCK")]
