@@ -1,6 +1,6 @@
 //! The point at which a test harness puts itself between a server and its sockets, disks and clock.
 
-use std::time::Instant;
+use std::time::{Instant, SystemTime};
 
 use framelog_net::DatagramSocket;
 use framelog_wal::Storage;
@@ -31,6 +31,11 @@ pub trait IoFactory: Send + Sync {
     /// Returns the monotonic time that the nodes see. `start` is the instant at which the server started.
     fn get_time_us(&self, start: Instant) -> u64 {
         start.elapsed().as_micros() as u64
+    }
+
+    /// Returns the wall-clock time, which may step in either direction. A server reads that clock nowhere else.
+    fn get_wall_time(&self) -> SystemTime {
+        SystemTime::now()
     }
 }
 

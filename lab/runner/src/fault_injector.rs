@@ -96,8 +96,7 @@ impl FaultInjector {
                 self.cluster.set_throttled(server, false);
                 self.cluster.set_impairments(server, impairments);
             }
-            // A node is given monotonic time only, so a step of the wall clock changes none of its inputs.
-            ServerAction::StepClock { .. } => {}
+            ServerAction::StepClock { step_us } => self.cluster.step_wall_clock(server, step_us),
         }
         Ok(())
     }

@@ -8,9 +8,9 @@ mod storage;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Context;
 use framelog_net::DatagramSocket;
@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use self::socket::FaultySocket;
 use self::storage::FaultyStorage;
 use crate::json_lines::{read_json_lines, write_json_line};
+use crate::scenario_clock::get_unix_time_us;
 
 const TRAFFIC_NOTICE_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -35,6 +36,7 @@ pub(crate) struct Setup {
     pub peer_addresses: Vec<(SocketAddr, usize)>,
     pub tracks_unsynced_writes: bool,
     pub impairments: Impairments,
+    pub wall_clock_offset_us: i64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -42,6 +44,7 @@ pub(crate) enum Control {
     SetImpairments(Impairments),
     FreezeClock,
     ResumeClock,
+    SetWallClockOffset { offset_us: i64 },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -57,6 +60,7 @@ struct FaultState {
     setup: Setup,
     impairments: Mutex<Arc<Impairments>>,
     clock: Mutex<ClockFreeze>,
+    wall_clock_offset_us: AtomicI64,
     client_packet_count: AtomicU64,
 }
 
@@ -79,6 +83,7 @@ impl FaultState {
     fn apply_control(&self, control: Control) {
         match control {
             Control::SetImpairments(impairments) => *self.impairments.lock().unwrap() = Arc::new(impairments),
+            Control::SetWallClockOffset { offset_us } => self.wall_clock_offset_us.store(offset_us, Ordering::Relaxed),
             Control::FreezeClock => _ = self.clock.lock().unwrap().frozen_at.get_or_insert_with(Instant::now),
             Control::ResumeClock => {
                 let clock = &mut *self.clock.lock().unwrap();
@@ -118,6 +123,11 @@ impl IoFactory for FaultyIo {
         let elapsed = (clock.frozen_at.unwrap_or_else(Instant::now) - clock.hidden_time).duration_since(start);
         self.clock_offset_us + (elapsed.as_micros() as f64 * self.clock_rate) as u64
     }
+
+    fn get_wall_time(&self) -> SystemTime {
+        let offset_us = self.state.wall_clock_offset_us.load(Ordering::Relaxed);
+        SystemTime::UNIX_EPOCH + Duration::from_micros(get_unix_time_us().saturating_add_signed(offset_us))
+    }
 }
 
 /// Runs a server under the control of the process that holds its standard input.
@@ -125,7 +135,13 @@ pub fn run_test_server(options: ServeOptions) -> anyhow::Result<()> {
     let config = options.resolve()?;
     let setup: Setup = read_json_lines(std::io::stdin().lock()).next().context("standard input has no setup line")?;
     let impairments = Mutex::new(Arc::new(setup.impairments.clone()));
-    let state = Arc::new(FaultState { setup, impairments, clock: Mutex::default(), client_packet_count: 0.into() });
+    let state = Arc::new(FaultState {
+        wall_clock_offset_us: setup.wall_clock_offset_us.into(),
+        setup,
+        impairments,
+        clock: Mutex::default(),
+        client_packet_count: 0.into(),
+    });
     let (control_state, traffic_state) = (state.clone(), state.clone());
     std::thread::spawn(move || {
         read_json_lines(std::io::stdin().lock()).try_for_each(|control| {
