@@ -1,10 +1,9 @@
 //! The file system below every file that a server writes.
 //!
-//! Files are append-only. Nothing is durable until it is synchronized, and content and names are synchronized
-//! separately:
+//! Nothing is durable until it is synchronized, and content and names are synchronized separately:
 //!
-//! - After a power loss, a file holds everything appended before its last successful [`File::sync`], followed by any
-//!   bytes.
+//! - After a power loss, a file holds everything written before its last successful [`File::sync`]. A range that was
+//!   written since holds any bytes.
 //! - A creation, rename or removal may be undone by a power loss until [`FileSystem::sync_directory`] has succeeded
 //!   for the directory that holds the name. A rename is atomic, and belongs to its destination's directory.
 //!
@@ -38,8 +37,8 @@ pub trait FileSystem: Debug + Send + Sync {
     /// Creates an empty file. Fails with `AlreadyExists` if `path` exists.
     fn create_file(&self, path: &Path) -> io::Result<Box<dyn File>>;
 
-    /// Like [`Self::create_file`], for a file that is synchronized after each small append. When it is opened again,
-    /// its content may be followed by zero bytes.
+    /// Like [`Self::create_file`], for a file that is synchronized after each small append. The handle may refuse any
+    /// other write. When the file is opened again, its content may be followed by zero bytes.
     fn create_log_file(&self, path: &Path) -> io::Result<Box<dyn File>> {
         self.create_file(path)
     }
@@ -73,14 +72,19 @@ pub trait File: Debug + Send + Sync {
     fn read_at(&self, offset: u64, byte_count: usize) -> io::Result<Vec<u8>>;
 
     /// After an error, any prefix of `bytes` may have been appended.
-    fn append(&mut self, bytes: &[u8]) -> io::Result<()>;
+    fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.write_at(self.get_length()?, bytes)
+    }
+
+    /// An `offset` past the end of the file leaves zeros before `bytes`, which must not be empty then.
+    fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()>;
 
     /// Shortens the file to `length`, which must not exceed its length, and synchronizes it.
     fn truncate(&mut self, length: u64) -> io::Result<()>;
 
     /// Makes the content durable. Fails with `NotFound` if the file has been deleted.
     ///
-    /// After an error, the bytes appended since the last successful call may never reach the disk, although reads
+    /// After an error, the bytes written since the last successful call may never reach the disk, although reads
     /// return them and a later call succeeds. Truncate them, or see [`Self::evict_cached_pages`].
     fn sync(&mut self) -> io::Result<()>;
 

@@ -49,7 +49,10 @@ impl File for PreallocatedFile {
     }
 
     /// The last block is written again with the same leading bytes, so a torn write cannot damage them.
-    fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+    fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if offset != self.length as u64 {
+            return Err(io::Error::new(io::ErrorKind::Unsupported, "a log file can only be appended to"));
+        }
         let (start, new_length) = (self.length - self.tail.len(), self.length + bytes.len());
         let step_bytes = if new_length > self.allocated_length { GROWTH_STEP_BYTES } else { BLOCK_BYTES };
         let end = new_length.next_multiple_of(step_bytes);

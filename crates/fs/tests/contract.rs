@@ -25,7 +25,7 @@ fn use_file_system(file_system: &dyn FileSystem, root: &Path, random: &mut Small
     let (directory, other_directory) = (draw_directory(), draw_directory());
     let [path, other_path] =
         [&directory, &other_directory].map(|path| path.join(random.random_range(0..3).to_string()));
-    match random.random_range(0..9) {
+    match random.random_range(0..10) {
         0 => create_directories(file_system, &directory)?,
         1 => file_system.create_directory(&directory)?,
         2 => file_system.rename_file(&path, &other_path)?,
@@ -33,6 +33,7 @@ fn use_file_system(file_system: &dyn FileSystem, root: &Path, random: &mut Small
         4 | 5 => return use_file(&mut *file_system.create_file(&path)?, random),
         6 => return use_file(&mut *file_system.open_file(&path)?, random),
         7 => return Ok(format!("{:?}", read_file(file_system, &path)?)),
+        8 => file_system.open_file(&path)?.write_at(random.random_range(0..8000), &[random.random(); 100])?,
         _ => {}
     }
     Ok(file_system.list_directory(&directory)?.join(" "))

@@ -1,7 +1,6 @@
 //! The bytes of one in-memory file, as the page cache and the disk hold them.
 
 use std::io;
-use std::ops::Range;
 
 use rand::Rng;
 
@@ -17,8 +16,23 @@ pub(super) struct Content {
     pub unreadable_offset: Option<usize>,
     /// The bytes from here on are dirty: the next sync writes them.
     clean_length: usize,
-    /// Ranges that a failed sync has marked clean without writing them, as Linux does. The disk has zeros there.
-    unwritten_ranges: Vec<Range<usize>>,
+    /// The dirty ranges below `clean_length`, oldest first.
+    overwritten_ranges: Vec<DiskRange>,
+    /// The ranges that a failed sync has marked clean without writing them, as Linux does, oldest first.
+    unwritten_ranges: Vec<DiskRange>,
+}
+
+/// What the disk holds where the page cache differs.
+#[derive(Clone, Debug)]
+struct DiskRange {
+    offset: usize,
+    bytes: Vec<u8>,
+}
+
+impl DiskRange {
+    fn copy_to(self, content: &mut [u8]) {
+        content.iter_mut().skip(self.offset).zip(self.bytes).for_each(|(byte, disk_byte)| *byte = disk_byte);
+    }
 }
 
 impl Content {
@@ -35,34 +49,55 @@ impl Content {
         }
     }
 
+    pub fn write_at(&mut self, offset: usize, bytes: &[u8]) {
+        let end = offset + bytes.len();
+        if offset < self.clean_length {
+            let bytes = self.bytes[offset..end.min(self.clean_length)].to_vec();
+            self.overwritten_ranges.push(DiskRange { offset, bytes });
+        }
+        self.bytes.resize(self.bytes.len().max(end), 0);
+        self.bytes[offset..end].copy_from_slice(bytes);
+    }
+
     pub fn truncate(&mut self, length: usize) {
         self.bytes.truncate(length);
         self.clean_length = self.clean_length.min(length);
         self.unreadable_offset = self.unreadable_offset.filter(|&offset| offset < length);
-        self.unwritten_ranges.iter_mut().for_each(|range| *range = range.start.min(length)..range.end.min(length));
+        for range in self.overwritten_ranges.iter_mut().chain(&mut self.unwritten_ranges) {
+            range.bytes.truncate(length.saturating_sub(range.offset));
+        }
     }
 
     pub fn has_dirty_bytes(&self) -> bool {
-        self.clean_length < self.bytes.len()
+        self.clean_length < self.bytes.len() || !self.overwritten_ranges.is_empty()
     }
 
     pub fn complete_sync(&mut self, is_successful: bool) {
         if !is_successful {
-            self.unwritten_ranges.push(self.clean_length..self.bytes.len());
+            let bytes = vec![0; self.bytes.len() - self.clean_length];
+            self.unwritten_ranges.push(DiskRange { offset: self.clean_length, bytes });
+            self.unwritten_ranges.append(&mut self.overwritten_ranges);
         }
+        self.overwritten_ranges.clear();
         self.clean_length = self.bytes.len();
     }
 
     pub fn evict_clean_pages(&mut self) {
-        self.unwritten_ranges.drain(..).for_each(|range| self.bytes[range].fill(0));
+        self.unwritten_ranges.drain(..).rev().for_each(|range| range.copy_to(&mut self.bytes));
     }
 
     pub fn drop_dirty_bytes(&mut self) {
+        self.overwritten_ranges.drain(..).rev().for_each(|range| range.copy_to(&mut self.bytes));
         self.truncate(self.clean_length);
     }
 
-    /// Keeps a random prefix of the dirty bytes, with some of its sectors zeroed or random.
+    /// Keeps a random suffix of each overwrite, and a random prefix of the appended bytes, with some of its sectors
+    /// zeroed or random.
     pub fn tear_dirty_bytes(&mut self, random: &mut impl Rng) {
+        for mut range in self.overwritten_ranges.drain(..).rev() {
+            range.bytes.truncate(random.random_range(0..=range.bytes.len()));
+            range.copy_to(&mut self.bytes);
+        }
         self.truncate(random.random_range(self.clean_length..=self.bytes.len()));
         for sector in self.bytes[self.clean_length..].chunks_mut(SECTOR_BYTES) {
             match random.random_range(0..8) {

@@ -70,8 +70,8 @@ impl State {
         for (_, content) in self.names.iter_files() {
             let mut content = content.lock().unwrap();
             content.is_deleted = false;
-            content.evict_clean_pages();
             edit_content(&mut content);
+            content.evict_clean_pages();
             self.used_bytes += content.bytes.len() as u64;
         }
     }
@@ -99,12 +99,12 @@ impl MemoryFileSystem {
         Self(Arc::new(Mutex::new(State { names: state.names.copy_files(), write_errno: None, ..*state })))
     }
 
-    /// While `errno` is set, every creation, rename, append and sync of new content fails with it.
+    /// While `errno` is set, every creation, rename, write and sync of new content fails with it.
     pub fn set_write_errno(&self, errno: Option<i32>) {
         self.lock_state().write_errno = errno;
     }
 
-    /// An append past `capacity_bytes`, for all files together, writes what fits and fails with `StorageFull`.
+    /// A write past `capacity_bytes`, for all files together, writes what fits and fails with `StorageFull`.
     pub fn set_capacity_bytes(&self, capacity_bytes: u64) {
         self.lock_state().capacity_bytes = capacity_bytes;
     }
@@ -212,12 +212,15 @@ impl File for MemoryFile {
         self.content.lock().unwrap().read_at(offset, byte_count)
     }
 
-    fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+    fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let (mut state, mut content) = (self.file_system.lock_state(), self.content.lock().unwrap());
         state.check_writable()?;
-        let byte_count = state.get_available_bytes().min(bytes.len() as u64);
-        content.bytes.extend_from_slice(&bytes[..byte_count as usize]);
-        state.used_bytes += if content.is_deleted { 0 } else { byte_count };
+        let old_length = content.bytes.len() as u64;
+        let byte_count = (old_length + state.get_available_bytes()).saturating_sub(offset).min(bytes.len() as u64);
+        if byte_count > 0 {
+            content.write_at(offset as usize, &bytes[..byte_count as usize]);
+        }
+        state.used_bytes += if content.is_deleted { 0 } else { content.bytes.len() as u64 - old_length };
         if byte_count < bytes.len() as u64 { Err(rustix::io::Errno::NOSPC.into()) } else { Ok(()) }
     }
 
