@@ -1,5 +1,6 @@
 //! The services that all rooms of a node share, and their presentation to one room.
 
+use framelog_file_queue::FileQueue;
 use framelog_protocol::{BootId, DatagramQueue, KeyRing, Member, MemberId, RoomId};
 use framelog_room::{RoomCounters, TrafficClass};
 use rand::rngs::StdRng;
@@ -41,6 +42,7 @@ pub(crate) struct Context {
     pub detector: FailureDetector,
     pub health: Health,
     pub wal: WalBatches,
+    pub file_queue: FileQueue,
     pub tick_phases: TickPhases,
     pub client_datagrams: DatagramQueue,
     /// What becomes of the players' datagrams of the room that is being advanced.
@@ -68,6 +70,7 @@ impl Context {
             detector: FailureDetector::default(),
             health: Health::default(),
             wal: WalBatches::new(),
+            file_queue: FileQueue::default(),
             tick_phases: TickPhases::default(),
             client_datagrams: DatagramQueue::default(),
             delivery: Delivery::Allowed,

@@ -9,6 +9,7 @@ mod repair;
 mod restarts;
 
 use framelog_cluster::{ApiRequest, ApiResponse, Cluster, ClusterConfig};
+use framelog_file_queue::FileJob;
 use framelog_protocol::{DatagramQueue, DecodeError, KeyRing, Member, RoomId};
 use framelog_replication::{Replica, Restorer};
 use framelog_room::Room;
@@ -42,7 +43,7 @@ pub struct NodeConfig {
 /// One server thread. `now_us` is monotonic in every call.
 ///
 /// In each turn a driver hands over peer datagrams, completed syncs and client datagrams, calls [`Node::advance`],
-/// sends both datagram queues, and passes a WAL batch to the disk if that is idle.
+/// sends both datagram queues, passes a WAL batch to the disk if that is idle, and starts the next file job.
 pub struct Node {
     context: Context,
     rooms: RoomTable,
@@ -168,6 +169,7 @@ impl Node {
             self.context.detector.get_next_deadline_us(),
             self.cluster.get_next_deadline_us(),
             self.maintenance.get_next_deadline_us(),
+            self.context.file_queue.get_next_deadline_us().unwrap_or(u64::MAX),
         ];
         deadlines_us.into_iter().fold(u64::MAX, u64::min).max(self.context.now_us + 1)
     }
@@ -226,6 +228,11 @@ impl Node {
     pub fn poll_wal_batch(&mut self, buffer: &mut Vec<u8>) -> Option<u64> {
         let context = &mut self.context;
         context.wal.poll_batch(buffer).inspect(|_| context.health.start_sync(context.now_us))
+    }
+
+    /// Returns a job to run off the event loop. Call [`Node::advance`] once it has run.
+    pub fn poll_file_job(&mut self) -> Option<FileJob> {
+        self.context.file_queue.poll_job(self.context.now_us)
     }
 
     /// Returns the sequence below which WAL batches may be deleted.

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use framelog_cluster::{ApiResponse, ArchiveRequest};
+use framelog_file_queue::FileJob;
 use framelog_net::{DatagramSocket, Notifier, Poller, set_timer_slack};
 use framelog_node::{Node, Pacing};
 use framelog_protocol::{DatagramQueue, MAX_DATAGRAM_BYTES};
@@ -54,6 +55,7 @@ pub(crate) struct LoopIo {
     pub wal: WalHandle,
     pub wal_metrics: WalMetrics,
     pub archive_requests: std::sync::mpsc::Sender<ArchiveRequest>,
+    pub file_jobs: std::sync::mpsc::Sender<FileJob>,
     pub commands: mpsc::Receiver<Command>,
     pub notifier: Arc<Notifier>,
 }
@@ -235,6 +237,10 @@ impl EventLoop {
                 self.next_sync_us = now_us + self.pacing.turn_interval_us * 5 / 2;
                 Some((sequence, node.get_wal_release_sequence()))
             });
+        }
+        if let Some(job) = node.poll_file_job() {
+            // This fails only if the file thread has panicked, which ends the server.
+            _ = self.io.file_jobs.send(job);
         }
         while let Some((request_id, response)) = node.poll_api_response() {
             if let Some(sender) = self.pending_requests.remove(&request_id) {

@@ -6,6 +6,8 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use framelog_cluster::ClusterConfig;
+use framelog_file_queue::FileJob;
+use framelog_fs::RealFileSystem;
 use framelog_net::{BatchedUdpSocket, DatagramSocket, attach_xdp_sockets};
 use framelog_node::{Node, NodeConfig};
 use framelog_protocol::{BootId, KeyRing, Member, MemberId, NodeId};
@@ -169,8 +171,26 @@ impl ServerContext {
             archive.serve_requests(archive_receiver, &handle);
             Ok(())
         })?;
+        let ((file_jobs, job_receiver), job_notifier) = (std::sync::mpsc::channel::<FileJob>(), notifier.clone());
+        spawner.spawn_thread(format!("files-{thread_index}"), move || {
+            for job in job_receiver {
+                job.run(&RealFileSystem);
+                job_notifier.notify();
+            }
+            Ok(())
+        })?;
         let clock = self.clock.clone();
-        let io = LoopIo { clock, client_socket, peer_socket, wal, wal_metrics, archive_requests, commands, notifier };
+        let io = LoopIo {
+            clock,
+            client_socket,
+            peer_socket,
+            wal,
+            wal_metrics,
+            archive_requests,
+            file_jobs,
+            commands,
+            notifier,
+        };
         EventLoop::new(node, io).run()
     }
 }

@@ -4,6 +4,8 @@ use std::collections::VecDeque;
 use std::io;
 
 use framelog_cluster::{ApiRequest, ArchiveRequest, is_archive_file_intact};
+use framelog_file_queue::FileJob;
+use framelog_fs::MemoryFileSystem;
 use framelog_node::{Node, NodeConfig, Pacing};
 use framelog_protocol::{DatagramQueue, Member, RoomId, prefetch};
 use framelog_wal::Wal;
@@ -17,6 +19,9 @@ use crate::network::{ApiCaller, Datagram};
 /// What a queued datagram costs the kernel besides its payload.
 const DATAGRAM_OVERHEAD_BYTES: usize = 700;
 const MAX_CLIENT_DATAGRAMS_PER_TURN: usize = 1024;
+/// The latency and the bandwidth of a basic cloud volume.
+const FILE_JOB_LATENCY_US: u64 = 1000;
+const DISK_BYTES_PER_US: u64 = 125;
 
 /// A socket's receive buffer.
 #[derive(Debug, Default)]
@@ -36,12 +41,24 @@ impl SocketQueue {
 }
 
 /// The files of one node.
-#[derive(Clone, Debug, Default)]
+#[derive(Debug, Default)]
 pub(crate) struct NodeFiles {
+    pub file_system: MemoryFileSystem,
     pub wal_disk: Disk,
     /// The time at which each replay file was written, and its content.
     pub archive: FxHashMap<RoomId, (u64, Vec<u8>)>,
     pub member_file: Option<Vec<u8>>,
+}
+
+impl Clone for NodeFiles {
+    fn clone(&self) -> Self {
+        Self {
+            file_system: self.file_system.copy_files(),
+            wal_disk: self.wal_disk.clone(),
+            archive: self.archive.clone(),
+            member_file: self.member_file.clone(),
+        }
+    }
 }
 
 /// A batch that is written and not yet synchronized.
@@ -57,6 +74,9 @@ pub(crate) struct NodeThread {
     pub member: Member,
     pub wal: Wal<Disk>,
     pub pending_sync: Option<PendingSync>,
+    pub file_system: MemoryFileSystem,
+    /// The file job in progress, and when it completes.
+    file_job: Option<(u64, FileJob)>,
     /// When the thread next has work. It may be in the past.
     pub wake_us: u64,
     /// The earliest start of the next turn.
@@ -96,6 +116,8 @@ impl NodeThread {
             member,
             wal,
             pending_sync: None,
+            file_system: files.file_system,
+            file_job: None,
             wake_us: 0,
             busy_until_us: 0,
             pacing: Pacing::default(),
@@ -113,11 +135,17 @@ impl NodeThread {
     }
 
     pub fn into_files(self) -> NodeFiles {
-        NodeFiles { wal_disk: self.wal.into_storage(), archive: self.archive, member_file: self.member_file }
+        NodeFiles {
+            file_system: self.file_system,
+            wal_disk: self.wal.into_storage(),
+            archive: self.archive,
+            member_file: self.member_file,
+        }
     }
 
     pub fn copy_files(&mut self) -> NodeFiles {
         NodeFiles {
+            file_system: self.file_system.copy_files(),
             wal_disk: self.wal.get_storage().clone(),
             archive: self.archive.clone(),
             member_file: self.member_file.clone(),
@@ -179,6 +207,24 @@ impl NodeThread {
         self.synced_sequence = Some(sync.sequence);
         self.wake_us = self.wake_us.min(sync.completion_us);
         self.wal.release(sync.release_sequence)
+    }
+
+    /// Starts the node's next file job, and wakes the thread when the job in progress completes.
+    pub fn start_file_job(&mut self, now_us: u64, mut sample_sync_us: impl FnMut() -> u64) {
+        if let Some(job) = self.node.poll_file_job() {
+            let cost = job.get_cost();
+            let sync_us: u64 = (0..cost.sync_count).map(|_| sample_sync_us()).sum();
+            let duration_us = FILE_JOB_LATENCY_US + cost.byte_count as u64 / DISK_BYTES_PER_US + sync_us;
+            self.file_job = Some((now_us + duration_us, job));
+        }
+        self.wake_us = self.wake_us.min(self.file_job.as_ref().map_or(u64::MAX, |(completion_us, _)| *completion_us));
+    }
+
+    /// Runs the file job in progress if its duration has passed.
+    pub fn complete_file_job(&mut self, now_us: u64) {
+        if let Some((_, job)) = self.file_job.take_if(|(completion_us, _)| *completion_us <= now_us) {
+            job.run(&self.file_system);
+        }
     }
 
     /// Performs the node's file requests, which take no virtual time.

@@ -96,6 +96,7 @@ impl Server {
             ServerAction::SetImpairments(impairments) => {
                 for thread in &mut self.threads {
                     thread.wal.get_storage().errno = impairments.get_disk_errno();
+                    thread.file_system.set_write_errno(impairments.get_disk_errno());
                 }
                 self.link.impairments = impairments;
             }
@@ -138,10 +139,12 @@ impl Server {
         match disk.state {
             DiskState::Intact if has_lost_power => {
                 self.files.iter_mut().for_each(|files| files.wal_disk.drop_unsynced_writes());
+                self.files.iter().for_each(|files| files.file_system.drop_unsynced_writes());
             }
             DiskState::Intact => {}
             DiskState::TornTail => {
                 self.files.iter_mut().for_each(|files| files.wal_disk.tear_unsynced_writes(&mut self.link.stream));
+                self.files.iter().for_each(|files| files.file_system.tear_unsynced_writes(&mut self.link.stream));
             }
             DiskState::Empty => self.files = empty_files,
             DiskState::Snapshot => self.files = self.snapshots.get(&disk.snapshot_id).cloned().unwrap_or(empty_files),
@@ -167,6 +170,7 @@ impl Server {
             let config = self.create_node_config(network, thread_index);
             set_trace_context(now_us, Some(config.local.id.node_id));
             files.wal_disk.errno = None;
+            files.file_system.set_write_errno(None);
             let wall_time_us = self.get_wall_time_us(now_us);
             self.threads.push(NodeThread::start(config, files, self.settings.segment_bytes, local_us, wall_time_us));
         }

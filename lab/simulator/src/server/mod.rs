@@ -113,6 +113,11 @@ fn get_remote(address: std::net::SocketAddrV4) -> Remote {
 }
 
 impl ServerLink {
+    fn sample_sync_us(&mut self, network: &Network) -> u64 {
+        let fsync_ms = self.impairments.get_fsync_ms().or(network.infrastructure.fsync_ms.as_ref());
+        fsync_ms.map_or(DEFAULT_FSYNC_US, |fsync_ms| fsync_ms.sample_ms_as_us(&mut self.stream))
+    }
+
     fn send_datagram(&mut self, network: &Network, now_us: u64, server: usize, datagram: Datagram) {
         let (recipient, wire_bytes) = (get_owner(datagram.destination), datagram.get_wire_bytes());
         let remote = get_remote(datagram.destination);
@@ -250,16 +255,14 @@ impl Server {
         let (local_us, wall_time_us) = (self.clock.get_local_time_us(now_us), self.get_wall_time_us(now_us));
         let (thread, link) = (&mut self.threads[thread_index], &mut self.link);
         let mut work = Work::default();
+        thread.complete_file_job(now_us);
         let has_backlog = thread.handle_input(local_us, &mut work);
         if self.is_draining && thread.node.is_drained() {
             thread.node.leave(local_us);
             thread.has_left = true;
         }
         let handled_us = now_us + work.get_cost_us();
-        let batch_bytes = thread.write_batch(|| {
-            let fsync_ms = link.impairments.get_fsync_ms().or(network.infrastructure.fsync_ms.as_ref());
-            handled_us + fsync_ms.map_or(DEFAULT_FSYNC_US, |fsync_ms| fsync_ms.sample_ms_as_us(&mut link.stream))
-        });
+        let batch_bytes = thread.write_batch(|| handled_us + link.sample_sync_us(network));
         if let Some(invariants) = invariants {
             invariants.check_node(now_us, thread.member.id, &thread.node, matches!(batch_bytes, Ok(Some(_))));
         }
@@ -309,6 +312,7 @@ impl Server {
         thread.busy_until_us = if has_backlog { end_us } else { end_us.max(now_us + interval_us) };
         thread.wake_us =
             if has_backlog { now_us } else { self.clock.get_virtual_time_us(thread.node.get_next_deadline_us()) };
+        thread.start_file_job(end_us, || link.sample_sync_us(network));
 
         if thread.node.has_failed() {
             return Err("the backlog of the WAL exceeds its limit".into());
