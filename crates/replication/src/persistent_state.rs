@@ -13,7 +13,7 @@ pub(crate) struct PersistentState {
     pub ballot: Ballot,
     /// The position of a log that this node has discarded. The node supports no candidate with a worse log.
     pub floor: Position,
-    /// Whether the log has reached an entry that made this node a voter, and so everything committed before it.
+    /// Whether the log has reached a committed entry that made this node a voter, and so everything committed before it.
     pub has_joined: bool,
     /// The evidence that this node was removed, if it ever was.
     pub removal: Option<CommittedNodes>,

@@ -7,6 +7,7 @@ mod cleanup;
 mod commands;
 mod faults;
 mod hostile_input;
+mod recovery;
 mod scheduling;
 mod sessions;
 mod support;

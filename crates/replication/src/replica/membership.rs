@@ -242,6 +242,19 @@ impl Replica {
         }
     }
 
+    /// Sets `has_joined` once a committed configuration names a boot of this disk. An uncommitted one proves nothing: a
+    /// deposed leader can append it to a log that lacks its successor's entries. See journal/committed-readmission.md.
+    #[cold]
+    pub(super) fn record_committed_admission(&mut self, host: &mut impl Host) {
+        let node_id = host.get_local().id.node_id;
+        let is_local =
+            |member: &Member| member.id.node_id == node_id && host.get_disk_boots().contains(&member.id.boot_id);
+        if self.log.get_configurations(self.commit_length).any(|(_, voters)| voters.get_members().any(is_local)) {
+            self.state.has_joined = true;
+            self.write_state(host);
+        }
+    }
+
     fn is_configuration_settled(&self) -> bool {
         let newest = self.log.get_configurations(self.log.get_length()).next();
         newest

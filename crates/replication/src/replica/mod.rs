@@ -186,7 +186,10 @@ impl Replica {
             RoleState::Leader(_) => self.advance_leader(now_us, host),
             RoleState::Follower(_) => self.advance_follower(now_us, host),
             RoleState::Candidate(_) => self.advance_election(now_us, host),
-            RoleState::Removed { .. } => {}
+            RoleState::Removed { .. } => return,
+        }
+        if !self.state.has_joined {
+            self.record_committed_admission(host);
         }
     }
 

@@ -160,15 +160,10 @@ impl Replica {
     /// Writes the entries from `start` on, which have just been appended.
     #[inline]
     pub(super) fn write_new_entries(&mut self, mut start: u32, host: &mut impl Host) {
-        let has_control = start <= self.log.get_last_control_index();
         while start < self.log.get_length() {
             let segment = self.log.get_segment(start, self.commit_length);
             self.storage.add_write(PendingWrite { sequence: write_entries(&segment, host), length: segment.end });
             start = segment.end;
-        }
-        if has_control && !self.state.has_joined && self.is_voter(host.get_local().id) {
-            self.state.has_joined = true;
-            self.write_state(host);
         }
     }
 

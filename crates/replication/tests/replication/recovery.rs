@@ -411,3 +411,19 @@ fn an_old_disk_does_not_revive_a_room_whose_tombstones_have_expired() {
     simulation.run_for(3000);
     assert_eq!([0, 1, 2].map(|index| simulation.get_role(index)), [Some(Role::Candidate), None, None]);
 }
+
+/// The deposed leader appends the readmission of a wiped node, but cannot commit it.
+#[test]
+fn rule_4_a_wiped_disk_that_a_deposed_leader_readmits_is_not_a_log() {
+    let mut simulation = Simulation::start(3);
+    simulation.is_paused[0] = true;
+    simulation.isolate(0);
+    simulation.play_frames(30);
+    assert!(simulation.get_replica(1).get_commit_length() > simulation.get_replica(0).get_log().get_length());
+    simulation.is_player_connected = false;
+    (1..3).for_each(|index| simulation.restart(index, 0));
+    (simulation.is_link_down, simulation.is_paused) = Default::default();
+    simulation.wait_until(|simulation| simulation.get_replica(0).get_members().count() == 4);
+    simulation.run_for(3000);
+    assert_eq!(simulation.world.get_leaders().next(), None);
+}

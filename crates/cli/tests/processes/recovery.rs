@@ -1,0 +1,55 @@
+//! Recoveries that must not continue from a log that lacks what somebody has observed.
+
+use std::time::{Duration, Instant};
+
+use framelog_runner::{ClusterOptions, Emulation, LocalCluster};
+use framelog_scenario::{DiskState, FaultDirection, Impairment, Impairments, PacketEffect, RemoteSet, RestartDisk};
+use framelog_server::api::CreateRoomRequest;
+
+use crate::support::{PROGRAM, wait_until};
+
+fn start_cluster() -> LocalCluster {
+    LocalCluster::start(ClusterOptions { emulation: Some(Emulation::default()), ..ClusterOptions::new(PROGRAM, 3) })
+        .unwrap()
+}
+
+fn build_request(seat_count: usize) -> CreateRoomRequest {
+    let request =
+        serde_json::json!({ "seat_count": seat_count, "tick_hz": 60, "input_bytes": 1, "join_timeout_ms": 60_000 });
+    serde_json::from_value(request).unwrap()
+}
+
+fn drop_peer_datagrams(cluster: &mut LocalCluster, index: usize, peer_indices: Vec<usize>) {
+    let (remotes, effect) = (RemoteSet::Servers(peer_indices), PacketEffect::Drop { probability: 1.0 });
+    let impairment = Impairment::Network { remotes, direction: FaultDirection::Both, effect };
+    cluster.set_impairments(index, Impairments(vec![impairment]));
+}
+
+#[test]
+fn a_deposed_leader_does_not_revive_an_ended_room_on_two_wiped_disks() {
+    let mut cluster = start_cluster();
+    let room_id = cluster.get_api_client(0).create_room(&build_request(2), None).unwrap().room_id;
+    let leader = cluster.find_leader(&room_id).unwrap();
+    let followers = [(leader + 1) % 3, (leader + 2) % 3];
+    followers.iter().for_each(|&index| drop_peer_datagrams(&mut cluster, index, vec![leader]));
+    cluster.pause_server(leader, true);
+    wait_until("the followers have ended the room", || cluster.get_api_client(followers[0]).end_room(&room_id).is_ok());
+
+    followers.iter().for_each(|&index| cluster.kill_server(index));
+    for index in followers {
+        cluster.set_impairments(index, Impairments::default());
+        cluster.start_server(index, RestartDisk { state: DiskState::Empty, snapshot_id: 0 }).unwrap();
+    }
+    wait_until("the followers run", || {
+        followers.iter().all(|&index| cluster.get_api_client(index).fetch_metrics().is_ok())
+    });
+    cluster.resume_server(leader);
+
+    // A recovery without clients takes 1.5 s.
+    let deadline = Instant::now() + Duration::from_millis(2500);
+    while Instant::now() < deadline {
+        let room = cluster.get_api_client(leader).inspect_room(&room_id);
+        assert!(room.as_ref().ok().is_none_or(|room| room.result.is_some()), "the ended room runs again: {room:?}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
