@@ -101,14 +101,16 @@ impl RoomQuery {
     }
 
     fn poll_descriptions(&mut self, round: &mut Round, context: &mut Context, is_exhaustive: bool) -> Option<Outcome> {
-        let descriptions = round.iter_replies().filter_map(|(holder, reply)| match reply {
-            Reply::Room { info, replay_size, is_current } if !self.failed_holders.contains(&holder.id) => {
-                Some((*holder, info, *replay_size, *is_current))
-            }
-            _ => None,
-        });
+        let get_descriptions = || {
+            round.iter_replies().filter_map(|(holder, reply)| match reply {
+                Reply::Room { info, replay_size, is_current } if !self.failed_holders.contains(&holder.id) => {
+                    Some((*holder, info, *replay_size, *is_current))
+                }
+                _ => None,
+            })
+        };
 
-        let best = descriptions.max_by_key(|(_, info, replay_size, is_current)| {
+        let best = get_descriptions().max_by_key(|(_, info, replay_size, is_current)| {
             (info.has_ended(), replay_size.is_some(), *is_current, info.frame_count, info.replicas.len())
         });
         let Some((holder, info, replay_size, is_current)) = best else {
@@ -119,9 +121,13 @@ impl RoomQuery {
             }
             return round.is_settled(context, READ_TIMEOUT_US).then(|| self.retry_later(round, context)).flatten();
         };
-        // A follower may lag and a leader may have been deposed, so only a current leader whom no other holder
-        // contradicts shows that the room has not ended. Finding the replicas needs no such proof.
+        // A follower may lag and a leader may have been deposed, so only a current leader whom a majority of its
+        // voters name shows that the room has not ended. Finding the replicas needs no such proof.
         if !info.has_ended() {
+            let is_voter = |holder: &Member| info.replicas.iter().any(|voter| voter.id == holder.id);
+            let supporters =
+                get_descriptions().filter(|(holder, other, ..)| other.leader == info.leader && is_voter(holder));
+            let is_current = 2 * supporters.count() > info.replicas.len() && is_current;
             if !round.is_settled(context, if is_current { STRAGGLER_TIMEOUT_US } else { SILENCE_TIMEOUT_US }) {
                 return None;
             }
