@@ -1,45 +1,21 @@
 //! The options of `framelog serve`: flags override environment variables, which override the TOML file.
 
-use std::fmt;
 use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use framelog_gateway::GatewayConfig;
 use framelog_protocol::{ServerId, Zone};
 use serde::Deserialize;
 
 use crate::gateway_config::GatewayOptions;
+use crate::secrets::{Secret, read_secrets};
 
-const MIN_SECRET_BYTES: usize = 16;
 pub(crate) const MAX_THREAD_COUNT: u16 = 64;
 const DEFAULT_CLIENT_PORT: u16 = 7700;
 const DEFAULT_PEER_PORT: u16 = 7800;
 const DEFAULT_API_PORT: u16 = 7900;
-
-/// Text that is never printed.
-#[derive(Clone, PartialEq, Eq, Deserialize)]
-#[serde(transparent)]
-pub struct Secret(String);
-
-impl Secret {
-    pub fn get_text(&self) -> &str {
-        &self.0
-    }
-}
-
-impl From<String> for Secret {
-    fn from(text: String) -> Self {
-        Self(text)
-    }
-}
-
-impl fmt::Debug for Secret {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("<redacted>")
-    }
-}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "lowercase")]
@@ -105,13 +81,13 @@ pub struct ServeOptions {
     /// Secret of 16 or more bytes that all servers share; of several, separated by commas, the first one seals
     #[arg(long, env = "FRAMELOG_CLUSTER_SECRET", value_name = "SECRET", hide_env_values = true)]
     pub cluster_secret: Option<Secret>,
-    /// File with the cluster secrets, one per line
+    /// File with the cluster secrets, one per line, without comments
     #[arg(long, env = "FRAMELOG_CLUSTER_SECRET_FILE", value_name = "FILE")]
     pub cluster_secret_file: Option<PathBuf>,
     /// Bearer key of 16 or more bytes for the HTTP API; all of several, separated by commas, are accepted
     #[arg(long, env = "FRAMELOG_API_KEY", value_name = "KEY", hide_env_values = true)]
     pub api_key: Option<Secret>,
-    /// File with the API keys, one per line
+    /// File with the API keys, one per line, without comments
     #[arg(long, env = "FRAMELOG_API_KEY_FILE", value_name = "FILE")]
     pub api_key_file: Option<PathBuf>,
     /// Four-seat 60 Hz rooms that one thread can lead; admission leaves room for a lost zone [default: by cores and memory]
@@ -249,7 +225,7 @@ impl ServeOptions {
     }
 }
 
-fn read_text_file(path: &Path) -> Result<String> {
+pub(crate) fn read_text_file(path: &Path) -> Result<String> {
     let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
     Ok(text.trim_start_matches('\u{feff}').to_owned())
 }
@@ -261,33 +237,6 @@ fn read_config_file(path: &Path) -> Result<ServeOptions> {
         let line_number = text[..error.span().map_or(0, |span| span.start)].matches('\n').count() + 1;
         anyhow!("{}, line {line_number}: {}", path.display(), error.message())
     })
-}
-
-/// Returns the secrets of the first of `sources` that gives a text or a file.
-pub fn read_secrets(
-    flag: &str,
-    sources: impl IntoIterator<Item = (Option<Secret>, Option<PathBuf>)>,
-) -> Result<Vec<Secret>> {
-    let variable = format!("FRAMELOG_{}", flag.to_uppercase().replace('-', "_"));
-    let (text, source_name) = match sources.into_iter().find(|source| *source != (None, None)).unwrap_or_default() {
-        (Some(_), Some(_)) => bail!("--{flag} (or {variable}) and --{flag}-file exclude each other"),
-        (Some(secret), None) => (secret.0, format!("--{flag} (or {variable})")),
-        (None, Some(path)) => (read_text_file(&path)?, format!("--{flag}-file {}", path.display())),
-        (None, None) => {
-            bail!("--{flag}, --{flag}-file or {variable} is required; generate one with `openssl rand -hex 32`")
-        }
-    };
-    let secrets = text.split([',', '\n', '\r']).map(str::trim).filter(|secret| !secret.is_empty());
-    let secrets: Vec<Secret> = secrets.map(|secret| Secret(secret.to_owned())).collect();
-    ensure!(!secrets.is_empty(), "{source_name} is empty; generate a value with `openssl rand -hex 32`");
-    ensure!(
-        !secrets.iter().any(|secret| secret.0.starts_with("# ")),
-        "{source_name} has a comment line, which would count as a secret; remove it"
-    );
-    if let Some(secret) = secrets.iter().find(|secret| secret.0.len() < MIN_SECRET_BYTES) {
-        bail!("each --{flag} must have at least {MIN_SECRET_BYTES} bytes, but one has {}", secret.0.len());
-    }
-    Ok(secrets)
 }
 
 fn resolve_advertised_address(flag: &str, text: Option<String>, listen_address: SocketAddr) -> Result<SocketAddr> {

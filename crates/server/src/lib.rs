@@ -11,11 +11,13 @@ mod http;
 mod io_factory;
 mod metrics;
 mod scheduling;
+mod secrets;
 mod startup;
 mod supervisor;
 mod thread_handle;
 mod wal_writer;
 
-pub use config::{IoBackend, LogFormat, Secret, ServeOptions, ServerConfig, read_secrets};
+pub use config::{IoBackend, LogFormat, ServeOptions, ServerConfig};
 pub use io_factory::{DirectIo, IoFactory, SocketRole};
+pub use secrets::{Secret, read_secrets};
 pub use supervisor::{run, serve};
