@@ -8,6 +8,7 @@ mod polling;
 mod progress;
 mod recovery;
 mod removal;
+mod stable_prefix;
 mod storage;
 
 use framelog_protocol::{Member, MemberId, prefetch};
@@ -67,6 +68,7 @@ enum RoleState {
 #[repr(C)] // Keeps the fields of the hot path together.
 pub struct Replica {
     commit_length: u32,
+    stable_length: u32,
     /// The shortest length that the log was truncated to since `take_truncated_length`.
     truncated_length: Option<u32>,
     storage: Storage,
@@ -128,6 +130,7 @@ impl Replica {
         state.ballot = state.ballot.max(log.get_last_position().ballot);
         Self {
             commit_length,
+            stable_length: 0,
             truncated_length: None,
             storage: Storage::new(log.get_length()),
             role: RoleState::Candidate(Election::new(now_us)),
@@ -188,6 +191,7 @@ impl Replica {
             RoleState::Candidate(_) => self.advance_election(now_us, host),
             RoleState::Removed { .. } => return,
         }
+        self.count_stable_copies();
         if !self.state.has_joined {
             self.record_committed_admission(host);
         }

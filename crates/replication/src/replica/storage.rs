@@ -170,6 +170,7 @@ impl Replica {
     pub(super) fn handle_truncation(&mut self, length: u32) {
         self.storage.truncate(length);
         self.commit_length = self.commit_length.min(length);
+        self.stable_length = self.stable_length.min(length);
         self.truncated_length = Some(self.truncated_length.map_or(length, |earlier| earlier.min(length)));
     }
 }
