@@ -9,6 +9,7 @@
 //!
 //! Every call may block for as long as the disk hangs, so an event loop makes none.
 
+mod errors;
 mod memory;
 mod operations;
 mod preallocated_file;
@@ -18,10 +19,9 @@ use std::fmt::Debug;
 use std::io;
 use std::path::Path;
 
+pub use errors::{ignore_not_found, is_disk_full, is_media_error};
 pub use memory::MemoryFileSystem;
-pub use operations::{
-    TEMPORARY_EXTENSION, create_directories, get_parent_directory, ignore_not_found, read_file, write_file_atomically,
-};
+pub use operations::{TEMPORARY_EXTENSION, create_directories, get_parent_directory, read_file, write_file_atomically};
 pub use real::RealFileSystem;
 
 /// The size of a file system.
@@ -91,4 +91,7 @@ pub trait File: Debug + Send + Sync {
     /// Drops the synchronized content from the page cache. After [`Self::sync`] and this call, reads return what the
     /// disk holds. Do both before trusting a file whose last writer may have failed.
     fn evict_cached_pages(&mut self) -> io::Result<()>;
+
+    /// A hint that the whole file will be read soon.
+    fn start_readahead(&self) {}
 }

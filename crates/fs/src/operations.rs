@@ -3,7 +3,7 @@
 use std::io;
 use std::path::Path;
 
-use crate::FileSystem;
+use crate::{FileSystem, ignore_not_found};
 
 /// The extension of the file that an interrupted [`write_file_atomically`] leaves behind.
 pub const TEMPORARY_EXTENSION: &str = "partial";
@@ -43,13 +43,5 @@ pub fn get_parent_directory(path: &Path) -> &Path {
     match path.parent() {
         Some(parent) if parent.as_os_str().is_empty() => Path::new("."),
         parent => parent.unwrap_or(path),
-    }
-}
-
-/// Turns the error `NotFound` into `None`.
-pub fn ignore_not_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
-    match result {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        result => result.map(Some),
     }
 }

@@ -94,4 +94,19 @@ impl File for RealFile {
         rustix::fs::fadvise(&self.0, 0, None, rustix::fs::Advice::DontNeed)?;
         Ok(())
     }
+
+    #[cfg(target_os = "linux")]
+    fn start_readahead(&self) {
+        /// The kernel shortens a request to the device's readahead size, of which this is the default.
+        const REQUEST_BYTES: u64 = 128 << 10;
+        for offset in (0..self.get_length().unwrap_or(0)).step_by(REQUEST_BYTES as usize) {
+            // The read reports any error.
+            _ = rustix::fs::fadvise(
+                &self.0,
+                offset,
+                std::num::NonZero::new(REQUEST_BYTES),
+                rustix::fs::Advice::WillNeed,
+            );
+        }
+    }
 }

@@ -84,3 +84,17 @@ fn the_sync_of_a_deleted_file_fails() {
         assert_eq!(file.sync().unwrap_err().kind(), io::ErrorKind::NotFound);
     }
 }
+
+/// Fault injection sits above the real file system, so only this test fails if that omits a system call. The kernel
+/// rejects `fsync` and `fdatasync` of a FIFO, and nothing else that these methods do.
+#[cfg(target_os = "linux")]
+#[test]
+fn real_syncs_reach_the_kernel() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("fifo");
+    rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
+    let mut file = RealFileSystem.open_file(&path).unwrap();
+    assert_eq!(file.sync().unwrap_err().kind(), io::ErrorKind::InvalidInput);
+    assert_eq!(RealFileSystem.sync_directory(&path).unwrap_err().kind(), io::ErrorKind::InvalidInput);
+    assert_eq!(file.evict_cached_pages().unwrap_err().kind(), io::ErrorKind::NotSeekable);
+}

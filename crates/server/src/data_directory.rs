@@ -6,15 +6,15 @@
 //! replays/THREAD/ROOM.replay     ended rooms, until their retention ends
 //! ```
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
+use framelog_fs::{FileSystem, create_directories, get_parent_directory, read_file, write_file_atomically};
 use framelog_protocol::ServerId;
 use serde::{Deserialize, Serialize};
-
-use crate::archive::write_file_atomically;
 
 const LAYOUT_VERSION: u32 = 1;
 
@@ -27,19 +27,20 @@ struct Identity {
 /// A data directory that this process has locked. The lock ends with the value or the process.
 #[derive(Debug)]
 pub(crate) struct DataDirectory {
+    file_system: Arc<dyn FileSystem>,
     path: PathBuf,
     _lock: File,
 }
 
 impl DataDirectory {
     /// Creates the directory if needed, and refuses one that is in use or belongs to another server.
-    pub fn open(path: &Path, server_id: ServerId) -> Result<Self> {
-        Self::lock_and_check_owner(path, server_id)
+    pub fn open(file_system: Arc<dyn FileSystem>, path: &Path, server_id: ServerId) -> Result<Self> {
+        Self::lock_and_check_owner(file_system, path, server_id)
             .with_context(|| format!("cannot use --data-directory {}", path.display()))
     }
 
-    fn lock_and_check_owner(path: &Path, server_id: ServerId) -> Result<Self> {
-        fs::create_dir_all(path.join("wal"))?;
+    fn lock_and_check_owner(file_system: Arc<dyn FileSystem>, path: &Path, server_id: ServerId) -> Result<Self> {
+        create_directories(&*file_system, &path.join("wal"))?;
         let path = path.canonicalize()?;
         let lock = File::open(&path)?;
         match lock.try_lock() {
@@ -47,10 +48,10 @@ impl DataDirectory {
             result => result?,
         }
         let identity_path = path.join("identity.toml");
-        match fs::read_to_string(&identity_path) {
-            Ok(text) => {
+        match read_file(&*file_system, &identity_path) {
+            Ok(bytes) => {
                 let Identity { layout_version, server_id: owner_id } =
-                    toml::from_str(&text).context("identity.toml is invalid")?;
+                    toml::from_slice(&bytes).context("identity.toml is invalid")?;
                 ensure!(
                     layout_version == LAYOUT_VERSION,
                     "it has layout version {layout_version}, but this build reads version {LAYOUT_VERSION}"
@@ -59,12 +60,16 @@ impl DataDirectory {
             }
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 let identity = Identity { layout_version: LAYOUT_VERSION, server_id: server_id.0 };
-                write_file_atomically(&identity_path, toml::to_string(&identity)?.as_bytes())?;
-                File::open(path.parent().unwrap_or(&path))?.sync_all()?;
+                file_system.sync_directory(get_parent_directory(&path))?;
+                write_file_atomically(&*file_system, &identity_path, toml::to_string(&identity)?.as_bytes())?;
             }
             Err(error) => return Err(error).context("cannot read identity.toml"),
         }
-        Ok(Self { path, _lock: lock })
+        Ok(Self { file_system, path, _lock: lock })
+    }
+
+    pub fn get_file_system(&self) -> Arc<dyn FileSystem> {
+        self.file_system.clone()
     }
 
     pub fn get_wal_path(&self, thread_index: u16) -> PathBuf {
@@ -77,23 +82,18 @@ impl DataDirectory {
 
     /// Returns the indices, from `thread_count` up, of the threads that an earlier run had.
     pub fn list_removed_threads(&self, thread_count: u16) -> io::Result<Vec<u16>> {
-        let mut thread_indices = Vec::new();
-        for entry in fs::read_dir(self.path.join("wal"))? {
-            let thread_index = entry?.file_name().to_str().and_then(|name| name.parse::<u16>().ok());
-            thread_indices.extend(thread_index.filter(|&thread_index| thread_index >= thread_count));
-        }
-        Ok(thread_indices)
+        let names = self.file_system.list_directory(&self.path.join("wal"))?;
+        Ok(names.iter().filter_map(|name| name.parse().ok()).filter(|&index| index >= thread_count).collect())
     }
 
     /// Hands the replays of a removed thread to `successor_index`. Its WAL stays, for the tombstones in it.
     pub fn move_replays(&self, thread_index: u16, successor_index: u16) -> io::Result<()> {
         let (source, destination) = (self.get_replay_path(thread_index), self.get_replay_path(successor_index));
-        fs::create_dir_all(&source)?;
-        fs::create_dir_all(&destination)?;
-        for entry in fs::read_dir(&source)? {
-            let entry = entry?;
-            fs::rename(entry.path(), destination.join(entry.file_name()))?;
+        create_directories(&*self.file_system, &source)?;
+        create_directories(&*self.file_system, &destination)?;
+        for name in self.file_system.list_directory(&source)? {
+            self.file_system.rename_file(&source.join(&name), &destination.join(&name))?;
         }
-        fs::remove_dir(source)
+        self.file_system.sync_directory(&destination)
     }
 }

@@ -1,9 +1,10 @@
 //! The point at which a test harness puts itself between a server and its sockets, disks and clock.
 
+use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
+use framelog_fs::{FileSystem, RealFileSystem};
 use framelog_net::DatagramSocket;
-use framelog_wal::Storage;
 
 /// Which of a thread's two sockets is meant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,9 +24,9 @@ pub trait IoFactory: Send + Sync {
         socket
     }
 
-    /// The storage is used by the thread's WAL writer, off the event loop, so it may block.
-    fn wrap_storage(&self, _thread_index: u16, storage: Box<dyn Storage + Send>) -> Box<dyn Storage + Send> {
-        storage
+    /// Returns the file system below every file of the data directory. A server calls this once.
+    fn get_file_system(&self) -> Arc<dyn FileSystem> {
+        Arc::new(RealFileSystem)
     }
 
     /// Returns the monotonic time that the nodes see. `start` is the instant at which the server started.

@@ -7,11 +7,10 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use framelog_cluster::ClusterConfig;
 use framelog_file_queue::FileJob;
-use framelog_fs::RealFileSystem;
 use framelog_net::{BatchedUdpSocket, DatagramSocket, attach_xdp_sockets};
 use framelog_node::{Node, NodeConfig};
 use framelog_protocol::{BootId, KeyRing, Member, MemberId, NodeId};
-use framelog_wal::{DEFAULT_SEGMENT_BYTES, FileStorage, Storage, Wal};
+use framelog_wal::{DEFAULT_SEGMENT_BYTES, Wal};
 use rand::{TryRngCore, rngs::OsRng};
 use tokio::sync::mpsc;
 
@@ -102,7 +101,7 @@ impl ServerContext {
     }
 
     /// Creates a node with a new boot id and replays its WAL into it.
-    fn restore_node(&self, thread_index: u16) -> Result<(Node, Wal<Box<dyn Storage + Send>>)> {
+    fn restore_node(&self, thread_index: u16) -> Result<(Node, Wal)> {
         let config = &self.config;
         let mut random_seed = [0; 32];
         OsRng.try_fill_bytes(&mut random_seed)?;
@@ -119,10 +118,9 @@ impl ServerContext {
 
         let (path, start) = (self.data_directory.get_wal_path(thread_index), Instant::now());
         let describe_failure = || format!("cannot open the WAL in {}", path.display());
-        let storage = FileStorage::open(&path).with_context(describe_failure)?;
-        let storage = self.clock.io_factory.wrap_storage(thread_index, Box::new(storage));
+        let file_system = self.data_directory.get_file_system();
         let (wal, report) =
-            Wal::open(storage, DEFAULT_SEGMENT_BYTES, |sequence, batch| node.restore_batch(sequence, batch))
+            Wal::open(file_system, &path, DEFAULT_SEGMENT_BYTES, |sequence, batch| node.restore_batch(sequence, batch))
                 .with_context(describe_failure)?;
         let duration_ms = start.elapsed().as_millis() as u64;
         tracing::info!(
@@ -172,9 +170,10 @@ impl ServerContext {
             Ok(())
         })?;
         let ((file_jobs, job_receiver), job_notifier) = (std::sync::mpsc::channel::<FileJob>(), notifier.clone());
+        let file_system = self.data_directory.get_file_system();
         spawner.spawn_thread(format!("files-{thread_index}"), move || {
             for job in job_receiver {
-                job.run(&RealFileSystem);
+                job.run(&*file_system);
                 job_notifier.notify();
             }
             Ok(())

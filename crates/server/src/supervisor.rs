@@ -76,7 +76,7 @@ pub async fn serve(
     io_factory: Arc<dyn IoFactory>,
     mut wait_for_stop_request: impl AsyncFnMut(),
 ) -> Result<()> {
-    let data_directory = DataDirectory::open(&config.data_directory, config.server_id)?;
+    let data_directory = DataDirectory::open(io_factory.get_file_system(), &config.data_directory, config.server_id)?;
     let api_address = config.api_listen_address;
     let listener = TcpListener::bind(api_address)
         .await

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use framelog_net::Notifier;
-use framelog_wal::{Storage, Wal};
+use framelog_wal::Wal;
 use tokio::sync::mpsc::{self, Receiver, Sender};
 
 use crate::metrics::WalMetrics;
@@ -34,7 +34,7 @@ pub(crate) struct WalHandle {
 
 /// The writing thread's end.
 pub(crate) struct WalWriter {
-    wal: Wal<Box<dyn Storage + Send>>,
+    wal: Wal,
     batches: Receiver<Batch>,
     returned_buffers: Sender<Vec<u8>>,
     progress: Arc<Progress>,
@@ -42,11 +42,7 @@ pub(crate) struct WalWriter {
     metrics: WalMetrics,
 }
 
-pub(crate) fn create_wal_channel(
-    wal: Wal<Box<dyn Storage + Send>>,
-    notifier: Arc<Notifier>,
-    metrics: WalMetrics,
-) -> (WalHandle, WalWriter) {
+pub(crate) fn create_wal_channel(wal: Wal, notifier: Arc<Notifier>, metrics: WalMetrics) -> (WalHandle, WalWriter) {
     let ((batch_sender, batches), (buffer_sender, returned_buffers)) = (mpsc::channel(1), mpsc::channel(1));
     let progress = Arc::<Progress>::default();
     let handle = WalHandle {

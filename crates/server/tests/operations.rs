@@ -2,13 +2,11 @@
 
 mod common;
 
-use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use common::{CLUSTER_SECRET, TestServer, build_options, play_frames, play_until, start_cluster};
+use framelog_fs::{FileSystem, MemoryFileSystem};
 use framelog_server::{IoFactory, ServeOptions};
-use framelog_wal::Storage;
 
 #[test]
 fn a_match_survives_the_rotation_of_the_cluster_secret_with_empty_disks() {
@@ -73,49 +71,27 @@ fn a_data_directory_serves_one_process_and_one_server_id() {
 }
 
 #[derive(Default)]
-struct FailingDisk(Arc<AtomicBool>);
-
-struct FailingStorage(Box<dyn Storage + Send>, Arc<AtomicBool>);
+struct FailingDisk(MemoryFileSystem);
 
 impl IoFactory for FailingDisk {
-    fn wrap_storage(&self, _: u16, storage: Box<dyn Storage + Send>) -> Box<dyn Storage + Send> {
-        Box::new(FailingStorage(storage, self.0.clone()))
-    }
-}
-
-impl Storage for FailingStorage {
-    fn list_segments(&mut self) -> io::Result<Vec<u64>> {
-        self.0.list_segments()
-    }
-
-    fn read_segment(&mut self, segment_id: u64) -> io::Result<Vec<u8>> {
-        self.0.read_segment(segment_id)
-    }
-
-    fn append(&mut self, segment_id: u64, bytes: &[u8]) -> io::Result<()> {
-        self.0.append(segment_id, bytes)
-    }
-
-    fn sync(&mut self, segment_id: u64) -> io::Result<()> {
-        if self.1.load(Ordering::Relaxed) { Err(io::ErrorKind::StorageFull.into()) } else { self.0.sync(segment_id) }
-    }
-
-    fn remove_segment(&mut self, segment_id: u64) -> io::Result<()> {
-        self.0.remove_segment(segment_id)
+    fn get_file_system(&self) -> Arc<dyn FileSystem> {
+        Arc::new(self.0.clone())
     }
 }
 
 #[test]
-fn a_failed_sync_ends_the_server_but_not_the_match() {
+fn a_failing_disk_ends_the_server_but_not_the_match() {
     let (directory, disk) = (tempfile::tempdir().unwrap(), Arc::new(FailingDisk::default()));
     let options = build_options(3, directory.path());
+    // The lock is taken on the real directory.
+    std::fs::create_dir(options[0].data_directory.as_ref().unwrap()).unwrap();
     let failing_server = TestServer::start_with_io(&options[0], disk.clone());
     let servers = start_cluster(&options[1..]);
     let (_, mut players) = servers[0].create_match();
     play_frames(&mut players, 10);
-    disk.0.store(true, Ordering::Relaxed);
+    disk.0.set_write_errno(Some(rustix::io::Errno::IO.raw_os_error()));
     play_frames(&mut players, 30);
-    assert!(failing_server.wait_for_exit().unwrap().contains("cannot synchronize the WAL"));
+    assert!(failing_server.wait_for_exit().unwrap().contains("the WAL: Input/output error"));
     play_frames(&mut players, 10);
 }
 

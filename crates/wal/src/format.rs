@@ -12,6 +12,13 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const MAGIC: &[u8; 8] = b"FRAMEWAL";
 pub(crate) const FORMAT_VERSION: u32 = 1;
+pub(crate) const SEGMENT_HEADER_BYTES: usize = 20;
+const RECORD_HEADER_BYTES: usize = 12;
+/// After damage, a record is looked for only where this many lengths in a row stay within the segment.
+const CONSISTENT_RECORD_COUNT: usize = 4;
+/// The most records that one damaged range may cover, and the most bytes that failed checksums may cost a segment.
+const MAX_SKIPPED_RECORD_COUNT: usize = 1024;
+const MAX_SALVAGE_WORK_BYTES: usize = 256 << 20;
 
 pub(crate) fn encode_header(buffer: &mut Vec<u8>, version: u32, first_sequence: u64) {
     let start = buffer.len();
@@ -43,4 +50,45 @@ pub(crate) fn decode_record(records: &[u8], sequence: u64) -> Option<(&[u8], &[u
     let (checksum, rest) = rest.split_first_chunk()?;
     let (payload, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
     (u64::from_le_bytes(*checksum) == xxh3_64_with_seed(payload, sequence)).then_some((payload, rest))
+}
+
+/// Returns the length of `bytes` without trailing zeros.
+pub(crate) fn count_content_bytes(bytes: &[u8]) -> usize {
+    bytes.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 1)
+}
+
+/// Yields the payloads of the intact records among `records`, which begin with that of `sequence`, and skips damage.
+pub(crate) fn salvage_records(mut records: &[u8], mut sequence: u64) -> impl Iterator<Item = &[u8]> {
+    let padding_bytes = records.len() - count_content_bytes(records);
+    let mut remaining_work_bytes = MAX_SALVAGE_WORK_BYTES;
+    std::iter::from_fn(move || {
+        // If the length of a damaged record is intact, it leads to the next record.
+        let successor_offset = skip_record(records).map_or(0, |rest| records.len() - rest.len());
+        let other_offsets = (1..records.len().saturating_sub(padding_bytes))
+            .filter(|&offset| has_consistent_lengths(&records[offset..], padding_bytes));
+        for offset in [0, successor_offset].into_iter().chain(other_offsets) {
+            let candidate = &records[offset..];
+            let record_bytes = skip_record(candidate).map_or(0, |rest| candidate.len() - rest.len());
+            for skipped_count in 0..=(offset / RECORD_HEADER_BYTES).min(MAX_SKIPPED_RECORD_COUNT) as u64 {
+                if let Some((payload, rest)) = decode_record(candidate, sequence.wrapping_add(skipped_count)) {
+                    (records, sequence) = (rest, sequence.wrapping_add(skipped_count + 1));
+                    return Some(payload);
+                }
+                remaining_work_bytes = remaining_work_bytes.checked_sub(record_bytes)?;
+            }
+        }
+        None
+    })
+}
+
+/// Returns the bytes after the first record, going by its length alone. Zeros are no record.
+fn skip_record(records: &[u8]) -> Option<&[u8]> {
+    let (header, rest) = records.split_first_chunk::<RECORD_HEADER_BYTES>()?;
+    rest.get(u32::from_le_bytes(*header.first_chunk()?) as usize..).filter(|_| header[4..] != [0; 8])
+}
+
+/// Returns whether several records follow each other by their lengths, or fewer up to the final `padding_bytes`.
+fn has_consistent_lengths(records: &[u8], padding_bytes: usize) -> bool {
+    let successors = std::iter::successors(skip_record(records), |rest| skip_record(rest));
+    (1..).zip(successors).any(|(count, rest)| count == CONSISTENT_RECORD_COUNT || rest.len() == padding_bytes)
 }

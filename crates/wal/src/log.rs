@@ -1,108 +1,69 @@
-//! Recovery, appending and release of segments.
+//! Appending, synchronizing and releasing.
 
 use std::collections::VecDeque;
 use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
 
-use crate::Storage;
-use crate::format::{FORMAT_VERSION, decode_header, decode_record, encode_header, encode_record};
+use framelog_fs::{File, FileSystem, create_directories, is_disk_full};
+
+use crate::format::{FORMAT_VERSION, encode_header, encode_record};
+use crate::recovery::{OpenError, RecoveryReport, ValidPrefix, recover_prefix};
+use crate::segment_directory::SegmentDirectory;
 
 /// The size at which a server starts a new segment.
 pub const DEFAULT_SEGMENT_BYTES: usize = 8 << 20;
+/// How long a server waits before it appends a batch again that a full disk has refused.
+pub const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Why a log cannot be opened. Damaged content is not an error: see [`RecoveryReport`].
-#[derive(Debug, thiserror::Error)]
-pub enum OpenError<E> {
-    #[error(transparent)]
-    Io(#[from] io::Error),
-    #[error("WAL segment {segment_id} has format version {version}, but this build reads version {FORMAT_VERSION}")]
-    UnsupportedVersion { segment_id: u64, version: u32 },
-    #[error("WAL batch {sequence} has a valid checksum but cannot be restored: {error}")]
-    Restore { sequence: u64, error: E },
-}
-
-/// What opening a log found.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct RecoveryReport {
-    pub batch_count: u64,
-    pub restored_bytes: u64,
-    /// Bytes after the valid prefix, without trailing zeros: a torn write, or everything from a corrupt record on.
-    pub discarded_bytes: u64,
-}
-
-/// An open log. After any I/O error the durable state is unknown, so every later call fails too.
+/// An open log.
+///
+/// An error for which [`is_disk_full`] holds withdraws the batches since the last successful [`Wal::sync`], and the
+/// caller may append them again. After any other I/O error, every later call fails too.
 #[derive(Debug)]
-pub struct Wal<S> {
-    storage: S,
+pub struct Wal {
+    directory: SegmentDirectory,
     segment_bytes: usize,
     /// The first sequence of each segment, ascending.
     segment_ids: VecDeque<u64>,
-    /// The size of the newest segment, or `None` if it is from an earlier run and therefore closed.
-    open_segment_bytes: Option<usize>,
+    /// The newest segment, unless it is from an earlier run or a write to it has failed.
+    open_segment: Option<OpenSegment>,
     next_sequence: u64,
-    has_unsynced_batches: bool,
+    /// Every batch below this sequence is durable.
+    first_unsynced_sequence: u64,
     has_failed: bool,
     buffer: Vec<u8>,
 }
 
-impl<S: Storage> Wal<S> {
-    /// Passes each batch of the longest valid prefix to `restore_batch`, makes that prefix durable and discards the
-    /// rest. The next sequence follows the last restored one, and is 1 if there is none.
+#[derive(Debug)]
+struct OpenSegment {
+    file: Box<dyn File>,
+    byte_count: usize,
+    is_name_durable: bool,
+}
+
+impl Wal {
+    /// Opens the log in `directory`, which is created if needed and which no other process may use.
+    ///
+    /// Passes each batch of the longest valid prefix to `restore_batch`. That prefix is durable. The next sequence
+    /// follows the last restored one, and is 1 if there is none.
     pub fn open<E>(
-        mut storage: S,
+        file_system: Arc<dyn FileSystem>,
+        directory: &Path,
         segment_bytes: usize,
-        mut restore_batch: impl FnMut(u64, &[u8]) -> Result<(), E>,
+        restore_batch: impl FnMut(u64, &[u8]) -> Result<(), E>,
     ) -> Result<(Self, RecoveryReport), OpenError<E>> {
-        let mut segment_ids = storage.list_segments()?;
-        segment_ids.sort_unstable();
-        let mut report = RecoveryReport::default();
-        let mut next_sequence = segment_ids.first().copied().unwrap_or(1);
-        let mut valid_segment_count = 0;
-        for (index, &segment_id) in segment_ids.iter().enumerate() {
-            let segment = storage.read_segment(segment_id)?;
-            let mut remaining = segment.as_slice();
-            match decode_header(&segment, segment_id) {
-                Some((version, _)) if version != FORMAT_VERSION => {
-                    return Err(OpenError::UnsupportedVersion { segment_id, version });
-                }
-                Some((_, records)) if index == valid_segment_count && segment_id == next_sequence => {
-                    remaining = records;
-                    // A later segment overrides the records that an earlier recovery discarded from this one.
-                    let end_sequence = segment_ids.get(index + 1).copied().unwrap_or(u64::MAX);
-                    while next_sequence < end_sequence
-                        && let Some((payload, rest)) = decode_record(remaining, next_sequence)
-                    {
-                        restore_batch(next_sequence, payload)
-                            .map_err(|error| OpenError::Restore { sequence: next_sequence, error })?;
-                        report.batch_count += 1;
-                        report.restored_bytes += payload.len() as u64;
-                        next_sequence += 1;
-                        remaining = rest;
-                    }
-                    valid_segment_count += usize::from(next_sequence > segment_id);
-                    if next_sequence == end_sequence {
-                        continue;
-                    }
-                }
-                _ => {}
-            }
-            report.discarded_bytes += remaining.iter().rposition(|&byte| byte != 0).map_or(0, |last| last as u64 + 1);
-        }
-        // Newest first, so that a crash in between cannot turn a discarded segment into the first one.
-        for segment_id in segment_ids.split_off(valid_segment_count).into_iter().rev() {
-            storage.remove_segment(segment_id)?;
-        }
-        match segment_ids.last() {
-            // After a process crash, restored batches may exist only in the page cache.
-            Some(&segment_id) => storage.sync(segment_id)?,
-            None => next_sequence = 1,
-        }
+        create_directories(&*file_system, directory)?;
+        let directory = SegmentDirectory { file_system, path: directory.to_owned() };
+        let (ValidPrefix { segment_ids, next_sequence }, report) = recover_prefix(&directory, restore_batch)?;
         let wal = Self {
-            storage,
+            directory,
             segment_bytes,
             segment_ids: segment_ids.into(),
-            open_segment_bytes: None,
+            open_segment: None,
             next_sequence,
-            has_unsynced_batches: false,
+            first_unsynced_sequence: next_sequence,
             has_failed: false,
             buffer: Vec::new(),
         };
@@ -115,35 +76,44 @@ impl<S: Storage> Wal<S> {
     /// If `sequence` is not [`Wal::get_next_sequence`].
     pub fn append(&mut self, sequence: u64, batch: &[u8]) -> io::Result<()> {
         assert_eq!(sequence, self.next_sequence, "WAL sequences must be consecutive");
-        self.buffer.clear();
-        let used_bytes = self.open_segment_bytes.filter(|&used_bytes| used_bytes < self.segment_bytes);
-        if used_bytes.is_none() {
-            self.sync()?;
-            self.segment_ids.push_back(sequence);
-            encode_header(&mut self.buffer, FORMAT_VERSION, sequence);
-        }
-        encode_record(&mut self.buffer, sequence, batch);
-        self.run_io(|wal| wal.storage.append(wal.get_newest_segment_id(), &wal.buffer))?;
-        self.open_segment_bytes = Some(used_bytes.unwrap_or(0) + self.buffer.len());
-        self.next_sequence += 1;
-        self.has_unsynced_batches = true;
-        Ok(())
+        self.run_io(|wal| {
+            wal.buffer.clear();
+            if wal.open_segment.as_ref().is_none_or(|segment| segment.byte_count >= wal.segment_bytes) {
+                wal.create_segment()?;
+                encode_header(&mut wal.buffer, FORMAT_VERSION, sequence);
+            }
+            encode_record(&mut wal.buffer, sequence, batch);
+            let segment = wal.open_segment.as_mut().expect("a segment has been created");
+            segment.file.append(&wal.buffer)?;
+            segment.byte_count += wal.buffer.len();
+            wal.next_sequence += 1;
+            Ok(())
+        })
     }
 
     /// Makes every appended batch durable.
     pub fn sync(&mut self) -> io::Result<()> {
-        self.run_io(|wal| match std::mem::take(&mut wal.has_unsynced_batches) {
-            true => wal.storage.sync(wal.get_newest_segment_id()),
-            false => Ok(()),
+        self.run_io(|wal| {
+            if let Some(segment) = wal.open_segment.as_mut().filter(|_| wal.first_unsynced_sequence < wal.next_sequence)
+            {
+                segment.file.sync()?;
+                if !segment.is_name_durable {
+                    wal.directory.sync_names()?;
+                    segment.is_name_durable = true;
+                }
+            }
+            wal.first_unsynced_sequence = wal.next_sequence;
+            Ok(())
         })
     }
 
-    /// Deletes the segments that hold only batches below `release_sequence`. The newest segment always stays.
+    /// Deletes the segments that hold only batches below `release_sequence`. The newest durable batch always stays.
     pub fn release(&mut self, release_sequence: u64) -> io::Result<()> {
+        let release_sequence = release_sequence.min(self.next_sequence - 1);
         while self.segment_ids.get(1).is_some_and(|&end_sequence| end_sequence <= release_sequence) {
             // The batches that supersede the released ones must be durable first.
             self.sync()?;
-            self.run_io(|wal| wal.storage.remove_segment(wal.segment_ids[0]))?;
+            self.run_io(|wal| wal.directory.remove_segment(wal.segment_ids[0]))?;
             self.segment_ids.pop_front();
         }
         Ok(())
@@ -157,22 +127,31 @@ impl<S: Storage> Wal<S> {
         self.segment_ids.len()
     }
 
-    pub fn get_storage(&mut self) -> &mut S {
-        &mut self.storage
-    }
-
-    pub fn into_storage(self) -> S {
-        self.storage
-    }
-
-    fn get_newest_segment_id(&self) -> u64 {
-        *self.segment_ids.back().expect("a segment exists after the first append")
+    fn create_segment(&mut self) -> io::Result<()> {
+        self.sync()?;
+        let segment_id = self.next_sequence;
+        if self.segment_ids.back() == Some(&segment_id) {
+            // All batches of that segment were withdrawn.
+            self.directory.remove_segment(segment_id)?;
+        } else {
+            self.segment_ids.push_back(segment_id);
+        }
+        let file = self.directory.file_system.create_log_file(&self.directory.get_segment_path(segment_id))?;
+        self.open_segment = Some(OpenSegment { file, byte_count: 0, is_name_durable: false });
+        Ok(())
     }
 
     fn run_io(&mut self, operation: impl FnOnce(&mut Self) -> io::Result<()>) -> io::Result<()> {
         if self.has_failed {
             return Err(io::Error::other("the WAL is unusable after an earlier I/O error"));
         }
-        operation(self).inspect_err(|_| self.has_failed = true)
+        operation(self).inspect_err(|error| {
+            // A second sync of this file could succeed without writing. A new segment overrides its unsynced records.
+            self.open_segment = None;
+            match is_disk_full(error) {
+                true => self.next_sequence = self.first_unsynced_sequence,
+                false => self.has_failed = true,
+            }
+        })
     }
 }

@@ -1,10 +1,12 @@
 //! Recovery from real files that were torn, corrupted or removed.
 
 use std::convert::Infallible;
+use std::fs;
 use std::path::{Path, PathBuf};
-use std::{fs, io};
+use std::sync::Arc;
 
-use framelog_wal::{FileStorage, RecoveryReport, Storage, Wal};
+use framelog_fs::RealFileSystem;
+use framelog_wal::{RecoveryReport, Wal};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -14,17 +16,17 @@ const RECORD_HEADER_BYTES: usize = 12;
 
 type Batches = Vec<(u64, Vec<u8>)>;
 
-fn open_wal(directory: &Path) -> (Wal<FileStorage>, Batches, RecoveryReport) {
+fn open_wal(directory: &Path) -> (Wal, Batches, RecoveryReport) {
     let mut batches = Vec::new();
     let restore_batch = |sequence, batch: &[u8]| {
         batches.push((sequence, batch.to_vec()));
         Ok::<_, Infallible>(())
     };
-    let (wal, report) = Wal::open(FileStorage::open(directory).unwrap(), SEGMENT_BYTES, restore_batch).unwrap();
+    let (wal, report) = Wal::open(Arc::new(RealFileSystem), directory, SEGMENT_BYTES, restore_batch).unwrap();
     (wal, batches, report)
 }
 
-fn append_batches(wal: &mut Wal<impl Storage>, count: usize, random: &mut SmallRng) -> Batches {
+fn append_batches(wal: &mut Wal, count: usize, random: &mut SmallRng) -> Batches {
     let append_batch = |_| {
         let (sequence, batch): (_, Vec<u8>) =
             (wal.get_next_sequence(), (0..random.random_range(0..60)).map(|_| random.random()).collect());
@@ -118,44 +120,8 @@ fn another_format_version_is_an_error_and_nothing_is_deleted() {
     let fields = [b"FRAMEWAL".as_slice(), &9_u32.to_le_bytes()].concat();
     let checksum = xxhash_rust::xxh3::xxh3_64_with_seed(&fields, 1).to_le_bytes();
     fs::write(directory.path().join(format!("{:020}.wal", 1)), [fields, checksum.into()].concat()).unwrap();
-    let error = Wal::open(FileStorage::open(directory.path()).unwrap(), SEGMENT_BYTES, |_, _| Ok::<_, Infallible>(()))
+    let error = Wal::open(Arc::new(RealFileSystem), directory.path(), SEGMENT_BYTES, |_, _| Ok::<_, Infallible>(()))
         .unwrap_err();
     assert_eq!(error.to_string(), "WAL segment 1 has format version 9, but this build reads version 1");
     assert_eq!(list_files(directory.path()).len(), 1);
-}
-
-/// Fails the first sync only, as Linux does after it has dropped the dirty pages.
-struct FailingStorage {
-    has_failed: bool,
-}
-
-impl Storage for FailingStorage {
-    fn list_segments(&mut self) -> io::Result<Vec<u64>> {
-        Ok(Vec::new())
-    }
-
-    fn read_segment(&mut self, _: u64) -> io::Result<Vec<u8>> {
-        Err(io::ErrorKind::NotFound.into())
-    }
-
-    fn append(&mut self, _: u64, _: &[u8]) -> io::Result<()> {
-        Ok(())
-    }
-
-    fn sync(&mut self, _: u64) -> io::Result<()> {
-        if std::mem::replace(&mut self.has_failed, true) { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
-    }
-
-    fn remove_segment(&mut self, _: u64) -> io::Result<()> {
-        Err(io::ErrorKind::NotFound.into())
-    }
-}
-
-#[test]
-fn a_failed_sync_is_never_followed_by_a_successful_one() {
-    let (mut wal, _) =
-        Wal::open(FailingStorage { has_failed: false }, SEGMENT_BYTES, |_, _| Ok::<_, Infallible>(())).unwrap();
-    wal.append(1, b"batch").unwrap();
-    assert_eq!(wal.sync().unwrap_err().kind(), io::ErrorKind::StorageFull);
-    assert!(wal.sync().is_err() && wal.append(2, b"batch").is_err());
 }

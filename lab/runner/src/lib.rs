@@ -22,6 +22,7 @@ mod shard_file;
 mod shard_processes;
 mod test_server;
 mod timeline_file;
+mod undo_log;
 
 pub use api_client::{ApiCallError, ApiClient};
 pub use child_process::{ChildProcess, ResourceUsage, get_allowed_cpus};

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::sync::Arc;
 
 use framelog_cluster::{ApiRequest, ArchiveRequest, is_archive_file_intact};
 use framelog_file_queue::FileJob;
@@ -13,7 +14,7 @@ use rustc_hash::FxHashMap;
 
 use crate::address::SocketKind;
 use crate::cpu::Work;
-use crate::disk::Disk;
+use crate::disk::WAL_DIRECTORY;
 use crate::network::{ApiCaller, Datagram};
 
 /// What a queued datagram costs the kernel besides its payload.
@@ -44,7 +45,6 @@ impl SocketQueue {
 #[derive(Debug, Default)]
 pub(crate) struct NodeFiles {
     pub file_system: MemoryFileSystem,
-    pub wal_disk: Disk,
     /// The time at which each replay file was written, and its content.
     pub archive: FxHashMap<RoomId, (u64, Vec<u8>)>,
     pub member_file: Option<Vec<u8>>,
@@ -54,7 +54,6 @@ impl Clone for NodeFiles {
     fn clone(&self) -> Self {
         Self {
             file_system: self.file_system.copy_files(),
-            wal_disk: self.wal_disk.clone(),
             archive: self.archive.clone(),
             member_file: self.member_file.clone(),
         }
@@ -72,7 +71,7 @@ pub(crate) struct PendingSync {
 pub(crate) struct NodeThread {
     pub node: Node,
     pub member: Member,
-    pub wal: Wal<Disk>,
+    pub wal: Wal,
     pub pending_sync: Option<PendingSync>,
     pub file_system: MemoryFileSystem,
     /// The file job in progress, and when it completes.
@@ -101,9 +100,11 @@ impl NodeThread {
     pub fn start(config: NodeConfig, files: NodeFiles, segment_bytes: usize, local_us: u64, wall_time_us: u64) -> Self {
         let member = config.local;
         let mut node = Node::new(config, local_us);
-        let (wal, report) =
-            Wal::open(files.wal_disk, segment_bytes, |sequence, bytes| node.restore_batch(sequence, bytes))
-                .unwrap_or_else(|error| panic!("node {} cannot open its WAL: {error}", member.id.node_id));
+        let file_system = Arc::new(files.file_system.clone());
+        let (wal, report) = Wal::open(file_system, WAL_DIRECTORY.as_ref(), segment_bytes, |sequence, bytes| {
+            node.restore_batch(sequence, bytes)
+        })
+        .unwrap_or_else(|error| panic!("node {} cannot open its WAL: {error}", member.id.node_id));
         tracing::info!(boot_id = format_args!("{:x}", member.id.boot_id.0), ?report, "started");
         if let Some(bytes) = &files.member_file {
             node.get_cluster().restore_members(local_us, bytes);
@@ -135,18 +136,12 @@ impl NodeThread {
     }
 
     pub fn into_files(self) -> NodeFiles {
-        NodeFiles {
-            file_system: self.file_system,
-            wal_disk: self.wal.into_storage(),
-            archive: self.archive,
-            member_file: self.member_file,
-        }
+        NodeFiles { file_system: self.file_system, archive: self.archive, member_file: self.member_file }
     }
 
     pub fn copy_files(&mut self) -> NodeFiles {
         NodeFiles {
             file_system: self.file_system.copy_files(),
-            wal_disk: self.wal.get_storage().clone(),
             archive: self.archive.clone(),
             member_file: self.member_file.clone(),
         }
@@ -233,7 +228,7 @@ impl NodeThread {
         while let Some(request) = cluster.poll_archive_request() {
             match request {
                 ArchiveRequest::Write { room_id, bytes, age_us } => {
-                    let is_successful = self.wal.get_storage().errno.is_none();
+                    let is_successful = self.file_system.get_write_errno().is_none();
                     if is_successful {
                         self.archive.insert(room_id, (wall_time_us.saturating_sub(age_us), bytes));
                     }
@@ -249,7 +244,7 @@ impl NodeThread {
                     cluster.handle_archive_verified(room_id, is_intact);
                 }
                 ArchiveRequest::Delete { room_id } => drop(self.archive.remove(&room_id)),
-                ArchiveRequest::WriteMembers { bytes } => match self.wal.get_storage().errno {
+                ArchiveRequest::WriteMembers { bytes } => match self.file_system.get_write_errno() {
                     None => self.member_file = Some(bytes),
                     Some(_) => cluster.handle_member_file_error(),
                 },

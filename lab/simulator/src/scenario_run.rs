@@ -113,7 +113,7 @@ fn run_phases(simulation: &mut Simulation, mut report_progress: impl FnMut(u64, 
             figures.under_replicated_room_count += metrics.under_replicated_room_count;
             figures.peer_count += metrics.monitored_peer_count;
             figures.replica_count += metrics.live_replica_count;
-            figures.wal_disk_bytes += thread.wal.get_storage().get_byte_count();
+            figures.wal_disk_bytes += crate::disk::count_wal_bytes(&thread.file_system) as usize;
         }
         figures
     };

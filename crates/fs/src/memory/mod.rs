@@ -104,6 +104,10 @@ impl MemoryFileSystem {
         self.lock_state().write_errno = errno;
     }
 
+    pub fn get_write_errno(&self) -> Option<i32> {
+        self.lock_state().write_errno
+    }
+
     /// A write past `capacity_bytes`, for all files together, writes what fits and fails with `StorageFull`.
     pub fn set_capacity_bytes(&self, capacity_bytes: u64) {
         self.lock_state().capacity_bytes = capacity_bytes;

@@ -1,16 +1,16 @@
 //! Targets for stored formats: tokens, replays, checkpoints and WAL segments.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::io;
+use std::sync::Arc;
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use framelog_arena::{Arena, ArenaGame};
 use framelog_client::{Checkpoint, ReplaySession, Session, SessionConfig};
 use framelog_cluster::ApiRequest;
+use framelog_fs::{MemoryFileSystem, read_file, write_file_atomically};
 use framelog_protocol::{DatagramQueue, Replay, RoomId, Token, Writer, extend_chain_hash};
-use framelog_wal::{Storage, Wal};
+use framelog_wal::Wal;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::messages::create_token;
@@ -84,33 +84,6 @@ pub fn build_checkpoint_corpus() -> Vec<Vec<u8>> {
     vec![bytes]
 }
 
-#[derive(Default)]
-struct MemoryStorage(BTreeMap<u64, Vec<u8>>);
-
-impl Storage for MemoryStorage {
-    fn list_segments(&mut self) -> io::Result<Vec<u64>> {
-        Ok(self.0.keys().copied().collect())
-    }
-
-    fn read_segment(&mut self, segment_id: u64) -> io::Result<Vec<u8>> {
-        Ok(self.0[&segment_id].clone())
-    }
-
-    fn append(&mut self, segment_id: u64, bytes: &[u8]) -> io::Result<()> {
-        self.0.entry(segment_id).or_default().extend(bytes);
-        Ok(())
-    }
-
-    fn sync(&mut self, _: u64) -> io::Result<()> {
-        Ok(())
-    }
-
-    fn remove_segment(&mut self, segment_id: u64) -> io::Result<()> {
-        self.0.remove(&segment_id);
-        Ok(())
-    }
-}
-
 const SEGMENT_BYTES: usize = 100;
 
 /// A sequence and its bytes.
@@ -121,28 +94,29 @@ fn build_batch(sequence: u64) -> Vec<u8> {
 }
 
 /// Returns the log and its batches, or `None` if it refuses to open.
-fn open_wal(storage: MemoryStorage) -> Option<(Wal<MemoryStorage>, Vec<Batch>)> {
+fn open_wal(disk: &MemoryFileSystem) -> Option<(Wal, Vec<Batch>)> {
     let mut batches = Vec::new();
     let restore_batch = |sequence, batch: &[u8]| {
         batches.push((sequence, batch.to_vec()));
         Ok::<_, Infallible>(())
     };
-    Some((Wal::open(storage, SEGMENT_BYTES, restore_batch).ok()?.0, batches))
+    Some((Wal::open(Arc::new(disk.clone()), "/wal".as_ref(), SEGMENT_BYTES, restore_batch).ok()?.0, batches))
 }
 
-fn write_segments() -> MemoryStorage {
-    let (mut wal, _) = open_wal(MemoryStorage::default()).expect("an empty log opens");
+fn write_segments() -> MemoryFileSystem {
+    let disk = MemoryFileSystem::default();
+    let (mut wal, _) = open_wal(&disk).expect("an empty log opens");
     (1..=15).for_each(|sequence| wal.append(sequence, &build_batch(sequence)).expect("memory does not fail"));
-    wal.into_storage()
+    disk
 }
 
 /// With any bytes in one segment, a log yields a prefix of what was written, and keeps what is appended afterwards.
 pub fn fuzz_wal_segment(input: &[u8]) {
     let Some((&selector, content)) = input.split_first() else { return };
-    let mut storage = write_segments();
-    let segment_index = usize::from(selector) % storage.0.len();
-    storage.0.values_mut().nth(segment_index).into_iter().for_each(|segment| *segment = content.into());
-    let Some((mut wal, mut batches)) = open_wal(storage) else { return };
+    let disk = write_segments();
+    let files = disk.list_files();
+    write_file_atomically(&disk, &files[usize::from(selector) % files.len()].0, content).expect("memory does not fail");
+    let Some((mut wal, mut batches)) = open_wal(&disk) else { return };
     for (expected_sequence, (sequence, batch)) in (1..).zip(&batches) {
         // libFuzzer learns checksums from comparisons, and so forges records. Damage does not.
         let checksum = xxh3_64_with_seed(batch, *sequence).to_le_bytes();
@@ -151,9 +125,11 @@ pub fn fuzz_wal_segment(input: &[u8]) {
     }
     batches.push((wal.get_next_sequence(), b"new".into()));
     wal.append(wal.get_next_sequence(), b"new").and_then(|()| wal.sync()).expect("memory does not fail");
-    assert_eq!(open_wal(wal.into_storage()).expect("a repaired log opens").1, batches);
+    assert_eq!(open_wal(&disk).expect("a repaired log opens").1, batches);
 }
 
 pub fn build_wal_segment_corpus() -> Vec<Vec<u8>> {
-    (0..).zip(write_segments().0.into_values()).map(|(index, segment)| [vec![index], segment].concat()).collect()
+    let disk = write_segments();
+    let segments = disk.list_files().into_iter().map(|(path, _)| read_file(&disk, &path).expect("the file exists"));
+    (0..).zip(segments).map(|(index, segment)| [vec![index], segment].concat()).collect()
 }

@@ -7,22 +7,22 @@ mod socket;
 mod storage;
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Context;
+use framelog_fs::FileSystem;
 use framelog_net::DatagramSocket;
 use framelog_scenario::{Impairments, Infrastructure, RandomStream};
 use framelog_server::{IoFactory, ServeOptions, SocketRole};
-use framelog_wal::Storage;
 use serde::{Deserialize, Serialize};
 
 use self::socket::FaultySocket;
-use self::storage::FaultyStorage;
+use self::storage::{DiskFaults, FaultyFileSystem};
 use crate::json_lines::{read_json_lines, write_json_line};
 use crate::scenario_clock::get_unix_time_us;
+use crate::undo_log::UndoLog;
 
 const TRAFFIC_NOTICE_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -56,6 +56,7 @@ pub(crate) enum Notice {
 }
 
 /// What the control thread shares with the server's threads.
+#[derive(Debug)]
 struct FaultState {
     setup: Setup,
     impairments: Mutex<Arc<Impairments>>,
@@ -64,7 +65,7 @@ struct FaultState {
     client_packet_count: AtomicU64,
 }
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 struct ClockFreeze {
     frozen_at: Option<Instant>,
     /// The total length of the freezes that have ended.
@@ -93,9 +94,27 @@ impl FaultState {
     }
 }
 
+#[derive(Debug)]
+struct ScenarioDiskFaults {
+    state: Arc<FaultState>,
+    stream: Mutex<RandomStream>,
+}
+
+impl DiskFaults for ScenarioDiskFaults {
+    fn get_write_errno(&self) -> Option<i32> {
+        self.state.get_impairments().get_disk_errno()
+    }
+
+    fn sample_sync_latency(&self) -> Duration {
+        let impairments = self.state.get_impairments();
+        let fsync_ms = impairments.get_fsync_ms().or(self.state.setup.infrastructure.fsync_ms.as_ref());
+        Duration::from_micros(fsync_ms.map_or(0, |fsync_ms| fsync_ms.sample_ms_as_us(&mut self.stream.lock().unwrap())))
+    }
+}
+
 struct FaultyIo {
     state: Arc<FaultState>,
-    data_directory: PathBuf,
+    file_system: Arc<FaultyFileSystem>,
     clock_rate: f64,
     clock_offset_us: u64,
 }
@@ -111,11 +130,8 @@ impl IoFactory for FaultyIo {
         Box::new(FaultySocket::new(socket, role, self.state.clone(), stream))
     }
 
-    fn wrap_storage(&self, thread_index: u16, storage: Box<dyn Storage + Send>) -> Box<dyn Storage + Send> {
-        let directory = crate::disk::get_wal_directory(&self.data_directory, thread_index);
-        let directory = self.state.setup.tracks_unsynced_writes.then_some(directory);
-        let stream = self.state.derive_stream("server disk").derive_index(thread_index.into());
-        Box::new(FaultyStorage::new(storage, self.state.clone(), directory, stream))
+    fn get_file_system(&self) -> Arc<dyn FileSystem> {
+        self.file_system.clone()
     }
 
     fn get_time_us(&self, start: Instant) -> u64 {
@@ -156,8 +172,11 @@ pub fn run_test_server(options: ServeOptions) -> anyhow::Result<()> {
         }
     });
     let (infrastructure, mut stream) = (&state.setup.infrastructure, state.derive_stream("server clock"));
+    let undo_log = state.setup.tracks_unsynced_writes.then(|| UndoLog::open(&config.data_directory)).transpose()?;
+    let disk_faults =
+        ScenarioDiskFaults { stream: Mutex::new(state.derive_stream("server disk")), state: state.clone() };
     let io = FaultyIo {
-        data_directory: config.data_directory.clone(),
+        file_system: Arc::new(FaultyFileSystem::new(Arc::new(disk_faults), undo_log)?),
         clock_rate: 1.0 + infrastructure.server_clock_drift_ppm.sample(&mut stream) / 1e6,
         // A monotonic clock has no meaningful origin, so only the offset's magnitude matters.
         clock_offset_us: (infrastructure.server_clock_offset_ms.sample(&mut stream).abs() * 1e3) as u64,

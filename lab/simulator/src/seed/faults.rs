@@ -326,7 +326,7 @@ impl FaultGenerator {
                 "disk.restored_from_snapshot"
             }
             _ => {
-                machine.files.iter_mut().for_each(|files| files.wal_disk.corrupt_random_bit(random));
+                machine.files.iter().for_each(|files| crate::disk::corrupt_wal(&files.file_system, random));
                 "disk.corrupted"
             }
         };

@@ -95,7 +95,6 @@ impl Server {
             }
             ServerAction::SetImpairments(impairments) => {
                 for thread in &mut self.threads {
-                    thread.wal.get_storage().errno = impairments.get_disk_errno();
                     thread.file_system.set_write_errno(impairments.get_disk_errno());
                 }
                 self.link.impairments = impairments;
@@ -138,12 +137,10 @@ impl Server {
         let empty_files = vec![NodeFiles::default(); self.files.len()];
         match disk.state {
             DiskState::Intact if has_lost_power => {
-                self.files.iter_mut().for_each(|files| files.wal_disk.drop_unsynced_writes());
                 self.files.iter().for_each(|files| files.file_system.drop_unsynced_writes());
             }
             DiskState::Intact => {}
             DiskState::TornTail => {
-                self.files.iter_mut().for_each(|files| files.wal_disk.tear_unsynced_writes(&mut self.link.stream));
                 self.files.iter().for_each(|files| files.file_system.tear_unsynced_writes(&mut self.link.stream));
             }
             DiskState::Empty => self.files = empty_files,
@@ -166,10 +163,9 @@ impl Server {
         let local_us = self.link.stream.draw_below(1_000_000);
         self.clock = Clock::new(now_us, local_us, self.drift_ppm);
         self.start_count += 1;
-        for (thread_index, mut files) in std::mem::take(&mut self.files).into_iter().enumerate() {
+        for (thread_index, files) in std::mem::take(&mut self.files).into_iter().enumerate() {
             let config = self.create_node_config(network, thread_index);
             set_trace_context(now_us, Some(config.local.id.node_id));
-            files.wal_disk.errno = None;
             files.file_system.set_write_errno(None);
             let wall_time_us = self.get_wall_time_us(now_us);
             self.threads.push(NodeThread::start(config, files, self.settings.segment_bytes, local_us, wall_time_us));

@@ -1,0 +1,104 @@
+//! Finding the longest valid prefix of a log.
+
+use std::io;
+
+use crate::Quarantine;
+use crate::format::{FORMAT_VERSION, count_content_bytes, decode_header, decode_record, salvage_records};
+use crate::segment_directory::SegmentDirectory;
+
+/// Why a log cannot be opened. Damaged content is not an error: see [`RecoveryReport`].
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError<E> {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("WAL segment {segment_id} has format version {version}, but this build reads version {FORMAT_VERSION}")]
+    UnsupportedVersion { segment_id: u64, version: u32 },
+    #[error("WAL batch {sequence} has a valid checksum but cannot be restored: {error}")]
+    Restore { sequence: u64, error: E },
+}
+
+/// What opening a log found.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RecoveryReport {
+    pub batch_count: u64,
+    pub restored_bytes: u64,
+    /// Bytes after the valid prefix, without trailing zeros: a torn write, or everything from a corrupt record on.
+    pub discarded_bytes: u64,
+    /// The size of the sectors that the disk could not read, in the segments from the end of the prefix on.
+    pub unreadable_bytes: u64,
+    /// More than a torn write followed the prefix, so the log as it was found is now in the [`Quarantine`].
+    pub is_quarantined: bool,
+}
+
+pub(crate) struct ValidPrefix {
+    pub segment_ids: Vec<u64>,
+    pub next_sequence: u64,
+}
+
+/// Passes each batch of the longest valid prefix to `restore_batch`, and leaves only its segments in `directory`.
+pub(crate) fn recover_prefix<E>(
+    directory: &SegmentDirectory,
+    mut restore_batch: impl FnMut(u64, &[u8]) -> Result<(), E>,
+) -> Result<(ValidPrefix, RecoveryReport), OpenError<E>> {
+    let mut segment_ids = directory.list_segments()?;
+    if let Some(&newest_id) = segment_ids.last() {
+        // The page cache may hold batches that the disk lacks: dirty ones after a crash, which the sync writes, and
+        // clean ones after a failed sync, which no sync will ever write.
+        let mut file = directory.open_segment(newest_id)?;
+        file.sync()?;
+        file.evict_cached_pages()?;
+        directory.sync_names()?;
+    }
+    let mut report = RecoveryReport::default();
+    let mut next_sequence = segment_ids.first().copied().unwrap_or(1);
+    let mut valid_segment_count = 0;
+    for (index, &segment_id) in segment_ids.iter().enumerate() {
+        let (segment, next_segment_id) = (directory.read_segment(segment_id)?, segment_ids.get(index + 1).copied());
+        if let Some(next_segment_id) = next_segment_id {
+            // The disk reads while this segment is replayed. Direct writes leave nothing in the page cache.
+            directory.open_segment(next_segment_id)?.start_readahead();
+        }
+        let mut remaining = segment.bytes.as_slice();
+        match decode_header(remaining, segment_id) {
+            Some((version, _)) if version != FORMAT_VERSION => {
+                return Err(OpenError::UnsupportedVersion { segment_id, version });
+            }
+            Some((_, records)) if index == valid_segment_count && segment_id == next_sequence => {
+                remaining = records;
+                // A later segment overrides the records that an earlier recovery discarded from this one.
+                while Some(next_sequence) != next_segment_id
+                    && let Some((payload, rest)) = decode_record(remaining, next_sequence)
+                {
+                    restore_batch(next_sequence, payload)
+                        .map_err(|error| OpenError::Restore { sequence: next_sequence, error })?;
+                    report.batch_count += 1;
+                    report.restored_bytes += payload.len() as u64;
+                    next_sequence += 1;
+                    remaining = rest;
+                }
+                valid_segment_count += usize::from(next_sequence > segment_id);
+                if Some(next_sequence) == next_segment_id {
+                    continue;
+                }
+            }
+            _ => {}
+        }
+        report.discarded_bytes += count_content_bytes(remaining) as u64;
+        report.unreadable_bytes += segment.unreadable_bytes;
+        report.is_quarantined |= next_segment_id.is_some()
+            || segment.unreadable_bytes > 0
+            || salvage_records(remaining, next_sequence.max(segment_id)).next().is_some();
+    }
+    let discarded_ids = segment_ids.split_off(valid_segment_count);
+    if report.is_quarantined {
+        Quarantine::new(directory.file_system.clone(), &directory.path).add_log(
+            directory,
+            &segment_ids,
+            &discarded_ids,
+        )?;
+    } else {
+        discarded_ids.into_iter().try_for_each(|segment_id| directory.remove_segment(segment_id))?;
+    }
+    let next_sequence = if segment_ids.is_empty() { 1 } else { next_sequence };
+    Ok((ValidPrefix { segment_ids, next_sequence }, report))
+}
