@@ -43,6 +43,8 @@ pub(crate) struct Context {
     pub health: Health,
     pub wal: WalBatches,
     pub file_queue: FileQueue,
+    /// The indices of flushed entries that rooms have asked for in this turn.
+    pub entry_requests: Vec<(RoomId, u32)>,
     pub tick_phases: TickPhases,
     pub client_datagrams: DatagramQueue,
     /// What becomes of the players' datagrams of the room that is being advanced.
@@ -71,6 +73,7 @@ impl Context {
             health: Health::default(),
             wal: WalBatches::new(),
             file_queue: FileQueue::default(),
+            entry_requests: Vec::new(),
             tick_phases: TickPhases::default(),
             client_datagrams: DatagramQueue::default(),
             delivery: Delivery::Allowed,
@@ -136,6 +139,10 @@ impl framelog_replication::Host for RoomHost<'_> {
         transport.take_catch_up_credit(to.peer_address, byte_count, || {
             replica_catch_up_budget.take(*now_us, byte_count as u64)
         })
+    }
+
+    fn request_entries(&mut self, index: u32) {
+        self.context.entry_requests.push((self.room_id, index));
     }
 
     fn get_random(&mut self) -> u64 {

@@ -57,6 +57,8 @@ impl Host for MemoryHost {
         true
     }
 
+    fn request_entries(&mut self, _: u32) {}
+
     fn get_random(&mut self) -> u64 {
         0
     }

@@ -27,6 +27,10 @@ pub trait Host {
     /// Charges `byte_count` for `to` to the catch-up budget. Returns false, charging nothing, if that is exhausted.
     fn take_catch_up_budget(&mut self, to: &Member, byte_count: usize) -> bool;
 
+    /// Asks for the flushed entries from `index` on; see [`Replica::cache_run`](crate::Replica::cache_run). The request
+    /// may be dropped, so the caller repeats it.
+    fn request_entries(&mut self, index: u32);
+
     /// Returns uniformly random bits.
     fn get_random(&mut self) -> u64;
 }

@@ -12,7 +12,9 @@
 mod ballot;
 mod configuration;
 mod deadline;
+mod entry_run;
 mod former_members;
+mod fragment;
 mod host;
 mod log;
 mod message;
@@ -25,8 +27,10 @@ mod status;
 mod tombstone;
 
 pub use ballot::Ballot;
+pub use entry_run::{BLOCK_ENTRY_COUNT, Boundary, EntryRun};
+pub use fragment::{Fragment, FragmentedValue, Reassembly, Receipt};
 pub use host::{Envelope, Host};
-pub use log::Log;
+pub use log::{Log, PrefixStatus};
 pub use quorum::RecoveryRule;
 pub use record::{Restorer, RoomState};
 pub use replica::{
@@ -34,7 +38,7 @@ pub use replica::{
 };
 pub use tombstone::Tombstone;
 
-/// The size limit of a message and of a WAL record.
+/// The size limit of a message, and of a WAL record other than a checkpoint.
 pub const MAX_MESSAGE_BYTES: usize = 1120;
 
 /// The size limit of an entry's payload.

@@ -1,37 +1,28 @@
 //! The entries of one room, stored as the byte stream that clients receive: `varint(size) ++ payload`, back to back.
 //!
-//! The index has two levels. A ring covers the last 32 entries, which is where live traffic reads. A checkpoint every
-//! 16 entries covers the rest, at 0.75 bytes an entry and a scan of at most 15 entries a lookup.
+//! Only the tail is in memory; see `prefix` for the rest. Its index has two levels: a ring covers the last 32 entries,
+//! which is where live traffic reads, and the blocks of an [`EntryRun`] cover the others.
+
+mod prefix;
 
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use framelog_protocol::{INITIAL_CHAIN_HASH, Reader, Writer, extend_chain_hash};
 
+use self::prefix::Prefix;
+pub use self::prefix::PrefixStatus;
 use crate::ballot::Position;
 use crate::configuration::{CommittedNodes, Configuration};
 use crate::segment::{Control, Segment};
-use crate::{Ballot, MAX_LOG_BYTES, MAX_PAYLOAD_BYTES};
+use crate::{Ballot, Boundary, EntryRun, MAX_LOG_BYTES, MAX_PAYLOAD_BYTES};
 
-const CHECKPOINT_INTERVAL: u32 = 16;
 const RECENT_COUNT: u32 = 32;
 
 /// The entry bytes that fit a message: the largest payload with its prefix.
 const MAX_SEGMENT_BYTES: usize = MAX_PAYLOAD_BYTES + 2;
 /// The entry bytes that fit a message beside the largest joint configuration.
 const MAX_CONTROL_SEGMENT_BYTES: usize = 400;
-
-/// The byte offset and chain hash after some number of entries.
-#[derive(Clone, Copy, Debug)]
-#[repr(C, packed(4))]
-struct Boundary {
-    hash: u64,
-    offset: u32,
-}
-
-impl Boundary {
-    const INITIAL: Self = Self { hash: INITIAL_CHAIN_HASH, offset: 0 };
-}
 
 /// What [`Log::merge`] did.
 pub(crate) struct Merge {
@@ -45,27 +36,24 @@ pub(crate) struct Merge {
 #[derive(Clone, Debug)]
 #[repr(C)]
 pub struct Log {
-    bytes: Vec<u8>,
-    length: u32,
+    tail: EntryRun,
     /// The index and ballot of the last element of `controls`, kept here to spare the hot path a cache line.
     last_control_index: u32,
     last_ballot: Ballot,
-    /// The boundary at each multiple of `CHECKPOINT_INTERVAL`.
-    checkpoints: Vec<Boundary>,
-    /// The control entries and their indices, in order.
-    controls: Vec<(u32, Arc<Control>)>,
-    /// The boundary at each recent length, indexed by that length modulo `RECENT_COUNT`.
+    /// The boundary at each recent length of the tail, indexed by that length modulo `RECENT_COUNT`.
     recent: Box<[Boundary; RECENT_COUNT as usize]>,
+    prefix: Option<Box<Prefix>>,
+    /// The control entries of the prefix and the tail with their indices, in order.
+    controls: Vec<(u32, Arc<Control>)>,
 }
 
 impl Default for Log {
     fn default() -> Self {
         Self {
-            bytes: Vec::new(),
-            length: 0,
+            tail: EntryRun::new(0, Boundary::INITIAL),
             last_control_index: 0,
             last_ballot: Ballot::default(),
-            checkpoints: vec![Boundary::INITIAL],
+            prefix: None,
             controls: Vec::new(),
             recent: Box::new([Boundary::INITIAL; _]),
         }
@@ -74,7 +62,7 @@ impl Default for Log {
 
 impl Hash for Log {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        (&self.bytes, &self.controls).hash(hasher);
+        (&self.tail, &self.prefix, &self.controls).hash(hasher);
     }
 }
 
@@ -82,46 +70,60 @@ impl Log {
     /// Returns the number of entries.
     #[inline]
     pub fn get_length(&self) -> u32 {
-        self.length
+        self.tail.get_end()
     }
 
-    /// Returns the size of all entries with their length prefixes.
+    /// Returns the size of all entries with their length prefixes, in memory or not.
     #[inline]
     pub fn get_byte_count(&self) -> usize {
-        self.bytes.len()
+        self.tail.get_start_offset() + self.tail.bytes.len()
     }
 
     /// Starts to load the newest entries into the cache.
     #[inline]
     pub(crate) fn prefetch_tail(&self) {
-        framelog_protocol::prefetch(&self.bytes[self.bytes.len().saturating_sub(48)..]);
-        for length in [self.length.wrapping_sub(3), self.length + 1] {
+        framelog_protocol::prefetch(&self.tail.bytes[self.tail.bytes.len().saturating_sub(48)..]);
+        for length in [self.get_length().wrapping_sub(3), self.get_length() + 1] {
             framelog_protocol::prefetch(&self.recent[(length % RECENT_COUNT) as usize]);
         }
     }
 
-    /// Returns the chain hash of the first `length` entries, or `None` if the log is shorter.
+    /// Returns the chain hash of the first `length` entries, or `None` if the log is shorter or that part of it is not
+    /// [loaded](Self::is_loaded).
     #[inline]
     pub fn get_hash(&self, length: u32) -> Option<u64> {
-        (length <= self.length).then(|| self.get_boundary(length).hash)
+        if length < self.get_tail_start() {
+            let hash = self.find_cached_run(length).map(|run| run.compute_boundary(length).hash);
+            return hash.or((length == 0).then_some(INITIAL_CHAIN_HASH));
+        }
+        (length <= self.get_length()).then(|| self.get_tail_boundary(length).hash)
     }
 
-    /// Returns the length of the prefix that has `chain_hash`. It reads the whole log.
+    /// Returns the length, within the tail, at which the log has `chain_hash`. It reads the whole tail.
     pub fn find_prefix(&self, chain_hash: u64) -> Option<u32> {
-        let hashes = iterate_payloads(&self.bytes).scan(INITIAL_CHAIN_HASH, |hash, payload| {
+        let start_hash = self.tail.get_boundaries()[0].hash;
+        let hashes = iterate_payloads(&self.tail.bytes).scan(start_hash, |hash, payload| {
             *hash = extend_chain_hash(*hash, payload);
             Some(*hash)
         });
-        [INITIAL_CHAIN_HASH].into_iter().chain(hashes).position(|hash| hash == chain_hash).map(|length| length as u32)
+        let entry_count = [start_hash].into_iter().chain(hashes).position(|hash| hash == chain_hash)?;
+        Some(self.get_tail_start() + entry_count as u32)
     }
 
     /// Returns the longest run of whole entries from `start`, up to `end`, that fits `max_bytes`: its end and its
-    /// length-prefixed payloads. `end` is clamped to the log's length, and `start` to `end`.
+    /// length-prefixed payloads. `end` is clamped to the log's length, and `start` to `end`. Before the tail, the run
+    /// ends with the cached one, and is empty unless `start` is [loaded](Self::is_loaded).
     #[inline]
     pub fn get_span(&self, start: u32, end: u32, max_bytes: usize) -> (u32, &[u8]) {
-        let end = end.min(self.length);
+        let mut end = end.min(self.get_length());
         let start = start.min(end);
-        let bytes = &self.bytes[self.get_offset(start)..self.get_offset(end)];
+        let bytes = if start < self.get_tail_start() {
+            let Some(run) = self.find_cached_run(start) else { return (start, &[]) };
+            end = end.min(run.get_end());
+            run.get_bytes(run.compute_offset(start), run.compute_offset(end))
+        } else {
+            self.tail.get_bytes(self.get_tail_offset(start), self.get_tail_offset(end))
+        };
         if bytes.len() <= max_bytes {
             return (end, bytes);
         }
@@ -150,40 +152,21 @@ impl Log {
         self.get_controls(length).next().map_or_else(Ballot::default, |(_, control)| control.ballot)
     }
 
-    /// Returns the size of the first `length` entries.
+    /// Returns the size of the first `length` entries. `length` is in the tail.
     #[inline]
-    pub(crate) fn get_offset(&self, length: u32) -> usize {
-        if self.length - length < RECENT_COUNT {
+    pub(crate) fn get_tail_offset(&self, length: u32) -> usize {
+        if self.get_length() - length < RECENT_COUNT {
             return self.recent[(length % RECENT_COUNT) as usize].offset as usize;
         }
-        self.compute_offset(length)
-    }
-
-    #[inline(never)]
-    fn compute_offset(&self, length: u32) -> usize {
-        let checkpoint = self.checkpoints[(length / CHECKPOINT_INTERVAL) as usize];
-        let mut reader = Reader::new(&self.bytes[checkpoint.offset as usize..]);
-        for _ in 0..length % CHECKPOINT_INTERVAL {
-            reader.read_prefixed().expect("the log holds whole entries");
-        }
-        self.bytes.len() - reader.get_remaining().len()
+        self.tail.compute_offset(length)
     }
 
     #[inline]
-    fn get_boundary(&self, length: u32) -> Boundary {
-        if self.length - length < RECENT_COUNT {
+    fn get_tail_boundary(&self, length: u32) -> Boundary {
+        if self.get_length() - length < RECENT_COUNT {
             return self.recent[(length % RECENT_COUNT) as usize];
         }
-        self.compute_boundary(length)
-    }
-
-    fn compute_boundary(&self, length: u32) -> Boundary {
-        let Boundary { mut hash, offset } = self.checkpoints[(length / CHECKPOINT_INTERVAL) as usize];
-        let mut reader = Reader::new(&self.bytes[offset as usize..]);
-        for _ in 0..length % CHECKPOINT_INTERVAL {
-            hash = extend_chain_hash(hash, reader.read_prefixed().expect("the log holds whole entries"));
-        }
-        Boundary { hash, offset: (self.bytes.len() - reader.get_remaining().len()) as u32 }
+        self.tail.compute_boundary(length)
     }
 
     #[inline]
@@ -193,7 +176,7 @@ impl Log {
 
     #[inline]
     pub(crate) fn get_last_position(&self) -> Position {
-        Position { ballot: self.last_ballot, length: self.length }
+        Position { ballot: self.last_ballot, length: self.get_length() }
     }
 
     #[inline]
@@ -214,7 +197,7 @@ impl Log {
 
     /// Returns the newest configuration, which is in force whether or not it is committed.
     pub(crate) fn get_configuration(&self) -> Option<&Configuration> {
-        self.get_configurations(self.length).next().map(|(_, configuration)| configuration)
+        self.get_configurations(self.get_length()).next().map(|(_, configuration)| configuration)
     }
 
     /// Returns the nodes of the configuration in force after the first `commit_length` entries.
@@ -227,7 +210,7 @@ impl Log {
     /// Returns an upper bound on the length of the prefix that this log shares with one that contains `position`.
     #[inline]
     pub(crate) fn get_match_bound(&self, position: Position) -> u32 {
-        let mut length = self.length;
+        let mut length = self.get_length();
         if self.last_ballot > position.ballot {
             let newer = self.controls.iter().find(|(_, control)| control.ballot > position.ballot);
             length = newer.map_or(length, |(index, _)| *index);
@@ -235,13 +218,15 @@ impl Log {
         length.min(position.length)
     }
 
-    /// Returns the entries from `start` that fit one message or record.
+    /// Returns the entries from `start`, which is loaded, that fit one message or record.
     #[inline(always)]
     pub(crate) fn get_segment(&self, start: u32, commit_length: u32) -> Segment<'_> {
-        let bytes = &self.bytes[self.get_offset(start)..];
-        if start > self.last_control_index && bytes.len() <= MAX_SEGMENT_BYTES {
-            let end = self.length;
-            return Segment { start, end, commit_length: commit_length.min(end), control: None, bytes };
+        if start > self.last_control_index && start >= self.get_tail_start() {
+            let (end, bytes) =
+                (self.get_length(), self.tail.get_bytes(self.get_tail_offset(start), self.get_byte_count()));
+            if bytes.len() <= MAX_SEGMENT_BYTES {
+                return Segment { start, end, commit_length: commit_length.min(end), control: None, bytes };
+            }
         }
         self.find_segment(start, commit_length)
     }
@@ -252,23 +237,23 @@ impl Log {
         let mut controls = self.controls.iter().skip_while(|(index, _)| *index < start).peekable();
         if let Some((_, first)) = controls.next_if(|(index, _)| *index == start) {
             control = Some(Arc::clone(first));
-            max_bytes = MAX_CONTROL_SEGMENT_BYTES.max(self.get_offset(start + 1) - self.get_offset(start));
+            max_bytes = MAX_CONTROL_SEGMENT_BYTES.max(self.get_span(start, start + 1, usize::MAX).1.len());
         }
-        let end = controls.next().map_or(self.length, |(index, _)| *index);
+        let end = controls.next().map_or(self.get_length(), |(index, _)| *index);
         let (end, bytes) = self.get_span(start, end, max_bytes);
         Segment { start, end, commit_length: commit_length.min(end), control, bytes }
     }
 
     #[inline]
     pub(crate) fn has_capacity(&self, byte_count: usize) -> bool {
-        self.bytes.len() + byte_count <= MAX_LOG_BYTES
+        self.get_byte_count() + byte_count <= MAX_LOG_BYTES
     }
 
     #[inline]
     pub(crate) fn push(&mut self, payload: &[u8]) {
         self.reserve_bytes(payload.len() + 2);
-        self.bytes.write_prefixed(payload);
-        self.index_entry(payload, self.bytes.len());
+        self.tail.bytes.write_prefixed(payload);
+        self.index_entry(payload, self.tail.bytes.len());
     }
 
     pub(crate) fn push_control(&mut self, control: Arc<Control>, payload: &[u8]) {
@@ -279,63 +264,70 @@ impl Log {
     #[inline]
     fn reserve_bytes(&mut self, byte_count: usize) {
         // Doubling would leave a third of all log memory unused on average.
-        if self.bytes.capacity() - self.bytes.len() < byte_count {
-            self.bytes.reserve_exact(self.bytes.len() / 4 + 2 * MAX_SEGMENT_BYTES);
+        if self.tail.bytes.capacity() - self.tail.bytes.len() < byte_count {
+            self.tail.bytes.reserve_exact(self.tail.bytes.len() / 4 + 2 * MAX_SEGMENT_BYTES);
         }
     }
 
-    /// Counts the next entry, which has `payload` and ends at `end_offset` of the bytes.
+    /// Counts the next entry, which has `payload` and ends after `byte_count` bytes of the tail.
     #[inline(always)]
-    fn index_entry(&mut self, payload: &[u8], end_offset: usize) {
-        let hash = extend_chain_hash(self.recent[(self.length % RECENT_COUNT) as usize].hash, payload);
-        let boundary = Boundary { hash, offset: end_offset as u32 };
-        self.length += 1;
-        self.recent[(self.length % RECENT_COUNT) as usize] = boundary;
-        if self.length.is_multiple_of(CHECKPOINT_INTERVAL) {
-            self.checkpoints.push(boundary);
-        }
+    fn index_entry(&mut self, payload: &[u8], byte_count: usize) {
+        let hash = extend_chain_hash(self.recent[(self.get_length() % RECENT_COUNT) as usize].hash, payload);
+        let boundary = self.tail.index_entry(hash, byte_count);
+        self.recent[(self.get_length() % RECENT_COUNT) as usize] = boundary;
     }
 
     /// Notes that the next entry is a control entry.
     fn index_control(&mut self, control: Arc<Control>) {
-        (self.last_control_index, self.last_ballot) = (self.length, control.ballot);
-        self.controls.push((self.length, control));
+        (self.last_control_index, self.last_ballot) = (self.get_length(), control.ballot);
+        self.controls.push((self.get_length(), control));
     }
 
     fn truncate(&mut self, length: u32) {
-        self.bytes.truncate(self.get_offset(length));
-        self.length = length;
-        self.checkpoints.truncate((length / CHECKPOINT_INTERVAL) as usize + 1);
+        self.tail.truncate(length);
         self.controls.retain(|(index, _)| *index < length);
         (self.last_control_index, self.last_ballot) =
             self.controls.last().map(|(index, control)| (*index, control.ballot)).unwrap_or_default();
-        for recent_length in length.saturating_sub(RECENT_COUNT - 1)..=length {
-            self.recent[(recent_length % RECENT_COUNT) as usize] = self.compute_boundary(recent_length);
+        for recent_length in length.saturating_sub(RECENT_COUNT - 1).max(self.get_tail_start())..=length {
+            self.recent[(recent_length % RECENT_COUNT) as usize] = self.tail.compute_boundary(recent_length);
         }
+    }
+
+    /// Returns the index of the first entry of `segment`, which has `ballot`, that this log lacks, or the segment's end.
+    #[inline]
+    fn find_first_new_index(&self, segment: &Segment, ballot: Ballot) -> u32 {
+        // Entries with equal indices and ballots are equal.
+        if segment.start < self.get_length() && self.get_ballot(segment.start + 1) == ballot {
+            return self.get_match_bound(Position { ballot, length: segment.end });
+        }
+        segment.start
+    }
+
+    /// Returns the first index before the tail at which `segment` has another entry than this log.
+    #[cold]
+    pub(crate) fn find_prefix_conflict(&self, segment: &Segment) -> Option<u32> {
+        let ballot = segment.control.as_ref().map_or(self.get_ballot(segment.start), |control| control.ballot);
+        Some(self.find_first_new_index(segment, ballot)).filter(|index| *index < segment.end.min(self.get_tail_start()))
     }
 
     /// Makes the log contain `segment`, whose writer's log agrees with this one up to `segment.start`.
     ///
     /// Returns `None`, changing nothing, if the segment leaves a gap, lowers the ballot, does not fit, or conflicts
-    /// with one of the first `protected_length` entries.
+    /// with the prefix or one of the first `protected_length` entries.
     #[inline]
     pub(crate) fn merge(&mut self, segment: &Segment, protected_length: u32) -> Option<Merge> {
         let previous_ballot = self.get_ballot(segment.start);
         let ballot = segment.control.as_ref().map_or(previous_ballot, |control| control.ballot);
-        if segment.start > self.length || ballot < previous_ballot || !self.has_capacity(segment.bytes.len()) {
+        if segment.start > self.get_length() || ballot < previous_ballot || !self.has_capacity(segment.bytes.len()) {
             return None;
         }
-        // Entries with equal indices and ballots are equal.
-        let mut first_new_index = segment.start;
-        if first_new_index < self.length && self.get_ballot(first_new_index + 1) == ballot {
-            first_new_index = self.get_match_bound(Position { ballot, length: segment.end });
-        }
+        let first_new_index = self.find_first_new_index(segment, ballot);
         if first_new_index == segment.end {
             return Some(Merge { first_new_index, is_truncated: false });
         }
-        let is_truncated = first_new_index < self.length;
+        let is_truncated = first_new_index < self.get_length();
         if is_truncated {
-            if first_new_index < protected_length {
+            if first_new_index < protected_length.max(self.get_tail_start()) {
                 return None;
             }
             self.truncate(first_new_index);
@@ -349,10 +341,10 @@ impl Log {
         }
         // One copy for all entries: a copy of each mispredicts on its size.
         self.reserve_bytes(reader.get_remaining().len());
-        self.bytes.extend_from_slice(reader.get_remaining());
+        self.tail.bytes.extend_from_slice(reader.get_remaining());
         while !reader.is_empty() {
             let payload = reader.read_prefixed().expect("a segment holds whole entries");
-            self.index_entry(payload, self.bytes.len() - reader.get_remaining().len());
+            self.index_entry(payload, self.tail.bytes.len() - reader.get_remaining().len());
         }
         Some(Merge { first_new_index, is_truncated })
     }

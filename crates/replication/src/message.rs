@@ -7,7 +7,7 @@ use crate::ballot::Position;
 use crate::configuration::CommittedNodes;
 use crate::segment::Segment;
 use crate::status::Status;
-use crate::{Ballot, Envelope, Host, MAX_MESSAGE_BYTES};
+use crate::{Ballot, Envelope, Fragment, Host, MAX_MESSAGE_BYTES};
 
 const APPEND: u8 = 0;
 const APPEND_AFTER_OLDER_BALLOT: u8 = 1;
@@ -19,6 +19,8 @@ const REQUEST_VOTE: u8 = 6;
 const TRANSFER: u8 = 7;
 const REMOVAL: u8 = 8;
 const ACKNOWLEDGE_REMOVAL: u8 = 9;
+const CHECKPOINT: u8 = 16;
+const ACKNOWLEDGE_WITHOUT_PREFIX: u8 = 17;
 
 /// A stack buffer for one message or record.
 pub(crate) struct Buffer(pub ArrayVec<u8, MAX_MESSAGE_BYTES>);
@@ -55,6 +57,13 @@ pub(crate) enum Message<'a> {
         ballot: Ballot,
         length: u32,
         commit_length: u32,
+        /// See [`Replica::has_prefix`](crate::Replica::has_prefix).
+        has_prefix: bool,
+    },
+    /// A part of the checkpoint of the leader of `ballot`. The answer to the whole is an acknowledgement.
+    Checkpoint {
+        ballot: Ballot,
+        fragment: Fragment<'a>,
     },
     /// The append at `start` did not match. The sender's log contains `hint` and cannot match beyond it.
     Reject {
@@ -102,8 +111,13 @@ impl<'a> Message<'a> {
                 }
                 segment.encode(writer);
             }
-            Self::Acknowledge { ballot, length, commit_length } => {
-                writer.write_u8(ACKNOWLEDGE);
+            Self::Checkpoint { ballot, fragment } => {
+                writer.write_u8(CHECKPOINT);
+                ballot.encode(writer);
+                fragment.encode(writer);
+            }
+            Self::Acknowledge { ballot, length, commit_length, has_prefix } => {
+                writer.write_u8(if *has_prefix { ACKNOWLEDGE } else { ACKNOWLEDGE_WITHOUT_PREFIX });
                 ballot.encode(writer);
                 writer.write_varint(*length);
                 writer.write_varint(*commit_length);
@@ -150,7 +164,7 @@ impl<'a> Message<'a> {
         if !envelope.is_for_this_boot {
             match &mut message {
                 Self::Poll(status) => status.vote = crate::status::Vote::None,
-                Self::Append { .. } | Self::RequestVote { .. } | Self::Removal(_) => {}
+                Self::Append { .. } | Self::Checkpoint { .. } | Self::RequestVote { .. } | Self::Removal(_) => {}
                 _ => return None,
             }
         }
@@ -169,7 +183,9 @@ impl<'a> Message<'a> {
                 }
                 Self::Append { ballot, previous_ballot, segment }
             }
-            ACKNOWLEDGE => Self::Acknowledge {
+            CHECKPOINT => Self::Checkpoint { ballot: Ballot::decode(reader)?, fragment: Fragment::decode(reader)? },
+            tag @ (ACKNOWLEDGE | ACKNOWLEDGE_WITHOUT_PREFIX) => Self::Acknowledge {
+                has_prefix: tag == ACKNOWLEDGE,
                 ballot: Ballot::decode(reader)?,
                 length: reader.read_varint()?,
                 commit_length: reader.read_varint()?,

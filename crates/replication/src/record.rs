@@ -1,7 +1,8 @@
 //! The WAL records of one room, and their replay. The WAL that holds them has the format version.
 //!
 //! Replay of an entries record is the same merge as a follower's append: it skips what the log has and truncates only
-//! on a conflict. A snapshot is therefore ordinary records from entry 0 on, and a partial one changes nothing.
+//! on a conflict. A snapshot is therefore ordinary records from the checkpoint or entry 0 on, and a partial one
+//! changes nothing.
 
 use framelog_protocol::{DecodeError, Reader, Writer};
 
@@ -19,6 +20,7 @@ pub(crate) enum RecordType {
     ReplicaState,
     Tombstone,
     EndedTombstone,
+    Checkpoint,
 }
 
 #[inline]
@@ -27,6 +29,14 @@ pub(crate) fn write_entries(segment: &Segment, host: &mut impl Host) -> u64 {
     buffer.write_u8(RecordType::Entries as u8);
     segment.encode(&mut buffer);
     host.write_record(&buffer.0)
+}
+
+/// This one record may exceed `MAX_MESSAGE_BYTES`.
+pub(crate) fn write_checkpoint(log: &Log, host: &mut impl Host) -> u64 {
+    let mut buffer = vec![RecordType::Checkpoint as u8];
+    buffer.write_u64(log.get_prefix_generation().expect("the log has a checkpoint"));
+    log.encode_checkpoint(&mut buffer);
+    host.write_record(&buffer)
 }
 
 pub(crate) fn write_state(
@@ -68,9 +78,11 @@ pub struct Restorer {
 impl Restorer {
     /// Applies the room's next record.
     pub fn apply_record(&mut self, bytes: &[u8]) -> Result<(), DecodeError> {
-        use RecordType::{EndedTombstone, Entries, ReplicaState, Tombstone};
+        use RecordType::{Checkpoint, EndedTombstone, Entries, ReplicaState, Tombstone};
         let mut reader = Reader::new(bytes);
-        match read_variant(&mut reader, &[Entries, ReplicaState, Tombstone, EndedTombstone], "record type")? {
+        let record_types = [Entries, ReplicaState, Tombstone, EndedTombstone, Checkpoint];
+        match read_variant(&mut reader, &record_types, "record type")? {
+            Checkpoint => self.apply_checkpoint(reader.read_u64()?, Log::decode_checkpoint(&mut reader)?),
             Entries => {
                 let segment = Segment::decode(&mut reader)?;
                 // A gap means that earlier batches were deleted, so a later snapshot repeats these entries.
@@ -95,6 +107,19 @@ impl Restorer {
             }
         }
         Ok(())
+    }
+
+    fn apply_checkpoint(&mut self, generation: u64, checkpoint: Log) {
+        let length = checkpoint.get_length();
+        if self.log.get_tail_start() <= length && self.log.shares_prefix(&checkpoint, length) {
+            let state = checkpoint.get_checkpoint_state().expect("a checkpoint has a state");
+            self.log.compact(length, state.clone(), generation);
+            self.commit_length = self.commit_length.max(length);
+        } else {
+            (self.log, self.commit_length) = (checkpoint, length);
+            self.log.set_prefix_generation(generation);
+        }
+        self.log.reset_prefix_verification();
     }
 
     /// Returns the room's state, or `None` if only fragments of a deleted room were left. A replica is no voter, since

@@ -26,7 +26,8 @@ impl Control {
         self.ballot.encode(&mut payload);
         payload
     }
-    fn encode(&self, writer: &mut impl Writer) {
+
+    pub fn encode(&self, writer: &mut impl Writer) {
         self.ballot.encode(writer);
         RecoveryRule::encode_optional(self.recovery_rule, writer);
         writer.write_bool(self.configuration.is_some());
@@ -35,7 +36,7 @@ impl Control {
         }
     }
 
-    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+    pub fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         let ballot = Ballot::decode(reader)?;
         let recovery_rule = RecoveryRule::decode_optional(reader)?;
         let configuration = if reader.read_bool()? { Some(Box::new(Configuration::decode(reader)?)) } else { None };

@@ -40,6 +40,7 @@ impl Tombstone {
             Message::Append { ballot, segment, .. } => {
                 envelope.is_for_this_boot && segment.start == 0 && ballot >= self.state.ballot
             }
+            Message::Checkpoint { ballot, .. } => envelope.is_for_this_boot && ballot >= self.state.ballot,
             Message::RequestVote { ballot, position, .. } => ballot > self.state.ballot && position >= self.state.floor,
             Message::Poll(_) => false,
             Message::Removal(removal) => {

@@ -25,6 +25,8 @@ pub(super) struct Follower {
     /// Set by an append without new entries: the leader lacks an acknowledgement.
     is_acknowledgement_requested: bool,
     has_recent_append: bool,
+    /// The `has_prefix` of the latest acknowledgement.
+    has_acknowledged_prefix: bool,
     idle_check: Deadline,
     pub leader: Member,
 }
@@ -48,19 +50,22 @@ impl Replica {
         segment: &Segment,
         host: &mut impl Host,
     ) {
-        if ballot > self.state.ballot || matches!(self.role, RoleState::Candidate(_)) {
-            self.become_follower(now_us, sender, ballot, host);
+        if !self.follow_leader(now_us, sender, ballot, host) {
+            return;
         }
-        let RoleState::Follower(follower) = &mut self.role else { return };
-        follower.has_recent_append = true;
         if segment.start > self.log.get_length() || self.log.get_ballot(segment.start) != previous_ballot {
             let bound = self.log.get_match_bound(Position { ballot: previous_ballot, length: segment.start });
             Message::Reject { ballot, start: segment.start, hint: self.log.get_position(bound) }.send(sender, host);
             return;
         }
-        // Only a recovery by witnesses, which starts an epoch, can have dropped committed entries.
-        let is_same_epoch = self.log.get_ballot(self.commit_length).epoch == ballot.epoch;
-        let Some(merge) = self.log.merge(segment, if is_same_epoch { self.commit_length } else { 0 }) else { return };
+        let protected_length = self.get_protected_length(ballot);
+        let Some(merge) = self.log.merge(segment, protected_length) else {
+            if let Some(index) = self.log.find_prefix_conflict(segment).filter(|index| *index >= protected_length) {
+                self.discard_conflicting_prefix(index);
+            }
+            return;
+        };
+        let RoleState::Follower(follower) = &mut self.role else { return };
         follower.matched_length = follower.matched_length.max(segment.end).min(self.log.get_length());
         follower.is_acknowledgement_requested |= merge.first_new_index == segment.end;
         if merge.is_truncated {
@@ -69,6 +74,32 @@ impl Replica {
         self.commit_length = self.commit_length.max(segment.commit_length);
         if merge.first_new_index < segment.end {
             self.write_new_entries(merge.first_new_index, host);
+        }
+    }
+
+    /// Takes note of a message from the leader of `ballot`, and returns whether this replica follows it.
+    #[inline]
+    pub(super) fn follow_leader(&mut self, now_us: u64, leader: &Member, ballot: Ballot, host: &mut impl Host) -> bool {
+        if ballot > self.state.ballot || matches!(self.role, RoleState::Candidate(_)) {
+            self.become_follower(now_us, leader, ballot, host);
+        }
+        let RoleState::Follower(follower) = &mut self.role else { return false };
+        follower.has_recent_append = true;
+        true
+    }
+
+    /// Returns the length that the leader of `ballot` must not change.
+    #[inline]
+    pub(super) fn get_protected_length(&self, ballot: Ballot) -> u32 {
+        // Only a recovery by witnesses, which starts an epoch, can have dropped committed entries.
+        if self.log.get_ballot(self.commit_length).epoch == ballot.epoch { self.commit_length } else { 0 }
+    }
+
+    /// Notes that the first `length` entries are the leader's, and has that acknowledged.
+    pub(super) fn acknowledge_match(&mut self, length: u32) {
+        if let RoleState::Follower(follower) = &mut self.role {
+            follower.matched_length = follower.matched_length.max(length).min(self.log.get_length());
+            follower.is_acknowledgement_requested = true;
         }
     }
 
@@ -83,6 +114,7 @@ impl Replica {
             acknowledged_length: 0,
             is_acknowledgement_requested: false,
             has_recent_append: false,
+            has_acknowledged_prefix: true,
             idle_check: Deadline::after(now_us, delay_us),
             leader: *leader,
         });
@@ -92,11 +124,14 @@ impl Replica {
     pub(super) fn advance_follower(&mut self, now_us: u64, host: &mut impl Host) {
         let RoleState::Follower(follower) = &mut self.role else { return };
         let length = follower.matched_length.min(self.storage.get_durable_length());
-        if length > follower.acknowledged_length || follower.is_acknowledgement_requested {
+        let has_prefix = !self.log.is_prefix_pending();
+        let has_prefix_changed = std::mem::replace(&mut follower.has_acknowledged_prefix, has_prefix) != has_prefix;
+        if length > follower.acknowledged_length || follower.is_acknowledgement_requested || has_prefix_changed {
             follower.acknowledged_length = length;
             follower.is_acknowledgement_requested = false;
             let commit_length = self.commit_length.min(follower.matched_length);
-            Message::Acknowledge { ballot: self.state.ballot, length, commit_length }.send(&follower.leader, host);
+            Message::Acknowledge { ballot: self.state.ballot, length, commit_length, has_prefix }
+                .send(&follower.leader, host);
         }
         if follower.idle_check.is_due(now_us) {
             follower.idle_check = Deadline::after(now_us, IDLE_CHECK_INTERVAL_US);

@@ -152,10 +152,11 @@ impl Replica {
         ballot: Ballot,
         length: u32,
         commit_length: u32,
+        has_prefix: bool,
     ) {
         let log_length = self.log.get_length();
         if let Some(peer) = self.find_peer_in_ballot(sender_id, ballot).filter(|_| length <= log_length) {
-            peer.handle_acknowledgement(length, commit_length);
+            peer.handle_acknowledgement(length, commit_length, has_prefix);
         }
     }
 

@@ -263,6 +263,7 @@ impl Replica {
 
     /// Takes the next step of a membership change. Returns true if there is none left.
     pub(super) fn advance_membership(&mut self, now_us: u64, host: &mut impl Host) -> bool {
+        let needs_prefix = self.get_replacement().is_some_and(|(old_id, _)| self.is_prefix_source(old_id));
         let RoleState::Leader(leader) = &mut self.role else { return true };
         let Some((position, configuration)) = self.log.get_configurations(self.log.get_length()).next() else {
             return true;
@@ -281,7 +282,10 @@ impl Replica {
         if let Some(replacement) = &leader.administration.replacement {
             let min_length = self.commit_length.saturating_sub(MAX_PROMOTION_LAG).max(1);
             let learner = leader.peers.iter().find(|peer| peer.member.id == replacement.new.id);
-            if learner.is_none_or(|learner| !learner.is_suspected && learner.matched_length >= min_length) {
+            let is_ready = |learner: &Progress| {
+                !learner.is_suspected && learner.matched_length >= min_length && (learner.has_prefix || !needs_prefix)
+            };
+            if learner.is_none_or(is_ready) {
                 let joint = Configuration::new_joint(voters, replacement.apply(&voters));
                 leader.administration.replacement = None;
                 self.append_configuration(now_us, joint, host);

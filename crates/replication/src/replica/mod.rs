@@ -1,5 +1,6 @@
 //! One node's copy of a room's log, and the dispatch of its events to the module of its role.
 
+mod checkpoint;
 mod election;
 mod follower;
 mod leader;
@@ -26,7 +27,7 @@ use crate::former_members::FormerMembers;
 use crate::message::Message;
 use crate::persistent_state::PersistentState;
 use crate::segment::Control;
-use crate::{Ballot, Envelope, Host, Log, MAX_FIRST_PAYLOAD_BYTES, RoomState, Tombstone};
+use crate::{Ballot, Envelope, Host, Log, MAX_FIRST_PAYLOAD_BYTES, Reassembly, RoomState, Tombstone};
 
 /// What a replica is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,6 +84,7 @@ pub struct Replica {
     former_members: Option<Box<FormerMembers>>,
     /// See [`Self::set_note`].
     notes: Vec<u32>,
+    incoming_checkpoint: Option<Box<Reassembly>>,
 }
 
 impl Replica {
@@ -141,6 +143,7 @@ impl Replica {
             has_client_contact: false,
             former_members: None,
             notes,
+            incoming_checkpoint: None,
         }
     }
 
@@ -163,9 +166,13 @@ impl Replica {
                     self.send_status(sender, host);
                 }
             }
-            Message::Acknowledge { ballot, length, commit_length } => {
-                self.handle_acknowledgement(sender.id, ballot, length, commit_length);
+            Message::Acknowledge { ballot, length, commit_length, has_prefix } => {
+                self.handle_acknowledgement(sender.id, ballot, length, commit_length, has_prefix);
             }
+            Message::Checkpoint { ballot, fragment } if envelope.is_for_this_boot && ballot >= self.state.ballot => {
+                self.handle_checkpoint_fragment(now_us, sender, ballot, fragment, host);
+            }
+            Message::Checkpoint { .. } => self.send_status(sender, host),
             Message::Reject { ballot, start, hint } => self.handle_rejection(sender.id, ballot, start, hint),
             Message::Poll(status) => self.handle_poll(now_us, sender, status, host),
             Message::Status(status) => self.handle_status(now_us, sender, status, host),

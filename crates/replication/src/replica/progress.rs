@@ -2,6 +2,7 @@
 //!
 //! While little is unacknowledged, each append repeats all of it, so a lost datagram costs one tick. Beyond that,
 //! appends are pipelined within a window. After a rejection or a timeout one append probes until it is acknowledged.
+//! A peer that is far behind the tail gets the checkpoint instead of the entries before it.
 
 use framelog_protocol::Member;
 
@@ -9,7 +10,7 @@ use crate::ballot::Position;
 use crate::deadline::Deadline;
 use crate::message::Message;
 use crate::segment::Segment;
-use crate::{Ballot, Host, Log, MAX_MESSAGE_BYTES};
+use crate::{Ballot, FragmentedValue, Host, Log, MAX_MESSAGE_BYTES, PrefixStatus, Receipt};
 
 /// Longer than a tick at 30 Hz, so that a running room's commit length travels with its next entry.
 const RETRANSMIT_TIMEOUT_US: u64 = 40_000;
@@ -17,6 +18,9 @@ const MAX_BACKOFF_EXPONENT: u8 = 3;
 const BUDGET_RETRY_US: u64 = 5_000;
 const MAX_REPEATED_BYTES: usize = 256;
 const MAX_IN_FLIGHT_BYTES: usize = 16 * 1024;
+/// A peer that lacks at most this many times the tail's entry count of the prefix gets them as appends, and so keeps
+/// what it has. That is about 10 s of the largest room.
+const MAX_APPENDED_TAIL_COUNT: u32 = 8;
 
 /// The leader's state that an append depends on.
 pub(super) struct Source<'a> {
@@ -40,6 +44,8 @@ pub(super) struct Progress {
     /// A bit for each half of the configuration in which the peer votes. 0 for a learner or a departing member.
     pub half_mask: u8,
     pub is_suspected: bool,
+    /// The peer has the entries before its checkpoint, as of its latest acknowledgement.
+    pub has_prefix: bool,
     is_probing: bool,
     /// Send one append, even to a suspected peer and even without entries.
     is_append_forced: bool,
@@ -60,6 +66,7 @@ impl Progress {
             deadline: Deadline::NEVER,
             half_mask: 0,
             is_suspected: false,
+            has_prefix: true,
             is_probing: false,
             is_append_forced: true,
             is_throttled: false,
@@ -69,7 +76,10 @@ impl Progress {
     }
 
     #[inline]
-    pub fn handle_acknowledgement(&mut self, length: u32, commit_length: u32) {
+    pub fn handle_acknowledgement(&mut self, length: u32, commit_length: u32, has_prefix: bool) {
+        if length >= self.matched_length {
+            self.has_prefix = has_prefix;
+        }
         self.acknowledged_commit_length = self.acknowledged_commit_length.max(commit_length);
         self.matched_length = self.matched_length.max(length);
         if length >= self.base_length {
@@ -120,6 +130,7 @@ impl Progress {
         // A suspected peer is probed even in an idle room: if its node restarts with an empty disk, it cannot poll.
         let is_current = self.matched_length == source.log.get_length()
             && self.acknowledged_commit_length >= source.commit_length
+            && self.has_prefix
             && !self.is_suspected;
         if self.deadline.is_due(now_us) {
             self.deadline = Deadline::NEVER;
@@ -128,8 +139,12 @@ impl Progress {
                 self.probe_from(self.base_length);
             }
         }
-        while let Some(start) = self.choose_start(source.log) {
-            self.send_append(now_us, start, source, host);
+        if self.base_length < source.log.get_tail_start() {
+            self.replicate_prefix(now_us, source, host);
+        } else {
+            while let Some(start) = self.choose_start(source.log) {
+                self.send_append(now_us, start, source, host);
+            }
         }
         if !is_current && !self.deadline.is_armed() {
             self.deadline = Deadline::after(now_us, RETRANSMIT_TIMEOUT_US << self.backoff_exponent);
@@ -137,20 +152,63 @@ impl Progress {
     }
 
     #[inline]
+    fn has_work(&self, log: &Log) -> bool {
+        (self.is_append_forced || (self.sent_length < log.get_length() && !self.is_suspected)) && !self.is_throttled
+    }
+
+    /// Serves a peer that lacks entries before the tail.
+    #[cold]
+    fn replicate_prefix(&mut self, now_us: u64, source: &Source, host: &mut impl Host) {
+        let (log, tail_start) = (source.log, source.log.get_tail_start());
+        let needs_checkpoint = self.base_length == 0
+            || (tail_start - self.base_length) / MAX_APPENDED_TAIL_COUNT > log.get_length() - tail_start
+            || (self.base_length < log.get_verified_start().0 && log.get_prefix_status() != PrefixStatus::Verifying);
+        while self.has_work(log) {
+            let is_window_open = || {
+                !(self.is_probing || needs_checkpoint)
+                    && log.get_span(self.base_length, self.sent_length, MAX_IN_FLIGHT_BYTES).0 == self.sent_length
+            };
+            if self.is_suspected {
+                self.send_append(now_us, tail_start, source, host);
+            } else if self.sent_length > self.base_length && !is_window_open() {
+                return;
+            } else if needs_checkpoint {
+                self.send_checkpoint(now_us, source, host);
+            } else if log.is_loaded(self.sent_length) {
+                self.send_append(now_us, self.sent_length, source, host);
+            } else {
+                return host.request_entries(self.sent_length);
+            }
+        }
+    }
+
+    fn send_checkpoint(&mut self, now_us: u64, source: &Source, host: &mut impl Host) {
+        let mut bytes = Vec::new();
+        source.log.encode_checkpoint(&mut bytes);
+        if self.take_catch_up_budget(now_us, bytes.len(), source, host) {
+            self.is_probing = true;
+            self.handle_sent(now_us, source.log.get_tail_start());
+            for fragment in FragmentedValue::new(bytes).get_fragments(&Receipt::default()) {
+                Message::Checkpoint { ballot: source.ballot, fragment }.send(&self.member, host);
+            }
+        }
+    }
+
+    #[inline]
     fn choose_start(&self, log: &Log) -> Option<u32> {
-        let has_work = self.is_append_forced || (self.sent_length < log.get_length() && !self.is_suspected);
-        if !has_work || self.is_throttled {
+        if !self.has_work(log) {
             return None;
         }
         if self.sent_length == self.base_length {
             return Some(self.base_length);
         }
-        let base_offset = log.get_offset(self.base_length);
+        let base_offset = log.get_tail_offset(self.base_length);
         if log.get_byte_count() - base_offset <= MAX_REPEATED_BYTES && log.get_last_control_index() <= self.base_length
         {
             return Some(self.base_length);
         }
-        let is_window_open = !self.is_probing && log.get_offset(self.sent_length) - base_offset < MAX_IN_FLIGHT_BYTES;
+        let is_window_open =
+            !self.is_probing && log.get_tail_offset(self.sent_length) - base_offset < MAX_IN_FLIGHT_BYTES;
         is_window_open.then_some(self.sent_length)
     }
 
@@ -161,20 +219,33 @@ impl Progress {
         } else {
             source.log.get_segment(start, source.commit_length)
         };
-        // Catch-up is what no commit waits for: committed entries, far from the end, to a peer that is not needed.
+        // Catch-up is what no commit waits for: committed entries, far from the end.
         let is_catch_up = segment.end < source.commit_length
-            && source.log.get_byte_count() - source.log.get_offset(start) > MAX_MESSAGE_BYTES
-            && (self.half_mask == 0 || !source.is_degraded)
+            && (start < source.log.get_tail_start()
+                || source.log.get_byte_count() - source.log.get_tail_offset(start) > MAX_MESSAGE_BYTES)
             && !self.is_suspected;
-        if is_catch_up && !host.take_catch_up_budget(&self.member, segment.bytes.len()) {
-            self.is_throttled = true;
-            self.deadline = Deadline::after(now_us, BUDGET_RETRY_US);
+        if is_catch_up && !self.take_catch_up_budget(now_us, segment.bytes.len(), source, host) {
             return;
         }
-        self.sent_length = self.sent_length.max(segment.end);
-        self.is_append_forced = false;
-        self.deadline = Deadline::after(now_us, RETRANSMIT_TIMEOUT_US << self.backoff_exponent);
+        self.handle_sent(now_us, segment.end);
         let previous_ballot = source.log.get_ballot(start);
         Message::Append { ballot: source.ballot, previous_ballot, segment }.send(&self.member, host);
+    }
+
+    /// Returns whether `byte_count` may be sent now, and otherwise schedules a retry. A needed voter is not charged.
+    fn take_catch_up_budget(&mut self, now_us: u64, byte_count: usize, source: &Source, host: &mut impl Host) -> bool {
+        let is_needed = self.half_mask != 0 && source.is_degraded;
+        self.is_throttled = !is_needed && !host.take_catch_up_budget(&self.member, byte_count);
+        if self.is_throttled {
+            self.deadline = Deadline::after(now_us, BUDGET_RETRY_US);
+        }
+        !self.is_throttled
+    }
+
+    #[inline]
+    fn handle_sent(&mut self, now_us: u64, end: u32) {
+        self.sent_length = self.sent_length.max(end);
+        self.is_append_forced = false;
+        self.deadline = Deadline::after(now_us, RETRANSMIT_TIMEOUT_US << self.backoff_exponent);
     }
 }

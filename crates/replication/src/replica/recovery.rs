@@ -33,6 +33,8 @@ pub enum WitnessOutcome {
     Accepted,
     /// A player has entries that this log lacks. The request stays open, and the room waits for the third node.
     HistoryMissing,
+    /// A report ends before the tail, and that part of the log has been requested. Submit the reports again.
+    Loading,
     /// The request is no longer current, or a player has seen a higher epoch. A new request may follow.
     Superseded,
 }
@@ -86,6 +88,17 @@ impl Replica {
         self.advance(now_us, host);
     }
 
+    /// Requests the flushed entries at which `reports` end. Returns whether all of them can be judged already.
+    pub fn load_reported_entries<'a>(
+        &self,
+        reports: impl IntoIterator<Item = &'a WitnessReport>,
+        host: &mut impl Host,
+    ) -> bool {
+        let is_unknown = |length: &u32| *length < self.log.get_tail_start() && self.log.get_hash(*length).is_none();
+        let lengths = reports.into_iter().map(|report| report.length).filter(is_unknown);
+        lengths.map(|length| host.request_entries(length)).count() == 0
+    }
+
     /// Answers the request for `epoch` with the reports of all its witnesses.
     pub fn submit_witness_reports(
         &mut self,
@@ -95,6 +108,9 @@ impl Replica {
         host: &mut impl Host,
     ) -> WitnessOutcome {
         let is_current = self.get_witness_request() == Some(epoch) && self.get_history_check().is_none();
+        if is_current && !self.load_reported_entries(reports, host) {
+            return WitnessOutcome::Loading;
+        }
         let (RoleState::Candidate(election), true) = (&mut self.role, is_current) else {
             return WitnessOutcome::Superseded;
         };

@@ -4,7 +4,7 @@ use arrayvec::ArrayVec;
 
 use super::{Replica, RoleState};
 use crate::message::Message;
-use crate::record::{RecordType, write_entries, write_state};
+use crate::record::{RecordType, write_checkpoint, write_entries, write_state};
 use crate::{Ballot, Host, MAX_NOTE_COUNT, Tombstone};
 
 #[derive(Clone, Copy, Debug, Hash)]
@@ -84,15 +84,22 @@ impl Replica {
         !self.storage.pending_writes.is_empty() || !self.storage.is_promise_durable()
     }
 
-    /// Writes the whole replica to the WAL again, about `max_bytes` and at least one record in each call.
+    /// Writes the replica, with its checkpoint and its tail, to the WAL again: about `max_bytes` and at least one
+    /// record in each call.
     ///
     /// The call that finishes returns the sequence of the snapshot's first batch. Once everything written so far is
     /// durable, the room needs no batch before that one. A crash before then loses nothing.
     pub fn write_snapshot(&mut self, max_bytes: usize, host: &mut impl Host) -> Option<u64> {
         let mut cursor = match self.storage.snapshot.take() {
             Some(cursor) => *cursor,
-            None => SnapshotCursor { first_sequence: self.write_state(host), written_length: 0 },
+            None => {
+                let first_sequence = self.write_state(host);
+                self.write_checkpoint(host);
+                SnapshotCursor { first_sequence, written_length: 0 }
+            }
         };
+        // A checkpoint that has moved since the previous call has its own record.
+        cursor.written_length = cursor.written_length.max(self.log.get_tail_start());
         let mut byte_count = 0;
         while cursor.written_length < self.log.get_length() {
             if byte_count >= max_bytes.max(1) {
@@ -145,6 +152,18 @@ impl Replica {
 
     pub(super) fn write_state(&self, host: &mut impl Host) -> u64 {
         write_state(RecordType::ReplicaState, &self.state, None, &self.notes, host)
+    }
+
+    pub(super) fn write_checkpoint(&self, host: &mut impl Host) {
+        if self.log.get_tail_start() > 0 {
+            write_checkpoint(&self.log, host);
+        }
+    }
+
+    /// Writes the checkpoint that has just replaced the whole log.
+    pub(super) fn write_installed_checkpoint(&mut self, host: &mut impl Host) {
+        let sequence = write_checkpoint(&self.log, host);
+        self.storage.add_write(PendingWrite { sequence, length: self.log.get_length() });
     }
 
     /// Moves to a higher `ballot`. A new epoch is a promise that must survive a restart.

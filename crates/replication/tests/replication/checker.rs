@@ -5,11 +5,13 @@ use std::collections::BTreeMap;
 use framelog_protocol::{INITIAL_CHAIN_HASH, MemberId};
 use framelog_replication::{Ballot, Log, RecoveryRule, Replica, WitnessReport};
 
+use crate::flushed_runs::FlushedRuns;
+
 /// Identifies a log prefix: the ballot of its last entry and its chain hash.
 type PrefixId = (Ballot, u64);
 
-fn get_prefix_id(log: &Log, length: usize) -> Option<PrefixId> {
-    Some((log.get_ballot(length as u32), log.get_hash(length as u32)?))
+fn get_prefix_id(log: &Log, flushed_runs: &FlushedRuns, length: usize) -> Option<PrefixId> {
+    Some((log.get_ballot(length as u32), flushed_runs.get_hash(log, length as u32)?))
 }
 
 /// Everything committed in one epoch.
@@ -68,6 +70,7 @@ pub struct Checker {
     /// Entries proposed by a leader whose epoch was already superseded.
     superseded_entries: Vec<(u32, Ballot)>,
     pub player: Player,
+    pub flushed_runs: FlushedRuns,
     /// Whether any node has lost durable records.
     pub has_disk_fault: bool,
     /// The first invariant that failed.
@@ -87,7 +90,7 @@ impl Checker {
             return;
         }
         let (log, length, epoch) = (replica.get_log(), replica.get_commit_length(), replica.get_committed_epoch());
-        let is_extension = log.get_hash(self.player.length) == Some(self.player.chain_hash);
+        let is_extension = self.flushed_runs.get_hash(log, self.player.length) == Some(self.player.chain_hash);
         self.require(is_extension, "a replica served a history that differs from the player's");
         let chain_hash = log.get_hash(length).expect("the commit length is within the log");
         let history_epoch = self.find_committing_epoch(replica).unwrap_or(epoch);
@@ -105,7 +108,7 @@ impl Checker {
     /// epoch of its last entry.
     fn find_committing_epoch(&self, replica: &Replica) -> Option<u64> {
         let length = replica.get_commit_length() as usize;
-        let prefix_id = get_prefix_id(replica.get_log(), length)?;
+        let prefix_id = get_prefix_id(replica.get_log(), &self.flushed_runs, length)?;
         let mut histories = self.histories.range(replica.get_committed_epoch()..);
         histories.find(|(_, history)| history.prefixes.get(length - 1) == Some(&prefix_id)).map(|(epoch, _)| *epoch)
     }
@@ -117,16 +120,25 @@ impl Checker {
         }
         let (log, length, epoch) =
             (replica.get_log(), replica.get_commit_length() as usize, replica.get_committed_epoch());
-        let prefix_id = get_prefix_id(log, length);
+        let prefix_id = get_prefix_id(log, &self.flushed_runs, length);
         self.require(prefix_id.is_some(), "the commit length exceeds the log");
+        if let Some(state) = log.get_checkpoint_state() {
+            let is_matching = log.get_hash(log.get_tail_start()).is_some_and(|hash| **state == hash.to_le_bytes());
+            self.require(is_matching && log.get_tail_start() as usize <= length, "a checkpoint is not of its log");
+        }
         if length == 0 || prefix_id.is_none() || self.find_committing_epoch(replica).is_some() {
             return;
         }
         let history = self.histories.entry(epoch).or_default();
         let known_length = history.prefixes.len();
         let is_extension = known_length < length
-            && history.prefixes.last().is_none_or(|last| Some(*last) == get_prefix_id(log, known_length));
-        history.prefixes.extend((known_length + 1..=length).filter_map(|length| get_prefix_id(log, length)));
+            && history
+                .prefixes
+                .last()
+                .is_none_or(|last| Some(*last) == get_prefix_id(log, &self.flushed_runs, known_length));
+        history
+            .prefixes
+            .extend((known_length + 1..=length).filter_map(|length| get_prefix_id(log, &self.flushed_runs, length)));
         let witnessed = replica.get_recoveries().find(|recovery| recovery.rule == RecoveryRule::Witnesses);
         history.witnessed_epoch = witnessed.map_or(0, |recovery| recovery.epoch);
         let is_committed = |&(length, ballot): &(u32, Ballot)| {

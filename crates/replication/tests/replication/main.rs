@@ -1,7 +1,9 @@
 //! Tests of the replicated log through its public API, on virtual time.
 
 mod checker;
+mod checkpoints;
 mod election;
+mod flushed_runs;
 mod hostile_input;
 mod log;
 mod membership;

@@ -38,6 +38,7 @@ pub struct TestHost {
     /// The newest boot of each node that the failure detector has noticed.
     pub known_boots: [u64; MAX_NODE_COUNT],
     pub catch_up_budget_bytes: Option<usize>,
+    pub requested_index: Option<u32>,
     pub outbox: Vec<(MemberId, Arc<[u8]>)>,
     /// Without a seed, `get_random` returns a constant, which makes every backoff of a boot equally long.
     pub random_seed: Option<u64>,
@@ -54,6 +55,7 @@ impl TestHost {
             is_silent: [false; MAX_NODE_COUNT],
             known_boots: [1; MAX_NODE_COUNT],
             catch_up_budget_bytes: None,
+            requested_index: None,
             outbox: Vec::new(),
             random_seed: None,
         }
@@ -96,6 +98,10 @@ impl Host for TestHost {
     fn take_catch_up_budget(&mut self, _: &Member, byte_count: usize) -> bool {
         let Some(budget) = &mut self.catch_up_budget_bytes else { return true };
         budget.checked_sub(byte_count).map(|remaining| *budget = remaining).is_some()
+    }
+
+    fn request_entries(&mut self, index: u32) {
+        self.requested_index = Some(index);
     }
 
     /// The constant is unique to the boot, and lower for later boots, so that no epoch is higher than a forgotten one by

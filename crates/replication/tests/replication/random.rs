@@ -7,8 +7,9 @@ use std::panic::catch_unwind;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use framelog_replication::{MAX_DISK_BOOT_COUNT, MAX_PAYLOAD_BYTES};
-use rand::Rng;
+use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
 
 use crate::node::{MAX_NODE_COUNT, Slot};
 use crate::simulation::Simulation;
@@ -33,6 +34,8 @@ struct Schedule {
     faulty_node: Option<usize>,
     /// For each node, the first record of a finished snapshot and the record count at its end.
     snapshots: [Option<(usize, usize)>; MAX_NODE_COUNT],
+    /// Separate, so that flushes do not change the draws of the other events.
+    flush_random: SmallRng,
     is_traced: bool,
 }
 
@@ -130,7 +133,12 @@ impl Schedule {
         simulation.max_latency_ms = [1, 1, 3, 10, 60][random.random_range(0..5)];
         simulation.loss_probability = [0.0, 0.0, 0.05, 0.3][random.random_range(0..4)];
         simulation.duplicate_probability = [0.0, 0.02, 0.3][random.random_range(0..3)];
+        let flush_probability = [0.0, 0.01, 0.2][self.flush_random.random_range(0..3)];
         for _ in 0..random.random_range(100..2000) {
+            if self.flush_random.random_bool(flush_probability) {
+                let index = self.flush_random.random_range(0..self.simulation.world.get_node_count());
+                self.simulation.world.flush(index);
+            }
             if self.simulation.random.random_bool(event_probability) {
                 let choice = weights.choose_weighted(&mut self.simulation.random, |(_, weight)| *weight);
                 self.apply(choice.map_or(Event::Heal, |(event, _)| *event));
@@ -177,7 +185,9 @@ impl Schedule {
 
 fn run_seed(seed: u64, is_traced: bool) {
     let simulation = Simulation::new(3 + seed as usize % 3, seed);
-    let mut schedule = Schedule { simulation, faulty_node: None, snapshots: Default::default(), is_traced };
+    let flush_random = SmallRng::seed_from_u64(!seed);
+    let mut schedule =
+        Schedule { simulation, faulty_node: None, snapshots: Default::default(), flush_random, is_traced };
     // Until entry 0 is committed the room does not exist, and may be lost.
     schedule.simulation.is_link_down[0][2] = seed.is_multiple_of(4);
     schedule.simulation.wait_until(|simulation| simulation.get_replica(0).get_commit_length() > 0);

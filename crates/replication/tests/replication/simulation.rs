@@ -30,6 +30,8 @@ pub struct Simulation {
     pub is_player_connected: bool,
     /// How long a history check takes.
     pub history_check_duration_ms: u64,
+    /// How often a node gets one more run of an incomplete prefix.
+    pub fetch_interval_ms: u64,
     pub sent_count: u64,
     /// Keyed by arrival time and sequence number.
     in_flight: BTreeMap<(u64, u64), Packet>,
@@ -58,6 +60,7 @@ impl Simulation {
             is_player_connected: true,
             history_check_duration_ms: 0,
             history_checks: Default::default(),
+            fetch_interval_ms: 10,
             sent_count: 0,
             in_flight: BTreeMap::new(),
             running_syncs: Default::default(),
@@ -208,6 +211,10 @@ impl Simulation {
             self.world.advance(index);
             let deadline_us = self.world.find_replica(index).and_then(Replica::get_next_deadline_us);
             assert!(deadline_us.is_none_or(|deadline_us| deadline_us > self.now_ms * 1000), "a deadline stayed due");
+        }
+        self.world.load_requested_entries(index);
+        if self.now_ms.is_multiple_of(self.fetch_interval_ms) {
+            self.world.fetch_run(index);
         }
         if self.now_ms.is_multiple_of(1000) {
             self.world.update_node(index, Node::notify_former_members);

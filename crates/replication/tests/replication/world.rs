@@ -250,8 +250,9 @@ impl World {
             return;
         };
         let report = is_player_present.then(|| self.checker.player.testify(replica.get_ballot().epoch));
-        let is_complete =
-            report.is_none_or(|report| replica.get_log().get_hash(report.length) == Some(report.chain_hash));
+        let is_complete = report.is_none_or(|report| {
+            self.checker.flushed_runs.get_hash(replica.get_log(), report.length) == Some(report.chain_hash)
+        });
         self.call(index, |replica, now_us, host| replica.finish_history_check(now_us, is_complete, host));
     }
 

@@ -1,0 +1,121 @@
+//! Replacing old entries by a checkpoint: a replica's own after a flush, or the leader's in a catch-up.
+
+use std::sync::Arc;
+
+use framelog_protocol::{Member, MemberId, Reader};
+
+use super::{Replica, RoleState};
+use crate::{Ballot, EntryRun, Fragment, Host, Log};
+
+impl Replica {
+    /// Copies the oldest stable blocks of the tail, if any remain after the newest `retained_bytes`.
+    pub fn copy_flushable_run(&self, retained_bytes: usize) -> Option<EntryRun> {
+        self.log.copy_tail_blocks(self.log.find_flush_length(self.get_stable_length(), retained_bytes), usize::MAX)
+    }
+
+    /// Drops `run` from memory and from later WAL snapshots. It comes from [`Self::copy_flushable_run`] and is durable
+    /// under `generation`, and `state` is the room layer's after it. Returns false if the log no longer starts with it.
+    pub fn compact(&mut self, run: &EntryRun, state: Arc<[u8]>, generation: u64, host: &mut impl Host) -> bool {
+        let is_current = self.log.get_tail_start() == run.get_start()
+            && self.log.get_prefix_generation().is_none_or(|current| current == generation)
+            && run.get_end() <= self.commit_length
+            && self.log.get_hash(run.get_end()) == Some(run.get_end_hash())
+            && !self.is_removed();
+        if is_current {
+            self.log.compact(run.get_end(), state, generation);
+            self.write_checkpoint(host);
+        }
+        is_current
+    }
+
+    /// Answers [`Host::request_entries`]: makes `run`, a part of the prefix, readable until [`Self::evict_run`].
+    pub fn cache_run(&mut self, run: EntryRun) {
+        self.log.cache_run(run);
+    }
+
+    /// Drops the cached run that starts at `start`.
+    pub fn evict_run(&mut self, start: u32) {
+        self.log.evict_run(start);
+    }
+
+    /// Notes that this node stores `run`. It has no effect unless the run ends at [`Log::get_verified_start`].
+    pub fn confirm_stored_run(&mut self, run: &EntryRun) {
+        self.log.confirm_stored_run(run);
+    }
+
+    /// Notes that this node lacks the entries just before [`Log::get_verified_start`].
+    pub fn report_missing_run(&mut self, is_refused_by_all: bool) {
+        self.log.report_missing_run(is_refused_by_all);
+    }
+
+    /// Notes that the stored prefix is damaged.
+    pub fn reset_prefix_verification(&mut self) {
+        self.log.reset_prefix_verification();
+    }
+
+    /// Returns whether this node stores the entries before its checkpoint, as far as any member does.
+    pub fn has_prefix(&self) -> bool {
+        !self.log.is_prefix_pending()
+    }
+
+    /// Returns whether [`Self::has_prefix`] holds here and, if this replica leads, on every voter.
+    pub fn is_prefix_replicated(&self) -> bool {
+        let RoleState::Leader(leader) = &self.role else { return self.has_prefix() };
+        self.has_prefix() && leader.peers.iter().all(|peer| peer.half_mask == 0 || peer.has_prefix)
+    }
+
+    /// Returns whether the voter `old_id` must stay until its replacement has the prefix. Only a voter that is down or
+    /// stuck is replaced earlier, so no planned move costs a copy of the prefix.
+    pub(super) fn is_prefix_source(&self, old_id: MemberId) -> bool {
+        let RoleState::Leader(leader) = &self.role else { return false };
+        let (is_current, has_prefix) = match leader.peers.iter().find(|peer| peer.member.id == old_id) {
+            Some(old) => (!old.is_suspected && old.matched_length >= self.log.get_tail_start(), old.has_prefix),
+            None => (leader.get_local().id == old_id, self.has_prefix()),
+        };
+        // If only a dead voter has the prefix, waiting would block that voter's own replacement.
+        is_current && (has_prefix || leader.peers.iter().all(|peer| !peer.is_suspected))
+    }
+
+    /// Handles a fragment of the checkpoint of the leader of `ballot`, which is at least this replica's.
+    pub(super) fn handle_checkpoint_fragment(
+        &mut self,
+        now_us: u64,
+        sender: &Member,
+        ballot: Ballot,
+        fragment: Fragment,
+        host: &mut impl Host,
+    ) {
+        if !self.follow_leader(now_us, sender, ballot, host) {
+            return;
+        }
+        let Some(bytes) = self.incoming_checkpoint.get_or_insert_default().add_fragment(fragment) else { return };
+        self.incoming_checkpoint = None;
+        let checkpoint = Log::decode_checkpoint(&mut Reader::new(&bytes)).ok();
+        let Some(checkpoint) = checkpoint.filter(|log| log.get_last_position().ballot <= ballot) else { return };
+        let length = checkpoint.get_length();
+        if !self.log.shares_prefix(&checkpoint, length) {
+            if !self.log.shares_prefix(&checkpoint, self.get_protected_length(ballot)) {
+                return;
+            }
+            self.install_checkpoint(checkpoint, host);
+        }
+        self.acknowledge_match(length);
+    }
+
+    fn install_checkpoint(&mut self, mut checkpoint: Log, host: &mut impl Host) {
+        let is_extension = self.log.shares_prefix(&checkpoint, self.log.get_tail_start());
+        let generation = self.log.get_prefix_generation().filter(|_| is_extension);
+        checkpoint.set_prefix_generation(generation.unwrap_or_else(|| host.get_random()));
+        self.log = checkpoint;
+        self.handle_truncation(0);
+        self.commit_length = self.log.get_length();
+        self.write_installed_checkpoint(host);
+    }
+
+    /// Gives up a log whose prefix conflicts with the leader's from `index` on, which takes two damaged disks. The state
+    /// at `index` is unknown, so the replica retires, and the leader then restores it like one without a log.
+    pub(super) fn discard_conflicting_prefix(&mut self, index: u32) {
+        self.state.floor = self.state.floor.max(self.log.get_position(index));
+        self.role = RoleState::Removed { is_ended: false };
+    }
+}
