@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use framelog_node::Node;
 use framelog_population::Population;
 use framelog_protocol::{History, MemberId, NodeId, RoomId};
-use framelog_replication::{Ballot, RecoveryRule, Replica};
+use framelog_replication::{Ballot, Log, RecoveryRule, Replica};
 use rustc_hash::FxHashMap;
 
 use crate::coverage::Coverage;
@@ -75,6 +75,17 @@ impl ObservedRoom {
         self.committed_hashes.values().next_back().map_or(&[], Vec::as_slice)
     }
 
+    /// Like [`Log::get_hash`]. A length before the tail is looked up in the committed history that has the checkpoint.
+    pub fn get_hash(&self, log: &Log, length: u32) -> Option<u64> {
+        let tail_start = log.get_tail_start();
+        if length >= tail_start {
+            return log.get_hash(length);
+        }
+        let has_checkpoint =
+            |hashes: &&Vec<u64>| hashes.get(tail_start as usize - 1).copied() == log.get_hash(tail_start);
+        self.committed_hashes.values().find(has_checkpoint).map(|hashes| hashes[length as usize - 1])
+    }
+
     pub fn is_durable_on(&self, chain_hash: u64, server: usize) -> bool {
         self.durable_servers.get(&chain_hash).is_some_and(|servers| servers >> server & 1 == 1)
     }
@@ -92,7 +103,9 @@ impl ObservedRoom {
             return Ok(());
         }
         for length in known_length.min(commit_length).max(1)..=commit_length {
-            let hash = log.get_hash(length).ok_or_else(|| format!("commit length {commit_length} exceeds the log"))?;
+            let hash = self.get_hash(log, length).ok_or_else(|| {
+                format!("committed length {length} is in neither the tail nor a committed checkpoint")
+            })?;
             for (other_epoch, hashes) in &self.committed_hashes {
                 let is_excused = *other_epoch != epoch && self.may_have_lost_entries;
                 if hashes.get(length as usize - 1).is_some_and(|other_hash| *other_hash != hash) && !is_excused {
@@ -201,7 +214,8 @@ impl Invariants {
         let (_, pending_hashes) = self.nodes.get_mut(&member_id.node_id).expect("the node is registered");
         for (room_id, room) in node.get_rooms() {
             let (observed, log) = (self.rooms.entry(room_id).or_default(), room.get_replica().get_log());
-            let hashes = (1..=log.get_length()).rev().filter_map(|length| log.get_hash(length));
+            let hashes =
+                (log.get_tail_start().max(1)..=log.get_length()).rev().filter_map(|length| log.get_hash(length));
             pending_hashes
                 .extend(hashes.take_while(|hash| !observed.is_durable_on(*hash, server)).map(|hash| (room_id, hash)));
         }

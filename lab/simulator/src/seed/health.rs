@@ -4,7 +4,7 @@ use std::fmt::Write;
 
 use framelog_client::Session;
 use framelog_protocol::{History, MemberId, NodeId, RoomId};
-use framelog_replication::Replica;
+use framelog_replication::{PrefixStatus, Replica};
 
 use crate::invariants::{Invariants, ObservedRoom};
 use crate::simulation::Simulation;
@@ -74,12 +74,15 @@ impl Simulation {
         let room = &self.get_invariants().rooms[&room_id];
         let Some((_, leader)) = self.find_leader(room_id) else { return false };
         let length = length.min(leader.get_commit_length() as usize);
-        let hash = room.get_committed_hashes()[length - 1];
         let is_current = |(member_id, replica): &(MemberId, &Replica)| {
+            // A checkpoint and a complete prefix stand for all entries before the tail.
+            let length = length.max(replica.get_log().get_tail_start() as usize);
+            let Some(&hash) = room.get_committed_hashes().get(length - 1) else { return false };
             leader.is_voter(*member_id)
                 && replica.get_ballot() == leader.get_ballot()
                 && replica.get_members().eq(leader.get_members())
                 && replica.get_log().get_hash(length as u32) == Some(hash)
+                && replica.get_log().get_prefix_status() == PrefixStatus::Complete
                 && room.is_durable_on(hash, member_id.node_id.server_id.0 as usize)
         };
         !leader.is_changing_membership() && self.get_replicas(room_id).filter(is_current).count() == 3
