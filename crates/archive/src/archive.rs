@@ -1,0 +1,291 @@
+//! The archive of one node: its interface, and the order of its work.
+
+use std::collections::VecDeque;
+
+use framelog_protocol::{BootId, Member, MemberId, NodeId, RoomId};
+
+use crate::copies::{Body, Downloads, Evidence, Holders, Offer, Tracker, Uploads};
+use crate::files::Header;
+use crate::intake::Intake;
+use crate::reader::{Reader, open_unstored_replay};
+use crate::scrubber::Scrubber;
+use crate::store::Store;
+use crate::{ArchiveFiles, Host, Membership, Message, ReadError};
+
+const MAINTENANCE_INTERVAL_US: u64 = 50_000;
+/// The timer resolution during transfers.
+const TICK_INTERVAL_US: u64 = 10_000;
+const MAX_EXPIRIES_PER_MAINTENANCE: usize = 1024;
+/// The time that a room's replicas get to write their own records, before they are offered a copy.
+const FIRST_OFFER_DELAY_MS: i64 = 1000;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ArchiveMetrics {
+    pub record_count: usize,
+    /// The records that lack two copies on other running servers, plus those whose local copy is damaged.
+    pub under_replicated_count: usize,
+    /// Failed writes, and replays that were found to be damaged.
+    pub error_total: u64,
+    /// The bytes that other nodes have copied from this one and stored.
+    pub uploaded_byte_total: u64,
+}
+
+/// What the transfers use besides their own state.
+pub(crate) struct Context<'a> {
+    pub now_us: u64,
+    pub local_id: NodeId,
+    pub host: &'a mut dyn Host,
+    pub membership: &'a dyn Membership,
+    pub store: &'a mut Store,
+}
+
+impl Context<'_> {
+    pub fn send_message(&mut self, receiver: &Member, transfer_id: u64, body: Body) {
+        self.host.send_message(receiver, Message { transfer_id, body });
+    }
+}
+
+/// `now_us` is monotonic in every call.
+pub struct Archive {
+    local_id: NodeId,
+    store: Store,
+    intake: Intake,
+    reader: Reader,
+    scrubber: Scrubber,
+    /// It has every room of `store` and `intake`.
+    tracker: Tracker,
+    uploads: Uploads,
+    downloads: Downloads,
+    copied_room_ids: VecDeque<RoomId>,
+    advanced_us: u64,
+    next_maintenance_us: u64,
+}
+
+impl Archive {
+    pub fn new(now_us: u64, local: Member, retention_us: u64, files: ArchiveFiles) -> Self {
+        let (store, mut tracker) = (Store::new(files, retention_us, now_us), Tracker::new(local));
+        for header in store.iter_records(None).map(|record| &record.header) {
+            let member_ids = header.holder_ids.iter().map(|&node_id| MemberId { node_id, boot_id: BootId::UNKNOWN });
+            tracker.set_holders(header.room_id, Holders::from_member_ids(header.placement_key, member_ids));
+        }
+        Self {
+            local_id: local.id.node_id,
+            store,
+            intake: Intake::default(),
+            reader: Reader::default(),
+            scrubber: Scrubber::default(),
+            tracker,
+            uploads: Uploads::new(local.id.boot_id.0),
+            downloads: Downloads::default(),
+            copied_room_ids: VecDeque::new(),
+            advanced_us: now_us,
+            next_maintenance_us: now_us,
+        }
+    }
+
+    /// Starts to archive a room that has ended with `replica_ids` as its voters, unless it is archived already. Its
+    /// entries must stay available from [`Host::open_entry_stream`] while [`Self::needs_entries`] is true.
+    pub fn insert_room(&mut self, now_us: u64, room_id: RoomId, result: Vec<u8>, replica_ids: &[MemberId]) {
+        if self.contains_room(room_id) {
+            return;
+        }
+        self.store.set_time(now_us);
+        let placement_key = Tracker::compute_placement_key(replica_ids.iter().map(|member_id| member_id.node_id));
+        let other_ids = replica_ids.iter().copied().filter(|member_id| member_id.node_id != self.local_id);
+        let holders = Holders::from_member_ids(placement_key, other_ids);
+        let (result, end_ms, holder_ids) =
+            (result.into(), self.store.get_clock_ms(), holders.iter_node_ids().collect());
+        self.intake.insert_room(Header { room_id, result, replay_bytes: 0, end_ms, placement_key, holder_ids });
+        self.tracker.set_holders(room_id, holders);
+    }
+
+    pub fn needs_entries(&self, room_id: RoomId) -> bool {
+        self.intake.get_header(room_id).is_some()
+    }
+
+    pub fn contains_room(&self, room_id: RoomId) -> bool {
+        self.tracker.get_holders(room_id).is_some()
+    }
+
+    /// Returns the rooms whose records are on the disk.
+    pub fn iter_stored_rooms(&self) -> impl Iterator<Item = RoomId> {
+        self.store.iter_records(None).map(|record| record.header.room_id)
+    }
+
+    /// Returns a room whose record has arrived from another node.
+    pub fn poll_copied_room(&mut self) -> Option<RoomId> {
+        self.copied_room_ids.pop_front()
+    }
+
+    /// Returns what [`Self::insert_room`] was given, or the header of a file of release 0.1.0 without its checksum.
+    pub fn get_result(&self, room_id: RoomId) -> Option<&[u8]> {
+        Some(&find_header(&self.store, &self.intake, room_id)?.result)
+    }
+
+    /// Returns the rest of the room's retention, as of the latest call that was given the time.
+    pub fn get_lifetime_us(&self, room_id: RoomId) -> Option<u64> {
+        Some(self.store.get_lifetime_us(find_header(&self.store, &self.intake, room_id)?.end_ms))
+    }
+
+    /// Returns `None` unless [`Self::read_replay`] is expected to succeed.
+    pub fn get_replay_size(&self, host: &dyn Host, room_id: RoomId) -> Option<u64> {
+        match self.store.get_intact_record(room_id) {
+            Some(record) => Some(record.header.replay_bytes),
+            None if self.needs_entries(room_id) => Some(open_unstored_replay(host, room_id)?.get_byte_count()),
+            None => None,
+        }
+    }
+
+    /// Returns verified bytes of a replay, from `offset` to the next multiple of 32 KiB or to its end.
+    pub fn read_replay(
+        &mut self,
+        now_us: u64,
+        host: &mut dyn Host,
+        room_id: RoomId,
+        offset: u64,
+    ) -> Result<&[u8], ReadError> {
+        if !self.contains_room(room_id) {
+            return Err(ReadError::UnknownRoom);
+        }
+        self.reader.read_replay(now_us, host, &self.store, room_id, offset)
+    }
+
+    /// Takes no further copies, and has every record acknowledged again by servers that are not draining.
+    pub fn begin_drain(&mut self) {
+        self.tracker.begin_drain();
+        self.next_maintenance_us = 0;
+    }
+
+    /// Returns the number of records that two servers that stay, or the only one, have not acknowledged since
+    /// [`Self::begin_drain`].
+    pub fn count_records_to_hand_over(&self, membership: &dyn Membership) -> usize {
+        self.tracker.count_not_handed_over(membership)
+    }
+
+    /// Returns the number of records for which a deploy must wait before it counts `member_id` as restored: those that
+    /// an earlier run of its node held and neither it nor a substitute has acknowledged, and those with no other copy.
+    pub fn count_records_awaiting(&self, member_id: MemberId, membership: &dyn Membership) -> usize {
+        self.tracker.count_awaiting(member_id, membership)
+    }
+
+    pub fn get_metrics(&self, membership: &dyn Membership) -> ArchiveMetrics {
+        let damaged_count = self.store.get_damaged_room_ids().len();
+        ArchiveMetrics {
+            record_count: self.tracker.get_room_count(),
+            under_replicated_count: self.tracker.count_under_replicated(membership) + damaged_count,
+            error_total: self.store.get_error_total(),
+            uploaded_byte_total: self.uploads.get_stored_byte_total(),
+        }
+    }
+
+    /// Call [`Self::advance`] afterwards.
+    pub fn handle_message(
+        &mut self,
+        now_us: u64,
+        host: &mut dyn Host,
+        membership: &dyn Membership,
+        sender: &Member,
+        message: Message,
+    ) {
+        self.store.set_time(now_us);
+        let context = &mut Context { now_us, local_id: self.local_id, host, membership, store: &mut self.store };
+        let transfer_id = message.transfer_id;
+        match message.body {
+            Body::Offer(_) | Body::Chunk { .. } if self.tracker.is_draining() || context.store.is_failing() => {
+                context.send_message(sender, transfer_id, Body::Refusal);
+            }
+            Body::Offer(offer) => {
+                record_offering_holder(&mut self.tracker, membership, sender.id, &offer);
+                let stored = offer.select_rooms(|_, room_id| context.store.get_intact_record(room_id).is_some());
+                let missing = offer.select_rooms(|index, room_id| {
+                    offer.stored.contains(index) && !stored.contains(index) && !self.intake.is_scheduled(room_id)
+                });
+                let requested = self.downloads.accept_offer(context, sender, transfer_id, offer, missing);
+                let answer = requested.map_or(Body::Wait, |requested| Body::Answer { stored, requested });
+                context.send_message(sender, transfer_id, answer);
+            }
+            Body::Chunk { .. } | Body::Piece { .. } => self.downloads.handle_message(context, sender, message),
+            _ => self.uploads.handle_message(context, &mut self.tracker, sender, message),
+        }
+    }
+
+    fn is_transferring(&self) -> bool {
+        self.uploads.is_active() || self.downloads.is_active()
+    }
+
+    /// Returns when [`Self::advance`] must run, unless it does at least every 50 ms and after each file job anyway.
+    pub fn get_next_deadline_us(&self) -> Option<u64> {
+        let tick_us = self.is_transferring().then_some(self.advanced_us + TICK_INTERVAL_US);
+        [tick_us, self.intake.get_next_deadline_us(), self.downloads.get_next_fetch_us()].into_iter().flatten().min()
+    }
+
+    /// Returns whether [`Self::advance`] may have anything to do.
+    #[inline]
+    pub fn needs_advance(&self, now_us: u64) -> bool {
+        now_us >= self.next_maintenance_us
+            || self.is_transferring()
+            || self.intake.is_writing()
+            || self.reader.is_loading()
+            || self.intake.get_next_deadline_us().is_some_and(|deadline_us| now_us >= deadline_us)
+    }
+
+    /// Takes the results of file jobs, and runs due timers.
+    pub fn advance(&mut self, now_us: u64, host: &mut dyn Host, membership: &dyn Membership) {
+        self.advanced_us = now_us;
+        self.store.set_time(now_us);
+        if now_us >= self.next_maintenance_us {
+            self.run_maintenance(now_us, host, membership);
+        }
+        let Self { store, intake, tracker, .. } = self;
+        intake.advance(now_us, host, store);
+        self.reader.advance(now_us, store);
+        let context = &mut Context { now_us, local_id: self.local_id, host, membership, store };
+        self.downloads.advance(context, &mut |context, room_id, holder_ids| {
+            let record = context.store.get_record(room_id).expect("the record has just been stored");
+            let holders = Holders::from_member_ids(record.header.placement_key, holder_ids.iter().copied());
+            tracker.set_holders(room_id, holders);
+            intake.remove_room(room_id);
+            self.copied_room_ids.push_back(room_id);
+        });
+        self.uploads.advance(context, tracker);
+        let latest_end_ms = context.store.get_clock_ms() - if tracker.is_draining() { 0 } else { FIRST_OFFER_DELAY_MS };
+        self.uploads.start_uploads(context, tracker, |context, room_id| {
+            find_header(context.store, intake, room_id).is_some_and(|header| header.end_ms <= latest_end_ms)
+        });
+    }
+
+    fn run_maintenance(&mut self, now_us: u64, host: &mut dyn Host, membership: &dyn Membership) {
+        self.next_maintenance_us = (now_us + 1).next_multiple_of(MAINTENANCE_INTERVAL_US);
+        let mut expired_room_ids = self.intake.retry_failed_rooms(now_us, &self.store);
+        let expired_records = std::iter::from_fn(|| self.store.remove_expired_record());
+        expired_room_ids.extend(expired_records.take(MAX_EXPIRIES_PER_MAINTENANCE));
+        expired_room_ids.into_iter().for_each(|room_id| self.tracker.remove_room(room_id));
+        self.store.advance(host.get_file_queue());
+        self.scrubber.advance(now_us, host.get_file_queue(), &mut self.store);
+        // The offers that follow tell the other holders that this node needs a copy.
+        while let Some(room_id) = self.store.poll_damaged_room() {
+            self.tracker.discard_acknowledgements(room_id);
+        }
+        self.tracker.update_targets(now_us, membership);
+        self.uploads.request_search();
+    }
+}
+
+fn find_header<'a>(store: &'a Store, intake: &'a Intake, room_id: RoomId) -> Option<&'a Header> {
+    store.get_record(room_id).map(|record| &record.header).or_else(|| intake.get_header(room_id))
+}
+
+/// An offer shows which records its sender holds, and of which it needs a copy.
+fn record_offering_holder(tracker: &mut Tracker, membership: &dyn Membership, sender_id: MemberId, offer: &Offer) {
+    if membership.find_member(sender_id.node_id).is_none_or(|member| member.id != sender_id) {
+        return;
+    }
+    for (index, &room_id) in offer.room_ids.iter().enumerate() {
+        let known = tracker.get_holders(room_id).and_then(|holders| holders.get_evidence(sender_id));
+        if !offer.stored.contains(index) {
+            tracker.set_evidence(room_id, sender_id, Evidence::None, membership);
+        } else if known < Some(Evidence::Expected) {
+            tracker.set_evidence(room_id, sender_id, Evidence::Expected, membership);
+        }
+    }
+}

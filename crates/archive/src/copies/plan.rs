@@ -1,0 +1,174 @@
+//! Decides to which nodes the records with given holders are offered.
+
+use std::collections::BTreeMap;
+
+use arrayvec::ArrayVec;
+use framelog_protocol::{Member, MemberId, NodeId};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::holders::{Evidence, Holders, MAX_HOLDER_COUNT};
+use crate::Membership;
+
+/// The copies of a record besides the local one.
+pub(super) const OTHER_COPY_COUNT: usize = 2;
+/// While another copy exists, a holder is replaced only after this long, so that a restart causes no copying.
+const ABSENCE_TIMEOUT_US: u64 = 20_000_000;
+/// The pause between offers to a node that has failed one.
+const RETRY_INTERVAL_US: u64 = 500_000;
+
+type Members<'a> = ArrayVec<&'a Member, { MAX_HOLDER_COUNT + OTHER_COPY_COUNT }>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Target {
+    pub member_id: MemberId,
+    /// The offer makes a second copy, or finds out whether one exists.
+    pub is_urgent: bool,
+}
+
+/// A period in which a node was seen to be unable to take copies.
+#[derive(Clone, Copy)]
+struct Outage {
+    start_us: u64,
+    latest_us: u64,
+}
+
+fn extend_outage<K: Ord>(outages: &mut BTreeMap<K, Outage>, key: K, now_us: u64) -> Outage {
+    let outage = outages.entry(key).or_insert(Outage { start_us: now_us, latest_us: now_us });
+    outage.latest_us = now_us;
+    *outage
+}
+
+pub(super) struct Planner {
+    local: Member,
+    is_draining: bool,
+    /// The holders that are down or draining.
+    absences: BTreeMap<NodeId, Outage>,
+    /// The members that have refused or not answered their latest offer.
+    failures: BTreeMap<MemberId, Outage>,
+}
+
+pub(crate) fn hash_node_id(node_id: NodeId, seed: u64) -> u64 {
+    xxh3_64_with_seed(&(u64::from(node_id.server_id.0) << 16 | u64::from(node_id.thread_index)).to_le_bytes(), seed)
+}
+
+impl Planner {
+    pub fn new(local: Member) -> Self {
+        Self { local, is_draining: false, absences: BTreeMap::new(), failures: BTreeMap::new() }
+    }
+
+    pub fn begin_drain(&mut self) {
+        self.is_draining = true;
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.is_draining
+    }
+
+    /// Returns the evidence that an offer made now yields, and that a copy needs to count as confirmed.
+    pub fn get_required_evidence(&self) -> Evidence {
+        if self.is_draining { Evidence::AcknowledgedInDrain } else { Evidence::Acknowledged }
+    }
+
+    pub fn record_failure(&mut self, now_us: u64, member_id: MemberId) {
+        extend_outage(&mut self.failures, member_id, now_us);
+    }
+
+    pub fn record_success(&mut self, member_id: MemberId) {
+        self.failures.remove(&member_id);
+    }
+
+    /// Returns when the member may get its next offer, if it has failed the latest.
+    pub fn get_retry_us(&self, member_id: MemberId) -> Option<u64> {
+        Some(self.failures.get(&member_id)?.latest_us + RETRY_INTERVAL_US)
+    }
+
+    pub fn remove_past_outages(&mut self, now_us: u64, membership: &dyn Membership) {
+        let is_recent = |outage: &Outage| now_us < outage.latest_us + ABSENCE_TIMEOUT_US;
+        self.absences.retain(|node_id, outage| is_recent(outage) && membership.find_member(*node_id).is_none());
+        self.failures.retain(|_, outage| is_recent(outage));
+    }
+
+    fn is_on_other_server(&self, member: &Member, others: &[&Member]) -> bool {
+        others.iter().chain([&&self.local]).all(|other| other.id.node_id.server_id != member.id.node_id.server_id)
+    }
+
+    /// Returns the number of other servers, neither down nor draining, for whose copy there is at least `evidence`.
+    pub fn count_copies(&self, holders: &Holders, evidence: Evidence, membership: &dyn Membership) -> usize {
+        self.list_copies(holders, evidence, membership).len()
+    }
+
+    fn list_copies<'a>(&self, holders: &Holders, evidence: Evidence, membership: &'a dyn Membership) -> Members<'a> {
+        let mut members = Members::new();
+        for member in holders.iter_node_ids().filter_map(|node_id| membership.find_member(node_id)) {
+            if holders.get_evidence(member.id) >= Some(evidence) && self.is_on_other_server(member, &members) {
+                members.push(member);
+            }
+        }
+        members
+    }
+
+    /// Returns how many other servers could hold a copy, up to [`OTHER_COPY_COUNT`].
+    pub fn count_possible_copies(&self, membership: &dyn Membership) -> usize {
+        let mut members = Members::new();
+        while members.len() < OTHER_COPY_COUNT
+            && let Some(member) = membership.iter_members().find(|member| self.is_on_other_server(member, &members))
+        {
+            members.push(member);
+        }
+        members.len()
+    }
+
+    pub fn choose_targets(&mut self, now_us: u64, holders: &Holders, membership: &dyn Membership) -> Vec<Target> {
+        // The members that have a copy or are to get one.
+        let mut chosen = self.list_copies(holders, self.get_required_evidence(), membership);
+        let (mut targets, mut has_second_copy, mut may_return) = (Vec::new(), !chosen.is_empty(), false);
+        if chosen.len() >= OTHER_COPY_COUNT {
+            return targets;
+        }
+        for node_id in holders.iter_node_ids() {
+            let is_short = |outage: Outage| now_us < outage.start_us + ABSENCE_TIMEOUT_US;
+            let Some(member) = membership.find_member(node_id) else {
+                may_return |= is_short(extend_outage(&mut self.absences, node_id, now_us));
+                continue;
+            };
+            if !self.is_on_other_server(member, &chosen) {
+                continue;
+            }
+            let failure = self.failures.get(&member.id).copied();
+            let is_expected = failure.is_none() && holders.get_evidence(member.id) >= Some(Evidence::Expected);
+            has_second_copy |= is_expected;
+            may_return |= failure.is_some_and(is_short);
+            chosen.extend(failure.is_none().then_some(member));
+            targets.push(Target { member_id: member.id, is_urgent: is_expected });
+        }
+        let copy_count = if may_return && !self.is_draining { 1 } else { OTHER_COPY_COUNT };
+        while chosen.len() < copy_count
+            && let Some(member) = self.choose_new_holder(holders, &chosen, membership)
+        {
+            chosen.push(member);
+            targets.push(Target { member_id: member.id, is_urgent: false });
+        }
+        if let Some(target) = targets.iter_mut().min_by_key(|target| self.failures.contains_key(&target.member_id)) {
+            target.is_urgent |= !has_second_copy;
+        }
+        targets
+    }
+
+    /// Prefers a member that has not failed, and then a zone without a copy.
+    fn choose_new_holder<'a>(
+        &self,
+        holders: &Holders,
+        chosen: &[&Member],
+        membership: &'a dyn Membership,
+    ) -> Option<&'a Member> {
+        let get_rank = |member: &&Member| {
+            let mut staying = chosen.iter().copied().chain((!self.is_draining).then_some(&self.local));
+            let adds_zone = staying.all(|holder| holder.zone != member.zone);
+            let hash = hash_node_id(member.id.node_id, holders.get_placement_key());
+            (!self.failures.contains_key(&member.id), adds_zone, hash)
+        };
+        let is_eligible =
+            |member: &&Member| holders.get_evidence(member.id).is_none() && self.is_on_other_server(member, chosen);
+        membership.iter_members().filter(is_eligible).max_by_key(get_rank)
+    }
+}

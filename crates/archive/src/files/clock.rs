@@ -1,0 +1,37 @@
+//! The stored reading of the retention clock. It is a file's name, because a rename is atomic without a sync. A power
+//! loss can only restore an earlier reading, which lengthens retention.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use framelog_fs::FileSystem;
+
+pub(super) const CLOCK_EXTENSION: &str = "clock";
+
+#[derive(Debug)]
+pub(crate) struct ClockFile {
+    directory: Arc<Path>,
+    stored_ms: Option<i64>,
+}
+
+impl ClockFile {
+    pub(super) fn new(directory: Arc<Path>, stored_ms: Option<i64>) -> Self {
+        Self { directory, stored_ms }
+    }
+
+    fn get_path(&self, clock_ms: i64) -> PathBuf {
+        self.directory.join(format!("{clock_ms}.{CLOCK_EXTENSION}"))
+    }
+
+    /// Fails from the moment that the directory's content is deleted.
+    pub fn write_reading(&mut self, file_system: &dyn FileSystem, clock_ms: i64) -> io::Result<()> {
+        match self.stored_ms {
+            Some(stored_ms) if stored_ms == clock_ms => {}
+            Some(stored_ms) => file_system.rename_file(&self.get_path(stored_ms), &self.get_path(clock_ms))?,
+            None => drop(file_system.create_file(&self.get_path(clock_ms))?),
+        }
+        self.stored_ms = Some(clock_ms);
+        Ok(())
+    }
+}

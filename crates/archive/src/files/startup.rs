@@ -1,0 +1,115 @@
+//! Reading an archive directory before the event loop starts.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+use std::sync::Arc;
+
+use framelog_fs::{FileSystem, create_directories};
+use framelog_protocol::RoomId;
+
+use super::clock::CLOCK_EXTENSION;
+use super::pack::{INDEX_EXTENSION, PACK_EXTENSION, read_index};
+use super::released_format::{REPLAY_EXTENSION, open_replay_file};
+use super::{Batch, ClockFile, Header, PackWriter, Record, remove_pack};
+
+/// The files of release 0.1.0 that are open at once, and whose content is on the disk twice.
+const MIGRATION_BATCH_SIZE: usize = 64;
+
+/// The content of an archive directory, from which an [`crate::Archive`] starts.
+#[derive(Debug)]
+pub struct ArchiveFiles {
+    pub(crate) directory: Arc<Path>,
+    /// In the order of their packs. A later record of a room replaces an earlier one.
+    pub(crate) records: Vec<Record>,
+    pub(crate) next_pack_id: u64,
+    pub(crate) clock_ms: i64,
+    pub(crate) clock_file: ClockFile,
+}
+
+fn parse_stems<'a, T: FromStr>(names: &'a [String], extension: &'a str) -> impl Iterator<Item = T> + 'a {
+    names.iter().filter_map(move |name| name.strip_suffix(extension)?.strip_suffix('.')?.parse().ok())
+}
+
+impl ArchiveFiles {
+    /// Describes `directory` without reading it. It must be empty.
+    pub fn from_empty_directory(directory: &Path) -> Self {
+        let directory = Arc::<Path>::from(directory);
+        let clock_file = ClockFile::new(directory.clone(), None);
+        Self { directory, records: Vec::new(), next_pack_id: 0, clock_ms: 0, clock_file }
+    }
+
+    /// Reads the indices in `directory`, which it creates if needed, and moves files of release 0.1.0 into packs.
+    /// A file that cannot be read is logged and left in place.
+    pub fn open(file_system: &dyn FileSystem, directory: &Path) -> io::Result<Self> {
+        create_directories(file_system, directory)?;
+        file_system.sync_directory(directory)?;
+        let names = file_system.list_directory(directory)?;
+        let mut files = Self::from_empty_directory(directory);
+        let pack_ids = parse_stems::<u64>(&names, PACK_EXTENSION).chain(parse_stems(&names, INDEX_EXTENSION));
+        for pack_id in BTreeSet::from_iter(pack_ids) {
+            files.next_pack_id = pack_id + 1;
+            match read_index(file_system, directory, pack_id) {
+                Ok(records) if records.is_empty() => remove_pack(file_system, directory, pack_id)?,
+                Ok(records) => files.records.extend(records),
+                Err(error) => tracing::warn!(pack_id, %error, "cannot read an archive index; peers restore its rooms"),
+            }
+        }
+        let stored_ms = parse_stems(&names, CLOCK_EXTENSION).max();
+        files.clock_ms = files.records.iter().map(|record| record.header.end_ms).chain(stored_ms).fold(0, i64::max);
+        files.clock_file = ClockFile::new(files.directory.clone(), stored_ms);
+        files.migrate_replay_files(file_system, &Vec::from_iter(parse_stems(&names, REPLAY_EXTENSION)))?;
+        Ok(files)
+    }
+
+    pub fn get_directory(&self) -> &Path {
+        &self.directory
+    }
+
+    /// Moves the records of `source`, the archive of a thread that no longer runs, into this one.
+    pub fn adopt_records(&mut self, file_system: &dyn FileSystem, source: Self) -> io::Result<()> {
+        for records in source.records.chunk_by(|left, right| left.pack_id == right.pack_id) {
+            let mut batch = Batch::default();
+            for record in records {
+                let end_ms = record.header.end_ms - source.clock_ms + self.clock_ms;
+                batch.push_record(Header { end_ms, ..record.header.clone() }, record.open_stream(&source.directory));
+            }
+            if self.write_pack(file_system, batch)?.is_empty() {
+                remove_pack(file_system, &source.directory, records[0].pack_id)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn migrate_replay_files(&mut self, file_system: &dyn FileSystem, room_ids: &[RoomId]) -> io::Result<()> {
+        for room_ids in room_ids.chunks(MIGRATION_BATCH_SIZE) {
+            let (mut batch, mut paths) = (Batch::default(), Vec::<(RoomId, PathBuf)>::new());
+            for &room_id in room_ids {
+                let path = self.directory.join(format!("{room_id}.{REPLAY_EXTENSION}"));
+                match open_replay_file(file_system, &path, room_id, self.clock_ms) {
+                    Ok((header, replay)) => {
+                        batch.push_record(header, replay);
+                        paths.push((room_id, path));
+                    }
+                    Err(error) => tracing::warn!(path = %path.display(), %error, "cannot read a replay file"),
+                }
+            }
+            let failed_room_ids = self.write_pack(file_system, batch)?;
+            for (_, path) in paths.iter().filter(|(room_id, _)| !failed_room_ids.contains(room_id)) {
+                file_system.remove_file(path)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the rooms whose replays could not be read.
+    fn write_pack(&mut self, file_system: &dyn FileSystem, mut batch: Batch) -> io::Result<Vec<RoomId>> {
+        let mut writer = PackWriter::new(self.directory.clone(), self.next_pack_id);
+        self.next_pack_id += 1;
+        while !batch.is_empty() {
+            self.records.extend(writer.append_fragments(file_system, &batch.read_chunk(file_system))?);
+        }
+        Ok(batch.take_failed_room_ids())
+    }
+}

@@ -1,0 +1,27 @@
+//! What the archive needs from the node that embeds it.
+
+use framelog_file_queue::{ChunkStream, FileQueue};
+use framelog_protocol::{Member, NodeId, RoomId};
+
+use crate::Message;
+
+pub trait Host {
+    /// Sends an authenticated message of at most 1,090 encoded bytes. It may be lost or reordered.
+    fn send_message(&mut self, receiver: &Member, message: Message);
+
+    fn get_file_queue(&mut self) -> &mut FileQueue;
+
+    /// Returns the entries of an ended room from 0 to its end, or `None` if the local replica lacks any of them.
+    fn open_entry_stream(&self, room_id: RoomId) -> Option<ChunkStream>;
+
+    /// Returns whether live rooms need the node's CPU or link, so that copying must slow down.
+    fn is_busy(&self) -> bool;
+}
+
+/// The nodes that can hold copies: those that are neither down nor draining.
+pub trait Membership {
+    fn find_member(&self, node_id: NodeId) -> Option<&Member>;
+
+    /// Yields nothing while the member list is still growing after the node's start.
+    fn iter_members(&self) -> Box<dyn Iterator<Item = &Member> + '_>;
+}

@@ -1,0 +1,132 @@
+//! Writes the records of the rooms that end on the local node. A waiting room holds no copy of its replay, so any
+//! number of rooms can wait, and a failed write is repeated until the room's retention ends.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io;
+
+use framelog_file_queue::{FileTask, Priority};
+use framelog_protocol::RoomId;
+
+use crate::Host;
+use crate::files::{Batch, CHUNK_BYTES, Header, PackWriter, Record, open_replay_stream};
+use crate::store::Store;
+
+/// Rooms that end within this time of the previous batch share the next one, and its syncs.
+const BATCH_INTERVAL_US: u64 = 250_000;
+const RETRY_INTERVAL_US: u64 = 1_000_000;
+const MAX_BATCH_ROOM_COUNT: usize = 256;
+
+struct Write {
+    room_ids: Vec<RoomId>,
+    task: FileTask<(Batch, PackWriter, io::Result<Vec<Record>>)>,
+}
+
+#[derive(Default)]
+pub(crate) struct Intake {
+    /// Each of these rooms is in `queue`, `write` or `failed_room_ids`.
+    headers: BTreeMap<RoomId, Header>,
+    queue: VecDeque<RoomId>,
+    write: Option<Write>,
+    failed_room_ids: BTreeSet<RoomId>,
+    next_batch_us: u64,
+    next_retry_us: u64,
+}
+
+impl Intake {
+    pub fn insert_room(&mut self, header: Header) {
+        self.queue.push_back(header.room_id);
+        self.headers.insert(header.room_id, header);
+    }
+
+    pub fn remove_room(&mut self, room_id: RoomId) {
+        self.headers.remove(&room_id);
+        self.failed_room_ids.remove(&room_id);
+    }
+
+    pub fn get_header(&self, room_id: RoomId) -> Option<&Header> {
+        self.headers.get(&room_id)
+    }
+
+    /// Returns whether the room's record is about to be stored without a peer's help.
+    pub fn is_scheduled(&self, room_id: RoomId) -> bool {
+        self.headers.contains_key(&room_id) && !self.failed_room_ids.contains(&room_id)
+    }
+
+    pub fn is_writing(&self) -> bool {
+        self.write.is_some()
+    }
+
+    pub fn get_next_deadline_us(&self) -> Option<u64> {
+        (self.write.is_none() && !self.queue.is_empty()).then_some(self.next_batch_us)
+    }
+
+    /// Queues the failed rooms again, and returns those that it dropped because their retention has ended.
+    pub fn retry_failed_rooms(&mut self, now_us: u64, store: &Store) -> Vec<RoomId> {
+        if now_us < self.next_retry_us {
+            return Vec::new();
+        }
+        let (expired, retained): (Vec<_>, _) = std::mem::take(&mut self.failed_room_ids)
+            .into_iter()
+            .partition(|room_id| store.get_lifetime_us(self.headers[room_id].end_ms) == 0);
+        self.queue.extend(retained);
+        expired.iter().for_each(|room_id| self.remove_room(*room_id));
+        expired
+    }
+
+    pub fn advance(&mut self, now_us: u64, host: &mut dyn Host, store: &mut Store) {
+        if let Some((batch, writer, result)) = self.write.as_mut().and_then(|write| write.task.take_result())
+            && let Some(Write { room_ids, .. }) = self.write.take()
+        {
+            let stored_room_ids = store.finish_append(result);
+            stored_room_ids.iter().flatten().for_each(|room_id| self.remove_room(*room_id));
+            if stored_room_ids.is_some() && !batch.is_empty() {
+                return self.write_chunk(host, room_ids, batch, writer);
+            } else if stored_room_ids.is_none() {
+                self.next_batch_us = now_us + RETRY_INTERVAL_US;
+            }
+            store.release_writer(writer);
+            room_ids.into_iter().for_each(|room_id| self.fail_unstored_room(now_us, room_id));
+        }
+        if self.get_next_deadline_us().is_some_and(|deadline_us| now_us >= deadline_us) {
+            self.start_batch(now_us, host, store);
+        }
+    }
+
+    fn fail_unstored_room(&mut self, now_us: u64, room_id: RoomId) {
+        if self.headers.contains_key(&room_id) {
+            if self.failed_room_ids.is_empty() {
+                self.next_retry_us = now_us + RETRY_INTERVAL_US;
+            }
+            self.failed_room_ids.insert(room_id);
+        }
+    }
+
+    fn start_batch(&mut self, now_us: u64, host: &mut dyn Host, store: &mut Store) {
+        let (mut batch, mut room_ids, mut byte_count) = (Batch::default(), Vec::new(), 0);
+        while room_ids.len() < MAX_BATCH_ROOM_COUNT
+            && byte_count < CHUNK_BYTES
+            && let Some(room_id) = self.queue.pop_front()
+        {
+            let Some(header) = self.headers.get(&room_id) else { continue };
+            room_ids.push(room_id);
+            if let Some(entries) = host.open_entry_stream(room_id) {
+                byte_count += entries.get_byte_count();
+                batch.push_record(header.clone(), open_replay_stream(room_id, entries));
+            }
+        }
+        if self.queue.is_empty() {
+            (self.queue, self.next_batch_us) = (VecDeque::new(), now_us + BATCH_INTERVAL_US);
+        }
+        self.write_chunk(host, room_ids, batch, store.acquire_writer());
+    }
+
+    fn write_chunk(&mut self, host: &mut dyn Host, room_ids: Vec<RoomId>, mut batch: Batch, mut writer: PackWriter) {
+        let cost = writer.get_append_cost(batch.get_next_chunk_bytes());
+        // The room keeps its log until the record is stored, so the flushes of live rooms go first.
+        let task = host.get_file_queue().submit(Priority::Read, cost, move |file_system| {
+            let result = writer.append_fragments(file_system, &batch.read_chunk(file_system));
+            (batch, writer, result)
+        });
+        self.write = Some(Write { room_ids, task });
+    }
+}

@@ -1,0 +1,259 @@
+//! The durable records of the local node: their index in memory, their packs and their retention.
+//!
+//! Retention runs on a clock that adds up the monotonic time of all runs of the node. Time in which the node is stopped
+//! does not count, so no wall clock or file time can shorten it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::Bound;
+use std::path::Path;
+use std::sync::Arc;
+
+use framelog_file_queue::{Cost, FileQueue, FileTask, Priority};
+use framelog_protocol::RoomId;
+
+use crate::files::{ArchiveFiles, ClockFile, PackWriter, Record, remove_pack};
+
+/// How often the clock is stored and unused packs are removed. That job also shows whether the disk works.
+const UPKEEP_INTERVAL_MS: i64 = 1000;
+/// The disk counts as failing this long after an error, and once an upkeep job has taken this long.
+const FAILURE_DURATION_MS: i64 = 2 * UPKEEP_INTERVAL_MS;
+/// How many times in one retention period the open packs are closed. A pack is removed when its last record expires.
+const ROTATIONS_PER_RETENTION: i64 = 32;
+
+enum Upkeep {
+    Idle(ClockFile),
+    Running(FileTask<(ClockFile, io::Result<()>)>),
+}
+
+pub(crate) struct Store {
+    directory: Arc<Path>,
+    retention_ms: i64,
+    clock_ms: i64,
+    /// The retention clock's reading at monotonic time 0.
+    clock_offset_ms: i64,
+    /// Each record with the `revision` that its insertion produced.
+    records: BTreeMap<RoomId, (Record, u64)>,
+    revision: u64,
+    expiry_order: BTreeSet<(i64, RoomId)>,
+    /// The records whose replay failed its latest read. Their results are still served.
+    damaged_room_ids: BTreeSet<RoomId>,
+    newly_damaged_room_ids: Vec<RoomId>,
+    /// The records in each pack, plus one while it has a writer.
+    reference_counts: BTreeMap<u64, usize>,
+    unreferenced_pack_ids: Vec<u64>,
+    idle_writers: Vec<PackWriter>,
+    next_pack_id: u64,
+    /// Packs with a lower id take no further batch.
+    first_open_pack_id: u64,
+    rotation_ms: i64,
+    /// It is `None` only inside [`Self::advance`].
+    upkeep: Option<Upkeep>,
+    upkeep_start_ms: i64,
+    error_ms: Option<i64>,
+    error_total: u64,
+}
+
+impl Store {
+    pub fn new(files: ArchiveFiles, retention_us: u64, now_us: u64) -> Self {
+        let mut store = Self {
+            directory: files.directory,
+            retention_ms: convert_to_ms(retention_us),
+            clock_ms: files.clock_ms,
+            clock_offset_ms: files.clock_ms - convert_to_ms(now_us),
+            records: BTreeMap::new(),
+            revision: 0,
+            expiry_order: BTreeSet::new(),
+            damaged_room_ids: BTreeSet::new(),
+            newly_damaged_room_ids: Vec::new(),
+            reference_counts: BTreeMap::new(),
+            unreferenced_pack_ids: Vec::new(),
+            idle_writers: Vec::new(),
+            next_pack_id: files.next_pack_id,
+            first_open_pack_id: files.next_pack_id,
+            rotation_ms: files.clock_ms,
+            upkeep: Some(Upkeep::Idle(files.clock_file)),
+            upkeep_start_ms: files.clock_ms,
+            error_ms: None,
+            error_total: 0,
+        };
+        files.records.into_iter().for_each(|record| store.insert_record(record));
+        store
+    }
+
+    pub fn set_time(&mut self, now_us: u64) {
+        self.clock_ms = self.clock_offset_ms + convert_to_ms(now_us);
+    }
+
+    pub fn get_clock_ms(&self) -> i64 {
+        self.clock_ms
+    }
+
+    /// Returns how long a room that ended at `end_ms` is still kept.
+    pub fn get_lifetime_us(&self, end_ms: i64) -> u64 {
+        (end_ms.saturating_sub(self.clock_ms).saturating_add(self.retention_ms).max(0) as u64).saturating_mul(1000)
+    }
+
+    pub fn get_directory(&self) -> &Arc<Path> {
+        &self.directory
+    }
+
+    pub fn get_record(&self, room_id: RoomId) -> Option<&Record> {
+        self.records.get(&room_id).map(|(record, _)| record)
+    }
+
+    pub fn get_intact_record(&self, room_id: RoomId) -> Option<&Record> {
+        self.get_record(room_id).filter(|_| !self.damaged_room_ids.contains(&room_id))
+    }
+
+    /// Returns the records with a room id above `previous_room_id`, in order.
+    pub fn iter_records(&self, previous_room_id: Option<RoomId>) -> impl Iterator<Item = &Record> {
+        let start = previous_room_id.map_or(Bound::Unbounded, Bound::Excluded);
+        self.records.range((start, Bound::Unbounded)).map(|(_, (record, _))| record)
+    }
+
+    pub fn get_damaged_room_ids(&self) -> &BTreeSet<RoomId> {
+        &self.damaged_room_ids
+    }
+
+    pub fn get_error_total(&self) -> u64 {
+        self.error_total
+    }
+
+    /// Returns whether the disk has just failed or hangs, so that its copies must not be acknowledged.
+    pub fn is_failing(&self) -> bool {
+        let is_recent = |time_ms: i64| self.clock_ms < time_ms + FAILURE_DURATION_MS;
+        self.error_ms.is_some_and(is_recent)
+            || matches!(self.upkeep, Some(Upkeep::Running(_))) && !is_recent(self.upkeep_start_ms)
+    }
+
+    /// Returns a number that increases with each stored record.
+    pub fn get_revision(&self) -> u64 {
+        self.revision
+    }
+
+    /// Notes the failure of a read that began at `revision`. It says nothing of a record that was stored since.
+    pub fn mark_damaged(&mut self, room_id: RoomId, revision: u64) {
+        let is_same_record =
+            self.records.get(&room_id).is_some_and(|(_, stored_revision)| *stored_revision <= revision);
+        if is_same_record && self.damaged_room_ids.insert(room_id) {
+            tracing::warn!(room = %room_id, "a replay is corrupt or unreadable, and is replaced from another copy");
+            self.error_total += 1;
+            self.newly_damaged_room_ids.push(room_id);
+            // After a restart, the record in the pack with the higher id counts.
+            self.rotate_packs();
+        }
+    }
+
+    pub fn poll_damaged_room(&mut self) -> Option<RoomId> {
+        self.newly_damaged_room_ids.pop()
+    }
+
+    pub fn mark_intact(&mut self, room_id: RoomId) {
+        self.damaged_room_ids.remove(&room_id);
+    }
+
+    /// Lends out a pack. Return it with [`Self::release_writer`].
+    pub fn acquire_writer(&mut self) -> PackWriter {
+        self.idle_writers.pop().unwrap_or_else(|| {
+            self.reference_counts.insert(self.next_pack_id, 1);
+            self.next_pack_id += 1;
+            PackWriter::new(self.directory.clone(), self.next_pack_id - 1)
+        })
+    }
+
+    pub fn release_writer(&mut self, writer: PackWriter) {
+        if writer.is_reusable() && writer.get_pack_id() >= self.first_open_pack_id {
+            self.idle_writers.push(writer);
+        } else {
+            self.release_pack(writer.get_pack_id());
+        }
+    }
+
+    /// Takes the result of an append, before its writer is released. Returns the stored rooms, or `None` on failure.
+    pub fn finish_append(&mut self, result: io::Result<Vec<Record>>) -> Option<Vec<RoomId>> {
+        let records = result.inspect_err(|error| self.record_error(error)).ok()?;
+        let room_ids = records.iter().map(|record| record.header.room_id).collect();
+        records.into_iter().for_each(|record| self.insert_record(record));
+        Some(room_ids)
+    }
+
+    /// Removes the oldest record if its retention has ended.
+    pub fn remove_expired_record(&mut self) -> Option<RoomId> {
+        let &(_, room_id) = self.expiry_order.first().filter(|(end_ms, _)| self.get_lifetime_us(*end_ms) == 0)?;
+        self.remove_record(room_id);
+        Some(room_id)
+    }
+
+    pub fn advance(&mut self, file_queue: &mut FileQueue) {
+        if self.clock_ms >= self.rotation_ms + self.retention_ms / ROTATIONS_PER_RETENTION {
+            self.rotate_packs();
+        }
+        let has_packs = !self.reference_counts.is_empty() || !self.unreferenced_pack_ids.is_empty();
+        let is_due = has_packs && self.clock_ms >= self.upkeep_start_ms + UPKEEP_INTERVAL_MS;
+        self.upkeep = self.upkeep.take().map(|upkeep| match upkeep {
+            Upkeep::Idle(clock_file) if is_due => self.start_upkeep(file_queue, clock_file),
+            Upkeep::Idle(_) => upkeep,
+            Upkeep::Running(mut task) => match task.take_result() {
+                Some((clock_file, result)) => {
+                    result.unwrap_or_else(|error| self.record_error(&error));
+                    Upkeep::Idle(clock_file)
+                }
+                None => Upkeep::Running(task),
+            },
+        });
+    }
+
+    fn start_upkeep(&mut self, file_queue: &mut FileQueue, mut clock_file: ClockFile) -> Upkeep {
+        self.upkeep_start_ms = self.clock_ms;
+        let (directory, clock_ms) = (self.directory.clone(), self.clock_ms);
+        let pack_ids = std::mem::take(&mut self.unreferenced_pack_ids);
+        Upkeep::Running(file_queue.submit(Priority::Flush, Cost::default(), move |file_system| {
+            // A pack that is not removed now is removed after the next start.
+            let removal = pack_ids.into_iter().try_for_each(|pack_id| remove_pack(file_system, &directory, pack_id));
+            let result = clock_file.write_reading(file_system, clock_ms).and(removal);
+            (clock_file, result)
+        }))
+    }
+
+    fn record_error(&mut self, error: &io::Error) {
+        tracing::warn!(directory = %self.directory.display(), %error, "cannot write to the archive");
+        self.error_total += 1;
+        self.error_ms = Some(self.clock_ms);
+    }
+
+    fn rotate_packs(&mut self) {
+        (self.first_open_pack_id, self.rotation_ms) = (self.next_pack_id, self.clock_ms);
+        std::mem::take(&mut self.idle_writers).into_iter().for_each(|writer| self.release_writer(writer));
+    }
+
+    fn insert_record(&mut self, record: Record) {
+        let room_id = record.header.room_id;
+        *self.reference_counts.entry(record.pack_id).or_default() += 1;
+        self.remove_record(room_id);
+        self.expiry_order.insert((record.header.end_ms, room_id));
+        self.revision += 1;
+        self.records.insert(room_id, (record, self.revision));
+    }
+
+    fn remove_record(&mut self, room_id: RoomId) {
+        if let Some((record, _)) = self.records.remove(&room_id) {
+            self.expiry_order.remove(&(record.header.end_ms, room_id));
+            self.damaged_room_ids.remove(&room_id);
+            self.release_pack(record.pack_id);
+        }
+    }
+
+    fn release_pack(&mut self, pack_id: u64) {
+        let reference_count = self.reference_counts.get_mut(&pack_id).expect("each reference is released once");
+        *reference_count -= 1;
+        if *reference_count == 0 {
+            self.reference_counts.remove(&pack_id);
+            self.unreferenced_pack_ids.push(pack_id);
+        }
+    }
+}
+
+fn convert_to_ms(time_us: u64) -> i64 {
+    (time_us / 1000) as i64
+}

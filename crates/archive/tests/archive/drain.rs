@@ -1,0 +1,91 @@
+//! Handing over all records before an exit.
+
+use framelog_fs::FileSystem;
+use rand::Rng;
+use rand::seq::SliceRandom;
+
+use crate::network::Network;
+
+fn begin_drain(network: &mut Network, index: usize) {
+    network.nodes[index].archive.as_mut().unwrap().begin_drain();
+}
+
+fn is_handed_over(network: &Network, index: usize) -> bool {
+    network.get_archive(index).count_records_to_hand_over(&network.view) == 0
+}
+
+#[test]
+fn six_of_nine_servers_drain_in_any_order_and_leave_two_copies_of_everything() {
+    for seed in 0..40 {
+        let mut network = Network::new(9, seed);
+        let room_ids = network.end_rooms(200, 2000);
+        network.run_for_ms([0, 2000][seed as usize % 2]);
+        network.loss_probability = 0.05;
+        let mut indices = Vec::from_iter(0..9);
+        indices.shuffle(&mut network.random);
+        let spread_ms = [1, 30, 1000][seed as usize % 3];
+        let mut drains =
+            Vec::from_iter(indices[..6].iter().map(|index| (*index, network.random.random_range(0..spread_ms))));
+        for elapsed_ms in 0..10_000 {
+            drains.retain(|&(index, start_ms)| {
+                if elapsed_ms == start_ms {
+                    begin_drain(&mut network, index);
+                } else if elapsed_ms == start_ms + 300 {
+                    // Until gossip has spread, the other nodes count on this one to stay.
+                    network.remove_from_view(index);
+                }
+                let is_drained = elapsed_ms >= start_ms && is_handed_over(&network, index);
+                is_drained.then(|| network.stop_node(index)).is_none()
+            });
+            network.run_for_ms(u64::from(!drains.is_empty()));
+        }
+        assert_eq!(drains, [], "seed {seed}");
+        assert!(network.has_copies(&room_ids, 2), "seed {seed}");
+    }
+}
+
+#[test]
+fn last_copies_move_first() {
+    let mut network = Network::new(9, 20);
+    let room_ids = network.end_rooms(3000, 20_000);
+    network.run_for_ms(2000);
+    for index in 3..9 {
+        begin_drain(&mut network, index);
+        network.remove_from_view(index);
+    }
+    let is_safe = |network: &Network, room_id| (0..3).any(|index| network.get_archive(index).contains_room(room_id));
+    let safe_ms = network.wait_until(5000, |network| room_ids.iter().all(|room_id| is_safe(network, *room_id)));
+    let remaining_ms = network.wait_until(5000, |network| (3..9).all(|index| is_handed_over(network, index)));
+    println!("safe after {safe_ms} ms, handed over {remaining_ms} ms later");
+    assert!(safe_ms < remaining_ms);
+}
+
+#[test]
+fn a_drain_of_one_server_waits_for_acknowledgements_and_copies_nothing() {
+    let mut network = Network::new(6, 21);
+    network.end_rooms(20_000, 0);
+    network.run_for_ms(2000);
+    begin_drain(&mut network, 0);
+    network.loss_probability = 1.0;
+    network.run_for_ms(1000);
+    assert!(!is_handed_over(&network, 0));
+    network.loss_probability = 0.0;
+    network.wait_until(500, |network| is_handed_over(network, 0));
+    assert_eq!(network.get_metrics(0).uploaded_byte_total, 0);
+}
+
+#[test]
+fn a_drain_is_never_complete_without_a_working_disk_that_stays() {
+    let mut network = Network::new(3, 22);
+    network.end_rooms(10, 1000);
+    network.run_for_ms(2000);
+    network.nodes[1].has_hung_disk = true;
+    let disk = &network.nodes[2].disk;
+    disk.list_files().into_iter().for_each(|(path, _)| disk.remove_file(&path).unwrap());
+    network.run_for_ms(3500);
+    begin_drain(&mut network, 0);
+    network.run_for_ms(30_000);
+    assert_eq!(network.get_archive(0).count_records_to_hand_over(&network.view), 10);
+    network.view.0.clear();
+    assert_eq!(network.get_archive(0).count_records_to_hand_over(&network.view), 10);
+}

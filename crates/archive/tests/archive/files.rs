@@ -1,0 +1,161 @@
+//! One node's files: packing, power losses, damage, retention and migration.
+
+use std::path::Path;
+
+use framelog_archive::{ArchiveFiles, ReadError};
+use framelog_fs::{FileSystem, write_file_atomically};
+use framelog_protocol::{Replay, RoomId};
+use rand::Rng;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::network::{DIRECTORY, Network, RETENTION_MS};
+
+/// Returns three nodes between which no message passes.
+fn create_isolated_nodes(seed: u64) -> Network {
+    let mut network = Network::new(3, seed);
+    network.loss_probability = 1.0;
+    network
+}
+
+#[test]
+fn small_records_share_their_files_and_syncs() {
+    let mut network = create_isolated_nodes(1);
+    let room_ids = network.end_rooms(1000, 2000);
+    network.wait_until(500, |network| network.has_copies(&room_ids, 3));
+    assert_eq!(network.list_files(0, "pack").len(), 1);
+    assert!(network.nodes[0].disk.get_sync_count() < 15);
+    network.nodes[0].disk.drop_unsynced_writes();
+    network.start_node(0);
+    network.assert_served(0, &room_ids);
+}
+
+#[test]
+fn replays_of_any_size_are_written_in_jobs_of_at_most_one_mebibyte() {
+    let mut network = create_isolated_nodes(2);
+    let overhead_bytes = Replay::encode(RoomId(0), &[]).len();
+    let replay_sizes = [overhead_bytes, 32_767, 32_768, 32_769, 1 << 20, (1 << 20) + 1, 5_000_000, 100];
+    let room_ids = replay_sizes.map(|byte_count| network.end_rooms(1, byte_count - overhead_bytes)[0]);
+    network.wait_until(1000, |network| network.has_copies(&room_ids, 3));
+    network.start_node(0);
+    network.assert_served(0, &room_ids);
+    assert_eq!(network.largest_job_bytes, 1 << 20);
+}
+
+#[test]
+fn a_record_that_was_reported_as_stored_survives_full_disks_and_power_losses() {
+    for seed in 0..30 {
+        let (mut network, mut stored_room_ids) = (create_isolated_nodes(seed), Vec::new());
+        for _ in 0..6 {
+            let free_bytes = network.random.random_range(0..400_000);
+            network.nodes[0].disk.set_capacity_bytes(network.nodes[0].disk.get_used_bytes() + free_bytes);
+            for _ in 0..3 {
+                let byte_count = network.random.random_range(0..70_000);
+                let room_ids = network.end_rooms(2, byte_count);
+                let duration_ms = network.random.random_range(0..600);
+                network.run_for_ms(duration_ms);
+                stored_room_ids
+                    .extend(room_ids.iter().filter(|room_id| !network.get_archive(0).needs_entries(**room_id)));
+            }
+            network.nodes[0].disk.tear_unsynced_writes(&mut network.random);
+            network.start_node(0);
+        }
+        assert!(!stored_room_ids.is_empty());
+        network.assert_served(0, &stored_room_ids);
+    }
+}
+
+#[test]
+fn a_failed_write_is_repeated_and_the_replay_is_served_meanwhile() {
+    let mut network = create_isolated_nodes(3);
+    network.nodes[0].disk.set_capacity_bytes(100_000);
+    let room_ids = network.end_rooms(3, 75_000);
+    network.run_for_ms(3000);
+    assert!(network.get_archive(0).needs_entries(room_ids[0]) && network.get_metrics(0).error_total > 0);
+    network.assert_served(0, &room_ids);
+    network.nodes[0].disk.set_capacity_bytes(1_000_000);
+    network.wait_until(1500, |network| network.has_copies(&room_ids, 3));
+}
+
+#[test]
+fn a_corrupt_index_entry_or_block_affects_one_record() {
+    for (extension, expected_error) in [("index", ReadError::UnknownRoom), ("pack", ReadError::Unreadable)] {
+        let mut network = create_isolated_nodes(4);
+        let room_ids = network.end_rooms(3, 1000);
+        network.run_for_ms(100);
+        network.nodes[0].disk.flip_bit(&network.list_files(0, extension)[0], 45);
+        network.start_node(0);
+        assert_eq!(network.read_replay(0, room_ids[0]), Err(expected_error));
+        network.assert_served(0, &room_ids[1..]);
+    }
+}
+
+#[test]
+fn a_transient_read_error_does_not_condemn_the_only_copy() {
+    let mut network = create_isolated_nodes(5);
+    let room_ids = network.end_rooms(1, 1000);
+    network.run_for_ms(100);
+    network.start_node(0);
+    let path = network.list_files(0, "pack").remove(0);
+    network.nodes[0].disk.set_unreadable_offset(&path, Some(0));
+    assert_eq!(network.read_replay(0, room_ids[0]), Err(ReadError::Unreadable));
+    network.nodes[0].disk.set_unreadable_offset(&path, None);
+    network.run_for_ms(11_000);
+    network.assert_served(0, &room_ids);
+}
+
+#[test]
+fn retention_adds_up_running_time_and_then_frees_the_disk() {
+    let mut network = create_isolated_nodes(6);
+    let room_ids = network.end_rooms(2, 1000);
+    network.run_for_ms(RETENTION_MS / 2);
+    network.stop_node(0);
+    network.now_us += 7_200_000_000;
+    network.start_node(0);
+    network.run_for_ms(RETENTION_MS / 2 - 100);
+    network.assert_served(0, &room_ids);
+    network.run_for_ms(2500);
+    assert_eq!(network.read_replay(0, room_ids[0]), Err(ReadError::UnknownRoom));
+    assert_eq!(network.nodes[0].disk.get_used_bytes(), 0);
+}
+
+#[test]
+fn files_of_the_released_format_move_into_a_pack_and_corrupt_ones_stay() {
+    let mut network = create_isolated_nodes(7);
+    let result = [1; 248];
+    let replays = [0, 10, 3_000_000, 10, 10].map(|byte_count| Replay::encode(RoomId(0), &vec![7; byte_count]));
+    let get_path = |index: usize| Path::new(DIRECTORY).join(format!("{}.replay", RoomId(index as u64)));
+    for (index, replay) in replays.iter().enumerate() {
+        let file = [&result[..], &xxh3_64(&result).to_le_bytes(), replay].concat();
+        write_file_atomically(&network.nodes[0].disk, &get_path(index), &file).unwrap();
+    }
+    network.nodes[0].disk.flip_bit(&get_path(3), 8 * 100);
+    network.nodes[0].disk.flip_bit(&get_path(4), 8 * 280);
+    for _ in 0..2 {
+        network.start_node(0);
+        for (room_id, replay) in (0..3).map(RoomId).zip(&replays) {
+            assert!(network.read_replay(0, room_id).as_ref() == Ok(replay));
+            assert_eq!(network.get_archive(0).get_result(room_id), Some(&result[..]));
+        }
+        assert_eq!(network.get_metrics(0).record_count, 3);
+        assert_eq!(network.list_files(0, "replay"), [get_path(3), get_path(4)]);
+        network.nodes[0].disk.drop_unsynced_writes();
+    }
+}
+
+#[test]
+fn adopted_records_keep_their_age() {
+    let mut network = create_isolated_nodes(8);
+    let room_ids = network.end_rooms(3, 50_000);
+    network.run_for_ms(30_500);
+    let (disk, removed_directory) = (&network.nodes[0].disk, Path::new("/removed"));
+    disk.create_directory(removed_directory).unwrap();
+    for (path, _) in disk.list_files() {
+        disk.rename_file(&path, &removed_directory.join(path.file_name().unwrap())).unwrap();
+    }
+    let removed = ArchiveFiles::open(disk, removed_directory).unwrap();
+    ArchiveFiles::open(disk, Path::new(DIRECTORY)).unwrap().adopt_records(disk, removed).unwrap();
+    network.start_node(0);
+    assert_eq!(network.get_archive(0).get_lifetime_us(room_ids[0]), Some(70_000_000));
+    assert_eq!(network.list_files(0, "pack"), [Path::new(DIRECTORY).join("0.pack")]);
+    network.assert_served(0, &room_ids);
+}

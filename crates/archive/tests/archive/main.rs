@@ -1,0 +1,4 @@
+mod copies;
+mod drain;
+mod files;
+mod network;
