@@ -134,6 +134,14 @@ impl framelog_replication::Host for RoomHost<'_> {
         self.context.detector.is_suspected(member_id)
     }
 
+    fn get_round_trip_us(&self, member_id: MemberId) -> u64 {
+        self.context.detector.get_peer(member_id).map_or(0, |peer| peer.round_trip_us)
+    }
+
+    fn get_sync_duration_us(&self) -> u64 {
+        0
+    }
+
     fn take_catch_up_budget(&mut self, to: &Member, byte_count: usize) -> bool {
         let Context { now_us, transport, replica_catch_up_budget, .. } = &mut *self.context;
         transport.take_catch_up_credit(to.peer_address, byte_count, || {

@@ -53,6 +53,14 @@ impl Host for MemoryHost {
         false
     }
 
+    fn get_round_trip_us(&self, _: MemberId) -> u64 {
+        0
+    }
+
+    fn get_sync_duration_us(&self) -> u64 {
+        0
+    }
+
     fn take_catch_up_budget(&mut self, _: &Member, _: usize) -> bool {
         true
     }

@@ -24,6 +24,13 @@ impl Ballot {
         Some(Self { epoch: u64::from(attempt) << 32 | u64::from(random as u32), term: 0 })
     }
 
+    /// Returns how many elections and recoveries lead from `earlier` to this ballot, not counting abandoned epochs' terms.
+    pub(crate) fn count_attempts_since(self, earlier: Self) -> u32 {
+        let recovery_count = ((self.epoch >> 32) as u32).saturating_sub((earlier.epoch >> 32) as u32);
+        let first_term = if self.epoch == earlier.epoch { earlier.term } else { 0 };
+        recovery_count.saturating_add(self.term.saturating_sub(first_term))
+    }
+
     pub(crate) fn is_recovery(self) -> bool {
         self.term == 0
     }
@@ -61,5 +68,19 @@ impl Position {
 
     pub fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         Ok(Self { ballot: Ballot::decode(reader)?, length: reader.read_varint()? })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn elections_and_recoveries_both_count_as_attempts() {
+        let committed = Ballot { epoch: 0, term: 7 };
+        assert_eq!(committed.get_next_term().unwrap().count_attempts_since(committed), 1);
+        let second_recovery = committed.get_next_epoch(9).unwrap().get_next_epoch(3).unwrap();
+        assert_eq!(second_recovery.count_attempts_since(committed), 2);
+        assert_eq!(second_recovery.get_next_term().unwrap().count_attempts_since(committed), 3);
     }
 }

@@ -24,6 +24,12 @@ pub trait Host {
     /// Returns whether `member_id` is silent or its node has restarted. A wrong answer costs only time.
     fn is_suspected(&self, member_id: MemberId) -> bool;
 
+    /// Returns the measured round trip to `member_id`, or 0 if there is no measurement.
+    fn get_round_trip_us(&self, member_id: MemberId) -> u64;
+
+    /// Returns the typical duration of a recent WAL sync.
+    fn get_sync_duration_us(&self) -> u64;
+
     /// Charges `byte_count` for `to` to the catch-up budget. Returns false, charging nothing, if that is exhausted.
     fn take_catch_up_budget(&mut self, to: &Member, byte_count: usize) -> bool;
 

@@ -24,6 +24,7 @@ mod record;
 mod replica;
 mod segment;
 mod status;
+mod timeouts;
 mod tombstone;
 
 pub use ballot::Ballot;
@@ -36,6 +37,7 @@ pub use record::{Restorer, RoomState};
 pub use replica::{
     HistoryCheck, MembershipError, ProposeError, Recovery, Replica, Role, WitnessOutcome, WitnessReport,
 };
+pub use timeouts::MAX_ROUND_TRIP_US;
 pub use tombstone::Tombstone;
 
 /// The size limit of a message, and of a WAL record other than a checkpoint.

@@ -109,6 +109,7 @@ impl Replica {
         self.log = checkpoint;
         self.handle_truncation(0);
         self.commit_length = self.log.get_length();
+        self.mark_stable(self.commit_length);
         self.write_installed_checkpoint(host);
     }
 

@@ -39,7 +39,7 @@ impl Follower {
 }
 
 impl Replica {
-    /// Handles an append whose `ballot` is at least this replica's.
+    /// Handles an append whose `ballot` is at least this replica's. Returns whether the log now contains `segment`.
     #[inline]
     pub(super) fn handle_append(
         &mut self,
@@ -49,23 +49,23 @@ impl Replica {
         previous_ballot: Ballot,
         segment: &Segment,
         host: &mut impl Host,
-    ) {
+    ) -> bool {
         if !self.follow_leader(now_us, sender, ballot, host) {
-            return;
+            return false;
         }
         if segment.start > self.log.get_length() || self.log.get_ballot(segment.start) != previous_ballot {
             let bound = self.log.get_match_bound(Position { ballot: previous_ballot, length: segment.start });
             Message::Reject { ballot, start: segment.start, hint: self.log.get_position(bound) }.send(sender, host);
-            return;
+            return false;
         }
         let protected_length = self.get_protected_length(ballot);
         let Some(merge) = self.log.merge(segment, protected_length) else {
             if let Some(index) = self.log.find_prefix_conflict(segment).filter(|index| *index >= protected_length) {
                 self.discard_conflicting_prefix(index);
             }
-            return;
+            return false;
         };
-        let RoleState::Follower(follower) = &mut self.role else { return };
+        let RoleState::Follower(follower) = &mut self.role else { return false };
         follower.matched_length = follower.matched_length.max(segment.end).min(self.log.get_length());
         follower.is_acknowledgement_requested |= merge.first_new_index == segment.end;
         if merge.is_truncated {
@@ -75,6 +75,7 @@ impl Replica {
         if merge.first_new_index < segment.end {
             self.write_new_entries(merge.first_new_index, host);
         }
+        true
     }
 
     /// Takes note of a message from the leader of `ballot`, and returns whether this replica follows it.
@@ -130,14 +131,15 @@ impl Replica {
             follower.acknowledged_length = length;
             follower.is_acknowledgement_requested = false;
             let commit_length = self.commit_length.min(follower.matched_length);
-            Message::Acknowledge { ballot: self.state.ballot, length, commit_length, has_prefix }
+            let unstable_count = commit_length.saturating_sub(self.stable_length);
+            Message::Acknowledge { ballot: self.state.ballot, length, commit_length, unstable_count, has_prefix }
                 .send(&follower.leader, host);
         }
         if follower.idle_check.is_due(now_us) {
             follower.idle_check = Deadline::after(now_us, IDLE_CHECK_INTERVAL_US);
             let (leader, is_idle) = (follower.leader, !std::mem::take(&mut follower.has_recent_append));
             if self.check_leader_liveness(now_us, host) {
-                self.advance_election(now_us, host);
+                self.advance_candidate(now_us, host);
             } else if is_idle {
                 self.send_poll(&leader, host);
             }

@@ -22,8 +22,6 @@ const MIN_EPOCH_DURATION_US: u64 = 250_000;
 pub(super) struct Administration {
     pub local: Member,
     pub replacement: Option<Replacement>,
-    /// The length passed to `confirm_receipt`.
-    pub receipt_length: u32,
     pub transfer: Option<Transfer>,
     pub quorum_loss: Deadline,
     /// When `exceed_epoch` may first act.
@@ -127,7 +125,6 @@ impl Replica {
         let administration = Administration {
             local,
             replacement: None,
-            receipt_length: 0,
             transfer: None,
             quorum_loss: Deadline::NEVER,
             epoch_change: Deadline::after(now_us, MIN_EPOCH_DURATION_US),
@@ -152,11 +149,12 @@ impl Replica {
         ballot: Ballot,
         length: u32,
         commit_length: u32,
+        stable_length: u32,
         has_prefix: bool,
     ) {
         let log_length = self.log.get_length();
         if let Some(peer) = self.find_peer_in_ballot(sender_id, ballot).filter(|_| length <= log_length) {
-            peer.handle_acknowledgement(length, commit_length, has_prefix);
+            peer.handle_acknowledgement(length, commit_length, stable_length, has_prefix);
         }
     }
 
@@ -182,22 +180,24 @@ impl Replica {
         if majority_length >= leader.first_length {
             self.commit_length = self.commit_length.max(majority_length);
         }
-        let needs_administration = leader.needs_administration;
-        if leader.get_deadline().is_due(now_us) {
+        let (needs_administration, is_deadline_due) =
+            (leader.needs_administration, leader.get_deadline().is_due(now_us));
+        self.count_stable_copies();
+        if is_deadline_due {
             self.update_peer_liveness(now_us, host);
         }
         if needs_administration {
-            self.administer(now_us, host);
+            self.advance_reconfiguration(now_us, host);
         }
-        let RoleState::Leader(leader) = &mut self.role else { return self.advance_election(now_us, host) };
+        let RoleState::Leader(leader) = &mut self.role else { return self.advance_candidate(now_us, host) };
         let (ballot, commit_length, is_degraded) = (self.state.ballot, self.commit_length, leader.is_degraded);
-        let source = Source { log: &self.log, ballot, commit_length, is_degraded };
+        let source = Source { log: &self.log, ballot, commit_length, stable_length: self.stable_length, is_degraded };
         for peer in &mut leader.peers {
             peer.replicate(now_us, &source, host);
         }
     }
 
-    fn administer(&mut self, now_us: u64, host: &mut impl Host) {
+    fn advance_reconfiguration(&mut self, now_us: u64, host: &mut impl Host) {
         let is_membership_settled = self.advance_membership(now_us, host);
         self.advance_transfer(now_us, host);
         let RoleState::Leader(leader) = &mut self.role else { return };
@@ -214,6 +214,7 @@ impl Replica {
         };
         for peer in &mut leader.peers {
             let was_suspected = std::mem::replace(&mut peer.is_suspected, host.is_suspected(peer.member.id));
+            peer.update_timeouts(host);
             if was_suspected != peer.is_suspected {
                 peer.request_append();
             }

@@ -1,7 +1,7 @@
 //! Replacing a voter and transferring leadership.
 //!
-//! A replacement has five steps: the new member catches up as a learner, the joint configuration commits, a witness or
-//! all three outgoing nodes receive it, the final configuration commits, and the old member is told. A new leader
+//! A replacement has five steps: the new member catches up as a learner, the joint configuration commits, it becomes
+//! stable, the final configuration commits, and the old member is told. A new leader
 //! finishes a change that reached the log and forgets one that did not.
 
 use framelog_protocol::{Member, MemberId};
@@ -14,13 +14,7 @@ use crate::deadline::Deadline;
 use crate::message::Message;
 use crate::segment::Control;
 
-/// A learner is promoted once it is at most this many entries behind the commit length.
-const MAX_PROMOTION_LAG: u32 = 16;
-/// How long a transfer blocks proposals before the leader resumes.
-const TRANSFER_TIMEOUT_US: u64 = 40_000;
 const TRANSFER_RETRY_US: u64 = 10_000;
-/// The highest lag, in entries, of a transfer's target. Proposals are blocked while it catches up.
-const MAX_TRANSFER_LAG: u32 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum MembershipError {
@@ -126,35 +120,22 @@ impl Replica {
         self.get_replacement().is_some() || !self.is_configuration_settled()
     }
 
-    /// Returns the log length that a player must receive before this leader completes a move to another node.
+    /// Returns the log length that must become stable before this leader completes a move to another node.
     ///
     /// The two nodes that miss a move, one cut off and one restored from an old disk, could otherwise recover the room
-    /// by witnesses while the other two carry on. A player who has the joint configuration refuses their logs. No
-    /// player is needed once all outgoing nodes have it, because any two of them then include an undamaged copy.
+    /// by witnesses while the other two carry on.
     #[inline]
     pub fn get_awaited_receipt(&self) -> Option<u32> {
-        let RoleState::Leader(leader) = &self.role else { return None };
-        if leader.half_count < 2 {
+        if !matches!(&self.role, RoleState::Leader(leader) if leader.half_count == 2) {
             return None;
         }
         let (position, configuration) = self.log.get_configurations(self.log.get_length()).next()?;
-        let has_entry = |voter: &Member| {
-            let node_id = voter.id.node_id;
-            let is_matched =
-                |peer: &Progress| peer.member.id.node_id == node_id && peer.matched_length >= position.length;
-            leader.peers.iter().any(is_matched)
-                || (leader.get_local().id.node_id == node_id && self.storage.get_durable_length() >= position.length)
-        };
-        let is_received = leader.administration.receipt_length >= position.length
-            || configuration.get_halves()[0].iter().all(has_entry);
-        (configuration.is_move() && !is_received).then_some(position.length)
+        (configuration.is_move() && self.stable_length < position.length).then_some(position.length)
     }
 
     /// Reports that a player has acknowledged `length` entries, or that this room cannot recover by witnesses.
     pub fn confirm_receipt(&mut self, length: u32) {
-        if let RoleState::Leader(leader) = &mut self.role {
-            leader.administration.receipt_length = length;
-        }
+        self.mark_stable(length);
     }
 
     /// Returns how many of this leader's entries the peer has not acknowledged.
@@ -165,13 +146,14 @@ impl Replica {
     }
 
     /// Hands leadership to `target_id`, or to the highest-ranked voter that is live and caught up. Proposals are
-    /// refused until the target takes over, for about two round trips, or until a timeout of 40 ms.
+    /// refused until the target takes over, for about two round trips, or until a timeout.
     pub fn transfer_leadership(
         &mut self,
         now_us: u64,
         target_id: Option<MemberId>,
         host: &mut impl Host,
     ) -> Result<(), MembershipError> {
+        self.update_peer_liveness(now_us, host);
         self.begin_transfer(now_us, target_id)?;
         self.advance(now_us, host);
         Ok(())
@@ -180,8 +162,8 @@ impl Replica {
     /// Returns the voter to which [`Self::transfer_leadership`] would hand over now.
     pub fn find_transfer_target(&self, target_id: Option<MemberId>) -> Option<MemberId> {
         let RoleState::Leader(leader) = &self.role else { return None };
-        let min_length = self.log.get_length().saturating_sub(MAX_TRANSFER_LAG).max(leader.first_length);
-        let is_ready = |peer: &Progress| !peer.is_suspected && peer.matched_length >= min_length;
+        let is_ready =
+            |peer: &Progress| peer.is_caught_up(self.log.get_length()) && peer.matched_length >= leader.first_length;
         let mut voter_ids = self.log.get_configuration()?.get_final_voters().iter().map(|voter| voter.id);
         voter_ids.find(|&voter_id| {
             target_id.is_none_or(|target_id| target_id == voter_id)
@@ -195,11 +177,12 @@ impl Replica {
         if leader.administration.transfer.is_some() {
             return Ok(());
         }
+        let target = target_id.and_then(|target_id| leader.find_peer(target_id)).ok_or(MembershipError::NoTarget)?;
         leader.administration.transfer = Some(Transfer {
-            target_id: target_id.ok_or(MembershipError::NoTarget)?,
+            target_id: target.member.id,
             is_ordered: false,
             retry: Deadline::after(now_us, TRANSFER_RETRY_US),
-            timeout: Deadline::after(now_us, TRANSFER_TIMEOUT_US),
+            timeout: Deadline::after(now_us, target.get_timeouts().get_reply_timeout_us()),
         });
         leader.needs_administration = true;
         Ok(())
@@ -249,7 +232,9 @@ impl Replica {
         let node_id = host.get_local().id.node_id;
         let is_local =
             |member: &Member| member.id.node_id == node_id && host.get_disk_boots().contains(&member.id.boot_id);
-        if self.log.get_configurations(self.commit_length).any(|(_, voters)| voters.get_members().any(is_local)) {
+        // Nothing precedes entry 0, so its voters need not know that it is committed.
+        if self.log.get_configurations(self.commit_length.max(1)).any(|(_, voters)| voters.get_members().any(is_local))
+        {
             self.state.has_joined = true;
             self.write_state(host);
         }
@@ -280,11 +265,9 @@ impl Replica {
             return false;
         }
         if let Some(replacement) = &leader.administration.replacement {
-            let min_length = self.commit_length.saturating_sub(MAX_PROMOTION_LAG).max(1);
             let learner = leader.peers.iter().find(|peer| peer.member.id == replacement.new.id);
-            let is_ready = |learner: &Progress| {
-                !learner.is_suspected && learner.matched_length >= min_length && (learner.has_prefix || !needs_prefix)
-            };
+            let is_ready =
+                |learner: &Progress| learner.is_caught_up(self.commit_length) && (learner.has_prefix || !needs_prefix);
             if learner.is_none_or(is_ready) {
                 let joint = Configuration::new_joint(voters, replacement.apply(&voters));
                 leader.administration.replacement = None;

@@ -1,5 +1,6 @@
 //! One node's copy of a room's log, and the dispatch of its events to the module of its role.
 
+mod candidate;
 mod checkpoint;
 mod election;
 mod follower;
@@ -11,10 +12,11 @@ mod recovery;
 mod removal;
 mod stable_prefix;
 mod storage;
+mod voting;
 
 use framelog_protocol::{Member, MemberId, prefetch};
 
-use self::election::Election;
+use self::candidate::{Candidate, CandidateState};
 use self::follower::Follower;
 use self::leader::Leader;
 pub use self::membership::MembershipError;
@@ -60,7 +62,7 @@ pub enum ProposeError {
 enum RoleState {
     Leader(Leader),
     Follower(Follower),
-    Candidate(Box<Election>),
+    Candidate(Box<Candidate>),
     Removed { is_ended: bool },
 }
 
@@ -135,7 +137,7 @@ impl Replica {
             stable_length: 0,
             truncated_length: None,
             storage: Storage::new(log.get_length()),
-            role: RoleState::Candidate(Election::new(now_us)),
+            role: RoleState::Candidate(Candidate::new(CandidateState::Polling, now_us)),
             log,
             state,
             voted_for: None,
@@ -159,15 +161,18 @@ impl Replica {
         let Some(message) = Message::open(&envelope).filter(|_| !self.is_removed()) else { return };
         let sender = envelope.sender;
         match message {
-            Message::Append { ballot, previous_ballot, segment } => {
+            Message::Append { ballot, previous_ballot, segment, unstable_count } => {
                 if envelope.is_for_this_boot && ballot >= self.state.ballot {
-                    self.handle_append(now_us, sender, ballot, previous_ballot, &segment, host);
+                    if self.handle_append(now_us, sender, ballot, previous_ballot, &segment, host) {
+                        self.mark_stable(segment.commit_length.saturating_sub(unstable_count));
+                    }
                 } else {
                     self.send_status(sender, host);
                 }
             }
-            Message::Acknowledge { ballot, length, commit_length, has_prefix } => {
-                self.handle_acknowledgement(sender.id, ballot, length, commit_length, has_prefix);
+            Message::Acknowledge { ballot, length, commit_length, unstable_count, has_prefix } => {
+                let stable_length = commit_length.saturating_sub(unstable_count);
+                self.handle_acknowledgement(sender.id, ballot, length, commit_length, stable_length, has_prefix);
             }
             Message::Checkpoint { ballot, fragment } if envelope.is_for_this_boot && ballot >= self.state.ballot => {
                 self.handle_checkpoint_fragment(now_us, sender, ballot, fragment, host);
@@ -195,10 +200,9 @@ impl Replica {
         match self.role {
             RoleState::Leader(_) => self.advance_leader(now_us, host),
             RoleState::Follower(_) => self.advance_follower(now_us, host),
-            RoleState::Candidate(_) => self.advance_election(now_us, host),
+            RoleState::Candidate(_) => self.advance_candidate(now_us, host),
             RoleState::Removed { .. } => return,
         }
-        self.count_stable_copies();
         if !self.state.has_joined {
             self.record_committed_admission(host);
         }
@@ -218,7 +222,7 @@ impl Replica {
         let deadline = match &self.role {
             RoleState::Leader(leader) => leader.get_deadline(),
             RoleState::Follower(follower) => follower.get_deadline(),
-            RoleState::Candidate(election) => election.get_deadline(),
+            RoleState::Candidate(candidate) => candidate.get_deadline(),
             RoleState::Removed { .. } => Deadline::NEVER,
         };
         deadline.get_time_us()
@@ -278,7 +282,7 @@ impl Replica {
     pub fn get_contacts(&self) -> impl Iterator<Item = &Member> {
         let (peers, answers): (&[_], &[_]) = match &self.role {
             RoleState::Leader(leader) => (&leader.peers, &[]),
-            RoleState::Candidate(election) => (&[], &election.answers),
+            RoleState::Candidate(candidate) => (&[], candidate.get_answers()),
             _ => (&[], &[]),
         };
         let others = peers.iter().map(|peer| &peer.member).chain(answers.iter().map(|answer| &answer.member));

@@ -105,11 +105,11 @@ impl Replica {
                 Some(_) => {}
                 None => self.rejoin_restarted_node(now_us, sender, host),
             },
-            RoleState::Candidate(election) => {
+            RoleState::Candidate(candidate) => {
                 self.highest_reported_ballot = self.highest_reported_ballot.max(status.ballot);
                 if !host.is_suspected(sender.id) && sender.id.node_id != host.get_local().id.node_id {
                     let has_voted = (status.ballot, status.vote) == (self.state.ballot, Vote::Granted);
-                    election.add_answer(Answer { member: *sender, status, has_voted });
+                    candidate.add_answer(Answer { member: *sender, status, has_voted });
                 }
             }
             _ => {}

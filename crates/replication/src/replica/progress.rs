@@ -10,11 +10,13 @@ use crate::ballot::Position;
 use crate::deadline::Deadline;
 use crate::message::Message;
 use crate::segment::Segment;
+use crate::timeouts::{Timeouts, apply_backoff};
 use crate::{Ballot, FragmentedValue, Host, Log, MAX_MESSAGE_BYTES, PrefixStatus, Receipt};
 
-/// Longer than a tick at 30 Hz, so that a running room's commit length travels with its next entry.
-const RETRANSMIT_TIMEOUT_US: u64 = 40_000;
-const MAX_BACKOFF_EXPONENT: u8 = 3;
+/// Limits the backoff, because a node that has restarted with an empty disk cannot ask for an append.
+const MAX_TIMEOUT_COUNT: u8 = 3;
+/// While entries flow no timer fires, so the timeouts also follow the measurements once in this many entries.
+const TIMEOUT_UPDATE_ENTRY_COUNT: u32 = 256;
 const BUDGET_RETRY_US: u64 = 5_000;
 const MAX_REPEATED_BYTES: usize = 256;
 const MAX_IN_FLIGHT_BYTES: usize = 16 * 1024;
@@ -27,6 +29,7 @@ pub(super) struct Source<'a> {
     pub log: &'a Log,
     pub ballot: Ballot,
     pub commit_length: u32,
+    pub stable_length: u32,
     /// Whether a voter is suspected, so that commits may be waiting for another voter's catch-up.
     pub is_degraded: bool,
 }
@@ -40,6 +43,7 @@ pub(super) struct Progress {
     base_length: u32,
     sent_length: u32,
     acknowledged_commit_length: u32,
+    acknowledged_stable_length: u32,
     pub deadline: Deadline,
     /// A bit for each half of the configuration in which the peer votes. 0 for a learner or a departing member.
     pub half_mask: u8,
@@ -51,7 +55,8 @@ pub(super) struct Progress {
     is_append_forced: bool,
     /// `deadline` is for the catch-up budget, not for an acknowledgement.
     is_throttled: bool,
-    backoff_exponent: u8,
+    timeout_count: u8,
+    timeouts: Timeouts,
     pub member: Member,
 }
 
@@ -63,6 +68,7 @@ impl Progress {
             base_length,
             sent_length: base_length,
             acknowledged_commit_length: 0,
+            acknowledged_stable_length: 0,
             deadline: Deadline::NEVER,
             half_mask: 0,
             is_suspected: false,
@@ -70,23 +76,43 @@ impl Progress {
             is_probing: false,
             is_append_forced: true,
             is_throttled: false,
-            backoff_exponent: 0,
+            timeout_count: 0,
+            timeouts: Timeouts::default(),
             member,
         }
     }
 
+    pub fn update_timeouts(&mut self, host: &impl Host) {
+        self.timeouts = Timeouts::measure([self.member.id], host);
+    }
+
+    pub fn get_timeouts(&self) -> Timeouts {
+        self.timeouts
+    }
+
     #[inline]
-    pub fn handle_acknowledgement(&mut self, length: u32, commit_length: u32, has_prefix: bool) {
+    fn get_retransmit_timeout_us(&self) -> u64 {
+        apply_backoff(self.timeouts.get_reply_timeout_us(), self.timeout_count.into())
+    }
+
+    /// Returns whether the peer is live and lacks no more of the first `length` entries than can be in flight.
+    pub fn is_caught_up(&self, length: u32) -> bool {
+        !self.is_suspected && self.matched_length >= length.saturating_sub(self.timeouts.get_max_lag()).max(1)
+    }
+
+    #[inline]
+    pub fn handle_acknowledgement(&mut self, length: u32, commit_length: u32, stable_length: u32, has_prefix: bool) {
         if length >= self.matched_length {
             self.has_prefix = has_prefix;
         }
         self.acknowledged_commit_length = self.acknowledged_commit_length.max(commit_length);
+        self.acknowledged_stable_length = self.acknowledged_stable_length.max(stable_length);
         self.matched_length = self.matched_length.max(length);
         if length >= self.base_length {
             self.base_length = length;
             self.sent_length = self.sent_length.max(length);
             self.is_probing = false;
-            self.backoff_exponent = 0;
+            self.timeout_count = 0;
         }
     }
 
@@ -98,7 +124,7 @@ impl Progress {
         if start == self.matched_length {
             // A peer that was removed and added again has discarded entries whose acknowledgement arrived late.
             self.matched_length = bound;
-            self.acknowledged_commit_length = 0;
+            (self.acknowledged_commit_length, self.acknowledged_stable_length) = (0, 0);
         }
         self.probe_from(bound.max(self.matched_length));
     }
@@ -106,7 +132,7 @@ impl Progress {
     /// Starts again from entry 0 for a peer that has no log.
     pub fn restart(&mut self) {
         if !(self.is_probing && self.base_length == 0) {
-            (self.matched_length, self.acknowledged_commit_length) = (0, 0);
+            (self.matched_length, self.acknowledged_commit_length, self.acknowledged_stable_length) = (0, 0, 0);
             self.probe_from(0);
         }
     }
@@ -114,7 +140,7 @@ impl Progress {
     /// Sends the peer an append now, unless its catch-up is waiting for the budget.
     pub fn request_append(&mut self) {
         if !self.is_throttled {
-            self.backoff_exponent = 0;
+            self.timeout_count = 0;
             self.probe_from(self.base_length);
         }
     }
@@ -130,12 +156,13 @@ impl Progress {
         // A suspected peer is probed even in an idle room: if its node restarts with an empty disk, it cannot poll.
         let is_current = self.matched_length == source.log.get_length()
             && self.acknowledged_commit_length >= source.commit_length
+            && self.acknowledged_stable_length >= source.stable_length
             && self.has_prefix
             && !self.is_suspected;
         if self.deadline.is_due(now_us) {
             self.deadline = Deadline::NEVER;
             if !std::mem::take(&mut self.is_throttled) && !is_current {
-                self.backoff_exponent = (self.backoff_exponent + 1).min(MAX_BACKOFF_EXPONENT);
+                self.timeout_count = (self.timeout_count + 1).min(MAX_TIMEOUT_COUNT);
                 self.probe_from(self.base_length);
             }
         }
@@ -147,7 +174,7 @@ impl Progress {
             }
         }
         if !is_current && !self.deadline.is_armed() {
-            self.deadline = Deadline::after(now_us, RETRANSMIT_TIMEOUT_US << self.backoff_exponent);
+            self.deadline = Deadline::after(now_us, self.get_retransmit_timeout_us());
         }
     }
 
@@ -227,9 +254,13 @@ impl Progress {
         if is_catch_up && !self.take_catch_up_budget(now_us, segment.bytes.len(), source, host) {
             return;
         }
+        if segment.end / TIMEOUT_UPDATE_ENTRY_COUNT > self.sent_length / TIMEOUT_UPDATE_ENTRY_COUNT {
+            self.update_timeouts(host);
+        }
         self.handle_sent(now_us, segment.end);
         let previous_ballot = source.log.get_ballot(start);
-        Message::Append { ballot: source.ballot, previous_ballot, segment }.send(&self.member, host);
+        let unstable_count = segment.commit_length.saturating_sub(source.stable_length);
+        Message::Append { ballot: source.ballot, previous_ballot, segment, unstable_count }.send(&self.member, host);
     }
 
     /// Returns whether `byte_count` may be sent now, and otherwise schedules a retry. A needed voter is not charged.
@@ -246,6 +277,6 @@ impl Progress {
     fn handle_sent(&mut self, now_us: u64, end: u32) {
         self.sent_length = self.sent_length.max(end);
         self.is_append_forced = false;
-        self.deadline = Deadline::after(now_us, RETRANSMIT_TIMEOUT_US << self.backoff_exponent);
+        self.deadline = Deadline::after(now_us, self.get_retransmit_timeout_us());
     }
 }

@@ -1,8 +1,15 @@
-//! The room layer's part in recovery rules 2 and 3: collecting the players' reports.
+//! Recovery after restarts: the nodes promise a new epoch on disk, and the players confirm the best log.
+//!
+//! The room layer collects the players' reports. The recovery entry gives every node that promised its current boot id.
 
-use super::election::Phase;
+use framelog_protocol::{Member, NodeId};
+
+use super::candidate::{CandidateState, DeferralReason};
 use super::{Replica, RoleState};
 use crate::ballot::Position;
+use crate::quorum::Quorum;
+use crate::segment::Control;
+use crate::status::Activity;
 use crate::{Ballot, Host, RecoveryRule};
 
 /// A recovery entry in the log.
@@ -46,7 +53,92 @@ pub struct HistoryCheck {
     pub is_disk_lost: bool,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum RecoveryPhase {
+    CollectingPromises,
+    /// Two nodes have promised the epoch. The third node or the witnesses complete the recovery.
+    AwaitingWitnesses,
+    Witnessed,
+    /// All three nodes have promised the epoch. The players have the opportunity to report entries that the log lacks.
+    CheckingHistory(HistoryCheck),
+    HistoryChecked,
+    Complete(RecoveryRule),
+}
+
+impl RecoveryPhase {
+    /// Returns the next phase, given the `quorum` that has promised and whether the third node has had time to answer.
+    fn get_next(self, quorum: Option<Quorum>, is_deferral_over: bool) -> Self {
+        let Some(Quorum { rule, is_disk_lost }) = quorum else { return Self::CollectingPromises };
+        match (rule, self) {
+            (RecoveryRule::Majority, _) | (_, Self::Witnessed) | (RecoveryRule::AllNodes, Self::HistoryChecked) => {
+                Self::Complete(rule)
+            }
+            (RecoveryRule::AllNodes, _) => Self::CheckingHistory(HistoryCheck { is_disk_lost }),
+            (RecoveryRule::Witnesses, _) if is_deferral_over => Self::AwaitingWitnesses,
+            (RecoveryRule::Witnesses, _) => Self::CollectingPromises,
+        }
+    }
+}
+
 impl Replica {
+    /// Returns whether some node has a leader or a better log, either of which rules out a recovery by this replica.
+    fn is_recovery_vetoed(&self) -> bool {
+        let position = self.log.get_last_position();
+        self.get_answers().iter().any(|answer| answer.status.has_leader(position) || answer.status.position > position)
+    }
+
+    pub(super) fn can_start_recovery(&self, now_us: u64, host: &impl Host) -> bool {
+        !self.is_recovery_vetoed() && !self.has_promised_better_log(now_us, self.log.get_last_position(), host)
+    }
+
+    pub(super) fn find_recovery_deferral(&self, rule: RecoveryRule, host: &impl Host) -> Option<DeferralReason> {
+        let (local_id, highest_ballot) = (host.get_local().id, self.get_highest_ballot());
+        let has_promised_other = rule != RecoveryRule::Majority
+            && self.state.ballot == highest_ballot
+            && highest_ballot.epoch > self.log.get_last_position().ballot.epoch
+            && self.voted_for.is_some_and(|candidate_id| candidate_id != local_id && !host.is_suspected(candidate_id));
+        // A former learner is not polled, so it may not hear its rival, and gets no request for its promise.
+        let is_superseded_learner = self.get_members().all(|member| member.id.node_id != local_id.node_id)
+            && highest_ballot > self.state.ballot
+            && highest_ballot.is_recovery();
+        if has_promised_other || is_superseded_learner {
+            return Some(DeferralReason::OtherRecoveryRunning);
+        }
+        (rule == RecoveryRule::Witnesses || self.has_better_rival(&[Activity::Electable, Activity::Waiting], host))
+            .then_some(DeferralReason::BetterCampaignPossible)
+    }
+
+    /// A node that restarted after its promise cannot repeat it. With that node a new epoch may need no witnesses.
+    pub(super) fn can_finish_recovery(&self, host: &impl Host) -> bool {
+        self.find_reachable_rule(host).is_some_and(|rule| Some(rule) == self.find_supported_rule(host))
+    }
+
+    pub(super) fn advance_recovery(&mut self, now_us: u64, phase: RecoveryPhase, host: &mut impl Host) {
+        if self.is_recovery_vetoed() {
+            return self.back_off(now_us, host);
+        }
+        let phase = phase.get_next(self.count_votes(host), self.get_candidate().is_deferral_over());
+        let RecoveryPhase::Complete(rule) = phase else { return self.set_recovery_phase(phase) };
+        let voters = self.get_answers().iter().filter(|answer| answer.has_voted).map(|answer| answer.member);
+        let voters: Vec<Member> = voters.chain([*host.get_local()]).collect();
+        let find_member = |node_id: NodeId| voters.iter().find(|voter| voter.id.node_id == node_id).copied();
+        let configuration = self.log.get_configuration().map(|old| Box::new(old.with_identities(find_member)));
+        self.win_campaign(
+            now_us,
+            Control { ballot: self.state.ballot, configuration, recovery_rule: Some(rule) },
+            host,
+        );
+    }
+
+    fn get_recovery_phase(&self) -> Option<RecoveryPhase> {
+        let RoleState::Candidate(candidate) = &self.role else { return None };
+        if let CandidateState::Recovering(phase) = candidate.state { Some(phase) } else { None }
+    }
+
+    fn set_recovery_phase(&mut self, phase: RecoveryPhase) {
+        self.get_candidate().state = CandidateState::Recovering(phase);
+    }
+
     /// Notes that a client has connected. That shows a restored replica that the room is recent, so a member that knows
     /// nothing of it has missed its creation and not outlived its tombstone.
     pub fn note_client_contact(&mut self) {
@@ -60,26 +152,26 @@ impl Replica {
     /// Returns the proposed epoch while a recovery of this replica's log asks for witnesses. It needs them all, unless
     /// [`Self::get_history_check`] returns a value.
     ///
-    /// The witnesses are all seats that have not left or expired within the commit length, each on the connection that
-    /// its latest claim names. Two nodes have already promised the epoch, so no lower one can resume.
+    /// The witnesses are all seats that have not left or expired within the commit length, each on every session that
+    /// may hold it. Two nodes have already promised the epoch, so no lower one can resume.
     pub fn get_witness_request(&self) -> Option<u64> {
-        let RoleState::Candidate(election) = &self.role else { return None };
-        matches!(election.phase, Phase::AwaitingWitnesses | Phase::CheckingHistory(_))
+        matches!(self.get_recovery_phase()?, RecoveryPhase::AwaitingWitnesses | RecoveryPhase::CheckingHistory(_))
             .then_some(self.state.ballot.epoch)
     }
 
     /// Returns a value while a recovery by all nodes waits for [`Self::finish_history_check`].
     pub fn get_history_check(&self) -> Option<HistoryCheck> {
-        let RoleState::Candidate(election) = &self.role else { return None };
-        if let Phase::CheckingHistory(check) = election.phase { Some(check) } else { None }
+        if let RecoveryPhase::CheckingHistory(check) = self.get_recovery_phase()? { Some(check) } else { None }
     }
 
     /// Completes the recovery, or if players have entries that the log lacks, durably rules out this log and all worse
     /// ones. The room then stays paused unless a better log appears.
     pub fn finish_history_check(&mut self, now_us: u64, is_log_complete: bool, host: &mut impl Host) {
-        let (Some(_), RoleState::Candidate(election)) = (self.get_history_check(), &mut self.role) else { return };
+        if self.get_history_check().is_none() {
+            return;
+        }
         if is_log_complete {
-            election.phase = Phase::HistoryChecked;
+            self.set_recovery_phase(RecoveryPhase::HistoryChecked);
         } else {
             self.back_off(now_us, host);
             self.state.floor = Position { length: self.log.get_length() + 1, ..self.log.get_last_position() };
@@ -107,13 +199,12 @@ impl Replica {
         reports: &[WitnessReport],
         host: &mut impl Host,
     ) -> WitnessOutcome {
-        let is_current = self.get_witness_request() == Some(epoch) && self.get_history_check().is_none();
-        if is_current && !self.load_reported_entries(reports, host) {
+        if self.get_recovery_phase() != Some(RecoveryPhase::AwaitingWitnesses) || epoch != self.state.ballot.epoch {
+            return WitnessOutcome::Superseded;
+        }
+        if !self.load_reported_entries(reports, host) {
             return WitnessOutcome::Loading;
         }
-        let (RoleState::Candidate(election), true) = (&mut self.role, is_current) else {
-            return WitnessOutcome::Superseded;
-        };
         if reports.iter().any(|report| self.log.get_hash(report.length) != Some(report.chain_hash)) {
             return WitnessOutcome::HistoryMissing;
         }
@@ -123,7 +214,7 @@ impl Replica {
             self.back_off(now_us, host);
             return WitnessOutcome::Superseded;
         }
-        election.phase = Phase::Witnessed;
+        self.set_recovery_phase(RecoveryPhase::Witnessed);
         self.advance(now_us, host);
         WitnessOutcome::Accepted
     }

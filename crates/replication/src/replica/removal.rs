@@ -61,7 +61,9 @@ impl Replica {
             // A leader that has removed itself hands over first.
             RoleState::Leader(_) => removal.position > position,
             // The candidate that has this replica's vote may have a newer configuration that names it.
-            RoleState::Candidate(election) => removal.position > election.supported_position,
+            RoleState::Candidate(candidate) => {
+                candidate.vote.as_ref().is_none_or(|vote| removal.position > vote.position)
+            }
             RoleState::Removed { .. } => true,
         };
         let mut configurations = self.log.get_configurations(position.length);

@@ -2,6 +2,7 @@
 
 mod checker;
 mod checkpoints;
+mod distant_zones;
 mod election;
 mod flushed_runs;
 mod hostile_input;

@@ -37,6 +37,8 @@ pub struct TestHost {
     pub is_silent: [bool; MAX_NODE_COUNT],
     /// The newest boot of each node that the failure detector has noticed.
     pub known_boots: [u64; MAX_NODE_COUNT],
+    pub round_trips_us: [u64; MAX_NODE_COUNT],
+    pub sync_duration_us: u64,
     pub catch_up_budget_bytes: Option<usize>,
     pub requested_index: Option<u32>,
     pub outbox: Vec<(MemberId, Arc<[u8]>)>,
@@ -54,6 +56,8 @@ impl TestHost {
             disk_boots: (vec![local.id.boot_id], vec![0]),
             is_silent: [false; MAX_NODE_COUNT],
             known_boots: [1; MAX_NODE_COUNT],
+            round_trips_us: [0; MAX_NODE_COUNT],
+            sync_duration_us: 0,
             catch_up_budget_bytes: None,
             requested_index: None,
             outbox: Vec::new(),
@@ -93,6 +97,14 @@ impl Host for TestHost {
     fn is_suspected(&self, member_id: MemberId) -> bool {
         let index = get_node_index(member_id);
         index >= MAX_NODE_COUNT || self.is_silent[index] || member_id.boot_id.0 < self.known_boots[index]
+    }
+
+    fn get_round_trip_us(&self, member_id: MemberId) -> u64 {
+        self.round_trips_us[get_node_index(member_id)]
+    }
+
+    fn get_sync_duration_us(&self) -> u64 {
+        self.sync_duration_us
     }
 
     fn take_catch_up_budget(&mut self, _: &Member, byte_count: usize) -> bool {

@@ -1,7 +1,7 @@
 //! Restarts with intact, old and empty disks.
 
 use framelog_protocol::BootId;
-use framelog_replication::{RecoveryRule, Role, WitnessOutcome};
+use framelog_replication::{MAX_DISK_BOOT_COUNT, RecoveryRule, Role, WitnessOutcome};
 
 use crate::node::{Node, Slot};
 use crate::simulation::Simulation;
@@ -426,4 +426,14 @@ fn rule_4_a_wiped_disk_that_a_deposed_leader_readmits_is_not_a_log() {
     simulation.wait_until(|simulation| simulation.get_replica(0).get_members().count() == 4);
     simulation.run_for(3000);
     assert_eq!(simulation.world.get_leaders().next(), None);
+}
+
+#[test]
+fn rule_2_recovers_an_uncommitted_creation_after_the_disks_have_forgotten_its_boots() {
+    let mut simulation = Simulation::new(3, 0);
+    simulation.isolate(2);
+    simulation.run_for(10);
+    (0..=MAX_DISK_BOOT_COUNT).for_each(|_| (0..3).for_each(|index| simulation.cut_power(index)));
+    simulation.reconnect(2);
+    simulation.wait_until_settled();
 }

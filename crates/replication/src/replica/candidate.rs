@@ -1,0 +1,289 @@
+//! A replica without a leader. It polls the nodes of its newest configuration until an election or a recovery is possible.
+//!
+//! Polls and their answers both carry the sender's status, so each node learns who has the best log, and that node
+//! campaigns. A node with a newer configuration has a better log, so it always takes precedence.
+
+use arrayvec::ArrayVec;
+use framelog_protocol::Member;
+
+use super::recovery::RecoveryPhase;
+use super::voting::GrantedVote;
+use super::{Replica, RoleState};
+use crate::configuration::Configuration;
+use crate::deadline::Deadline;
+use crate::message::Message;
+use crate::quorum::{Answer, Quorum, find_quorum};
+use crate::segment::Control;
+use crate::status::{Activity, Vote};
+use crate::timeouts::{Retries, Timeouts};
+use crate::{Ballot, Host, RecoveryRule};
+
+/// Both halves of a configuration, and a few former members.
+const MAX_ANSWER_COUNT: usize = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum CandidateState {
+    Polling,
+    /// The replica has voted, or lost a campaign, and does nothing before its next round.
+    Yielding,
+    /// See `election`.
+    Electing,
+    /// See `recovery`.
+    Recovering(RecoveryPhase),
+}
+
+/// The wait for a better candidate or a stronger quorum. It starts when a campaign becomes possible.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Deferral {
+    NotStarted,
+    Until(Deadline),
+    Over,
+}
+
+/// Why a campaign that is possible should not start yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum DeferralReason {
+    BetterCampaignPossible,
+    OtherRecoveryRunning,
+}
+
+#[derive(Clone, Debug, Hash)]
+pub(super) struct Candidate {
+    pub state: CandidateState,
+    pub vote: Option<GrantedVote>,
+    /// The latest status of each live node, in the order of node ids.
+    answers: Vec<Answer>,
+    next_round: Deadline,
+    retries: Retries,
+    deferral: Deferral,
+}
+
+impl Candidate {
+    pub fn new(state: CandidateState, first_round_us: u64) -> Box<Self> {
+        Box::new(Self {
+            state,
+            vote: None,
+            answers: Vec::new(),
+            next_round: Deadline::after(first_round_us, 0),
+            retries: Retries::default(),
+            deferral: Deferral::NotStarted,
+        })
+    }
+
+    pub fn get_deadline(&self) -> Deadline {
+        if let Deferral::Until(deadline) = self.deferral { deadline.min(self.next_round) } else { self.next_round }
+    }
+
+    pub fn get_answers(&self) -> &[Answer] {
+        &self.answers
+    }
+
+    pub fn is_deferral_over(&self) -> bool {
+        self.deferral == Deferral::Over
+    }
+
+    pub fn add_answer(&mut self, answer: Answer) {
+        match self.answers.binary_search_by_key(&answer.member.id.node_id, |known| known.member.id.node_id) {
+            Ok(index) => {
+                let known = &mut self.answers[index];
+                // An older status may arrive after the vote.
+                let has_voted = answer.has_voted || (known.has_voted && known.member.id == answer.member.id);
+                *known = Answer { has_voted, ..answer };
+            }
+            Err(index) if self.answers.len() < MAX_ANSWER_COUNT => self.answers.insert(index, answer),
+            Err(_) => {}
+        }
+    }
+}
+
+impl Replica {
+    pub(super) fn become_candidate(&mut self, now_us: u64) {
+        self.role = RoleState::Candidate(Candidate::new(CandidateState::Polling, now_us));
+    }
+
+    /// Ends an election, a recovery or a leadership, and yields to the rival that ended it.
+    pub(super) fn back_off(&mut self, now_us: u64, host: &mut impl Host) {
+        let ballot_count = self.state.ballot.count_attempts_since(self.log.get_ballot(self.commit_length));
+        let delay_us = self.measure_timeouts(host).get_backoff_us(ballot_count.saturating_sub(1), host.get_random());
+        self.role = RoleState::Candidate(Candidate::new(CandidateState::Yielding, now_us + delay_us));
+    }
+
+    fn measure_timeouts(&self, host: &impl Host) -> Timeouts {
+        Timeouts::measure(self.get_contacts().map(|member| member.id), host)
+    }
+
+    /// Returns the configuration to campaign in, or `None` if the log is empty or worse than one discarded earlier.
+    pub(super) fn get_candidate_configuration(&self) -> Option<&Configuration> {
+        self.log.get_configuration().filter(|_| self.log.get_last_position() >= self.state.floor)
+    }
+
+    pub(super) fn get_candidate(&mut self) -> &mut Candidate {
+        let RoleState::Candidate(candidate) = &mut self.role else { unreachable!("the replica is a candidate") };
+        candidate
+    }
+
+    pub(super) fn get_answers(&self) -> &[Answer] {
+        if let RoleState::Candidate(candidate) = &self.role { candidate.get_answers() } else { &[] }
+    }
+
+    /// Returns the ballot that this replica's next campaign must exceed.
+    pub(super) fn get_highest_ballot(&self) -> Ballot {
+        self.state.ballot.max(self.highest_reported_ballot)
+    }
+
+    pub(super) fn advance_candidate(&mut self, now_us: u64, host: &mut impl Host) {
+        let RoleState::Candidate(candidate) = &mut self.role else { return };
+        candidate.answers.retain(|answer| !host.is_suspected(answer.member.id));
+        if matches!(candidate.deferral, Deferral::Until(deadline) if deadline.is_due(now_us)) {
+            candidate.deferral = Deferral::Over;
+        }
+        let is_round_due = candidate.next_round.is_due(now_us);
+        self.send_durable_vote(host);
+        if is_round_due {
+            self.start_round(now_us, host);
+        }
+        let state = self.get_candidate().state;
+        match state {
+            CandidateState::Polling => self.consider_campaign(now_us, host),
+            CandidateState::Yielding => {}
+            _ if self.highest_reported_ballot > self.state.ballot => self.back_off(now_us, host),
+            CandidateState::Electing => self.advance_election(now_us, host),
+            CandidateState::Recovering(phase) => self.advance_recovery(now_us, phase, host),
+        }
+    }
+
+    /// Repeats the poll, or the vote requests of a campaign that can still succeed.
+    fn start_round(&mut self, now_us: u64, host: &mut impl Host) {
+        let has_log = self.log.get_length() > 0;
+        let candidate = self.get_candidate();
+        let interval_us = candidate.retries.take_interval_us();
+        candidate.next_round = if has_log { Deadline::after(now_us, interval_us) } else { Deadline::NEVER };
+        let can_succeed = match candidate.state {
+            CandidateState::Polling | CandidateState::Yielding => {
+                candidate.state = CandidateState::Polling;
+                return self.get_recipients(host).iter().for_each(|recipient| self.send_poll(recipient, host));
+            }
+            CandidateState::Electing => self.can_win_election(host),
+            CandidateState::Recovering(_) => self.can_finish_recovery(host),
+        };
+        if can_succeed { self.request_votes(false, host) } else { self.back_off(now_us, host) }
+    }
+
+    /// Returns one member for each other node that is in the configuration or has answered, preferring its live boot.
+    fn get_recipients(&self, host: &impl Host) -> Vec<Member> {
+        let mut recipients: Vec<Member> = self.get_answers().iter().map(|answer| answer.member).collect();
+        for member in self.get_members().filter(|member| member.id.node_id != host.get_local().id.node_id) {
+            if recipients.iter().all(|recipient| recipient.id.node_id != member.id.node_id) {
+                recipients.push(*member);
+            }
+        }
+        recipients
+    }
+
+    /// Returns the strongest quorum among this replica and the answers selected by `predicate`.
+    fn find_quorum(&self, host: &impl Host, predicate: impl Fn(&Answer) -> bool) -> Option<Quorum> {
+        let local = host.get_local();
+        let own_answer = Answer { member: *local, status: self.get_status(local.id, host), has_voted: true };
+        let supporters: ArrayVec<&Answer, { MAX_ANSWER_COUNT + 1 }> =
+            self.get_answers().iter().filter(|answer| predicate(answer)).chain([&own_answer]).collect();
+        let is_committed = self.log.get_configurations(self.log.get_length()).next()?.0.length <= self.commit_length;
+        find_quorum(self.get_candidate_configuration()?, is_committed, local.id, self.has_client_contact, &supporters)
+    }
+
+    fn is_supporter(&self, answer: &Answer) -> bool {
+        let (status, position) = (&answer.status, self.log.get_last_position());
+        !status.has_leader(position) && status.position <= position && status.activity != Activity::Ended
+    }
+
+    /// Returns the strongest rule that a campaign in a new ballot could satisfy.
+    pub(super) fn find_supported_rule(&self, host: &impl Host) -> Option<RecoveryRule> {
+        self.find_quorum(host, |answer| self.is_supporter(answer)).map(|quorum| quorum.rule)
+    }
+
+    /// Returns the strongest rule that the running campaign can still satisfy.
+    pub(super) fn find_reachable_rule(&self, host: &impl Host) -> Option<RecoveryRule> {
+        let ballot = self.state.ballot;
+        let may_vote = |Answer { status, has_voted, .. }: &Answer| {
+            *has_voted || status.ballot < ballot || (status.ballot, status.vote) == (ballot, Vote::Pending)
+        };
+        self.find_quorum(host, |answer| self.is_supporter(answer) && may_vote(answer)).map(|quorum| quorum.rule)
+    }
+
+    /// Returns the quorum that has voted in the running campaign.
+    pub(super) fn count_votes(&self, host: &impl Host) -> Option<Quorum> {
+        self.find_quorum(host, |answer| answer.has_voted).filter(|_| self.storage.is_promise_durable())
+    }
+
+    /// Returns whether a node with one of `activities` has a better log, or an equal one and a better rank.
+    pub(super) fn has_better_rival(&self, activities: &[Activity], host: &impl Host) -> bool {
+        let Some(configuration) = self.log.get_configuration() else { return false };
+        let (position, local_rank) = (self.log.get_last_position(), configuration.get_rank(host.get_local().id));
+        self.get_answers().iter().any(|Answer { member, status, .. }| {
+            let wins_tie = status.position == position && configuration.get_rank(member.id) < local_rank;
+            activities.contains(&status.activity) && (status.position > position || wins_tie)
+        })
+    }
+
+    fn consider_campaign(&mut self, now_us: u64, host: &mut impl Host) {
+        let (is_election, reason) = match self.find_supported_rule(host) {
+            Some(rule) if self.can_start_election(rule) => (true, self.find_election_deferral(host)),
+            Some(rule) if self.can_start_recovery(now_us, host) => (false, self.find_recovery_deferral(rule, host)),
+            _ => return self.get_candidate().deferral = Deferral::NotStarted,
+        };
+        let timeouts = self.measure_timeouts(host);
+        let highest_ballot = self.get_highest_ballot();
+        let candidate = self.get_candidate();
+        let timeout_us = match reason {
+            Some(DeferralReason::OtherRecoveryRunning) => timeouts.get_witness_timeout_us(),
+            _ => timeouts.get_campaign_timeout_us(),
+        };
+        let deadline = Deadline::after(now_us, timeout_us);
+        candidate.deferral = match candidate.deferral {
+            Deferral::NotStarted => Deferral::Until(deadline),
+            Deferral::Until(earlier_deadline) => Deferral::Until(earlier_deadline.min(deadline)),
+            Deferral::Over => Deferral::Over,
+        };
+        if reason.is_some() && !candidate.is_deferral_over() {
+            return;
+        }
+        let ballot =
+            if is_election { highest_ballot.get_next_term() } else { highest_ballot.get_next_epoch(host.get_random()) };
+        if let Some(ballot) = ballot {
+            candidate.retries = Retries::default();
+            candidate.next_round = Deadline::after(now_us, candidate.retries.take_interval_us());
+            self.start_campaign(ballot, false, host);
+        }
+    }
+
+    /// Campaigns without polling, with the consent of the current leader.
+    pub(super) fn take_over(&mut self, now_us: u64, ballot: Ballot, host: &mut impl Host) {
+        let timeout_us = self.measure_timeouts(host).get_campaign_timeout_us();
+        self.role = RoleState::Candidate(Candidate::new(CandidateState::Polling, now_us + timeout_us));
+        self.start_campaign(ballot, true, host);
+    }
+
+    fn start_campaign(&mut self, ballot: Ballot, is_transfer: bool, host: &mut impl Host) {
+        self.raise_ballot(ballot, host);
+        self.voted_for = Some(host.get_local().id);
+        let candidate = self.get_candidate();
+        candidate.state = match ballot.is_recovery() {
+            true => CandidateState::Recovering(RecoveryPhase::CollectingPromises),
+            false => CandidateState::Electing,
+        };
+        candidate.answers.iter_mut().for_each(|answer| answer.has_voted = false);
+        self.request_votes(is_transfer, host);
+    }
+
+    fn request_votes(&self, is_transfer: bool, host: &mut impl Host) {
+        let (ballot, position) = (self.state.ballot, self.log.get_last_position());
+        for recipient in self.get_recipients(host) {
+            Message::RequestVote { ballot, position, is_transfer }.send(&recipient, host);
+        }
+    }
+
+    /// Ends a successful campaign, with `control` as the leader's first entry.
+    pub(super) fn win_campaign(&mut self, now_us: u64, control: Control, host: &mut impl Host) {
+        let (answers, payload) = (std::mem::take(&mut self.get_candidate().answers), control.get_payload());
+        self.become_leader(now_us, control, &payload, &answers, host);
+    }
+}

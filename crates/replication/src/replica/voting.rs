@@ -1,0 +1,69 @@
+//! The voter's side of elections and recoveries. A vote for term 0 is the promise of an epoch, and waits for the disk.
+
+use framelog_protocol::Member;
+
+use super::candidate::{Candidate, CandidateState};
+use super::{Replica, RoleState};
+use crate::ballot::Position;
+use crate::deadline::Deadline;
+use crate::timeouts::Timeouts;
+use crate::{Ballot, Host};
+
+#[derive(Clone, Debug, Hash)]
+pub(super) struct GrantedVote {
+    /// The end of the candidate's log.
+    pub position: Position,
+    /// Until then the promise to a live candidate keeps this replica from supporting a worse log. Checked on demand.
+    promise_timeout: Deadline,
+    /// The candidate, until it has been told.
+    recipient: Option<Member>,
+}
+
+impl Replica {
+    pub(super) fn handle_vote_request(
+        &mut self,
+        now_us: u64,
+        sender: &Member,
+        ballot: Ballot,
+        position: Position,
+        is_transfer: bool,
+        host: &mut impl Host,
+    ) {
+        self.check_leader_liveness(now_us, host);
+        let has_other_leader = self.get_leader().is_some_and(|leader| leader.id != sender.id)
+            && self.state.ballot.epoch >= position.ballot.epoch;
+        let is_preferred = !ballot.is_recovery() || !self.has_promised_better_log(now_us, position, host);
+        if ballot > self.state.ballot
+            && position >= self.get_effective_position()
+            && (is_transfer || (!has_other_leader && is_preferred))
+        {
+            self.raise_ballot(ballot, host);
+            self.voted_for = Some(sender.id);
+            let timeouts = Timeouts::measure(self.get_contacts().chain([sender]).map(|member| member.id), host);
+            let mut candidate = Candidate::new(CandidateState::Yielding, now_us + timeouts.get_campaign_timeout_us());
+            let promise_timeout = Deadline::after(now_us, timeouts.get_witness_timeout_us());
+            candidate.vote = Some(GrantedVote { position, promise_timeout, recipient: Some(*sender) });
+            self.role = RoleState::Candidate(candidate);
+        } else {
+            self.send_status(sender, host);
+        }
+    }
+
+    pub(super) fn send_durable_vote(&mut self, host: &mut impl Host) {
+        if self.storage.is_promise_durable() {
+            let recipient = self.get_candidate().vote.as_mut().and_then(|vote| vote.recipient.take());
+            recipient.inspect(|recipient| self.send_status(recipient, host));
+        }
+    }
+
+    /// Returns whether this replica has recently promised an epoch to a live candidate whose log exceeds `position`.
+    ///
+    /// Candidates with different configurations may not hear each other. They would otherwise take the promises from each
+    /// other faster than the players answer.
+    pub(super) fn has_promised_better_log(&self, now_us: u64, position: Position, host: &impl Host) -> bool {
+        let RoleState::Candidate(candidate) = &self.role else { return false };
+        candidate.vote.as_ref().is_some_and(|vote| vote.position > position && !vote.promise_timeout.is_due(now_us))
+            && self.state.ballot.is_recovery()
+            && self.voted_for.is_some_and(|candidate_id| !host.is_suspected(candidate_id))
+    }
+}
