@@ -16,7 +16,7 @@ fn encode_replay() -> Vec<u8> {
         Entry::Started,
         Entry::Frame(FrameDelta { kinds: None, changed_seats: SeatSet::from_count(2), changed_inputs: &[0xab, 2] }),
         Entry::Frame(FrameDelta { kinds: Some(kinds), changed_seats: SeatSet::EMPTY, changed_inputs: &[] }),
-        Entry::Ended(End { reason: EndReason::FrameLimit, last_agreed_frame: Some(1) }),
+        Entry::Ended(End { reason: EndReason::FrameLimit, last_agreed_frame: Some(1), reporting_seats: SeatSet(3) }),
     ];
     let mut stream = Vec::new();
     for entry in entries {

@@ -38,7 +38,7 @@ pub enum Event {
     Resumed,
     /// The match ended after `frame_count` frames, all of which were handed to the game.
     Ended { frame_count: u32 },
-    /// The players' checksums first differ at `frame`.
+    /// The players' checksums first differ at `frame`. The event is repeated when further seats join `minority_seats`.
     Desync { frame: u32, minority_seats: SeatSet },
     /// The session is over.
     Failed(SessionError),

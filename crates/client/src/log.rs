@@ -118,6 +118,10 @@ impl ReceivedLog {
         matches!(self.get_phase(), Phase::Ended(_))
     }
 
+    pub fn has_all_frames(&self) -> bool {
+        self.history.as_ref().is_some_and(History::has_all_frames)
+    }
+
     pub fn get_backlog_count(&self) -> u32 {
         self.backlog_count
     }

@@ -18,7 +18,8 @@ pub enum Request<'a> {
     /// exactly once, in order. This is the time for effects that cannot be undone, such as announcing a knockout.
     ConfirmFrame { frame: u32, inputs: FrameInputs<'a>, slot: usize },
     /// Hash the state in `slot`, the final result of `frame`, and pass the hash to `report_checksum`.
-    /// A game that ignores this request has no desync detection.
+    /// A game may skip frames, but a result is `agreed` only with every seat's checksum of the last frame. The request
+    /// for that frame comes twice in a row, so that such a game can recognize it.
     ReportChecksum { frame: u32, slot: usize },
 }
 

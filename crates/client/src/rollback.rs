@@ -31,6 +31,7 @@ pub(crate) struct Rollback {
     window_frames: u32,
     has_saved_initial_state: bool,
     requests_checksums: bool,
+    has_requested_last_checksum: bool,
     input_bytes: usize,
     frame_bytes: usize,
     /// The inputs simulated for the unconfirmed frames, indexed by frame modulo `window_frames`.
@@ -49,6 +50,7 @@ impl Rollback {
             window_frames,
             has_saved_initial_state: false,
             requests_checksums,
+            has_requested_last_checksum: false,
             input_bytes,
             frame_bytes: seat_count * input_bytes,
             predicted_bytes: vec![0; window * seat_count * input_bytes].into(),
@@ -101,6 +103,23 @@ impl Rollback {
             rollback_depth_frames,
             ..AdvanceReport::default()
         }
+    }
+
+    /// Repeats the request for the checksum of the newest confirmed frame, once. Call it when that is the match's last.
+    pub fn request_last_checksum(&mut self) {
+        let is_first_call = !std::mem::replace(&mut self.has_requested_last_checksum, true);
+        if is_first_call && self.requests_checksums && self.confirmed_frame_count > 0 {
+            self.requests.push(RequestKind::Checksum, self.confirmed_frame_count - 1);
+        }
+    }
+
+    /// Returns whether the game has polled the request of [`Self::request_last_checksum`].
+    pub fn has_all_checksums(&self) -> bool {
+        self.has_requested_last_checksum && self.requests_checksums && self.requests.is_drained()
+    }
+
+    pub fn has_requested_last_checksum(&self) -> bool {
+        self.has_requested_last_checksum
     }
 
     /// Returns the number of predicted frames that were discarded.

@@ -1,4 +1,7 @@
 //! An offline session that finds non-determinism by rolling back on every frame and comparing checksums.
+//!
+//! Each frame is also simulated with missed markers in place of its inputs, when it is new and again at the depth of
+//! the rollback. Those results are discarded like mispredictions, so the confirmed frames hold the game's own inputs.
 
 use framelog_protocol::{DEFAULT_JOIN_TIMEOUT_MS, RoomSettings, SeatSet, SettingsError};
 
@@ -17,6 +20,15 @@ pub enum SyncTestError {
     MissingChecksum { frame: u32 },
 }
 
+/// The first checksums that the game reported for one frame.
+#[derive(Clone, Copy, Debug, Default)]
+struct FrameChecksums {
+    with_inputs: Option<u64>,
+    with_markers: Option<u64>,
+    /// The frame's next report is that of a simulation with markers.
+    is_marker_report_due: bool,
+}
+
 /// Plays all seats locally. Each `advance` simulates one new frame, after simulating the frames before it again.
 #[derive(Debug)]
 pub struct SyncTestSession {
@@ -24,8 +36,8 @@ pub struct SyncTestSession {
     input_bytes: usize,
     requests: RequestQueue,
     check_distance_frames: u32,
-    /// The first checksum of each recent frame, indexed by frame modulo the slot count.
-    checksums: Box<[Option<u64>]>,
+    /// Indexed by frame modulo the slot count.
+    checksums: Box<[FrameChecksums]>,
     error: Option<SyncTestError>,
 }
 
@@ -44,7 +56,7 @@ impl SyncTestSession {
             input_bytes,
             requests: RequestQueue::new(seat_count, input_bytes, slot_count as usize),
             check_distance_frames,
-            checksums: vec![None; slot_count as usize].into(),
+            checksums: vec![FrameChecksums::default(); slot_count as usize].into(),
             error: None,
         })
     }
@@ -63,7 +75,7 @@ impl SyncTestSession {
     pub fn advance(&mut self) -> Result<(), SyncTestError> {
         let new_frame = self.inputs.get_next_frame();
         if let Some(frame) = new_frame.checked_sub(1)
-            && (!self.requests.is_drained() || self.checksums[frame as usize % self.checksums.len()].is_none())
+            && (!self.requests.is_drained() || self.get_checksums(frame).with_inputs.is_none())
         {
             self.error.get_or_insert(SyncTestError::MissingChecksum { frame });
         }
@@ -72,21 +84,43 @@ impl SyncTestSession {
         }
         self.requests.begin_batch();
         self.inputs.sample_until(new_frame + 1, &mut ());
-        self.checksums[new_frame as usize % self.checksums.len()] = None;
+        *self.get_checksums(new_frame) = FrameChecksums::default();
 
         let first_frame = new_frame.saturating_sub(self.check_distance_frames);
         self.requests.push(if new_frame == 0 { RequestKind::Save } else { RequestKind::Load }, first_frame);
         for frame in first_frame..=new_frame {
-            let bytes = self.inputs.get_input(frame).expect("the ring holds check_distance_frames + 1 inputs");
-            let inputs = FrameInputs::new(bytes, self.input_bytes, MissedSeats::default());
-            self.requests.push_with_inputs(RequestKind::Advance, frame, inputs);
-            self.requests.push(RequestKind::Save, frame + 1);
-            self.requests.push(RequestKind::Checksum, frame);
-            if frame == new_frame {
-                self.requests.push_with_inputs(RequestKind::Confirm, frame, inputs);
+            if frame == first_frame || frame == new_frame {
+                self.get_checksums(frame).is_marker_report_due = true;
+                self.request_simulation(frame, self.choose_markers(frame));
+                self.requests.push(RequestKind::Load, frame);
             }
+            self.request_simulation(frame, MissedSeats::default());
         }
+        self.push_request(RequestKind::Confirm, new_frame, MissedSeats::default());
         Ok(())
+    }
+
+    fn get_checksums(&mut self, frame: u32) -> &mut FrameChecksums {
+        &mut self.checksums[frame as usize % self.checksums.len()]
+    }
+
+    /// Returns a marker for every seat. A seat's reason changes from frame to frame.
+    fn choose_markers(&self, frame: u32) -> MissedSeats {
+        let [late, absent, left] = [0, 1, 2].map(|reason| {
+            self.inputs.get_seats().iter().filter(|seat| (frame as usize + seat) % 3 == reason).collect()
+        });
+        MissedSeats { late, absent, left }
+    }
+
+    fn request_simulation(&mut self, frame: u32, missed: MissedSeats) {
+        self.push_request(RequestKind::Advance, frame, missed);
+        self.requests.push(RequestKind::Save, frame + 1);
+        self.requests.push(RequestKind::Checksum, frame);
+    }
+
+    fn push_request(&mut self, kind: RequestKind, frame: u32, missed: MissedSeats) {
+        let bytes = self.inputs.get_input(frame).expect("the ring holds check_distance_frames + 1 inputs");
+        self.requests.push_with_inputs(kind, frame, FrameInputs::new(bytes, self.input_bytes, missed));
     }
 }
 
@@ -99,7 +133,10 @@ impl RequestSource for SyncTestSession {
         if self.inputs.get_input(frame).is_none() {
             return;
         }
-        let first_checksum = *self.checksums[frame as usize % self.checksums.len()].get_or_insert(checksum);
+        let checksums = self.get_checksums(frame);
+        let has_markers = std::mem::take(&mut checksums.is_marker_report_due);
+        let first_checksum = if has_markers { &mut checksums.with_markers } else { &mut checksums.with_inputs };
+        let first_checksum = *first_checksum.get_or_insert(checksum);
         if first_checksum != checksum {
             self.error.get_or_insert(SyncTestError::ChecksumMismatch {
                 frame,

@@ -4,6 +4,7 @@ use framelog_protocol::{EndReason, Member, MemberId, Phase, RoomId, RoomSettings
 use serde::{Deserialize, Serialize};
 
 use crate::LocalRoom;
+use crate::verdict::StoredChecksums;
 
 pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 256;
 pub const MAX_SPECTATOR_DELAY_MS: u32 = 3_600_000;
@@ -135,10 +136,9 @@ impl RoomInfo {
                 last_frame: history.get_frame_count().checked_sub(1),
                 reason: end.reason,
                 history_hash: history.get_end_hash().unwrap_or_default(),
-                checksum_agreement: match (desync, end.last_agreed_frame) {
-                    (Some(_), _) => ChecksumAgreement::Disagreed,
-                    (None, Some(frame)) => ChecksumAgreement::Agreed { frame },
-                    (None, None) => ChecksumAgreement::Unreported,
+                checksums: StoredChecksums::Final {
+                    last_agreed_frame: end.last_agreed_frame,
+                    reporting_seats: end.reporting_seats,
                 },
             }),
         };
@@ -189,20 +189,11 @@ pub struct RoomResult {
     pub last_frame: Option<u32>,
     pub reason: EndReason,
     pub history_hash: u64,
-    pub checksum_agreement: ChecksumAgreement,
+    /// See [`RoomInfo::get_checksum_verdict`].
+    pub checksums: StoredChecksums,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ChecksumAgreement {
-    /// No frame's checksum was reported by two or more clients.
-    Unreported,
-    /// All compared checksums were equal, the last of them at `frame`.
-    Agreed { frame: u32 },
-    /// See [`RoomInfo::desync`].
-    Disagreed,
-}
-
-/// The first frame at which the players' checksums differed.
+/// The first frame at which the players' checksums differed, and every seat that has been in the minority since.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DesyncInfo {
     pub frame: u32,

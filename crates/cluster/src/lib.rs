@@ -19,6 +19,7 @@ mod operation;
 mod placement;
 mod service;
 mod state;
+mod verdict;
 mod view;
 
 pub use api::*;
@@ -27,3 +28,4 @@ pub use cluster::{Cluster, ClusterMetrics};
 pub use config::ClusterConfig;
 pub use host::{Host, LocalRoom, MAX_MESSAGE_BYTES};
 pub use placement::MIN_BALANCED_UTILIZATION;
+pub use verdict::{ChecksumAgreement, ChecksumVerdict, StoredChecksums};

@@ -16,6 +16,7 @@ const EXPIRED: u32 = 8;
 const DESYNC: u32 = 10;
 const ENDED: u32 = 12;
 const FINISHED: u32 = 16;
+const STOPPED: u32 = 18;
 
 /// The first byte of an [`Entry::Internal`]. The rest of its payload is opaque.
 pub const INTERNAL_ENTRY_TAG: u8 = 14;
@@ -102,7 +103,7 @@ pub struct FrameDelta<'a> {
     pub changed_inputs: &'a [u8],
 }
 
-/// The first frame for which the players' state checksums differ.
+/// A frame for which the players' state checksums differ.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub struct Desync {
     pub frame: u32,
@@ -121,12 +122,21 @@ pub enum EndReason {
     Abandoned,
 }
 
+impl EndReason {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let reasons = [Self::FrameLimit, Self::Requested, Self::Abandoned];
+        reasons.get(usize::from(reader.read_u8()?)).copied().ok_or(DecodeError::Invalid("end reason"))
+    }
+}
+
 /// The content of a room's last entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct End {
     pub reason: EndReason,
     /// The newest frame for which two or more players reported the same checksum and none another.
     pub last_agreed_frame: Option<u32>,
+    /// The seats whose checksums of the last frame were compared. Logs of wire version 1 have none.
+    pub reporting_seats: SeatSet,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -149,6 +159,8 @@ pub enum Entry<'a> {
         seats: SeatSet,
     },
     Desync(Desync),
+    /// No frame follows. The players report their checksums of the last frame, which `Ended` then sums up.
+    Stopped(EndReason),
     Ended(End),
     /// The game of `seats` has had the last frame, so their token opens no new session. It only follows `Ended`.
     Finished {
@@ -196,10 +208,17 @@ impl<'a> Entry<'a> {
                 writer.write_varint(desync.frame);
                 writer.write_u16(desync.minority.0);
             }
+            Self::Stopped(reason) => {
+                writer.write_varint(STOPPED);
+                writer.write_u8(*reason as u8);
+            }
             Self::Ended(end) => {
                 writer.write_varint(ENDED);
                 writer.write_u8(end.reason as u8);
                 writer.write_varint(end.last_agreed_frame.map_or(0, |frame| frame + 1));
+                if !end.reporting_seats.is_empty() {
+                    writer.write_u16(end.reporting_seats.0);
+                }
             }
         }
     }
@@ -223,14 +242,11 @@ impl<'a> Entry<'a> {
             EXPIRED => Self::Expired { seats: SeatSet(reader.read_u16()?) },
             FINISHED => Self::Finished { seats: SeatSet(reader.read_u16()?) },
             DESYNC => Self::Desync(Desync { frame: reader.read_varint()?, minority: SeatSet(reader.read_u16()?) }),
+            STOPPED => Self::Stopped(EndReason::decode(reader)?),
             ENDED => Self::Ended(End {
-                reason: match reader.read_u8()? {
-                    0 => EndReason::FrameLimit,
-                    1 => EndReason::Requested,
-                    2 => EndReason::Abandoned,
-                    _ => return Err(DecodeError::Invalid("end reason")),
-                },
+                reason: EndReason::decode(reader)?,
                 last_agreed_frame: reader.read_varint::<u32>()?.checked_sub(1),
+                reporting_seats: SeatSet(reader.read_if(!reader.is_empty(), Reader::read_u16)?.unwrap_or(0)),
             }),
             _ => return Err(DecodeError::Invalid("entry tag")),
         };

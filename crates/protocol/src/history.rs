@@ -3,8 +3,8 @@
 mod snapshot;
 
 use crate::{
-    Creation, DecodeError, Desync, End, Entry, FrameDelta, INITIAL_CHAIN_HASH, Refusal, RoomSettings, SeatSet,
-    SessionId, SlotKind, SlotKinds, extend_chain_hash,
+    Creation, DecodeError, Desync, End, EndReason, Entry, FrameDelta, INITIAL_CHAIN_HASH, Refusal, RoomSettings,
+    SeatSet, SessionId, SlotKind, SlotKinds, extend_chain_hash,
 };
 
 /// How often one token may claim its seats. Each relaunch of an app is one claim; a reconnect is none.
@@ -71,6 +71,8 @@ pub struct History {
     end_hash: Option<u64>,
     frame_count: u32,
     phase: Phase,
+    /// Present from the `Stopped` entry until the `Ended` entry.
+    stop_reason: Option<EndReason>,
     /// The slot kinds of the newest frame.
     kinds: SlotKinds,
     /// Each seat's latest input, `input_bytes` each.
@@ -96,6 +98,7 @@ impl History {
             end_hash: None,
             frame_count: 0,
             phase: Phase::Waiting,
+            stop_reason: None,
             kinds: SlotKinds::default(),
             inputs: vec![0; seat_count * input_bytes].into(),
             creation,
@@ -113,19 +116,20 @@ impl History {
         let length = self.length.checked_add(1).ok_or(DecodeError::Invalid("log length"))?;
         match (&entry, self.phase) {
             (Entry::Internal, _) => {}
-            (Entry::Frame(delta), Phase::Running) => self.apply_frame(delta)?,
+            (Entry::Frame(delta), Phase::Running) if self.stop_reason.is_none() => self.apply_frame(delta)?,
+            (&Entry::Stopped(reason), Phase::Running) if self.stop_reason.is_none() => self.stop_reason = Some(reason),
             (Entry::Started, Phase::Waiting) => self.phase = Phase::Running,
             (&Entry::Finished { seats }, Phase::Ended(_)) => self.finished_seats.0 |= seats.0,
             (_, Phase::Ended(_))
-            | (Entry::Created(_) | Entry::Frame(_) | Entry::Started | Entry::Finished { .. }, _) => {
+            | (Entry::Created(_) | Entry::Frame(_) | Entry::Started | Entry::Stopped(_) | Entry::Finished { .. }, _) => {
                 return Err(DecodeError::Invalid("entry order"));
             }
             (&Entry::Claimed { seats, session_id }, _) => self.apply_claim(seats, session_id)?,
             (&Entry::Left { seats }, _) => self.set_status(seats, SeatStatus::Left)?,
             (&Entry::Expired { seats }, _) => self.set_status(seats, SeatStatus::Expired)?,
-            (&Entry::Desync(desync), _) => self.desync = self.desync.or(Some(desync)),
+            (&Entry::Desync(desync), _) => self.desync.get_or_insert(desync).minority.0 |= desync.minority.0,
             (&Entry::Ended(end), _) => {
-                self.phase = Phase::Ended(end);
+                (self.phase, self.stop_reason) = (Phase::Ended(end), None);
                 self.end_hash = Some(extend_chain_hash(self.hash, payload));
             }
         }
@@ -210,6 +214,18 @@ impl History {
         matches!(self.phase, Phase::Ended(_))
     }
 
+    /// Returns why the match takes no more frames, while it waits for the checksums of its last one.
+    #[inline]
+    pub fn get_stop_reason(&self) -> Option<EndReason> {
+        self.stop_reason
+    }
+
+    /// Returns whether no frame can follow.
+    #[inline]
+    pub fn has_all_frames(&self) -> bool {
+        self.stop_reason.is_some() || self.has_ended()
+    }
+
     pub fn get_creation(&self) -> &Creation {
         &self.creation
     }
@@ -241,6 +257,7 @@ impl History {
         self.get_group_state(seats).map_or(0, |state| state.claim_count)
     }
 
+    /// Returns the first frame whose checksums differed, and every seat that has been in the minority since.
     pub fn get_desync(&self) -> Option<Desync> {
         self.desync
     }

@@ -16,6 +16,7 @@ const WANTS_RELAY: u32 = 1 << 6;
 const IS_LEAVING: u32 = 1 << 7;
 const HAS_WITNESS: u32 = 1 << 8;
 const HAS_FINISHED: u32 = 1 << 9;
+const HAS_FINAL_CHECKSUMS: u32 = 1 << 10;
 
 /// Consecutive frames with one input, or with none.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -96,15 +97,31 @@ impl InputRunsWriter {
     }
 }
 
-/// State checksums of consecutive confirmed frames: the state after simulating each.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// State checksums of confirmed frames: the state after simulating each.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ChecksumBatch<'a> {
     pub first_frame: u32,
-    /// One little-endian `u32` per frame.
+    /// Bit `i` is set if the batch has no checksum for `first_frame + i`.
+    pub skipped_mask: u64,
+    /// One little-endian `u32` for each frame that is not skipped.
     pub checksums: &'a [[u8; 4]],
+    /// The game has simulated the last frame of the match, and has no later checksum than these.
+    pub is_final: bool,
 }
 
-/// A client's testimony about its history, in answer to `Downstream::witness_request`.
+impl ChecksumBatch<'_> {
+    /// The number of frames, from `first_frame`, that one batch can cover.
+    pub const MAX_FRAME_COUNT: u32 = u64::BITS;
+
+    /// Iterates over the frames and their checksums.
+    pub fn iter(self) -> impl Iterator<Item = (u32, u32)> {
+        let offsets = (0..Self::MAX_FRAME_COUNT).filter(move |offset| self.skipped_mask >> offset & 1 == 0);
+        let frames = offsets.map_while(move |offset| self.first_frame.checked_add(offset));
+        frames.zip(self.checksums.iter().copied().map(u32::from_le_bytes))
+    }
+}
+
+/// A client's report of its history, in answer to `Downstream::witness_request`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Witness {
     /// The epoch that the request named, which is unique to one recovery attempt.
@@ -148,7 +165,7 @@ pub struct Upstream<'a> {
 
 impl<'a> Upstream<'a> {
     /// An upper limit on the encoded size without the bytes of `checksums` and `inputs`.
-    pub const MAX_FIXED_BYTES: usize = 56;
+    pub const MAX_FIXED_BYTES: usize = 66;
 
     #[inline]
     pub fn encode(&self, writer: &mut impl Writer) {
@@ -157,6 +174,7 @@ impl<'a> Upstream<'a> {
             (self.is_playing, IS_PLAYING),
             (self.inputs.is_some(), HAS_INPUTS),
             (self.checksums.is_some(), HAS_CHECKSUMS),
+            (self.checksums.is_some_and(|batch| batch.is_final), HAS_FINAL_CHECKSUMS),
             (self.epoch != 0, HAS_EPOCH),
             (self.path_response.is_some(), HAS_PATH_RESPONSE),
             (self.wants_relay, WANTS_RELAY),
@@ -179,6 +197,7 @@ impl<'a> Upstream<'a> {
         }
         if let Some(batch) = self.checksums {
             writer.write_varint(batch.first_frame);
+            writer.write_varint(batch.skipped_mask);
             writer.write_prefixed(batch.checksums.as_flattened());
         }
         if let Some(runs) = self.inputs {
@@ -209,7 +228,9 @@ impl<'a> Upstream<'a> {
             checksums: reader.read_if(has_flag(HAS_CHECKSUMS), |reader| {
                 Ok(ChecksumBatch {
                     first_frame: reader.read_varint()?,
+                    skipped_mask: reader.read_varint()?,
                     checksums: reader.read_prefixed()?.as_chunks().0,
+                    is_final: has_flag(HAS_FINAL_CHECKSUMS),
                 })
             })?,
             inputs: reader.read_if(has_flag(HAS_INPUTS), |reader| {

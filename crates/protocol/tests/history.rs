@@ -5,7 +5,8 @@ use framelog_protocol::*;
 const SETTINGS: RoomSettings =
     RoomSettings { seat_count: 2, tick_hz: 60, input_bytes: 2, join_timeout_ms: 1000, frame_limit: 100 };
 const SEAT_0: SeatSet = SeatSet(1);
-const END: Entry = Entry::Ended(End { reason: EndReason::Requested, last_agreed_frame: Some(0) });
+const END: Entry =
+    Entry::Ended(End { reason: EndReason::Requested, last_agreed_frame: Some(0), reporting_seats: SeatSet(1) });
 
 fn encode_entry(entry: &Entry) -> Vec<u8> {
     let mut payload = Vec::new();

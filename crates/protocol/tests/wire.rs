@@ -121,7 +121,12 @@ fn the_largest_upstream_header_is_within_its_limit() {
         epoch: u64::MAX,
         path_response: Some(1),
         witness: Some(Witness { nonce: 2, hash: 3 }),
-        checksums: Some(ChecksumBatch { first_frame: u32::MAX, checksums: &[[4; 4]; 50] }),
+        checksums: Some(ChecksumBatch {
+            first_frame: u32::MAX,
+            skipped_mask: u64::MAX,
+            checksums: &[[4; 4]; 50],
+            is_final: true,
+        }),
         inputs: Some(InputRuns { first_frame: u32::MAX, bytes: &[5; 200] }),
         ..Upstream::default()
     };

@@ -1,6 +1,6 @@
 //! Desync detection: the leader compares the players' checksums of confirmed frames, and never simulates.
 
-use framelog_protocol::{ChecksumBatch, Desync, SeatSet};
+use framelog_protocol::{ChecksumBatch, Desync, End, EndReason, History, SeatSet};
 
 /// How many frames wait for a slow reporter before they are compared without it.
 const FRAME_CAPACITY: u32 = 256;
@@ -13,70 +13,93 @@ pub(crate) struct ChecksumComparer {
     next_frame: u32,
     reporters: [SeatSet; FRAME_CAPACITY as usize],
     checksums: Box<[u32]>,
-    pub last_agreed_frame: Option<u32>,
-    pub desync: Option<Desync>,
+    /// The seats that have sent their final batch.
+    final_seats: SeatSet,
+    /// The seats that have been in a minority. They have no further vote, with which they could tie a correct seat.
+    differing_seats: SeatSet,
+    last_agreed_frame: Option<u32>,
+    /// The first frame at which this comparer found a difference.
+    desync_frame: Option<u32>,
 }
 
 impl ChecksumComparer {
-    pub fn new(groups: &[SeatSet], confirmed_frame_count: u32) -> Self {
+    pub fn new(history: &History) -> Self {
+        let groups = &history.get_creation().seat_groups;
         Self {
             groups: groups.to_vec(),
-            next_frame: confirmed_frame_count.saturating_sub(FRAME_CAPACITY / 2),
+            next_frame: history.get_frame_count().saturating_sub(FRAME_CAPACITY / 2),
             reporters: [SeatSet::EMPTY; _],
             checksums: vec![0; groups.len() * FRAME_CAPACITY as usize].into(),
+            final_seats: SeatSet::EMPTY,
+            differing_seats: history.get_desync().map_or(SeatSet::EMPTY, |desync| desync.minority),
             last_agreed_frame: None,
-            desync: None,
+            desync_frame: None,
         }
     }
 
-    /// Stores the checksums of confirmed frames, and compares each frame that all `expected_seats` have reported.
-    pub fn insert(
-        &mut self,
-        seats: SeatSet,
-        batch: ChecksumBatch,
-        confirmed_frame_count: u32,
-        expected_seats: SeatSet,
-    ) {
+    /// Stores the checksums of the first `frame_count` frames, and compares each frame that all `expected_seats` have
+    /// reported. The newest frame may be the match's last, so it stays open for every seat until [`Self::finish`].
+    pub fn insert(&mut self, seats: SeatSet, batch: ChecksumBatch, frame_count: u32, expected_seats: SeatSet) {
         let Some(group_index) = self.groups.iter().position(|group| *group == seats) else { return };
-        self.compare_until(confirmed_frame_count.saturating_sub(FRAME_CAPACITY));
-        for (frame, checksum) in (batch.first_frame..confirmed_frame_count).zip(batch.checksums) {
-            if frame >= self.next_frame {
-                let index = (frame % FRAME_CAPACITY) as usize;
-                self.reporters[index].0 |= seats.0;
-                self.checksums[index * self.groups.len() + group_index] = u32::from_le_bytes(*checksum);
+        self.final_seats.0 |= if batch.is_final { seats.0 } else { 0 };
+        self.compare_until(frame_count.saturating_sub(FRAME_CAPACITY));
+        let (open_frames, mut complete_frame_count) = (self.next_frame..frame_count, 0);
+        for (frame, checksum) in batch.iter().filter(|(frame, _)| open_frames.contains(frame)) {
+            let index = (frame % FRAME_CAPACITY) as usize;
+            self.reporters[index].0 |= seats.0;
+            self.checksums[index * self.groups.len() + group_index] = checksum;
+            if expected_seats.is_subset(self.reporters[index]) {
+                complete_frame_count = (frame + 1).min(frame_count - 1);
             }
         }
         // Reports arrive in frame order, so a complete frame shows that earlier ones will get no more.
-        let batch_end = batch.first_frame.saturating_add(batch.checksums.len() as u32).min(confirmed_frame_count);
-        let is_complete = |frame: &u32| expected_seats.is_subset(self.reporters[(frame % FRAME_CAPACITY) as usize]);
-        if let Some(frame) = (self.next_frame..batch_end).rev().find(is_complete) {
-            self.compare_until(frame + 1);
-        }
+        self.compare_until(complete_frame_count);
     }
 
-    /// Compares the frames before `end_frame` with the reports that there are.
-    pub fn compare_until(&mut self, end_frame: u32) {
+    pub fn has_final_batches(&self, seats: SeatSet) -> bool {
+        seats.is_subset(self.final_seats)
+    }
+
+    /// Returns the entry for the differences that `history` lacks, if there are any.
+    pub fn find_unlogged_desync(&self, history: &History) -> Option<Desync> {
+        let logged_seats = history.get_desync().map_or(SeatSet::EMPTY, |desync| desync.minority);
+        let minority = SeatSet(self.differing_seats.0 & !logged_seats.0);
+        self.desync_frame.filter(|_| !minority.is_empty()).map(|frame| Desync { frame, minority })
+    }
+
+    /// Compares the remaining frames of a match of `frame_count` frames, and returns its last entry.
+    pub fn finish(&mut self, reason: EndReason, frame_count: u32) -> End {
+        self.compare_until(frame_count.saturating_sub(1));
+        let reporting_seats = self.reporters[(self.next_frame % FRAME_CAPACITY) as usize];
+        self.compare_frame(self.next_frame);
+        End { reason, last_agreed_frame: self.last_agreed_frame, reporting_seats }
+    }
+
+    /// Compares and discards the frames before `end_frame`, with the reports that there are.
+    fn compare_until(&mut self, end_frame: u32) {
         for frame in self.next_frame..end_frame.min(self.next_frame + FRAME_CAPACITY) {
             self.compare_frame(frame);
+            self.reporters[(frame % FRAME_CAPACITY) as usize] = SeatSet::EMPTY;
         }
         self.next_frame = self.next_frame.max(end_frame);
     }
 
     fn compare_frame(&mut self, frame: u32) {
         let index = (frame % FRAME_CAPACITY) as usize;
-        let reporters = std::mem::take(&mut self.reporters[index]);
+        let voters = SeatSet(self.reporters[index].0 & !self.differing_seats.0);
         let checksums = &self.checksums[index * self.groups.len()..];
-        let reports = || self.groups.iter().zip(checksums).filter(|(group, _)| group.is_subset(reporters));
+        let reports = || self.groups.iter().zip(checksums).filter(|(group, _)| group.is_subset(voters));
         let count_votes = |checksum: &u32| reports().filter(|(_, other)| *other == checksum).count();
         let Some((_, first_checksum)) = reports().next() else { return };
         let report_count = reports().count();
         if count_votes(first_checksum) == report_count {
             self.last_agreed_frame = if report_count > 1 { Some(frame) } else { self.last_agreed_frame };
-        } else if self.desync.is_none() {
-            let top_count = reports().map(|(_, checksum)| count_votes(checksum)).max().unwrap_or(0);
-            let is_tied = reports().filter(|(_, checksum)| count_votes(checksum) == top_count).count() > top_count;
-            let outvoted = reports().filter(|(_, checksum)| is_tied || count_votes(checksum) < top_count);
-            self.desync = Some(Desync { frame, minority: outvoted.flat_map(|(group, _)| group.iter()).collect() });
+            return;
         }
+        let top_count = reports().map(|(_, checksum)| count_votes(checksum)).max().unwrap_or(0);
+        let is_tied = reports().filter(|(_, checksum)| count_votes(checksum) == top_count).count() > top_count;
+        let outvoted = reports().filter(|(_, checksum)| is_tied || count_votes(checksum) < top_count);
+        self.differing_seats.0 |= outvoted.fold(0, |bits, (group, _)| bits | group.0);
+        self.desync_frame.get_or_insert(frame);
     }
 }

@@ -139,8 +139,8 @@ impl Connection {
         self.replica_list_version = upstream.replica_list_version;
         let streamed_settings = settings.filter(|_| upstream.wants_entries);
         self.silent_from_us = streamed_settings.map_or(0, |settings| now_us + get_presence_timeout_us(settings));
-        if let Some(batch) = upstream.checksums {
-            self.checksum_acknowledgement = Some(batch.first_frame.saturating_add(batch.checksums.len() as u32));
+        if let Some((frame, _)) = upstream.checksums.and_then(|batch| batch.iter().last()) {
+            self.checksum_acknowledgement = Some(frame.saturating_add(1));
         }
     }
 

@@ -190,7 +190,7 @@ impl Room {
     /// Proposes the end of the match, if this replica leads. Call [`Room::advance`] afterwards.
     pub fn end(&mut self, host: &mut impl Host) {
         if let Some(sequencer) = &mut self.sequencer {
-            sequencer.end(&mut self.replica, EndReason::Requested, host);
+            sequencer.stop(&mut self.replica, EndReason::Requested, host);
         }
     }
 

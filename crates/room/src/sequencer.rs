@@ -4,7 +4,7 @@
 
 use arrayvec::ArrayVec;
 use framelog_protocol::{
-    End, EndReason, Entry, FrameDelta, History, MAX_FRAME_INPUT_BYTES, Member, Phase, SeatSet, SeatStatus, SessionId,
+    EndReason, Entry, FrameDelta, History, MAX_FRAME_INPUT_BYTES, Member, Phase, SeatSet, SeatStatus, SessionId,
     SlotKind, SlotKinds, Upstream,
 };
 use framelog_replication::{Ballot, Replica};
@@ -43,6 +43,9 @@ const HANDSHAKE_GRACE_US: u64 = 700_000;
 /// A complete frame closes up to this long before it is due, which takes the clients' safety margin out of the latency.
 const MAX_EARLY_CLOSE_US: u64 = 5000;
 
+/// How long after the last frame a leader waits for its checksums. It is half of the room API's timeout for an end.
+const FINAL_CHECKSUM_TIMEOUT_US: u64 = 1_500_000;
+
 /// The parts of a room that the sequencer works on.
 pub(crate) struct SequencerContext<'a> {
     pub now_us: u64,
@@ -67,6 +70,7 @@ pub(crate) struct Sequencer {
     deadline_policy: DeadlinePolicy,
     resumption: Resumption,
     checksums: Option<Box<ChecksumComparer>>,
+    checksum_deadline_us: Option<u64>,
     pub planned_transfer: Option<PlannedTransfer>,
     pub started_us: u64,
 }
@@ -99,6 +103,7 @@ impl Sequencer {
             deadline_policy: DeadlinePolicy::resume(now_us),
             resumption: Resumption::default(),
             checksums: None,
+            checksum_deadline_us: None,
             planned_transfer: None,
             started_us: now_us,
         }
@@ -126,7 +131,7 @@ impl Sequencer {
         let is_claiming = upstream.wants_entries || upstream.is_leaving;
         if is_holder || (is_claiming && self.propose(context.replica, Entry::Claimed { seats, session_id }, host)) {
             context.seats.handle_upstream(context.now_us, &self.tail, seats, session_id, upstream);
-            if upstream.is_leaving {
+            if upstream.is_leaving && !self.tail.has_all_frames() {
                 self.propose(context.replica, Entry::Left { seats }, host);
             }
             self.compare_checksums(context, seats, upstream, host);
@@ -142,34 +147,36 @@ impl Sequencer {
         host: &mut impl Host,
     ) {
         let Some(batch) = upstream.checksums else { return };
-        let frame_count = context.committed_frame_count;
+        let frame_count = self.tail.get_frame_count();
         let present_players = context.seats.players.iter().filter(|player| player.is_present(context.now_us));
         let expected_seats = present_players.flat_map(|player| player.seats.iter()).collect();
-        let groups = &self.tail.get_creation().seat_groups;
-        let comparer = self.checksums.get_or_insert_with(|| Box::new(ChecksumComparer::new(groups, frame_count)));
+        let comparer = self.checksums.get_or_insert_with(|| Box::new(ChecksumComparer::new(&self.tail)));
         comparer.insert(seats, batch, frame_count, expected_seats);
         self.propose_desync(context.replica, host);
     }
 
     fn propose_desync(&mut self, replica: &mut Replica, host: &mut impl Host) {
-        if let Some(desync) = self.checksums.as_ref().and_then(|comparer| comparer.desync)
-            && self.tail.get_desync().is_none()
+        if let Some(desync) = self.checksums.as_ref().and_then(|comparer| comparer.find_unlogged_desync(&self.tail))
             && self.propose(replica, Entry::Desync(desync), host)
         {
             host.get_counters().desync_total += 1;
         }
     }
 
-    pub fn end(&mut self, replica: &mut Replica, reason: EndReason, host: &mut impl Host) {
-        if self.tail.has_ended() {
-            return;
+    /// Appends the entry after which no frame follows, unless the log has it.
+    pub fn stop(&mut self, replica: &mut Replica, reason: EndReason, host: &mut impl Host) {
+        match self.tail.get_frame_count() {
+            _ if self.tail.has_all_frames() => {}
+            0 => self.end(replica, reason, host),
+            _ => _ = self.propose(replica, Entry::Stopped(reason), host),
         }
-        let last_agreed_frame = self.checksums.as_mut().and_then(|comparer| {
-            comparer.compare_until(self.tail.get_frame_count());
-            comparer.last_agreed_frame
-        });
+    }
+
+    fn end(&mut self, replica: &mut Replica, reason: EndReason, host: &mut impl Host) {
+        let comparer = self.checksums.get_or_insert_with(|| Box::new(ChecksumComparer::new(&self.tail)));
+        let end = comparer.finish(reason, self.tail.get_frame_count());
         self.propose_desync(replica, host);
-        self.propose(replica, Entry::Ended(End { reason, last_agreed_frame }), host);
+        self.propose(replica, Entry::Ended(end), host);
     }
 
     /// Appends whatever is due, and returns when it must run again, a commit or an input aside.
@@ -191,8 +198,24 @@ impl Sequencer {
                 Phase::Waiting if has_status(SeatStatus::Unclaimed) && context.now_us < self.join_deadline_us => {
                     return self.join_deadline_us;
                 }
+                Phase::Running if self.tail.has_all_frames() => {
+                    let seats = (0..seat_states.len()).filter(|seat| {
+                        seat_states[*seat].status == SeatStatus::Claimed
+                            && settings.get_frame_time_us(seat_states[*seat].absent_frame_count)
+                                < FINAL_CHECKSUM_TIMEOUT_US
+                    });
+                    let seats: SeatSet = seats.collect();
+                    let deadline_us =
+                        *self.checksum_deadline_us.get_or_insert(context.now_us + FINAL_CHECKSUM_TIMEOUT_US);
+                    let is_complete = seats.is_empty()
+                        || self.checksums.as_ref().is_some_and(|comparer| comparer.has_final_batches(seats));
+                    if !is_complete && context.now_us < deadline_us {
+                        return deadline_us;
+                    }
+                    self.end(context.replica, self.tail.get_stop_reason().expect("the match has all frames"), host);
+                }
                 _ if seat_states.iter().all(|state| state.is_closed()) => {
-                    self.end(context.replica, EndReason::Abandoned, host);
+                    self.stop(context.replica, EndReason::Abandoned, host);
                 }
                 Phase::Waiting => {
                     if self.propose(context.replica, Entry::Started, host) {
@@ -200,7 +223,7 @@ impl Sequencer {
                     }
                 }
                 Phase::Running if self.tail.get_frame_count() >= settings.frame_limit => {
-                    self.end(context.replica, EndReason::FrameLimit, host);
+                    self.stop(context.replica, EndReason::FrameLimit, host);
                 }
                 Phase::Running => {
                     if let Some(deadline_us) = self.advance_frame(context, host) {

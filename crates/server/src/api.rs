@@ -101,20 +101,14 @@ pub struct Desync {
     pub minority_seats: Vec<usize>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Agreement {
-    Unreported,
-    Agreed,
-    Disagreed,
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResultResponse {
     pub last_frame: Option<u32>,
     /// 16 hexadecimal digits, because JavaScript numbers cannot hold 64 bits.
     pub history_hash: String,
-    pub checksum_agreement: Agreement,
+    pub checksum_agreement: ChecksumAgreement,
+    pub differing_seats: Vec<usize>,
+    pub silent_seats: Vec<usize>,
     /// The last frame whose checksums were compared, if they all agreed.
     pub last_agreed_frame: Option<u32>,
     pub desync: Option<Desync>,
@@ -130,19 +124,14 @@ impl From<RoomInfo> for RoomResponse {
             RoomState::Running => (RoomPhase::Running, None),
             RoomState::Ended(result) => (RoomPhase::Ended, Some(result)),
         };
-        let result = result.map(|result| {
-            let (checksum_agreement, last_agreed_frame) = match result.checksum_agreement {
-                ChecksumAgreement::Unreported => (Agreement::Unreported, None),
-                ChecksumAgreement::Agreed { frame } => (Agreement::Agreed, Some(frame)),
-                ChecksumAgreement::Disagreed => (Agreement::Disagreed, None),
-            };
-            ResultResponse {
-                last_frame: result.last_frame,
-                history_hash: format!("{:016x}", result.history_hash),
-                checksum_agreement,
-                last_agreed_frame,
-                desync: desync.clone(),
-            }
+        let result = result.zip(room.get_checksum_verdict()).map(|(result, verdict)| ResultResponse {
+            last_frame: result.last_frame,
+            history_hash: format!("{:016x}", result.history_hash),
+            checksum_agreement: verdict.agreement,
+            differing_seats: verdict.differing_seats.iter().collect(),
+            silent_seats: verdict.silent_seats.iter().collect(),
+            last_agreed_frame: verdict.last_agreed_frame,
+            desync: desync.clone(),
         });
         Self {
             room_id: room.room_id.to_string(),

@@ -61,7 +61,11 @@ fn ended_rooms_keep_their_results_and_replays() {
         for server in &cluster.servers {
             wait_until("the room answers", || server.call("GET", &path, "").status != 503);
             let result = server.call("GET", &format!("{path}/result"), "").json;
-            for (field, expected) in read_json_fixture(&format!("{name}.result.json")).as_object().unwrap() {
+            let mut expected_result = read_json_fixture(&format!("{name}.result.json"));
+            // The stored logs hold no comparison of the last frame.
+            expected_result["checksum_agreement"] = "unreported".into();
+            assert!(!result["silent_seats"].as_array().unwrap().is_empty(), "room {name}: {result}");
+            for (field, expected) in expected_result.as_object().unwrap() {
                 assert_eq!(&result[field], expected, "{field} of room {name}: {result}");
             }
             let replay = server.call("GET", &format!("{path}/replay"), "").bytes;

@@ -49,12 +49,12 @@ pub struct NetworkStats {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Lifecycle {
     Active,
-    /// The goodbye is repeated until the server confirms it, for at most this many more rounds.
+    /// The leave request is repeated until the server confirms it, for at most this many more rounds.
     Leaving {
         remaining_round_count: u32,
     },
     Left,
-    /// The game has all frames, and the last acknowledgement and checksums are yet to be sent.
+    /// The game has all frames, and the last acknowledgement is yet to be sent.
     Ending,
     Ended,
     Failed(SessionError),
@@ -245,9 +245,9 @@ impl Session {
     pub fn leave(&mut self) {
         if self.lifecycle == Lifecycle::Active {
             self.next_round_us = self.now_us;
-            self.lifecycle = match self.is_spectator() || self.log.has_ended() {
+            self.lifecycle = match self.is_spectator() || self.log.has_all_frames() {
                 true => Lifecycle::Left,
-                false => Lifecycle::Leaving { remaining_round_count: network::MAX_GOODBYE_ROUND_COUNT },
+                false => Lifecycle::Leaving { remaining_round_count: network::MAX_LEAVE_RETRY_COUNT },
             };
         }
     }

@@ -18,7 +18,7 @@ const MIN_SILENCE_TIMEOUT_US: u64 = 35_000;
 const IDLE_SILENCE_TIMEOUT_US: u64 = 300_000;
 /// The most messages that one round of a long input queue takes.
 const MAX_MESSAGES_PER_ROUND: usize = 16;
-pub(super) const MAX_GOODBYE_ROUND_COUNT: u32 = 20;
+pub(super) const MAX_LEAVE_RETRY_COUNT: u32 = 20;
 
 impl Session {
     /// Processes a received datagram, decrypting it in place. It can bring `get_next_deadline_us` forward.
@@ -89,7 +89,7 @@ impl Session {
             return;
         }
         let has_backlog = self.log.get_backlog_count() > 0;
-        let is_live = self.clock.get_tick_count() > 0 && !self.log.has_ended() && !has_backlog;
+        let is_live = self.clock.get_tick_count() > 0 && !self.log.has_all_frames() && !has_backlog;
         let round = Round {
             now_us,
             silence_timeout_us: match is_live {
@@ -133,6 +133,10 @@ impl Session {
             wait_tolerance_2ms: u8::try_from(self.clock.get_wait_tolerance_us() / 2000).unwrap_or(u8::MAX),
             ..Upstream::default()
         };
+        if self.log.has_all_frames() {
+            let checksums = (is_active && self.rollback.has_all_checksums()).then(|| self.checksums.get_final_batch());
+            return self.connections.send(round, &Upstream { checksums, ..base_message }, datagrams, observer);
+        }
         let max_bytes = MAX_MESSAGE_BYTES - Upstream::MAX_FIXED_BYTES;
         let mut start_frame = self.local_inputs.get_oldest_frame(round.frame_count);
         for _ in 0..MAX_MESSAGES_PER_ROUND {
@@ -140,7 +144,7 @@ impl Session {
             let inputs = self.runs_writer.get_runs().filter(|_| is_active);
             let free_bytes = max_bytes - inputs.map_or(0, |runs| runs.bytes.len());
             let checksums = match next_start_frame.is_none() && !round.is_reply_only {
-                true => self.checksums.poll_batch(round.now_us, free_bytes, self.lifecycle == Lifecycle::Ending),
+                true => self.checksums.poll_batch(round.now_us, free_bytes),
                 false => None,
             };
             self.connections.send(round, &Upstream { inputs, checksums, ..base_message }, datagrams, observer);

@@ -41,7 +41,7 @@ impl Session {
             self.next_playback_us = now_us + self.clock.get_tick_us();
             let due_frame =
                 self.clock.get_tick_count().max(received_count).saturating_sub(self.config.input_delay_frames);
-            if self.log.has_ended() { received_count } else { due_frame }
+            if self.log.has_all_frames() { received_count } else { due_frame }
         };
 
         let confirmed_end = target_frame.min(frame.saturating_add(self.config.catch_up_frames_per_advance));
@@ -49,11 +49,15 @@ impl Session {
         let limits = StepLimits {
             confirmed_end,
             predicted_end: if has_backlog { 0 } else { confirmed_end },
-            match_end: if self.log.has_ended() { received_count } else { self.settings.frame_limit },
+            match_end: if self.log.has_all_frames() { received_count } else { self.settings.frame_limit },
         };
         let report = self.rollback.step(&mut self.log.queue, &self.local_inputs, limits);
-        if self.log.has_ended() && (report.confirmed_frame_count, report.frame) == (received_count, received_count) {
-            self.lifecycle = Lifecycle::Ending;
+        let has_game_finished = self.log.has_all_frames()
+            && (report.confirmed_frame_count, report.frame) == (received_count, received_count);
+        if has_game_finished && self.log.has_ended() {
+            (self.lifecycle, self.next_round_us) = (Lifecycle::Ending, now_us);
+        } else if has_game_finished && !self.rollback.has_requested_last_checksum() {
+            self.rollback.request_last_checksum();
             self.next_round_us = now_us;
         }
         let is_frozen =
@@ -86,7 +90,7 @@ impl Session {
         let room_frame_count = received_count.saturating_add(self.log.get_backlog_count());
         let queue_end = room_frame_count.saturating_add(self.local_inputs.get_capacity_frames());
         // The room may be paused, and its schedule rebased afterwards, so inputs must not run further ahead.
-        if due_end > queue_end || self.log.has_ended() {
+        if due_end > queue_end || self.log.has_all_frames() {
             return 0;
         }
         let was_playing = self.local_inputs.get_next_frame() > 0;

@@ -1,5 +1,6 @@
 //! Sessions against three production nodes, on virtual time.
 
+mod checksums;
 mod features;
 mod netcode;
 mod offline;

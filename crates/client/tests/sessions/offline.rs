@@ -1,7 +1,7 @@
 //! The synctest session.
 
 use framelog_arena::{Arena, ArenaGame, choose_buttons};
-use framelog_client::{Request, RequestSource, SyncTestError, SyncTestSession};
+use framelog_client::{Request, RequestSource, SeatInput, SyncTestError, SyncTestSession};
 
 #[test]
 fn deterministic_game_passes_the_synctest() {
@@ -46,4 +46,34 @@ fn synctest_without_checksums_fails() {
     session.advance().unwrap();
     while session.poll_request().is_some() {}
     assert_eq!(session.advance(), Err(SyncTestError::MissingChecksum { frame: 0 }));
+}
+
+#[test]
+fn previous_input_outside_the_saved_state_fails_the_synctest() {
+    for is_saved in [false, true] {
+        let mut session = SyncTestSession::new(1, 1, 3).unwrap();
+        let (mut position, mut previous_input, mut slots) = (0, 0, vec![(0, 0); session.get_slot_count()]);
+        let result = (0..20).try_for_each(|input| {
+            session.add_local_input(0, &[input]).unwrap();
+            session.advance()?;
+            while let Some(request) = session.poll_request() {
+                match request {
+                    Request::SaveState { slot, .. } => slots[slot] = (position, previous_input),
+                    Request::LoadState { slot, .. } if is_saved => (position, previous_input) = slots[slot],
+                    Request::LoadState { slot, .. } => position = slots[slot].0,
+                    Request::AdvanceFrame { inputs, .. } => {
+                        if let SeatInput::Input(bytes) = inputs.get_input(0) {
+                            previous_input = u64::from(bytes[0]);
+                        }
+                        position += previous_input;
+                    }
+                    Request::ConfirmFrame { inputs, .. } => assert_eq!(inputs.get_input(0), SeatInput::Input(&[input])),
+                    Request::ReportChecksum { frame, slot } => session.report_checksum(frame, slots[slot].0),
+                }
+            }
+            Ok(())
+        });
+        assert_eq!(result.is_ok(), is_saved);
+        assert!(matches!(result, Ok(()) | Err(SyncTestError::ChecksumMismatch { .. })), "{result:?}");
+    }
 }

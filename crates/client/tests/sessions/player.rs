@@ -88,6 +88,7 @@ impl Observer for Recorder<'_> {
 struct DesyncedSession<'a> {
     session: &'a mut Session,
     desync_frame: Option<u32>,
+    has_checksum: fn(u32) -> bool,
 }
 
 impl RequestSource for DesyncedSession<'_> {
@@ -96,8 +97,10 @@ impl RequestSource for DesyncedSession<'_> {
     }
 
     fn report_checksum(&mut self, frame: u32, checksum: u64) {
-        self.session
-            .report_checksum(frame, checksum ^ u64::from(self.desync_frame.is_some_and(|first| frame >= first)));
+        if (self.has_checksum)(frame) {
+            let is_desynced = self.desync_frame.is_some_and(|first| frame >= first);
+            self.session.report_checksum(frame, checksum ^ u64::from(is_desynced));
+        }
     }
 }
 
@@ -128,6 +131,8 @@ pub struct Player {
     pub change_probability: f64,
     /// From this frame on, the game reports wrong checksums.
     pub desync_frame: Option<u32>,
+    /// Whether the game answers the request for a frame's checksum.
+    pub has_checksum: fn(u32) -> bool,
     pub stats: Stats,
     pub events: Vec<Event>,
     /// The state hash after each confirmed frame.
@@ -170,6 +175,7 @@ impl Player {
             clock_drift_ppm: 0,
             change_probability: 0.2,
             desync_frame: None,
+            has_checksum: |_| true,
             stats: Stats::default(),
             events: Vec::new(),
             confirmed_hashes: Vec::new(),
@@ -238,7 +244,11 @@ impl Player {
         let stats = &mut self.stats;
         let was_window_full = self.game.get_state().get_frame() - self.confirmed_state.get_frame()
             == self.session.get_config().prediction_window_frames;
-        let mut source = DesyncedSession { session: &mut self.session, desync_frame: self.desync_frame };
+        let mut source = DesyncedSession {
+            session: &mut self.session,
+            desync_frame: self.desync_frame,
+            has_checksum: self.has_checksum,
+        };
         self.game.handle_requests(&mut source, |frame, inputs, state| {
             assert_eq!(frame, self.confirmed_state.get_frame(), "confirmed frames must be consecutive");
             self.confirmed_state.advance(inputs);

@@ -353,7 +353,8 @@ impl Network {
             }
             room.absent_members.retain(|absent| !members.iter().zip(is_running).any(|pair| pair == (absent, true)));
             if std::mem::replace(&mut room.is_committed, true) {
-                let end = End { reason: EndReason::Requested, last_agreed_frame: None };
+                let end =
+                    End { reason: EndReason::Requested, last_agreed_frame: None, reporting_seats: Default::default() };
                 room.history.apply(&encode_entry(Entry::Ended(end))).unwrap();
             }
             self.mark_room_changed(room_id);

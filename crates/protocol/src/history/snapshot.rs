@@ -24,7 +24,7 @@ impl History {
         // The phase and the desync are stored as the entries that set them.
         let phase_entry = match self.phase {
             Phase::Waiting => Entry::Internal,
-            Phase::Running => Entry::Started,
+            Phase::Running => self.stop_reason.map_or(Entry::Started, Entry::Stopped),
             Phase::Ended(end) => Entry::Ended(end),
         };
         for entry in [phase_entry, self.desync.map_or(Entry::Internal, Entry::Desync)] {
@@ -49,6 +49,7 @@ impl History {
             frame_count: Some(reader.read_varint()?).filter(|count| *count <= settings.frame_limit).ok_or(invalid)?,
             inputs: reader.read_bytes(settings.seat_count * settings.input_bytes)?.into(),
             phase: Phase::Waiting,
+            stop_reason: None,
             kinds: SlotKinds::default(),
             creation,
             seats: Default::default(),
@@ -74,6 +75,7 @@ impl History {
             match Entry::decode(reader.read_prefixed()?)? {
                 Entry::Internal => {}
                 Entry::Started => history.phase = Phase::Running,
+                Entry::Stopped(reason) => (history.phase, history.stop_reason) = (Phase::Running, Some(reason)),
                 Entry::Ended(end) => history.phase = Phase::Ended(end),
                 Entry::Desync(desync) => history.desync = Some(desync),
                 _ => return Err(invalid),

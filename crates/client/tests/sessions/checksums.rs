@@ -1,0 +1,128 @@
+//! What a match's result says about the players' checksums.
+
+use framelog_client::{Event, RoomSettings, SeatSet, SessionConfig};
+use framelog_cluster::ChecksumAgreement::{self, Agreed, Disagreed, Unreported};
+use framelog_cluster::{ApiRequest, ApiResponse, RoomInfo};
+
+use crate::world::{SETTINGS, World};
+
+const FRAME_LIMIT: u32 = 200;
+const LAST_FRAME: u32 = FRAME_LIMIT - 1;
+
+/// Returns a match of four players, the last of them distant.
+fn create_match() -> World {
+    let settings = RoomSettings { seat_count: 4, frame_limit: FRAME_LIMIT, ..SETTINGS };
+    let mut world = World::with_players(settings, SessionConfig::default());
+    world.players[3].set_rtt_ms(150);
+    world
+}
+
+fn run_until_frame_count(world: &mut World, frame_count: u32) {
+    while world.players[0].get_confirmed_frame_count() < frame_count {
+        assert!(!world.players[0].session.is_closed());
+        world.run_for_ms(1);
+    }
+}
+
+/// Ends the match unless it has ended, and asserts its agreement, differing seats and silent seats.
+#[track_caller]
+fn assert_verdict(world: &mut World, expected: (ChecksumAgreement, &[usize], &[usize])) -> RoomInfo {
+    let response = world.call_api(ApiRequest::EndRoom { room_id: world.get_room().room_id });
+    let ApiResponse::Room(room) = response else { panic!("the room did not end: {response:?}") };
+    let verdict = room.get_checksum_verdict().unwrap();
+    let [differing_seats, silent_seats] =
+        [verdict.differing_seats, verdict.silent_seats].map(|seats| Vec::from_iter(seats.iter()));
+    assert_eq!((verdict.agreement, differing_seats.as_slice(), silent_seats.as_slice()), expected);
+    *room
+}
+
+#[test]
+fn equal_games_agree_on_the_last_frame_within_a_round_trip() {
+    let mut world = create_match();
+    run_until_frame_count(&mut world, FRAME_LIMIT);
+    world.run_for_ms(220);
+    assert_eq!(world.players[0].events.last(), Some(&Event::Ended { frame_count: FRAME_LIMIT }));
+    let room = assert_verdict(&mut world, (Agreed, &[], &[]));
+    assert_eq!(room.get_checksum_verdict().unwrap().last_agreed_frame, Some(LAST_FRAME));
+}
+
+#[test]
+fn difference_in_the_last_frame_is_found_through_a_failover_at_any_step_of_the_end() {
+    for failure_delay_ms in (0..300).step_by(20) {
+        let mut world = create_match();
+        world.players[3].desync_frame = Some(LAST_FRAME);
+        run_until_frame_count(&mut world, FRAME_LIMIT - 4);
+        world.run_for_ms(failure_delay_ms);
+        let leader = world.get_leader();
+        world.is_running[leader] = false;
+        world.run_for_ms(2000);
+        assert_verdict(&mut world, (Disagreed, &[3], &[]));
+        let desync = Event::Desync { frame: LAST_FRAME, minority_seats: SeatSet::from_seat(3) };
+        assert!(world.players.iter().all(|player| player.events.contains(&desync)), "{failure_delay_ms} ms");
+    }
+}
+
+#[test]
+fn requested_end_compares_its_last_frame() {
+    for (desync_frame, expected) in [(None, (Agreed, &[][..], &[][..])), (Some(99), (Disagreed, &[1], &[]))] {
+        let mut world = create_match();
+        world.players[1].desync_frame = desync_frame;
+        run_until_frame_count(&mut world, 100);
+        assert!(assert_verdict(&mut world, expected).frame_count < 105);
+    }
+}
+
+#[test]
+fn seat_without_checksums_is_silent_and_does_not_delay_the_end() {
+    let mut world = create_match();
+    world.players[2].has_checksum = |_| false;
+    run_until_frame_count(&mut world, FRAME_LIMIT);
+    world.run_for_ms(220);
+    assert!(world.players[0].session.is_closed());
+    assert_verdict(&mut world, (Unreported, &[], &[2]));
+}
+
+#[test]
+fn seat_that_drops_or_leaves_after_the_last_frame_is_silent_but_not_one_that_left_earlier() {
+    let mut world = create_match();
+    run_until_frame_count(&mut world, 100);
+    world.players[1].session.leave();
+    run_until_frame_count(&mut world, FRAME_LIMIT - 2);
+    world.players[2].set_link_up(false);
+    run_until_frame_count(&mut world, FRAME_LIMIT);
+    world.players[3].session.leave();
+    assert_verdict(&mut world, (Unreported, &[], &[2, 3]));
+}
+
+#[test]
+fn checksums_of_every_second_frame_show_a_desync_at_the_next_such_frame() {
+    for (desync_frame, expected) in [(None, (Agreed, &[][..], &[][..])), (Some(100), (Disagreed, &[3], &[]))] {
+        let mut world = create_match();
+        world.players.iter_mut().for_each(|player| player.has_checksum = |frame| frame % 2 == 1);
+        world.players[3].desync_frame = desync_frame;
+        run_until_frame_count(&mut world, FRAME_LIMIT);
+        let room = assert_verdict(&mut world, expected);
+        assert_eq!(room.desync.map(|desync| desync.frame), desync_frame.map(|frame| frame + 1));
+    }
+}
+
+#[test]
+fn games_that_skip_the_last_checksum_do_not_agree() {
+    let mut world = create_match();
+    world.players.iter_mut().for_each(|player| player.has_checksum = |frame| frame % 2 == 0);
+    run_until_frame_count(&mut world, FRAME_LIMIT);
+    let room = assert_verdict(&mut world, (Unreported, &[], &[0, 1, 2, 3]));
+    assert_eq!(room.get_checksum_verdict().unwrap().last_agreed_frame, Some(LAST_FRAME - 1));
+}
+
+#[test]
+fn every_differing_seat_is_named_across_a_failover() {
+    let mut world = create_match();
+    (world.players[3].desync_frame, world.players[1].desync_frame) = (Some(20), Some(150));
+    run_until_frame_count(&mut world, 100);
+    let leader = world.get_leader();
+    world.is_running[leader] = false;
+    run_until_frame_count(&mut world, FRAME_LIMIT);
+    let room = assert_verdict(&mut world, (Disagreed, &[1, 3], &[]));
+    assert_eq!(room.desync.unwrap().frame, 20);
+}
