@@ -1,6 +1,5 @@
 //! One run of the game on a client: a session, the arena and a source of random inputs.
 
-use std::net::SocketAddr;
 use std::ops::Range;
 
 use framelog_arena::{Arena, ArenaGame};
@@ -11,6 +10,7 @@ use framelog_scenario::{IP_UDP_HEADER_BYTES, RandomStream};
 use rand::RngCore;
 
 use crate::Progress;
+use crate::network::Datagram;
 use crate::observer::{ClientLog, SessionObserver, convert_inputs};
 use crate::tampering::Tampering;
 
@@ -124,8 +124,10 @@ impl App {
     }
 
     #[inline]
-    pub fn handle_datagram(&mut self, local_us: u64, source: SocketAddr, payload: &mut [u8], log: &mut ClientLog) {
-        log.record(ClientEvent::PacketReceived { wire_bytes: (payload.len() + IP_UDP_HEADER_BYTES) as u32 });
+    pub fn handle_datagram(&mut self, local_us: u64, datagram: Datagram, log: &mut ClientLog) {
+        let Datagram { source, payload, enqueued_us } = datagram;
+        let delay_us = u32::try_from(log.now_us.saturating_sub(enqueued_us)).unwrap_or(u32::MAX);
+        log.record(ClientEvent::PacketReceived { wire_bytes: (payload.len() + IP_UDP_HEADER_BYTES) as u32, delay_us });
         self.session.handle_datagram_observed(local_us, source, payload, &mut SessionObserver::new(log, None));
         // Join latency is measured at the datagram, not at the next tick.
         self.handle_events(log);
@@ -172,6 +174,7 @@ impl App {
             let (client_event, outcome) = match event {
                 _ if self.outcome.is_some() => continue,
                 Event::Joined => (ClientEvent::Joined { seat: self.seat }, None),
+                Event::LeaderChanged { address } => (ClientEvent::LeaderChanged { address }, None),
                 Event::Ended { frame_count } => (
                     ClientEvent::MatchEnded { frame_count },
                     Some(Outcome::Ended { knockout_count: self.knockout_count }),

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use framelog_client::DatagramQueue;
 use framelog_protocol::prefetch;
-use framelog_record::{ClientEvent, ClientHandle, Recorder};
+use framelog_record::{ClientEvent, ClientHandle, MAX_UNRECORDED_JITTER_US, Recorder};
 use framelog_scenario::{
     Action, ActionKind, ClientPlan, Delivery, Direction, FaultDirection, IP_UDP_HEADER_BYTES, InvalidInputVariant,
     Link, RandomStream,
@@ -12,7 +12,7 @@ use framelog_scenario::{
 
 use crate::app::{App, AppConfig, Outcome, SavedGame};
 use crate::clock::Clock;
-use crate::network::{Network, Timer};
+use crate::network::{Datagram, Network, Timer};
 use crate::observer::ClientLog;
 use crate::script::{Script, Step, find_absence_kind};
 use crate::servers::Servers;
@@ -90,7 +90,7 @@ struct ScriptState {
     restart_count: u32,
     /// The previous path during the overlap of a network switch.
     old_path: Option<(SocketId, Link)>,
-    buffered_datagrams: Vec<(SocketAddr, Vec<u8>)>,
+    buffered_datagrams: Vec<(SocketAddr, Vec<u8>, u64)>,
 }
 
 pub(crate) struct Client {
@@ -102,6 +102,8 @@ pub(crate) struct Client {
     app: Option<App>,
     clock: Clock,
     link: Link,
+    /// The delay of the latest datagram that the downlink did not drop.
+    downlink_delay_us: u64,
     socket_id: SocketId,
     /// Identifies the client to faults that affect a fraction of all clients.
     fault_key: u64,
@@ -125,6 +127,7 @@ impl Client {
             app: None,
             clock: Clock::new(now_us, stream.draw_below(MAX_CLOCK_ORIGIN_US), running_clock_rate),
             link,
+            downlink_delay_us: 0,
             socket_id,
             fault_key: plan.link_stream.derive("fault_key", 0).draw_u64(),
             stop_count: 0,
@@ -167,6 +170,7 @@ impl Client {
             prefetch(&self.identity);
             prefetch(&self.socket_id);
             prefetch(&self.fault_key);
+            prefetch(&self.downlink_delay_us);
             prefetch(&self.clock);
         }
         match (work, depth) {
@@ -196,25 +200,45 @@ impl Client {
         source: SocketAddr,
         payload: &[u8],
         context: &mut Context,
-    ) -> Option<()> {
-        let added_us =
-            context.servers.filter_packet(source, FaultDirection::Outbound, self.fault_key, payload.len())?;
+    ) {
+        let Some(delivery) =
+            self.draw_downlink_delivery(now_us, socket_id, source, payload.len(), &mut context.servers)
+        else {
+            return self.open_log(now_us, &mut context.recorder).record(ClientEvent::DownlinkDropped);
+        };
+        let delay_us = delivery.arrival_us - now_us;
+        let added_us = delay_us.saturating_sub(std::mem::replace(&mut self.downlink_delay_us, delay_us));
+        if added_us > MAX_UNRECORDED_JITTER_US {
+            let added_us = u32::try_from(added_us).unwrap_or(u32::MAX);
+            self.open_log(now_us, &mut context.recorder).record(ClientEvent::DownlinkHeld { added_us });
+        }
+        context.network.enqueue_packet(now_us, Direction::Downlink, socket_id, source, payload, delivery);
+    }
+
+    #[inline]
+    fn draw_downlink_delivery(
+        &mut self,
+        now_us: u64,
+        socket_id: SocketId,
+        source: SocketAddr,
+        payload_bytes: usize,
+        servers: &mut Servers,
+    ) -> Option<Delivery> {
+        let added_us = servers.filter_packet(source, FaultDirection::Outbound, self.fault_key, payload_bytes)?;
         let link = if socket_id == self.socket_id { &mut self.link } else { &mut self.state.old_path.as_mut()?.1 };
-        let delivery = link.transmit(Direction::Downlink, now_us, payload.len())?;
-        let delivery = Delivery { arrival_us: delivery.arrival_us + added_us, ..delivery };
-        context.network.enqueue_packet(Direction::Downlink, socket_id, source, payload, delivery);
-        Some(())
+        let delivery = link.transmit(Direction::Downlink, now_us, payload_bytes)?;
+        Some(Delivery { arrival_us: delivery.arrival_us + added_us, ..delivery })
     }
 
     /// Hands the app a datagram that has crossed the downlink.
     #[inline]
-    pub fn handle_datagram(&mut self, now_us: u64, source: SocketAddr, payload: &mut [u8], recorder: &mut Recorder) {
+    pub fn handle_datagram(&mut self, now_us: u64, datagram: Datagram, recorder: &mut Recorder) {
         let mut log = self.open_log(now_us, recorder);
         let Some(app) = &mut self.app else { return };
         if self.stop_count == 0 {
-            app.handle_datagram(self.clock.get_local_us(now_us), source, payload, &mut log);
+            app.handle_datagram(self.clock.get_local_us(now_us), datagram, &mut log);
         } else if self.state.buffered_datagrams.len() < SOCKET_BUFFER_DATAGRAM_COUNT {
-            self.state.buffered_datagrams.push((source, payload.to_vec()));
+            self.state.buffered_datagrams.push((datagram.source, datagram.payload.to_vec(), datagram.enqueued_us));
         }
     }
 
@@ -271,9 +295,17 @@ impl Client {
                 });
                 let wire_bytes = (payload.len() + IP_UDP_HEADER_BYTES) as u32;
                 let delay_us = delivery.map(|delivery| u32::try_from(delivery.arrival_us - now_us).unwrap_or(u32::MAX));
-                context.recorder.record(now_us, self.identity.handle, ClientEvent::PacketSent { wire_bytes, delay_us });
+                let event = ClientEvent::PacketSent { wire_bytes, delay_us, destination };
+                context.recorder.record(now_us, self.identity.handle, event);
                 if let Some(delivery) = delivery {
-                    context.network.enqueue_packet(Direction::Uplink, self.socket_id, destination, payload, delivery);
+                    context.network.enqueue_packet(
+                        now_us,
+                        Direction::Uplink,
+                        self.socket_id,
+                        destination,
+                        payload,
+                        delivery,
+                    );
                 }
             }
         }
@@ -333,8 +365,12 @@ impl Client {
         let state = &mut *self.state;
         self.clock.set_rate(now_us, if state.suspend_count > 0 { 0.0 } else { state.running_clock_rate });
         if self.stop_count == 0 {
-            for (source, mut payload) in std::mem::take(&mut state.buffered_datagrams) {
-                self.handle_datagram(now_us, source, &mut payload, &mut context.recorder);
+            for (source, mut payload, enqueued_us) in std::mem::take(&mut state.buffered_datagrams) {
+                self.handle_datagram(
+                    now_us,
+                    Datagram { source, payload: &mut payload, enqueued_us },
+                    &mut context.recorder,
+                );
             }
         }
         false

@@ -36,13 +36,20 @@ struct Packet {
     socket_id: SocketId,
     server_address: SocketAddr,
     payload: Vec<u8>,
+    enqueued_us: u64,
 }
 
 /// A packet that has crossed a client's downlink and NAT.
 pub(crate) struct ReceivedPacket<'a> {
     pub client_index: u32,
+    pub datagram: Datagram<'a>,
+}
+
+pub(crate) struct Datagram<'a> {
     pub source: SocketAddr,
     pub payload: &'a mut [u8],
+    /// When it entered the downlink.
+    pub enqueued_us: u64,
 }
 
 #[derive(Debug)]
@@ -134,6 +141,7 @@ impl Network {
     #[inline]
     pub fn enqueue_packet(
         &mut self,
+        now_us: u64,
         direction: Direction,
         socket_id: SocketId,
         server_address: SocketAddr,
@@ -142,11 +150,18 @@ impl Network {
     ) {
         for _ in 0..=u8::from(delivery.is_duplicated) {
             let packet_index = self.free_packet_indices.pop().unwrap_or_else(|| {
-                self.packets.push(Packet { direction, socket_id, server_address, payload: Vec::new() });
+                self.packets.push(Packet {
+                    direction,
+                    socket_id,
+                    server_address,
+                    payload: Vec::new(),
+                    enqueued_us: now_us,
+                });
                 self.packets.len() as u32 - 1
             });
             let packet = &mut self.packets[packet_index as usize];
             (packet.direction, packet.socket_id, packet.server_address) = (direction, socket_id, server_address);
+            packet.enqueued_us = now_us;
             packet.payload.clear();
             packet.payload.extend_from_slice(payload);
             self.sockets[socket_id.0 as usize].in_flight_count += 1;
@@ -168,7 +183,8 @@ impl Network {
         packet_index: u32,
         io: &mut impl PopulationIo,
     ) -> Option<ReceivedPacket<'_>> {
-        let Packet { direction, socket_id, server_address, ref payload } = self.packets[packet_index as usize];
+        let Packet { direction, socket_id, server_address, ref payload, enqueued_us } =
+            self.packets[packet_index as usize];
         self.free_packet_indices.push(packet_index);
         let socket = &mut self.sockets[socket_id.0 as usize];
         socket.in_flight_count -= 1;
@@ -182,6 +198,9 @@ impl Network {
         let is_open = |entry: &(SocketAddr, u64)| entry.0 == server_address && now_us <= entry.1 + NAT_TIMEOUT_US;
         let is_received = direction == Direction::Downlink && socket.nat_entries.iter().any(is_open);
         let payload = &mut self.packets[packet_index as usize].payload;
-        is_received.then_some(ReceivedPacket { client_index, source: server_address, payload })
+        is_received.then_some(ReceivedPacket {
+            client_index,
+            datagram: Datagram { source: server_address, payload, enqueued_us },
+        })
     }
 }

@@ -203,7 +203,7 @@ impl Population {
                 }
                 if let Some(packet) = self.context.network.complete_packet(now_us, packet_index, io) {
                     let client = &mut self.clients[packet.client_index as usize];
-                    client.handle_datagram(now_us, packet.source, packet.payload, &mut self.context.recorder);
+                    client.handle_datagram(now_us, packet.datagram, &mut self.context.recorder);
                     client.schedule_wake(now_us, &mut self.context.network);
                 }
             }

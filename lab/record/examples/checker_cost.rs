@@ -52,9 +52,9 @@ fn main() -> anyhow::Result<()> {
             let mut record = |event| recorder.record(now_us, client, black_box(event));
             record(ClientEvent::InputSampled { frame, bytes: &input });
             record(ClientEvent::FrameSimulated { frame, rollback_depth: 2, confirmed_frame_count: frame });
-            record(ClientEvent::PacketSent { wire_bytes: 70, delay_us: Some(10_000) });
+            record(ClientEvent::PacketSent { wire_bytes: 70, delay_us: Some(10_000), destination: source });
             let Some(frame) = confirmed_frame else { continue };
-            record(ClientEvent::PacketReceived { wire_bytes: 80 });
+            record(ClientEvent::PacketReceived { wire_bytes: 80, delay_us: 10_000 });
             (frame..frame + LATENCY_FRAMES)
                 .for_each(|index| record(ClientEvent::EntryReceived { index, payload: &[1; 6] }));
             record(ClientEvent::FrameReceived { frame, inputs, source });

@@ -186,13 +186,15 @@ pub enum ClientEvent<'a> {
         frame: u32,
         hash: u64,
     },
-    /// The client sent a datagram of `wire_bytes`, IP and UDP headers included. The link delivers it after
-    /// `delay_us`, or drops it if that is `None`.
-    PacketSent {
+    /// `PacketSent` as format version 1 stores it. Event files identify a variant by its index.
+    #[serde(rename(serialize = "packet_sent"))]
+    PacketSentV1 {
         wire_bytes: u32,
         delay_us: Option<u32>,
     },
-    PacketReceived {
+    /// `PacketReceived` as format version 1 stores it.
+    #[serde(rename(serialize = "packet_received"))]
+    PacketReceivedV1 {
         wire_bytes: u32,
     },
     /// Absences may overlap; each needs its own `AbsenceEnded`.
@@ -221,5 +223,28 @@ pub enum ClientEvent<'a> {
     /// A stalled load generator delivered a datagram only now, `lateness_us` later than its `PacketSent` said.
     PacketDelayed {
         lateness_us: u64,
+    },
+    /// The client sent a datagram of `wire_bytes`, IP and UDP headers included. The link delivers it after
+    /// `delay_us`, or drops it if that is `None`.
+    PacketSent {
+        wire_bytes: u32,
+        delay_us: Option<u32>,
+        destination: SocketAddr,
+    },
+    /// The client got a datagram that entered its emulated downlink `delay_us` ago. Record it before its content.
+    PacketReceived {
+        wire_bytes: u32,
+        delay_us: u32,
+    },
+    /// The emulated downlink dropped a datagram.
+    DownlinkDropped,
+    /// The emulated downlink delays a datagram by `added_us` more than the previous one. Record it if that exceeds
+    /// [`MAX_UNRECORDED_JITTER_US`](crate::MAX_UNRECORDED_JITTER_US).
+    DownlinkHeld {
+        added_us: u32,
+    },
+    /// The session took the server at `address` for the room's leader.
+    LeaderChanged {
+        address: SocketAddr,
     },
 }

@@ -84,8 +84,8 @@ pub(crate) fn read_event_file(
     ensure!(read_array(&mut file)? == *MAGIC, "it is not an event file");
     let version = u32::from_le_bytes(read_array(&mut file)?);
     ensure!(
-        version == RECORD_FORMAT_VERSION,
-        "its format version is {version}; this build reads version {RECORD_FORMAT_VERSION}"
+        (1..=RECORD_FORMAT_VERSION).contains(&version),
+        "its format version is {version}; this build reads versions 1 to {RECORD_FORMAT_VERSION}"
     );
     let (mut block, mut now_us) = (Vec::new(), 0u64);
     for block_index in 0u64.. {

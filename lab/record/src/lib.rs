@@ -27,9 +27,10 @@ pub use framelog_scenario::Expectation;
 pub use recorder::{ClientHandle, Recorder, RoomHandle};
 pub use report::{DisturbanceReport, Metrics, MissedLimit, Report};
 pub use saved_record::{SavedRecord, write_run_files};
+pub use stream::MAX_UNRECORDED_JITTER_US;
 pub use summary::ShardRecord;
 pub use timeline::{FaultRecord, ServerRecord, Timeline};
 pub use violation::{ViolationKind, ViolationList};
 
-/// The version of the files in a record directory, and of the JSON Lines export.
-pub const RECORD_FORMAT_VERSION: u32 = 1;
+/// The version of the files in a record directory, and of the JSON Lines export. Earlier versions are read too.
+pub const RECORD_FORMAT_VERSION: u32 = 2;

@@ -13,6 +13,9 @@ use crate::stream::{RoomChecker, StreamContext};
 use crate::summary::RoomSummary;
 use crate::{ClientEvent, ClientInfo, CreationReply, RoomInfo, ShardRecord};
 
+/// Shorter times in which the load generator did not run are not kept.
+const MIN_HARNESS_STALL_US: u64 = 50_000;
+
 /// An open room of a [`Recorder`]. It is invalid after `close_room`, and may then be reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RoomHandle(pub(crate) u32);
@@ -44,6 +47,8 @@ pub struct Recorder {
     open_rooms: Slab<RoomChecker>,
     closed_rooms: Vec<RoomSummary>,
     writer: Option<EventWriter>,
+    last_tick_us: u64,
+    harness_stalls: Vec<Interval>,
 }
 
 impl Recorder {
@@ -56,7 +61,14 @@ impl Recorder {
             totals: Default::default(),
             profiles: Vec::new(),
         };
-        Self { context, open_rooms: Slab::new(), closed_rooms: Vec::new(), writer: None }
+        Self {
+            context,
+            open_rooms: Slab::new(),
+            closed_rooms: Vec::new(),
+            writer: None,
+            last_tick_us: 0,
+            harness_stalls: Vec::new(),
+        }
     }
 
     /// Also writes every event to a new file in `directory`, which is created if necessary.
@@ -86,7 +98,7 @@ impl Recorder {
     /// Records a request to end the match before its frame limit.
     pub fn record_end_request(&mut self, now_us: u64, room: RoomHandle) {
         self.write_entry(now_us, || Entry::EndRequest(room));
-        self.open_rooms[room.0 as usize].handle_end_request();
+        self.open_rooms[room.0 as usize].handle_end_request(now_us);
     }
 
     /// Records a client's first attempt to join.
@@ -126,6 +138,12 @@ impl Recorder {
     #[inline]
     pub fn record_tick_lateness(&mut self, now_us: u64, lateness_us: u64) {
         self.write_entry(now_us, || Entry::TickLateness(lateness_us));
+        // A load generator that is late but running still reads its sockets, and excuses nothing.
+        let previous_tick_us = std::mem::replace(&mut self.last_tick_us, now_us);
+        let stall = Interval::new(previous_tick_us.max(now_us.saturating_sub(lateness_us)), now_us);
+        if stall.get_duration_us() >= MIN_HARNESS_STALL_US {
+            self.harness_stalls.push(stall);
+        }
         if self.context.measured_time.contains(now_us) {
             self.context.totals.tick_lateness_us.record(lateness_us);
         }
@@ -150,6 +168,11 @@ impl Recorder {
         self.write_entry(now_us, || Entry::Finish);
         self.writer.map(EventWriter::finish).transpose()?;
         self.closed_rooms.extend(self.open_rooms.drain().map(|room| room.finish(&mut self.context, now_us)));
-        Ok(ShardRecord { rooms: self.closed_rooms, totals: self.context.totals, profiles: self.context.profiles })
+        Ok(ShardRecord {
+            rooms: self.closed_rooms,
+            totals: self.context.totals,
+            profiles: self.context.profiles,
+            harness_stalls: self.harness_stalls,
+        })
     }
 }

@@ -155,8 +155,8 @@ fn read_run_file(path: &Path) -> anyhow::Result<RunFile> {
     let value: serde_json::Value = serde_json::from_str(text.trim_start_matches('\u{feff}'))?;
     let version = &value["format_version"];
     ensure!(
-        *version == RECORD_FORMAT_VERSION,
-        "its format version is {version}; this build reads version {RECORD_FORMAT_VERSION}"
+        (1..=RECORD_FORMAT_VERSION).any(|supported_version| *version == supported_version),
+        "its format version is {version}; this build reads versions 1 to {RECORD_FORMAT_VERSION}"
     );
     Ok(serde_json::from_value(value)?)
 }

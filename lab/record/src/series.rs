@@ -31,6 +31,11 @@ impl Interval {
         self.intersect(other).get_duration_us() > 0
     }
 
+    /// Returns the total time of this interval that none of `excluded` covers.
+    pub fn get_uncovered_us(self, excluded: impl IntoIterator<Item = Self>) -> u64 {
+        self.subtract(excluded).into_iter().map(Self::get_duration_us).sum()
+    }
+
     /// Returns the sorted, disjoint parts of this interval that none of `excluded` covers.
     pub fn subtract(self, excluded: impl IntoIterator<Item = Self>) -> Vec<Self> {
         let mut excluded: Vec<_> = excluded.into_iter().filter(|interval| interval.overlaps(self)).collect();

@@ -13,6 +13,8 @@ use crate::{AbsenceKind, ClientInfo, CreationReply, RefusalReason, Role, RoomInf
 
 /// Shorter silences of a client's uplink are not kept.
 pub(crate) const MIN_SILENCE_US: u64 = 1_000_000;
+/// Of a client's shorter stalls, only the longest duration is kept.
+pub(crate) const MIN_KEPT_STALL_US: u64 = 100_000;
 
 /// The record of one load generator shard, reduced to what [`ShardRecord::evaluate`] needs.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -20,6 +22,8 @@ pub struct ShardRecord {
     pub(crate) rooms: Vec<RoomSummary>,
     pub(crate) totals: StreamTotals,
     pub(crate) profiles: Vec<(String, ProfileSamples)>,
+    /// The times in which the load generator itself did not run.
+    pub(crate) harness_stalls: Vec<Interval>,
 }
 
 /// Results that do not depend on the fault timeline.
@@ -55,6 +59,8 @@ pub(crate) struct ProfileSamples {
     pub latency_us: Histogram,
     /// One sample for each rollback.
     pub rollback_depth: Histogram,
+    /// The sum of the samples of `rollback_depth`.
+    pub resimulated_frame_count: u64,
     pub uplink_bytes: u64,
     pub downlink_bytes: u64,
     pub changed_input_count: u64,
@@ -66,6 +72,7 @@ pub(crate) struct ProfileSamples {
 merge_fields!(ProfileSamples {
     latency_us,
     rollback_depth,
+    resimulated_frame_count,
     uplink_bytes,
     downlink_bytes,
     changed_input_count,
@@ -81,7 +88,7 @@ pub(crate) struct RoomSummary {
     pub creation_reply: Option<(u64, CreationReply)>,
     /// The time and the room id of a reply that named another room than the first.
     pub second_creation: Option<(u64, u64)>,
-    pub is_end_requested: bool,
+    pub end_requested_us: Option<u64>,
     /// From the first receipt of the first frame to the first receipt of the newest one.
     pub play_time: Option<Interval>,
     /// The number of frames that any client received.
@@ -89,6 +96,8 @@ pub(crate) struct RoomSummary {
     /// The frame count that the first notice of the match's end named.
     pub final_frame_count: Option<u32>,
     pub source_runs: Vec<SourceRun>,
+    /// Each change of leader: the former one, and when a client first learned of its successor.
+    pub leader_changes: Vec<(SocketAddr, u64)>,
     /// Long intervals in which a player was connected and no client received a new frame.
     pub stalls: Vec<Interval>,
     pub clients: Vec<ClientSummary>,
@@ -105,6 +114,10 @@ impl RoomSummary {
             _ => None,
         };
         Label { room_index: self.info.arrival.room_index, room_id, role }
+    }
+
+    pub fn get_client_end_us(&self, client: &ClientSummary) -> u64 {
+        client.outcome.map_or(self.lifetime.end_us, |(time_us, _)| time_us)
     }
 
     /// Iterates over the players whose quality of service counts.
@@ -168,6 +181,47 @@ pub(crate) struct SourceRun {
     pub max_gap_us: u64,
 }
 
+impl SourceRun {
+    pub fn get_time(&self) -> Interval {
+        Interval::new(self.first.received_us, self.last.received_us + 1)
+    }
+}
+
+/// A gap between two new frames of one client, before its emulated downlink.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Stall {
+    pub gap: Interval,
+    pub link_outages: Vec<Interval>,
+}
+
+impl Stall {
+    /// Returns the part of the gap that neither the client's link nor `excused_times` explain.
+    pub fn get_duration_us(&self, excused_times: impl IntoIterator<Item = Interval>) -> u64 {
+        self.gap.get_uncovered_us(self.link_outages.iter().copied().chain(excused_times))
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ClientStalls {
+    /// The stalls of at least `MIN_KEPT_STALL_US`.
+    pub long: Vec<Stall>,
+    /// The duration of the longest other one.
+    pub longest_short_us: u64,
+}
+
+/// What became of one client's packets.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Attempts {
+    /// Long intervals in which the link delivered none.
+    pub silences: Vec<Interval>,
+    /// The indices of the `silences` after which no server answered before the next one.
+    pub unanswered_return_indices: Vec<usize>,
+    /// Long intervals in which the client sent none.
+    pub idle_times: Vec<Interval>,
+    /// For each server address, the intervals in which the link delivered packets without a silence.
+    pub deliveries: Vec<(SocketAddr, Interval)>,
+}
+
 /// How a client's match ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Outcome {
@@ -205,11 +259,8 @@ pub(crate) struct ClientSummary {
     pub joined_us: Option<u64>,
     pub outcome: Option<(u64, Outcome)>,
     pub delivered_frame_count: u32,
-    /// Long intervals in which the link delivered none of this client's packets.
-    pub silences: Vec<Interval>,
-    /// The indices of the `silences` after which no server answered before the next one.
-    #[serde(default)]
-    pub unanswered_return_indices: Vec<usize>,
+    pub attempts: Attempts,
+    pub stalls: ClientStalls,
     /// When the first and the newest of this client's confirmed inputs were sent.
     pub confirmed_input_times: Option<Interval>,
     pub absences: Vec<Absence>,
@@ -225,6 +276,8 @@ pub(crate) struct ClientSummary {
     pub gaps: Vec<Interval>,
     /// Probe players only.
     pub latencies: LatencySeries,
+    /// The `latencies` of the frames in which a roommate's input changed.
+    pub change_latencies: LatencySeries,
 }
 
 impl ClientSummary {
@@ -236,8 +289,8 @@ impl ClientSummary {
             joined_us: None,
             outcome: None,
             delivered_frame_count: 0,
-            silences: Vec::new(),
-            unanswered_return_indices: Vec::new(),
+            attempts: Attempts::default(),
+            stalls: ClientStalls::default(),
             confirmed_input_times: None,
             absences: Vec::new(),
             selections: Vec::new(),
@@ -248,7 +301,19 @@ impl ClientSummary {
             changed_misses: TickSeries::default(),
             gaps: Vec::new(),
             latencies: LatencySeries::default(),
+            change_latencies: LatencySeries::default(),
         }
+    }
+
+    /// Returns when the newest confirmed input was sent, or 0 if there is none.
+    pub fn get_last_confirmed_input_us(&self) -> u64 {
+        self.confirmed_input_times.map_or(0, |times| times.end_us)
+    }
+
+    /// Iterates over the absences of `kind`, or over all. One that never ended lasts until `end_us`.
+    pub fn iter_absence_times(&self, end_us: u64, kind: Option<AbsenceKind>) -> impl Iterator<Item = Interval> {
+        let absences = self.absences.iter().filter(move |absence| kind.is_none_or(|kind| absence.kind == kind));
+        absences.map(move |absence| Interval::new(absence.start_us, absence.restored_us.unwrap_or(end_us)))
     }
 
     /// Returns when the client event at `event_index` selected this client.

@@ -5,6 +5,8 @@ use std::net::SocketAddr;
 use framelog_scenario::{Expectation, FaultOccurrence, FaultPlan};
 use serde::{Deserialize, Serialize};
 
+use crate::series::Interval;
+
 /// The server side of a run.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Timeline {
@@ -16,6 +18,8 @@ pub struct Timeline {
     pub clock_tolerance_us: u64,
     /// Failures that only the harness can see, such as a violated simulator invariant. Any of them fails the run.
     pub harness_failures: Vec<String>,
+    /// The servers' count of suspected peers that were heard again shortly afterwards. `None` if it was not read.
+    pub false_suspicion_count: Option<u64>,
 }
 
 impl Timeline {
@@ -55,6 +59,12 @@ pub struct ServerRecord {
     pub unplanned_exits: Vec<String>,
 }
 
+impl ServerRecord {
+    pub(crate) fn iter_isolations(&self) -> impl Iterator<Item = Interval> {
+        self.isolations.iter().map(|&(start_us, end_us)| Interval::new(start_us, end_us))
+    }
+}
+
 /// One injected fault.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FaultRecord {
@@ -69,6 +79,13 @@ pub struct FaultRecord {
     pub heal_us: Option<u64>,
     /// The fault drops packets between its targets and clients.
     pub drops_client_packets: bool,
+}
+
+impl FaultRecord {
+    /// Returns the time from the injection until the heal.
+    pub(crate) fn get_time(&self) -> Interval {
+        Interval::new(self.start_us, self.heal_us.unwrap_or(u64::MAX))
+    }
 }
 
 impl From<FaultOccurrence> for FaultRecord {

@@ -27,20 +27,20 @@ pub enum ViolationKind {
 }
 
 impl ViolationKind {
-    /// Each kind, the name of its metric, and whether it fails a run whose scenario has no gate for it.
-    pub(crate) const TABLE: [(Self, &str, bool); 12] = [
-        (Self::ConflictingFrames, "conflicting_frames", true),
-        (Self::AlteredInputs, "altered_inputs", true),
-        (Self::GapsOrReorders, "gaps_or_reorders", true),
-        (Self::MinorityConfirmations, "minority_confirmations", true),
-        (Self::LostConfirmedFrames, "lost_confirmed_frames", true),
-        (Self::StateHashMismatches, "state_hash_mismatches", true),
-        (Self::PredictionWindowViolations, "prediction_window_violations", true),
-        (Self::SeatViolations, "seat_violations", true),
-        (Self::UnexplainedRoomLosses, "unexplained_room_losses", false),
-        (Self::UnansweredJoins, "unanswered_joins", false),
-        (Self::UnplannedServerExits, "unplanned_server_exits", false),
-        (Self::HarnessFailures, "harness_failures", true),
+    /// Each kind and the name of its metric.
+    pub(crate) const TABLE: [(Self, &str); 12] = [
+        (Self::ConflictingFrames, "conflicting_frames"),
+        (Self::AlteredInputs, "altered_inputs"),
+        (Self::GapsOrReorders, "gaps_or_reorders"),
+        (Self::MinorityConfirmations, "minority_confirmations"),
+        (Self::LostConfirmedFrames, "lost_confirmed_frames"),
+        (Self::StateHashMismatches, "state_hash_mismatches"),
+        (Self::PredictionWindowViolations, "prediction_window_violations"),
+        (Self::SeatViolations, "seat_violations"),
+        (Self::UnexplainedRoomLosses, "unexplained_room_losses"),
+        (Self::UnansweredJoins, "unanswered_joins"),
+        (Self::UnplannedServerExits, "unplanned_server_exits"),
+        (Self::HarnessFailures, "harness_failures"),
     ];
 }
 

@@ -1,9 +1,12 @@
 //! Executes a scenario's faults on a local cluster, measures the servers, and keeps the timeline.
 
+mod counter_scraper;
+
 use anyhow::Result;
 use framelog_record::{ServerRecord, Timeline};
 use framelog_scenario::{FaultAction, FaultPlan, Scenario, ServerAction, Size};
 
+use self::counter_scraper::CounterScraper;
 use crate::LocalCluster;
 use crate::scenario_clock::ScenarioClock;
 
@@ -28,6 +31,7 @@ pub struct FaultInjector {
     cores_per_server: u64,
     memory_limit_bytes: u64,
     measurements: Vec<ServerMeasurements>,
+    false_suspicion_scrapers: Vec<CounterScraper>,
     next_sample_us: u64,
     announced_fault_count: usize,
 }
@@ -38,7 +42,10 @@ impl FaultInjector {
             latest_cpu_sample: (None, 0),
             record: ServerRecord { client_addresses: cluster.get_client_addresses(index), ..ServerRecord::default() },
         };
+        let start_scraper =
+            |index| CounterScraper::start(cluster.get_api_client(index).clone(), "framelog_false_suspicions_total");
         Self {
+            false_suspicion_scrapers: (0..cluster.get_server_count()).map(start_scraper).collect(),
             measurements: (0..cluster.get_server_count()).map(create_measurements).collect(),
             cluster,
             plan: FaultPlan::new(scenario, size),
@@ -79,7 +86,12 @@ impl FaultInjector {
     pub fn finish(mut self) -> Timeline {
         self.handle_exits(self.clock.get_time_us(), &mut |_| {});
         let servers = self.measurements.into_iter().map(|measurements| measurements.record).collect();
-        Timeline { clock_tolerance_us: CLOCK_TOLERANCE_US, ..Timeline::from_fault_plan(&self.plan, servers) }
+        let counts = self.false_suspicion_scrapers.into_iter().filter_map(CounterScraper::finish);
+        Timeline {
+            false_suspicion_count: counts.reduce(|sum, count| sum + count),
+            clock_tolerance_us: CLOCK_TOLERANCE_US,
+            ..Timeline::from_fault_plan(&self.plan, servers)
+        }
     }
 
     fn execute_action(&mut self, FaultAction { server, action }: FaultAction) -> Result<()> {

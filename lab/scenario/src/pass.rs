@@ -48,6 +48,46 @@ pub const METRIC_NAMES: &[&str] = &[
     "failover_freeze_count",
     "failover_missed_count",
     "unprovoked_failovers",
+    "prediction_window_violations",
+    "harness_failures",
+    "stall_max_ms",
+    "spectator_stall_max_ms",
+    "probe_stall_max_ms",
+    "roommate_stall_max_ms",
+    "failover_stall_p50_ms",
+    "affected_rooms",
+    "affected_probe_rooms",
+    "false_suspicions",
+    "probe_latency_p50_ms",
+    "probe_change_latency_p99_ms",
+    "latency_p50_ms",
+    "latency_p99_ms",
+    "players",
+    "online_ticks",
+    "freeze_share",
+    "missed_share",
+    "missed_changed_share",
+    "delayed_input_share",
+    "reference_freeze_share",
+    "reference_missed_share",
+    "mix_freeze_vs_reference",
+    "mix_missed_vs_reference",
+    "rollback_depth_mean_frames",
+    "frame_rate_ratio",
+    "tick_lateness_p99_ms",
+    "creation_p99_ms",
+    "creation_max_ms",
+    "live_room_share_min",
+    "mean_live_rooms",
+    "requested_rooms",
+    "admitted_rooms",
+    "unsupported_rooms",
+    "completed_matches",
+    "delivered_frames",
+    "checked_frame_receipts",
+    "checked_entry_receipts",
+    "checked_state_hashes",
+    "knockouts",
 ];
 
 /// Limits by name. A limit is an upper bound, unless its name ends in `_min`.
@@ -59,10 +99,12 @@ pub struct Pass {
 }
 
 impl Pass {
-    /// Returns the metric that `limit_name` bounds: the one of that name, or `rooms_per_core` for `rooms_per_core_min`.
-    pub fn find_metric_name(limit_name: &str) -> Option<&'static str> {
+    /// Returns the profile, if any, and the metric that `limit_name` bounds. Its form is `[PROFILE.]METRIC[_min]`.
+    pub fn parse_limit_name(limit_name: &str) -> Option<(Option<&str>, &'static str)> {
+        let (profile_name, name) =
+            limit_name.rsplit_once('.').map_or((None, limit_name), |(profile_name, name)| (Some(profile_name), name));
         let find_name = |name: &str| METRIC_NAMES.iter().copied().find(|metric_name| *metric_name == name);
-        find_name(limit_name).or_else(|| find_name(limit_name.strip_suffix("_min")?))
+        Some((profile_name, find_name(name).or_else(|| find_name(name.strip_suffix("_min")?))?))
     }
 
     pub fn is_within_limit(limit_name: &str, limit: f64, value: f64) -> bool {

@@ -120,7 +120,14 @@ impl Scenario {
         for (path, limits) in [("pass.gate", &self.pass.gate), ("pass.target", &self.pass.target)] {
             let table = Table::new(path);
             for (name, limit) in limits {
-                table.require(name, Pass::find_metric_name(name).is_some(), "is not a known metric")?;
+                let parts = Pass::parse_limit_name(name);
+                table.require(name, parts.is_some(), "is not a known metric")?;
+                let profile_name = parts.and_then(|(profile_name, _)| profile_name);
+                table.require(
+                    name,
+                    profile_name.is_none_or(|name| self.profiles.contains_key(name)),
+                    "names an unknown profile",
+                )?;
                 table.require(name, !limit.is_nan(), "must be a number")?;
             }
         }

@@ -215,8 +215,13 @@ impl Simulation {
     /// Evaluates the clients' record. `record_directory` must be the one that [`Self::new`] got.
     pub fn into_report(self, record_directory: Option<&Path>) -> io::Result<Report> {
         let harness_failures = Vec::from_iter(self.get_violation().map(str::to_owned));
+        let false_suspicion_count = Some(self.get_coverage().get_count("node.false_suspicions"));
         let Self { scenario, size, now_us, shards, .. } = self;
-        let timeline = Timeline { harness_failures, ..Timeline::from_fault_plan(&self.plan, self.server_records) };
+        let timeline = Timeline {
+            harness_failures,
+            false_suspicion_count,
+            ..Timeline::from_fault_plan(&self.plan, self.server_records)
+        };
         if let Some(directory) = record_directory {
             write_run_files(directory, &scenario, &size, &timeline, shards.len()).map_err(io::Error::other)?;
         }

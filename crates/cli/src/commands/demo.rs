@@ -33,7 +33,7 @@ fn print_summary(report: &Report) {
     println!();
     println!("Matches:    {} of {} played to the end", get_metric("completed_matches"), get_metric("requested_rooms"));
     println!("Failover:   {} rooms were in touch with the server that died", format_figure(affected_room_count));
-    println!("Stall:      {} ms at most between two frames, on clean links", get_metric("failover_stall_max_ms"));
+    println!("Stall:      {} ms at most between two frames, on clean links", get_metric("probe_stall_max_ms"));
     println!("            {} frozen frames", get_metric("failover_freeze_count"));
     println!("            {} missed inputs", get_metric("failover_missed_count"));
     println!("Knockouts:  {}", get_metric("knockouts"));

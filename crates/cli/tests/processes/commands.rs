@@ -41,8 +41,10 @@ fn demo_reports_agreeing_histories() {
 
 #[test]
 fn a_missed_gate_exits_with_1_and_the_saved_record_gives_the_same_verdict() {
-    let directory = create_directory_with_scenario(1.0, "[pass.gate]\nprobe_latency_p99_ms = 1");
+    let directory = create_directory_with_scenario(1.0, "");
     let path = directory.path();
+    let text = fs::read_to_string(path.join("test.toml")).unwrap();
+    fs::write(path.join("test.toml"), format!("pass.gate.probe_latency_p99_ms = 1\n{text}")).unwrap();
     run_command(path, "run test.toml --report run.json --record record", 1);
     run_command(path, "check record --report check.json", 1);
     let (run, check) = (read_report(&path.join("run.json")), read_report(&path.join("check.json")));

@@ -25,6 +25,8 @@ pub fn build_scenario_text(size_fields: &str, duration_s: f64, tables: &str) -> 
         rooms = {{ probe_fraction = 1.0, load_curve = [[0, 1], [0.001, 0]] }}
         network_mix.probe = 1.0
         profiles.probe.base_rtt_ms = 20
+        # The host may be busy. The simulator's tests assert the 300 ms on virtual time.
+        pass.gate.stall_max_ms = 2000
         [[room_classes]]
         name = "brawl"
         share = 1.0

@@ -1,14 +1,14 @@
 //! What one room contributes to the metrics of each fault and client event.
 
-use super::result::DisturbanceResult;
+use super::result::{DisturbanceResult, LongestStalls, StallResult};
 use super::windows::{BYSTANDER_WINDOW_US, RoomFault, RoomWindows};
 use super::{count_ticks, record_latencies};
-use crate::Expectation;
 use crate::histogram::Histogram;
 use crate::merge::Merge;
 use crate::plan::{BASELINE_US, EventPlan};
 use crate::series::Interval;
-use crate::summary::{ClientSummary, Outcome, RoomSummary};
+use crate::summary::{ClientSummary, MIN_KEPT_STALL_US, Outcome, RoomSummary, Seconds};
+use crate::{Expectation, Role};
 
 /// Latency has recovered once it has stayed normal for this long.
 const RECOVERY_QUIET_US: u64 = 1_000_000;
@@ -16,13 +16,45 @@ const RECOVERY_QUIET_US: u64 = 1_000_000;
 pub(super) struct DisturbanceMeter<'a> {
     pub room: &'a RoomSummary,
     pub windows: &'a RoomWindows<'a>,
+    pub harness_stalls: &'a [Interval],
 }
 
 impl DisturbanceMeter<'_> {
+    /// P9: adds the longest stall of each client outside permitted pauses.
+    pub fn measure_stalls(&self, result: &mut StallResult) {
+        for client in &self.room.clients {
+            let longest = self.iter_stalls(client).max();
+            let stall_us = longest.map_or(0, |(duration_us, _)| duration_us).max(client.stalls.longest_short_us);
+            match client.info.role {
+                _ if stall_us == 0 => {}
+                Role::Spectator => result.spectator_stall_us.record(stall_us),
+                _ => result.player_stall_us.record(stall_us),
+            }
+            if let Some((duration_us, gap)) = longest.filter(|&(duration_us, _)| duration_us >= MIN_KEPT_STALL_US) {
+                let (label, profile) = (self.room.get_label(Some(client.info.role)), &client.info.profile);
+                let (start, end, duration) = (Seconds(gap.start_us), Seconds(gap.end_us), Seconds(duration_us));
+                let message = format!("{label}, profile {profile}: {duration} between {start} and {end}");
+                result.longest.merge_from(LongestStalls(vec![(duration_us, message)]));
+            }
+        }
+    }
+
+    /// Yields each long gap of `client`, after the part of its duration that the service caused.
+    fn iter_stalls(&self, client: &ClientSummary) -> impl Iterator<Item = (u64, Interval)> {
+        let excused_times = || self.windows.select_permitted_pauses().chain(self.harness_stalls.iter().copied());
+        client.stalls.long.iter().map(move |stall| (stall.get_duration_us(excused_times()), stall.gap))
+    }
+
     pub fn measure_fault(&self, fault: &RoomFault, result: &mut DisturbanceResult) {
         result.affected_room_count += u64::from(fault.is_affected);
         if fault.lasts_until_resumption() {
             self.measure_resumption(fault, result);
+        }
+        if fault.record.expect == Expectation::Failover {
+            let stalls = self.room.clients.iter().flat_map(|client| self.iter_stalls(client));
+            for (duration_us, _) in stalls.filter(|(_, gap)| gap.overlaps(fault.window)) {
+                result.client_stall_us.record(duration_us);
+            }
         }
         if !self.room.info.arrival.is_probe || fault.allows_pause() {
             return;
@@ -139,7 +171,7 @@ impl DisturbanceMeter<'_> {
                 overlapping_faults.filter_map(|other| other.record.heal_us).filter(|&other_us| other_us <= time_us);
             time_us.saturating_sub(heal_times.fold(heal_us, u64::max))
         };
-        let is_cut_short = self.room.frame_count < self.room.info.frame_limit && !self.room.is_end_requested;
+        let is_cut_short = self.room.frame_count < self.room.info.frame_limit && self.room.end_requested_us.is_none();
         let notice_times = self.room.iter_measured_players().filter_map(|player| match player.outcome? {
             (time_us, Outcome::Aborted) => Some(time_us),
             (time_us, Outcome::Completed) if is_cut_short => Some(time_us),

@@ -1,11 +1,12 @@
 //! The promises about answers: the reconnect window (P5 to P7, P22), finished matches (P15) and joins (P20).
 
-use framelog_scenario::JOIN_TIMEOUT_MARGIN_US;
+use framelog_scenario::{JOIN_TIMEOUT_MARGIN_US, RoomPlan, Scenario};
 
+use super::reachability::Reachability;
 use super::windows::RoomWindows;
 use crate::ViolationKind::*;
 use crate::series::Interval;
-use crate::summary::{ClientSummary, MIN_SILENCE_US, Outcome, RoomSummary, Seconds};
+use crate::summary::{Attempts, ClientSummary, MIN_SILENCE_US, Outcome, RoomSummary, Seconds};
 use crate::violation::Violations;
 use crate::{AbsenceKind, CreationReply, Expectation, RefusalReason, Role, Timeline};
 
@@ -15,12 +16,12 @@ const MUST_ACCEPT_US: u64 = 19_500_000;
 const MUST_REFUSE_US: u64 = 21_000_000;
 /// A failover may stop the reconnect timer for as long as it may stall the room.
 const FAILOVER_ALLOWANCE_US: u64 = 300_000;
-/// With all servers running, a return of this length reaches one that knows the client.
-const MAX_LOST_RETURN_US: u64 = 500_000;
 /// An ended room stays readable at least this long.
 const ENDED_ROOM_RETENTION_US: u64 = 60_000_000;
 /// A client that the run stops sooner than this after its attempt or return is not owed an answer.
 const ANSWER_TIMEOUT_US: u64 = 10_000_000;
+/// A match that is this far behind its schedule when its end is requested has hung.
+const MAX_MATCH_DELAY_US: u64 = 5_000_000;
 
 /// How a room's match ended, for `matches_completed_share_min`.
 #[derive(PartialEq, Eq)]
@@ -34,7 +35,9 @@ pub(super) enum MatchOutcome {
 pub(super) struct LivenessChecker<'a> {
     pub room: &'a RoomSummary,
     pub windows: &'a RoomWindows<'a>,
+    pub scenario: &'a Scenario,
     pub timeline: &'a Timeline,
+    pub harness_stalls: &'a [Interval],
     pub violations: &'a mut Violations,
 }
 
@@ -66,79 +69,51 @@ impl LivenessChecker<'_> {
         self.violations.add(kind, format_args!("{label}, after {frame_count} frames: {detail}"));
     }
 
-    fn get_end_us(&self, client: &ClientSummary) -> u64 {
-        client.outcome.map_or(self.room.lifetime.end_us, |(time_us, _)| time_us)
-    }
-
     fn iter_absences(&self, client: &ClientSummary) -> impl Iterator<Item = Interval> {
-        let end_us = self.get_end_us(client);
-        client
-            .absences
-            .iter()
-            .map(move |absence| Interval::new(absence.start_us, absence.restored_us.unwrap_or(end_us)))
-    }
-
-    fn iter_downlink_outages(&self, client: &ClientSummary) -> impl Iterator<Item = Interval> {
-        (self.iter_absences(client).zip(&client.absences))
-            .filter_map(|(time, absence)| (absence.kind == AbsenceKind::DownlinkDown).then_some(time))
+        client.iter_absence_times(self.room.get_client_end_us(client), None)
     }
 
     /// Returns for how long the client's downlink had been down at its end. An outage that was due during another one
     /// starts 1 µs after that has ended.
     fn get_final_downlink_outage_us(&self, client: &ClientSummary) -> u64 {
-        let end_us = self.get_end_us(client);
-        let outages = self.iter_downlink_outages(client).map(|time| Interval::new(time.start_us, time.end_us + 1));
+        let end_us = self.room.get_client_end_us(client);
+        let outages = client
+            .iter_absence_times(end_us, Some(AbsenceKind::DownlinkDown))
+            .map(|time| Interval::new(time.start_us, time.end_us + 1));
         let receiving_times = Interval::new(self.room.lifetime.start_us, end_us).subtract(outages);
         receiving_times.last().map_or(0, |time| end_us - time.end_us)
     }
 
+    /// Returns whether a fault that may end rooms hit this one, and the room confirmed no input after its window.
     fn is_abort_allowed(&self, client: &ClientSummary) -> bool {
-        self.windows.overlaps_abort(Interval::new(self.room.lifetime.start_us, self.get_end_us(client)))
+        let input_times = self.room.clients.iter().map(ClientSummary::get_last_confirmed_input_us);
+        let running_us = input_times.fold(self.room.lifetime.start_us, u64::max);
+        let mut windows = self.windows.select_fault_windows(|fault| fault.record.expect == Expectation::Abort);
+        windows.any(|window| window.start_us < self.room.get_client_end_us(client) && running_us < window.end_us)
     }
 
-    fn iter_rival_sessions<'a>(&'a self, client: &'a ClientSummary) -> impl Iterator<Item = &'a ClientSummary> {
-        let seat = client.info.role.get_seat();
-        self.room
-            .clients
-            .iter()
-            .filter(move |other| other.info.role.get_seat() == seat && !std::ptr::eq(*other, client))
-    }
-
-    /// Returns the longest time for which the client may have been unable to reach the service or to acknowledge.
-    fn get_longest_outage_us(&self, client: &ClientSummary) -> u64 {
-        let end_us = self.get_end_us(client);
-        let downlink_outages = self.iter_downlink_outages(client);
-        let blocked_times =
-            self.windows.faults.iter().map(|fault| fault.record).filter(|fault| fault.drops_client_packets);
-        // One blocked server among reachable ones is a failover, and no excuse for losing a seat.
-        let blocked_times = (blocked_times
-            .filter(|fault| !matches!(fault.expect, Expectation::None | Expectation::Failover)))
-        .map(|fault| Interval::new(fault.start_us, fault.heal_us.unwrap_or(end_us)));
-        let all_time = Interval::new(self.room.lifetime.start_us, end_us);
-        // The packet that ends a silence separates it from the next, even if no other packet follows.
-        let silences = client.silences.iter().map(|silence| Interval::new(silence.start_us + 1, silence.end_us));
-        let reachable_times = all_time.subtract(silences.chain(downlink_outages).chain(blocked_times));
-        let outages_us = all_time.subtract(reachable_times).into_iter().map(Interval::get_duration_us);
-        outages_us.chain(self.iter_joined_silences_us(client)).max().unwrap_or(0)
-    }
-
-    /// Sums the silences between which no packet may have been through. The record does not name a packet's server, so
-    /// that is a brief return which got no answer, in a room that outlived a server's stop or isolation.
-    fn iter_joined_silences_us(&self, client: &ClientSummary) -> impl Iterator<Item = u64> {
-        let mut total_us = 0;
-        client.silences.windows(2).enumerate().map(move |(index, pair)| {
-            let time = Interval::new(self.room.lifetime.start_us, pair[1].end_us);
-            let mut isolations = (self.timeline.servers.iter().flat_map(|server| &server.isolations))
-                .filter(|(start_us, _)| *start_us > 0)
-                .map(|&(start_us, end_us)| Interval::new(start_us, end_us));
-            let return_time = Interval::new(pair[0].end_us, pair[1].start_us);
-            let reachable_times = return_time.subtract(isolations.clone());
-            let is_lost = client.unanswered_return_indices.contains(&index)
-                && reachable_times.into_iter().map(Interval::get_duration_us).sum::<u64>() < MAX_LOST_RETURN_US
-                && isolations.any(|isolation| isolation.overlaps(time));
-            total_us = if is_lost { total_us + pair[0].get_duration_us() } else { 0 };
-            total_us + pair[1].get_duration_us()
+    /// Iterates over the other sessions of the client's seat whose claim can have taken effect during `time`.
+    fn iter_rival_sessions<'a>(
+        &'a self,
+        client: &'a ClientSummary,
+        time: Interval,
+    ) -> impl Iterator<Item = &'a ClientSummary> {
+        self.room.clients.iter().filter(move |other| {
+            other.info.role.get_seat() == client.info.role.get_seat()
+                && !std::ptr::eq(*other, client)
+                && other.first_attempt_us <= time.end_us
+                && time.start_us < self.room.get_client_end_us(other) + ANSWER_TIMEOUT_US
         })
+    }
+
+    fn get_longest_outage_us(&self, client: &ClientSummary) -> u64 {
+        let Self { room, timeline, harness_stalls, .. } = *self;
+        Reachability { room, client, timeline, harness_stalls }.get_longest_outage_us()
+    }
+
+    /// Returns the times in which the service owes no progress.
+    fn iter_excused_times(&self) -> impl Iterator<Item = Interval> {
+        self.windows.select_permitted_pauses().chain(self.harness_stalls.iter().copied())
     }
 
     /// P20: a repeated creation request makes one room, under any fault. A server that cannot tell must refuse.
@@ -152,16 +127,12 @@ impl LivenessChecker<'_> {
 
     /// P20: every join is answered.
     fn check_join(&mut self, client: &ClientSummary) {
-        let is_answered =
-            client.joined_us.is_some() || matches!(client.outcome, Some((_, Outcome::Refused(_) | Outcome::Completed)));
-        let wait = Interval::new(client.first_attempt_us, self.get_end_us(client));
-        let pauses = self.windows.select_fault_windows(|fault| fault.lasts_until_resumption());
-        let wait_us: u64 = wait
-            .subtract(pauses.chain(client.silences.iter().copied()).chain(self.iter_absences(client)))
-            .into_iter()
-            .map(Interval::get_duration_us)
-            .sum();
-        if !is_answered && wait_us >= ANSWER_TIMEOUT_US && !self.is_abort_allowed(client) {
+        let wait =
+            Interval::new(client.first_attempt_us, client.joined_us.unwrap_or(self.room.get_client_end_us(client)));
+        let Attempts { silences, idle_times, .. } = &client.attempts;
+        let drops = silences.iter().flat_map(|silence| silence.subtract(idle_times.iter().copied()));
+        let wait_us = wait.get_uncovered_us(self.iter_excused_times().chain(drops).chain(self.iter_absences(client)));
+        if wait_us >= ANSWER_TIMEOUT_US && !self.is_abort_allowed(client) {
             let detail = format_args!("the join at {} got no answer in {}", Seconds(wait.start_us), Seconds(wait_us));
             self.report(UnansweredJoins, client, detail);
         }
@@ -173,21 +144,28 @@ impl LivenessChecker<'_> {
         let outage_us = self.get_longest_outage_us(client);
         let is_superseded =
             |rival: &ClientSummary| matches!(rival.outcome, Some((_, Outcome::Refused(RefusalReason::Superseded))));
-        let has_winning_rival = self.iter_rival_sessions(client).any(|rival| !is_superseded(rival));
+        let rivals_until =
+            |end_us| self.iter_rival_sessions(client, Interval::new(client.get_last_confirmed_input_us(), end_us));
+        // The session that took the seat may lose it to a later one.
+        let rivals = || rivals_until(u64::MAX).filter(|_| rivals_until(refused_us).next().is_some());
+        let has_winning_rival = rivals().any(|rival| !is_superseded(rival));
         // An app restart makes a third session, which can supersede the rival and then be superseded by nobody.
-        let has_restarted_rival = self.iter_rival_sessions(client).any(|rival| !rival.absences.is_empty());
+        let has_restarted_rival = rivals().any(|rival| !rival.absences.is_empty());
         // A room can end before a join that the client's own link or a pause has held up.
         let wait = Interval::new(client.first_attempt_us, refused_us);
         // Every client is silent before its first attempt, which delays nothing.
         let is_delay = |silence: &Interval| silence.intersect(wait).get_duration_us() >= MIN_SILENCE_US;
-        let is_join_delayed =
-            !client.absences.is_empty() || client.silences.iter().any(is_delay) || self.windows.overlaps_pause(wait);
+        let is_join_delayed = !client.absences.is_empty()
+            || client.attempts.silences.iter().any(is_delay)
+            || self.windows.overlaps_pause(wait);
         let mut input_times = self.room.clients.iter().filter_map(|other| other.confirmed_input_times);
         let has_continued = input_times.any(|times| times.end_us > refused_us);
         let has_ended = reason == RefusalReason::Other
             && client.joined_us.is_none()
             && !has_continued
-            && (self.room.is_end_requested || is_join_delayed || self.has_match_preceded_tokens());
+            && (self.room.end_requested_us.is_some_and(|requested_us| requested_us <= refused_us)
+                || is_join_delayed
+                || self.has_match_preceded_tokens());
         if outage_us <= MUST_ACCEPT_US
             && !has_winning_rival
             && !has_restarted_rival
@@ -211,7 +189,7 @@ impl LivenessChecker<'_> {
 
     /// P7: a client that returns after the reconnect window gets a refusal, and neither a seat nor silence.
     fn check_late_return(&mut self, client: &ClientSummary) {
-        let Some(play_time) = self.room.play_time.filter(|_| self.iter_rival_sessions(client).next().is_none()) else {
+        let Some(play_time) = self.room.play_time else {
             return;
         };
         let unreachable_times: Vec<_> = (self.windows.faults.iter())
@@ -223,21 +201,21 @@ impl LivenessChecker<'_> {
             })
             .chain(self.room.stalls.iter().copied())
             .collect();
-        for silence in &client.silences {
-            let counted_times = silence.intersect(play_time).subtract(unreachable_times.iter().copied());
-            let silence_us: u64 = counted_times.into_iter().map(Interval::get_duration_us).sum();
-            if silence_us < MUST_REFUSE_US {
+        for silence in &client.attempts.silences {
+            let silence_us = silence.intersect(play_time).get_uncovered_us(unreachable_times.iter().copied());
+            if silence_us <= MUST_ACCEPT_US || self.iter_rival_sessions(client, *silence).next().is_some() {
                 continue;
             }
             let (returned_us, silence) = (silence.end_us, Seconds(silence_us));
             let is_seated = client.confirmed_input_times.is_some_and(|times| times.end_us >= returned_us);
             let present_times =
-                Interval::new(returned_us, self.get_end_us(client)).subtract(self.iter_absences(client));
-            let is_ignored = matches!(client.outcome, None | Some((_, Outcome::Aborted)))
+                Interval::new(returned_us, self.room.get_client_end_us(client)).subtract(self.iter_absences(client));
+            let is_ignored = !is_seated
+                && matches!(client.outcome, None | Some((_, Outcome::Aborted)))
                 && present_times.into_iter().map(Interval::get_duration_us).sum::<u64>() >= ANSWER_TIMEOUT_US
                 && returned_us + ANSWER_TIMEOUT_US < play_time.end_us + ENDED_ROOM_RETENTION_US
                 && !self.is_abort_allowed(client);
-            if is_seated || is_ignored {
+            if (is_seated && silence_us >= MUST_REFUSE_US) || is_ignored {
                 let answer = if is_seated { "got its seat back" } else { "got no refusal" };
                 let detail = format_args!("{answer} at {}, after a silence of {silence}", Seconds(returned_us));
                 return self.report(SeatViolations, client, detail);
@@ -259,7 +237,7 @@ impl LivenessChecker<'_> {
         if input_times.end_us < restored_us
             && is_overdue
             && matches!(client.outcome, None | Some((_, Outcome::Completed)))
-            && self.iter_rival_sessions(client).next().is_none()
+            && self.iter_rival_sessions(client, Interval::new(input_times.end_us, u64::MAX)).next().is_none()
             && self.get_longest_outage_us(client) <= MUST_ACCEPT_US
         {
             let time = Seconds(restored_us);
@@ -268,16 +246,34 @@ impl LivenessChecker<'_> {
         }
     }
 
+    /// Returns whether the match was cut to `frame_count` frames by a request, and not because it had hung or run slowly.
+    fn has_ended_on_request(&self, frame_count: u32) -> bool {
+        let room = self.room;
+        let (Some(requested_us), Some((created_us, _))) = (room.end_requested_us, room.creation_reply) else {
+            return false;
+        };
+        let join_timeout_us =
+            u64::from(RoomPlan::new(self.scenario, room.info.arrival).settings.join_timeout_ms) * 1000;
+        // A new leader may start the join timeout again.
+        let window_ends =
+            self.windows.select_fault_windows(|fault| fault.window.start_us < requested_us).map(|window| window.end_us);
+        let due_us = window_ends.fold(created_us, u64::max).saturating_add(join_timeout_us);
+        let start_us = room.play_time.map_or(due_us, |time| time.start_us.min(due_us));
+        let play_us = Interval::new(start_us, requested_us).get_uncovered_us(self.iter_excused_times());
+        play_us < u64::from(frame_count) * room.get_period_us() + MAX_MATCH_DELAY_US
+    }
+
     /// P15, P21: every player who stayed reaches the last frame, or is told of an end that a fault explains.
     fn check_completion(&mut self) -> MatchOutcome {
         let room = self.room;
-        let is_cut_short =
-            room.final_frame_count.is_some_and(|count| count < room.info.frame_limit) && !room.is_end_requested;
+        let is_cut_short = room
+            .final_frame_count
+            .is_some_and(|count| count < room.info.frame_limit && !self.has_ended_on_request(count));
         let mut match_outcome = MatchOutcome::Abandoned;
         let mut is_reported = false;
         for client in &room.clients {
             let is_player = client.info.role.get_seat().is_some();
-            let end_us = self.get_end_us(client);
+            let end_us = self.room.get_client_end_us(client);
             let is_returning = client.absences.last().is_some_and(|absence| {
                 client.outcome.is_none()
                     && absence.restored_us.is_none_or(|time_us| time_us + ANSWER_TIMEOUT_US > end_us)
@@ -296,6 +292,7 @@ impl LivenessChecker<'_> {
                 Some(Outcome::Quit | Outcome::Refused(_)) => continue,
                 Some(Outcome::Completed) if !is_player => continue,
                 Some(Outcome::Aborted) if self.get_final_downlink_outage_us(client) > MUST_ACCEPT_US => continue,
+                Some(Outcome::Completed) if room.end_requested_us.is_some() => "the match had hung, and was ended",
                 Some(Outcome::Completed) => "the service ended the match early",
                 Some(Outcome::Aborted) => "the client gave up on the room",
                 None => "the room is stuck: the client was still waiting",

@@ -17,16 +17,14 @@ pub(super) struct MinorityChecker {
 impl MinorityChecker {
     pub fn new(timeline: &Timeline) -> Self {
         let all_time = Interval::new(0, u64::MAX);
-        let connected_times: Vec<Vec<Interval>> = (timeline.servers.iter())
-            .map(|server| all_time.subtract(server.isolations.iter().map(|&(start, end)| Interval::new(start, end))))
-            .collect();
+        let connected_times: Vec<Vec<Interval>> =
+            (timeline.servers.iter()).map(|server| all_time.subtract(server.iter_isolations())).collect();
         let mut isolations = BTreeMap::new();
         for (index, server) in timeline.servers.iter().enumerate() {
             // A server is also alone while every other server is isolated.
             let others = connected_times.iter().enumerate().filter(|&(other_index, _)| other_index != index);
             let alone_times = all_time.subtract(others.flat_map(|(_, intervals)| intervals.iter().copied()));
-            let mut intervals: Vec<_> =
-                server.isolations.iter().map(|&(start, end)| Interval::new(start, end)).collect();
+            let mut intervals: Vec<_> = server.iter_isolations().collect();
             // Only own isolations that overlap are joined: the socket buffer of a paused server carries packets from
             // one isolation to the next.
             intervals.sort_unstable_by_key(|interval| interval.start_us);

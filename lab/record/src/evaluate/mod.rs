@@ -3,6 +3,7 @@
 mod disturbances;
 mod liveness;
 mod minority;
+mod reachability;
 mod reference;
 pub(crate) mod result;
 mod windows;
@@ -18,12 +19,10 @@ use crate::histogram::Histogram;
 use crate::merge::Merge;
 use crate::plan::Plan;
 use crate::series::{Interval, get_overlap_us};
-use crate::summary::{ClientSummary, Outcome, RoomSummary};
+use crate::summary::{ClientSummary, Outcome, RoomSummary, SourceRun};
 use crate::{AbsenceKind, CreationReply, ShardRecord, Timeline};
 
 const SECOND_US: u64 = 1_000_000;
-/// A change of leader is a failover if the room got no frame for this long. A planned transfer is faster.
-const MIN_FAILOVER_GAP_US: u64 = 45_000;
 /// A change of leader this soon after a heal is still an effect of the fault.
 const FAULT_AFTERMATH_US: u64 = 5_000_000;
 
@@ -41,7 +40,16 @@ impl ShardRecord {
         for room in &self.rooms {
             minority_checker.check_room(room, &mut result.totals.violations);
             let windows = &RoomWindows::new(&plan, timeline, room);
-            RoomEvaluator { scenario, plan: &plan, timeline, room, windows, result: &mut result }.evaluate_room();
+            RoomEvaluator {
+                scenario,
+                plan: &plan,
+                timeline,
+                harness_stalls: &self.harness_stalls,
+                room,
+                windows,
+                result: &mut result,
+            }
+            .evaluate_room();
         }
         result
     }
@@ -51,6 +59,7 @@ struct RoomEvaluator<'a> {
     scenario: &'a Scenario,
     plan: &'a Plan,
     timeline: &'a Timeline,
+    harness_stalls: &'a [Interval],
     room: &'a RoomSummary,
     windows: &'a RoomWindows<'a>,
     result: &'a mut ShardResult,
@@ -58,14 +67,15 @@ struct RoomEvaluator<'a> {
 
 impl RoomEvaluator<'_> {
     fn evaluate_room(&mut self) {
-        let (room, windows) = (self.room, self.windows);
+        let Self { scenario, timeline, harness_stalls, room, windows, .. } = *self;
+        let violations = &mut self.result.totals.violations;
         let match_outcome =
-            LivenessChecker { room, windows, timeline: self.timeline, violations: &mut self.result.totals.violations }
-                .check_room();
+            LivenessChecker { room, windows, scenario, timeline, harness_stalls, violations }.check_room();
         self.count_room(match_outcome);
         self.add_load();
         self.find_unprovoked_failovers();
-        let meter = DisturbanceMeter { room, windows };
+        let meter = DisturbanceMeter { room, windows, harness_stalls };
+        meter.measure_stalls(&mut self.result.stalls);
         for (fault, result) in windows.faults.iter().zip(&mut self.result.faults) {
             meter.measure_fault(fault, result);
         }
@@ -120,12 +130,16 @@ impl RoomEvaluator<'_> {
         let (room, measured_time, load) = (self.room, self.plan.measured_time, &mut self.result.load);
         load.resize(measured_time.end_us.div_ceil(SECOND_US) as usize, Default::default());
         let is_admitted = matches!(room.creation_reply, Some((_, CreationReply::Admitted { .. })));
-        if room.info.is_optional && !is_admitted {
+        let requested_us = room.lifetime.start_us;
+        let answered_us = room.creation_reply.map_or(room.lifetime.end_us, |(time_us, _)| time_us);
+        let is_paused = self.windows.overlaps_pause(Interval::new(requested_us, answered_us + 1));
+        if (room.info.is_optional || is_paused) && !is_admitted {
             return;
         }
-        let requested_us = room.lifetime.start_us;
-        if measured_time.contains(requested_us) {
-            let sample = &mut load[(requested_us / SECOND_US) as usize];
+        if !is_paused {
+            self.result.creation_us.record(answered_us.saturating_sub(requested_us));
+        }
+        if let Some(sample) = load.get_mut((requested_us / SECOND_US) as usize) {
             sample.requested_count += 1;
             sample.admitted_count += u64::from(is_admitted);
         }
@@ -134,7 +148,10 @@ impl RoomEvaluator<'_> {
         let seconds = load.iter_mut().zip(0..).skip((requested_us / SECOND_US) as usize);
         for (sample, second) in seconds.take_while(|(_, second)| second * SECOND_US < offered_time.end_us) {
             let time = Interval::new(second * SECOND_US, (second + 1) * SECOND_US);
-            sample.offered_room_count += u64::from(offered_time.contains(time.start_us));
+            if offered_time.contains(time.start_us) {
+                sample.offered_room_count += 1;
+                sample.live_room_count += u64::from(is_admitted && (is_paused || answered_us < time.end_us));
+            }
             if let Some(play_time) = room.play_time {
                 sample.play_us += play_time.intersect(time).intersect(measured_time).get_duration_us();
                 sample.retained_frame_count += time.start_us.saturating_sub(play_time.start_us) / room.get_period_us();
@@ -143,38 +160,22 @@ impl RoomEvaluator<'_> {
     }
 
     fn find_unprovoked_failovers(&mut self) {
-        let mut runs = self.room.source_runs.iter();
-        let Some(mut latest_run) = runs.next() else { return };
-        for run in runs {
-            let gap = Interval::new(latest_run.last.received_us, run.first.received_us);
+        let Some(play_time) = self.room.play_time else { return };
+        for &(former_leader, learned_us) in &self.room.leader_changes {
+            // The change happened after the former leader's last frame, which is long ago if all clients were absent.
+            let runs = self.room.source_runs.iter().filter(|run| run.source == former_leader);
+            let run_times = runs.map(SourceRun::get_time).filter(|time| time.start_us < learned_us);
+            let heard_us = run_times.map(|time| time.end_us).fold(self.room.lifetime.start_us, u64::max);
+            let change_time = Interval::new(heard_us.min(learned_us), learned_us + 1);
             let is_provoked = self.timeline.faults.iter().any(|fault| {
                 let end_us = fault.heal_us.unwrap_or(fault.start_us) + FAULT_AFTERMATH_US;
-                Interval::new(fault.start_us, end_us).overlaps(gap)
+                Interval::new(fault.start_us, end_us).overlaps(change_time)
             });
-            // Two players must have seen the gap and the old source must stay away, or a bad link would explain it.
-            let observer_count = self
-                .room
-                .clients
-                .iter()
-                .filter(|client| get_overlap_us(&client.online, &[gap]) == gap.get_duration_us())
-                .count();
-            let has_returned = self.room.source_runs.iter().any(|later| {
-                later.source == latest_run.source
-                    && Interval::new(gap.end_us, gap.end_us + SECOND_US).contains(later.first.received_us)
-            });
-            // A follower that only repeats the last frames of an ended room has not taken it over.
-            if gap.get_duration_us() >= MIN_FAILOVER_GAP_US
-                && run.last.frame > latest_run.last.frame
-                && self.plan.measured_time.contains(gap.end_us)
-                && !is_provoked
-                && !has_returned
-                && observer_count >= 2
-                && let Some(server_index) = self.timeline.find_server(latest_run.source)
+            if !is_provoked
+                && self.plan.measured_time.intersect(play_time).contains(learned_us)
+                && let Some(server_index) = self.timeline.find_server(former_leader)
             {
-                self.result.unprovoked_failovers.insert((server_index, gap.start_us / SECOND_US));
-            }
-            if run.last.received_us >= latest_run.last.received_us {
-                latest_run = run;
+                self.result.unprovoked_failovers.insert((server_index, learned_us / SECOND_US));
             }
         }
     }
@@ -241,12 +242,13 @@ impl RoomEvaluator<'_> {
         let quiet_times = self.windows.get_quiet_time(self.plan.measured_time);
         probe.ticks.merge_from(count_ticks(self.room, player, &quiet_times));
         let (baseline_time, drift_times) = (self.plan.get_baseline_time(self.timeline), self.plan.get_drift_times());
+        let is_quiet = |sample: Interval| quiet_times.iter().any(|time| time.intersect(sample) == sample);
         for sample in player.latencies.iter() {
             let latency_us = sample.get_duration_us();
             if baseline_time.intersect(sample) == sample {
                 probe.baseline_latency_us.record(latency_us);
             }
-            if !quiet_times.iter().any(|time| time.intersect(sample) == sample) {
+            if !is_quiet(sample) {
                 continue;
             }
             probe.latency_us.record(latency_us);
@@ -255,6 +257,9 @@ impl RoomEvaluator<'_> {
                 Some([_, late]) if late.contains(sample.start_us) => probe.late_latency_us.record(latency_us),
                 _ => {}
             }
+        }
+        for sample in player.change_latencies.iter().filter(|&sample| is_quiet(sample)) {
+            probe.change_latency_us.record(sample.get_duration_us());
         }
     }
 }

@@ -8,6 +8,8 @@ use crate::histogram::Histogram;
 use crate::merge::{Merge, merge_fields};
 use crate::summary::{ProfileSamples, StreamTotals};
 
+const MAX_DESCRIBED_STALL_COUNT: usize = 5;
+
 /// Violations and samples from which [`Report::new`](crate::Report::new) computes the metrics.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ShardResult {
@@ -21,12 +23,15 @@ pub struct ShardResult {
     pub(crate) rooms: RoomCounts,
     /// One element for each second of the run.
     pub(crate) load: Vec<LoadSample>,
+    pub(crate) stalls: StallResult,
+    /// From a creation request until its answer, outside `pause` and `abort` windows.
+    pub(crate) creation_us: Histogram,
     pub(crate) join_us: Histogram,
     pub(crate) refusal_us: Histogram,
     pub(crate) rebind_gap_us: Histogram,
     /// Catch-ups after absences that a behavior caused.
     pub(crate) behavior_catch_up_us: Histogram,
-    /// The server and the second of each change of leader that stalled a room outside all faults.
+    /// The server and the second of each change of leader outside all faults.
     pub(crate) unprovoked_failovers: BTreeSet<(usize, u64)>,
 }
 
@@ -38,6 +43,8 @@ merge_fields!(ShardResult {
     probe,
     rooms,
     load,
+    stalls,
+    creation_us,
     join_us,
     refusal_us,
     rebind_gap_us,
@@ -52,6 +59,28 @@ impl ShardResult {
     }
 }
 
+/// The longest stall of each client in the whole run.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct StallResult {
+    pub player_stall_us: Histogram,
+    pub spectator_stall_us: Histogram,
+    pub longest: LongestStalls,
+}
+
+merge_fields!(StallResult { player_stall_us, spectator_stall_us, longest });
+
+/// Durations and descriptions, the longest first.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct LongestStalls(pub Vec<(u64, String)>);
+
+impl Merge for LongestStalls {
+    fn merge_from(&mut self, other: Self) {
+        self.0.extend(other.0);
+        self.0.sort_unstable_by(|left, right| right.cmp(left));
+        self.0.truncate(MAX_DESCRIBED_STALL_COUNT);
+    }
+}
+
 /// The effect of one fault or client event.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct DisturbanceResult {
@@ -60,6 +89,8 @@ pub(crate) struct DisturbanceResult {
     pub affected_stall_us: Histogram,
     /// The longest gap of each probe room.
     pub stall_us: Histogram,
+    /// The long stalls of all clients of all rooms.
+    pub client_stall_us: Histogram,
     pub recovery_us: Histogram,
     pub probe_ticks: TickCounts,
     pub resume_us: Histogram,
@@ -76,6 +107,7 @@ merge_fields!(DisturbanceResult {
     affected_room_count,
     affected_stall_us,
     stall_us,
+    client_stall_us,
     recovery_us,
     probe_ticks,
     resume_us,
@@ -136,6 +168,8 @@ pub(crate) struct ProbeResult {
     /// Outside fault and client event windows.
     pub ticks: TickCounts,
     pub latency_us: Histogram,
+    /// Of those, the frames in which a roommate's input changed.
+    pub change_latency_us: Histogram,
     /// Before the first fault or client event.
     pub baseline_latency_us: Histogram,
     /// In minutes 5 to 10, and in the last 5 minutes.
@@ -143,7 +177,14 @@ pub(crate) struct ProbeResult {
     pub late_latency_us: Histogram,
 }
 
-merge_fields!(ProbeResult { ticks, latency_us, baseline_latency_us, early_latency_us, late_latency_us });
+merge_fields!(ProbeResult {
+    ticks,
+    latency_us,
+    change_latency_us,
+    baseline_latency_us,
+    early_latency_us,
+    late_latency_us
+});
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct RoomCounts {
@@ -174,10 +215,19 @@ pub(crate) struct LoadSample {
     pub play_us: u64,
     /// Rooms that were live at the start of the second, or would have been had they been admitted.
     pub offered_room_count: u64,
+    /// Those of them that were admitted by the end of the second.
+    pub live_room_count: u64,
     /// The frames of live rooms.
     pub retained_frame_count: u64,
     pub requested_count: u64,
     pub admitted_count: u64,
 }
 
-merge_fields!(LoadSample { play_us, offered_room_count, retained_frame_count, requested_count, admitted_count });
+merge_fields!(LoadSample {
+    play_us,
+    offered_room_count,
+    live_room_count,
+    retained_frame_count,
+    requested_count,
+    admitted_count
+});

@@ -70,10 +70,9 @@ impl<'a> RoomWindows<'a> {
         self.select_fault_windows(|fault| fault.allows_pause()).any(|window| window.overlaps(interval))
     }
 
-    /// Returns whether a fault that may end rooms overlapped `interval`.
-    pub fn overlaps_abort(&self, interval: Interval) -> bool {
-        let mut windows = self.select_fault_windows(|fault| fault.record.expect == Expectation::Abort);
-        windows.any(|window| window.overlaps(interval))
+    /// Returns the windows in which a room may stall for longer than a failover takes.
+    pub fn select_permitted_pauses(&self) -> impl Iterator<Item = Interval> {
+        self.select_fault_windows(|fault| fault.lasts_until_resumption())
     }
 
     /// Returns the parts of `interval` outside all fault and client event windows.
@@ -95,7 +94,7 @@ impl<'a> RoomWindows<'a> {
 fn locate_fault<'a>(timeline: &Timeline, record: &'a FaultRecord, room: &RoomSummary) -> RoomFault<'a> {
     let lookback = Interval::new(record.start_us.saturating_sub(AFFECTED_LOOKBACK_US), record.start_us);
     let is_affected = room.source_runs.iter().any(|run| {
-        Interval::new(run.first.received_us, run.last.received_us + 1).overlaps(lookback)
+        run.get_time().overlaps(lookback)
             && timeline.find_server(run.source).is_some_and(|server| record.targets.contains(&server))
     });
     let resumed_us = record.heal_us.map(|heal_us| {

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use framelog_scenario::Size;
+use framelog_scenario::{METRIC_NAMES, Size};
 use serde::{Deserialize, Serialize, Serializer};
 
-use crate::evaluate::result::{DisturbanceResult, ProfileResult, TickCounts};
+use crate::evaluate::result::{DisturbanceResult, LoadSample, ProfileResult, TickCounts};
 use crate::histogram::Histogram;
 use crate::merge::Merge;
 use crate::plan::Plan;
@@ -33,6 +33,7 @@ impl Metrics {
 
     /// Keeps the greater of `value` and the present value.
     pub fn insert_max(&mut self, name: &str, value: Option<f64>) {
+        debug_assert!(METRIC_NAMES.contains(&name), "METRIC_NAMES lacks {name}, so no scenario can limit it");
         if let Some(value) = value {
             self.0.entry(name.into()).and_modify(|present| *present = present.max(value)).or_insert(value);
         }
@@ -80,7 +81,7 @@ pub(super) fn compute_disturbance_metrics(
     metrics.insert_count("affected_rooms", result.affected_room_count);
     if matches!(expect, Some(Expectation::Failover | Expectation::Degraded)) {
         metrics.insert_count("affected_probe_rooms", result.affected_stall_us.get_count());
-        metrics.insert_ms("failover_stall_max_ms", result.stall_us.get_max());
+        metrics.insert_ms("failover_stall_max_ms", result.stall_us.get_max().max(result.client_stall_us.get_max()));
         metrics.insert_ms("failover_stall_p99_ms", result.affected_stall_us.get_percentile(99));
         metrics.insert_ms("failover_stall_p50_ms", result.affected_stall_us.get_percentile(50));
         metrics.insert_ms("failover_recovery_max_ms", result.recovery_us.get_max());
@@ -88,9 +89,8 @@ pub(super) fn compute_disturbance_metrics(
             metrics.insert_count("failover_freeze_count", result.probe_ticks.freeze_count);
             metrics.insert_count("failover_missed_count", result.probe_ticks.missed_count);
         }
-    } else {
-        metrics.insert_ms("probe_stall_max_ms", result.stall_us.get_max());
     }
+    metrics.insert_ms("probe_stall_max_ms", result.stall_us.get_max());
     metrics.insert_ms("resume_p99_ms", result.resume_us.get_percentile(99));
     metrics.insert_ms("resume_max_ms", result.resume_us.get_max());
     metrics.insert_ms("abort_notice_max_ms", result.abort_notice_us.get_max());
@@ -112,9 +112,13 @@ fn compute_multiple(share: Option<f64>, reference_share: Option<f64>, allowance:
     Some(if excess <= 0.0 { 0.0 } else { (excess / reference_share).min(UNBOUNDED_RATIO) })
 }
 
-fn insert_traffic(metrics: &mut Metrics, profile: &ProfileResult) {
+fn insert_player_metrics(metrics: &mut Metrics, profile: &ProfileResult) {
     let (samples, online_us) = (&profile.samples, profile.online_us);
     let get_rate = |byte_count| divide(byte_count, online_us).map(|rate| rate * 1e6);
+    metrics.insert_count("players", profile.player_count);
+    metrics.insert_count("online_ticks", profile.ticks.online_count);
+    metrics.insert_ms("latency_p50_ms", samples.latency_us.get_percentile(50));
+    metrics.insert_ms("latency_p99_ms", samples.latency_us.get_percentile(99));
     metrics.insert_max("uplink_bytes_per_player_s", get_rate(samples.uplink_bytes));
     metrics.insert_max("downlink_bytes_per_player_s", get_rate(samples.downlink_bytes));
     metrics.insert_max("freeze_share", profile.ticks.get_freeze_share());
@@ -125,6 +129,8 @@ fn insert_traffic(metrics: &mut Metrics, profile: &ProfileResult) {
     metrics.insert_max("reference_missed_share", profile.reference_ticks.get_missed_share());
     if online_us > 0 {
         metrics.insert_count("rollback_depth_p99_frames", samples.rollback_depth.get_percentile(99).unwrap_or(0));
+        let mean_depth = divide(samples.resimulated_frame_count, samples.rollback_depth.get_count());
+        metrics.insert_max("rollback_depth_mean_frames", mean_depth.or(Some(0.0)));
     }
 }
 
@@ -141,12 +147,8 @@ const MULTIPLE_NAMES: [&str; 2] = ["freeze_vs_reference_max", "missed_vs_referen
 
 pub(super) fn compute_profile_metrics(profile: &ProfileResult) -> Metrics {
     let mut metrics = Metrics::default();
-    metrics.insert_count("players", profile.player_count);
-    metrics.insert_count("online_ticks", profile.ticks.online_count);
-    metrics.insert_ms("latency_p50_ms", profile.samples.latency_us.get_percentile(50));
-    metrics.insert_ms("latency_p99_ms", profile.samples.latency_us.get_percentile(99));
     metrics.insert_catch_up(&profile.catch_up_us);
-    insert_traffic(&mut metrics, profile);
+    insert_player_metrics(&mut metrics, profile);
     insert_multiples(&mut metrics, MULTIPLE_NAMES, profile, REFERENCE_ALLOWANCE);
     metrics
 }
@@ -160,12 +162,23 @@ pub(super) fn compute_run_metrics(plan: &Plan, size: &Size, timeline: &Timeline,
         insert_multiples(&mut metrics, MULTIPLE_NAMES, profile, REFERENCE_ALLOWANCE);
         mix.merge_from(profile.clone());
     }
-    insert_traffic(&mut metrics, &mix);
+    insert_player_metrics(&mut metrics, &mix);
     insert_multiples(&mut metrics, ["mix_freeze_vs_reference", "mix_missed_vs_reference"], &mix, 0.0);
     metrics.insert_max("probe_freeze_share_max", probe.ticks.get_freeze_share());
     metrics.insert_max("probe_missed_share_max", probe.ticks.get_missed_share());
     metrics.insert_ms("probe_latency_p50_ms", probe.latency_us.get_percentile(50));
     metrics.insert_ms("probe_latency_p99_ms", probe.latency_us.get_percentile(99));
+    metrics.insert_ms("probe_change_latency_p99_ms", probe.change_latency_us.get_percentile(99));
+    let (player_stall_us, spectator_stall_us) = (&result.stalls.player_stall_us, &result.stalls.spectator_stall_us);
+    metrics.insert_ms("stall_max_ms", player_stall_us.get_max().max(spectator_stall_us.get_max()));
+    metrics.insert_ms("spectator_stall_max_ms", spectator_stall_us.get_max());
+    if timeline.faults.iter().any(|fault| fault.expect == Expectation::Failover) {
+        metrics.insert_max("failover_stall_max_ms", metrics.get("stall_max_ms"));
+    }
+    metrics.insert_ms("creation_p99_ms", result.creation_us.get_percentile(99));
+    metrics.insert_ms("creation_max_ms", result.creation_us.get_max());
+    metrics.insert_max("live_room_share_min", compute_live_room_share(size, result));
+    metrics.insert_max("false_suspicions", timeline.false_suspicion_count.map(|count| count as f64));
     metrics.insert_increase("latency_drift_max_ms", &probe.late_latency_us, &probe.early_latency_us);
     metrics.insert_catch_up(&result.behavior_catch_up_us);
     metrics.insert_ms("join_p99_ms", result.join_us.get_percentile(99));
@@ -210,6 +223,14 @@ fn compute_admitted_share(size: &Size, result: &ShardResult) -> Option<f64> {
     };
     // If the load was above `rooms` throughout, a service that admitted everything has still met the limit.
     compute_share(size.rooms as u64).or(compute_share(u64::MAX).filter(|&share| share == 1.0))
+}
+
+/// Returns the live room-seconds over the offered ones, each limited to `size.rooms` in every second.
+fn compute_live_room_share(size: &Size, result: &ShardResult) -> Option<f64> {
+    let sum_rooms = |get_count: fn(&LoadSample) -> u64| {
+        result.load.iter().map(|sample| get_count(sample).min(size.rooms as u64)).sum()
+    };
+    divide(sum_rooms(|sample| sample.live_room_count), sum_rooms(|sample| sample.offered_room_count))
 }
 
 fn insert_server_metrics(metrics: &mut Metrics, plan: &Plan, timeline: &Timeline, result: &ShardResult) {

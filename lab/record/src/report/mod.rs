@@ -15,6 +15,9 @@ use crate::{Expectation, ShardResult, Timeline, ViolationKind, ViolationList};
 
 /// A run is void as a speed measurement if the load generator's ticks are later than this at p99.
 const MAX_TICK_LATENESS_MS: f64 = 2.0;
+/// P9, P23, P16 and P20, for each run that measures the figure and whose scenario has no gate of that name.
+const DEFAULT_GATES: [(&str, f64); 4] =
+    [("stall_max_ms", 300.0), ("resume_max_ms", 10_000.0), ("live_room_share_min", 0.9), ("creation_max_ms", 5_000.0)];
 
 /// The outcome of a run. It serializes to the JSON report, and displays as a summary.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,6 +33,9 @@ pub struct Report {
     pub faults: Vec<DisturbanceReport>,
     pub client_events: Vec<DisturbanceReport>,
     pub profiles: BTreeMap<String, Metrics>,
+    /// Where and when the longest stalls of at least 100 ms happened.
+    #[serde(default)]
+    pub longest_stalls: Vec<String>,
     pub missed_gates: Vec<MissedLimit>,
     pub missed_targets: Vec<MissedLimit>,
     /// Limits on something that did not occur in this run, such as `refusal_p99_ms` if nobody was refused.
@@ -107,10 +113,18 @@ impl Report {
             violations.add(ViolationKind::HarnessFailures, format_args!("{failure}"));
         }
         let mut gates = scenario.pass.gate.clone();
-        for (kind, name, is_always_gate) in ViolationKind::TABLE {
+        for (kind, name) in ViolationKind::TABLE {
             run_metrics.insert_count(name, violations.get_count(kind));
-            if is_always_gate {
-                gates.entry(name.into()).or_insert(0.0);
+            gates.entry(name.into()).or_insert(0.0);
+        }
+        for (name, limit) in DEFAULT_GATES {
+            if faults
+                .iter()
+                .map(|fault| &fault.metrics)
+                .chain([&run_metrics])
+                .any(|metrics| metrics.get(name).is_some())
+            {
+                gates.entry(name.into()).or_insert(limit);
             }
         }
         // A record without frames breaks no promise, and proves none.
@@ -120,10 +134,7 @@ impl Report {
         let combine_metrics = |is_included: &dyn Fn(&DisturbanceReport, &str) -> bool| {
             let mut metrics = run_metrics.clone();
             for report in faults.iter().chain(&client_events) {
-                let figures = report
-                    .metrics
-                    .iter()
-                    .filter(|(name, _)| !name.starts_with("affected_") && is_included(report, name));
+                let figures = report.metrics.iter().filter(|(name, _)| is_included(report, name));
                 figures.for_each(|(name, value)| metrics.insert_max(name, Some(value)));
             }
             metrics
@@ -131,14 +142,16 @@ impl Report {
         let is_gated = |report: &DisturbanceReport, name: &str| {
             report.expect != Some(Expectation::Degraded) || !name.starts_with("failover_")
         };
-        let mut judge = Judge { scenario, faults: &faults, inapplicable_limits: Vec::new() };
+        let measured_profiles = result.profiles.iter().filter(|(_, profile)| profile.player_count > 0);
+        let profiles =
+            measured_profiles.map(|(name, profile)| (name.clone(), compute_profile_metrics(profile))).collect();
+        let mut judge = Judge { scenario, faults: &faults, profiles: &profiles, inapplicable_limits: Vec::new() };
         let missed_gates = judge.find_missed_limits(&gates, &combine_metrics(&is_gated), &[Expectation::Failover]);
         let failover_kinds = [Expectation::Failover, Expectation::Degraded];
         let missed_targets =
             judge.find_missed_limits(&scenario.pass.target, &combine_metrics(&|_, _| true), &failover_kinds);
         let inapplicable_limits = judge.inapplicable_limits;
         let metrics = combine_metrics(&|report, name| is_gated(report, name) || !gates.contains_key(name));
-        let measured_profiles = result.profiles.iter().filter(|(_, profile)| profile.player_count > 0);
         Self {
             scenario: scenario.name.clone(),
             seed: scenario.seed,
@@ -147,9 +160,8 @@ impl Report {
             metrics,
             faults,
             client_events,
-            profiles: measured_profiles
-                .map(|(name, profile)| (name.clone(), compute_profile_metrics(profile)))
-                .collect(),
+            profiles,
+            longest_stalls: result.stalls.longest.0.into_iter().map(|(_, message)| message).collect(),
             missed_gates,
             missed_targets,
             inapplicable_limits,
@@ -168,6 +180,7 @@ impl Report {
 struct Judge<'a> {
     scenario: &'a Scenario,
     faults: &'a [DisturbanceReport],
+    profiles: &'a BTreeMap<String, Metrics>,
     inapplicable_limits: Vec<String>,
 }
 
@@ -185,7 +198,10 @@ impl Judge<'_> {
             failovers().any(|fault| fault.metrics.get("affected_probe_rooms").is_some_and(|count| count > 0.0));
         let mut missed_limits = Vec::new();
         for (name, &limit) in limits {
-            let value = metrics.get(name).or_else(|| metrics.get(name.strip_suffix("_min")?));
+            let value = Pass::parse_limit_name(name).and_then(|(profile_name, metric_name)| match profile_name {
+                Some(profile_name) => self.profiles.get(profile_name)?.get(metric_name),
+                None => metrics.get(metric_name),
+            });
             // Figures from rooms that no fault hit say nothing about failover.
             let value = value.filter(|_| has_hit_probe_room || !name.starts_with("failover_"));
             match value {

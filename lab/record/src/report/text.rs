@@ -16,6 +16,8 @@ const SECTIONS: [(&str, &[&str]); 5] = [
             "unsupported_rooms",
             "completed_matches",
             "mean_live_rooms",
+            "live_room_share_min",
+            "creation_max_ms",
             "confirmed_frames",
             "knockouts",
         ],
@@ -26,6 +28,7 @@ const SECTIONS: [(&str, &[&str]); 5] = [
         &[
             "probe_latency_p50_ms",
             "probe_latency_p99_ms",
+            "probe_change_latency_p99_ms",
             "probe_freeze_share_max",
             "probe_missed_share_max",
             "frame_rate_ratio",
@@ -35,6 +38,9 @@ const SECTIONS: [(&str, &[&str]); 5] = [
     (
         "All players",
         &[
+            "stall_max_ms",
+            "spectator_stall_max_ms",
+            "rollback_depth_mean_frames",
             "mix_freeze_vs_reference",
             "mix_missed_vs_reference",
             "join_p99_ms",
@@ -47,7 +53,14 @@ const SECTIONS: [(&str, &[&str]); 5] = [
     ),
     (
         "Servers",
-        &["rooms_per_core", "server_rss_max_mib", "memory_growth_max", "unprovoked_failovers", "tick_lateness_p99_ms"],
+        &[
+            "rooms_per_core",
+            "server_rss_max_mib",
+            "memory_growth_max",
+            "unprovoked_failovers",
+            "false_suspicions",
+            "tick_lateness_p99_ms",
+        ],
     ),
 ];
 
@@ -136,11 +149,12 @@ impl Display for Report {
         writeln!(formatter)?;
         self.profiles.iter().try_for_each(|(name, metrics)| write_profile_row(formatter, name, metrics))?;
         self.client_events.iter().chain(&self.faults).try_for_each(|report| report.fmt(formatter))?;
-        write_section(formatter, "Violations", select_figures(ViolationKind::TABLE.map(|(_, name, _)| name).into()))?;
-        for (kind, name, _) in ViolationKind::TABLE {
+        write_section(formatter, "Violations", select_figures(ViolationKind::TABLE.map(|(_, name)| name).into()))?;
+        for (kind, name) in ViolationKind::TABLE {
             let mut messages = self.violations.get(&kind).into_iter().flat_map(|list| &list.messages);
             messages.try_for_each(|message| writeln!(formatter, "  {name}: {message}"))?;
         }
+        self.longest_stalls.iter().try_for_each(|stall| writeln!(formatter, "Stall: {stall}"))?;
         if !self.inapplicable_limits.is_empty() {
             writeln!(formatter, "Nothing to measure for: {}", self.inapplicable_limits.join(", "))?;
         }

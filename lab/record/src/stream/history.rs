@@ -22,6 +22,8 @@ pub(super) struct History {
     replay: Arena,
     /// The digest of the replay's state after each frame.
     state_digests: Vec<u32>,
+    /// The digest of each seat's input in the newest frame; `None` for a missed marker.
+    newest_input_digests: Vec<Option<u64>>,
 }
 
 fn fold_hash(hash: u64) -> u32 {
@@ -37,6 +39,7 @@ impl History {
             entry_digests: Vec::new(),
             replay: Arena::new(info.seat_count),
             state_digests: Vec::new(),
+            newest_input_digests: vec![None; info.seat_count],
         }
     }
 
@@ -77,6 +80,14 @@ impl History {
             }));
             self.state_digests.push(fold_hash(self.replay.compute_hash()));
         }
+    }
+
+    /// Returns the mask of the seats whose input differs from that in the previous call.
+    pub fn update_newest_inputs(&mut self, inputs: &FrameInputs) -> u16 {
+        self.newest_input_digests.iter_mut().enumerate().fold(0, |mask, (seat, newest_digest)| {
+            let digest = inputs.get_input(seat, self.input_bytes).map(|input| xxh3_64_with_seed(input, 0));
+            mask | u16::from(std::mem::replace(newest_digest, digest) != digest) << seat
+        })
     }
 
     /// Returns whether `inputs` differ from the first value of `frame`, which must be stored.

@@ -1,16 +1,20 @@
 //! What one client experiences: when it is online, and its freezes, misses, latency, gaps and catch-ups.
 
+use std::net::SocketAddr;
+
+use framelog_scenario::{Direction, PROBE_PROFILE};
+
+use super::attempts::AttemptTracker;
 use super::sent_inputs::SentInput;
+use super::stalls::StallTracker;
 use crate::series::Interval;
-use crate::summary::{Absence, ClientSummary, MIN_SILENCE_US, Outcome, Rebind};
-use crate::{AbsenceKind, ClientInfo, RoomInfo};
+use crate::summary::{Absence, ClientSummary, Outcome, Rebind};
+use crate::{AbsenceKind, ClientInfo, Role, RoomInfo};
 
 /// Gaps that begin this long after a rebind are attributed to it.
 const REBIND_WINDOW_US: u64 = 500_000;
 /// A freeze accounts for a skipped frame that is confirmed within this time.
 const FREEZE_CREDIT_LIFETIME_US: u64 = 2_000_000;
-/// The size of the notice with which a server says that it cannot tell who sent a datagram.
-const UNKNOWN_NOTICE_WIRE_BYTES: u32 = 5 + framelog_scenario::IP_UDP_HEADER_BYTES as u32;
 
 /// The state of an online player.
 #[derive(Clone, Copy)]
@@ -35,13 +39,20 @@ pub(super) struct PlayerTracker {
     /// Recent freezes that have not yet accounted for a skipped frame.
     freeze_credit: u32,
     last_freeze_us: u64,
-    last_uplink_arrival_us: u64,
+    attempts: AttemptTracker,
+    stalls: StallTracker,
+    measures_stalls: bool,
+    /// When the latest packet entered the emulated downlink.
+    packet_arrival_us: Option<u64>,
+    /// The time that the newest frame spent in the emulated downlink.
+    downlink_delay_us: u64,
+    frames_owed_until_us: u64,
 }
 
 impl PlayerTracker {
-    /// The client is silent from `room_created_us` until its first packet arrives.
     pub fn new(now_us: u64, info: ClientInfo, room: &RoomInfo, period_us: u64, room_created_us: u64) -> Self {
         Self {
+            measures_stalls: !info.is_faulty && !room.is_hot,
             summary: ClientSummary::new(now_us, info, room),
             period_us,
             is_probe: room.arrival.is_probe,
@@ -52,7 +63,11 @@ impl PlayerTracker {
             has_input_confirmed_since_return: false,
             freeze_credit: 0,
             last_freeze_us: 0,
-            last_uplink_arrival_us: room_created_us,
+            attempts: AttemptTracker::new(now_us, room_created_us),
+            stalls: StallTracker::new(period_us),
+            packet_arrival_us: None,
+            downlink_delay_us: 0,
+            frames_owed_until_us: u64::MAX,
         }
     }
 
@@ -77,6 +92,7 @@ impl PlayerTracker {
     fn go_offline(&mut self, now_us: u64) {
         self.count_freezes(now_us);
         self.record_gap(now_us);
+        self.stalls.end_wait(now_us.saturating_sub(self.downlink_delay_us).min(self.frames_owed_until_us));
         if let Some(online) = self.online.take() {
             self.summary.online.push(Interval::new(online.since_us, now_us));
         }
@@ -145,6 +161,7 @@ impl PlayerTracker {
         frame: u32,
         sent_input: Option<SentInput>,
         is_missed: bool,
+        has_roommate_change: bool,
         is_recent: impl FnOnce() -> bool,
     ) -> Option<u64> {
         if self.online.is_none() {
@@ -172,6 +189,9 @@ impl PlayerTracker {
         let latency_us = now_us.saturating_sub(input.sent_us);
         if self.is_probe {
             self.summary.latencies.push(input.sent_us, latency_us);
+            if has_roommate_change {
+                self.summary.change_latencies.push(input.sent_us, latency_us);
+            }
         }
         Some(latency_us)
     }
@@ -228,38 +248,59 @@ impl PlayerTracker {
     }
 
     pub fn handle_rebind(&mut self, now_us: u64) {
+        self.stalls.handle_rebind(now_us);
         if self.is_online() {
             self.summary.rebinds.push(Rebind { time_us: now_us, gap: None });
         }
     }
 
     #[inline]
-    pub fn handle_uplink_arrival(&mut self, arrival_us: u64) {
-        if arrival_us > self.last_uplink_arrival_us + MIN_SILENCE_US {
-            self.summary.unanswered_return_indices.push(self.summary.silences.len());
-            self.summary.silences.push(Interval::new(self.last_uplink_arrival_us, arrival_us));
-        }
-        self.last_uplink_arrival_us = self.last_uplink_arrival_us.max(arrival_us);
+    pub fn handle_packet_sent(&mut self, now_us: u64, delay_us: Option<u32>, destination: Option<SocketAddr>) {
+        self.attempts.handle_packet_sent(now_us, delay_us.map(u64::from), destination);
+        self.stalls.handle_packet_sent(now_us, delay_us.map(u64::from));
     }
 
+    /// `delay_us` is the time in the emulated downlink. Without it, stalls can be measured only on a clean link.
     #[inline]
-    pub fn handle_packet_received(&mut self, now_us: u64, wire_bytes: u32) {
-        let ClientSummary { silences, unanswered_return_indices, .. } = &mut self.summary;
-        unanswered_return_indices.pop_if(|index| {
-            let is_answer =
-                wire_bytes > UNKNOWN_NOTICE_WIRE_BYTES && now_us < self.last_uplink_arrival_us + MIN_SILENCE_US;
-            is_answer && *index + 1 == silences.len() && silences[*index].end_us <= now_us
-        });
+    pub fn handle_packet_received(&mut self, now_us: u64, wire_bytes: u32, delay_us: Option<u32>) {
+        self.attempts.handle_packet_received(now_us, wire_bytes);
+        self.measures_stalls &= delay_us.is_some() || self.summary.info.profile == PROBE_PROFILE;
+        self.packet_arrival_us = delay_us.map(|delay_us| now_us.saturating_sub(delay_us.into()));
+        self.stalls.handle_delivery(Direction::Downlink, self.packet_arrival_us.unwrap_or(now_us));
     }
 
-    /// Moves an arrival that was due `lateness_us` ago to `now_us`, and with it the end of the silence before it.
+    pub fn handle_downlink_drop(&mut self, now_us: u64) {
+        self.stalls.handle_loss(Direction::Downlink, now_us);
+    }
+
+    pub fn handle_downlink_hold(&mut self, now_us: u64, added_us: u32) {
+        self.stalls.add_link_outage(Interval::new(now_us, now_us + u64::from(added_us)));
+    }
+
     pub fn handle_delayed_arrival(&mut self, now_us: u64, lateness_us: u64) {
-        let due_times = now_us.saturating_sub(lateness_us)..now_us;
-        if let Some(silence) = self.summary.silences.last_mut().filter(|silence| due_times.contains(&silence.end_us)) {
-            silence.end_us = now_us;
-            self.last_uplink_arrival_us = self.last_uplink_arrival_us.max(now_us);
+        self.attempts.handle_delayed_arrival(now_us, lateness_us);
+    }
+
+    /// From `time_us` on, the room owes no further frame.
+    pub fn handle_end_request(&mut self, time_us: u64) {
+        self.frames_owed_until_us = time_us;
+    }
+
+    /// Times the first receipt of a frame for P9. A spectator that joins, or a client that returns, first catches up.
+    #[inline]
+    pub fn time_new_frame(&mut self, now_us: u64, is_last_frame: bool, is_recent: impl FnOnce() -> bool) {
+        let arrival_us = self.packet_arrival_us.unwrap_or(now_us);
+        self.downlink_delay_us = now_us.saturating_sub(arrival_us);
+        let has_caught_up = || match self.summary.absences.last() {
+            Some(absence) => absence.restored_us.is_some_and(|restored_us| restored_us <= arrival_us) && is_recent(),
+            None => self.summary.info.role != Role::Spectator || is_recent(),
+        };
+        if self.stalls.is_waiting() || (self.measures_stalls && self.summary.outcome.is_none() && has_caught_up()) {
+            self.stalls.handle_new_frame(arrival_us);
         }
-        self.handle_uplink_arrival(now_us);
+        if is_last_frame {
+            self.stalls.end_wait(arrival_us);
+        }
     }
 
     /// Records the end of the client's match; `None` if the room closes without one. Only the first outcome counts.
@@ -278,7 +319,12 @@ impl PlayerTracker {
             }
         }
         self.go_offline(now_us);
-        self.handle_uplink_arrival(now_us);
+        self.summary.attempts = self.attempts.take_attempts(now_us);
         self.summary.outcome = outcome.map(|outcome| (now_us, outcome));
+    }
+
+    pub fn into_summary(mut self, now_us: u64) -> ClientSummary {
+        self.finish(now_us, None);
+        ClientSummary { stalls: self.stalls.finish(), ..self.summary }
     }
 }

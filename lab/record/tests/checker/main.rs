@@ -4,3 +4,4 @@ mod measurements;
 mod planted_violations;
 mod saved_records;
 mod scripted_match;
+mod stalls;

@@ -42,6 +42,9 @@ fn a_clean_match_has_its_nominal_figures() {
     assert_metric(&metrics, "probe_freeze_share_max", 0.0..=0.0);
     assert_metric(&metrics, "probe_missed_share_max", 0.0..=0.0);
     assert_metric(&metrics, "rollback_depth_p99_frames", 2.0..=2.0);
+    assert_metric(&metrics, "rollback_depth_mean_frames", 2.0..=2.0);
+    assert_metric(&metrics, "stall_max_ms", 16.6..=16.7);
+    assert_metric(&metrics, "live_room_share_min", 1.0..=1.0);
     assert_metric(&metrics, "uplink_bytes_per_player_s", 4990.0..=5010.0);
     assert_metric(&metrics, "join_p99_ms", 500.0..=500.0);
     assert_metric(&metrics, "rooms_per_core", 79.9..=80.0);
@@ -93,9 +96,55 @@ fn a_pause_is_measured_from_its_heal() {
 }
 
 #[test]
-fn a_change_of_leader_outside_faults_is_unprovoked() {
-    let script = Script { stall_us: FAULT_US..FAULT_US + 80_000, ..Script::default() };
-    assert_metric(&Run::new(&[script.clone(), script], "").check().metrics, "unprovoked_failovers", 1.0..=1.0);
+fn a_change_of_leader_outside_faults_is_unprovoked_however_short() {
+    let mut run = Run::new(&[Script::default(), Script::default()], "");
+    for room in &mut run.rooms {
+        // Seat 1 learns of the same change much later.
+        for (time_us, seat, server_index) in [(0, 0, 0), (0, 1, 0), (FAULT_US, 0, 1), (30 * SECOND_US, 1, 1)] {
+            room.add_step(time_us, seat, ClientEvent::LeaderChanged { address: get_server_address(server_index) });
+        }
+    }
+    assert_metric(&run.check().metrics, "unprovoked_failovers", 1.0..=1.0);
+    run.add_fault(Expectation::Failover, FAULT_US - 1..FAULT_US);
+    assert_metric(&run.check().metrics, "unprovoked_failovers", 0.0..=0.0);
+}
+
+#[test]
+fn frames_from_another_replica_are_no_failover() {
+    let run = Run::from_script(Script { stall_us: FAULT_US..FAULT_US + 80_000, ..Script::default() });
+    assert_metric(&run.check().metrics, "unprovoked_failovers", 0.0..=0.0);
+}
+
+#[test]
+fn change_latency_covers_only_frames_in_which_a_roommate_input_changed() {
+    let mut run = Run::from_script(Script::default());
+    // Inputs change in every sixth frame.
+    for step in &mut run.rooms[0].steps {
+        if let ClientEvent::FrameReceived { frame, .. }
+        | ClientEvent::FrameDelivered { frame, .. }
+        | ClientEvent::StateHashed { frame, .. } = step.event
+        {
+            step.time_us += [3000, 9000, 9000, 0, 0, 0][frame as usize % 6];
+        }
+    }
+    let metrics = run.check().metrics;
+    assert_metric(&metrics, "probe_latency_p99_ms", 29.0..=29.0);
+    assert_metric(&metrics, "probe_change_latency_p99_ms", 23.0..=23.0);
+}
+
+#[test]
+fn every_reported_metric_can_be_a_limit() {
+    let mut run = create_stalled_run(Expectation::Failover, 250);
+    let report = run.check();
+    let profile_figures = report.profiles["probe"].iter().map(|(name, value)| (format!("probe.{name}"), value));
+    let figures = report.metrics.iter().map(|(name, value)| (name.to_owned(), value)).chain(profile_figures);
+    let create_missed_limit = |(name, value): (String, f64)| {
+        let limit = if name.ends_with("_min") { value + 1.0 } else { value - 1.0 };
+        (name, limit)
+    };
+    run.scenario.pass.target = figures.map(create_missed_limit).collect();
+    let missed_targets = run.check().missed_targets;
+    assert_eq!(missed_targets.iter().filter(|target| target.value.is_some()).count(), run.scenario.pass.target.len());
 }
 
 #[test]

@@ -23,6 +23,13 @@ fn create_run() -> Run {
     Run::from_script(Script::default())
 }
 
+/// A fault permits the stall of `script`.
+fn create_paused_run(script: Script) -> Run {
+    let mut run = Run::from_script(script.clone());
+    run.add_fault(Expectation::Pause, script.stall_us);
+    run
+}
+
 fn create_run_with_absence(absence_ms: u64) -> Run {
     Run::from_script(Script { absence_us: 5 * SECOND_US..5 * SECOND_US + absence_ms * 1000, ..Script::default() })
 }
@@ -33,7 +40,7 @@ fn create_run_with_lost_seat(absence_ms: u64, answer: Option<ClientEvent<'static
     let (room, returned_us) = (&mut run.rooms[0], 5 * SECOND_US + absence_ms * 1000);
     room.stop_client(3, returned_us, Some(ClientEvent::AbsenceEnded));
     for time_us in (returned_us..returned_us + 40 * SECOND_US).step_by(500_000) {
-        room.add_step(time_us, 3, ClientEvent::PacketSent { wire_bytes: 50, delay_us: Some(10_000) });
+        room.add_step(time_us, 3, create_sent_packet(Some(10_000)));
     }
     room.steps.extend(answer.map(|event| Step { time_us: returned_us + LATENCY_US, client_index: 3, event }));
     run
@@ -45,7 +52,7 @@ const EXPIRY: Option<ClientEvent> = Some(ClientEvent::Refused { reason: RefusalR
 fn a_correct_record_passes() {
     assert_clean(&create_run());
     let (stall_us, absence_us) = (20 * SECOND_US..22 * SECOND_US, 5 * SECOND_US..9 * SECOND_US);
-    assert_clean(&Run::from_script(Script { stall_us, absence_us, late_frames: 50..60, ..Script::default() }));
+    assert_clean(&create_paused_run(Script { stall_us, absence_us, late_frames: 50..60, ..Script::default() }));
 }
 
 #[test]
@@ -116,7 +123,7 @@ fn an_input_that_was_not_sent_is_altered() {
 #[test]
 fn an_input_repeated_from_the_previous_frame_is_altered() {
     let mut run = create_run();
-    change_sample(&mut run, 2, 601, ClientEvent::PacketReceived { wire_bytes: 0 });
+    change_sample(&mut run, 2, 601, ClientEvent::PacketReceived { wire_bytes: 0, delay_us: 0 });
     assert_violation(&run, AlteredInputs, "frame 601 holds [64, 02]");
 }
 
@@ -191,7 +198,7 @@ fn an_isolated_server_must_not_confirm_new_inputs() {
 #[test]
 fn one_frame_confirmed_without_a_majority_is_found() {
     let stall_us = get_frame_time_us(600) + LATENCY_US + 1..13 * SECOND_US;
-    let mut run = Run::from_script(Script { stall_us, ..Script::default() });
+    let mut run = create_paused_run(Script { stall_us, ..Script::default() });
     run.timeline.servers[0].isolations.push((get_frame_time_us(600), u64::MAX));
     assert_clean(&run);
     run.timeline.servers[0].isolations[0].0 -= 1;
@@ -201,7 +208,7 @@ fn one_frame_confirmed_without_a_majority_is_found() {
 #[test]
 fn overlapping_isolations_count_as_one_and_adjacent_ones_as_two() {
     let (sent_us, stall_us) = (get_frame_time_us(600), get_frame_time_us(600) + LATENCY_US + 1..13 * SECOND_US);
-    let mut run = Run::from_script(Script { stall_us, ..Script::default() });
+    let mut run = create_paused_run(Script { stall_us, ..Script::default() });
     run.timeline.servers[0].isolations = vec![(sent_us - 1, sent_us + 1), (sent_us + 1, u64::MAX)];
     assert_clean(&run);
     run.timeline.servers[0].isolations[1].0 -= 1;
@@ -244,7 +251,7 @@ fn an_absence_that_overlaps_a_downlink_outage_counts_as_a_whole() {
 fn create_run_with_brief_return() -> Run {
     let mut run = create_run_with_lost_seat(25_000, EXPIRY);
     run.rooms[0].add_step(15 * SECOND_US, 3, ClientEvent::AbsenceEnded);
-    run.rooms[0].add_step(15 * SECOND_US, 3, ClientEvent::PacketSent { wire_bytes: 50, delay_us: Some(10_000) });
+    run.rooms[0].add_step(15 * SECOND_US, 3, create_sent_packet(Some(10_000)));
     run.rooms[0].add_step(15 * SECOND_US, 3, ClientEvent::AbsenceStarted { kind: AbsenceKind::LinkDown });
     run
 }
@@ -255,12 +262,18 @@ fn one_packet_restarts_the_reconnect_window() {
 }
 
 #[test]
-fn a_return_beside_a_stopped_server_counts_if_any_server_answers() {
+fn a_return_beside_a_stopped_server_counts_if_it_reaches_the_leader_or_gets_an_answer() {
     let mut run = create_run_with_brief_return();
     run.timeline.servers[2].isolations.push((14 * SECOND_US, 16 * SECOND_US));
     run.add_fault(Expectation::Pause, 14 * SECOND_US..16 * SECOND_US);
+    assert_violation(&run, SeatViolations, "longest silence was 15.000 s");
+    for step in run.rooms[0].steps.iter_mut().filter(|step| step.client_index == 3) {
+        if let ClientEvent::PacketSent { destination, .. } = &mut step.event {
+            *destination = get_server_address(2);
+        }
+    }
     assert_clean(&run);
-    run.rooms[0].add_step(15 * SECOND_US + LATENCY_US, 3, ClientEvent::PacketReceived { wire_bytes: 80 });
+    run.rooms[0].add_step(15 * SECOND_US + LATENCY_US, 3, ClientEvent::PacketReceived { wire_bytes: 80, delay_us: 0 });
     assert_violation(&run, SeatViolations, "longest silence was 15.000 s");
 }
 
@@ -269,7 +282,7 @@ fn a_long_return_counts_even_if_no_server_answers() {
     let mut run = create_run_with_brief_return();
     run.timeline.servers[2].isolations.push((2 * SECOND_US, 3 * SECOND_US));
     for time_us in (15 * SECOND_US..25 * SECOND_US).step_by(100_000) {
-        run.rooms[0].add_step(time_us, 3, ClientEvent::PacketSent { wire_bytes: 50, delay_us: Some(10_000) });
+        run.rooms[0].add_step(time_us, 3, create_sent_packet(Some(10_000)));
     }
     run.rooms[0].steps.retain(|step| !matches!(step.event, ClientEvent::Refused { .. }));
     run.rooms[0].add_step(40 * SECOND_US, 3, EXPIRY.unwrap());
@@ -295,6 +308,7 @@ fn either_answer_is_valid_near_the_boundary() {
     for absence_ms in [19_600, 20_900] {
         assert_clean(&create_run_with_absence(absence_ms));
         assert_clean(&create_run_with_lost_seat(absence_ms, EXPIRY));
+        assert_violation(&create_run_with_lost_seat(absence_ms, None), SeatViolations, "got no refusal");
     }
 }
 
@@ -333,11 +347,49 @@ fn a_first_join_is_refused_only_if_the_match_can_have_ended_before_its_tokens_ca
         let refusal = ClientEvent::Refused { reason: RefusalReason::Other };
         (0..SEAT_COUNT).for_each(|seat| room.add_step(creation_reply_us + LATENCY_US, seat, refusal));
         run.rooms.push(room);
+        run.scenario.pass.gate.insert("creation_max_ms".into(), 9000.0);
         run
     };
     assert_violation(&create_run(0), SeatViolations, "with Other");
     assert_violation(&create_run(7_900_000), SeatViolations, "with Other");
     assert_clean(&create_run(8_100_000));
+}
+
+#[test]
+fn an_excuse_for_a_refusal_expires_once_the_player_plays_again() {
+    let mut runs = [create_run(), create_run(), create_run_with_absence(19_700)];
+    runs[0].add_fault(Expectation::Abort, 4 * SECOND_US..5 * SECOND_US);
+    let duplicate = runs[1].rooms[0].add_client(Role::Duplicate { seat: 3 });
+    runs[1].rooms[0].add_step(5 * SECOND_US, duplicate, ClientEvent::Quit);
+    for run in &mut runs {
+        (0..3).for_each(|seat| run.rooms[0].stop_client(seat, 35 * SECOND_US, Some(ClientEvent::Quit)));
+        run.rooms[0].stop_client(3, 35 * SECOND_US, EXPIRY);
+        assert_violation(run, SeatViolations, "was refused at 35.000 s");
+    }
+}
+
+#[test]
+fn dropped_client_packets_excuse_a_refusal_only_if_no_attempt_was_through() {
+    let mut run = create_run_with_lost_seat(2_000, None);
+    run.rooms[0].stop_client(3, 28 * SECOND_US, EXPIRY);
+    run.add_fault(Expectation::Degraded, 6 * SECOND_US..28 * SECOND_US);
+    run.timeline.faults[0].drops_client_packets = true;
+    assert_clean(&run);
+    run.timeline.faults[0].targets = vec![2];
+    assert_violation(&run, SeatViolations, "was refused at 28.000 s");
+}
+
+#[test]
+fn a_client_that_stops_sending_is_not_excused_by_its_own_silence() {
+    for (event, kind) in [(EXPIRY, SeatViolations), (Some(ClientEvent::Aborted), UnexplainedRoomLosses)] {
+        let mut run = create_run_with_absence(80_000);
+        run.rooms[0].stop_client(3, 9 * SECOND_US, Some(ClientEvent::AbsenceEnded));
+        run.rooms[0].stop_client(3, 40 * SECOND_US, event);
+        assert_violation(&run, kind, "seat 3");
+    }
+    let mut run = create_run();
+    run.rooms[0].add_client(Role::Spectator);
+    assert_violation(&run, UnansweredJoins, "spectator");
 }
 
 #[test]
@@ -377,7 +429,7 @@ fn a_displaced_session_does_not_take_the_seat_back() {
     let mut run = create_run();
     let duplicate = run.rooms[0].add_client(Role::Duplicate { seat: 2 });
     change_sample(&mut run, 2, 600, ClientEvent::InputSampled { frame: 600, bytes: &[1, 1] });
-    run.rooms[0].add_step(10 * SECOND_US, duplicate, ClientEvent::Joined { seat: Some(2) });
+    run.rooms[0].add_step(SECOND_US, duplicate, ClientEvent::Joined { seat: Some(2) });
     run.rooms[0].add_step(10 * SECOND_US, duplicate, ClientEvent::InputSampled { frame: 600, bytes: &[100, 2] });
     run.rooms[0].add_step(12 * SECOND_US, duplicate, ClientEvent::Quit);
     assert_violation(&run, SeatViolations, "seat 2, at 11.053 s: frame 602 holds an input that was sent after");
@@ -389,11 +441,7 @@ fn create_run_that_stops(event: Option<ClientEvent<'static>>) -> Run {
     for (second, seat) in
         (22..140).flat_map(|second| (0..SEAT_COUNT).map(move |seat| (second, seat))).filter(|_| event.is_none())
     {
-        run.rooms[0].add_step(
-            second * SECOND_US / 2,
-            seat,
-            ClientEvent::PacketSent { wire_bytes: 50, delay_us: Some(0) },
-        );
+        run.rooms[0].add_step(second * SECOND_US / 2, seat, create_sent_packet(Some(0)));
     }
     run
 }
@@ -442,7 +490,7 @@ fn every_join_and_creation_request_needs_an_answer() {
     let mut run = create_run();
     let spectator = run.rooms[0].add_client(Role::Spectator);
     for time_us in (0..20 * SECOND_US).step_by(500_000) {
-        run.rooms[0].add_step(time_us, spectator, ClientEvent::PacketSent { wire_bytes: 50, delay_us: Some(0) });
+        run.rooms[0].add_step(time_us, spectator, create_sent_packet(Some(0)));
     }
     assert_violation(&run, UnansweredJoins, "the join at 0.000 s got no answer");
     let mut run = create_run();

@@ -57,7 +57,7 @@ fn a_damaged_record_is_an_error_that_names_the_cause() {
         let error = format!("{:#}", SavedRecord::open(directory.path()).and_then(|record| record.check()).unwrap_err());
         assert!(error.contains(expected_text), "{error}");
     };
-    for (index, expected_text) in [(0, "not an event file"), (8, "format version is 0"), (1000, "checksum")] {
+    for (index, expected_text) in [(0, "not an event file"), (8, "format version is 3"), (1000, "checksum")] {
         let mut bytes = original.clone();
         bytes[index] ^= 1;
         fs::write(&path, bytes).unwrap();
@@ -67,8 +67,8 @@ fn a_damaged_record_is_an_error_that_names_the_cause() {
     assert_error("truncated");
     fs::remove_file(&path).unwrap();
     assert_error("shard-1.events");
-    fs::write(directory.path().join("run.json"), r#"{"format_version": 2}"#).unwrap();
-    assert_error("format version is 2");
+    fs::write(directory.path().join("run.json"), r#"{"format_version": 3}"#).unwrap();
+    assert_error("format version is 3");
 }
 
 #[test]

@@ -40,6 +40,11 @@ pub fn get_server_address(server_index: usize) -> SocketAddr {
     (Ipv4Addr::LOCALHOST, 7000 + server_index as u16).into()
 }
 
+/// Returns a packet to server 0.
+pub fn create_sent_packet(delay_us: Option<u32>) -> ClientEvent<'static> {
+    ClientEvent::PacketSent { wire_bytes: 50, delay_us, destination: get_server_address(0) }
+}
+
 pub fn get_frame_time_us(frame: u32) -> u64 {
     SECOND_US + u64::from(frame) * SECOND_US / 60
 }
@@ -70,6 +75,8 @@ pub struct Room {
     /// When the replies arrive and the clients start.
     pub creation_reply_us: u64,
     pub match_length_us: u64,
+    pub is_probe: bool,
+    pub end_requested_us: Option<u64>,
     pub roles: Vec<Role>,
     pub steps: Vec<Step>,
 }
@@ -81,6 +88,8 @@ impl Room {
             creation_replies: vec![CreationReply::Admitted { room_id: 0xab }],
             creation_reply_us: 0,
             match_length_us: 40 * SECOND_US,
+            is_probe: true,
+            end_requested_us: None,
             roles,
             steps: Vec::new(),
         };
@@ -104,7 +113,7 @@ impl Room {
             (0..ended_us).step_by(10_000).flat_map(|time_us| (0..SEAT_COUNT).map(move |seat| (time_us, seat)))
         {
             let delay_us = (seat != 3 || !script.absence_us.contains(&time_us)).then_some(10_000);
-            room.add_step(time_us, seat, ClientEvent::PacketSent { wire_bytes: 50, delay_us });
+            room.add_step(time_us, seat, create_sent_packet(delay_us));
         }
         if !script.absence_us.is_empty() {
             room.add_step(script.absence_us.start, 3, ClientEvent::AbsenceStarted { kind: AbsenceKind::LinkDown });
@@ -162,9 +171,9 @@ impl Room {
     }
 
     fn record_steps(&self, scenario: &Scenario, recorder: &mut Recorder, room_index: u64) {
-        let match_length_us = self.match_length_us;
+        let Self { match_length_us, is_probe, .. } = *self;
         let arrival =
-            RoomArrival { room_index, class_index: 0, time_us: 0, match_length_us, is_probe: true, spectator_count: 0 };
+            RoomArrival { room_index, class_index: 0, time_us: 0, match_length_us, is_probe, spectator_count: 0 };
         let room = recorder.open_room(0, RoomInfo::new(scenario, &RoomPlan::new(scenario, arrival)));
         self.creation_replies
             .iter()
@@ -179,7 +188,13 @@ impl Room {
         let clients: Vec<_> = self.roles.iter().map(add_client).collect();
         let mut steps = self.steps.clone();
         steps.sort_by_key(|step| step.time_us);
-        steps.iter().for_each(|step| recorder.record(step.time_us, clients[step.client_index], step.event));
+        let mut end_requested_us = self.end_requested_us;
+        for step in steps {
+            if let Some(requested_us) = end_requested_us.take_if(|requested_us| *requested_us <= step.time_us) {
+                recorder.record_end_request(requested_us, room);
+            }
+            recorder.record(step.time_us, clients[step.client_index], step.event);
+        }
         recorder.close_room(END_US, room);
     }
 }

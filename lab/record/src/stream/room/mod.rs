@@ -40,6 +40,7 @@ struct Client {
     displaced_us: Option<u64>,
     /// When the app last restarted. Inputs sent before then are those of an earlier session.
     restarted_us: u64,
+    leader: Option<SocketAddr>,
     player: PlayerTracker,
 }
 
@@ -54,6 +55,10 @@ pub(crate) struct RoomChecker {
     sources: SourceTracker,
     /// The first receipts of the newest frames, indexed by frame modulo the length.
     recent_receipts: [Receipt; RECENT_FRAME_COUNT],
+    /// For the same frames of a probe room, the seats whose input or marker differs from the previous frame's.
+    recent_change_masks: [u16; RECENT_FRAME_COUNT],
+    /// The leader that a client has learned of most recently.
+    leader: Option<SocketAddr>,
     min_stall_us: u64,
     /// The start of the current wait for a new frame. `None` while no player is connected, and outside the match.
     waiting_since_us: Option<u64>,
@@ -70,11 +75,12 @@ impl RoomChecker {
             lifetime: Interval::new(now_us, now_us),
             creation_reply: None,
             second_creation: None,
-            is_end_requested: false,
+            end_requested_us: None,
             play_time: None,
             frame_count: 0,
             final_frame_count: None,
             source_runs: Vec::new(),
+            leader_changes: Vec::new(),
             stalls: Vec::new(),
             clients: Vec::new(),
         };
@@ -85,6 +91,8 @@ impl RoomChecker {
             history: History::new(&summary.info),
             sources: SourceTracker::default(),
             recent_receipts: [Receipt { frame: u32::MAX, received_us: 0, sent_us: None }; RECENT_FRAME_COUNT],
+            recent_change_masks: [0; RECENT_FRAME_COUNT],
+            leader: None,
             min_stall_us: MIN_STALL_US.max(3 * summary.get_period_us()),
             waiting_since_us: None,
             unobserved_us: 0,
@@ -119,8 +127,9 @@ impl RoomChecker {
         }
     }
 
-    pub fn handle_end_request(&mut self) {
-        self.summary.is_end_requested = true;
+    pub fn handle_end_request(&mut self, now_us: u64) {
+        let requested_us = *self.summary.end_requested_us.get_or_insert(now_us);
+        self.clients.iter_mut().for_each(|client| client.player.handle_end_request(requested_us));
     }
 
     /// Returns the index of the new client.
@@ -143,6 +152,7 @@ impl RoomChecker {
             received_frame_count: 0,
             displaced_us: None,
             restarted_us: 0,
+            leader: None,
             player,
         });
         self.clients.len() - 1
@@ -168,6 +178,7 @@ impl RoomChecker {
                 client.player.handle_frame_simulated(now_us, frame >= self.summary.info.frame_limit.saturating_sub(1));
                 if is_sampled && rollback_depth > 0 {
                     samples.rollback_depth.record(rollback_depth.into());
+                    samples.resimulated_frame_count += u64::from(rollback_depth);
                 }
                 if let Some(sampled_us) = client.sent_inputs.take_sample_time(frame).filter(|_| is_sampled) {
                     let half_tick_count = u64::from(2 * context.input_delay_frames + 1);
@@ -200,16 +211,21 @@ impl RoomChecker {
                     self.report(context, now_us, index, StateHashMismatches, detail);
                 }
             }
-            ClientEvent::PacketSent { wire_bytes, delay_us } => {
+            ClientEvent::PacketSent { wire_bytes, delay_us, .. }
+            | ClientEvent::PacketSentV1 { wire_bytes, delay_us } => {
                 samples.uplink_bytes += u64::from(wire_bytes) * u64::from(is_sampled);
-                if let Some(delay_us) = delay_us {
-                    client.player.handle_uplink_arrival(now_us + u64::from(delay_us));
-                }
+                let destination =
+                    if let ClientEvent::PacketSent { destination, .. } = event { Some(destination) } else { None };
+                client.player.handle_packet_sent(now_us, delay_us, destination);
             }
-            ClientEvent::PacketReceived { wire_bytes } => {
-                client.player.handle_packet_received(now_us, wire_bytes);
+            ClientEvent::PacketReceived { wire_bytes, .. } | ClientEvent::PacketReceivedV1 { wire_bytes } => {
                 samples.downlink_bytes += u64::from(wire_bytes) * u64::from(is_sampled);
+                let delay_us =
+                    if let ClientEvent::PacketReceived { delay_us, .. } = event { Some(delay_us) } else { None };
+                client.player.handle_packet_received(now_us, wire_bytes, delay_us);
             }
+            ClientEvent::DownlinkDropped => client.player.handle_downlink_drop(now_us),
+            ClientEvent::DownlinkHeld { added_us } => client.player.handle_downlink_hold(now_us, added_us),
             _ => self.handle_session_event(context, now_us, index, event),
         }
     }
@@ -246,6 +262,13 @@ impl RoomChecker {
                 }
             }
             ClientEvent::PacketDelayed { lateness_us } => player.handle_delayed_arrival(now_us, lateness_us),
+            ClientEvent::LeaderChanged { address } => {
+                // A client that missed a change reports it again later.
+                let is_current = client.leader.replace(address) == self.leader;
+                if is_current && let Some(former) = self.leader.replace(address).filter(|&former| former != address) {
+                    self.summary.leader_changes.push((former, now_us));
+                }
+            }
             ClientEvent::Rebound => player.handle_rebind(now_us),
             ClientEvent::Selected { event_index } => player.summary.selections.push((event_index, now_us)),
             ClientEvent::Refused { reason } => player.finish(now_us, Some(Outcome::Refused(reason))),
@@ -307,14 +330,19 @@ impl RoomChecker {
             return;
         }
         client.received_frame_count = frame + 1;
-        let Some(seat) = client.role.get_seat() else { return };
         let is_recent = || {
             let next_receipt = self.recent_receipts[(frame as usize + 1) % RECENT_FRAME_COUNT];
             frame + 1 == self.summary.frame_count
                 || (next_receipt.frame == frame + 1 && next_receipt.received_us + CATCH_UP_SLACK_US > now_us)
         };
+        client.player.time_new_frame(now_us, frame + 1 == self.summary.info.frame_limit, is_recent);
+        let Some(seat) = client.role.get_seat() else { return };
+        // A frame that is too old to look up counts as changed.
+        let has_roommate_change = self.summary.frame_count - frame > RECENT_FRAME_COUNT as u32
+            || self.recent_change_masks[frame as usize % RECENT_FRAME_COUNT] & !(1 << seat) != 0;
         let (sent_input, is_missed) = (client.sent_inputs.remove_through(frame), inputs.get_missed_mask() >> seat & 1);
-        let latency_us = client.player.handle_new_frame(now_us, frame, sent_input, is_missed == 1, is_recent);
+        let latency_us =
+            client.player.handle_new_frame(now_us, frame, sent_input, is_missed == 1, has_roommate_change, is_recent);
         if let Some(latency_us) = latency_us.filter(|_| context.measured_time.contains(now_us)) {
             context.profiles[client.profile_index].1.latency_us.record(latency_us);
         }
@@ -335,6 +363,9 @@ impl RoomChecker {
         }
         let sent_us = self.check_inputs(context, now_us, index, frame, inputs);
         self.history.append_frame(frame, inputs);
+        if self.summary.info.arrival.is_probe {
+            self.recent_change_masks[frame as usize % RECENT_FRAME_COUNT] = self.history.update_newest_inputs(inputs);
+        }
         self.recent_receipts[frame as usize % RECENT_FRAME_COUNT] = Receipt { frame, received_us: now_us, sent_us };
         self.summary.frame_count = frame + 1;
         self.summary.play_time.get_or_insert(Interval::new(now_us, now_us)).end_us = now_us;
@@ -347,14 +378,10 @@ impl RoomChecker {
     pub fn finish(mut self, context: &mut StreamContext, now_us: u64) -> RoomSummary {
         self.end_waiting(now_us);
         context.totals.knockout_count += u64::from(self.history.count_knockouts());
-        let finish_client = |mut client: Client| {
-            client.player.finish(now_us, None);
-            client.player.summary
-        };
         RoomSummary {
             lifetime: Interval::new(self.summary.lifetime.start_us, now_us),
             source_runs: self.sources.finish(),
-            clients: self.clients.into_iter().map(finish_client).collect(),
+            clients: self.clients.into_iter().map(|client| client.player.into_summary(now_us)).collect(),
             ..self.summary
         }
     }

@@ -1,0 +1,106 @@
+//! P9: the gaps between one client's new frames, timed before its emulated downlink and less its link's own outages.
+
+use framelog_scenario::Direction;
+
+use crate::series::Interval;
+use crate::summary::{ClientStalls, MIN_KEPT_STALL_US, Stall};
+
+/// A lost packet explains the time until the next one, but at most this long: both ends resend sooner.
+const MAX_RESEND_INTERVAL_US: u64 = 120_000;
+/// The part of a tick period above this is no stall, so that rooms under 10 Hz can meet the same limit.
+const MAX_COUNTED_PERIOD_US: u64 = 100_000;
+/// A packet is held if its delay exceeds that of the previous packet by more than this.
+pub const MAX_UNRECORDED_JITTER_US: u64 = 10_000;
+
+#[derive(Default)]
+pub(super) struct StallTracker {
+    /// When the packet with the newest frame reached the socket. `None` while the client is not owed frames.
+    waiting_since_us: Option<u64>,
+    uncounted_period_us: u64,
+    uplink_delay_us: u64,
+    /// For each direction, the first and the latest loss since the last delivered packet.
+    losses: [Option<Interval>; 2],
+    /// The times since `waiting_since_us` in which the link lost or held packets.
+    link_outages: Vec<Interval>,
+    stalls: ClientStalls,
+}
+
+impl StallTracker {
+    pub fn new(period_us: u64) -> Self {
+        Self { uncounted_period_us: period_us.saturating_sub(MAX_COUNTED_PERIOD_US), ..Self::default() }
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.waiting_since_us.is_some()
+    }
+
+    /// Uplink outages are timed at the server, where they take effect.
+    #[inline]
+    pub fn handle_packet_sent(&mut self, now_us: u64, delay_us: Option<u64>) {
+        let expected_us = now_us + self.uplink_delay_us;
+        let Some(delay_us) = delay_us else { return self.handle_loss(Direction::Uplink, expected_us) };
+        self.handle_delivery(Direction::Uplink, expected_us);
+        if delay_us > self.uplink_delay_us + MAX_UNRECORDED_JITTER_US {
+            self.add_link_outage(Interval::new(expected_us, now_us + delay_us));
+        }
+        self.uplink_delay_us = delay_us;
+    }
+
+    pub fn handle_loss(&mut self, direction: Direction, time_us: u64) {
+        if self.losses[direction as usize].is_some_and(|loss| time_us > loss.end_us + MAX_RESEND_INTERVAL_US) {
+            self.handle_delivery(direction, time_us);
+        }
+        self.losses[direction as usize].get_or_insert(Interval::new(time_us, time_us)).end_us = time_us;
+    }
+
+    /// Ends the losses before the packet that entered the link at `time_us`.
+    #[inline]
+    pub fn handle_delivery(&mut self, direction: Direction, time_us: u64) {
+        if let Some(loss) = self.losses[direction as usize].take_if(|loss| loss.end_us <= time_us) {
+            self.add_link_outage(Interval::new(loss.start_us, time_us.min(loss.end_us + MAX_RESEND_INTERVAL_US)));
+        }
+    }
+
+    /// Packets go to the previous address until one from the new address reaches the server.
+    pub fn handle_rebind(&mut self, now_us: u64) {
+        self.add_link_outage(Interval::new(now_us.saturating_sub(self.uplink_delay_us), now_us + self.uplink_delay_us));
+    }
+
+    pub fn add_link_outage(&mut self, outage: Interval) {
+        self.link_outages.push(outage);
+    }
+
+    /// Ends the wait at the packet that reached the socket at `arrival_us`, and starts the next.
+    #[inline]
+    pub fn handle_new_frame(&mut self, arrival_us: u64) {
+        let arrival_us = arrival_us.max(self.waiting_since_us.unwrap_or(0));
+        self.end_wait(arrival_us);
+        self.link_outages.retain(|outage| outage.end_us > arrival_us);
+        self.waiting_since_us = Some(arrival_us);
+    }
+
+    #[inline]
+    pub fn end_wait(&mut self, end_us: u64) {
+        let Some(start_us) = self.waiting_since_us.take() else { return };
+        let gap = Interval::new(start_us + self.uncounted_period_us, end_us);
+        if gap.get_duration_us() > self.stalls.longest_short_us {
+            self.record_gap(gap);
+        }
+    }
+
+    #[cold]
+    fn record_gap(&mut self, gap: Interval) {
+        let open_losses = self.losses.into_iter().flatten();
+        let open_losses = open_losses.map(|loss| Interval::new(loss.start_us, loss.end_us + MAX_RESEND_INTERVAL_US));
+        let link_outages = self.link_outages.iter().copied().chain(open_losses);
+        let stall = Stall { gap, link_outages: link_outages.filter(|outage| outage.overlaps(gap)).collect() };
+        match stall.get_duration_us([]) {
+            MIN_KEPT_STALL_US.. => self.stalls.long.push(stall),
+            duration_us => self.stalls.longest_short_us = self.stalls.longest_short_us.max(duration_us),
+        }
+    }
+
+    pub fn finish(self) -> ClientStalls {
+        self.stalls
+    }
+}

@@ -1,0 +1,110 @@
+//! P9 and P15: a stall or a hang fails the run in any room, at any time, unless the client's own link explains it.
+
+use std::ops::Range;
+
+use framelog_record::*;
+
+use crate::scripted_match::*;
+
+const STALL_US: Range<u64> = 20 * SECOND_US..21 * SECOND_US;
+
+#[track_caller]
+fn assert_missed_gates(run: &Run, expected: &[&str]) {
+    let report = run.check();
+    assert_eq!(Vec::from_iter(report.missed_gates.iter().map(|gate| gate.name.as_str())), expected, "{report}");
+}
+
+/// A spectator receives the frames of `STALL_US` only at its end.
+fn create_run_with_stalled_spectator() -> (Run, usize) {
+    let mut run = Run::from_script(Script::default());
+    let room = &mut run.rooms[0];
+    let spectator = room.add_client(Role::Spectator);
+    room.add_step(0, spectator, ClientEvent::Joined { seat: None });
+    for step in room.steps.clone() {
+        if step.client_index == 0 && matches!(step.event, ClientEvent::FrameReceived { .. }) {
+            room.add_step(
+                if STALL_US.contains(&step.time_us) { STALL_US.end } else { step.time_us },
+                spectator,
+                step.event,
+            );
+        }
+    }
+    room.add_step(50 * SECOND_US, spectator, ClientEvent::Quit);
+    (run, spectator)
+}
+
+#[test]
+fn a_stall_after_the_failover_window_counts_in_a_room_that_is_no_probe() {
+    let fault = "[[faults]]\nat_s = 15\nkind = 'pause'\ntarget = 'busiest'\nduration_s = 2\nexpect = 'failover'";
+    let mut run = Run::new(&[Script::default(), Script { stall_us: STALL_US, ..Script::default() }], fault);
+    run.rooms[1].is_probe = false;
+    run.add_fault(Expectation::Failover, 15 * SECOND_US..17 * SECOND_US);
+    run.scenario.pass.gate.insert("failover_stall_max_ms".into(), 300.0);
+    assert_missed_gates(&run, &["failover_stall_max_ms", "stall_max_ms"]);
+    run.add_fault(Expectation::Pause, STALL_US);
+    assert_missed_gates(&run, &[]);
+}
+
+#[test]
+fn a_spectator_stall_counts_unless_its_link_lost_or_held_the_packets() {
+    assert_missed_gates(&create_run_with_stalled_spectator().0, &["stall_max_ms"]);
+    for (event, interval_us, expected) in [
+        (ClientEvent::DownlinkDropped, 50_000, &[][..]),
+        (ClientEvent::DownlinkDropped, 500_000, &["stall_max_ms"]),
+        (create_sent_packet(None), 50_000, &[]),
+        (ClientEvent::DownlinkHeld { added_us: 900_000 }, 1_000_000, &[]),
+        (ClientEvent::DownlinkHeld { added_us: 600_000 }, 1_000_000, &["stall_max_ms"]),
+    ] {
+        let (mut run, spectator) = create_run_with_stalled_spectator();
+        STALL_US.step_by(interval_us).for_each(|time_us| run.rooms[0].add_step(time_us, spectator, event));
+        assert_missed_gates(&run, expected);
+    }
+}
+
+#[test]
+fn a_stall_is_timed_before_the_downlink() {
+    let (mut run, spectator) = create_run_with_stalled_spectator();
+    let packet = ClientEvent::PacketReceived { wire_bytes: 80, delay_us: 800_000 };
+    run.rooms[0].add_step(STALL_US.end - 1, spectator, packet);
+    run.rooms[0].stop_client(spectator, STALL_US.end + 1, Some(ClientEvent::Quit));
+    assert_eq!(run.check().metrics.get("spectator_stall_max_ms").map(f64::round), Some(213.0));
+}
+
+#[test]
+fn a_requested_end_does_not_complete_a_match_that_had_hung() {
+    for (requested_us, expected) in
+        [(11 * SECOND_US, &[][..]), (20 * SECOND_US, &["stall_max_ms", "unexplained_room_losses"])]
+    {
+        let mut run = Run::from_script(Script::default());
+        run.rooms[0].end_requested_us = Some(requested_us);
+        for seat in 0..SEAT_COUNT {
+            run.rooms[0].stop_client(seat, 11 * SECOND_US, None);
+            run.rooms[0].add_step(requested_us + SECOND_US, seat, ClientEvent::MatchEnded { frame_count: 599 });
+        }
+        assert_missed_gates(&run, expected);
+        assert_eq!(run.check().metrics.get("completed_matches"), Some(f64::from(expected.is_empty())));
+    }
+}
+
+#[test]
+fn a_permitted_pause_must_end_after_its_heal() {
+    let mut run = Run::from_script(Script { stall_us: 10 * SECOND_US..23 * SECOND_US, ..Script::default() });
+    run.add_fault(Expectation::Pause, 10 * SECOND_US..12 * SECOND_US);
+    assert_missed_gates(&run, &["resume_max_ms"]);
+}
+
+#[test]
+fn creations_that_time_out_in_the_warm_up_fail_the_run() {
+    let mut run = Run::from_script(Script::default());
+    run.scenario.warmup_s = 5.0;
+    let (creation_replies, creation_reply_us) = (vec![CreationReply::Refused], 8 * SECOND_US);
+    run.rooms.push(Room {
+        creation_replies,
+        creation_reply_us,
+        roles: Vec::new(),
+        steps: Vec::new(),
+        ..run.rooms[0].clone()
+    });
+    assert_missed_gates(&run, &["creation_max_ms", "live_room_share_min"]);
+    assert_eq!(run.check().metrics.get("admitted_share_min"), Some(0.5));
+}
