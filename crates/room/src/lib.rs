@@ -1,27 +1,35 @@
-//! One replica of one room: the sequencer, the seats and delivery to clients, on top of the replicated log. No I/O.
+//! One replica of one room, on top of the replicated log. No I/O.
 //!
 //! Every replica accepts connections and buffers inputs, so a successor can continue at once. Only the leader turns
 //! inputs into entries, and only committed entries reach a client.
+//!
+//! `room` routes messages and time to these components, each of which owns its state:
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `sequencer` | Buffers inputs, and on the leader turns them into entries |
+//! | `committed` | Decodes the committed entries |
+//! | `delivery` | Keeps the clients' connections, and sends them committed entries |
+//! | `role` | Holds what only a leader, a follower or an ended room has |
+//! | `presence` | Decides the reconnect window, and who is served |
+//! | `relay` | Forwards the players who cannot reach the leader |
+//! | `progress` | Tells followers the schedule, and what spectators may see |
+//! | `recovery` | Collects the players' reports on logs that may be old copies |
 
-mod access;
-mod checksums;
-mod connection;
-mod connection_table;
-mod contact;
-mod deadline;
+mod committed;
+mod delivery;
 mod host;
-mod input_buffer;
 mod message;
-mod path;
-mod resumption;
+mod presence;
+mod progress;
+mod recovery;
+mod relay;
+mod role;
 mod room;
-mod schedule;
-mod seats;
-mod send_window;
 mod sequencer;
-mod spectator_limit;
+mod timers;
 
-pub use connection_table::CONNECTION_SERIAL_BITS;
+pub use delivery::CONNECTION_SERIAL_BITS;
 pub use host::{Host, RoomCounters, TrafficClass};
 pub use room::Room;
-pub use schedule::TICK_PHASE_COUNT;
+pub use sequencer::TICK_PHASE_COUNT;

@@ -1,51 +1,107 @@
 //! The soft state that the replicas of a room exchange beside the log.
 
-use framelog_protocol::{DecodeError, InputRuns, Reader, SeatSet, SessionId, Upstream, Writer};
+use arrayvec::ArrayVec;
+use framelog_protocol::{
+    DecodeError, History, InputRuns, Member, Reader, SeatSet, SeatState, SessionId, Upstream, Writer,
+};
+use framelog_replication::Replica;
 
-pub(crate) const MAX_ROOM_MESSAGE_BYTES: usize = 1120;
-/// What a relayed message has room for beside its fixed fields. The largest single input run fits.
+use crate::Host;
+
+const MAX_ROOM_MESSAGE_BYTES: usize = 1120;
+/// What a relayed message has room for beside its fixed fields.
 const MAX_RELAYED_BYTES: usize = MAX_ROOM_MESSAGE_BYTES - Upstream::MAX_FIXED_BYTES - 12;
+const _: () = assert!(MAX_RELAYED_BYTES > framelog_protocol::MAX_FRAME_INPUT_BYTES, "the largest input run must fit");
+
+/// The client's connection that a message came on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Sender {
+    /// Empty for a spectator.
+    pub seats: SeatSet,
+    pub session_id: SessionId,
+    /// The number of claims of the seats that the connection's replica knew of at the hello.
+    pub claim_count: u8,
+}
+
+impl Sender {
+    /// Returns whether the latest claim of the seats in `history` is this session's.
+    #[inline]
+    pub fn is_holder(self, history: &History) -> bool {
+        history.get_group_state(self.seats).is_some_and(|state| state.session_id == Some(self.session_id))
+    }
+
+    /// Returns whether this session would displace one that claimed the seats after this session's handshake. Its
+    /// message may then be the delayed one of a dead app. A live app proves itself with a new handshake.
+    #[inline]
+    pub fn is_stale_claim(self, history: &History) -> bool {
+        let is_displacing =
+            |state: &SeatState| state.session_id != Some(self.session_id) && self.claim_count < state.claim_count;
+        history.get_group_state(self.seats).is_some_and(is_displacing)
+            && !history.has_ended()
+            && history.get_refusal(self.seats, self.session_id).is_none()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct ProgressReport {
+    pub schedule_id: u8,
+    pub room_time_us: i64,
+    pub player_acknowledged_length: u32,
+}
+
+/// The reconnect window that a replica's latest contact with the player of `seats` started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct ContactReport {
+    pub seats: SeatSet,
+    pub end_room_time_us: u64,
+    /// The time until the end on the sender's clock. It is zero if the sender has restarted since the contact.
+    pub remaining_us: u64,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum RoomMessage<'a> {
-    /// From the leader: the schedule, so that a successor inherits it, and what spectators may see.
-    Progress { schedule_id: u8, room_time_us: i64, player_acknowledged_length: u32 },
+    /// From the leader.
+    Progress(ProgressReport),
     /// From a follower with spectators, which needs `Progress` often.
     Subscribe,
-    /// From any replica: it has heard the player, whose reconnect window lasts for `remaining_us` more. It is encoded
-    /// as a `Subscribe` with a body, because a server that does not know a kind discards the rest of the datagram.
-    Contact { seats: SeatSet, remaining_us: u64 },
-    /// From any replica: its disk shows that it heard the player when `frame_count` frames were confirmed. It is encoded
-    /// as a `Contact` with a further field.
-    RestoredContact { seats: SeatSet, frame_count: u32 },
-    /// From a follower, or a leader that is handing over: a message from a client that may not reach the leader, with
-    /// its connection's `claim_count`.
-    Relay { seats: SeatSet, session_id: SessionId, claim_count: u8, upstream: Upstream<'a> },
+    /// From a follower, or a leader that is handing over: a message from a client that may not reach the leader.
+    Relay { sender: Sender, upstream: Upstream<'a> },
+    /// From any replica.
+    Contact(ContactReport),
 }
 
 impl<'a> RoomMessage<'a> {
-    pub fn encode(&self, writer: &mut impl Writer) {
+    pub fn send(&self, to: &Member, host: &mut impl Host) {
+        let mut bytes = ArrayVec::<u8, MAX_ROOM_MESSAGE_BYTES>::new();
+        self.encode(&mut bytes);
+        host.send_room_message(to, &bytes);
+    }
+
+    /// Sends this message to every other node that `replica` is in contact with.
+    pub fn broadcast(&self, replica: &Replica, host: &mut impl Host) {
+        let local_id = host.get_local().id;
+        replica.get_contacts().filter(|member| member.id != local_id).for_each(|member| self.send(member, host));
+    }
+
+    fn encode(&self, writer: &mut impl Writer) {
         match *self {
-            Self::Progress { schedule_id, room_time_us, player_acknowledged_length } => {
+            Self::Progress(ProgressReport { schedule_id, room_time_us, player_acknowledged_length }) => {
                 writer.write_bytes(&[0, schedule_id]);
                 writer.write_signed_varint(room_time_us);
                 writer.write_varint(player_acknowledged_length);
             }
             Self::Subscribe => writer.write_u8(1),
-            Self::Contact { seats, remaining_us } => {
-                writer.write_u8(1);
+            Self::Contact(ContactReport { seats, end_room_time_us, remaining_us }) => {
+                writer.write_u8(3);
                 writer.write_u16(seats.0);
+                writer.write_varint(end_room_time_us);
                 writer.write_varint(remaining_us);
             }
-            Self::RestoredContact { seats, frame_count } => {
-                Self::Contact { seats, remaining_us: 0 }.encode(writer);
-                writer.write_varint(frame_count);
-            }
-            Self::Relay { seats, session_id, claim_count, mut upstream } => {
+            Self::Relay { sender, mut upstream } => {
                 writer.write_u8(2);
-                writer.write_u16(seats.0);
-                writer.write_u64(session_id.0);
-                writer.write_u8(claim_count);
+                writer.write_u16(sender.seats.0);
+                writer.write_u64(sender.session_id.0);
+                writer.write_u8(sender.claim_count);
                 // The leader ignores a run that is cut short, and the client repeats it.
                 let cut_runs = |runs: InputRuns<'a>| InputRuns {
                     bytes: &runs.bytes[..runs.bytes.len().min(MAX_RELAYED_BYTES)],
@@ -62,26 +118,25 @@ impl<'a> RoomMessage<'a> {
     pub fn decode(bytes: &'a [u8]) -> Result<Self, DecodeError> {
         let reader = &mut Reader::new(bytes);
         Ok(match reader.read_u8()? {
-            0 => Self::Progress {
+            0 => Self::Progress(ProgressReport {
                 schedule_id: reader.read_u8()?,
                 room_time_us: reader.read_signed_varint()?,
                 player_acknowledged_length: reader.read_varint()?,
-            },
-            1 if reader.is_empty() => Self::Subscribe,
-            1 => {
-                let (seats, remaining_us) = (SeatSet(reader.read_u16()?), reader.read_varint()?);
-                if reader.is_empty() {
-                    Self::Contact { seats, remaining_us }
-                } else {
-                    Self::RestoredContact { seats, frame_count: reader.read_varint()? }
-                }
-            }
+            }),
+            1 => Self::Subscribe,
             2 => Self::Relay {
-                seats: SeatSet(reader.read_u16()?),
-                session_id: SessionId(reader.read_u64()?),
-                claim_count: reader.read_u8()?,
+                sender: Sender {
+                    seats: SeatSet(reader.read_u16()?),
+                    session_id: SessionId(reader.read_u64()?),
+                    claim_count: reader.read_u8()?,
+                },
                 upstream: Upstream::decode(reader.read_remaining())?,
             },
+            3 => Self::Contact(ContactReport {
+                seats: SeatSet(reader.read_u16()?),
+                end_room_time_us: reader.read_varint()?,
+                remaining_us: reader.read_varint()?,
+            }),
             _ => return Err(DecodeError::Invalid("room message kind")),
         })
     }

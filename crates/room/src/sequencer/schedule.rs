@@ -32,19 +32,3 @@ impl Schedule {
         (local_time_us as i64).saturating_sub(self.origin_us)
     }
 }
-
-/// A follower's estimate of the leader's schedule.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct ScheduleEstimator {
-    previous_sample: Option<Schedule>,
-}
-
-impl ScheduleEstimator {
-    /// Returns the estimate after the leader reported `room_time_us`. A report that waited in a queue makes the
-    /// origin look later, so the earlier of two samples is used.
-    pub fn add_sample(&mut self, now_us: u64, id: u8, room_time_us: i64) -> Schedule {
-        let sample = Schedule { id, origin_us: (now_us as i64).saturating_sub(room_time_us) };
-        let previous = self.previous_sample.replace(sample);
-        previous.filter(|previous| previous.id == id && previous.origin_us < sample.origin_us).unwrap_or(sample)
-    }
-}

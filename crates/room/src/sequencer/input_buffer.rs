@@ -7,7 +7,7 @@ const FRAME_CAPACITY: u32 = 64;
 
 /// Which seats have answered for one frame.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct FrameArrivals {
+pub(super) struct FrameArrivals {
     frame: u32,
     pub received: SeatSet,
     /// Seats whose client said that it has no input for this frame.
@@ -15,7 +15,7 @@ pub(crate) struct FrameArrivals {
 }
 
 #[derive(Debug)]
-pub(crate) struct InputBuffer {
+pub(super) struct InputBuffer {
     input_bytes: usize,
     frame_bytes: usize,
     arrivals: Box<[FrameArrivals; FRAME_CAPACITY as usize]>,

@@ -29,7 +29,7 @@ const MIN_NOTICED_BACKLOG_COUNT: u32 = 16;
 
 /// Consecutive entries chosen for one datagram.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Selection<'a> {
+pub(super) struct Selection<'a> {
     pub start: u32,
     pub end: u32,
     pub stream: &'a [u8],
@@ -38,7 +38,7 @@ pub(crate) struct Selection<'a> {
 }
 
 #[derive(Debug)]
-pub(crate) struct SendWindow {
+pub(super) struct SendWindow {
     acknowledged_length: u32,
     sent_length: u32,
     window_bytes: usize,

@@ -5,9 +5,9 @@
 //! lateness that the player has recovered from: a jittery link is waited for often, and a punctual one for a single
 //! spike, unless many players fall silent together. See `journal/adaptive-deadline.md`.
 
-use framelog_protocol::SeatSet;
+use framelog_protocol::{History, SeatSet};
 
-use crate::seats::Player;
+use super::inputs::Inputs;
 
 /// The longest wait after a frame is due. With one tick it keeps the gap between frames under 100 ms.
 const WAIT_LIMIT_US: u64 = 75_000;
@@ -43,7 +43,8 @@ const INHERITED_PEAK_US: u64 = 8000;
 
 /// How much longer the room may be kept waiting for one player, summed over frames.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct LatenessBudget {
+struct LatenessBudget {
+    seats: SeatSet,
     spent_us: u64,
     peak_lateness_us: u64,
     updated_us: u64,
@@ -54,14 +55,8 @@ pub(crate) struct LatenessBudget {
 }
 
 impl LatenessBudget {
-    /// Returns the budget of a player in a match that this leader takes over.
-    pub fn inherit(now_us: u64) -> Self {
-        Self { peak_lateness_us: INHERITED_PEAK_US, updated_us: now_us, ..Self::default() }
-    }
-
     /// Notes that the player was heard.
-    #[inline]
-    pub fn handle_message(&mut self, now_us: u64) {
+    fn handle_message(&mut self, now_us: u64) {
         let lateness_us = self.late_since_us.take().map(|since_us| now_us.saturating_sub(since_us));
         if let Some(lateness_us) = lateness_us.filter(|lateness_us| *lateness_us < MAX_LATENESS_US) {
             self.refill(now_us);
@@ -105,69 +100,85 @@ impl LatenessBudget {
     }
 }
 
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct DeadlinePolicy {
+#[derive(Debug)]
+pub(super) struct DeadlinePolicy {
     /// Until this time, after a takeover or a stall, resends are awaited whatever the budgets and tolerances.
     grace_end_us: u64,
     /// The seats that the current frame has been waiting for.
     awaited: SeatSet,
+    /// The seats that were awaited since their latest message. Only their messages read `budgets`.
+    late_seats: SeatSet,
+    /// One for each seat group.
+    budgets: Box<[LatenessBudget]>,
 }
 
 impl DeadlinePolicy {
-    /// Returns the policy of a sequencer that starts or resumes at `now_us`.
-    pub fn resume(now_us: u64) -> Self {
-        Self { grace_end_us: now_us + GRACE_US, awaited: SeatSet::EMPTY }
+    /// Returns the policy of a leader that takes over `tail` at `now_us`.
+    pub fn new(now_us: u64, tail: &History) -> Self {
+        let peak_lateness_us = if tail.get_frame_count() > 0 { INHERITED_PEAK_US } else { 0 };
+        let budget = LatenessBudget { peak_lateness_us, updated_us: now_us, ..LatenessBudget::default() };
+        let budgets = tail.get_creation().seat_groups.iter().map(|&seats| LatenessBudget { seats, ..budget }).collect();
+        Self { grace_end_us: now_us + GRACE_US, awaited: SeatSet::EMPTY, late_seats: SeatSet::EMPTY, budgets }
     }
 
-    /// Returns the time until which the frame due at `due_us` waits for `awaited`, or `None` if it closes now.
+    /// Starts the grace period of a sequencer that resumes at `now_us`.
+    pub fn resume(&mut self, now_us: u64) {
+        (self.grace_end_us, self.awaited) = (now_us + GRACE_US, SeatSet::EMPTY);
+    }
+
+    /// Notes that the player of `seats` was heard.
     #[inline]
-    pub fn get_deadline_us(
+    pub fn handle_message(&mut self, now_us: u64, seats: SeatSet) {
+        if seats.is_subset(self.late_seats) {
+            self.late_seats.0 &= !seats.0;
+            self.budgets
+                .iter_mut()
+                .filter(|budget| budget.seats == seats)
+                .for_each(|budget| budget.handle_message(now_us));
+        }
+    }
+
+    /// Returns the time until which the frame due at `due_us` waits for `awaited`, or `None` if it closes now. It charges
+    /// the waits that are over.
+    #[inline]
+    pub fn update_deadline(
         &mut self,
         now_us: u64,
         due_us: u64,
-        players: &mut [Player],
+        inputs: &Inputs,
         awaited: SeatSet,
         mut take_spike_budget: impl FnMut() -> bool,
     ) -> Option<u64> {
         if awaited.is_empty() && self.awaited.is_empty() {
             return None;
         }
-        let newly_awaited = SeatSet(awaited.0 & !self.awaited.0);
-        for player in players.iter_mut().filter(|player| player.seats.is_subset(newly_awaited)) {
-            player.lateness_budget.refill(now_us);
-            player.lateness_budget.late_since_us.get_or_insert(due_us);
-        }
+        self.late_seats.0 |= awaited.0;
         let mut deadline_us = None;
-        for index in 0..players.len() {
-            if players[index].seats.is_subset(awaited) {
-                let tolerance_us = get_tolerance_us(now_us, players, players[index].seats);
-                let budget = &mut players[index].lateness_budget;
-                let paid_until_us = (due_us + budget.get_wait_us(tolerance_us)).max(self.grace_end_us);
-                if paid_until_us <= now_us {
-                    budget.start_spike_wait(now_us, tolerance_us, &mut take_spike_budget);
-                }
-                deadline_us = deadline_us.max(Some(paid_until_us)).max(budget.spike_end_us);
+        for budget in self.budgets.iter_mut().filter(|budget| budget.seats.is_subset(awaited)) {
+            if !budget.seats.is_subset(self.awaited) {
+                budget.refill(now_us);
+                budget.late_since_us.get_or_insert(due_us);
             }
+            let tolerance_us = get_tolerance_us(now_us, inputs, budget.seats);
+            let paid_until_us = (due_us + budget.get_wait_us(tolerance_us)).max(self.grace_end_us);
+            if paid_until_us <= now_us {
+                budget.start_spike_wait(now_us, tolerance_us, &mut take_spike_budget);
+            }
+            deadline_us = deadline_us.max(Some(paid_until_us)).max(budget.spike_end_us);
         }
         let deadline_us = deadline_us.filter(|deadline_us| *deadline_us > now_us);
 
         let still_awaited = if deadline_us.is_some() { awaited } else { SeatSet::EMPTY };
         let finished = SeatSet(std::mem::replace(&mut self.awaited, still_awaited).0 & !still_awaited.0);
-        for index in 0..players.len() {
-            if players[index].seats.is_subset(finished) {
-                let tolerance_us = get_tolerance_us(now_us, players, players[index].seats);
-                players[index]
-                    .lateness_budget
-                    .charge(now_us.saturating_sub(due_us.max(self.grace_end_us)), tolerance_us);
-            }
+        for budget in self.budgets.iter_mut().filter(|budget| budget.seats.is_subset(finished)) {
+            let tolerance_us = get_tolerance_us(now_us, inputs, budget.seats);
+            budget.charge(now_us.saturating_sub(due_us.max(self.grace_end_us)), tolerance_us);
         }
         deadline_us
     }
 }
 
-/// Returns the longest wait for `late_seats` that freezes no other player.
-fn get_tolerance_us(now_us: u64, players: &[Player], late_seats: SeatSet) -> u64 {
-    let roommates =
-        players.iter().filter(|other| other.seats != late_seats && other.is_playing && other.is_present(now_us));
-    roommates.map(|other| other.wait_tolerance_us.max(MIN_WAIT_US)).fold(WAIT_LIMIT_US, u64::min)
+/// Returns the longest wait for `late_seats` that the other players accept.
+fn get_tolerance_us(now_us: u64, inputs: &Inputs, late_seats: SeatSet) -> u64 {
+    inputs.get_roommate_tolerance_us(now_us, late_seats).unwrap_or(WAIT_LIMIT_US).clamp(MIN_WAIT_US, WAIT_LIMIT_US)
 }

@@ -6,7 +6,7 @@ use framelog_protocol::{ChecksumBatch, Desync, End, EndReason, History, SeatSet}
 const FRAME_CAPACITY: u32 = 256;
 
 #[derive(Debug)]
-pub(crate) struct ChecksumComparer {
+pub(super) struct ChecksumComparer {
     /// The seats of each token; a token's client reports one checksum for all of them.
     groups: Vec<SeatSet>,
     /// The oldest frame that is not yet compared.
@@ -56,8 +56,8 @@ impl ChecksumComparer {
         self.compare_until(complete_frame_count);
     }
 
-    pub fn has_final_batches(&self, seats: SeatSet) -> bool {
-        seats.is_subset(self.final_seats)
+    pub fn has_final_batch(&self, seat: usize) -> bool {
+        self.final_seats.contains(seat)
     }
 
     /// Returns the entry for the differences that `history` lacks, if there are any.

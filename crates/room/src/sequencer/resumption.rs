@@ -16,7 +16,7 @@ const MAX_REMAINING_DELAY_US: u64 = 100_000;
 
 /// What to do with the next frame, which is due.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum ResumptionStep {
+pub(super) enum ResumptionStep {
     /// There is no pause, and the deadline policy decides.
     ApplyDeadline,
     WaitUntil(u64),
@@ -25,7 +25,7 @@ pub(crate) enum ResumptionStep {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) enum Resumption {
+pub(super) enum Resumption {
     #[default]
     Running,
     AwaitingPlayers {
@@ -50,7 +50,7 @@ impl Resumption {
 
     /// Decides on a frame that has the inputs of `received` and lacks those of `awaited`.
     #[inline]
-    pub fn get_step(&mut self, now_us: u64, overdue_us: u64, received: SeatSet, awaited: SeatSet) -> ResumptionStep {
+    pub fn take_step(&mut self, now_us: u64, overdue_us: u64, received: SeatSet, awaited: SeatSet) -> ResumptionStep {
         let seats = match *self {
             Self::Running => return ResumptionStep::ApplyDeadline,
             Self::AwaitingPlayers { deadline_us } if now_us < deadline_us && !awaited.is_empty() => {

@@ -2,10 +2,10 @@
 
 use std::net::SocketAddr;
 
-use framelog_protocol::{ConnectionId, Grant, HandshakeNonce, Hello, HelloReply, SeatSet, prefetch};
+use framelog_protocol::{ConnectionId, Grant, Hello, prefetch};
 
+use super::connection::Connection;
 use crate::Host;
-use crate::connection::Connection;
 
 /// The low bits of a connection id, which a room assigns. The node assigns the rest, to find the room.
 pub const CONNECTION_SERIAL_BITS: u32 = 14;
@@ -18,7 +18,7 @@ const HANDSHAKE_TIMEOUT_US: u64 = 5_000_000;
 const IDLE_TIMEOUT_US: u64 = 30_000_000;
 
 #[derive(Debug, Default)]
-pub(crate) struct ConnectionTable {
+pub(super) struct ConnectionTable {
     /// The id of each connection, apart from it so that a search reads few cache lines.
     ids: Vec<ConnectionId>,
     /// Players first, then spectators.
@@ -34,10 +34,6 @@ impl ConnectionTable {
     #[inline]
     pub fn get_players(&mut self) -> &mut [Connection] {
         &mut self.connections[..self.player_count]
-    }
-
-    pub fn has_player(&self, seats: SeatSet) -> bool {
-        self.connections[..self.player_count].iter().any(|connection| connection.grant.get_seats() == seats)
     }
 
     #[inline]
@@ -80,22 +76,12 @@ impl ConnectionTable {
         claim_count: u8,
         host: &mut impl Host,
     ) {
-        let is_repeat = |connection: &Connection| {
-            (connection.client_nonce, connection.session_id, connection.grant)
-                == (hello.client_nonce, hello.session_id, hello.grant)
-        };
-        let index = match self.connections.iter().position(is_repeat) {
-            Some(index) if self.connections[index].is_established => return,
+        let index = match self.connections.iter().position(|connection| connection.is_opened_by(hello)) {
+            Some(index) if self.connections[index].is_established() => return,
             Some(index) => index,
-            None => {
-                let index = self.insert(now_us, source, hello, id_prefix, host);
-                self.connections[index].claim_count = claim_count;
-                index
-            }
+            None => self.insert(now_us, source, hello, id_prefix, claim_count, host),
         };
-        self.connections[index].handle_hello(source, host);
-        let (reply, server_nonce) = (HelloReply::Welcome(self.ids[index]), &self.connections[index].server_nonce);
-        host.get_client_datagrams().push_with(source, |buffer| hello.seal_reply(server_nonce, &reply, buffer));
+        self.connections[index].send_welcome(source, hello, host);
     }
 
     fn insert(
@@ -104,6 +90,7 @@ impl ConnectionTable {
         source: SocketAddr,
         hello: &Hello,
         id_prefix: u32,
+        claim_count: u8,
         host: &mut impl Host,
     ) -> usize {
         self.enforce_limit(hello.grant, true, 0);
@@ -111,10 +98,7 @@ impl ConnectionTable {
         let id = std::iter::repeat_with(|| ConnectionId(id_prefix | host.get_random() as u32 & SERIAL_MASK))
             .find(|id| self.find_index(*id).is_none())
             .expect("the iterator is endless");
-        let server_nonce: HandshakeNonce =
-            (u128::from(host.get_random()) << 64 | u128::from(host.get_random())).to_le_bytes();
-        let connection =
-            Connection::new(now_us, source, hello, server_nonce, hello.create_server_channel(&server_nonce, id));
+        let connection = Connection::new(now_us, source, hello, id, claim_count, host);
         let index = if connection.is_spectator() { self.ids.len() } else { self.player_count };
         self.player_count += usize::from(!connection.is_spectator());
         self.ids.insert(index, id);
@@ -129,12 +113,12 @@ impl ConnectionTable {
         let limit = if seats.is_empty() { MAX_SPECTATOR_CONNECTION_COUNT } else { MAX_PLAYER_CONNECTION_COUNT };
         loop {
             let same_kind = self.connections.iter().enumerate().filter(|(_, connection)| {
-                connection.grant.get_seats() == seats && connection.is_established == is_established
+                connection.get_grant().get_seats() == seats && connection.is_established() == is_established
             });
             if same_kind.clone().count() + spare_count <= limit {
                 return;
             }
-            let oldest = same_kind.min_by_key(|(_, connection)| connection.last_received_us);
+            let oldest = same_kind.min_by_key(|(_, connection)| connection.get_last_received_us());
             self.remove(oldest.expect("the count is above the limit").0);
         }
     }
@@ -143,8 +127,8 @@ impl ConnectionTable {
     pub fn remove_idle(&mut self, now_us: u64) {
         for index in (self.player_count..self.ids.len()).rev() {
             let connection = &self.connections[index];
-            let timeout_us = if connection.is_established { IDLE_TIMEOUT_US } else { HANDSHAKE_TIMEOUT_US };
-            if now_us > connection.last_received_us + timeout_us {
+            let timeout_us = if connection.is_established() { IDLE_TIMEOUT_US } else { HANDSHAKE_TIMEOUT_US };
+            if now_us > connection.get_last_received_us() + timeout_us {
                 self.remove(index);
             }
         }

@@ -12,7 +12,7 @@ struct Validation {
 }
 
 #[derive(Debug)]
-pub(crate) struct Path {
+pub(super) struct Path {
     pub address: SocketAddr,
     /// Present while `address` is not validated.
     validation: Option<Validation>,

@@ -3,14 +3,15 @@
 use std::net::SocketAddr;
 
 use framelog_protocol::{
-    Channel, Downstream, EntrySpan, Grant, HandshakeNonce, Hello, RoomSettings, SessionId, Timing, Upstream,
+    Channel, ConnectionId, Downstream, EntrySpan, Grant, HandshakeNonce, Hello, HelloReply, OpenError, RoomSettings,
+    SessionId, Timing, Upstream,
 };
 use framelog_replication::Log;
 
-use crate::path::Path;
-use crate::schedule::Schedule;
-use crate::seats::get_presence_timeout_us;
-use crate::send_window::SendWindow;
+use super::path::Path;
+use super::send_window::SendWindow;
+use crate::message::Sender;
+use crate::sequencer::{Schedule, get_presence_timeout_us};
 use crate::{Host, TrafficClass};
 
 /// A message that arrives this long after the last datagram to its client is answered, even with nothing new. It
@@ -30,8 +31,8 @@ const BUDGET_RETRY_US: u64 = 4000;
 const DOWNSTREAM_OVERHEAD_BYTES: usize = 52;
 
 /// What a connection may be sent now.
-pub(crate) struct Offer<'a> {
-    /// The fields that depend on the room and on the client's standing in it.
+pub(super) struct Offer<'a> {
+    /// The fields that depend on the room and on the client's access to it.
     pub status: Downstream<'static>,
     pub log: &'a Log,
     /// The entries that this client may see; zero unless this replica streams to it.
@@ -42,40 +43,54 @@ pub(crate) struct Offer<'a> {
 
 /// Returns how many bytes of entries a live datagram may carry, repeats included.
 #[inline]
-pub(crate) fn get_redundancy_bytes(settings: &RoomSettings) -> usize {
+pub(super) fn get_redundancy_bytes(settings: &RoomSettings) -> usize {
     (8 * settings.seat_count * settings.input_bytes).max(256)
 }
 
+/// What only the handshake reads.
 #[derive(Debug)]
-pub(crate) struct Connection {
-    pub grant: Grant,
-    pub session_id: SessionId,
+struct Nonces {
+    client: HandshakeNonce,
+    server: HandshakeNonce,
+}
+
+#[derive(Debug)]
+pub(super) struct Connection {
+    grant: Grant,
+    session_id: SessionId,
     /// The number of claims of the seats that this replica knew of at the hello.
-    pub claim_count: u8,
+    claim_count: u8,
     /// Whether an upstream message has proved that the hello was not a replay.
-    pub is_established: bool,
-    pub wants_relay: bool,
-    pub needs_answer: bool,
-    pub replica_list_version: u8,
+    is_established: bool,
+    wants_relay: bool,
+    needs_answer: bool,
+    replica_list_version: u8,
     /// When the newest message, or else the hello, arrived.
-    pub last_received_us: u64,
+    last_received_us: u64,
     /// The client counts as silent from this time. It is zero if the client wants no entries.
     silent_from_us: u64,
     last_sent_us: u64,
     checksum_acknowledgement: Option<u32>,
     window: SendWindow,
     path: Path,
-    pub channel: Channel,
-    pub client_nonce: HandshakeNonce,
-    pub server_nonce: HandshakeNonce,
+    channel: Channel,
+    nonces: Box<Nonces>,
 }
 
 impl Connection {
-    pub fn new(now_us: u64, source: SocketAddr, hello: &Hello, server_nonce: HandshakeNonce, channel: Channel) -> Self {
+    pub fn new(
+        now_us: u64,
+        source: SocketAddr,
+        hello: &Hello,
+        id: ConnectionId,
+        claim_count: u8,
+        host: &mut impl Host,
+    ) -> Self {
+        let server_nonce = (u128::from(host.get_random()) << 64 | u128::from(host.get_random())).to_le_bytes();
         Self {
             grant: hello.grant,
             session_id: hello.session_id,
-            claim_count: 0,
+            claim_count,
             is_established: false,
             wants_relay: false,
             needs_answer: false,
@@ -86,10 +101,42 @@ impl Connection {
             checksum_acknowledgement: None,
             window: SendWindow::new(),
             path: Path::new(source),
-            channel,
-            client_nonce: hello.client_nonce,
-            server_nonce,
+            channel: hello.create_server_channel(&server_nonce, id),
+            nonces: Box::new(Nonces { client: hello.client_nonce, server: server_nonce }),
         }
+    }
+
+    #[inline]
+    pub fn get_grant(&self) -> Grant {
+        self.grant
+    }
+
+    #[inline]
+    pub fn get_sender(&self) -> Sender {
+        Sender { seats: self.grant.get_seats(), session_id: self.session_id, claim_count: self.claim_count }
+    }
+
+    pub fn get_last_received_us(&self) -> u64 {
+        self.last_received_us
+    }
+
+    pub fn is_established(&self) -> bool {
+        self.is_established
+    }
+
+    /// Returns whether `hello` is a copy or a repetition of the one that opened this connection.
+    pub fn is_opened_by(&self, hello: &Hello) -> bool {
+        (self.session_id, self.grant) == (hello.session_id, hello.grant) && self.nonces.client == hello.client_nonce
+    }
+
+    #[inline]
+    pub fn wants_relay(&self) -> bool {
+        self.wants_relay
+    }
+
+    /// Makes the client hear from this replica, even with nothing new.
+    pub fn request_answer(&mut self) {
+        self.needs_answer |= self.is_established;
     }
 
     #[inline]
@@ -109,14 +156,36 @@ impl Connection {
         self.needs_answer || self.window.has_unsent_entries(visible_length)
     }
 
-    /// Takes in a copy of the connection's hello, which is welcomed at `source`.
-    pub fn handle_hello(&mut self, source: SocketAddr, host: &mut impl Host) {
+    /// Answers the connection's hello, or a copy of it, at `source`.
+    pub fn send_welcome(&mut self, source: SocketAddr, hello: &Hello, host: &mut impl Host) {
         self.path.handle_welcome(source, || host.get_random() as u32);
+        let reply = HelloReply::Welcome(self.channel.get_connection_id());
+        host.get_client_datagrams().push_with(source, |buffer| hello.seal_reply(&self.nonces.server, &reply, buffer));
+    }
+
+    /// Opens `datagram` in place, and returns its message.
+    #[inline]
+    pub fn receive<'a>(
+        &mut self,
+        now_us: u64,
+        source: SocketAddr,
+        datagram: &'a mut [u8],
+        settings: Option<&RoomSettings>,
+        host: &mut impl Host,
+    ) -> Result<Upstream<'a>, OpenError> {
+        let byte_count = datagram.len();
+        let (sequence, message) = self.channel.open(datagram)?;
+        let upstream = Upstream::decode(message)?;
+        // A reordered message may hold inputs that no later one repeats, but the rest of it is stale.
+        if sequence == self.channel.get_highest_received_sequence() {
+            self.handle_upstream(now_us, (source, byte_count), &upstream, settings, host);
+        }
+        Ok(upstream)
     }
 
     /// Takes in the newest message, which came in a datagram of `byte_count` bytes.
     #[inline]
-    pub fn handle_upstream(
+    fn handle_upstream(
         &mut self,
         now_us: u64,
         (source, byte_count): (SocketAddr, usize),
@@ -212,9 +281,9 @@ impl Connection {
         byte_count > 0
     }
 
-    /// Returns whether the client's address is validated, so that large optional fields fit its credit.
+    /// Returns whether the client lacks `version` of the list, which fits the credit of a validated address only.
     #[inline]
-    pub fn is_path_validated(&self) -> bool {
-        self.path.get_challenge().is_none()
+    pub fn needs_replica_list(&self, version: u8) -> bool {
+        self.replica_list_version != version && self.path.get_challenge().is_none()
     }
 }

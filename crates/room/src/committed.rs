@@ -1,0 +1,222 @@
+//! The state of the match after the entries that this replica knows to be committed.
+
+use framelog_protocol::{DecodeError, Entry, History, Upstream};
+use framelog_replication::{Log, Replica};
+
+/// For this long a new or restored replica applies old entries rather than following the match.
+const REPLAY_DURATION_US: u64 = 2_000_000;
+
+/// What newly committed entries held besides frames.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct LogChanges {
+    /// The members or the phase may have changed, or the log is corrupt.
+    pub has_new_status: bool,
+    /// The entries included the log's newest recovery.
+    pub has_recovered: bool,
+    /// The entries showed for the first time that no frame follows.
+    pub stop: Option<StopAge>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum StopAge {
+    Recent,
+    /// The replica is applying old entries, so the match may have stopped long ago.
+    Unknown,
+}
+
+/// The end of the match, as committed here.
+#[derive(Clone, Copy, Debug)]
+struct Ending {
+    length: u32,
+    committed_us: u64,
+}
+
+#[derive(Debug)]
+pub(crate) struct CommittedLog {
+    /// Present once entry 0 is committed.
+    history: Option<History>,
+    /// When `history` last gained a frame, or before the first frame, any entry.
+    frame_commit_us: u64,
+    /// The longest log that any player has acknowledged.
+    player_acknowledged_length: u32,
+    /// The length that includes the start entry.
+    started_length: Option<u32>,
+    ending: Option<Ending>,
+    created_us: u64,
+    /// Why an entry of the log does not decode. Only a faulty peer or disk can put one there.
+    corruption: Option<Box<DecodeError>>,
+}
+
+impl CommittedLog {
+    pub fn new(now_us: u64) -> Self {
+        Self {
+            history: None,
+            frame_commit_us: now_us,
+            player_acknowledged_length: 0,
+            started_length: None,
+            ending: None,
+            created_us: now_us,
+            corruption: None,
+        }
+    }
+
+    #[inline]
+    pub fn get_history(&self) -> Option<&History> {
+        self.history.as_ref()
+    }
+
+    #[inline]
+    fn get_length(&self) -> u32 {
+        self.history.as_ref().map_or(0, History::get_length)
+    }
+
+    #[inline]
+    pub fn get_frame_count(&self) -> u32 {
+        self.history.as_ref().map_or(0, History::get_frame_count)
+    }
+
+    /// Returns how many entries clients may get. Those after the end are replication's own, and stay here: an ended room
+    /// recovers without witnesses, which may replace them.
+    #[inline]
+    pub fn get_deliverable_length(&self) -> u32 {
+        self.ending.map_or(self.get_length(), |ending| ending.length)
+    }
+
+    pub fn get_started_length(&self) -> Option<u32> {
+        self.started_length
+    }
+
+    pub fn get_player_acknowledged_length(&self) -> u32 {
+        self.player_acknowledged_length
+    }
+
+    /// Returns when the newest frame was committed here, or before the first frame, the newest entry.
+    #[inline]
+    pub fn get_frame_commit_us(&self) -> u64 {
+        self.frame_commit_us
+    }
+
+    /// Returns when this replica was created or restored.
+    pub fn get_created_us(&self) -> u64 {
+        self.created_us
+    }
+
+    pub fn get_ended_us(&self) -> Option<u64> {
+        self.ending.map(|ending| ending.committed_us)
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.ending.is_some()
+    }
+
+    pub fn get_corruption(&self) -> Option<DecodeError> {
+        self.corruption.as_deref().copied()
+    }
+
+    pub fn discount_stall(&mut self, now_us: u64, stall_us: u64) {
+        self.created_us = now_us.min(self.created_us + stall_us);
+        self.ending.iter_mut().for_each(|ending| ending.committed_us = now_us.min(ending.committed_us + stall_us));
+    }
+
+    /// Notes that a seated player has the first `length` entries of this log.
+    #[inline]
+    pub fn raise_player_acknowledged_length(&mut self, length: u32) {
+        self.player_acknowledged_length = self.player_acknowledged_length.max(length);
+    }
+
+    /// Takes in a seated player's acknowledgement. One from a later epoch, or of entries that are not committed here,
+    /// is of another log.
+    #[inline]
+    pub fn handle_acknowledgement(&mut self, upstream: &Upstream, replica: &Replica) {
+        if upstream.epoch <= replica.get_committed_epoch() && upstream.acknowledged_length <= self.get_length() {
+            self.raise_player_acknowledged_length(upstream.acknowledged_length);
+        }
+    }
+
+    /// Lets a move to another node finish once a recovery from the nodes that missed it would lack a witness.
+    #[inline]
+    pub fn confirm_receipt(&self, replica: &mut Replica) {
+        let (Some(length), Some(history)) = (replica.get_awaited_receipt(), &self.history) else { return };
+        // A seat that is open and unclaimed here is so in every older log, where it is a missing witness.
+        let has_unclaimed_seat = history.get_seats().iter().any(|seat| seat.session_id.is_none() && !seat.is_closed());
+        if self.player_acknowledged_length >= length || has_unclaimed_seat || history.has_ended() {
+            replica.confirm_receipt(length);
+        }
+    }
+
+    /// Applies the entries that `replica` has committed since the previous call.
+    #[inline]
+    pub fn update(&mut self, now_us: u64, replica: &mut Replica) -> LogChanges {
+        let mut changes = LogChanges::default();
+        if replica.take_truncated_length().is_some_and(|length| length < self.get_length()) {
+            (self.history, self.started_length, self.ending) = (None, None, None);
+            (self.player_acknowledged_length, changes.has_new_status) = (0, true);
+        }
+        let (old_length, length) = (self.get_length(), replica.get_commit_length());
+        if old_length < length && self.corruption.is_none() {
+            if let Err(error) =
+                self.apply_entries(now_us, replica.get_log().get_payloads(old_length, length), &mut changes)
+            {
+                (self.corruption, changes.has_new_status) = (Some(Box::new(error)), true);
+            }
+            changes.has_recovered = changes.has_new_status
+                && replica
+                    .get_last_recovery()
+                    .is_some_and(|recovery| (old_length + 1..=length).contains(&recovery.length));
+        }
+        changes
+    }
+
+    /// Applies the committed `payloads` that follow the history, and adds what they held to `changes`.
+    #[inline]
+    pub fn apply_entries<'a>(
+        &mut self,
+        now_us: u64,
+        mut payloads: impl Iterator<Item = &'a [u8]>,
+        changes: &mut LogChanges,
+    ) -> Result<(), DecodeError> {
+        let history = match &mut self.history {
+            Some(history) => history,
+            absent => {
+                changes.has_new_status = true;
+                absent.insert(History::from_first_entry(payloads.next().unwrap_or_default())?)
+            }
+        };
+        let (old_frame_count, had_all_frames) = (history.get_frame_count(), history.has_all_frames());
+        for payload in payloads {
+            match history.apply(payload)? {
+                Entry::Internal => changes.has_new_status = true,
+                Entry::Started => self.started_length = Some(history.get_length()),
+                Entry::Ended(_) => {
+                    changes.has_new_status = true;
+                    self.ending = Some(Ending { length: history.get_length(), committed_us: now_us });
+                }
+                _ => {}
+            }
+        }
+        if history.has_all_frames() && !had_all_frames {
+            let is_replay = self.frame_commit_us < self.created_us + REPLAY_DURATION_US;
+            changes.stop = Some(if is_replay { StopAge::Unknown } else { StopAge::Recent });
+        }
+        if history.get_frame_count() > old_frame_count || old_frame_count == 0 {
+            self.frame_commit_us = now_us;
+        }
+        Ok(())
+    }
+
+    /// Returns the state after the whole `log`, committed or not.
+    pub fn decode_log(&self, log: &Log) -> Result<History, DecodeError> {
+        let mut payloads = log.get_payloads(self.get_length(), log.get_length());
+        let decode_first_entry = || History::from_first_entry(payloads.next().unwrap_or_default());
+        let mut history = self.history.clone().map_or_else(decode_first_entry, Ok)?;
+        for payload in payloads {
+            history.apply(payload)?;
+        }
+        Ok(history)
+    }
+
+    /// Like [`Self::decode_log`], for a new leader. It would commit an invalid entry, so that counts as corruption.
+    pub fn decode_tail(&mut self, log: &Log) -> Option<History> {
+        self.decode_log(log).inspect_err(|error| self.corruption = Some(Box::new(*error))).ok()
+    }
+}

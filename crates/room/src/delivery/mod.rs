@@ -1,0 +1,223 @@
+//! The clients' connections: who is told what, and who gets entries from this replica.
+
+mod connection;
+mod connection_table;
+mod path;
+mod send_window;
+mod spectators;
+
+use std::net::SocketAddr;
+
+use framelog_protocol::{
+    ConnectionId, Downstream, Grant, Hello, History, OpenError, ReplicaList, ReplicaRole, Upstream,
+};
+use framelog_replication::{Replica, Role};
+
+use self::connection::{Connection, Offer, get_redundancy_bytes};
+pub use self::connection_table::CONNECTION_SERIAL_BITS;
+use self::connection_table::ConnectionTable;
+use crate::Host;
+use crate::committed::CommittedLog;
+use crate::message::Sender;
+use crate::presence::{Access, Presence};
+use crate::sequencer::Schedule;
+use crate::timers::{Timer, Timers};
+
+/// The longest time between two passes over a room's spectators.
+const SPECTATOR_ROUND_US: u64 = 5_000;
+/// No stream outlasts its latest request by this long, at any tick rate.
+const ACTIVITY_TIMEOUT_US: u64 = 2_500_000;
+
+/// What the room has for its clients.
+pub(crate) struct Feed<'a> {
+    pub replica: &'a Replica,
+    pub committed: &'a CommittedLog,
+    pub presence: &'a Presence,
+    pub schedule: Option<Schedule>,
+    /// Whether players get entries without asking for a relay.
+    pub serves_players: bool,
+    /// The leader leaves spectators to the followers, so that they cannot delay its frames.
+    pub serves_spectators: bool,
+    pub status_version: u32,
+    pub unavailable_s: u32,
+}
+
+impl Feed<'_> {
+    #[inline]
+    fn build_offer(&self, connection: &Connection, access: Access, visible_length: u32) -> Offer<'_> {
+        let (replica, version) = (self.replica, (self.status_version % 255) as u8 + 1);
+        let status = Downstream {
+            role: match replica.get_role() {
+                Role::Leader => ReplicaRole::Leader,
+                Role::Follower => ReplicaRole::Follower,
+                Role::Candidate | Role::Removed => ReplicaRole::Leaderless,
+            },
+            is_seated: access == Access::Seated,
+            refusal: if let Access::Refused(refusal) = access { Some(refusal) } else { None },
+            epoch: replica.get_committed_epoch(),
+            term: replica.get_ballot().term,
+            witness_request: replica.get_witness_request().filter(|_| !connection.is_spectator()),
+            unavailable_s: self.unavailable_s,
+            replicas: connection.needs_replica_list(version).then(|| {
+                let members =
+                    replica.get_leader().into_iter().chain(replica.get_successor()).chain(replica.get_members());
+                ReplicaList { version, addresses: members.map(|member| member.client_address).collect() }
+            }),
+            ..Downstream::default()
+        };
+        let redundancy_bytes =
+            self.committed.get_history().map_or(0, |history| get_redundancy_bytes(history.get_settings()));
+        Offer { status, log: replica.get_log(), visible_length, schedule: self.schedule, redundancy_bytes }
+    }
+}
+
+/// An authentic message from a client.
+pub(crate) struct Received<'a> {
+    pub sender: Sender,
+    pub upstream: Upstream<'a>,
+    /// The client is due an answer or entries.
+    pub needs_delivery: bool,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Delivery {
+    connections: ConnectionTable,
+    /// Until this time some player wants entries from this replica, or an answer.
+    players_active_until_us: Option<u64>,
+}
+
+impl Delivery {
+    pub fn get_connection_count(&self) -> usize {
+        self.connections.get_count()
+    }
+
+    #[inline]
+    pub fn prefetch_ids(&self) {
+        self.connections.prefetch_ids();
+    }
+
+    #[inline]
+    pub fn prefetch_players(&self) {
+        if self.players_active_until_us.is_some() {
+            self.connections.prefetch_players();
+        }
+    }
+
+    #[inline]
+    pub fn prefetch_connection(&self, id: ConnectionId) {
+        self.connections.prefetch_connection(id);
+    }
+
+    /// Welcomes `hello`. `claim_count` is the number of claims of its seats that this replica knows of.
+    pub fn handle_hello(
+        &mut self,
+        now_us: u64,
+        source: SocketAddr,
+        hello: &Hello,
+        id_prefix: u32,
+        claim_count: u8,
+        host: &mut impl Host,
+    ) {
+        self.connections.accept(now_us, source, hello, id_prefix, claim_count, host);
+    }
+
+    /// Opens `datagram`, and takes in what concerns its connection.
+    #[inline]
+    pub fn receive<'a>(
+        &mut self,
+        now_us: u64,
+        (source, id): (SocketAddr, ConnectionId),
+        datagram: &'a mut [u8],
+        committed: &CommittedLog,
+        timers: &mut Timers,
+        host: &mut impl Host,
+    ) -> Result<Received<'a>, OpenError> {
+        let index = self.connections.find_index(id).ok_or(OpenError::UnknownKey)?;
+        let connection = self.connections.get(index);
+        let settings = committed.get_history().map(History::get_settings);
+        let upstream = connection.receive(now_us, source, datagram, settings, host)?;
+        if connection.is_spectator() {
+            timers.set_earlier(Timer::SpectatorDelivery, now_us + SPECTATOR_ROUND_US);
+        } else {
+            let timeout_us = if upstream.wants_entries { ACTIVITY_TIMEOUT_US } else { 1 };
+            self.players_active_until_us = self.players_active_until_us.max(Some(now_us + timeout_us));
+        }
+        let needs_delivery =
+            connection.has_work(if upstream.wants_entries { committed.get_deliverable_length() } else { 0 });
+        Ok(Received { sender: connection.get_sender(), upstream, needs_delivery })
+    }
+
+    /// Makes every player hear from this replica, which has become the leader.
+    pub fn notify_players(&mut self, now_us: u64) {
+        self.connections.get_players().iter_mut().for_each(Connection::request_answer);
+        self.players_active_until_us = self.players_active_until_us.max(Some(now_us + 1));
+    }
+
+    pub fn remove_connection(&mut self, id: ConnectionId) {
+        self.connections.find_index(id).into_iter().for_each(|index| self.connections.remove(index));
+    }
+
+    pub fn remove_idle_connections(&mut self, now_us: u64) {
+        self.connections.remove_idle(now_us);
+    }
+
+    /// Returns whether [`Self::deliver`] may have anything to do.
+    #[inline]
+    pub fn is_due(&self, now_us: u64, timers: &Timers) -> bool {
+        self.players_active_until_us.is_some() || timers.is_due(Timer::SpectatorDelivery, now_us)
+    }
+
+    /// Sends what is due, and sets the timers for paced traffic.
+    #[inline]
+    pub fn deliver(&mut self, now_us: u64, feed: &Feed, timers: &mut Timers, host: &mut impl Host) {
+        if self.players_active_until_us.is_some() {
+            timers.set(Timer::PlayerDelivery, self.deliver_to_players(now_us, feed, host));
+        }
+        if timers.is_due(Timer::SpectatorDelivery, now_us) {
+            timers.set(Timer::SpectatorDelivery, self.deliver_to_spectators(now_us, feed, host));
+        }
+    }
+
+    /// Returns when paced traffic continues.
+    #[inline]
+    fn deliver_to_players(&mut self, now_us: u64, feed: &Feed, host: &mut impl Host) -> Option<u64> {
+        let deliverable_length = feed.committed.get_deliverable_length();
+        let mut deadline_us = None;
+        for connection in self.connections.get_players() {
+            let is_streaming = connection.wants_entries(now_us) && (feed.serves_players || connection.wants_relay());
+            let streamed_length = if is_streaming { deliverable_length } else { 0 };
+            if !connection.has_work(streamed_length) {
+                continue;
+            }
+            if host.defer_delivery() {
+                return None;
+            }
+            let access = feed.committed.get_history().map_or(Access::Pending, |history| {
+                feed.presence.get_access(now_us, host.get_client_queue_delay_us(), history, connection.get_sender())
+            });
+            let offer =
+                feed.build_offer(connection, access, if access == Access::Seated { streamed_length } else { 0 });
+            deadline_us = deadline_us.into_iter().chain(connection.send(now_us, offer, host)).min();
+        }
+        self.players_active_until_us.take_if(|until_us| now_us >= *until_us);
+        deadline_us.filter(|_| self.players_active_until_us.is_some())
+    }
+
+    /// Returns when the spectators are next served, unless none wants entries.
+    fn deliver_to_spectators(&mut self, now_us: u64, feed: &Feed, host: &mut impl Host) -> Option<u64> {
+        let mut deadline_us = None;
+        for connection in self.connections.get_spectators() {
+            let Grant::Spectator { delay_ms } = connection.get_grant() else { continue };
+            let next_round_us = connection.wants_entries(now_us).then_some(now_us + SPECTATOR_ROUND_US);
+            let is_streaming = next_round_us.is_some() && feed.serves_spectators;
+            let visible_length =
+                if is_streaming { spectators::get_visible_length(now_us, feed.committed, delay_ms) } else { 0 };
+            let mut retry_us = None;
+            if connection.has_work(visible_length) {
+                retry_us = connection.send(now_us, feed.build_offer(connection, Access::Seated, visible_length), host);
+            }
+            deadline_us = [deadline_us, next_round_us, retry_us].into_iter().flatten().min();
+        }
+        deadline_us
+    }
+}

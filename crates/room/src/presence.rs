@@ -1,0 +1,388 @@
+//! The reconnect window, and whether a session is served. See `journal/reconnect-window.md`.
+//!
+//! Each contact with a player starts a [`Window`] of 20 s on two clocks. *Room time* counts confirmed frames: it stops
+//! in a pause, and means the same on every replica and after a restart. *Local time* goes on where there are no frames.
+//! Windows merge by their maximum, whether they come from the log, a datagram, another replica or this replica's disk.
+//! A seat expires when the merged window has passed on both clocks, and the client socket has been read up to its end.
+
+use framelog_protocol::{
+    Entry, Hello, History, MAX_CLAIM_COUNT, RECONNECT_WINDOW_MS, Refusal, SeatSet, SessionId, prefetch,
+};
+use framelog_replication::Replica;
+
+use crate::Host;
+use crate::committed::{CommittedLog, LogChanges, StopAge};
+use crate::message::{ContactReport, RoomMessage, Sender};
+use crate::sequencer::get_presence_timeout_us;
+use crate::timers::{Timer, Timers};
+
+const WINDOW_US: u64 = RECONNECT_WINDOW_MS as u64 * 1000;
+const REPORT_INTERVAL_US: u64 = 250_000;
+
+/// A return is refused at most this long after the window, so no allowance below may reach it.
+const MAX_EXCESS_US: u64 = 1_000_000;
+/// A datagram that may have waited in the socket is dated this long after the earliest time at which it can have arrived.
+const QUEUE_ALLOWANCE_US: u64 = 500_000;
+/// The frames that players queue in a pause are confirmed at once after it, so room time runs on for this long.
+const PAUSE_ALLOWANCE_US: u64 = 700_000;
+/// A leader that has never heard a player may be at an address that the player has yet to be redirected to.
+const REDIRECT_ALLOWANCE_US: u64 = 700_000;
+const _: () = assert!(
+    QUEUE_ALLOWANCE_US < MAX_EXCESS_US && PAUSE_ALLOWANCE_US < MAX_EXCESS_US && REDIRECT_ALLOWANCE_US < MAX_EXCESS_US
+);
+
+/// A backlog on the client socket postpones an expiry by at most this long, so that overload keeps no room forever.
+const MAX_EXPIRY_DELAY_US: u64 = 5_000_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Access {
+    /// The session's claim is not committed.
+    Pending,
+    Seated,
+    Refused(Refusal),
+}
+
+/// When and where a client's datagram was read.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Arrival {
+    pub now_us: u64,
+    /// How long the datagram may have waited in the socket.
+    pub queue_delay_us: u64,
+    pub is_at_leader: bool,
+}
+
+impl Arrival {
+    /// Returns whether the datagram shows that its sender is still there.
+    #[inline]
+    pub fn is_recent(self) -> bool {
+        self.queue_delay_us <= QUEUE_ALLOWANCE_US
+    }
+
+    #[inline]
+    fn get_time_us(self) -> u64 {
+        self.now_us.saturating_sub(self.queue_delay_us.saturating_sub(QUEUE_ALLOWANCE_US))
+    }
+}
+
+/// The end of a reconnect window on both clocks. The default has passed on both.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Window {
+    end_room_time_us: u64,
+    end_us: u64,
+}
+
+impl Window {
+    /// Returns the window that `history` shows for `seats`, if its newest frame was confirmed at `frame_us`. The
+    /// presence timeout had passed by the first absent frame.
+    #[inline]
+    fn from_log(history: &History, seats: SeatSet, frame_us: u64) -> Self {
+        let settings = history.get_settings();
+        let absence_us = match history.get_group_state(seats).map_or(0, |state| state.absent_frame_count) {
+            0 => 0,
+            frame_count => settings.get_frame_time_us(frame_count - 1) + get_presence_timeout_us(settings),
+        };
+        Self {
+            end_room_time_us: (get_room_time_us(history) + WINDOW_US).saturating_sub(absence_us),
+            end_us: (frame_us + WINDOW_US).saturating_sub(absence_us),
+        }
+    }
+
+    #[inline]
+    fn merge(self, other: Self) -> Self {
+        Self {
+            end_room_time_us: self.end_room_time_us.max(other.end_room_time_us),
+            end_us: self.end_us.max(other.end_us),
+        }
+    }
+}
+
+/// One moment on both clocks.
+#[derive(Clone, Copy, Debug)]
+struct ClockReading {
+    room_time_us: u64,
+    time_us: u64,
+}
+
+impl ClockReading {
+    /// Returns the local end of the window that ends at `end_room_time_us`, and started no later than this reading.
+    fn convert_window_end(self, end_room_time_us: u64) -> u64 {
+        self.time_us + end_room_time_us.saturating_sub(self.room_time_us).min(WINDOW_US)
+    }
+}
+
+#[inline]
+fn get_room_time_us(history: &History) -> u64 {
+    history.get_settings().get_frame_time_us(history.get_frame_count())
+}
+
+/// Limits the end of a window from another log, which a recovery may have shortened, to what a contact could start now.
+fn limit_window_end(end_room_time_us: u64, history: &History) -> u64 {
+    end_room_time_us.min(get_room_time_us(history) + PAUSE_ALLOWANCE_US + WINDOW_US)
+}
+
+/// The windows of one token's holder.
+#[derive(Clone, Copy, Debug, Default)]
+struct Player {
+    seats: SeatSet,
+    /// From this replica's own contacts. Only these are reported, because each hop adds its delay.
+    direct: Window,
+    /// From the other replicas, and from the log once it has its last frame.
+    indirect: Window,
+}
+
+impl Player {
+    #[inline]
+    fn get_window(&self) -> Window {
+        self.direct.merge(self.indirect)
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Presence {
+    /// One for each seat group, from the time that entry 0 is committed.
+    players: Box<[Player]>,
+    /// The seats that were heard since the leader's latest frame, as in a pause. The next frame records that.
+    unrecorded_seats: SeatSet,
+    /// The seats whose game has had the last frame. A follower may hear this before it learns of the commit.
+    finished_seats: SeatSet,
+    cold: Box<ColdState>,
+}
+
+#[derive(Debug, Default)]
+struct ColdState {
+    /// When this replica last committed a recovery as the leader, whose log is current. It gives a local time to the
+    /// contacts from before a restart: a long prediction window queues more frames than `PAUSE_ALLOWANCE_US` covers.
+    recovery: Option<ClockReading>,
+    /// The seats from which a hello has reached this replica.
+    hello_seats: SeatSet,
+    /// The highest [`Hello::sequence`] of each session.
+    hello_sequences: Vec<(SeatSet, SessionId, u32)>,
+}
+
+impl Presence {
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch(self.players.as_ref());
+    }
+
+    #[inline]
+    fn find_player(&self, seats: SeatSet) -> Option<&Player> {
+        self.players.iter().find(|player| player.seats == seats)
+    }
+
+    /// Returns the access of `sender` after the committed `history`.
+    ///
+    /// An ended log takes no claim, yet a player who was away at the end still needs the last frames, even from a
+    /// relaunched app. So a token stays valid within its reconnect window, until one session's game has had the end.
+    #[inline]
+    pub fn get_access(&self, now_us: u64, queue_delay_us: u64, history: &History, sender: Sender) -> Access {
+        if let Some(refusal) = history.get_refusal(sender.seats, sender.session_id) {
+            return Access::Refused(refusal);
+        }
+        if !history.has_ended() {
+            return if sender.is_holder(history) { Access::Seated } else { Access::Pending };
+        }
+        let is_admitted = self.find_player(sender.seats).is_some_and(|player| {
+            now_us < player.get_window().end_us + queue_delay_us.min(MAX_EXPIRY_DELAY_US)
+                && (sender.is_holder(history) || self.is_unfinished(player.seats, history))
+        });
+        if is_admitted { Access::Seated } else { Access::Refused(Refusal::RoomEnded) }
+    }
+
+    /// Returns how long it is until `seats` expire if frames go on, or zero if they expire now. The leader closed the
+    /// newest frame of `tail` at `frame_us`, less than one tick ago.
+    pub fn get_time_to_expiry_us(
+        &self,
+        now_us: u64,
+        queue_delay_us: u64,
+        tail: &History,
+        frame_us: u64,
+        seats: SeatSet,
+    ) -> u64 {
+        let player = self.find_player(seats).copied().unwrap_or_default();
+        let mut logged = Window::from_log(tail, seats, frame_us);
+        logged.end_room_time_us += if seats.is_subset(self.cold.hello_seats) { 0 } else { REDIRECT_ALLOWANCE_US };
+        let window = player.get_window().merge(logged);
+        let room_time_end_us = (frame_us + window.end_room_time_us).saturating_sub(get_room_time_us(tail));
+        (window.end_us.max(room_time_end_us) + queue_delay_us.min(MAX_EXPIRY_DELAY_US)).saturating_sub(now_us)
+    }
+
+    fn is_unfinished(&self, seats: SeatSet, history: &History) -> bool {
+        history.get_group_state(seats).is_some_and(|state| state.session_id.is_some() && !state.is_closed())
+            && !seats.is_subset(self.finished_seats)
+            && !history.has_finished(seats)
+    }
+
+    /// Returns whether a player whose game lacks the last frame is still within its reconnect window.
+    pub fn has_unfinished_players(&self, now_us: u64, history: &History) -> bool {
+        self.players
+            .iter()
+            .any(|player| now_us < player.get_window().end_us && self.is_unfinished(player.seats, history))
+    }
+
+    pub fn get_finished_seats(&self) -> SeatSet {
+        self.finished_seats
+    }
+
+    /// Notes that the game of `seats` has had the last frame, and returns whether that is news.
+    pub fn mark_finished(&mut self, seats: SeatSet) -> bool {
+        let is_new = !seats.is_subset(self.finished_seats);
+        self.finished_seats.0 |= seats.0;
+        is_new
+    }
+
+    /// Returns the seats that any replica has heard since the previous call.
+    #[inline]
+    pub fn take_unrecorded_seats(&mut self) -> SeatSet {
+        std::mem::take(&mut self.unrecorded_seats)
+    }
+
+    /// Counts `hello` as a contact, unless its session is refused or it may be a replay of one that this replica has had.
+    pub fn handle_hello(&mut self, arrival: Arrival, hello: &Hello, committed: &CommittedLog, timers: &mut Timers) {
+        let (seats, session_id) = (hello.grant.get_seats(), hello.session_id);
+        self.cold.hello_seats.0 |= seats.0;
+        let Some(history) = committed.get_history().filter(|_| self.find_player(seats).is_some()) else { return };
+        let sender = Sender { seats, session_id, claim_count: 0 };
+        if matches!(self.get_access(arrival.now_us, arrival.queue_delay_us, history, sender), Access::Refused(_)) {
+            return;
+        }
+        let sequences = &mut self.cold.hello_sequences;
+        let session_count = sequences.iter().filter(|(other_seats, ..)| *other_seats == seats).count();
+        match sequences.iter_mut().find(|entry| (entry.0, entry.1) == (seats, session_id)) {
+            Some((.., sequence)) if hello.sequence > *sequence => *sequence = hello.sequence,
+            None if session_count < usize::from(MAX_CLAIM_COUNT) => sequences.push((seats, session_id, hello.sequence)),
+            _ => return,
+        }
+        self.handle_contact(arrival, seats, committed, timers);
+    }
+
+    /// Takes in a datagram from a session of `seats` that is not refused.
+    #[inline]
+    pub fn handle_contact(&mut self, arrival: Arrival, seats: SeatSet, committed: &CommittedLog, timers: &mut Timers) {
+        let Some(history) = committed.get_history() else { return };
+        let Some(player) = self.players.iter_mut().find(|player| player.seats == seats) else { return };
+        let (time_us, frame_us) = (arrival.get_time_us(), committed.get_frame_commit_us());
+        let max_lead_us = if history.get_frame_count() == 0 { 0 } else { PAUSE_ALLOWANCE_US };
+        let end_room_time_us = get_room_time_us(history) + WINDOW_US + time_us.min(frame_us + max_lead_us);
+        let window =
+            Window { end_room_time_us: end_room_time_us.saturating_sub(frame_us), end_us: time_us + WINDOW_US };
+        player.direct = player.direct.merge(window);
+        // If a leader was stalled for long, either the room was paused or the frame that records this does not commit.
+        self.unrecorded_seats.0 |= if arrival.is_recent() || arrival.is_at_leader { seats.0 } else { 0 };
+        let logged_end_us = Window::from_log(history, seats, frame_us).end_us;
+        if window.end_us > logged_end_us + get_presence_timeout_us(history.get_settings())
+            && !timers.is_running(Timer::ContactReport)
+        {
+            timers.set(Timer::ContactReport, Some(arrival.now_us));
+        }
+    }
+
+    pub fn handle_report(&mut self, now_us: u64, report: ContactReport, committed: &CommittedLog) {
+        let Some(history) = committed.get_history() else { return };
+        let Some(player) = self.players.iter_mut().find(|player| player.seats == report.seats) else { return };
+        let end_room_time_us = limit_window_end(report.end_room_time_us, history);
+        let end_us = match report.remaining_us {
+            0 => self.cold.recovery.map_or(0, |recovery| recovery.convert_window_end(end_room_time_us)),
+            remaining_us => now_us + remaining_us.min(WINDOW_US),
+        };
+        player.indirect = player.indirect.merge(Window { end_room_time_us, end_us });
+        self.unrecorded_seats.0 |=
+            if report.remaining_us > WINDOW_US - REPORT_INTERVAL_US { report.seats.0 } else { 0 };
+    }
+
+    /// Writes each window that outlasts the log's to the disk and to the other replicas. Returns when to repeat that.
+    pub fn send_reports(
+        &self,
+        now_us: u64,
+        committed: &CommittedLog,
+        replica: &mut Replica,
+        host: &mut impl Host,
+    ) -> Option<u64> {
+        let history = committed.get_history()?;
+        let (settings, mut next_us) = (history.get_settings(), None);
+        let tolerance_us = get_presence_timeout_us(settings);
+        for (index, &Player { seats, direct, .. }) in self.players.iter().enumerate() {
+            let Window { end_room_time_us, end_us } = direct;
+            let logged = Window::from_log(history, seats, committed.get_frame_commit_us());
+            let is_absent = history.get_group_state(seats).is_some_and(|state| state.absent_frame_count > 0);
+            let is_later_in_room_time = is_absent
+                && !history.has_all_frames()
+                && end_room_time_us > get_room_time_us(history).max(logged.end_room_time_us + tolerance_us);
+            if is_later_in_room_time {
+                let frame_count = settings.count_frames(end_room_time_us.saturating_sub(WINDOW_US) + 1);
+                replica.set_note(index, frame_count.max(replica.get_note(index)), host);
+            }
+            let is_later = is_later_in_room_time || end_us > now_us.max(logged.end_us + tolerance_us);
+            if is_later && !seats.is_subset(self.finished_seats) {
+                let remaining_us = end_us.saturating_sub(now_us);
+                RoomMessage::Contact(ContactReport { seats, end_room_time_us, remaining_us }).broadcast(replica, host);
+                next_us = Some(now_us + REPORT_INTERVAL_US);
+            }
+        }
+        next_us
+    }
+
+    pub fn handle_log_changes(
+        &mut self,
+        now_us: u64,
+        changes: LogChanges,
+        committed: &CommittedLog,
+        replica: &Replica,
+        timers: &mut Timers,
+    ) {
+        let Some(history) = committed.get_history() else { return };
+        if self.players.is_empty() {
+            let groups = history.get_creation().seat_groups.iter();
+            self.players = groups.map(|&seats| Player { seats, ..Player::default() }).collect();
+        }
+        let now = ClockReading { room_time_us: get_room_time_us(history), time_us: now_us };
+        if changes.has_recovered && !history.has_all_frames() {
+            self.restore_windows(now, history, replica);
+            timers.set(Timer::ContactReport, Some(now_us));
+        }
+        if let Some(age) = changes.stop {
+            self.stop_room_time(now, age, history);
+        }
+        if history.has_ended() {
+            // After a restart these entries may not be known to be committed, but what they state is true anyway.
+            for payload in replica.get_log().get_payloads(history.get_length(), replica.get_log().get_length()) {
+                if let Ok(Entry::Finished { seats }) = Entry::decode(payload) {
+                    self.mark_finished(seats);
+                }
+            }
+        }
+    }
+
+    /// Reads the windows that [`Self::send_reports`] wrote to the disk: every replica may have restarted since.
+    fn restore_windows(&mut self, now: ClockReading, history: &History, replica: &Replica) {
+        self.cold.recovery = replica.is_leader().then_some(now);
+        for (index, player) in self.players.iter_mut().enumerate().filter(|(index, _)| replica.get_note(*index) > 0) {
+            let noted_end_us = history.get_settings().get_frame_time_us(replica.get_note(index)) + WINDOW_US;
+            let end_room_time_us = limit_window_end(noted_end_us, history);
+            let end_us = self.cold.recovery.map_or(0, |recovery| recovery.convert_window_end(end_room_time_us));
+            player.direct = player.direct.merge(Window { end_room_time_us, end_us: 0 });
+            player.indirect = player.indirect.merge(Window { end_room_time_us, end_us });
+        }
+    }
+
+    /// Moves what remains of each window from room time, which stops at the last frame, to local time. If that frame
+    /// may be old, the log shows no return since then, so the whole window starts.
+    fn stop_room_time(&mut self, now: ClockReading, age: StopAge, history: &History) {
+        for player in &mut self.players {
+            let end_room_time_us = match age {
+                StopAge::Recent => {
+                    player.get_window().merge(Window::from_log(history, player.seats, 0)).end_room_time_us
+                }
+                StopAge::Unknown => u64::MAX,
+            };
+            player.indirect.end_us = player.indirect.end_us.max(now.convert_window_end(end_room_time_us));
+        }
+    }
+
+    /// Keeps `stall_us` from counting where local time is the only clock: a stall looks like a jump of that clock.
+    pub fn discount_stall(&mut self, stall_us: u64, committed: &CommittedLog) {
+        if committed.get_history().is_some_and(History::has_all_frames) {
+            self.players.iter_mut().for_each(|player| player.indirect.end_us = player.get_window().end_us + stall_us);
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! The players' part in a recovery, in which a log may be an old copy.
+//!
+//! With two nodes, every seat that is not committed as left or expired must show that the candidate log contains its
+//! history. With three, seats are asked for a limited time, and only a prefix that the log lacks stops the recovery.
+//! A witness discards lower epochs from then on, so no delayed datagram can extend its history afterwards.
+
+use framelog_protocol::{History, SeatSet, Upstream, Witness};
+use framelog_replication::{HistoryCheck, Log, Replica, WitnessOutcome, WitnessReport};
+
+use crate::Host;
+use crate::committed::CommittedLog;
+use crate::message::Sender;
+
+/// How long a history check waits for silent seats: a probe interval and four round trips of a slow link.
+const HISTORY_CHECK_TIMEOUT_US: u64 = 750_000;
+/// The same while no client has connected. The room may have moved away, in which case its members report that.
+const UNCONTACTED_HISTORY_CHECK_TIMEOUT_US: u64 = 1_500_000;
+/// The next recovery attempt must exceed the epoch that a witness reports, so a false report could use up all epochs.
+/// A witness that claims a lead of more than 4,096 attempts counts as missing.
+const MAX_EPOCH_LEAD: u64 = 4096 << 32;
+
+/// Returns whether the player has reported to a recovery that failed, and so discards the epoch of `replica`.
+#[inline]
+pub(crate) fn is_epoch_ahead(upstream: &Upstream, replica: &Replica) -> bool {
+    (1..=MAX_EPOCH_LEAD).contains(&upstream.epoch.saturating_sub(replica.get_ballot().epoch))
+}
+
+/// Returns whether the witness has entries that `log` lacks.
+fn is_prefix_mismatch(report: &WitnessReport, log: &Log) -> bool {
+    log.get_hash(report.length) != Some(report.chain_hash)
+}
+
+/// Returns whether a recovery goes ahead without the report of `seats`.
+fn is_report_optional(seats: SeatSet, committed: &CommittedLog) -> bool {
+    committed.get_history().is_some_and(|history| {
+        history.has_ended() || history.get_group_state(seats).is_some_and(|state| state.is_closed())
+    })
+}
+
+#[derive(Clone, Copy, Debug)]
+struct HistoryReport {
+    seats: SeatSet,
+    /// The epoch that the report was asked for.
+    epoch: u64,
+    report: WitnessReport,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Recovery {
+    /// The room's seat groups, from the first recovery on.
+    seat_groups: Vec<SeatSet>,
+    /// The latest report of each seat group that has given one.
+    history_reports: Vec<HistoryReport>,
+    /// The epoch of the latest history check, and when it stops waiting for silent seats.
+    history_check: Option<(u64, u64)>,
+}
+
+impl Recovery {
+    pub fn discount_stall(&mut self, stall_us: u64) {
+        self.history_check.iter_mut().for_each(|(_, deadline_us)| *deadline_us += stall_us);
+    }
+
+    /// Keeps the report in `upstream` if the latest claim in the log names its session. Returns whether it did.
+    #[cold]
+    pub fn handle_report(
+        &mut self,
+        sender: Sender,
+        upstream: &Upstream,
+        replica: &Replica,
+        committed: &CommittedLog,
+    ) -> bool {
+        let is_plausible = |witness: &Witness| {
+            replica.get_witness_request() == Some(witness.nonce)
+                && upstream.epoch.saturating_sub(witness.nonce) <= MAX_EPOCH_LEAD
+        };
+        let Some(Witness { nonce: epoch, hash }) = upstream.witness.filter(is_plausible) else { return false };
+        let report =
+            WitnessReport { length: upstream.acknowledged_length, chain_hash: hash, highest_epoch: upstream.epoch };
+        let (seats, log, is_check) = (sender.seats, replica.get_log(), replica.get_history_check().is_some());
+        // A newer session may report a mismatch too: its claim may be among the missing entries.
+        let is_witness = |history: History| {
+            let is_newer_session = history.get_refusal(seats, sender.session_id).is_none();
+            history.get_creation().seat_groups.contains(&seats)
+                && (sender.is_holder(&history) || (is_check && is_newer_session && is_prefix_mismatch(&report, log)))
+        };
+        if (is_check && self.find_report(seats, epoch).is_some()) || !committed.decode_log(log).is_ok_and(is_witness) {
+            return false;
+        }
+        self.history_reports.retain(|other| other.seats != seats);
+        self.history_reports.push(HistoryReport { seats, epoch, report });
+        true
+    }
+
+    /// Answers the replica's request for witnesses, if it has one. Returns when to call it again if nothing arrives.
+    #[cold]
+    pub fn advance(
+        &mut self,
+        now_us: u64,
+        replica: &mut Replica,
+        committed: &CommittedLog,
+        host: &mut impl Host,
+    ) -> Option<u64> {
+        let epoch = replica.get_witness_request()?;
+        if self.seat_groups.is_empty() {
+            self.seat_groups = committed.decode_log(replica.get_log()).ok()?.get_creation().seat_groups.to_vec();
+        }
+        let witnesses = self.seat_groups.iter().filter(|seats| !is_report_optional(**seats, committed));
+        let reports: Vec<_> = witnesses.map(|seats| self.find_report(*seats, epoch)).collect();
+        if let Some(check) = replica.get_history_check() {
+            return self.check_history(now_us, epoch, check, &reports, replica, host);
+        }
+        let reports: Vec<_> = reports.into_iter().collect::<Option<_>>()?;
+        let outcome = replica.submit_witness_reports(now_us, epoch, &reports, host);
+        tracing::debug!(epoch, ?outcome, "submitted witness reports");
+        if !matches!(outcome, WitnessOutcome::Accepted) {
+            self.history_reports.clear();
+        }
+        None
+    }
+
+    fn find_report(&self, seats: SeatSet, epoch: u64) -> Option<WitnessReport> {
+        let stored = self.history_reports.iter().find(|stored| (stored.seats, stored.epoch) == (seats, epoch));
+        stored.map(|stored| stored.report)
+    }
+
+    /// A mismatch cannot be verified. With three logs it implies two old disks, which is less likely than a false
+    /// report, so the mismatches must then outnumber the seats that confirm the log.
+    fn check_history(
+        &mut self,
+        now_us: u64,
+        epoch: u64,
+        check: HistoryCheck,
+        reports: &[Option<WitnessReport>],
+        replica: &mut Replica,
+        host: &mut impl Host,
+    ) -> Option<u64> {
+        let timeout_us =
+            if replica.has_client_contact() { HISTORY_CHECK_TIMEOUT_US } else { UNCONTACTED_HISTORY_CHECK_TIMEOUT_US };
+        let earlier = self.history_check.filter(|(checked_epoch, _)| *checked_epoch == epoch);
+        let deadline_us = earlier.map_or(u64::MAX, |(_, deadline_us)| deadline_us).min(now_us + timeout_us);
+        self.history_check = Some((epoch, deadline_us));
+        let is_complete =
+            |mismatch_count, match_count| mismatch_count <= if check.is_disk_lost { 0 } else { match_count };
+        let mismatch_count =
+            reports.iter().flatten().filter(|report| is_prefix_mismatch(report, replica.get_log())).count();
+        let match_count = reports.iter().flatten().count() - mismatch_count;
+        let silent_count = if now_us < deadline_us { reports.len() - mismatch_count - match_count } else { 0 };
+        let is_log_complete = is_complete(mismatch_count + silent_count, match_count);
+        if !is_log_complete {
+            if is_complete(mismatch_count, match_count + silent_count) {
+                return Some(deadline_us);
+            }
+            if self.correct_report_lengths(replica.get_log()) {
+                return Some(now_us);
+            }
+            tracing::error!(mismatch_count, "the room is lost: players have confirmed entries that no replica has");
+            host.get_counters().lost_room_total += 1;
+        }
+        replica.finish_history_check(now_us, is_log_complete, host);
+        None
+    }
+
+    /// The hash alone identifies a history, so a client that misreports its length need not end the match. Returns
+    /// whether any report changed.
+    fn correct_report_lengths(&mut self, log: &Log) -> bool {
+        let mut has_changed = false;
+        for HistoryReport { report, .. } in &mut self.history_reports {
+            if let Some(length) = log.find_prefix(report.chain_hash) {
+                has_changed |= std::mem::replace(&mut report.length, length) != length;
+            }
+        }
+        has_changed
+    }
+}

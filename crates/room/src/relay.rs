@@ -1,0 +1,129 @@
+//! Players who do not reach the leader: a follower or a former leader forwards their messages, and leadership moves if
+//! most players depend on that.
+
+use framelog_protocol::{History, MemberId, SeatSet, Upstream};
+use framelog_replication::Replica;
+
+use crate::Host;
+use crate::message::{RoomMessage, Sender};
+use crate::presence::Arrival;
+use crate::recovery::is_epoch_ahead;
+
+/// How long a former leader serves and relays the players who have not yet switched.
+pub(crate) const HANDOVER_DURATION_US: u64 = 500_000;
+/// Relayed messages share the peer socket with heartbeats, so one token's are limited to this interval on average.
+const RELAY_INTERVAL_US: u64 = 2_000;
+/// Covers the messages that a link releases together after it held them for a second.
+const RELAY_BURST_COUNT: u64 = 64;
+/// How long most players must have been relayed before leadership follows them.
+const TRANSFER_DELAY_US: u64 = 500_000;
+
+/// The forwarding side.
+#[derive(Debug, Default)]
+pub(crate) struct Relay {
+    /// Until this time a former leader keeps serving and relaying the players who have not yet switched.
+    handover_until_us: u64,
+    /// The target of the latest planned transfer.
+    successor_id: Option<MemberId>,
+    /// The time up to which each token has spent its budget of relayed messages, indexed by its first seat.
+    spent_until_us: Vec<u64>,
+}
+
+impl Relay {
+    /// Notes that this replica is giving up or has lost its leadership, to `successor_id` if that is planned.
+    pub fn start_handover(&mut self, now_us: u64, successor_id: Option<MemberId>) {
+        self.handover_until_us = now_us + HANDOVER_DURATION_US;
+        self.successor_id = successor_id.or(self.successor_id);
+    }
+
+    #[inline]
+    pub fn is_handing_over(&self, now_us: u64) -> bool {
+        now_us < self.handover_until_us
+    }
+
+    /// Sends `upstream` to the leader, or to the successor until that is elected, if it may not get there otherwise.
+    pub fn forward_message(
+        &mut self,
+        arrival: Arrival,
+        sender: Sender,
+        upstream: &Upstream,
+        history: &History,
+        replica: &Replica,
+        host: &mut impl Host,
+    ) {
+        let is_handing_over = self.is_handing_over(arrival.now_us);
+        // An absent player may have returned just before its seat expires, and does not yet know who leads.
+        let is_absent = history.get_group_state(sender.seats).is_some_and(|state| state.absent_frame_count > 0);
+        // The leader would log an old message as the player's presence.
+        let is_live = arrival.is_recent() && !history.has_ended();
+        let is_needed =
+            (is_live && (upstream.wants_relay || is_handing_over || is_absent)) || is_epoch_ahead(upstream, replica);
+        let successor_id = self.successor_id.filter(|_| is_handing_over);
+        let leader = replica.get_leader().filter(|_| !replica.is_leader());
+        let target = leader.or_else(|| replica.get_members().find(|member| Some(member.id) == successor_id));
+        let Some(target) = target.filter(|_| is_needed) else { return };
+        if self.take_budget(arrival.now_us, sender.seats) {
+            host.get_counters().relayed_message_total += 1;
+            RoomMessage::Relay { sender, upstream: *upstream }.send(target, host);
+        }
+    }
+
+    /// Returns whether one more message of `seats` may be relayed now, and counts it if so.
+    fn take_budget(&mut self, now_us: u64, seats: SeatSet) -> bool {
+        let Some(index) = seats.iter().next() else { return false };
+        self.spent_until_us.resize(self.spent_until_us.len().max(index + 1), 0);
+        let spent_until_us = &mut self.spent_until_us[index];
+        let is_available = *spent_until_us <= now_us + RELAY_BURST_COUNT * RELAY_INTERVAL_US;
+        if is_available {
+            *spent_until_us = now_us.max(*spent_until_us) + RELAY_INTERVAL_US;
+        }
+        is_available
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+struct RelayedPlayer {
+    seats: SeatSet,
+    relay_id: MemberId,
+    since_us: u64,
+}
+
+/// The leader's side: the players of whom no message arrives directly.
+#[derive(Debug, Default)]
+pub(crate) struct RelayedPlayers {
+    players: Vec<RelayedPlayer>,
+}
+
+impl RelayedPlayers {
+    /// Takes in a seated player's message, direct or from the follower `relay_id`.
+    #[inline]
+    pub fn handle_message(&mut self, now_us: u64, seats: SeatSet, upstream: &Upstream, relay_id: Option<MemberId>) {
+        match relay_id {
+            Some(relay_id) if upstream.wants_relay && self.players.iter().all(|player| player.seats != seats) => {
+                self.players.push(RelayedPlayer { seats, relay_id, since_us: now_us });
+            }
+            // A relayed client that has lost only the leader's datagrams still probes it, without asking for entries.
+            None if upstream.wants_entries && !upstream.wants_relay => {
+                self.players.retain(|player| player.seats != seats)
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns a relaying follower and starts over, if more than half of `present_players` have been relayed for a while.
+    pub fn take_majority_relay(
+        &mut self,
+        now_us: u64,
+        present_players: impl Iterator<Item = SeatSet> + Clone,
+    ) -> Option<MemberId> {
+        let find_player = |seats| self.players.iter().find(|player| player.seats == seats);
+        let mut lasting_players = present_players
+            .clone()
+            .filter_map(find_player)
+            .filter(|player| now_us >= player.since_us + TRANSFER_DELAY_US);
+        let is_majority = 2 * lasting_players.clone().count() > present_players.count();
+        let relay_id = lasting_players.next().filter(|_| is_majority)?.relay_id;
+        self.players.clear();
+        Some(relay_id)
+    }
+}

@@ -1,0 +1,207 @@
+//! What this replica does for the match, and the state that exists only in that role.
+
+use framelog_protocol::{Entry, History, MemberId, SeatSet};
+use framelog_replication::{Ballot, RecoveryRule, Replica, Role as ReplicaRole};
+
+use crate::Host;
+use crate::progress::{ProgressPublisher, ProgressSubscriber};
+use crate::relay::{HANDOVER_DURATION_US, RelayedPlayers};
+use crate::sequencer::{Sequencer, SequencerContext};
+
+/// How long a planned transfer waits for a frame to close. It exceeds one tick at 60 Hz.
+const MAX_TRANSFER_DELAY_US: u64 = 25_000;
+
+/// It is created anew whenever [`LeadershipState`] changes, so nothing in it outlives a term.
+pub(crate) enum Role {
+    Leader(Box<Leader>),
+    /// The match runs, and another replica leads or none does.
+    Follower(ProgressSubscriber),
+    /// The end is committed. Every replica serves clients, with or without a leader.
+    Ended(Ended),
+}
+
+impl Default for Role {
+    fn default() -> Self {
+        Self::Follower(ProgressSubscriber::default())
+    }
+}
+
+impl Role {
+    #[inline]
+    pub fn is_leader(&self) -> bool {
+        matches!(self, Self::Leader(_))
+    }
+
+    /// Returns a leader's state after its whole log, committed or not.
+    #[inline]
+    pub fn get_tail(&self) -> Option<&History> {
+        if let Self::Leader(leader) = self { Some(leader.sequencer.get_tail()) } else { None }
+    }
+
+    /// Appends whatever is due, and returns when it must run again, a commit or an input aside.
+    #[inline]
+    pub fn advance(&mut self, context: &mut SequencerContext, host: &mut impl Host) -> Option<u64> {
+        match self {
+            Self::Leader(leader) => return leader.sequencer.advance(context, host),
+            Self::Ended(ended) => {
+                ended.log_finished_seats(context.presence.get_finished_seats(), context.replica, host)
+            }
+            Self::Follower(_) => {}
+        }
+        None
+    }
+}
+
+/// A change of the leader that is timed so that players do not notice it. See `journal/deploys.md`.
+#[derive(Clone, Copy, Debug)]
+struct PlannedTransfer {
+    target_id: MemberId,
+    /// The frames that were closed when the transfer was planned.
+    frame_count: u32,
+    latest_start_us: u64,
+}
+
+pub(crate) struct Leader {
+    pub sequencer: Sequencer,
+    pub progress: ProgressPublisher,
+    pub relayed_players: RelayedPlayers,
+    planned_transfer: Option<Box<PlannedTransfer>>,
+    started_us: u64,
+}
+
+impl Leader {
+    pub fn new(now_us: u64, sequencer: Sequencer) -> Self {
+        let (progress, relayed_players) = Default::default();
+        Self { sequencer, progress, relayed_players, planned_transfer: None, started_us: now_us }
+    }
+
+    pub fn is_taking_over(&self, now_us: u64) -> bool {
+        now_us < self.started_us + HANDOVER_DURATION_US
+    }
+
+    /// Returns false if a transfer is already planned.
+    pub fn plan_transfer(&mut self, now_us: u64, target_id: MemberId) -> bool {
+        let is_first = self.planned_transfer.is_none();
+        let (frame_count, latest_start_us) =
+            (self.sequencer.get_tail().get_frame_count(), now_us + MAX_TRANSFER_DELAY_US);
+        self.planned_transfer
+            .get_or_insert_with(|| Box::new(PlannedTransfer { target_id, frame_count, latest_start_us }));
+        is_first
+    }
+
+    /// Returns the planned transfer's target once a frame has closed, or if none will before `sequencer_deadline_us`
+    /// is too late.
+    #[inline]
+    pub fn take_due_transfer(&mut self, sequencer_deadline_us: Option<u64>) -> Option<MemberId> {
+        let is_due = |plan: &mut Box<PlannedTransfer>| {
+            self.sequencer.get_tail().get_frame_count() > plan.frame_count
+                || sequencer_deadline_us.is_none_or(|deadline_us| deadline_us > plan.latest_start_us)
+        };
+        self.planned_transfer.take_if(is_due).map(|plan| plan.target_id)
+    }
+}
+
+pub(crate) struct Ended {
+    /// The seats for which the log is known to have a `Finished` entry.
+    logged_seats: SeatSet,
+}
+
+impl Ended {
+    pub fn new(history: &History) -> Self {
+        let seats = 0..history.get_settings().seat_count;
+        Self { logged_seats: seats.filter(|seat| history.has_finished(SeatSet::from_seat(*seat))).collect() }
+    }
+
+    /// Logs which players have the end if this replica leads, so that a restarted replica refuses their tokens too.
+    fn log_finished_seats(&mut self, finished_seats: SeatSet, replica: &mut Replica, host: &mut impl Host) {
+        let seats = SeatSet(finished_seats.0 & !self.logged_seats.0);
+        if !seats.is_empty() && replica.can_propose() {
+            let mut payload = Vec::new();
+            Entry::Finished { seats }.encode(&mut payload);
+            self.logged_seats.0 |= if replica.propose(&payload, host).is_ok() { seats.0 } else { 0 };
+        }
+    }
+}
+
+/// The replica's view of who leads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct LeadershipState {
+    ballot: Ballot,
+    role: ReplicaRole,
+    leader_id: Option<MemberId>,
+}
+
+impl LeadershipState {
+    #[inline]
+    fn from_replica(replica: &Replica) -> Self {
+        let leader_id = replica.get_leader().map(|leader| leader.id);
+        Self { ballot: replica.get_ballot(), role: replica.get_role(), leader_id }
+    }
+
+    pub fn is_following(self) -> bool {
+        self.role == ReplicaRole::Follower
+    }
+}
+
+/// Follows the changes of the leader.
+#[derive(Debug, Default)]
+pub(crate) struct Leadership {
+    /// `None` until the first update.
+    state: Option<LeadershipState>,
+    leaderless_since_us: Option<u64>,
+    /// The latest leader other than this replica.
+    previous_leader_id: Option<MemberId>,
+}
+
+impl Leadership {
+    pub fn get_state(&self) -> Option<LeadershipState> {
+        self.state
+    }
+
+    #[inline]
+    pub fn is_outdated(&self, replica: &Replica) -> bool {
+        self.state != Some(LeadershipState::from_replica(replica))
+    }
+
+    #[inline]
+    pub fn is_leaderless(&self) -> bool {
+        self.leaderless_since_us.is_some()
+    }
+
+    pub fn get_leaderless_since_us(&self) -> Option<u64> {
+        self.leaderless_since_us
+    }
+
+    #[inline]
+    pub fn get_unavailable_s(&self, now_us: u64) -> u32 {
+        self.leaderless_since_us.map_or(0, |since_us| (now_us.saturating_sub(since_us) / 1_000_000) as u32)
+    }
+
+    pub fn discount_stall(&mut self, now_us: u64, stall_us: u64) {
+        self.leaderless_since_us.iter_mut().for_each(|since_us| *since_us = now_us.min(*since_us + stall_us));
+    }
+
+    /// Takes in a new state of `replica`, and counts it if it is a takeover.
+    pub fn update(&mut self, now_us: u64, replica: &Replica, host: &mut impl Host) {
+        let state = LeadershipState::from_replica(replica);
+        tracing::debug!(?state, commit_length = replica.get_commit_length(), "leadership changed");
+        let is_first_state = self.state.replace(state).is_none();
+        self.leaderless_since_us = self.leaderless_since_us.or(Some(now_us)).filter(|_| state.leader_id.is_none());
+        if state.role != ReplicaRole::Leader {
+            self.previous_leader_id = state.leader_id.or(self.previous_leader_id);
+        } else if !is_first_state {
+            self.count_takeover(replica, host);
+        }
+    }
+
+    fn count_takeover(&mut self, replica: &Replica, host: &mut impl Host) {
+        let is_failover = self.previous_leader_id.take().is_some_and(|leader_id| host.is_suspected(leader_id));
+        let recovery = replica.get_last_recovery().filter(|recovery| recovery.length > replica.get_commit_length());
+        let rule = recovery.map(|recovery| recovery.rule);
+        let counters = host.get_counters();
+        counters.takeover_total += 1;
+        counters.failover_total += u64::from(is_failover);
+        counters.recovery_by_all_replicas_total += u64::from(rule == Some(RecoveryRule::AllNodes));
+        counters.recovery_by_witnesses_total += u64::from(rule == Some(RecoveryRule::Witnesses));
+    }
+}

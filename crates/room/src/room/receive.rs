@@ -1,0 +1,185 @@
+//! Routes the messages of clients and of other replicas to the components that they concern.
+
+use std::net::SocketAddr;
+
+use framelog_protocol::{ConnectionId, DecodeError, Hello, History, Member, MemberId, OpenError, Upstream};
+
+use super::Room;
+use crate::Host;
+use crate::delivery::Received;
+use crate::message::{RoomMessage, Sender};
+use crate::presence::{Access, Arrival};
+use crate::recovery::is_epoch_ahead;
+use crate::role::Role;
+use crate::timers::Timer;
+
+impl Room {
+    /// Answers an authentic hello, and returns whether the room needs [`Room::advance`]. `id_prefix` holds the high bits
+    /// of the connection's id.
+    pub fn handle_hello(
+        &mut self,
+        now_us: u64,
+        source: SocketAddr,
+        hello: &Hello,
+        id_prefix: u32,
+        host: &mut impl Host,
+    ) -> bool {
+        self.replica.note_client_contact();
+        let claim_count =
+            self.get_newest_history().map_or(0, |history| history.get_claim_count(hello.grant.get_seats()));
+        self.delivery.handle_hello(now_us, source, hello, id_prefix, claim_count, host);
+        self.presence.handle_hello(self.get_arrival(now_us, host), hello, &self.committed, &mut self.timers);
+        self.timers.is_due(Timer::ContactReport, now_us)
+    }
+
+    /// Takes in an upstream datagram, and returns whether the room needs [`Room::advance`].
+    #[inline]
+    pub fn handle_upstream(
+        &mut self,
+        now_us: u64,
+        source: SocketAddr,
+        connection_id: ConnectionId,
+        datagram: &mut [u8],
+        host: &mut impl Host,
+    ) -> Result<bool, OpenError> {
+        let Received { sender, upstream, needs_delivery } = self.delivery.receive(
+            now_us,
+            (source, connection_id),
+            datagram,
+            &self.committed,
+            &mut self.timers,
+            host,
+        )?;
+        if sender.seats.is_empty() {
+            if let Role::Follower(progress) = &mut self.role {
+                progress.renew_subscription(now_us, &self.replica, host);
+            }
+            return Ok(true);
+        }
+        if self.is_stale_claim(sender) {
+            self.delivery.remove_connection(connection_id);
+            return Err(OpenError::UnknownKey);
+        }
+        let has_changed = self.handle_player_message(now_us, sender, &upstream, None, host);
+        Ok(has_changed || needs_delivery || self.timers.is_due(Timer::ContactReport, now_us))
+    }
+
+    /// Takes in a message from another replica's [`Host::send_room_message`]. Call [`Room::advance`] afterwards.
+    pub fn handle_room_message(
+        &mut self,
+        now_us: u64,
+        peer: &Member,
+        bytes: &[u8],
+        host: &mut impl Host,
+    ) -> Result<(), DecodeError> {
+        let is_from_leader = self.replica.get_leader().is_some_and(|leader| leader.id == peer.id);
+        match (RoomMessage::decode(bytes)?, &mut self.role) {
+            (RoomMessage::Progress(report), Role::Follower(progress)) if is_from_leader => {
+                self.schedule = Some(progress.handle_report(now_us, report, &self.replica, &mut self.committed));
+            }
+            (RoomMessage::Subscribe, Role::Leader(leader)) => {
+                leader.progress.handle_subscription(now_us);
+                self.timers.set_earlier(Timer::Progress, now_us);
+            }
+            (RoomMessage::Contact(report), _) => self.presence.handle_report(now_us, report, &self.committed),
+            (RoomMessage::Relay { sender, upstream }, _) => {
+                self.handle_relayed_message(now_us, sender, &upstream, peer.id, host)
+            }
+            (RoomMessage::Progress(_) | RoomMessage::Subscribe, _) => {}
+        }
+        Ok(())
+    }
+
+    fn handle_relayed_message(
+        &mut self,
+        now_us: u64,
+        sender: Sender,
+        upstream: &Upstream,
+        relay_id: MemberId,
+        host: &mut impl Host,
+    ) {
+        if !self.replica.is_leader() {
+            // This replica may be about to take over from the relay.
+            return self.buffer_inputs(now_us, sender, upstream);
+        }
+        if !self.is_stale_claim(sender) {
+            self.handle_player_message(now_us, sender, upstream, Some(relay_id), host);
+        }
+        if let Role::Leader(leader) = &mut self.role
+            && let Some(target_id) =
+                leader.relayed_players.take_majority_relay(now_us, self.inputs.iter_present(now_us))
+        {
+            tracing::debug!(?target_id, "transferring leadership to the replica that most players reach");
+            _ = self.replica.transfer_leadership(now_us, Some(target_id), host);
+        }
+    }
+
+    /// Takes in a player's message, direct or from the follower `relay_id`. Returns whether the log may now advance.
+    #[inline]
+    fn handle_player_message(
+        &mut self,
+        now_us: u64,
+        sender: Sender,
+        upstream: &Upstream,
+        relay_id: Option<MemberId>,
+        host: &mut impl Host,
+    ) -> bool {
+        let mut has_changed = false;
+        if upstream.witness.is_some() {
+            has_changed |= self.cold.recovery.handle_report(sender, upstream, &self.replica, &self.committed);
+        }
+        if let (Role::Leader(leader), mut context) = self.split_role(now_us) {
+            has_changed |= leader.sequencer.handle_upstream(&mut context, sender, upstream, host);
+        }
+        let arrival = self.get_arrival(now_us, host);
+        let Some(history) = self.committed.get_history() else { return has_changed };
+        let access = self.presence.get_access(now_us, arrival.queue_delay_us, history, sender);
+        if matches!(access, Access::Refused(_)) {
+            return has_changed;
+        }
+        if relay_id.is_none() {
+            self.presence.handle_contact(arrival, sender.seats, &self.committed, &mut self.timers);
+        }
+        if is_epoch_ahead(upstream, &self.replica) && self.replica.exceed_epoch(now_us, upstream.epoch, host) {
+            self.follow_log(now_us, host);
+            return true;
+        }
+        if !self.replica.can_propose() && relay_id.is_none() {
+            self.cold.relay.forward_message(arrival, sender, upstream, history, &self.replica, host);
+        }
+        if access == Access::Seated {
+            has_changed |= upstream.has_finished && self.presence.mark_finished(sender.seats);
+            self.committed.handle_acknowledgement(upstream, &self.replica);
+            match &mut self.role {
+                Role::Leader(leader) => leader.relayed_players.handle_message(now_us, sender.seats, upstream, relay_id),
+                Role::Follower(_) | Role::Ended(_) => self.buffer_inputs(now_us, sender, upstream),
+            }
+        }
+        has_changed
+    }
+
+    /// Keeps a seated player's inputs on a replica that does not lead, in case it takes over.
+    fn buffer_inputs(&mut self, now_us: u64, sender: Sender, upstream: &Upstream) {
+        if let Some(history) = self.committed.get_history()
+            && !history.has_ended()
+            && sender.is_holder(history)
+        {
+            self.inputs.handle_upstream(now_us, history, sender, upstream);
+        }
+    }
+
+    #[inline]
+    fn get_arrival(&self, now_us: u64, host: &impl Host) -> Arrival {
+        Arrival { now_us, queue_delay_us: host.get_client_queue_delay_us(), is_at_leader: self.role.is_leader() }
+    }
+
+    #[inline]
+    fn get_newest_history(&self) -> Option<&History> {
+        self.role.get_tail().or(self.committed.get_history())
+    }
+
+    #[inline]
+    fn is_stale_claim(&self, sender: Sender) -> bool {
+        self.get_newest_history().is_some_and(|history| sender.is_stale_claim(history))
+    }
+}

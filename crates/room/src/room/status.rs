@@ -1,0 +1,108 @@
+//! What the node reads of a room, and its cache hints.
+
+use framelog_protocol::{ConnectionId, DecodeError, History, Replay, RoomId, prefetch};
+use framelog_replication::Replica;
+
+use super::Room;
+use crate::role::Role;
+use crate::timers::Timer;
+
+impl Room {
+    #[inline]
+    pub fn get_replica(&self) -> &Replica {
+        &self.replica
+    }
+
+    pub fn into_replica(self) -> Replica {
+        self.replica
+    }
+
+    /// Returns the state after the committed entries, or `None` while entry 0 is not known to be committed.
+    pub fn get_history(&self) -> Option<&History> {
+        self.committed.get_history()
+    }
+
+    /// Returns a number that changes whenever the leader, the members or the phase may have.
+    #[inline]
+    pub fn get_status_version(&self) -> u32 {
+        self.status_version
+    }
+
+    /// Returns when the end of the match was committed here.
+    pub fn get_ended_us(&self) -> Option<u64> {
+        self.committed.get_ended_us()
+    }
+
+    /// Returns since when this replica has known no leader.
+    pub fn get_leaderless_since_us(&self) -> Option<u64> {
+        self.leadership.get_leaderless_since_us()
+    }
+
+    /// Returns why the log is unusable, if it is. The replica must then be retired, and is restored from its peers.
+    pub fn get_corruption(&self) -> Option<DecodeError> {
+        self.committed.get_corruption()
+    }
+
+    pub fn get_connection_count(&self) -> usize {
+        self.delivery.get_connection_count()
+    }
+
+    /// Returns whether this leader is so new that players may still reach it only through its predecessor.
+    pub fn is_taking_over(&self, now_us: u64) -> bool {
+        matches!(&self.role, Role::Leader(leader) if leader.is_taking_over(now_us))
+    }
+
+    /// Returns whether a spectator is still receiving from this replica.
+    pub fn has_active_spectators(&self) -> bool {
+        self.timers.is_running(Timer::SpectatorDelivery)
+    }
+
+    /// Returns whether a player whose game lacks the last frame is still within its reconnect window.
+    pub fn has_unfinished_players(&self, now_us: u64) -> bool {
+        self.get_history().is_some_and(|history| self.presence.has_unfinished_players(now_us, history))
+    }
+
+    /// Returns whether the match has ended, and a spectator or a player who may still return lacks its last frames.
+    pub fn is_owing_frames(&self, now_us: u64) -> bool {
+        self.committed.has_ended() && (self.has_active_spectators() || self.has_unfinished_players(now_us))
+    }
+
+    /// Returns the replay file, once the end is committed.
+    pub fn encode_replay(&self, room_id: RoomId) -> Option<Vec<u8>> {
+        self.committed.has_ended().then(|| {
+            let (_, stream) = self.replica.get_log().get_span(0, self.committed.get_deliverable_length(), usize::MAX);
+            Replay::encode(room_id, stream)
+        })
+    }
+
+    /// Loads what any step of this replica touches. It follows the load of the `Room` itself.
+    #[inline]
+    pub fn prefetch_state(&self) {
+        self.replica.prefetch();
+        self.get_history().iter().for_each(|history| prefetch(history.get_latest_inputs()));
+        if let Role::Leader(leader) = &self.role {
+            prefetch(leader.as_ref());
+            self.get_history().iter().for_each(|history| prefetch(history.get_seats()));
+            self.inputs.prefetch();
+            self.presence.prefetch();
+            self.delivery.prefetch_ids();
+        }
+    }
+
+    /// Loads the connections that [`Room::advance`] may send on.
+    #[inline]
+    pub fn prefetch_players(&self) {
+        self.delivery.prefetch_players();
+    }
+
+    /// Loads what a datagram on `connection_id` touches. It follows [`Room::prefetch_state`].
+    #[inline]
+    pub fn prefetch_connection(&self, connection_id: ConnectionId) {
+        self.delivery.prefetch_connection(connection_id);
+        if let Some(tail) = self.role.get_tail() {
+            prefetch(tail.get_latest_inputs());
+            prefetch(tail.get_seats());
+            self.inputs.prefetch_frame(tail.get_frame_count());
+        }
+    }
+}

@@ -1,0 +1,192 @@
+//! The steps of [`Room::advance`], and the node's commands. Each passes one component what it needs of the others.
+
+use framelog_protocol::{EndReason, MemberId};
+use framelog_replication::Replica;
+
+use super::Room;
+use crate::Host;
+use crate::committed::LogChanges;
+use crate::delivery::Feed;
+use crate::role::{Ended, Leader, Role};
+use crate::sequencer::{Sequencer, SequencerContext};
+use crate::timers::Timer;
+
+impl Room {
+    /// Gives the log a message, a liveness change or a membership change. Call [`Room::advance`] afterwards.
+    #[inline]
+    pub fn update_replica<H: Host, T>(
+        &mut self,
+        now_us: u64,
+        host: &mut H,
+        update: impl FnOnce(&mut Replica, &mut H) -> T,
+    ) -> T {
+        let result = update(&mut self.replica, host);
+        self.follow_log(now_us, host);
+        result
+    }
+
+    /// Starts to end the match, if this replica leads. Call [`Room::advance`] afterwards.
+    pub fn end(&mut self, host: &mut impl Host) {
+        if let Role::Leader(leader) = &mut self.role {
+            leader.sequencer.stop(&mut self.replica, EndReason::Requested, host);
+        }
+    }
+
+    /// Transfers leadership to `target_id` right after the next frame closes, so that the election falls between two
+    /// frames. Returns false if the target is not ready or a transfer is under way. Call [`Room::advance`] afterwards.
+    pub fn plan_transfer(&mut self, now_us: u64, target_id: MemberId) -> bool {
+        let Role::Leader(leader) = &mut self.role else { return false };
+        let is_ready = self.replica.can_propose() && self.replica.find_transfer_target(Some(target_id)).is_some();
+        is_ready && leader.plan_transfer(now_us, target_id)
+    }
+
+    pub fn remove_idle_connections(&mut self, now_us: u64) {
+        self.delivery.remove_idle_connections(now_us);
+    }
+
+    /// Postpones the timeouts that lead to a final refusal by `stall_us`, in which this node could not hear players.
+    pub fn discount_stall(&mut self, now_us: u64, stall_us: u64) {
+        self.committed.discount_stall(now_us, stall_us);
+        self.leadership.discount_stall(now_us, stall_us);
+        self.presence.discount_stall(stall_us, &self.committed);
+        self.cold.recovery.discount_stall(stall_us);
+        if let Role::Leader(leader) = &mut self.role {
+            leader.sequencer.discount_stall(stall_us);
+        }
+    }
+
+    /// Applies newly committed entries, and changes the role if the replica's has changed.
+    #[inline]
+    pub(super) fn follow_log(&mut self, now_us: u64, host: &mut impl Host) {
+        let changes = self.committed.update(now_us, &mut self.replica);
+        if changes != LogChanges::default() || self.leadership.is_outdated(&self.replica) {
+            self.handle_changes(now_us, changes, host);
+        }
+    }
+
+    #[cold]
+    fn handle_changes(&mut self, now_us: u64, changes: LogChanges, host: &mut impl Host) {
+        let previous = self.leadership.get_state();
+        let has_new_leadership = self.leadership.is_outdated(&self.replica);
+        if has_new_leadership {
+            self.leadership.update(now_us, &self.replica, host);
+            if self.replica.is_leader() {
+                self.delivery.notify_players(now_us);
+            }
+            if previous.is_some_and(|previous| previous.is_following()) {
+                // While there was another leader, that one recorded who was heard.
+                self.presence.take_unrecorded_seats();
+            }
+        }
+        if has_new_leadership || self.committed.has_ended() != matches!(self.role, Role::Ended(_)) {
+            if self.role.is_leader() {
+                self.cold.relay.start_handover(now_us, None);
+            }
+            self.role = self.create_role(now_us);
+        }
+        if self.committed.get_corruption().is_some() {
+            self.role = Role::default();
+        }
+        if has_new_leadership || changes.has_new_status {
+            self.status_version += 1;
+            // A new member needs the schedule before it can take over without a rebase.
+            self.timers.set(Timer::Progress, self.role.is_leader().then_some(now_us));
+        }
+        self.presence.handle_log_changes(now_us, changes, &self.committed, &self.replica, &mut self.timers);
+    }
+
+    fn create_role(&mut self, now_us: u64) -> Role {
+        if let Some(history) = self.committed.get_history().filter(|history| history.has_ended()) {
+            self.inputs = Default::default();
+            return Role::Ended(Ended::new(history));
+        }
+        if !self.replica.is_leader() {
+            return Role::default();
+        }
+        let Some(tail) = self.committed.decode_tail(self.replica.get_log()) else { return Role::default() };
+        let created_us = self.committed.get_created_us();
+        let sequencer = Sequencer::new(&mut self.split_role(now_us).1, tail, created_us);
+        Role::Leader(Box::new(Leader::new(now_us, sequencer)))
+    }
+
+    #[inline]
+    pub(super) fn split_role(&mut self, now_us: u64) -> (&mut Role, SequencerContext<'_>) {
+        let Self { role, replica, inputs, presence, schedule, committed, .. } = self;
+        let committed_frame_count = committed.get_frame_count();
+        (role, SequencerContext { now_us, replica, inputs, presence, schedule, committed_frame_count })
+    }
+
+    #[inline]
+    pub(super) fn advance_recovery(&mut self, now_us: u64, host: &mut impl Host) {
+        self.timers.set(Timer::Recovery, None);
+        if self.leadership.is_leaderless() {
+            let deadline_us = self.cold.recovery.advance(now_us, &mut self.replica, &self.committed, host);
+            self.timers.set(Timer::Recovery, deadline_us);
+            self.follow_log(now_us, host);
+        }
+    }
+
+    #[inline]
+    pub(super) fn sequence_entries(&mut self, now_us: u64, host: &mut impl Host) {
+        let old_schedule = self.schedule;
+        let (role, mut context) = self.split_role(now_us);
+        let deadline_us = role.advance(&mut context, host);
+        self.timers.set(Timer::Sequencer, deadline_us);
+        if let Role::Leader(leader) = &mut self.role
+            && let Some(target_id) = leader.take_due_transfer(deadline_us)
+        {
+            self.cold.relay.start_handover(now_us, Some(target_id));
+            // If the target has fallen behind since, the node plans another transfer.
+            _ = self.replica.transfer_leadership(now_us, Some(target_id), host);
+        }
+        if self.schedule != old_schedule {
+            self.timers.set_earlier(Timer::Progress, now_us);
+        }
+    }
+
+    #[inline]
+    pub(super) fn commit_entries(&mut self, now_us: u64, host: &mut impl Host) {
+        self.committed.confirm_receipt(&mut self.replica);
+        self.replica.advance(now_us, host);
+        self.follow_log(now_us, host);
+        // The replica's own promise, once durable, may have been the last one that a history check needed.
+        if self.leadership.is_leaderless()
+            && self.replica.get_history_check().is_some()
+            && !self.timers.is_running(Timer::Recovery)
+        {
+            self.timers.set(Timer::Recovery, Some(now_us));
+        }
+    }
+
+    #[inline]
+    pub(super) fn send_reports(&mut self, now_us: u64, host: &mut impl Host) {
+        if self.timers.is_due(Timer::Progress, now_us)
+            && let (Role::Leader(leader), Some(schedule)) = (&self.role, self.schedule)
+        {
+            let next_us = leader.progress.send_report(now_us, schedule, &self.committed, &self.replica, host);
+            self.timers.set(Timer::Progress, Some(next_us));
+        }
+        if self.timers.is_due(Timer::ContactReport, now_us) {
+            let next_us = self.presence.send_reports(now_us, &self.committed, &mut self.replica, host);
+            self.timers.set(Timer::ContactReport, next_us);
+        }
+    }
+
+    #[inline]
+    pub(super) fn deliver_entries(&mut self, now_us: u64, host: &mut impl Host) {
+        if !self.delivery.is_due(now_us, &self.timers) {
+            return;
+        }
+        let feed = Feed {
+            replica: &self.replica,
+            committed: &self.committed,
+            presence: &self.presence,
+            schedule: self.schedule,
+            serves_players: !matches!(self.role, Role::Follower(_)) || self.cold.relay.is_handing_over(now_us),
+            serves_spectators: !self.role.is_leader(),
+            status_version: self.status_version,
+            unavailable_s: self.leadership.get_unavailable_s(now_us),
+        };
+        self.delivery.deliver(now_us, &feed, &mut self.timers, host);
+    }
+}

@@ -1,0 +1,194 @@
+//! Closes each frame: on schedule, after a wait for late inputs, or on a new schedule after a pause.
+
+use arrayvec::ArrayVec;
+use framelog_protocol::{
+    Entry, FrameDelta, History, MAX_FRAME_INPUT_BYTES, Member, SeatSet, SeatStatus, SlotKind, SlotKinds,
+};
+
+use super::SequencerContext;
+use super::deadline::DeadlinePolicy;
+use super::resumption::{Resumption, ResumptionStep};
+use super::schedule::Schedule;
+use super::tail::Tail;
+use crate::Host;
+
+/// The time from the start entry until frame 0 is due, in which clients align their clocks.
+const START_LEAD_US: u64 = 400_000;
+/// The first frames after a pause wait this much longer, because clients sample them only once they hear of its end.
+const PAUSE_GRACE_US: u64 = 200_000;
+/// An inherited schedule is discarded if it puts the newest frame this far in the future.
+const MAX_SCHEDULE_LEAD_US: u64 = 100_000;
+/// A sequencer that runs this much later than it asked to was stalled, and may not have read all inputs yet.
+const MAX_WAKE_DELAY_US: u64 = 15_000;
+/// A complete frame closes up to this long before it is due, which takes the clients' safety margin out of the latency.
+const MAX_EARLY_CLOSE_US: u64 = 5000;
+
+#[derive(Debug)]
+pub(super) struct FrameCloser {
+    /// Whether the next frame is due and waits for inputs, so that any arrival may close it.
+    is_waiting: bool,
+    is_stalled: bool,
+    /// When the next frame asked to be looked at again.
+    wake_us: Option<u64>,
+    deadline_policy: DeadlinePolicy,
+    resumption: Resumption,
+}
+
+impl FrameCloser {
+    /// Takes over the inputs and the schedule that this replica has kept as a follower.
+    pub fn new(context: &mut SequencerContext, tail: &History) -> Self {
+        let now_us = context.now_us;
+        context.inputs.prepare_takeover(now_us, tail);
+        // An inherited schedule that is far ahead comes from a report that was delayed.
+        let latest_due_us = now_us + if tail.get_frame_count() == 0 { START_LEAD_US } else { MAX_SCHEDULE_LEAD_US };
+        let previous_frame = tail.get_frame_count().saturating_sub(1);
+        context.schedule.take_if(|schedule| schedule.get_due_us(tail.get_settings(), previous_frame) > latest_due_us);
+        Self {
+            is_waiting: false,
+            is_stalled: false,
+            wake_us: None,
+            deadline_policy: DeadlinePolicy::new(now_us, tail),
+            resumption: Resumption::default(),
+        }
+    }
+
+    /// Notes that the player of `seats` was heard.
+    #[inline]
+    pub fn handle_message(&mut self, now_us: u64, seats: SeatSet) {
+        self.deadline_policy.handle_message(now_us, seats);
+    }
+
+    /// Notes that the log takes no frames for now.
+    pub fn handle_stall(&mut self) {
+        (self.is_waiting, self.is_stalled) = (false, true);
+    }
+
+    /// Returns whether the inputs that have arrived may let [`Self::advance`] close a frame.
+    #[inline]
+    pub fn may_close(&self, context: &SequencerContext, tail: &History) -> bool {
+        self.is_waiting || can_close_early(context, tail)
+    }
+
+    /// Closes the next frame, or returns the time until which it stays open.
+    #[inline]
+    pub fn advance(&mut self, context: &mut SequencerContext, tail: &mut Tail, host: &mut impl Host) -> Option<u64> {
+        let now_us = context.now_us;
+        let wake_delay_us = self.wake_us.map_or(0, |wake_us| now_us.saturating_sub(wake_us));
+        if wake_delay_us > MAX_WAKE_DELAY_US {
+            context.inputs.discount_stall(now_us, wake_delay_us, tail.get_settings());
+            self.is_stalled = true;
+        }
+        if self.is_stalled {
+            self.deadline_policy.resume(now_us);
+        }
+        (self.is_waiting, self.is_stalled) = (false, false);
+        self.wake_us = self.update_deadline(context, tail, host);
+        if self.wake_us.is_none() {
+            close_frame(context, tail, host);
+        }
+        self.wake_us
+    }
+
+    /// Returns the time until which the next frame stays open, or `None` if it closes now.
+    #[inline]
+    fn update_deadline(&mut self, context: &mut SequencerContext, tail: &History, host: &mut impl Host) -> Option<u64> {
+        let (now_us, frame) = (context.now_us, tail.get_frame_count());
+        let overdue_us = match context.schedule.map(|schedule| schedule.get_due_us(tail.get_settings(), frame)) {
+            Some(due_us) if now_us < due_us && !can_close_early(context, tail) => return Some(due_us),
+            Some(due_us) => now_us.saturating_sub(due_us),
+            None => u64::MAX,
+        };
+        if let Some(return_deadline_us) = self.resumption.detect_pause(now_us, overdue_us) {
+            if frame == 0 {
+                self.resumption = Resumption::default();
+                return Some(self.rebase(context, tail, START_LEAD_US, host));
+            }
+            context.inputs.assume_presence(return_deadline_us, tail);
+        }
+        let awaited = context.inputs.find_awaited_seats(now_us, tail);
+        let was_awaiting_players = matches!(self.resumption, Resumption::AwaitingPlayers { .. });
+        let step = self.resumption.take_step(now_us, overdue_us, context.inputs.get_arrivals(frame).received, awaited);
+        if was_awaiting_players && matches!(step, ResumptionStep::Close | ResumptionStep::Rebase) {
+            context.inputs.stop_awaiting(awaited);
+        }
+        let deadline_us = match step {
+            ResumptionStep::ApplyDeadline => {
+                let due_us = now_us - overdue_us;
+                self.deadline_policy
+                    .update_deadline(now_us, due_us, context.inputs, awaited, || host.take_spike_budget())
+            }
+            ResumptionStep::WaitUntil(deadline_us) => Some(deadline_us),
+            ResumptionStep::Close => {
+                self.deadline_policy.resume(now_us + PAUSE_GRACE_US);
+                None
+            }
+            ResumptionStep::Rebase => return Some(self.rebase(context, tail, 0, host)),
+        };
+        self.is_waiting = deadline_us.is_some();
+        deadline_us
+    }
+
+    /// Moves the schedule past a pause, and returns when the next frame is due.
+    fn rebase(&mut self, context: &mut SequencerContext, tail: &History, lead_us: u64, host: &mut impl Host) -> u64 {
+        tracing::debug!(frame = tail.get_frame_count(), "rebasing the schedule");
+        host.get_counters().rebase_total += 1;
+        let due_us = replace_schedule(context, tail, lead_us, host);
+        self.deadline_policy.resume(due_us + PAUSE_GRACE_US);
+        due_us
+    }
+}
+
+/// Appends the start entry, and schedules frame 0.
+pub(super) fn start_match(context: &mut SequencerContext, tail: &mut Tail, host: &mut impl Host) {
+    if tail.propose(context.replica, Entry::Started, host) {
+        replace_schedule(context, tail, START_LEAD_US, host);
+    }
+}
+
+/// Makes the next frame due at least `lead_us` from now, and returns when.
+fn replace_schedule(context: &mut SequencerContext, tail: &History, lead_us: u64, host: &mut impl Host) -> u64 {
+    let id_step = 1 + (host.get_random() % 255) as u8;
+    let id = context.schedule.map_or(0, |schedule| schedule.id).wrapping_add(id_step);
+    let members: Vec<Member> = context.replica.get_members().copied().collect();
+    let (settings, frame) = (tail.get_settings(), tail.get_frame_count());
+    let schedule = Schedule::align(id, settings, frame, context.now_us + lead_us, host.choose_tick_phase(&members));
+    context.schedule.insert(schedule).get_due_us(settings, frame)
+}
+
+/// Returns whether the next frame has every seat's input and is nearly due.
+#[inline]
+fn can_close_early(context: &SequencerContext, tail: &History) -> bool {
+    let (settings, frame) = (tail.get_settings(), tail.get_frame_count());
+    context.inputs.get_arrivals(frame).received == SeatSet::from_count(settings.seat_count)
+        && context
+            .schedule
+            .is_some_and(|schedule| schedule.get_due_us(settings, frame) <= context.now_us + MAX_EARLY_CLOSE_US)
+}
+
+#[inline]
+fn close_frame(context: &mut SequencerContext, tail: &mut Tail, host: &mut impl Host) {
+    let frame = tail.get_frame_count();
+    let (mut kinds, mut changed_seats) = (SlotKinds::default(), SeatSet::EMPTY);
+    let mut changed_inputs = ArrayVec::<u8, MAX_FRAME_INPUT_BYTES>::new();
+    let present_seats = context.inputs.finish_frame(context.now_us, tail, context.presence.take_unrecorded_seats());
+    for (seat, state) in tail.get_seats().iter().enumerate() {
+        match context.inputs.get_input(frame, seat) {
+            _ if state.is_closed() => kinds.set(seat, SlotKind::Left),
+            _ if state.status == SeatStatus::Unclaimed => kinds.set(seat, SlotKind::Absent),
+            Some(input) if input == tail.get_latest_input(seat) => {}
+            Some(input) => {
+                changed_seats.insert(seat);
+                changed_inputs.extend(input.iter().copied());
+            }
+            None if present_seats.contains(seat) => {
+                kinds.set(seat, SlotKind::Late);
+                host.get_counters().late_input_total += 1;
+            }
+            None => kinds.set(seat, SlotKind::Absent),
+        }
+    }
+    let changed_kinds = (kinds != tail.get_slot_kinds()).then_some(kinds);
+    let delta = FrameDelta { kinds: changed_kinds, changed_seats, changed_inputs: &changed_inputs };
+    let is_appended = tail.propose(context.replica, Entry::Frame(delta), host);
+    host.get_counters().sequenced_frame_total += u64::from(is_appended);
+}

@@ -1,0 +1,206 @@
+//! What one replica has heard from each token's holder. It is soft state, which a successor rebuilds from resends.
+
+use framelog_protocol::{History, RoomSettings, SeatSet, SeatStatus, SessionId, SlotKind, Upstream, prefetch};
+
+use super::input_buffer::{FrameArrivals, InputBuffer};
+use crate::message::Sender;
+
+/// The time that a returning player gets to align its clock.
+const RETURN_SYNC_US: u64 = 1_000_000;
+
+/// Returns how long a client may be silent before it counts as absent and its stream stops.
+#[inline]
+pub(crate) fn get_presence_timeout_us(settings: &RoomSettings) -> u64 {
+    if settings.tick_hz >= 10 { 250_000 } else { 2_500_000 / u64::from(settings.tick_hz) }
+}
+
+/// The state of the seats of one token.
+#[derive(Clone, Debug)]
+struct Player {
+    seats: SeatSet,
+    /// The session whose inputs are in the buffer, if any are.
+    session_id: SessionId,
+    /// The player counts as heard before this time.
+    present_until_us: u64,
+    /// After an absence the player's clock may be wrong. It is not waited for before this time or its first input.
+    returning_until_us: u64,
+    is_playing: bool,
+    /// A message has arrived since the latest frame closed.
+    has_new_message: bool,
+    /// The frames that this leader has closed since the latest contact. Stalls prolong presence, but not this count.
+    silent_frame_count: u16,
+    wait_tolerance_2ms: u8,
+}
+
+const _: () = assert!(size_of::<Player>() <= 32, "each frame reads every player, so two share a cache line");
+
+impl Player {
+    fn new(seats: SeatSet) -> Self {
+        Self {
+            seats,
+            session_id: SessionId(0),
+            present_until_us: 0,
+            returning_until_us: 0,
+            is_playing: false,
+            has_new_message: false,
+            silent_frame_count: 0,
+            wait_tolerance_2ms: 0,
+        }
+    }
+
+    #[inline]
+    fn is_present(&self, now_us: u64) -> bool {
+        now_us < self.present_until_us
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Inputs {
+    /// One for each seat group, from the first message or takeover on.
+    players: Box<[Player]>,
+    /// Allocated by the first input, which a follower seldom gets.
+    buffer: Option<Box<InputBuffer>>,
+}
+
+impl Inputs {
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch(self.players.as_ref());
+        self.buffer.iter().for_each(|buffer| prefetch(buffer.as_ref()));
+    }
+
+    #[inline]
+    pub fn prefetch_frame(&self, frame: u32) {
+        self.buffer.iter().for_each(|buffer| buffer.prefetch_frame(frame));
+    }
+
+    /// Iterates over the seats of each player who counts as heard.
+    pub fn iter_present(&self, now_us: u64) -> impl Iterator<Item = SeatSet> + Clone {
+        self.players.iter().filter(move |player| player.is_present(now_us)).map(|player| player.seats)
+    }
+
+    /// Takes in a message from the session that holds its seats in `history`.
+    #[inline]
+    pub fn handle_upstream(&mut self, now_us: u64, history: &History, sender: Sender, upstream: &Upstream) {
+        self.initialize(history);
+        let (Sender { seats, session_id, .. }, settings) = (sender, history.get_settings());
+        let Some(player) = self.players.iter_mut().find(|player| player.seats == seats) else { return };
+        player.present_until_us = now_us + get_presence_timeout_us(settings);
+        player.is_playing = upstream.is_playing;
+        player.has_new_message = true;
+        player.wait_tolerance_2ms = upstream.wait_tolerance_2ms;
+        if player.session_id != session_id {
+            player.session_id = session_id;
+            self.buffer.iter_mut().for_each(|buffer| buffer.clear(seats));
+        }
+        if let Some(runs) = upstream.inputs {
+            let buffer = self.buffer.get_or_insert_with(|| Box::new(InputBuffer::new(settings)));
+            buffer.insert(seats, runs, history.get_frame_count());
+        }
+    }
+
+    #[inline]
+    fn initialize(&mut self, history: &History) {
+        if self.players.is_empty() {
+            self.players = history.get_creation().seat_groups.iter().copied().map(Player::new).collect();
+        }
+    }
+
+    #[inline]
+    pub(super) fn has_player(&self, seats: SeatSet) -> bool {
+        self.players.iter().any(|player| player.seats == seats)
+    }
+
+    #[inline]
+    pub(super) fn get_arrivals(&self, frame: u32) -> FrameArrivals {
+        self.buffer.as_ref().map(|buffer| buffer.get_arrivals(frame)).unwrap_or_default()
+    }
+
+    #[inline]
+    pub(super) fn get_input(&self, frame: u32, seat: usize) -> Option<&[u8]> {
+        let buffer = self.buffer.as_ref().filter(|buffer| buffer.get_arrivals(frame).received.contains(seat))?;
+        Some(buffer.get_input(frame, seat))
+    }
+
+    /// Returns the seats that have not answered for the frame after `tail`, and are expected to.
+    #[inline]
+    pub(super) fn find_awaited_seats(&self, now_us: u64, tail: &History) -> SeatSet {
+        let arrivals = self.get_arrivals(tail.get_frame_count());
+        let is_awaited = |player: &&Player| {
+            !player.seats.is_subset(arrivals.received)
+                && !player.seats.is_subset(arrivals.skipped)
+                && tail.get_group_state(player.seats).is_some_and(|state| state.status == SeatStatus::Claimed)
+                && player.is_playing
+                && player.is_present(now_us)
+                && now_us >= player.returning_until_us
+        };
+        SeatSet(self.players.iter().filter(is_awaited).fold(0, |bits, player| bits | player.seats.0))
+    }
+
+    /// Returns the longest wait for `late_seats` that freezes no other player, if another is playing.
+    pub(super) fn get_roommate_tolerance_us(&self, now_us: u64, late_seats: SeatSet) -> Option<u64> {
+        let is_roommate = |other: &&Player| other.seats != late_seats && other.is_playing && other.is_present(now_us);
+        self.players.iter().filter(is_roommate).map(|other| u64::from(other.wait_tolerance_2ms) * 2000).min()
+    }
+
+    /// Keeps `seats`, which did not return in time from a pause, from being waited for again until they are heard.
+    pub(super) fn stop_awaiting(&mut self, seats: SeatSet) {
+        self.players.iter_mut().for_each(|player| player.is_playing &= !player.seats.is_subset(seats));
+    }
+
+    /// Notes that the frame after `tail` closes, and returns the seats that it records as connected. `contacted_seats`
+    /// have reached some replica since the previous frame.
+    #[inline]
+    pub(super) fn finish_frame(&mut self, now_us: u64, tail: &History, contacted_seats: SeatSet) -> SeatSet {
+        let (settings, received) = (tail.get_settings(), self.get_arrivals(tail.get_frame_count()).received);
+        let presence_frame_count = settings.count_frames(get_presence_timeout_us(settings)) + 1;
+        let mut present_seats = SeatSet::EMPTY;
+        for player in &mut self.players {
+            let is_present = player.is_present(now_us);
+            let has_contact = std::mem::take(&mut player.has_new_message) || player.seats.is_subset(contacted_seats);
+            player.silent_frame_count = if has_contact { 0 } else { player.silent_frame_count.saturating_add(1) };
+            let is_heard = has_contact || (is_present && u32::from(player.silent_frame_count) <= presence_frame_count);
+            present_seats.0 |= if is_heard { player.seats.0 } else { 0 };
+            if player.seats.is_subset(received) {
+                player.returning_until_us = 0;
+            } else if !is_present {
+                player.returning_until_us = now_us + RETURN_SYNC_US;
+            }
+        }
+        present_seats
+    }
+
+    /// Discards the inputs of sessions that have lost their seats in `tail` since this replica last heard them, and
+    /// starts counting silence anew.
+    pub(super) fn prepare_takeover(&mut self, now_us: u64, tail: &History) {
+        self.initialize(tail);
+        for player in &mut self.players {
+            (player.has_new_message, player.silent_frame_count) = (false, 0);
+            if tail.get_group_state(player.seats).is_none_or(|state| state.session_id != Some(player.session_id)) {
+                self.buffer.iter_mut().for_each(|buffer| buffer.clear(player.seats));
+            }
+        }
+        self.assume_presence(now_us, tail);
+    }
+
+    /// Keeps the last `stall_us`, in which this replica did not run, from counting as any player's silence.
+    pub(super) fn discount_stall(&mut self, now_us: u64, stall_us: u64, settings: &RoomSettings) {
+        let latest_us = now_us + get_presence_timeout_us(settings);
+        for player in self.players.iter_mut().filter(|player| player.is_present(now_us - stall_us)) {
+            player.present_until_us = player.present_until_us.max((player.present_until_us + stall_us).min(latest_us));
+        }
+    }
+
+    /// Counts every player whom `history` last showed as connected as heard at `now_us`. A leader that was not
+    /// sequencing, or not leading, has no evidence of an absence.
+    pub(super) fn assume_presence(&mut self, now_us: u64, history: &History) {
+        for player in &mut self.players {
+            let Some(seat) = player.seats.iter().next() else { continue };
+            let kind = history.get_slot_kinds().get(seat);
+            if history.get_seats()[seat].session_id.is_some() && matches!(kind, SlotKind::Input | SlotKind::Late) {
+                player.is_playing |= kind == SlotKind::Input && !player.is_present(now_us);
+                player.present_until_us = now_us + get_presence_timeout_us(history.get_settings());
+            }
+        }
+    }
+}

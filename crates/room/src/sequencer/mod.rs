@@ -1,0 +1,248 @@
+//! The leader's part: it turns claims, inputs and the passage of time into log entries.
+//!
+//! A [`Sequencer`] works on the history at the end of the log, committed or not, and lives for one term. This file has
+//! the course of a match: claims, the start, expiries and the end. `frames` closes the frames between them.
+
+mod checksums;
+mod deadline;
+mod frames;
+mod input_buffer;
+mod inputs;
+mod resumption;
+mod schedule;
+mod tail;
+
+use framelog_protocol::{
+    ChecksumBatch, EndReason, Entry, History, Phase, SeatSet, SeatState, SeatStatus, SlotKinds, Upstream,
+};
+use framelog_replication::Replica;
+
+use self::checksums::ChecksumComparer;
+use self::frames::FrameCloser;
+pub(crate) use self::inputs::{Inputs, get_presence_timeout_us};
+pub(crate) use self::schedule::Schedule;
+pub use self::schedule::TICK_PHASE_COUNT;
+use self::tail::Tail;
+use crate::Host;
+use crate::message::Sender;
+use crate::presence::Presence;
+
+/// The sequencer stops when this much of the match is uncommitted, because a majority is then missing.
+const MAX_UNCOMMITTED_US: u64 = 300_000;
+/// A new leader waits at least this long for claims, because none could commit while the room had no leader.
+const TAKEOVER_JOIN_GRACE_US: u64 = 2_000_000;
+/// How long after the last frame a leader waits for its checksums. It is half of the room API's timeout for an end.
+const FINAL_CHECKSUM_TIMEOUT_US: u64 = 1_500_000;
+
+/// The parts of a room that the sequencer works on.
+pub(crate) struct SequencerContext<'a> {
+    pub now_us: u64,
+    pub replica: &'a mut Replica,
+    pub inputs: &'a mut Inputs,
+    pub presence: &'a mut Presence,
+    pub schedule: &'a mut Option<Schedule>,
+    pub committed_frame_count: u32,
+}
+
+/// A pending look at the absent seats.
+#[derive(Clone, Copy, Debug)]
+struct ExpiryCheck {
+    due_us: u64,
+    /// When the newest frame closed.
+    frame_us: u64,
+}
+
+#[derive(Debug)]
+pub(crate) struct Sequencer {
+    tail: Tail,
+    frames: FrameCloser,
+    expiry_check: Option<ExpiryCheck>,
+    checksums: Option<Box<ChecksumComparer>>,
+    join_deadline_us: u64,
+    checksum_deadline_us: Option<u64>,
+}
+
+impl Sequencer {
+    /// Takes over a log that ends in `tail`, on a replica that has existed since `created_us`.
+    pub fn new(context: &mut SequencerContext, tail: History, created_us: u64) -> Self {
+        let join_timeout_us = u64::from(tail.get_settings().join_timeout_ms) * 1000;
+        let earliest_start_us = context.now_us + join_timeout_us.min(TAKEOVER_JOIN_GRACE_US);
+        Self {
+            frames: FrameCloser::new(context, &tail),
+            tail: Tail::new(tail),
+            expiry_check: None,
+            checksums: None,
+            join_deadline_us: (created_us + join_timeout_us).max(earliest_start_us),
+            checksum_deadline_us: None,
+        }
+    }
+
+    /// Returns the state after the whole log, except for internal entries appended since the takeover.
+    #[inline]
+    pub fn get_tail(&self) -> &History {
+        &self.tail
+    }
+
+    /// Postpones the timeouts for claims and checksums by `stall_us`, in which this node could not hear players.
+    pub fn discount_stall(&mut self, stall_us: u64) {
+        self.join_deadline_us += stall_us;
+        self.checksum_deadline_us.iter_mut().for_each(|deadline_us| *deadline_us += stall_us);
+    }
+
+    /// Takes in a player's message. Returns whether it appended an entry or may have completed a frame.
+    #[inline]
+    pub fn handle_upstream(
+        &mut self,
+        context: &mut SequencerContext,
+        sender: Sender,
+        upstream: &Upstream,
+        host: &mut impl Host,
+    ) -> bool {
+        let (Sender { seats, session_id, .. }, tail) = (sender, &mut self.tail);
+        if tail.has_ended() || tail.get_refusal(seats, session_id).is_some() || !context.inputs.has_player(seats) {
+            return false;
+        }
+        let old_length = tail.get_length();
+        if !sender.is_holder(tail) && (upstream.wants_entries || upstream.is_leaving) {
+            tail.propose(context.replica, Entry::Claimed { seats, session_id }, host);
+        }
+        if sender.is_holder(tail) {
+            context.inputs.handle_upstream(context.now_us, tail, sender, upstream);
+            self.frames.handle_message(context.now_us, seats);
+            // A client that has seen the last frame must not escape the comparison of its checksum.
+            if upstream.is_leaving && !tail.has_all_frames() {
+                tail.propose(context.replica, Entry::Left { seats }, host);
+            }
+            if let Some(batch) = upstream.checksums {
+                self.compare_checksums(context, seats, batch, host);
+            }
+        }
+        self.tail.get_length() != old_length || self.frames.may_close(context, &self.tail)
+    }
+
+    /// Appends whatever is due, and returns when it must run again, a commit or an input aside.
+    #[inline]
+    pub fn advance(&mut self, context: &mut SequencerContext, host: &mut impl Host) -> Option<u64> {
+        loop {
+            let (old_length, settings) = (self.tail.get_length(), self.tail.get_settings());
+            let uncommitted_frame_count = self.tail.get_frame_count().saturating_sub(context.committed_frame_count);
+            if !context.replica.can_propose() || uncommitted_frame_count > settings.count_frames(MAX_UNCOMMITTED_US) {
+                self.frames.handle_stall();
+                return None;
+            }
+            let deadline_us = self.append_next_entry(context, host);
+            if let Some(check) = self.expiry_check.take_if(|check| check.due_us <= context.now_us) {
+                self.expire_seats(context, check, host);
+            }
+            if self.tail.get_length() == old_length {
+                return deadline_us.into_iter().chain(self.expiry_check.map(|check| check.due_us)).min();
+            }
+        }
+    }
+
+    /// Appends the entry that the match needs next, or returns when that may be due.
+    #[inline]
+    fn append_next_entry(&mut self, context: &mut SequencerContext, host: &mut impl Host) -> Option<u64> {
+        let (now_us, seat_states) = (context.now_us, self.tail.get_seats());
+        let has_unclaimed_seat = || seat_states.iter().any(|state| state.status == SeatStatus::Unclaimed);
+        match (self.tail.get_phase(), self.tail.get_stop_reason()) {
+            (Phase::Ended(_), _) => {}
+            (_, Some(reason)) => {
+                let deadline_us = *self.checksum_deadline_us.get_or_insert(now_us + FINAL_CHECKSUM_TIMEOUT_US);
+                if now_us < deadline_us && self.is_awaiting_checksums() {
+                    return Some(deadline_us);
+                }
+                self.end(context.replica, reason, host);
+            }
+            (Phase::Waiting, _) if now_us < self.join_deadline_us && has_unclaimed_seat() => {
+                return Some(self.join_deadline_us);
+            }
+            _ if seat_states.iter().all(SeatState::is_closed) => self.stop(context.replica, EndReason::Abandoned, host),
+            (Phase::Waiting, _) => frames::start_match(context, &mut self.tail, host),
+            (Phase::Running, _) if self.tail.get_frame_count() >= self.tail.get_settings().frame_limit => {
+                self.stop(context.replica, EndReason::FrameLimit, host);
+            }
+            (Phase::Running, _) => {
+                let deadline_us = self.frames.advance(context, &mut self.tail, host);
+                if deadline_us.is_none() {
+                    let has_missed_slot = self.tail.get_slot_kinds() != SlotKinds::default();
+                    self.expiry_check = has_missed_slot.then_some(ExpiryCheck { due_us: now_us, frame_us: now_us });
+                }
+                return deadline_us;
+            }
+        }
+        None
+    }
+
+    /// Expires the absent seats whose window has passed, and plans another check if one passes before the next frame.
+    fn expire_seats(&mut self, context: &mut SequencerContext, check: ExpiryCheck, host: &mut impl Host) {
+        // A late check judges by its due time, because room time stops at the next frame.
+        let ExpiryCheck { due_us, frame_us } = check;
+        let queue_delay_us = host.get_client_queue_delay_us();
+        let next_frame_us = frame_us + self.tail.get_settings().get_frame_time_us(1);
+        let mut next_due_us = next_frame_us;
+        for seats in self.tail.get_creation().seat_groups.clone() {
+            let is_absent = |state: &SeatState| state.absent_frame_count > 0 && !state.is_closed();
+            if self.tail.has_all_frames() || !self.tail.get_group_state(seats).is_some_and(is_absent) {
+                continue;
+            }
+            match context.presence.get_time_to_expiry_us(due_us, queue_delay_us, &self.tail, frame_us, seats) {
+                0 => {
+                    let is_appended = self.tail.propose(context.replica, Entry::Expired { seats }, host);
+                    host.get_counters().expired_seat_total += u64::from(is_appended);
+                }
+                remaining_us => next_due_us = next_due_us.min(due_us + remaining_us),
+            }
+        }
+        self.expiry_check = (next_due_us < next_frame_us).then_some(ExpiryCheck { due_us: next_due_us, frame_us });
+    }
+
+    /// Appends the entry after which no frame follows, unless the log has it.
+    pub fn stop(&mut self, replica: &mut Replica, reason: EndReason, host: &mut impl Host) {
+        match self.tail.get_frame_count() {
+            _ if self.tail.has_all_frames() => {}
+            0 => self.end(replica, reason, host),
+            _ => _ = self.tail.propose(replica, Entry::Stopped(reason), host),
+        }
+    }
+
+    fn end(&mut self, replica: &mut Replica, reason: EndReason, host: &mut impl Host) {
+        let comparer = self.checksums.get_or_insert_with(|| Box::new(ChecksumComparer::new(&self.tail)));
+        let end = comparer.finish(reason, self.tail.get_frame_count());
+        self.propose_desync(replica, host);
+        self.tail.propose(replica, Entry::Ended(end), host);
+    }
+
+    /// Returns whether a seat has not sent its final checksums, other than one that was absent for the whole timeout.
+    fn is_awaiting_checksums(&self) -> bool {
+        self.tail.get_seats().iter().enumerate().any(|(seat, state)| {
+            state.status == SeatStatus::Claimed
+                && self.tail.get_settings().get_frame_time_us(state.absent_frame_count) < FINAL_CHECKSUM_TIMEOUT_US
+                && !self.checksums.as_ref().is_some_and(|comparer| comparer.has_final_batch(seat))
+        })
+    }
+
+    fn compare_checksums(
+        &mut self,
+        context: &mut SequencerContext,
+        seats: SeatSet,
+        batch: ChecksumBatch,
+        host: &mut impl Host,
+    ) {
+        let expected_seats = context.inputs.iter_present(context.now_us).flat_map(SeatSet::iter).collect();
+        let comparer = self.checksums.get_or_insert_with(|| Box::new(ChecksumComparer::new(&self.tail)));
+        comparer.insert(seats, batch, self.tail.get_frame_count(), expected_seats);
+        match self.tail.get_stop_reason() {
+            Some(reason) if !self.is_awaiting_checksums() => self.end(context.replica, reason, host),
+            _ => self.propose_desync(context.replica, host),
+        }
+    }
+
+    fn propose_desync(&mut self, replica: &mut Replica, host: &mut impl Host) {
+        if let Some(desync) = self.checksums.as_ref().and_then(|comparer| comparer.find_unlogged_desync(&self.tail)) {
+            let is_first = self.tail.get_desync().is_none();
+            let is_appended = self.tail.propose(replica, Entry::Desync(desync), host);
+            host.get_counters().desync_total += u64::from(is_first && is_appended);
+        }
+    }
+}

@@ -1,0 +1,60 @@
+//! Everything that a room does at a certain time.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Timer {
+    /// A frame is due or has waited long enough, or the match starts or ends, or a seat expires.
+    Sequencer,
+    /// Paced entries continue to players.
+    PlayerDelivery,
+    SpectatorDelivery,
+    /// The contacts that the log does not show are reported to the other replicas.
+    ContactReport,
+    /// A recovery stops waiting for silent seats.
+    Recovery,
+    /// The leader reports its progress. This timer wakes no room, so that the report shares a frame's datagrams.
+    Progress,
+}
+
+const TIMER_COUNT: usize = Timer::Progress as usize + 1;
+const STOPPED: u64 = u64::MAX;
+
+#[derive(Debug)]
+pub(crate) struct Timers {
+    deadlines_us: [u64; TIMER_COUNT],
+}
+
+impl Default for Timers {
+    fn default() -> Self {
+        Self { deadlines_us: [STOPPED; TIMER_COUNT] }
+    }
+}
+
+impl Timers {
+    /// Starts `timer`, or stops it if `deadline_us` is `None`.
+    #[inline]
+    pub fn set(&mut self, timer: Timer, deadline_us: Option<u64>) {
+        self.deadlines_us[timer as usize] = deadline_us.unwrap_or(STOPPED);
+    }
+
+    /// Makes `timer` expire no later than `deadline_us`.
+    #[inline]
+    pub fn set_earlier(&mut self, timer: Timer, deadline_us: u64) {
+        self.deadlines_us[timer as usize] = self.deadlines_us[timer as usize].min(deadline_us);
+    }
+
+    #[inline]
+    pub fn is_running(&self, timer: Timer) -> bool {
+        self.deadlines_us[timer as usize] != STOPPED
+    }
+
+    #[inline]
+    pub fn is_due(&self, timer: Timer, now_us: u64) -> bool {
+        self.deadlines_us[timer as usize] <= now_us
+    }
+
+    /// Returns when the room must next be woken.
+    #[inline]
+    pub fn get_next_deadline_us(&self) -> Option<u64> {
+        self.deadlines_us[..Timer::Progress as usize].iter().copied().min().filter(|time_us| *time_us != STOPPED)
+    }
+}
