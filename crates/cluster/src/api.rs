@@ -80,6 +80,8 @@ pub enum UnavailableReason {
     Timeout,
     #[error("this server has too many API requests in progress")]
     TooManyRequests,
+    #[error("another running server has the id of this one")]
+    DuplicateServerId,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

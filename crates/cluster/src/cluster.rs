@@ -2,12 +2,13 @@
 
 use std::net::SocketAddr;
 
-use framelog_protocol::{Member, NodeId, RoomId};
+use framelog_protocol::{BootId, Member, NodeId, RoomId};
 use rand::RngExt;
 
 use crate::archive_copies::OTHER_COPY_COUNT;
+use crate::cluster_identity::Handshake;
 use crate::member_file::decode_member_file;
-use crate::message::{Context, Outbox};
+use crate::message::{Context, Message, Outbox};
 use crate::operation::{CreationRequest, QueryKind, RoomQuery, StatusQuery, validate_creation};
 use crate::state::{MAX_OPERATION_COUNT, State};
 use crate::{
@@ -38,6 +39,19 @@ pub struct ClusterMetrics {
     pub sent_message_total: u64,
 }
 
+/// What a node does about another's introduction.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum HandshakeOutcome {
+    /// It belongs to this cluster, and has this boot id.
+    Accepted(BootId),
+    /// It belongs to another cluster, and is sent this handshake message.
+    Rejected(Vec<u8>),
+}
+
+fn encode_handshake(handshake: &Handshake) -> Vec<u8> {
+    postcard::to_stdvec(handshake).expect("a handshake message is serializable")
+}
+
 /// The control plane of one node.
 pub struct Cluster {
     state: State,
@@ -52,7 +66,8 @@ impl Cluster {
     /// Runs `action`, and then the messages that the node sends to itself.
     fn run_action(&mut self, now_us: u64, host: &mut dyn Host, action: impl FnOnce(&mut State, &mut Context)) {
         let local = self.state.local;
-        let mut context = Context { now_us, local, host, outbox: &mut self.outbox };
+        let round_trip_us = self.state.membership.get_round_trip_us();
+        let mut context = Context { now_us, local, round_trip_us, host, outbox: &mut self.outbox };
         self.state.now_us = now_us;
         action(&mut self.state, &mut context);
         while let Some(message) = context.outbox.loopback.pop_front() {
@@ -64,11 +79,54 @@ impl Cluster {
     pub fn handle_message(&mut self, now_us: u64, host: &mut dyn Host, sender: &Member, bytes: &[u8]) {
         match postcard::from_bytes(bytes) {
             Ok(message) => self.run_action(now_us, host, |state, context| {
-                state.membership.observe_sender(sender);
-                state.handle_message(context, sender, message);
+                if matches!(message, Message::DuplicateId(_)) {
+                    return state.handle_message(context, sender, message);
+                }
+                let is_admitted = state.duplicate_id_guard.admit_sender(context, state.membership.get_view(), sender);
+                if is_admitted {
+                    state.membership.observe_sender(sender);
+                    state.handle_message(context, sender, message);
+                }
             }),
             Err(error) => tracing::debug!(%error, sender = %sender.id.node_id, "a control message is malformed"),
         }
+    }
+
+    /// Returns the handshake message that answers a datagram which does not name this node's boot id.
+    pub fn encode_introduction(&self, now_us: u64) -> Vec<u8> {
+        let introduction = self.state.membership.cluster_identity.build_introduction(now_us);
+        encode_handshake(&Handshake::Introduction(Box::new(introduction)))
+    }
+
+    /// Handles a handshake message. `link_address` is the destination of the open link that it answers, if any.
+    pub fn handle_handshake(
+        &mut self,
+        now_us: u64,
+        link_address: Option<SocketAddr>,
+        bytes: &[u8],
+    ) -> Option<HandshakeOutcome> {
+        let introduction = match postcard::from_bytes(bytes).ok()? {
+            Handshake::Introduction(introduction) => *introduction,
+            Handshake::Rejection(rejection) => {
+                self.state.membership.cluster_identity.handle_rejection(now_us, &rejection);
+                return None;
+            }
+        };
+        let (address, member) = (link_address?, introduction.member);
+        let entry = self.state.membership.get_view().get_entry(member.id.node_id);
+        let is_listed = entry.is_some_and(|entry| entry.member.id == member.id);
+        let identity = &mut self.state.membership.cluster_identity;
+        if is_listed || identity.is_same_cluster(&introduction) || identity.may_join(now_us, address, &introduction) {
+            identity.accept_introduction(now_us, introduction);
+            return Some(HandshakeOutcome::Accepted(member.id.boot_id));
+        }
+        let rejection = identity.reject_introduction(now_us, address, &introduction)?;
+        Some(HandshakeOutcome::Rejected(encode_handshake(&Handshake::Rejection(rejection))))
+    }
+
+    /// Returns whether another running server has this server's id, so that this one must hold no rooms.
+    pub fn has_duplicate_id(&self) -> bool {
+        self.state.duplicate_id_guard.is_yielding()
     }
 
     /// Starts `request`. [`Self::poll_api_response`] later returns its response with `request_id`.
@@ -153,7 +211,7 @@ impl Cluster {
 
     /// Replaces [`ClusterConfig::seed_addresses`], as when their host names resolve differently.
     pub fn set_seed_addresses(&mut self, seed_addresses: Vec<SocketAddr>) {
-        self.state.membership.seed_addresses = seed_addresses;
+        self.state.membership.cluster_identity.set_seed_addresses(seed_addresses);
     }
 
     /// While `is_overloaded`, the node takes no new rooms, whatever its configured capacity.
@@ -164,6 +222,7 @@ impl Cluster {
     /// Tells the cluster to put no more replicas on this node.
     pub fn begin_drain(&mut self) {
         self.state.membership.begin_drain(self.state.now_us);
+        self.state.handle_view();
     }
 
     /// Returns whether each archive file has two copies on servers that stay, or a copy on each of those.
@@ -172,10 +231,22 @@ impl Cluster {
         !view.has_majority || self.state.archive_copies.is_handed_over(view)
     }
 
-    /// Announces that this node is about to exit.
+    /// Returns whether this node's rooms and idempotency keys are known to the directory owners that stay.
+    pub fn is_directory_handed_over(&self) -> bool {
+        !self.state.membership.get_view().has_majority
+            || self.has_duplicate_id()
+            || self.state.is_directory_handed_over()
+    }
+
+    /// Announces that this node, whose live rooms are safe on others, is about to exit.
     pub fn leave(&mut self, now_us: u64, host: &mut dyn Host) {
         self.begin_drain();
-        self.run_action(now_us, host, |state, context| state.membership.leave(context));
+        let view = self.state.membership.get_view();
+        let has_successors = view.has_majority && view.alive_server_count >= 2;
+        let has_handed_over = has_successors && self.is_archive_handed_over() && self.is_directory_handed_over();
+        if !self.has_duplicate_id() {
+            self.run_action(now_us, host, |state, context| state.membership.leave(context, has_handed_over));
+        }
     }
 
     /// Returns whether this node knows enough running servers to create rooms and is not draining.
@@ -185,7 +256,7 @@ impl Cluster {
 
     /// Returns the cost of the local live replicas as a share of [`ClusterConfig::room_capacity`].
     pub fn get_utilization(&self) -> f32 {
-        NodeLoad { room_capacity: self.state.config.room_capacity, ..self.state.holdings.load }.get_utilization()
+        NodeLoad { room_capacity: self.state.config.room_capacity, ..self.state.local_rooms.load }.get_utilization()
     }
 
     pub fn get_metrics(&self) -> ClusterMetrics {
@@ -211,13 +282,16 @@ impl Cluster {
         let state = &mut self.state;
         state.archive.restore_room(room_id);
         state.archive_copies.insert_room(now_us, room_id, std::iter::empty());
-        state.holdings.insert_ended_room(room_id, now_us + state.get_retention_us().saturating_sub(age_us), None);
+        state.local_rooms.insert_ended_room(room_id, now_us + state.get_retention_us().saturating_sub(age_us), None);
     }
 
     /// Takes the content of the last [`ArchiveRequest::WriteMembers`] of an earlier run. Call it before any other method.
     pub fn restore_members(&mut self, now_us: u64, bytes: &[u8]) {
         match decode_member_file(bytes) {
-            Some(members) => self.state.membership.restore_members(now_us, members),
+            Some((members, identity)) => {
+                self.state.membership.cluster_identity.handle_gossip(now_us, (identity, u64::MAX));
+                self.state.membership.restore_members(now_us, members);
+            }
             None => tracing::warn!("the member file has a wrong checksum or version, and is ignored"),
         }
     }
@@ -262,6 +336,9 @@ impl State {
         request_id: u64,
         request: ApiRequest,
     ) -> Result<(), ApiError> {
+        if self.duplicate_id_guard.is_yielding() {
+            return Err(UnavailableReason::DuplicateServerId.into());
+        }
         // Half of the operations are left to other nodes' requests and to publications.
         if self.operations.len() >= MAX_OPERATION_COUNT / 2 {
             return Err(UnavailableReason::TooManyRequests.into());

@@ -1,6 +1,8 @@
 //! The local node's part of the directory: which nodes hold a room, and which room an idempotency key is bound to.
-//! All of it is soft state that the holders publish again when a shard's owners change.
+//! All of it is soft state. When a shard's owners change, the holders publish their rooms again, and the owners
+//! forward its keys.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use arrayvec::ArrayVec;
@@ -9,6 +11,8 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::LocalRoom;
+use crate::owner_scan::OwnerScan;
+use crate::publisher::{Publication, RecordId};
 
 pub(crate) const MAX_HOLDER_COUNT: usize = 6;
 /// How long the publication of a live room and its key binding last. Holders renew them at half this time.
@@ -18,6 +22,12 @@ const PROMISE_LIFETIME_S: u32 = 10;
 /// How long a node that only took part in a search keeps the result. Owners and holders keep it for the room's life.
 const SEARCHED_BINDING_LIFETIME_S: u32 = 20;
 const SWEEP_INTERVAL_S: u32 = 5;
+/// These bits are 0 in the hash of a request without a key. It cannot be repeated, so it needs no search or majority.
+pub(crate) const KEYLESS_HASH_MASK: u128 = (1 << 56) - 1;
+
+pub(crate) fn has_key(idempotency_hash: u128) -> bool {
+    idempotency_hash & KEYLESS_HASH_MASK != 0
+}
 
 /// A Paxos ballot. The default is lower than any that a coordinator uses.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -81,15 +91,21 @@ impl KeyEvidence {
 struct KeyRecord {
     promised: Ballot,
     accepted: Option<(Ballot, Box<KeyBinding>)>,
+    accepted_us: u64,
     has_full_history: bool,
     expiry_s: u32,
+    /// The hash of the owners that have been sent the binding.
+    owners_hash: u64,
 }
 
 #[derive(Default)]
 pub(crate) struct Directory {
     /// Each holder with the time at which its publication expires.
     holders: FxHashMap<RoomId, ArrayVec<(NodeId, u32), MAX_HOLDER_COUNT>>,
-    keys: FxHashMap<u128, KeyRecord>,
+    /// The rooms that a coordinator has bound and no holder has published yet, each with its expiry.
+    unpublished_rooms: FxHashMap<RoomId, u32>,
+    keys: BTreeMap<u128, KeyRecord>,
+    key_scan: OwnerScan<u128>,
     next_sweep_s: u32,
 }
 
@@ -103,14 +119,56 @@ impl Directory {
     }
 
     pub fn publish_holder(&mut self, now_us: u64, room_id: RoomId, node_id: NodeId, lifetime_s: u32) {
+        self.unpublished_rooms.remove(&room_id);
         let holders = self.holders.entry(room_id).or_default();
-        holders.retain(|holder| holder.0 != node_id);
+        let earlier = holders.iter().position(|holder| holder.0 == node_id).map(|index| holders.remove(index));
         if lifetime_s > 0 {
             if holders.is_full() {
                 holders.remove(0);
             }
-            holders.push((node_id, convert_to_seconds(now_us).saturating_add(lifetime_s)));
+            // A delayed publication of a live room must not shorten the retention that its end has published.
+            let min_expiry_s = earlier.filter(|_| lifetime_s == PUBLICATION_LIFETIME_S).map_or(0, |holder| holder.1);
+            holders.push((node_id, convert_to_seconds(now_us).saturating_add(lifetime_s).max(min_expiry_s)));
         }
+    }
+
+    pub fn is_awaiting_publication(&self, room_id: RoomId) -> bool {
+        self.unpublished_rooms.contains_key(&room_id)
+    }
+
+    pub fn restart_owner_scan(&mut self) {
+        self.key_scan.restart();
+    }
+
+    pub fn is_scanning_owners(&self) -> bool {
+        self.key_scan.is_active()
+    }
+
+    /// Returns the next key to check, with the hash of the owners that have been sent its binding.
+    pub fn poll_scanned_key(&mut self) -> Option<(RecordId, u64)> {
+        let idempotency_hash = self.key_scan.poll_key(&self.keys)?;
+        Some((RecordId::Key(idempotency_hash), self.keys[&idempotency_hash].owners_hash))
+    }
+
+    pub fn set_owners_hash(&mut self, idempotency_hash: u128, owners_hash: u64) {
+        self.keys.entry(idempotency_hash).and_modify(|record| record.owners_hash = owners_hash);
+    }
+
+    /// Returns the binding and its remaining lifetime, unless the node has it only from a search or it has no key.
+    fn find_lasting_binding(&self, now_us: u64, idempotency_hash: u128) -> Option<(&KeyBinding, u32)> {
+        let record = self.keys.get(&idempotency_hash).filter(|_| has_key(idempotency_hash))?;
+        let lifetime_s = record.expiry_s.saturating_sub(convert_to_seconds(now_us));
+        (lifetime_s > SEARCHED_BINDING_LIFETIME_S).then_some((&record.accepted.as_ref()?.1, lifetime_s))
+    }
+
+    pub fn has_lasting_binding(&self, now_us: u64, idempotency_hash: u128) -> bool {
+        self.find_lasting_binding(now_us, idempotency_hash).is_some()
+    }
+
+    /// Returns what the next owners of the key need, if anything.
+    pub fn describe_key(&self, now_us: u64, idempotency_hash: u128) -> Option<Publication> {
+        let (binding, lifetime_s) = self.find_lasting_binding(now_us, idempotency_hash)?;
+        Some(Publication::Key { lifetime_s, binding: Box::new(binding.clone()) })
     }
 
     pub fn find_holders(&self, room_id: RoomId) -> ArrayVec<NodeId, MAX_HOLDER_COUNT> {
@@ -120,6 +178,11 @@ impl Directory {
     pub fn find_binding(&self, idempotency_hash: u128) -> Option<KeyEvidence> {
         let (ballot, binding) = self.keys.get(&idempotency_hash)?.accepted.as_ref()?;
         Some(KeyEvidence::Accepted(*ballot, KeyBinding::clone(binding)))
+    }
+
+    /// Returns how long ago a coordinator's proposal was last accepted.
+    pub fn get_proposal_age_us(&self, now_us: u64, idempotency_hash: u128) -> u64 {
+        now_us - self.keys.get(&idempotency_hash).map_or(0, |record| record.accepted_us)
     }
 
     /// Returns whether the record began empty on an established owner, which `is_established` says of the present.
@@ -138,9 +201,9 @@ impl Directory {
 
     /// Stores a holder's binding at the lowest ballot. Any value that a coordinator proposed takes precedence, so this
     /// only restores what restarts have erased, or lets a retry adopt the room of a coordinator that crashed.
-    pub fn publish_binding(&mut self, now_us: u64, binding: KeyBinding) {
-        let record = self.renew_key(now_us, binding.creation.idempotency_hash, PUBLICATION_LIFETIME_S);
-        record.accepted.get_or_insert_with(|| (Ballot::default(), Box::new(binding)));
+    pub fn publish_binding(&mut self, now_us: u64, binding: Box<KeyBinding>, lifetime_s: u32) {
+        let record = self.renew_key(now_us, binding.creation.idempotency_hash, lifetime_s.min(PUBLICATION_LIFETIME_S));
+        record.accepted.get_or_insert((Ballot::default(), binding));
     }
 
     /// Returns the accepted value, or the higher ballot that was already promised.
@@ -172,7 +235,12 @@ impl Directory {
             return Err(record.promised);
         }
         record.promised = ballot;
-        record.accepted = Some((ballot, Box::new(binding)));
+        record.accepted_us = now_us;
+        let (room_id, expiry_s) = (binding.room_id, record.expiry_s);
+        let earlier = record.accepted.replace((ballot, Box::new(binding)));
+        if earlier.is_none_or(|(_, earlier)| earlier.room_id != room_id) && !self.holders.contains_key(&room_id) {
+            self.unpublished_rooms.insert(room_id, expiry_s);
+        }
         Ok(())
     }
 
@@ -185,7 +253,8 @@ impl Directory {
                 holders.retain(|holder| holder.1 >= now_s);
                 !holders.is_empty()
             });
-            self.keys.shrink_to(2 * self.keys.len());
+            self.unpublished_rooms.retain(|_, expiry_s| *expiry_s >= now_s);
+            self.unpublished_rooms.shrink_to_fit();
         }
     }
 }

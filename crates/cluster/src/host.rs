@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use framelog_protocol::{Creation, Grant, History, Member, MemberId, RoomId, RoomSettings};
+use framelog_protocol::{BootId, Creation, Grant, History, Member, MemberId, RoomId, RoomSettings};
 
 /// The largest message that [`Host::send_message`] is given.
 pub const MAX_MESSAGE_BYTES: usize = 1100;
@@ -20,8 +20,9 @@ pub struct LocalRoom<'a> {
 }
 
 pub trait Host {
-    /// Sends an encrypted, authenticated and replay-protected message. It may be lost or reordered.
-    fn send_message(&mut self, peer_address: SocketAddr, message: &[u8]);
+    /// Sends an encrypted, authenticated and replay-protected message. It may be lost or reordered. `boot_id` is
+    /// that of the expected receiver, or `UNKNOWN`. If it is right, the first message on a link needs no handshake.
+    fn send_message(&mut self, peer_address: SocketAddr, boot_id: BootId, message: &[u8]);
 
     /// Starts a new log with `members[0]`, the local node, as its first leader. `members[2]` may be down.
     fn create_room(&mut self, room_id: RoomId, members: [Member; 3], creation: &Creation);
@@ -32,8 +33,11 @@ pub trait Host {
     /// Returns the local replicas whose entry 0, committed or not, has `idempotency_hash`. It may scan all rooms.
     fn find_rooms(&self, idempotency_hash: u128) -> Vec<RoomId>;
 
-    /// Returns whether [`Self::get_room`] is `None` for any local replica. It may scan all rooms.
-    fn has_uncommitted_rooms(&self) -> bool;
+    /// Returns whether there is a local replica, even if it does not know that its entry 0 is committed.
+    fn has_replica(&self, room_id: RoomId) -> bool;
+
+    /// Returns the local replicas for which [`Self::get_room`] is `None`. It may scan all rooms.
+    fn list_uncommitted_rooms(&self) -> Vec<RoomId>;
 
     /// Proposes the end of a room that the local node leads. It may be called repeatedly.
     fn end_room(&mut self, room_id: RoomId);

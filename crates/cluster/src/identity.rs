@@ -21,28 +21,40 @@ pub(crate) struct Identity {
     /// Shared with the view, so that a node stores each member once.
     pub member: Arc<Member>,
     pub generation: u32,
-    pub is_draining: bool,
+    pub phase: Phase,
 }
 
-/// The wire form of an [`Identity`]: `member`, `generation` and `is_draining`.
-type IdentityFields = (Member, u32, bool);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Phase {
+    Serving,
+    Draining,
+    /// Other nodes have acknowledged all of its rooms and keys.
+    HandedOver,
+}
+
+/// The wire form of an [`Identity`]: `member`, `generation` and `phase`.
+type IdentityFields = (Member, u32, Phase);
 
 impl From<IdentityFields> for Identity {
-    fn from((member, generation, is_draining): IdentityFields) -> Self {
-        Self { node_id: member.id.node_id, member: Arc::new(member), generation, is_draining }
+    fn from((member, generation, phase): IdentityFields) -> Self {
+        Self { node_id: member.id.node_id, member: Arc::new(member), generation, phase }
     }
 }
 
 impl From<Identity> for IdentityFields {
     fn from(identity: Identity) -> Self {
-        (*identity.member, identity.generation, identity.is_draining)
+        (*identity.member, identity.generation, identity.phase)
     }
 }
 
 impl Identity {
     /// Returns the identity with which `member` starts.
     pub fn new(member: Member) -> Self {
-        Self::from((member, 0, false))
+        Self::from((member, 0, Phase::Serving))
+    }
+
+    pub fn with_phase(&self, phase: Phase) -> Self {
+        Self { phase, ..self.clone() }
     }
 
     pub fn with_generation(&self, generation: u32) -> Self {

@@ -1,46 +1,54 @@
-//! The member list on disk. Without it, a few servers that restart together would take themselves for the cluster.
+//! The member list and the cluster's identity on disk. Without them, a few servers that restart together would take
+//! themselves for the cluster.
 
 use framelog_protocol::{BootId, Member, MemberId};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::cluster_identity::SharedIdentity;
 use crate::view::{View, hash_node_id};
 
-const FILE_VERSION: u8 = 1;
+/// Version 1 has no identity after the members.
+const FILE_VERSION: u8 = 2;
 const WRITE_INTERVAL_US: u64 = 250_000;
 
 #[derive(Default)]
 pub(crate) struct MemberFile {
     written_hash: u64,
+    written_identity: SharedIdentity,
     next_write_us: u64,
 }
 
 impl MemberFile {
-    /// Returns the file's new content if the voters of `view` have changed.
-    pub fn encode_changes(&mut self, now_us: u64, view: &View) -> Option<Vec<u8>> {
+    /// Returns the file's new content if `identity` or the voters of `view` have changed.
+    pub fn encode_changes(&mut self, now_us: u64, view: &View, identity: &SharedIdentity) -> Option<Vec<u8>> {
         if now_us < self.next_write_us || !view.is_settled {
             return None;
         }
         self.next_write_us = now_us + WRITE_INTERVAL_US;
         let voters = view.get_entries().iter().filter(|entry| entry.is_voter).map(|entry| *entry.member);
         let hash = voters.clone().fold(0u64, |sum, member| sum.wrapping_add(hash_node_id(member.id.node_id)));
-        if std::mem::replace(&mut self.written_hash, hash) == hash {
+        if self.written_hash == hash && self.written_identity == *identity {
             return None;
         }
+        (self.written_hash, self.written_identity) = (hash, identity.clone());
         let members = voters.map(|member| Member { id: MemberId { boot_id: BootId::UNKNOWN, ..member.id }, ..member });
         let mut bytes =
-            postcard::to_stdvec(&(FILE_VERSION, Vec::from_iter(members))).expect("members are serializable");
+            postcard::to_stdvec(&(FILE_VERSION, Vec::from_iter(members), identity)).expect("members are serializable");
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
         Some(bytes)
     }
 
     pub fn retry_write(&mut self, now_us: u64) {
-        *self = Self { written_hash: 0, next_write_us: now_us + 4 * WRITE_INTERVAL_US };
+        *self = Self { next_write_us: now_us + 4 * WRITE_INTERVAL_US, ..Self::default() };
     }
 }
 
 /// Returns `None` if the checksum or the version of the file does not match.
-pub(crate) fn decode_member_file(bytes: &[u8]) -> Option<Vec<Member>> {
-    let (content, checksum) = bytes.split_last_chunk()?;
-    let (version, members) = postcard::from_bytes::<(u8, _)>(content).ok()?;
-    (version == FILE_VERSION && xxh3_64(content).to_le_bytes() == *checksum).then_some(members)
+pub(crate) fn decode_member_file(bytes: &[u8]) -> Option<(Vec<Member>, SharedIdentity)> {
+    let (content, _) = bytes.split_last_chunk().filter(|(content, sum)| xxh3_64(content).to_le_bytes() == **sum)?;
+    match content.split_first()? {
+        (1, fields) => Some((postcard::from_bytes(fields).ok()?, SharedIdentity::default())),
+        (&FILE_VERSION, fields) => postcard::from_bytes(fields).ok(),
+        _ => None,
+    }
 }

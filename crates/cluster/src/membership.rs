@@ -13,9 +13,11 @@ use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
-use crate::identity::{BUCKET_COUNT, Identity, Record, get_bucket, is_down};
-use crate::message::{Context, Message};
-use crate::view::{View, ViewEntry, hash_member_id, mix_bits};
+use crate::cluster_identity::{ClusterIdentity, IdentityGossip};
+use crate::identity::{BUCKET_COUNT, Identity, Phase, Record, get_bucket, is_down};
+use crate::message::{Context, Destination, Message};
+use crate::round_trip::RoundTripEstimator;
+use crate::view::{View, ViewEntry, get_server_address, hash_member_id, mix_bits};
 use crate::{MAX_MESSAGE_BYTES, NodeState};
 
 const MAX_PAYLOAD_BYTES: usize = MAX_MESSAGE_BYTES - 8;
@@ -44,6 +46,12 @@ pub(crate) enum MembershipMessage {
     Digest {
         sender: Box<Record>,
         bucket_hashes: [u32; BUCKET_COUNT],
+        clock_us: u64,
+    },
+    /// `clock_us` is that of the digest.
+    DigestReply {
+        clock_us: u64,
+        identity: IdentityGossip,
     },
     Records(Vec<Record>),
 }
@@ -57,10 +65,13 @@ pub(crate) struct Membership {
     /// Nodes that run according to the local list and are down according to another's, with the time until which they
     /// may refute it. After a partition, each side holds such records for the whole other side.
     disputed_records: BTreeMap<NodeId, (Record, u64)>,
-    pub seed_addresses: Vec<SocketAddr>,
+    pub cluster_identity: ClusterIdentity,
+    round_trip: RoundTripEstimator,
     rng: SmallRng,
     view: View,
     is_view_stale: bool,
+    /// The nodes that have stopped being alive in their zone since [`Self::take_departed_members`].
+    departed_members: Vec<Member>,
     /// When each node that changed recently was first seen in its current state.
     changed_members: BTreeMap<MemberId, u64>,
     /// When each failed node that is still a voter was first seen as failed.
@@ -72,7 +83,7 @@ pub(crate) struct Membership {
     last_sync_us: Option<u64>,
     sync_interval_us: u64,
     /// The latest sender of a message that `view` does not list as running.
-    unknown_sender: Option<SocketAddr>,
+    unknown_sender: Option<Destination>,
     has_left: bool,
 }
 
@@ -99,10 +110,12 @@ impl Membership {
             timers: BTreeMap::new(),
             timer_count: 0,
             disputed_records: BTreeMap::new(),
-            seed_addresses,
+            cluster_identity: ClusterIdentity::new(local, now_us),
+            round_trip: RoundTripEstimator::default(),
             rng: SmallRng::seed_from_u64(!random_seed),
             view: View::default(),
             is_view_stale: true,
+            departed_members: Vec::new(),
             changed_members: BTreeMap::new(),
             failed_voters: BTreeMap::new(),
             usable_since_us: None,
@@ -113,6 +126,7 @@ impl Membership {
             unknown_sender: None,
             has_left: false,
         };
+        membership.cluster_identity.set_seed_addresses(seed_addresses);
         membership.refresh_view(now_us);
         membership
     }
@@ -120,6 +134,14 @@ impl Membership {
     /// Returns the membership as of the last [`Self::advance`].
     pub fn get_view(&self) -> &View {
         &self.view
+    }
+
+    pub fn take_departed_members(&mut self) -> Vec<Member> {
+        std::mem::take(&mut self.departed_members)
+    }
+
+    pub fn get_round_trip_us(&self) -> u64 {
+        self.round_trip.get_estimate_us()
     }
 
     pub fn get_generation(&self) -> u32 {
@@ -138,14 +160,22 @@ impl Membership {
     }
 
     pub fn begin_drain(&mut self, now_us: u64) {
-        let mut local = self.foca.identity().clone();
-        if !std::mem::replace(&mut local.is_draining, true) {
-            self.supersede_identity(local);
+        let local = self.foca.identity().clone();
+        if local.phase == Phase::Serving {
+            self.supersede_identity(local.with_phase(Phase::Draining));
             self.refresh_view(now_us);
         }
     }
 
-    pub fn leave(&mut self, context: &mut Context) {
+    /// Tells every running node directly. In a scale-in, the few that gossip would choose may be exiting too.
+    pub fn leave(&mut self, context: &mut Context, has_handed_over: bool) {
+        if has_handed_over {
+            self.supersede_identity(self.foca.identity().with_phase(Phase::HandedOver));
+        }
+        let record = Record::new(self.foca.identity().clone(), 0, State::Down);
+        for entry in self.view.get_entries().iter().filter(|entry| entry.state != NodeState::Down) {
+            send_records(context, &entry.member, vec![record.clone()]);
+        }
         log_error(self.foca.leave_cluster(&mut self.runtime));
         self.flush_runtime(context);
         self.has_left = true;
@@ -155,7 +185,7 @@ impl Membership {
     pub fn observe_sender(&mut self, sender: &Member) {
         let entry = self.view.get_entry(sender.id.node_id);
         if entry.is_none_or(|entry| entry.member.id != sender.id || entry.state == NodeState::Down) {
-            self.unknown_sender = Some(sender.peer_address);
+            self.unknown_sender = Some(sender.into());
         }
     }
 
@@ -165,7 +195,10 @@ impl Membership {
         }
         match message {
             MembershipMessage::Swim(bytes) => log_error(self.foca.handle_data(&bytes, &mut self.runtime)),
-            MembershipMessage::Digest { sender: record, bucket_hashes } => {
+            MembershipMessage::Digest { sender: record, bucket_hashes, clock_us } => {
+                let identity = self.cluster_identity.get_gossip(context.now_us);
+                context
+                    .send_message(sender, Message::Membership(MembershipMessage::DigestReply { clock_us, identity }));
                 self.apply_record(context, sender, *record);
                 let local_hashes = self.compute_bucket_hashes();
                 let is_different = |record: &Record| {
@@ -176,7 +209,11 @@ impl Membership {
                 let is_needed =
                     |record: &Record| is_different(record) || (self.view.alive_server_count < 3 && is_down(record));
                 let records: Vec<Record> = self.iter_records().filter(is_needed).collect();
-                send_records(context, sender.peer_address, records);
+                send_records(context, sender, records);
+            }
+            MembershipMessage::DigestReply { clock_us, identity } => {
+                self.round_trip.add_sample(context.now_us.saturating_sub(clock_us));
+                self.cluster_identity.handle_gossip(context.now_us, identity);
             }
             MembershipMessage::Records(records) => {
                 for record in records {
@@ -240,7 +277,7 @@ impl Membership {
         });
         let suspects = suspects.filter(|suspect| self.foca.iter_members().any(|known| known == suspect));
         for record in suspects.chain(self.disputed_records.values().map(|(record, _)| record.clone())) {
-            send_records(context, record.id().member.peer_address, vec![record]);
+            send_records(context, &record.id().member.clone(), vec![record]);
         }
     }
 
@@ -248,6 +285,11 @@ impl Membership {
         if self.view.known_server_count >= 3 && self.view.alive_server_count >= 2 {
             let usable_since_us = *self.usable_since_us.get_or_insert(now_us);
             self.view.is_settled |= now_us >= (self.last_change_us + SETTLE_US).min(usable_since_us + MAX_SETTLE_US);
+        }
+        if self.view.is_settled {
+            let is_member = |address| self.view.get_entries().iter().any(|entry| entry.member.peer_address == address);
+            let boot_hash = hash_member_id(self.foca.identity().member.id);
+            self.cluster_identity.handle_settled_view(now_us, boot_hash, is_member);
         }
         let changed_count = self.changed_members.len();
         self.changed_members.retain(|member_id, seen_us| {
@@ -266,20 +308,25 @@ impl Membership {
     /// Pulls from one running node, and from one seed and one failed node that the view does not list as running.
     fn send_digests(&mut self, context: &mut Context) {
         let remote_entries = || self.view.get_entries().iter().filter(|entry| entry.member.id != context.local.id);
-        let get_address = |entry: &ViewEntry| entry.member.peer_address;
-        let running_addresses = || remote_entries().filter(|entry| entry.state != NodeState::Down).map(get_address);
-        let remote_seeds = self.seed_addresses.iter().filter(|seed| **seed != context.local.peer_address);
-        let absent_seeds = remote_seeds.filter(|seed| running_addresses().all(|known| known != **seed));
+        let get_destination = |entry: &ViewEntry| Destination::from(&*entry.member);
+        let running_entries = || remote_entries().filter(|entry| entry.state != NodeState::Down);
+        // Thread 0 is always a seed of its own server's threads.
+        let (seeds, server_address) = (self.cluster_identity.get_seed_addresses(), get_server_address(&context.local));
+        let seeds = seeds.iter().copied().chain((!seeds.contains(&server_address)).then_some(server_address));
+        let remote_seeds = seeds.filter(|seed| *seed != context.local.peer_address);
+        let absent_seeds =
+            remote_seeds.filter(|seed| running_entries().all(|entry| entry.member.peer_address != *seed));
         let seed_count = if self.view.is_settled { 1 } else { STARTING_SEED_COUNT };
         let mut seed_targets = [None; STARTING_SEED_COUNT];
-        absent_seeds.copied().map(Some).sample_fill(&mut self.rng, &mut seed_targets[..seed_count]);
+        absent_seeds.map(|seed| Some(seed.into())).sample_fill(&mut self.rng, &mut seed_targets[..seed_count]);
         let targets = [
-            self.unknown_sender.take().or_else(|| running_addresses().choose(&mut self.rng)),
-            remote_entries().filter(|entry| entry.has_failed).map(get_address).choose(&mut self.rng),
+            self.unknown_sender.take().or_else(|| running_entries().choose(&mut self.rng).map(get_destination)),
+            remote_entries().filter(|entry| entry.has_failed).choose(&mut self.rng).map(get_destination),
         ];
         let digest = MembershipMessage::Digest {
             sender: Box::new(self.get_local_record()),
             bucket_hashes: self.compute_bucket_hashes(),
+            clock_us: context.now_us,
         };
         for target in targets.into_iter().chain(seed_targets).flatten() {
             context.send_message(target, Message::Membership(digest.clone()));
@@ -299,7 +346,7 @@ impl Membership {
                 }
                 self.supersede_identity(local.with_generation(identity.generation));
             }
-            return send_records(context, sender.peer_address, vec![self.get_local_record()]);
+            return send_records(context, sender, vec![self.get_local_record()]);
         }
         let known = self.foca.iter_membership_state().find(|known| known.id().addr() == identity.addr());
         let is_news = match known {
@@ -359,29 +406,42 @@ impl Membership {
         let mut changed_members = std::mem::take(&mut self.changed_members);
         let mut failed_voters = BTreeMap::new();
         let entries = self.iter_records().map(|record| {
-            let Identity { member, is_draining, .. } = record.id().clone();
-            let state = match (is_down(&record) || member.id.boot_id == BootId::UNKNOWN, is_draining) {
-                (true, _) => NodeState::Down,
-                (false, true) => NodeState::Draining,
-                (false, false) => NodeState::Alive,
+            let Identity { member, phase, .. } = record.id().clone();
+            let state = match (is_down(&record) || member.id.boot_id == BootId::UNKNOWN, phase) {
+                (true, _) | (_, Phase::HandedOver) => NodeState::Down,
+                (false, Phase::Draining) => NodeState::Draining,
+                (false, Phase::Serving) => NodeState::Alive,
             };
             let old_entry = self.view.get_entry(member.id.node_id);
             if old_entry.is_none_or(|old| old.member != member || old.state != state) {
                 changed_members.insert(member.id, now_us);
             }
-            let has_failed = state == NodeState::Down && !is_draining;
+            let has_failed = state == NodeState::Down && phase == Phase::Serving;
             let failed_us = match old_entry {
                 Some(old) if old.has_failed => self.failed_voters.get(&member.id.node_id).copied(),
                 _ => Some(now_us),
             };
             failed_voters.extend(failed_us.filter(|_| has_failed).map(|failed_us| (member.id.node_id, failed_us)));
             let is_voter = state != NodeState::Down || failed_voters.contains_key(&member.id.node_id);
-            ViewEntry { has_changed: changed_members.contains_key(&member.id), member, state, has_failed, is_voter }
+            let (has_changed, has_handed_over) = (changed_members.contains_key(&member.id), phase == Phase::HandedOver);
+            let restarted_us = match old_entry {
+                Some(old) if old.member.id == member.id => old.restarted_us,
+                None if self.view.is_settled => None,
+                _ => Some(now_us),
+            };
+            let down_since_us =
+                old_entry.and_then(|old| old.down_since_us).or(Some(now_us)).filter(|_| state == NodeState::Down);
+            ViewEntry { member, state, has_failed, has_handed_over, has_changed, is_voter, restarted_us, down_since_us }
         });
         let mut view = View::new(entries.collect());
         view.is_settled = self.view.is_settled;
         if view.fingerprint != self.view.fingerprint {
             self.last_change_us = now_us;
+            let has_departed = |old: &&Member| {
+                let entry = view.get_entry(old.id.node_id);
+                entry.is_none_or(|entry| entry.state != NodeState::Alive || entry.member.zone != old.zone)
+            };
+            self.departed_members.extend(self.view.iter_alive().filter(has_departed));
         }
         (self.view, self.changed_members, self.failed_voters) = (view, changed_members, failed_voters);
     }
@@ -395,22 +455,21 @@ impl Membership {
         // Its queues would otherwise keep the capacity for a whole member list.
         let mut runtime = std::mem::take(&mut self.runtime);
         while let Some((target, bytes)) = runtime.to_send() {
-            context
-                .send_message(target.member.peer_address, Message::Membership(MembershipMessage::Swim(bytes.into())));
+            context.send_message(&*target.member, Message::Membership(MembershipMessage::Swim(bytes.into())));
         }
         while let Some((delay, timer)) = runtime.to_schedule() {
             self.schedule_timer(context.now_us, delay, timer);
         }
         while let Some(notification) = runtime.to_notify() {
             if let foca::OwnedNotification::MemberDown(identity) = notification {
-                tracing::info!(node_id = %identity.addr(), has_drained = identity.is_draining, "a node is down");
+                tracing::info!(node_id = %identity.addr(), has_drained = identity.phase != Phase::Serving, "a node is down");
             }
             self.is_view_stale = true;
         }
     }
 }
 
-fn send_records(context: &mut Context, peer_address: SocketAddr, records: Vec<Record>) {
+fn send_records(context: &mut Context, receiver: &Member, records: Vec<Record>) {
     let mut records = records.into_iter().peekable();
     while records.peek().is_some() {
         let mut page_bytes = 0;
@@ -419,7 +478,7 @@ fn send_records(context: &mut Context, peer_address: SocketAddr, records: Vec<Re
             page_bytes <= MAX_PAYLOAD_BYTES
         };
         let page = std::iter::from_fn(|| records.next_if(&mut is_within_page)).collect();
-        context.send_message(peer_address, Message::Membership(MembershipMessage::Records(page)));
+        context.send_message(receiver, Message::Membership(MembershipMessage::Records(page)));
     }
 }
 

@@ -4,14 +4,16 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use arrayvec::ArrayVec;
-use framelog_protocol::{Creation, Member, NodeId, RoomId};
-use serde::{Deserialize, Deserializer, Serialize};
+use framelog_protocol::{BootId, Creation, Member, NodeId, RoomId};
+use serde::{Deserialize, Serialize};
 
-use crate::catch_up::CatchUpMessage;
+use crate::completeness::CompletenessMessage;
 use crate::copysets::CopysetMessage;
 use crate::directory::{Ballot, KeyBinding, KeyEvidence, MAX_HOLDER_COUNT};
+use crate::duplicate_id::DuplicateIdMessage;
 use crate::membership::MembershipMessage;
 use crate::placement::Placement;
+use crate::publisher::PublicationMessage;
 use crate::{Host, MAX_MESSAGE_BYTES, NodeLoad, RoomInfo, UnavailableReason};
 
 pub(crate) const REPLAY_PIECE_BYTES: usize = 1024;
@@ -22,7 +24,28 @@ pub(crate) enum Message {
     Copyset(CopysetMessage),
     Request(CallId, Request),
     Reply(CallId, Reply),
-    CatchUp(CatchUpMessage),
+    Publication(PublicationMessage),
+    Completeness(CompletenessMessage),
+    DuplicateId(DuplicateIdMessage),
+}
+
+/// A peer address, with the boot id of the node that is expected there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Destination {
+    peer_address: SocketAddr,
+    boot_id: BootId,
+}
+
+impl From<&Member> for Destination {
+    fn from(member: &Member) -> Self {
+        Self { peer_address: member.peer_address, boot_id: member.id.boot_id }
+    }
+}
+
+impl From<SocketAddr> for Destination {
+    fn from(peer_address: SocketAddr) -> Self {
+        Self { peer_address, boot_id: BootId::UNKNOWN }
+    }
 }
 
 /// Identifies one request and its retransmissions.
@@ -35,7 +58,7 @@ pub(crate) struct CallId {
 /// The destination of a reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Caller {
-    pub peer_address: SocketAddr,
+    pub destination: Destination,
     pub call_id: CallId,
 }
 
@@ -65,12 +88,6 @@ pub(crate) enum Request {
         creation: Creation,
         members: Box<[Member; 3]>,
     },
-    /// The sender holds the room for `lifetime_s` more; 0 withdraws it.
-    Publish {
-        room_id: RoomId,
-        lifetime_s: u32,
-        binding: Option<KeyBinding>,
-    },
     FindHolders(RoomId),
     DescribeRoom {
         room_id: RoomId,
@@ -98,7 +115,7 @@ impl Request {
 /// How far an owner's promise can be relied on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct OwnerDetails {
-    /// The owners that have all records of the shard, in the sender's view. Empty while the sender catches up.
+    /// The shard's owners in the sender's view if the sender is *established*: it has all of the shard's records.
     pub established_owners: ArrayVec<NodeId, 3>,
     /// The sender was an established owner before it heard of any room for the hash.
     pub has_full_history: bool,
@@ -108,15 +125,11 @@ pub(crate) struct OwnerDetails {
 pub(crate) struct SearchDetails {
     /// Two different rooms are enough to show that the hash has several.
     pub room_ids: ArrayVec<RoomId, 2>,
+    pub proposal_age_us: u64,
     pub is_catching_up: bool,
     /// The nodes in the sender's member list that may have unpublished rooms, and those that count toward a majority.
     pub node_count: u32,
     pub voter_count: u32,
-}
-
-/// Decodes an optional last field of a message.
-fn decode_trailer<'a, D: Deserializer<'a>, T: Deserialize<'a> + Default>(deserializer: D) -> Result<T, D::Error> {
-    Ok(T::deserialize(deserializer).unwrap_or_default())
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -129,15 +142,22 @@ pub(crate) enum Reply {
     Promised {
         accepted: Option<(Ballot, KeyBinding)>,
         placement: Result<Box<Placement>, UnavailableReason>,
-        #[serde(deserialize_with = "decode_trailer")]
-        details: Option<OwnerDetails>,
+        details: OwnerDetails,
+    },
+    /// The fields repeat what the sender said in the first phase, because nodes may have joined since.
+    Accepted {
+        is_established: bool,
+        node_count: u32,
     },
     Preempted(Ballot),
-    Searched(KeyEvidence, #[serde(deserialize_with = "decode_trailer")] SearchDetails),
-    /// `is_complete` is false while the owner may not have received all publications.
+    Searched(KeyEvidence, SearchDetails),
+    /// `is_complete` is false while the owner may not have received all publications. The last two fields
+    /// describe its member list.
     Holders {
         node_ids: ArrayVec<NodeId, MAX_HOLDER_COUNT>,
         is_complete: bool,
+        view_fingerprint: u64,
+        alive_node_count: u32,
     },
     Room {
         info: Box<RoomInfo>,
@@ -146,7 +166,7 @@ pub(crate) enum Reply {
     },
     ReplayPiece(Vec<u8>),
     UnknownRoom,
-    /// The room's archive file cannot be read.
+    /// The room's archive file cannot be read, or its replica does not know yet what is committed.
     Unreadable,
     Load(NodeLoad),
 }
@@ -163,23 +183,26 @@ pub(crate) struct Outbox {
 pub(crate) struct Context<'a> {
     pub now_us: u64,
     pub local: Member,
+    /// The measured round trip to distant nodes, by which every wait for a reply is extended.
+    pub round_trip_us: u64,
     pub host: &'a mut dyn Host,
     pub outbox: &'a mut Outbox,
 }
 
 impl Context<'_> {
-    pub fn send_message(&mut self, peer_address: SocketAddr, message: Message) {
+    pub fn send_message(&mut self, destination: impl Into<Destination>, message: Message) {
+        let Destination { peer_address, boot_id } = destination.into();
         if peer_address == self.local.peer_address {
             return self.outbox.loopback.push_back(message);
         }
         match postcard::to_slice(&message, &mut [0; MAX_MESSAGE_BYTES]) {
-            Ok(bytes) => self.host.send_message(peer_address, bytes),
+            Ok(bytes) => self.host.send_message(peer_address, boot_id, bytes),
             Err(error) => tracing::error!(%error, "a control message exceeds {MAX_MESSAGE_BYTES} bytes"),
         }
         self.outbox.sent_total += 1;
     }
 
     pub fn send_reply(&mut self, caller: Caller, reply: Reply) {
-        self.send_message(caller.peer_address, Message::Reply(caller.call_id, reply));
+        self.send_message(caller.destination, Message::Reply(caller.call_id, reply));
     }
 }

@@ -2,12 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use arrayvec::ArrayVec;
 use framelog_protocol::{Creation, Member, RoomId};
 use rand::Rng;
 
 use crate::archive::ArchivePart;
-use crate::directory::{KeyBinding, KeyEvidence};
+use crate::directory::{Ballot, KeyBinding, KeyEvidence};
 use crate::message::{Caller, Context, OwnerDetails, Reply, Request, SearchDetails};
 use crate::operation::{Coordination, Download};
 use crate::placement::get_room_cost;
@@ -15,8 +14,8 @@ use crate::state::{MAX_OPERATION_COUNT, State};
 use crate::view::Shard;
 use crate::{Host, RoomInfo, UnavailableReason};
 
-/// How long after its start a node may still lack publications for its shards.
-const DIRECTORY_WARMUP_US: u64 = 2_000_000;
+/// How long a room without a leader is kept before its retention would begin.
+const PAUSED_ROOM_LIFETIME_US: u64 = 900_000_000;
 /// How long a first leader maps repeated requests to the same room. It exceeds the life of any coordinator.
 const CREATION_LIFETIME_US: u64 = 5_000_000;
 const MAX_CALLER_COUNT: usize = 64;
@@ -89,30 +88,14 @@ impl State {
                     Ok(accepted) => {
                         let salt = self.rng.next_u64();
                         let placement = self.create_planner(context.host).suggest_placement(cost, salt);
-                        let details = Some(self.describe_ownership(idempotency_hash));
+                        let details = self.describe_ownership(idempotency_hash);
                         Reply::Promised { accepted, placement: placement.map(Box::new), details }
                     }
                     Err(promised) => Reply::Preempted(promised),
                 }
             }
-            Request::Accept { ballot, binding } => {
-                let shard = Shard::from_room_id(binding.room_id);
-                let is_owner = self.membership.get_view().get_recent_owners(shard).contains(&self.local);
-                self.directory
-                    .accept_binding(now_us, ballot, binding, is_owner)
-                    .map_or_else(Reply::Preempted, |()| Reply::Done)
-            }
-            Request::Publish { room_id, lifetime_s, binding } => {
-                self.directory.publish_holder(now_us, room_id, sender.id.node_id, lifetime_s);
-                if let Some(binding) = binding {
-                    self.directory.publish_binding(now_us, binding);
-                }
-                Reply::Done
-            }
-            Request::FindHolders(room_id) => Reply::Holders {
-                node_ids: self.directory.find_holders(room_id),
-                is_complete: self.has_all_records(now_us, Shard::from_room_id(room_id)),
-            },
+            Request::Accept { ballot, binding } => self.accept_binding(ballot, binding),
+            Request::FindHolders(room_id) => self.find_holders(room_id),
             Request::DescribeRoom { room_id, should_end } => {
                 return self.describe_room(context, caller, room_id, should_end);
             }
@@ -167,19 +150,41 @@ impl State {
         }
     }
 
-    fn has_all_records(&self, now_us: u64, shard: Shard) -> bool {
-        now_us >= self.started_us + DIRECTORY_WARMUP_US
-            && self.catch_up.is_complete()
-            && self.membership.get_view().get_owners_before_departures(shard).contains(&self.local)
+    fn has_all_records(&self, shard: Shard) -> bool {
+        self.completeness.has_all_records(self.membership.get_view(), &self.local, shard)
+    }
+
+    fn find_holders(&self, room_id: RoomId) -> Reply {
+        let (view, lifetime_us) = (self.membership.get_view(), self.get_retention_us() + PAUSED_ROOM_LIFETIME_US);
+        Reply::Holders {
+            node_ids: self.directory.find_holders(room_id),
+            is_complete: self.has_all_records(Shard::from_room_id(room_id))
+                && !self.directory.is_awaiting_publication(room_id)
+                && !self.completeness.may_have_unreachable_rooms(self.now_us, lifetime_us),
+            view_fingerprint: view.fingerprint,
+            alive_node_count: view.iter_alive().len() as u32,
+        }
+    }
+
+    fn accept_binding(&mut self, ballot: Ballot, binding: KeyBinding) -> Reply {
+        let (shard, idempotency_hash) = (Shard::from_room_id(binding.room_id), binding.creation.idempotency_hash);
+        let is_owner = self.membership.get_view().get_recent_owners(shard).contains(&self.local);
+        let is_new = !self.directory.has_lasting_binding(self.now_us, idempotency_hash);
+        if let Err(promised) = self.directory.accept_binding(self.now_us, ballot, binding, is_owner) {
+            return Reply::Preempted(promised);
+        }
+        if is_new {
+            self.register_new_binding(idempotency_hash);
+        }
+        let node_count = self.membership.get_view().recent_node_count;
+        Reply::Accepted { is_established: self.has_all_records(shard), node_count }
     }
 
     fn describe_ownership(&mut self, idempotency_hash: u128) -> OwnerDetails {
-        let owners = self.membership.get_view().get_established_owners(Shard::from_idempotency_hash(idempotency_hash));
-        let established_owners: ArrayVec<_, 3> =
-            owners.iter().filter(|_| self.catch_up.is_complete()).map(|owner| owner.id.node_id).collect();
-        let is_established = established_owners.contains(&self.local.id.node_id);
+        let shard = Shard::from_idempotency_hash(idempotency_hash);
+        let (is_established, owners) = (self.has_all_records(shard), self.membership.get_view().get_owners(shard));
         OwnerDetails {
-            established_owners,
+            established_owners: owners.iter().filter(|_| is_established).map(|owner| owner.id.node_id).collect(),
             has_full_history: self.directory.update_history(idempotency_hash, is_established),
         }
     }
@@ -190,7 +195,7 @@ impl State {
         let describe_replica = |&room_id| {
             let Some(room) = host.get_room(room_id) else { return KeyEvidence::Uncommitted };
             let binding = recorded_binding.filter(|binding| binding.room_id == room_id);
-            let binding = binding.or(self.holdings.get_binding(room_id));
+            let binding = binding.or(self.local_rooms.get_binding(room_id));
             KeyEvidence::Replica {
                 binding: binding.cloned().unwrap_or_else(|| KeyBinding::new(room_id, &room)),
                 has_players: room.history.get_seats().iter().any(|seat| seat.claim_count > 0),
@@ -203,7 +208,8 @@ impl State {
         let view = self.membership.get_view();
         let details = SearchDetails {
             room_ids: room_ids.into_iter().take(2).collect(),
-            is_catching_up: !self.catch_up.is_complete(),
+            proposal_age_us: self.directory.get_proposal_age_us(self.now_us, idempotency_hash),
+            is_catching_up: !self.completeness.has_caught_up(Shard::from_idempotency_hash(idempotency_hash)),
             node_count: view.recent_node_count,
             voter_count: view.voter_count,
         };
@@ -231,7 +237,7 @@ impl State {
         members: [Member; 3],
     ) -> Option<Reply> {
         if let Some(recent) = self.recent_creations.creations.get_mut(&creation.idempotency_hash) {
-            return Some(match (&mut recent.uncommitted, self.holdings.get_binding(recent.room_id)) {
+            return Some(match (&mut recent.uncommitted, self.local_rooms.get_binding(recent.room_id)) {
                 (Some((_, callers)), _) => add_caller(callers, caller),
                 (None, Some(binding)) => Reply::Bound(binding.clone()),
                 (None, None) => Reply::Refused(UnavailableReason::Timeout),
@@ -272,6 +278,9 @@ impl State {
         let room = context.host.get_room(room_id);
         let room = room.filter(|room| room.history.has_ended() || !self.archive.contains_room(room_id));
         let Some((is_current, mut info)) = room.map(|room| (room.is_current, RoomInfo::new(room_id, room))) else {
+            if context.host.has_replica(room_id) && !self.archive.contains_room(room_id) {
+                return Some(Reply::Unreadable);
+            }
             return self.archive.read_part(caller, room_id, ArchivePart::Header);
         };
         if should_end && !info.has_ended() && info.leader == Some(self.local.id) {

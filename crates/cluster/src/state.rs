@@ -9,25 +9,25 @@ use rustc_hash::FxHashMap;
 
 use crate::archive::Archive;
 use crate::archive_copies::{ArchiveCopies, OtherHolders};
-use crate::catch_up::{CatchUp, CatchUpMessage};
+use crate::completeness::Completeness;
 use crate::copysets::Copysets;
 use crate::directory::{Directory, KeyBinding};
-use crate::holdings::{DueWork, Holdings};
+use crate::duplicate_id::DuplicateIdGuard;
+use crate::local_room_index::{DueWork, LocalRoomIndex};
 use crate::member_file::MemberFile;
 use crate::membership::Membership;
 use crate::message::{Caller, Context, Message, Reply};
-use crate::operation::{CopyCheck, Operation, Outcome, Publication, QueryKind, RoomQuery, Round};
+use crate::operation::{CopyCheck, Operation, Outcome, QueryKind, RoomQuery, Round};
 use crate::placement::Planner;
+use crate::publisher::Publisher;
 use crate::service::RecentCreations;
-use crate::{ApiResponse, ArchiveRequest, ClusterConfig, Host, NodeLoad, NodeState, RoomInfo};
+use crate::{ApiResponse, ArchiveRequest, ClusterConfig, Host, NodeLoad, RoomInfo};
 
 const MAINTENANCE_INTERVAL_US: u64 = 50_000;
 /// The timer resolution while operations or publications are pending.
 const TICK_INTERVAL_US: u64 = 10_000;
-/// How many renewals, hand-overs and expiries of directory records one tick may start.
-const PUBLICATION_BATCH_SIZE: usize = 16;
-/// Renewals wait while this many operations are pending, which leaves the rest to requests.
-const BACKGROUND_OPERATION_LIMIT: usize = 256;
+/// How many ended rooms one tick may expire.
+const EXPIRY_BATCH_SIZE: usize = 16;
 /// The replays that one `advance` hashes and copies, about 2 ms of work. Many matches can end at once.
 const MAX_ARCHIVED_BYTES_PER_ADVANCE: usize = 512 << 10;
 pub(crate) const MAX_OPERATION_COUNT: usize = 4096;
@@ -36,17 +36,20 @@ const MIN_RETENTION_S: u32 = 60;
 pub(crate) struct State {
     pub config: ClusterConfig,
     pub local: Member,
-    pub started_us: u64,
     /// The time of the latest call that was given one.
     pub now_us: u64,
     pub is_overloaded: bool,
     pub rng: StdRng,
     pub membership: Membership,
     pub member_file: MemberFile,
-    pub catch_up: CatchUp,
+    pub duplicate_id_guard: DuplicateIdGuard,
+    pub completeness: Completeness,
+    pub publisher: Publisher,
+    /// The fingerprint of the view for which the owner scans were started.
+    scanned_fingerprint: u64,
     pub copysets: Copysets,
     pub directory: Directory,
-    pub holdings: Holdings,
+    pub local_rooms: LocalRoomIndex,
     pub archive: Archive,
     pub archive_copies: ArchiveCopies,
     /// The node, if any, that asked for each replay that is being downloaded.
@@ -75,17 +78,19 @@ impl State {
             membership: Membership::new(local, std::mem::take(&mut config.seed_addresses), rng.next_u64(), now_us),
             // Random, so that a late reply to an earlier run matches no operation.
             next_operation_id: rng.random_range(0..1 << 48),
+            publisher: Publisher::new(rng.random_range(0..1 << 48)),
             config,
             local,
-            started_us: now_us,
             now_us,
             is_overloaded: false,
             rng,
             member_file: MemberFile::default(),
-            catch_up: CatchUp::new(now_us, 0, 0),
+            duplicate_id_guard: DuplicateIdGuard::new(now_us),
+            completeness: Completeness::default(),
+            scanned_fingerprint: 0,
             copysets: Copysets::default(),
             directory: Directory::default(),
-            holdings: Holdings::default(),
+            local_rooms: LocalRoomIndex::default(),
             archive: Archive::default(),
             archive_copies: ArchiveCopies::default(),
             download_callers: BTreeMap::new(),
@@ -108,16 +113,17 @@ impl State {
         u64::from(self.config.replay_retention_s.max(MIN_RETENTION_S)) * 1_000_000
     }
 
+    /// Also true while another running server has the local server's id.
     pub fn is_draining(&self) -> bool {
-        self.membership.get_view().is_departed(self.local.id)
+        self.duplicate_id_guard.is_yielding() || self.membership.get_view().is_departed(self.local.id)
     }
 
     pub fn get_load(&self, host: &dyn Host) -> NodeLoad {
         NodeLoad {
-            led_cost: self.holdings.load.led_cost + self.recent_creations.uncommitted_cost,
+            led_cost: self.local_rooms.load.led_cost + self.recent_creations.uncommitted_cost,
             room_capacity: self.config.room_capacity,
             is_accepting_rooms: !self.is_draining() && !self.is_overloaded && host.can_accept_rooms(),
-            ..self.holdings.load
+            ..self.local_rooms.load
         }
     }
 
@@ -149,17 +155,13 @@ impl State {
                 let load = self.get_load(context.host);
                 self.copysets.handle_message(context, sender, message, load);
             }
-            Message::CatchUp(CatchUpMessage::Request { attempt_id, node_count }) => {
-                if self.can_confirm_catch_up(context, sender, node_count) {
-                    let confirmation = CatchUpMessage::Confirmation { attempt_id };
-                    context.send_message(sender.peer_address, Message::CatchUp(confirmation));
-                }
-            }
-            Message::CatchUp(CatchUpMessage::Confirmation { attempt_id }) => {
-                self.catch_up.handle_confirmation(sender.id, attempt_id);
+            Message::Publication(message) => self.handle_publication_message(context, sender, message),
+            Message::Completeness(message) => self.handle_completeness_message(context, sender, message),
+            Message::DuplicateId(message) => {
+                self.duplicate_id_guard.handle_message(context, self.membership.get_view(), sender, message)
             }
             Message::Request(call_id, request) => {
-                let caller = Caller { peer_address: sender.peer_address, call_id };
+                let caller = Caller { destination: sender.into(), call_id };
                 if let Some(reply) = self.serve_request(context, sender, caller, request) {
                     context.send_reply(caller, reply);
                 }
@@ -173,25 +175,27 @@ impl State {
         }
     }
 
-    fn can_confirm_catch_up(&self, context: &Context, sender: &Member, node_count: u32) -> bool {
-        let view = self.membership.get_view();
-        view.get_entry(sender.id.node_id)
-            .is_some_and(|entry| *entry.member == *sender && entry.state != NodeState::Down)
-            && node_count >= view.recent_node_count
-            && self.changed_rooms.is_empty()
-            && self.holdings.is_published(context.now_us, view)
-            && !context.host.has_uncommitted_rooms()
+    /// Call it after anything that can change the view.
+    pub fn handle_view(&mut self) {
+        let departed_members = self.membership.take_departed_members();
+        let (view, generation) = (self.membership.get_view(), self.membership.get_generation());
+        self.completeness.handle_view(self.now_us, view, generation, &departed_members);
+        if self.scanned_fingerprint != view.fingerprint {
+            self.scanned_fingerprint = view.fingerprint;
+            self.restart_owner_scans();
+        }
     }
 
     fn advance_membership(&mut self, context: &mut Context) {
-        self.membership.advance(context);
-        let (view, generation) = (self.membership.get_view(), self.membership.get_generation());
-        if self.catch_up.is_outdated(view, generation) {
-            self.catch_up = CatchUp::new(context.now_us, context.now_us, generation);
-        } else {
-            self.catch_up.advance(context, view);
+        self.duplicate_id_guard.advance(context, self.membership.get_view());
+        if self.duplicate_id_guard.is_yielding() {
+            return;
         }
-        if let Some(bytes) = self.member_file.encode_changes(context.now_us, view) {
+        self.membership.advance(context);
+        self.handle_view();
+        let (view, identity) = (self.membership.get_view(), self.membership.cluster_identity.get_shared());
+        self.completeness.advance(context, view);
+        if let Some(bytes) = self.member_file.encode_changes(context.now_us, view, identity) {
             self.archive.push_request(ArchiveRequest::WriteMembers { bytes });
         }
     }
@@ -233,9 +237,6 @@ impl State {
                     (None, None) => {}
                 }
             }
-            Outcome::Published { room_id, is_acknowledged } => {
-                self.holdings.finish_publication(context.now_us, room_id, is_acknowledged);
-            }
         }
     }
 
@@ -265,7 +266,7 @@ impl State {
             context.send_reply(caller, reply);
         }
         if now_us < self.next_tick_us {
-            return;
+            return self.send_publications(context);
         }
         if now_us >= self.next_maintenance_us {
             self.next_maintenance_us = now_us + MAINTENANCE_INTERVAL_US;
@@ -282,23 +283,27 @@ impl State {
                 round.retransmit_requests(context);
             }
         }
-        self.maintain_holdings(context);
+        self.maintain_local_rooms(context);
         self.check_archive_copies(context);
-        let is_idle = self.operations.is_empty() && !self.holdings.has_backlog(now_us);
+        self.send_publications(context);
+        let has_backlog = self.has_unqueued_records() || self.local_rooms.get_due_work(now_us).is_some();
+        let is_idle = self.operations.is_empty() && self.publisher.is_idle() && !has_backlog;
         self.next_tick_us = if is_idle { self.next_maintenance_us } else { now_us + TICK_INTERVAL_US };
     }
 
-    fn maintain_holdings(&mut self, context: &mut Context) {
-        self.holdings.scan_owners(context.now_us, self.membership.get_view());
-        for _ in 0..PUBLICATION_BATCH_SIZE.min(BACKGROUND_OPERATION_LIMIT.saturating_sub(self.operations.len())) {
-            match self.holdings.get_due_work(context.now_us) {
-                Some(DueWork::Publish(room_id)) => self.publish_room(context, room_id),
-                Some(DueWork::Expire(room_id)) => {
-                    self.holdings.remove_room(room_id);
+    fn maintain_local_rooms(&mut self, context: &mut Context) {
+        self.scan_owners();
+        let mut expired_count = 0;
+        for _ in 0..self.get_record_budget() {
+            match self.local_rooms.get_due_work(context.now_us) {
+                Some(DueWork::Publish(room_id)) => self.publish_room(room_id),
+                Some(DueWork::Expire(room_id)) if expired_count < EXPIRY_BATCH_SIZE => {
+                    expired_count += 1;
+                    self.local_rooms.remove_room(room_id);
                     self.archive.remove_room(room_id);
                     self.archive_copies.remove_room(room_id);
                 }
-                None => break,
+                _ => break,
             }
         }
     }
@@ -306,7 +311,7 @@ impl State {
     fn check_archive_copies(&mut self, context: &mut Context) {
         let (now_us, is_draining) = (context.now_us, self.is_draining());
         while let Some(check) = self.archive_copies.start_next_check(now_us, self.membership.get_view(), is_draining) {
-            let expiry_us = self.holdings.get_expiry_us(check.room_id).unwrap_or(now_us);
+            let expiry_us = self.local_rooms.get_expiry_us(check.room_id).unwrap_or(now_us);
             self.start_operation(context, CopyCheck::new(check, self.local.id.node_id, expiry_us));
         }
     }
@@ -315,16 +320,11 @@ impl State {
         let (room_id, now_us) = (info.room_id, context.now_us);
         self.archive.insert_room(info, replay, (now_us + self.get_retention_us()).saturating_sub(expiry_us));
         if self.archive.contains_room(room_id) {
-            let binding = self.holdings.get_binding(room_id).cloned();
-            self.holdings.insert_ended_room(room_id, expiry_us, binding);
+            let binding = self.local_rooms.get_binding(room_id).cloned();
+            self.local_rooms.insert_ended_room(room_id, expiry_us, binding);
             self.archive_copies.insert_room(now_us, room_id, std::iter::empty());
-            self.publish_room(context, room_id);
+            self.publish_room(room_id);
         }
-    }
-
-    fn publish_room(&mut self, context: &mut Context, room_id: RoomId) {
-        let (owners, request) = self.holdings.prepare_publication(context.now_us, self.membership.get_view(), room_id);
-        self.start_operation(context, Publication::new(room_id, owners, request));
     }
 
     /// Brings the load, the archive and the directory up to date with a local replica. Returns the size of the replay
@@ -332,30 +332,30 @@ impl State {
     pub fn synchronize_room(&mut self, context: &mut Context, room_id: RoomId) -> usize {
         let mut archived_byte_count = 0;
         let needs_publication = match context.host.get_room(room_id) {
-            room if self.holdings.has_ended(room_id) => self.holdings.update_ended_room(room_id, room.as_ref()),
+            room if self.local_rooms.has_ended(room_id) => self.local_rooms.update_ended_room(room_id, room.as_ref()),
             Some(room) if room.history.has_ended() => {
                 let binding =
-                    self.holdings.get_binding(room_id).cloned().unwrap_or_else(|| KeyBinding::new(room_id, &room));
+                    self.local_rooms.get_binding(room_id).cloned().unwrap_or_else(|| KeyBinding::new(room_id, &room));
                 if let Some(replay) = context.host.encode_replay(room_id) {
                     let others = room.replicas.iter().filter(|member| member.id.node_id != self.local.id.node_id);
                     self.archive_copies.insert_room(context.now_us, room_id, others.map(|member| member.id));
                     self.archive.insert_room(RoomInfo::new(room_id, room), &replay, 0);
                     archived_byte_count = replay.len();
                 }
-                self.holdings.insert_ended_room(room_id, context.now_us + self.get_retention_us(), Some(binding));
+                self.local_rooms.insert_ended_room(room_id, context.now_us + self.get_retention_us(), Some(binding));
                 true
             }
-            Some(room) => self.holdings.update_live_room(room_id, &room, self.local.id),
+            Some(room) => self.local_rooms.update_live_room(room_id, &room, self.local.id),
             None => {
-                let was_held = self.holdings.get_binding(room_id).is_some();
-                self.holdings.remove_room(room_id);
+                let was_held = self.local_rooms.get_binding(room_id).is_some();
+                self.local_rooms.remove_room(room_id);
                 was_held
             }
         };
         if needs_publication {
-            self.publish_room(context, room_id);
+            self.publish_room(room_id);
         }
-        if let Some(binding) = self.holdings.get_binding(room_id) {
+        if let Some(binding) = self.local_rooms.get_binding(room_id) {
             self.recent_creations.complete_creation(context, binding);
         }
         archived_byte_count

@@ -1,11 +1,14 @@
 //! A snapshot of the membership, indexed for placement and rendezvous hashing.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
 
 use arrayvec::ArrayVec;
-use framelog_protocol::{Member, MemberId, NodeId, RoomId, Zone};
+use framelog_protocol::{Member, MemberId, NodeId, RoomId, ServerId, Zone};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::NodeState;
 
@@ -13,7 +16,7 @@ use crate::NodeState;
 pub(crate) type Owners = ArrayVec<Member, 3>;
 
 /// A part of the directory: the top 16 bits of a room id, which equal those of its idempotency hash.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Shard(u16);
 
 impl Shard {
@@ -55,30 +58,53 @@ pub(crate) fn count_zones<'a>(members: impl IntoIterator<Item = &'a Member> + Cl
     zones().enumerate().filter(|(index, zone)| !zones().take(*index).any(|earlier| earlier == *zone)).count()
 }
 
+/// Returns the peer address of thread 0 of the server of `member`.
+pub(crate) fn get_server_address(member: &Member) -> SocketAddr {
+    let mut address = member.peer_address;
+    address.set_port(address.port().wrapping_sub(member.id.node_id.thread_index));
+    address
+}
+
+pub(crate) fn is_one_server(members: &[&Member]) -> bool {
+    members.iter().all(|member| member.id.node_id.server_id == members[0].id.node_id.server_id)
+}
+
 #[derive(Debug)]
 pub(crate) struct ViewEntry {
     pub member: Arc<Member>,
     pub state: NodeState,
     /// Down without having drained, so its rooms burden the others.
     pub has_failed: bool,
+    /// Left after others had acknowledged all of its rooms and keys.
+    pub has_handed_over: bool,
     /// Joined or departed so recently that the records of its shards may not have been handed over.
     pub has_changed: bool,
     /// Running, or failed so recently that it may be running behind a partition.
     pub is_voter: bool,
+    /// When this run was first seen, unless the node is known to have had no earlier one.
+    pub restarted_us: Option<u64>,
+    pub down_since_us: Option<u64>,
 }
 
 impl ViewEntry {
     /// Returns whether the node may be the only one that knows of a room.
     pub fn may_have_unpublished_rooms(&self) -> bool {
-        self.state != NodeState::Down || self.has_changed
+        !self.has_handed_over && (self.state != NodeState::Down || self.has_changed)
     }
 }
 
 /// A node, in the compact form that rendezvous hashing scans.
 struct Candidate {
     node_hash: u64,
-    zone_index: u32,
+    zone_hash: u32,
     entry_index: u32,
+}
+
+impl Candidate {
+    fn new(member: &Member, entry_index: usize) -> Self {
+        let (node_hash, zone_hash) = (hash_node_id(member.id.node_id), xxh3_64(member.zone.as_bytes()) as u32);
+        Self { node_hash, zone_hash, entry_index: entry_index as u32 }
+    }
 }
 
 #[derive(Default)]
@@ -86,8 +112,6 @@ pub(crate) struct View {
     /// Ordered by node id.
     entries: Vec<ViewEntry>,
     candidates: Vec<Candidate>,
-    /// The nodes that recently stopped being alive.
-    departed_candidates: Vec<Candidate>,
     pub alive_zone_count: usize,
     pub alive_server_count: usize,
     pub known_server_count: usize,
@@ -95,6 +119,8 @@ pub(crate) struct View {
     pub admission_share: f32,
     /// Changes when the set of alive members does.
     pub fingerprint: u64,
+    /// Equal on two nodes that list the same node ids as alive and as draining, whatever their boot ids.
+    pub running_fingerprint: u64,
     /// False at first, while the member list is still growing.
     pub is_settled: bool,
     /// Whether the running nodes are a majority of the voters.
@@ -110,26 +136,18 @@ pub(crate) struct View {
 impl View {
     pub fn new(mut entries: Vec<ViewEntry>) -> Self {
         entries.sort_unstable_by_key(|entry| entry.member.id.node_id);
-        let mut zone_indices = BTreeMap::<Zone, u32>::new();
-        let mut view = Self::default();
-        let mut add_candidate = |candidates: &mut Vec<Candidate>, entry_index: usize, entry: &ViewEntry| {
-            let next_zone_index = zone_indices.len() as u32;
-            candidates.push(Candidate {
-                node_hash: hash_node_id(entry.member.id.node_id),
-                zone_index: *zone_indices.entry(entry.member.zone).or_insert(next_zone_index),
-                entry_index: entry_index as u32,
-            });
-            zone_indices.len()
-        };
-        for (entry_index, entry) in entries.iter().enumerate().filter(|(_, entry)| is_alive(entry)) {
-            view.alive_zone_count = add_candidate(&mut view.candidates, entry_index, entry);
-            view.fingerprint = view.fingerprint.wrapping_add(hash_member_id(entry.member.id));
-        }
-        for (entry_index, entry) in entries.iter().enumerate() {
-            if !is_alive(entry) && entry.has_changed {
-                add_candidate(&mut view.departed_candidates, entry_index, entry);
+        let (mut view, mut alive_zones) = (Self::default(), BTreeSet::new());
+        for (entry_index, entry) in entries.iter().enumerate().filter(|(_, entry)| entry.state != NodeState::Down) {
+            let candidate = Candidate::new(&entry.member, entry_index);
+            let hash = mix_bits(candidate.node_hash ^ u64::from(candidate.zone_hash) << 1 ^ u64::from(is_alive(entry)));
+            view.running_fingerprint = view.running_fingerprint.wrapping_add(hash);
+            if is_alive(entry) {
+                alive_zones.insert(entry.member.zone);
+                view.candidates.push(candidate);
+                view.fingerprint = view.fingerprint.wrapping_add(hash_member_id(entry.member.id));
             }
         }
+        view.alive_zone_count = alive_zones.len();
         entries.shrink_to_fit();
         view.candidates.shrink_to_fit();
         view.has_new_nodes = entries.iter().any(|entry| is_alive(entry) && entry.has_changed);
@@ -155,8 +173,7 @@ impl View {
         let running = self.entries.iter().filter(|entry| entry.state != NodeState::Down);
         let other_zones =
             BTreeSet::from_iter(running.map(|entry| entry.member.zone).filter(|zone| *zone != first.zone));
-        members.iter().all(|member| member.id.node_id.server_id == first.id.node_id.server_id)
-            || other_zones.len() >= 2 && members.iter().all(|member| member.zone == first.zone)
+        is_one_server(members) || other_zones.len() >= 2 && members.iter().all(|member| member.zone == first.zone)
     }
 
     pub fn is_majority(&self, is_included: impl Fn(MemberId) -> bool) -> bool {
@@ -168,8 +185,17 @@ impl View {
     }
 
     pub fn get_entry(&self, node_id: NodeId) -> Option<&ViewEntry> {
-        let index = self.entries.binary_search_by_key(&node_id, |entry| entry.member.id.node_id).ok()?;
-        Some(&self.entries[index])
+        Some(&self.entries[self.find_entry_index(node_id)?])
+    }
+
+    fn find_entry_index(&self, node_id: NodeId) -> Option<usize> {
+        self.entries.binary_search_by_key(&node_id, |entry| entry.member.id.node_id).ok()
+    }
+
+    pub fn get_server_entries(&self, server_id: ServerId) -> &[ViewEntry] {
+        let start = self.entries.partition_point(|entry| entry.member.id.node_id.server_id < server_id);
+        let later = &self.entries[start..];
+        &later[..later.iter().take_while(|entry| entry.member.id.node_id.server_id == server_id).count()]
     }
 
     /// Returns the nodes that are neither down nor draining.
@@ -203,15 +229,12 @@ impl View {
         owners.iter().chain(former_owners.iter().filter(|former| !owners.contains(former))).copied().collect()
     }
 
-    /// Returns the owners of `shard` that were its owners before the recent changes too, and so have all of its records.
-    pub fn get_established_owners(&self, shard: Shard) -> Owners {
-        let mut owners = self.get_owners_before_departures(shard);
-        owners.retain(|owner| self.get_entry(owner.id.node_id).is_some_and(|entry| !entry.has_changed));
-        owners
-    }
-
-    pub fn get_owners_before_departures(&self, shard: Shard) -> Owners {
-        self.choose_owners(shard, self.candidates.iter().chain(&self.departed_candidates))
+    /// Returns the owners that `shard` would have if `departed_members` were alive too. Each of them owns the shard in
+    /// every subset of those nodes that it is in.
+    pub fn get_owners_including(&self, shard: Shard, departed_members: &BTreeSet<Member>) -> Owners {
+        let build_candidate = |member: &Member| Some(Candidate::new(member, self.find_entry_index(member.id.node_id)?));
+        let departed = Vec::from_iter(departed_members.iter().filter_map(build_candidate));
+        self.choose_owners(shard, self.candidates.iter().chain(&departed))
     }
 
     fn get_candidate_entry(&self, candidate: &Candidate) -> &ViewEntry {
@@ -236,7 +259,7 @@ impl View {
                     chosen.iter().all(|(_, server)| !server.contains(&(candidate.entry_index as usize)))
                 })
                 .max_by_key(|candidate| {
-                    let is_new_zone = chosen.iter().all(|(owner, _)| owner.zone_index != candidate.zone_index);
+                    let is_new_zone = chosen.iter().all(|(owner, _)| owner.zone_hash != candidate.zone_hash);
                     u64::from(is_new_zone) << 63 | mix_bits(candidate.node_hash ^ shard_hash) >> 1
                 });
             let Some(best) = best else { break };

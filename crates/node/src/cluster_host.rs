@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use framelog_cluster::LocalRoom;
-use framelog_protocol::{Creation, Entry, Grant, History, Member, MemberId, RoomId, RoomSettings};
+use framelog_protocol::{BootId, Creation, Entry, Grant, History, Member, MemberId, RoomId, RoomSettings};
 use framelog_replication::Replica;
 use framelog_room::Room;
 
@@ -17,8 +17,13 @@ pub(crate) struct ClusterHost<'a> {
 }
 
 impl framelog_cluster::Host for ClusterHost<'_> {
-    fn send_message(&mut self, peer_address: SocketAddr, message: &[u8]) {
-        self.context.transport.send(self.context.now_us, peer_address, None, PeerMessage::Cluster(message));
+    fn send_message(&mut self, peer_address: SocketAddr, boot_id: BootId, message: &[u8]) {
+        self.context.transport.send_untargeted(
+            self.context.now_us,
+            peer_address,
+            boot_id,
+            PeerMessage::Cluster(message),
+        );
     }
 
     fn create_room(&mut self, room_id: RoomId, members: [Member; 3], creation: &Creation) {
@@ -65,8 +70,12 @@ impl framelog_cluster::Host for ClusterHost<'_> {
             .collect()
     }
 
-    fn has_uncommitted_rooms(&self) -> bool {
-        self.rooms.iter().any(|slot| slot.room.get_history().is_none())
+    fn has_replica(&self, room_id: RoomId) -> bool {
+        self.rooms.find_index(room_id).is_some()
+    }
+
+    fn list_uncommitted_rooms(&self) -> Vec<RoomId> {
+        self.rooms.iter().filter(|slot| slot.room.get_history().is_none()).map(|slot| slot.room_id).collect()
     }
 
     fn end_room(&mut self, room_id: RoomId) {

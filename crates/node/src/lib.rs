@@ -17,6 +17,7 @@ mod peer_transport;
 mod room_table;
 mod tick_phases;
 mod token_bucket;
+mod unconfirmed_messages;
 mod wal_batches;
 
 pub use metrics::{NodeCounters, NodeMetrics};

@@ -36,7 +36,11 @@ impl LinkIdGenerator {
     }
 
     pub fn generate_id(&mut self) -> LinkId {
-        self.counter = self.counter.checked_add(1).expect("a node opens fewer than 2^32 links in one boot");
+        self.counter = self.counter.wrapping_add(1);
+        if self.counter == 0 {
+            // The next prefix is as unlikely to be another sender's as a random one, and receivers take it for a new sender.
+            self.prefix = u64::from_le_bytes(self.prefix).wrapping_add(1).to_le_bytes();
+        }
         let mut link_id = LinkId::default();
         link_id[..8].copy_from_slice(&self.prefix);
         link_id[8..].copy_from_slice(&self.counter.to_le_bytes());
@@ -133,6 +137,19 @@ mod tests {
         assert_eq!([older_id, newer_id].map(|id| links.get_sequence_floor(id)), [900, 5]);
         links.remove_expired(u64::from(REOPENING_PERIOD_S) * 1_000_000);
         assert_eq!([older_id, newer_id].map(|id| links.get_sequence_floor(id)), [u32::MAX, 5]);
+    }
+
+    #[test]
+    fn ids_stay_unique_and_acceptable_when_the_counter_overflows() {
+        let first_id = LinkIdGenerator::new([u8::MAX; 8]).generate_id();
+        let mut generator = LinkIdGenerator { prefix: [u8::MAX; 8], counter: u32::MAX - 2 };
+        let mut links = ClosedLinks::default();
+        links.insert(0, first_id, 5);
+        for _ in 0..5 {
+            let link_id = generator.generate_id();
+            assert_eq!(links.get_sequence_floor(link_id), 0);
+            links.insert(0, link_id, 5);
+        }
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 mod balance;
 mod client_input;
+mod handshake;
 mod locations;
 mod maintenance;
 mod peer_input;

@@ -38,6 +38,7 @@ fn catch_up_waits_for_the_peers_next_heartbeat() {
         (0..1000).filter(|_| transport.take_catch_up_credit(peer.peer_address, 1024, || true)).count()
     };
     transport.send_heartbeat(0, peer.peer_address, true);
+    transport.bind_link(0, peer.peer_address, peer.id.boot_id);
     assert!(!transport.take_catch_up_credit(peer.peer_address, 1024, || false), "the node's budget applies too");
     assert_eq!(count_granted_kib(&mut transport), 64);
 

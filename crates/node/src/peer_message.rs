@@ -8,6 +8,7 @@ const LOG: u8 = 2;
 const ROOM: u8 = 3;
 const CLUSTER: u8 = 4;
 const PADDING: u8 = 5;
+const RECEIVER: u8 = 15;
 
 /// What a node says about its own fitness to hold rooms.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -50,6 +51,8 @@ pub(crate) struct Heartbeat {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum PeerMessage<'a> {
+    /// The boot that the link is for. It precedes a heartbeat that has no echo to name it.
+    Receiver(BootId),
     Heartbeat(Heartbeat),
     /// The member that the following `Log` and `Room` messages of this datagram are for.
     Target(MemberId),
@@ -91,6 +94,10 @@ impl<'a> PeerMessage<'a> {
                     writer.write_u32(echo.clock_us);
                 }
             }
+            Self::Receiver(boot_id) => {
+                writer.write_u8(RECEIVER);
+                writer.write_u64(boot_id.0);
+            }
             Self::Target(member_id) => {
                 writer.write_u8(TARGET);
                 member_id.encode(writer);
@@ -126,6 +133,7 @@ impl<'a> PeerMessage<'a> {
                     })?,
                 })
             }
+            RECEIVER => Self::Receiver(BootId(reader.read_u64()?)),
             TARGET => Self::Target(MemberId::decode(reader)?),
             LOG => Self::Log(RoomId(reader.read_u64()?), reader.read_prefixed()?),
             ROOM => Self::Room(RoomId(reader.read_u64()?), reader.read_prefixed()?),

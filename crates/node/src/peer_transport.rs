@@ -1,17 +1,21 @@
 //! Encrypted datagrams between nodes. The messages of all rooms that share a peer fill the same datagrams.
+//!
+//! A link is for one boot of one node, and no other accepts its messages. So a datagram cannot be replayed to another
+//! node or after a restart. The node that does receive it introduces itself, and the sender opens a new link.
 
 use std::collections::hash_map::Entry;
 use std::net::SocketAddr;
 
 use framelog_protocol::{
-    BootId, DatagramQueue, KeyRing, LinkId, MAX_PEER_MESSAGE_BYTES, Member, MemberId, OpenError, PeerHeader,
-    PeerOpener, PeerSealer,
+    BootId, DatagramQueue, DecodeError, KeyRing, LinkId, MAX_PEER_MESSAGE_BYTES, Member, MemberId, OpenError,
+    PeerHeader, PeerOpener, PeerSealer, Reader,
 };
 use rustc_hash::FxHashMap;
 
 use crate::link_ids::{ClosedLinks, LinkIdGenerator, UNECHOED_LINK_LIFETIME_US};
 use crate::loss_estimator::LossEstimator;
 use crate::peer_message::{Condition, Echo, Heartbeat, PeerMessage};
+use crate::unconfirmed_messages::UnconfirmedMessages;
 
 pub(crate) const HEARTBEAT_INTERVAL_US: u64 = 10_000;
 /// A heartbeat is echoed for this long. Afterwards the peer learns that this node does not hear it.
@@ -31,7 +35,19 @@ const RETAINED_QUEUE_BYTES: usize = 16 << 10;
 /// only between turns, so all its leaders together cannot outrun it. See journal/catch-up-flood.md.
 const CATCH_UP_CREDIT_BYTES: u32 = 64 << 10;
 
+pub(crate) enum HandshakeEvent {
+    /// A datagram on the inbound link `link_id` names another boot than the local one.
+    Misdirected { link_id: LinkId, sender_address: SocketAddr },
+    /// A handshake message about the outbound link `link_id` has arrived.
+    Received { link_id: LinkId, bytes: Vec<u8> },
+}
+
 struct OutboundLink {
+    /// The boot that the link is for. It changes only together with `sealer`.
+    receiver_boot_id: BootId,
+    /// While the receiver is not heard: where the messages after the heartbeat start in `plaintext`.
+    unconfirmed_start: Option<usize>,
+    unconfirmed_messages: UnconfirmedMessages,
     /// The open datagram; empty between rounds.
     plaintext: Vec<u8>,
     /// The latest `Target` in the open datagram.
@@ -55,6 +71,7 @@ struct OutboundLink {
 }
 
 struct InboundLink {
+    is_for_this_boot: bool,
     /// Known from the link's first heartbeat on.
     sender: Option<Member>,
     last_received_us: u64,
@@ -77,6 +94,7 @@ pub(crate) struct PeerTransport {
     inbound: FxHashMap<LinkId, Box<InboundLink>>,
     /// The links with an open datagram.
     open_addresses: Vec<SocketAddr>,
+    handshake_event: Option<HandshakeEvent>,
 }
 
 impl PeerTransport {
@@ -93,15 +111,24 @@ impl PeerTransport {
             outbound: FxHashMap::default(),
             inbound: FxHashMap::default(),
             open_addresses: Vec::new(),
+            handshake_event: None,
         }
     }
 
-    /// Returns the link to `address`, with an open datagram that starts with a heartbeat.
+    /// Returns the link to `address`, with an open datagram that starts with a heartbeat. A new link is for `boot_id`.
     #[inline]
-    fn open_link(&mut self, now_us: u64, address: SocketAddr) -> (&mut OutboundLink, &mut DatagramQueue) {
+    fn open_link(
+        &mut self,
+        now_us: u64,
+        address: SocketAddr,
+        boot_id: BootId,
+    ) -> (&mut OutboundLink, &mut DatagramQueue) {
         let link = self.outbound.entry(address).or_insert_with(|| {
             let sealer = PeerSealer::new(&self.key_ring, self.link_ids.generate_id());
             Box::new(OutboundLink {
+                receiver_boot_id: boot_id,
+                unconfirmed_start: None,
+                unconfirmed_messages: UnconfirmedMessages::default(),
                 plaintext: Vec::new(),
                 target: None,
                 last_sent_us: 0,
@@ -135,7 +162,11 @@ impl PeerTransport {
                     clock_us: clock_us.wrapping_add((now_us - heard_us) as u32),
                 }),
             };
+            if recent.is_none() {
+                PeerMessage::Receiver(link.receiver_boot_id).encode(&mut link.plaintext);
+            }
             PeerMessage::Heartbeat(heartbeat).encode(&mut link.plaintext);
+            link.unconfirmed_start = recent.is_none().then_some(link.plaintext.len());
             link.last_sent_us = now_us;
             if now_us >= link.next_probe_us {
                 (link.probe_datagram_count, link.next_probe_us) =
@@ -149,13 +180,28 @@ impl PeerTransport {
     /// Adds `message` to the open datagram for `address`. A room's message names its `target`.
     #[inline]
     pub fn send(&mut self, now_us: u64, address: SocketAddr, target: Option<MemberId>, message: PeerMessage) {
-        let (link, datagrams) = self.open_link(now_us, address);
-        let append_message = |link: &mut OutboundLink| {
+        self.append_messages(now_us, address, target.map_or(BootId::UNKNOWN, |target| target.boot_id), |link| {
             if let Some(target) = target.filter(|target| link.target.replace(*target) != Some(*target)) {
                 PeerMessage::Target(target).encode(&mut link.plaintext);
             }
             message.encode(&mut link.plaintext);
-        };
+        });
+    }
+
+    /// Like [`Self::send`], for a message to any node at `address`. `boot_id` is the one that is expected there.
+    pub fn send_untargeted(&mut self, now_us: u64, address: SocketAddr, boot_id: BootId, message: PeerMessage) {
+        self.append_messages(now_us, address, boot_id, |link| message.encode(&mut link.plaintext));
+    }
+
+    #[inline]
+    fn append_messages(
+        &mut self,
+        now_us: u64,
+        address: SocketAddr,
+        boot_id: BootId,
+        append_message: impl Fn(&mut OutboundLink),
+    ) {
+        let (link, datagrams) = self.open_link(now_us, address, boot_id);
         let old_length = link.plaintext.len();
         append_message(link);
         if link.plaintext.len() > MAX_PEER_MESSAGE_BYTES {
@@ -174,8 +220,39 @@ impl PeerTransport {
                 return link.last_sent_us + HEARTBEAT_INTERVAL_US;
             }
         }
-        self.open_link(now_us, address).0.is_monitoring = is_monitoring;
+        self.open_link(now_us, address, BootId::UNKNOWN).0.is_monitoring = is_monitoring;
         now_us + HEARTBEAT_INTERVAL_US
+    }
+
+    #[inline]
+    pub fn poll_handshake_event(&mut self) -> Option<HandshakeEvent> {
+        self.handshake_event.take()
+    }
+
+    /// Sends `bytes` outside any link, in answer to a datagram on `link_id`.
+    pub fn send_handshake(&mut self, address: SocketAddr, link_id: LinkId, bytes: &[u8]) {
+        let (own_id, plaintext) = (self.link_ids.generate_id(), [&link_id, bytes].concat());
+        self.datagrams
+            .push_with(address, |buffer| PeerSealer::seal_handshake(&self.key_ring, own_id, &plaintext, buffer));
+    }
+
+    pub fn find_link_address(&self, link_id: LinkId) -> Option<SocketAddr> {
+        self.outbound.iter().find(|(_, link)| link.sealer.get_link_id() == link_id).map(|(address, _)| *address)
+    }
+
+    /// Replaces the link to `address` by one for `boot_id`, and repeats the messages that this boot has discarded.
+    pub fn bind_link(&mut self, now_us: u64, address: SocketAddr, boot_id: BootId) {
+        self.flush();
+        let Some(link) = self.outbound.get_mut(&address) else { return };
+        (link.receiver_boot_id, link.heard, link.renewal_us) = (boot_id, None, now_us);
+        let datagrams = link.unconfirmed_messages.take_datagrams();
+        self.open_link(now_us, address, boot_id);
+        for messages in datagrams {
+            self.append_messages(now_us, address, boot_id, |link| {
+                link.plaintext.extend_from_slice(&messages);
+                link.target = None;
+            });
+        }
     }
 
     /// Charges `byte_count` to the credit for `address`, if any is left and `take_budget` then agrees.
@@ -205,7 +282,8 @@ impl PeerTransport {
         }
     }
 
-    /// Decrypts `datagram` in place, and returns its link, the link's sender if known, and its messages.
+    /// Decrypts `datagram` in place, and returns its link, the link's sender if known, and its messages. Those are
+    /// empty unless the link is for this boot.
     #[inline]
     pub fn open<'a>(
         &mut self,
@@ -213,6 +291,12 @@ impl PeerTransport {
         datagram: &'a mut [u8],
     ) -> Result<(LinkId, Option<Member>, &'a [u8]), OpenError> {
         let header = PeerHeader::decode(datagram)?;
+        if header.is_handshake() {
+            let mut reader = Reader::new(PeerOpener::new(&self.key_ring, &header)?.open(&header, datagram)?);
+            let (link_id, bytes) = (reader.read_array()?, reader.read_remaining().to_vec());
+            self.handshake_event = Some(HandshakeEvent::Received { link_id, bytes });
+            return Ok((header.link_id, None, &[]));
+        }
         let (link, plaintext) = match self.inbound.entry(header.link_id) {
             Entry::Occupied(entry) if header.sequence <= entry.get().sequence_floor => return Err(OpenError::Replayed),
             Entry::Occupied(entry) => {
@@ -230,6 +314,7 @@ impl PeerTransport {
                 let loss = LossEstimator::default();
                 (
                     entry.insert(Box::new(InboundLink {
+                        is_for_this_boot: false,
                         sender: None,
                         last_received_us: 0,
                         loss,
@@ -242,14 +327,24 @@ impl PeerTransport {
         };
         link.last_received_us = now_us;
         link.loss.record_sequence(header.sequence.into());
-        Ok((header.link_id, link.sender, plaintext))
+        if !link.is_for_this_boot
+            && let Some((boot_id, sender_address)) = decode_link_ends(plaintext)?
+        {
+            link.is_for_this_boot = boot_id == self.local.id.boot_id;
+            let event = HandshakeEvent::Misdirected { link_id: header.link_id, sender_address };
+            self.handshake_event = (!link.is_for_this_boot).then_some(event);
+        }
+        Ok((header.link_id, link.sender, if link.is_for_this_boot { plaintext } else { &[] }))
     }
 
     #[inline]
     pub fn handle_heartbeat(&mut self, now_us: u64, link_id: &LinkId, heartbeat: &Heartbeat) {
         let Some(inbound) = self.inbound.get_mut(link_id) else { return };
         inbound.sender = Some(heartbeat.sender);
-        if let Some(link) = self.outbound.get_mut(&heartbeat.sender.peer_address) {
+        if let Some(link) = self.outbound.get_mut(&heartbeat.sender.peer_address)
+            && link.receiver_boot_id == heartbeat.sender.id.boot_id
+        {
+            link.unconfirmed_messages = UnconfirmedMessages::default();
             link.catch_up_credit_bytes = CATCH_UP_CREDIT_BYTES;
             link.heard = Some((heartbeat.sender.id.boot_id, heartbeat.clock_us, now_us));
             if heartbeat.echo.is_some_and(|echo| echo.boot_id == self.local.id.boot_id) {
@@ -280,8 +375,25 @@ impl PeerTransport {
     }
 }
 
+/// Returns the receiver's boot id and the sender's address, if `plaintext` is the first datagram of a round.
+fn decode_link_ends(plaintext: &[u8]) -> Result<Option<(BootId, SocketAddr)>, DecodeError> {
+    let (mut reader, mut receiver) = (Reader::new(plaintext), None);
+    loop {
+        match PeerMessage::decode(&mut reader)? {
+            PeerMessage::Receiver(boot_id) => receiver = Some(boot_id),
+            PeerMessage::Heartbeat(Heartbeat { sender, echo, .. }) => {
+                return Ok(receiver.or(echo.map(|echo| echo.boot_id)).zip(Some(sender.peer_address)));
+            }
+            _ => return Ok(None),
+        }
+    }
+}
+
 impl OutboundLink {
     fn seal(&mut self, address: SocketAddr, datagrams: &mut DatagramQueue) {
+        if let Some(start) = &mut self.unconfirmed_start {
+            self.unconfirmed_messages.push_datagram(self.last_sent_us, &self.plaintext[std::mem::take(start)..]);
+        }
         let is_padded = self.has_outbound_loss || self.probe_datagram_count > 0;
         self.probe_datagram_count = self.probe_datagram_count.saturating_sub(1);
         if is_padded && self.plaintext.len() < MAX_PEER_MESSAGE_BYTES {

@@ -1,7 +1,7 @@
 //! Encryption of the datagrams that one node sends to another.
 //!
-//! A link is one-way and needs no handshake: its key is derived from the cluster secret and a unique link id that
-//! every datagram carries.
+//! A link is one-way, and its key is derived from the cluster secret and a unique link id that every datagram carries.
+//! Its sequence numbers start at 1. A handshake datagram has a link id of its own and the sequence number 0.
 
 use crate::cipher::{Cipher, Direction, ReplayWindow, TAG_BYTES};
 use crate::key_ring::SecretKeys;
@@ -27,6 +27,10 @@ pub struct PeerHeader {
 }
 
 impl PeerHeader {
+    pub fn is_handshake(&self) -> bool {
+        self.sequence == 0
+    }
+
     #[inline]
     pub fn decode(datagram: &[u8]) -> Result<Self, DecodeError> {
         let mut reader = Reader::new(datagram);
@@ -47,6 +51,15 @@ impl PeerSealer {
         Self { header: PeerHeader { key_id: keys.key_id, link_id, sequence: 0 }, cipher: derive_cipher(keys, &link_id) }
     }
 
+    pub fn get_link_id(&self) -> LinkId {
+        self.header.link_id
+    }
+
+    /// Appends a handshake datagram with `plaintext` to `buffer`. `link_id` must not be used again.
+    pub fn seal_handshake(key_ring: &KeyRing, link_id: LinkId, plaintext: &[u8], buffer: &mut Vec<u8>) {
+        Self::new(key_ring, link_id).append_datagram(plaintext, buffer);
+    }
+
     /// Returns whether the link has used half of its sequence numbers, and must be replaced.
     pub fn is_exhausted(&self) -> bool {
         self.header.sequence > u32::MAX / 2
@@ -56,6 +69,11 @@ impl PeerSealer {
     #[inline]
     pub fn seal(&mut self, plaintext: &[u8], buffer: &mut Vec<u8>) {
         self.header.sequence = self.header.sequence.checked_add(1).expect("an exhausted link is replaced");
+        self.append_datagram(plaintext, buffer);
+    }
+
+    #[inline]
+    fn append_datagram(&self, plaintext: &[u8], buffer: &mut Vec<u8>) {
         buffer.write_u8(WIRE_VERSION);
         buffer.write_u32(self.header.key_id.0);
         buffer.write_bytes(&self.header.link_id);

@@ -168,7 +168,7 @@ async fn warn_until_ready(config: &ServerConfig, thread: &ThreadHandle) -> std::
     std::future::pending().await
 }
 
-/// A seed whose name does not resolve keeps its last addresses. Thread 0 is always a seed of its own server's threads.
+/// A seed whose name does not resolve keeps its last addresses. A server without seeds is its own seed.
 async fn resolve_seeds_periodically(config: &ServerConfig, threads: &[ThreadHandle]) -> std::convert::Infallible {
     let mut addresses_by_seed: Vec<Option<Vec<SocketAddr>>> = vec![None; config.seeds.len()];
     let mut announced_addresses = Vec::new();
@@ -187,7 +187,7 @@ async fn resolve_seeds_periodically(config: &ServerConfig, threads: &[ThreadHand
             }
         }
         let mut addresses: Vec<_> = addresses_by_seed.iter().flatten().flatten().copied().collect();
-        addresses.push(config.peer_advertised_address);
+        addresses.extend(config.seeds.is_empty().then_some(config.peer_advertised_address));
         addresses.sort_unstable();
         addresses.dedup();
         if addresses != announced_addresses {

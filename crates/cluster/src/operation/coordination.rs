@@ -8,21 +8,23 @@
 
 use framelog_protocol::{Creation, Member};
 
-use super::creation::KEYLESS_HASH_MASK;
 use super::search::SearchResult;
-use super::{JOIN_TIMEOUT_US, Operation, Outcome, Round, SILENCE_TIMEOUT_US, STRAGGLER_TIMEOUT_US};
-use crate::directory::{Ballot, KeyBinding, KeyEvidence};
+use super::{
+    COORDINATION_TIMEOUT_US, JOIN_TIMEOUT_US, Operation, Outcome, Round, SILENCE_TIMEOUT_US, STRAGGLER_TIMEOUT_US,
+};
+use crate::directory::{Ballot, KeyBinding, KeyEvidence, has_key};
 use crate::message::{Context, OwnerDetails, Reply, Request};
 use crate::placement::{Placement, get_room_cost};
 use crate::view::{Shard, View, mix_bits};
 use crate::{NodeState, UnavailableReason};
 
 const QUORUM_SIZE: usize = 2;
-const TIMEOUT_US: u64 = 3_000_000;
 /// How long a phase waits for a quorum before it starts over with the current owners.
 const PHASE_TIMEOUT_US: u64 = 500_000;
-/// How long a leader may take to commit entry 0 before another placement is tried.
-const COMMIT_TIMEOUT_US: u64 = 1_000_000;
+/// How long a leader may take to commit entry 0, besides two round trips, before another placement is tried as well.
+const NEXT_PLACEMENT_DELAY_US: u64 = 300_000;
+/// The same for all placements, before the owners are asked for new ones.
+const COMMIT_TIMEOUT_US: u64 = 600_000;
 const MAX_BACKOFF_US: u64 = 100_000;
 
 enum Step {
@@ -37,7 +39,7 @@ enum Step {
 enum Quorum {
     /// Two of these established owners.
     Owners(Vec<Member>),
-    AllNodes(SearchResult),
+    AllNodes(Box<SearchResult>),
 }
 
 pub(crate) struct Coordination {
@@ -108,8 +110,8 @@ impl Coordination {
     }
 
     /// Returns whether the current phase `has_quorum` and no node vetoes it. Starts over if it cannot succeed.
-    fn check_quorum(&mut self, round: &mut Round, context: &Context, has_quorum: bool) -> bool {
-        if find_preempting_round(round).is_some() || (!has_quorum && round.is_older_than(context, PHASE_TIMEOUT_US)) {
+    fn check_quorum(&mut self, round: &mut Round, context: &Context, view: &View, has_quorum: bool) -> bool {
+        if find_preempting_round(round).is_some() || !has_quorum && is_phase_over(round, context, view) {
             self.start_over(round, context);
             return false;
         }
@@ -118,7 +120,7 @@ impl Coordination {
 
     fn poll_prepare(&mut self, round: &mut Round, context: &mut Context, view: &View) -> Decision {
         let has_quorum = round.iter_replies().count() >= QUORUM_SIZE;
-        if !self.check_quorum(round, context, has_quorum) || !round.is_settled(context, STRAGGLER_TIMEOUT_US) {
+        if !self.check_quorum(round, context, view, has_quorum) || !round.is_settled(context, STRAGGLER_TIMEOUT_US) {
             return None;
         }
         let mut newest: Option<&(Ballot, KeyBinding)> = None;
@@ -127,7 +129,7 @@ impl Coordination {
         for (sender, reply) in round.iter_replies() {
             let Reply::Promised { accepted, placement, details } = reply else { continue };
             newest = newest.into_iter().chain(accepted).max_by_key(|(ballot, _)| *ballot);
-            owners.push((*sender, details.clone().unwrap_or_else(|| self.assume_owner_details(view))));
+            owners.push((*sender, details.clone()));
             match placement {
                 Ok(placement) => self.placements.push(Placement::clone(placement)),
                 Err(UnavailableReason::AtCapacity) => self.refusal = UnavailableReason::AtCapacity,
@@ -135,14 +137,13 @@ impl Coordination {
             }
         }
         self.placements.sort_by_key(|placement| std::cmp::Reverse(placement.get_rank()));
-        // A binding at the default ballot is a holder's report. It may be of a room that lost a race, unless the owners
-        // would know the winner.
-        if newest.is_some_and(|(ballot, _)| *ballot == Ballot::default()) {
+        // A holder's report or an old proposal may be of a room that lost a race, unless the owners would know the winner.
+        if newest.is_some() {
             owners.retain(|(_, details)| details.has_full_history);
         }
-        let voters = match self.creation.idempotency_hash & KEYLESS_HASH_MASK {
-            0 => self.acceptors.clone(),
-            _ => find_established_owners(&owners),
+        let voters = match has_key(self.creation.idempotency_hash) {
+            false => self.acceptors.clone(),
+            true => find_established_owners(&owners),
         };
         if voters.is_empty() {
             return self.begin_search(round, context, view);
@@ -151,14 +152,6 @@ impl Coordination {
         match newest.map(|(_, binding)| binding).or(self.get_created_binding()).cloned() {
             Some(binding) => self.begin_accept(round, context, binding),
             None => self.begin_create(round, context),
-        }
-    }
-
-    fn assume_owner_details(&self, view: &View) -> OwnerDetails {
-        let owners = view.get_established_owners(Shard::from_idempotency_hash(self.creation.idempotency_hash));
-        OwnerDetails {
-            established_owners: owners.iter().map(|owner| owner.id.node_id).collect(),
-            has_full_history: false,
         }
     }
 
@@ -193,18 +186,20 @@ impl Coordination {
             self.unbound_fingerprint = Some(view.fingerprint);
         }
         let is_unbound = self.unbound_fingerprint == Some(view.fingerprint);
-        // Of several rooms without an accepted proposal, any may have tokens. Its first player will show which.
-        let reported_binding = self.get_created_binding().or(result.evidence.get_binding());
-        let binding =
-            result.get_proposed_binding().or(reported_binding.filter(|_| is_unbound || result.room_ids.len() == 1));
-        let binding = binding.cloned();
+        // Of several rooms without a reliable proposal, any may have tokens. Its first player will show which.
+        let proposed_binding = result.get_proposed_binding();
+        let is_certain = is_unbound
+            || result.room_ids.len() == 1
+            || proposed_binding.is_some() && result.is_proposal_latest(round, view);
+        let binding = proposed_binding.or(self.get_created_binding()).or(result.evidence.get_binding());
+        let binding = binding.filter(|_| is_certain).cloned();
         if !is_exhaustive || (binding.is_none() && !is_unbound) {
-            if round.is_complete() || round.is_older_than(context, PHASE_TIMEOUT_US) {
+            if is_phase_over(round, context, view) {
                 self.step = Step::Wait { until_us: context.now_us + STRAGGLER_TIMEOUT_US };
             }
             return None;
         }
-        self.quorum = Quorum::AllNodes(result);
+        self.quorum = Quorum::AllNodes(Box::new(result));
         match binding {
             Some(binding) => self.begin_accept(round, context, binding),
             None => self.begin_create(round, context),
@@ -214,17 +209,27 @@ impl Coordination {
     fn poll_accept(&mut self, round: &mut Round, context: &mut Context, view: &View, binding: KeyBinding) -> Decision {
         let has_quorum = match &self.quorum {
             Quorum::Owners(voters) => {
-                round.iter_replies().filter(|(sender, _)| voters.contains(sender)).count() >= QUORUM_SIZE
+                // An owner that has been displaced since its promise may have handed over the shard without this key.
+                let is_valid = |reply: &Reply| {
+                    matches!(reply, Reply::Accepted { is_established: true, .. })
+                        || !has_key(self.creation.idempotency_hash)
+                };
+                round.iter_replies().filter(|(sender, reply)| voters.contains(sender) && is_valid(reply)).count()
+                    >= QUORUM_SIZE
             }
             Quorum::AllNodes(result) => {
                 round.is_settled(context, STRAGGLER_TIMEOUT_US) && result.is_exhaustive(round, view)
             }
         };
-        if self.check_quorum(round, context, has_quorum) { self.finish_binding(round, context, binding) } else { None }
+        if self.check_quorum(round, context, view, has_quorum) {
+            self.finish_binding(round, context, binding)
+        } else {
+            None
+        }
     }
 
     fn begin_create(&mut self, round: &mut Round, context: &mut Context) -> Decision {
-        let Some(Placement { members, .. }) = self.placements.pop() else {
+        if self.placements.is_empty() {
             let is_transient = match self.refusal {
                 UnavailableReason::TooFewServers => context.now_us < self.started_us + JOIN_TIMEOUT_US,
                 reason => reason == UnavailableReason::Timeout,
@@ -234,28 +239,45 @@ impl Coordination {
             }
             self.step = Step::Wait { until_us: context.now_us + STRAGGLER_TIMEOUT_US };
             return None;
-        };
-        let request = Request::CreateRoom { creation: self.creation.clone(), members: Box::new(members) };
-        round.broadcast_request(context, &members[..1], request);
+        }
+        round.restart(context.now_us);
+        self.send_next_placement(round, context);
         self.step = Step::Create;
         None
     }
 
     fn poll_create(&mut self, round: &mut Round, context: &mut Context) -> Decision {
-        let leader = round.calls[0].target;
-        match round.calls[0].reply.clone() {
-            Some(Reply::Bound(binding)) => {
-                self.created_room = Some((binding.clone(), leader));
-                return self.begin_accept(round, context, binding);
+        for index in 0..round.calls.len() {
+            match round.calls[index].reply.clone() {
+                Some(Reply::Bound(binding)) => {
+                    self.created_room = Some((binding.clone(), round.calls[index].target));
+                    return self.begin_accept(round, context, binding);
+                }
+                Some(Reply::Refused(reason)) => self.refusal = reason,
+                _ => {}
             }
-            Some(Reply::Refused(reason)) => self.refusal = reason,
-            _ if round.is_settled(context, SILENCE_TIMEOUT_US) || round.is_older_than(context, COMMIT_TIMEOUT_US) => {
-                self.refusal = UnavailableReason::Timeout;
-                self.placements.retain(|placement| placement.members[0].id != leader.id);
-            }
-            _ => return None,
         }
-        self.begin_create(round, context)
+        let is_overdue = |timeout_us| round.is_older_than(context, timeout_us + 2 * context.round_trip_us);
+        let has_failed = round.is_settled(context, SILENCE_TIMEOUT_US) || is_overdue(COMMIT_TIMEOUT_US);
+        if !(has_failed || round.calls.len() == 1 && is_overdue(NEXT_PLACEMENT_DELAY_US)) {
+            return None;
+        }
+        for call in round.calls.iter().filter(|call| call.reply.is_none()) {
+            self.refusal = UnavailableReason::Timeout;
+            self.placements.retain(|placement| placement.members[0].id != call.target.id);
+        }
+        if has_failed {
+            return self.begin_create(round, context);
+        }
+        self.send_next_placement(round, context);
+        None
+    }
+
+    fn send_next_placement(&mut self, round: &mut Round, context: &mut Context) {
+        if let Some(Placement { members, .. }) = self.placements.pop() {
+            let request = Request::CreateRoom { creation: self.creation.clone(), members: Box::new(members) };
+            round.send_request(context, members[0], request);
+        }
     }
 
     fn begin_accept(&mut self, round: &mut Round, context: &mut Context, binding: KeyBinding) -> Decision {
@@ -275,6 +297,10 @@ impl Coordination {
         }
         Some(Ok(binding))
     }
+}
+
+fn is_phase_over(round: &Round, context: &Context, view: &View) -> bool {
+    !round.is_awaiting_reply(view) || round.is_older_than(context, PHASE_TIMEOUT_US + context.round_trip_us)
 }
 
 fn find_preempting_round(round: &Round) -> Option<u32> {
@@ -300,7 +326,7 @@ fn find_established_owners(owners: &[(Member, OwnerDetails)]) -> Vec<Member> {
 impl Operation for Coordination {
     fn poll(&mut self, round: &mut Round, context: &mut Context, view: &View) -> Option<Outcome> {
         let mut decision = match &self.step {
-            _ if context.now_us >= self.started_us + TIMEOUT_US => Some(Err(UnavailableReason::Timeout)),
+            _ if context.now_us >= self.started_us + COORDINATION_TIMEOUT_US => Some(Err(UnavailableReason::Timeout)),
             Step::Wait { .. } => None,
             Step::Prepare => self.poll_prepare(round, context, view),
             Step::Search => self.poll_search(round, context, view),

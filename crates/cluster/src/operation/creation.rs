@@ -5,14 +5,17 @@ use std::net::SocketAddr;
 use framelog_protocol::{Creation, Grant, RoomSettings, SeatSet};
 
 use super::{JOIN_TIMEOUT_US, Operation, Outcome, Round, SILENCE_TIMEOUT_US};
-use crate::directory::KeyBinding;
+use crate::directory::{KEYLESS_HASH_MASK, KeyBinding};
 use crate::message::{Context, Reply, Request};
 use crate::view::{Shard, View};
 use crate::{ApiError, ApiResponse, CreatedRoom, MAX_IDEMPOTENCY_KEY_BYTES, SeatToken, UnavailableReason};
 
 const TIMEOUT_US: u64 = 3_500_000;
-/// These bits are 0 in the hash of a request without a key. It cannot be repeated, so it needs no search or majority.
-pub(super) const KEYLESS_HASH_MASK: u128 = (1 << 56) - 1;
+/// How long the first coordinator may work, besides its round trips, before a second one is asked. The first may reach
+/// the local node and no other.
+const SECOND_COORDINATOR_DELAY_US: u64 = 450_000;
+/// The request itself, both phases of Paxos, a search, and the creation with its commit.
+const COORDINATION_ROUND_TRIP_COUNT: u64 = 6;
 
 /// Returns entry 0 for a request, in a canonical form. `random_hash` stands in for a missing key.
 pub(crate) fn validate_creation(
@@ -78,7 +81,9 @@ impl CreationRequest {
         if round.is_older_than(context, TIMEOUT_US) {
             return Err(UnavailableReason::Timeout);
         }
-        if round.is_settled(context, SILENCE_TIMEOUT_US) {
+        let delay_us = SECOND_COORDINATOR_DELAY_US + COORDINATION_ROUND_TRIP_COUNT * context.round_trip_us;
+        let is_first_overdue = round.calls.len() == 1 && round.is_older_than(context, delay_us);
+        if is_first_overdue || round.is_settled(context, SILENCE_TIMEOUT_US) {
             let owners = view.get_owners(Shard::from_idempotency_hash(self.creation.idempotency_hash));
             if owners.len() < 2 {
                 let may_join = !view.is_settled && !round.is_older_than(context, JOIN_TIMEOUT_US);
@@ -93,13 +98,24 @@ impl CreationRequest {
     }
 }
 
+/// A lack of capacity is the verdict of two owners. Any other refusal may be the coordinator's own fault, so it takes two.
+fn find_final_refusal(round: &Round) -> Option<UnavailableReason> {
+    let reasons = || {
+        round
+            .iter_replies()
+            .filter_map(|(_, reply)| if let Reply::Refused(reason) = reply { Some(*reason) } else { None })
+    };
+    reasons().find(|reason| *reason == UnavailableReason::AtCapacity).or_else(|| reasons().nth(1))
+}
+
 impl Operation for CreationRequest {
     fn poll(&mut self, round: &mut Round, context: &mut Context, view: &View) -> Option<Outcome> {
-        let answer = round.iter_replies().find_map(|(_, reply)| match reply {
-            Reply::Bound(binding) => Some(self.issue_tokens(context, binding)),
-            Reply::Refused(reason) => Some(Err((*reason).into())),
+        let binding = round.iter_replies().find_map(|(_, reply)| match reply {
+            Reply::Bound(binding) => Some(binding),
             _ => None,
         });
+        let answer = binding.map(|binding| self.issue_tokens(context, binding));
+        let answer = answer.or_else(|| Some(Err(find_final_refusal(round)?.into())));
         let result = answer.or_else(|| Some(Err(self.ask_coordinator(round, context, view).err()?.into())))?;
         Some(Outcome::Response { request_id: self.request_id, response: result.unwrap_or_else(ApiResponse::Error) })
     }

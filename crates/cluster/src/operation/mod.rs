@@ -5,7 +5,6 @@ mod coordination;
 mod copy_check;
 mod creation;
 mod download;
-mod publication;
 mod query;
 mod search;
 mod status;
@@ -15,7 +14,6 @@ pub(crate) use copy_check::CopyCheck;
 pub(crate) use creation::{CreationRequest, validate_creation};
 pub(crate) use download::Download;
 use framelog_protocol::{Member, RoomId};
-pub(crate) use publication::Publication;
 pub(crate) use query::{QueryKind, RoomQuery};
 pub(crate) use status::StatusQuery;
 
@@ -23,14 +21,14 @@ use crate::archive_copies::OtherHolders;
 use crate::directory::KeyBinding;
 use crate::message::{CallId, Context, Message, Reply, Request};
 use crate::view::View;
-use crate::{ApiResponse, RoomInfo, UnavailableReason};
+use crate::{ApiResponse, NodeState, RoomInfo, UnavailableReason};
 
 const RETRANSMIT_INTERVAL_US: u64 = 40_000;
 /// How long a round waits for the remaining nodes once it has enough replies to continue.
 const STRAGGLER_TIMEOUT_US: u64 = 60_000;
 /// How long a node may be silent, despite retransmissions, before an operation turns to another.
 const SILENCE_TIMEOUT_US: u64 = 150_000;
-
+const COORDINATION_TIMEOUT_US: u64 = 3_000_000;
 /// How long a creation waits for a node that has just started to learn of the others.
 const JOIN_TIMEOUT_US: u64 = 1_000_000;
 
@@ -46,10 +44,6 @@ pub(crate) enum Outcome {
     Located {
         room_id: RoomId,
         location: Option<crate::RoomLocation>,
-    },
-    Published {
-        room_id: RoomId,
-        is_acknowledged: bool,
     },
     CopiesChecked {
         room_id: RoomId,
@@ -126,7 +120,8 @@ impl Round {
         for index in 0..self.calls.len() {
             let call = &self.calls[index];
             // The interval grows with the age of the round, so that an overloaded node is not flooded.
-            let interval_us = RETRANSMIT_INTERVAL_US.max(call.sent_us.saturating_sub(call.heard_us) / 2);
+            let interval_us = (RETRANSMIT_INTERVAL_US + context.round_trip_us / 2)
+                .max(call.sent_us.saturating_sub(call.heard_us) / 2);
             if call.reply.is_none() && context.now_us >= call.sent_us + interval_us {
                 self.transmit_call(context, index);
             }
@@ -152,15 +147,24 @@ impl Round {
         self.calls.iter().all(|call| call.reply.is_some())
     }
 
+    /// Returns whether a reply can still come from a target that `view` lists as running.
+    fn is_awaiting_reply(&self, view: &View) -> bool {
+        let is_running = |target: &Member| {
+            view.get_entry(target.id.node_id)
+                .is_some_and(|entry| entry.member.id == target.id && entry.state != NodeState::Down)
+        };
+        self.calls.iter().any(|call| call.reply.is_none() && is_running(&call.target))
+    }
+
     fn is_older_than(&self, context: &Context, duration_us: u64) -> bool {
         context.now_us >= self.started_us + duration_us
     }
 
-    /// Returns whether every target has answered, is suspected, or has been silent for `timeout_us`.
+    /// Returns whether every target has answered, is suspected, or has been silent for a round trip and `timeout_us`.
     fn is_settled(&self, context: &Context, timeout_us: u64) -> bool {
         self.calls.iter().all(|call| {
             call.reply.is_some()
-                || context.now_us >= call.heard_us + timeout_us
+                || context.now_us >= call.heard_us + context.round_trip_us + timeout_us
                 || context.host.is_suspected(call.target.id)
         })
     }

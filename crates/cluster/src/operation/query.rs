@@ -80,11 +80,13 @@ impl RoomQuery {
 
     fn poll_holders(&mut self, round: &mut Round, context: &mut Context, view: &View) -> Option<Outcome> {
         let mut node_ids = BTreeSet::new();
-        let mut complete_reply_count = 0;
+        let (mut complete_reply_count, mut is_view_outdated) = (0, false);
         for (_, reply) in round.iter_replies() {
-            if let Reply::Holders { node_ids: listed, is_complete } = reply {
+            if let Reply::Holders { node_ids: listed, is_complete, view_fingerprint, alive_node_count } = reply {
                 node_ids.extend(listed.iter().copied());
-                complete_reply_count += usize::from(*is_complete);
+                // An owner that has not heard of a new node may have been displaced by it.
+                complete_reply_count += usize::from(*is_complete && *view_fingerprint == view.fingerprint);
+                is_view_outdated |= *alive_node_count as usize > view.get_entries().len();
             }
         }
         let reply_count = round.iter_replies().count();
@@ -94,7 +96,8 @@ impl RoomQuery {
         }
         let entries = node_ids.iter().filter_map(|&node_id| view.get_entry(node_id));
         let holders: Vec<Member> = entries.filter(|e| e.state != NodeState::Down).map(|entry| *entry.member).collect();
-        self.step = Step::Describe { is_exhaustive: complete_reply_count >= 2 && holders.len() == node_ids.len() };
+        let is_exhaustive = complete_reply_count >= 2 && !is_view_outdated && holders.len() == node_ids.len();
+        self.step = Step::Describe { is_exhaustive };
         let request = Request::DescribeRoom { room_id: self.room_id, should_end: self.kind == QueryKind::End };
         round.broadcast_request(context, &holders, request);
         None

@@ -4,16 +4,18 @@ use std::collections::BTreeSet;
 
 use framelog_protocol::{MemberId, RoomId};
 
-use super::Round;
+use super::{COORDINATION_TIMEOUT_US, Round};
 use crate::directory::{Ballot, KeyBinding, KeyEvidence};
 use crate::message::Reply;
-use crate::view::View;
+use crate::view::{View, ViewEntry};
 
 pub(super) struct SearchResult {
     /// The most reliable evidence.
     pub evidence: KeyEvidence,
     /// The rooms, committed or not, that were started for the hash.
     pub room_ids: BTreeSet<RoomId>,
+    /// How long ago the proposal in `evidence`, if it is one, was accepted.
+    proposal_age_us: u64,
     /// The nodes that answered and have caught up.
     caught_up_members: BTreeSet<MemberId>,
     /// The greatest counts in any node's member list.
@@ -27,13 +29,14 @@ impl SearchResult {
             evidence: KeyEvidence::None,
             room_ids: BTreeSet::new(),
             caught_up_members: BTreeSet::new(),
+            proposal_age_us: 0,
             node_count: 0,
             voter_count: 0,
         };
         for (sender, reply) in round.iter_replies() {
             let Reply::Searched(evidence, details) = reply else { continue };
             if evidence.get_rank() > result.evidence.get_rank() {
-                result.evidence = evidence.clone();
+                (result.evidence, result.proposal_age_us) = (evidence.clone(), details.proposal_age_us);
             }
             result.room_ids.extend(evidence.get_binding().map(|binding| binding.room_id));
             result.room_ids.extend(details.room_ids.iter().copied());
@@ -52,6 +55,19 @@ impl SearchResult {
         }
     }
 
+    /// Returns whether a later proposal than the reported one would have been reported too. Acceptors keep proposals in
+    /// memory, so the nodes that are silent, or have restarted or departed since, must not include a quorum.
+    pub fn is_proposal_latest(&self, round: &Round, view: &View) -> bool {
+        let prepared_us = round.started_us.saturating_sub(self.proposal_age_us.saturating_add(COORDINATION_TIMEOUT_US));
+        let responders = BTreeSet::from_iter(round.iter_replies().map(|(sender, _)| sender.id));
+        let may_have_forgotten = |entry: &&ViewEntry| {
+            entry.restarted_us.max(entry.down_since_us) >= Some(prepared_us)
+                || entry.down_since_us.is_none() && !responders.contains(&entry.member.id)
+        };
+        let members = view.get_entries().iter().filter(may_have_forgotten).map(|entry| &*entry.member);
+        view.is_one_failure_domain(&Vec::from_iter(members))
+    }
+
     /// Returns whether the nodes that answered `round` overlap every quorum of owners, every other exhaustive round and
     /// the replicas of every room that has tokens.
     ///
@@ -61,10 +77,19 @@ impl SearchResult {
         let responders = BTreeSet::from_iter(round.iter_replies().map(|(sender, _)| sender.id));
         let entries = view.get_entries();
         let knows_all_voters = self.voter_count <= entries.len() || 2 * responders.len() > self.voter_count;
-        if self.node_count > entries.len() || !knows_all_voters || !view.is_majority(|id| responders.contains(&id)) {
+        let accepted_counts = round.iter_replies().filter_map(|(_, reply)| match reply {
+            Reply::Accepted { node_count, .. } => Some(*node_count as usize),
+            _ => None,
+        });
+        let node_count = accepted_counts.fold(self.node_count, usize::max);
+        if node_count > entries.len() || !knows_all_voters || !view.is_majority(|id| responders.contains(&id)) {
             return false;
         }
-        let members = entries.iter().filter(|entry| entry.may_have_unpublished_rooms()).map(|entry| &*entry.member);
+        // A node that has left since the round began may have handed a room to one that had already answered.
+        let was_asked = |entry: &ViewEntry| round.calls.iter().any(|call| call.target.id == entry.member.id);
+        let holders =
+            entries.iter().filter(|entry| entry.may_have_unpublished_rooms() || entry.has_changed && was_asked(entry));
+        let members = holders.map(|entry| &*entry.member);
         if members.clone().all(|member| responders.contains(&member.id)) {
             return true;
         }

@@ -85,7 +85,7 @@ struct TestHost<'a> {
 }
 
 impl Host for TestHost<'_> {
-    fn send_message(&mut self, peer_address: SocketAddr, message: &[u8]) {
+    fn send_message(&mut self, peer_address: SocketAddr, _: BootId, message: &[u8]) {
         assert!(message.len() <= MAX_MESSAGE_BYTES);
         self.world.messages.push((self.local, peer_address, message.to_vec()));
     }
@@ -124,8 +124,13 @@ impl Host for TestHost<'_> {
         room_ids.filter(|room_id| self.world.rooms[room_id].is_held_by(&self.local)).collect()
     }
 
-    fn has_uncommitted_rooms(&self) -> bool {
-        self.world.rooms.values().any(|room| room.is_held_by(&self.local) && !room.is_committed_at(&self.local))
+    fn has_replica(&self, room_id: RoomId) -> bool {
+        self.world.rooms.get(&room_id).is_some_and(|room| room.is_held_by(&self.local))
+    }
+
+    fn list_uncommitted_rooms(&self) -> Vec<RoomId> {
+        let is_uncommitted = |room: &ModelRoom| room.is_held_by(&self.local) && !room.is_committed_at(&self.local);
+        self.world.rooms.iter().filter(|(_, room)| is_uncommitted(room)).map(|(room_id, _)| *room_id).collect()
     }
 
     fn end_room(&mut self, room_id: RoomId) {

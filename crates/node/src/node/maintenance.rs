@@ -108,7 +108,7 @@ impl Node {
     fn update_condition(&mut self) {
         let context = &mut self.context;
         context.health.advance(context.now_us, &context.detector, &mut context.transport);
-        let is_unhealthy = context.health.is_unhealthy(context.now_us);
+        let is_unhealthy = context.health.is_unhealthy(context.now_us) || self.cluster.has_duplicate_id();
         if std::mem::replace(&mut context.transport.condition.is_unhealthy, is_unhealthy) != is_unhealthy {
             let is_overloaded = context.health.is_overloaded(context.now_us);
             tracing::warn!(is_unhealthy, is_overloaded, "this node's health changed");

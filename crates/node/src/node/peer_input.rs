@@ -21,7 +21,7 @@ impl Node {
         if !self.context.wal.is_boot_durable() {
             return;
         }
-        let Err(error) = self.handle_peer_messages(now_us, datagram) else { return };
+        let Err(error) = self.handle_peer_messages(now_us, datagram) else { return self.advance_handshake(now_us) };
         let counters = &mut self.context.counters;
         counters.rejected_peer_datagram_total += 1;
         if matches!(error, OpenError::UnknownKey | OpenError::Malformed(DecodeError::UnsupportedVersion { .. })) {

@@ -239,6 +239,7 @@ impl Node {
         let settle_us = if live_rooms().next().is_none() { DRAIN_SETTLE_US / 10 } else { DRAIN_SETTLE_US };
         self.repair.is_drained = now_us >= self.repair.last_move_us + settle_us
             && self.cluster.is_archive_handed_over()
+            && self.cluster.is_directory_handed_over()
             && live_rooms().all(|slot| is_dispensable(slot.room.get_replica()));
     }
 }

@@ -50,6 +50,7 @@ impl From<ApiError> for HttpError {
                     UnavailableReason::TooFewServers => "too_few_servers",
                     UnavailableReason::Timeout => "timeout",
                     UnavailableReason::TooManyRequests => "too_many_requests",
+                    UnavailableReason::DuplicateServerId => "duplicate_server_id",
                 };
                 Self::from_unavailable(code, reason, *retry_after_s)
             }

@@ -1,0 +1,225 @@
+//! Decides whether the node that answers at an address belongs to the local node's cluster.
+//!
+//! A node accepts only datagrams that name its boot id, and answers any other with an [`Introduction`]. The sender uses
+//! the boot id in it only if this module agrees. So the first contact is the only check: gossip then spreads the boot
+//! ids within the cluster. It guards against reused addresses, not against anybody who has the cluster secret.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+
+use framelog_protocol::{BootId, Member};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::view::get_server_address;
+
+/// How long a new node looks for servers with its own seed list before it joins a seed that has another.
+const JOIN_DELAY_US: u64 = 500_000;
+/// How long a rejection marks its sender's seed list as another cluster's. Absent seeds are contacted every 2 s.
+const REJECTION_LIFETIME_US: u64 = 30_000_000;
+const WARNING_INTERVAL_US: u64 = 10_000_000;
+/// The limit of each set of hashes.
+const MAX_HASH_COUNT: usize = 8;
+
+/// What the nodes of one cluster gossip and store about it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SharedIdentity {
+    /// Drawn by the first nodes that know three servers. The lowest wins.
+    cluster_id: Option<u64>,
+    /// The seed lists of servers that name no other server. After losing its disk, such a server has to be found.
+    self_seeded_hashes: BTreeSet<u64>,
+}
+
+/// A [`SharedIdentity`] with the age of its cluster.
+pub(crate) type IdentityGossip = (SharedIdentity, u64);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Introduction {
+    pub member: Member,
+    identity: IdentityGossip,
+    seed_list_hashes: Vec<u64>,
+    /// The seed lists of other clusters that still name this node's address.
+    foreign_hashes: Vec<u64>,
+    clock_us: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Rejection {
+    sender_address: SocketAddr,
+    seed_list_hash: Option<u64>,
+    /// The boot id and the clock in the introduction, so that a replay changes nothing.
+    receiver: (BootId, u64),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Handshake {
+    Introduction(Box<Introduction>),
+    Rejection(Rejection),
+}
+
+pub(crate) struct ClusterIdentity {
+    local: Member,
+    started_us: u64,
+    shared: SharedIdentity,
+    /// The age of the cluster at a local time.
+    age_at_us: (u64, u64),
+    seed_addresses: BTreeSet<SocketAddr>,
+    /// The hashes of the seed list as given and with the local server added. None while no seed has been resolved.
+    seed_list_hashes: Vec<u64>,
+    /// The seeds through which the node may enter another cluster: all of them until it is in one. A node that helped
+    /// to form its cluster keeps those that have never been members, because they may have formed another half of it.
+    joinable_seeds: BTreeSet<SocketAddr>,
+    /// Each with the time of the latest rejection.
+    foreign_hashes: BTreeMap<u64, u64>,
+    next_warning_us: u64,
+}
+
+fn hash_seed_list(addresses: impl IntoIterator<Item = SocketAddr>) -> u64 {
+    xxh3_64(&postcard::to_stdvec(&BTreeSet::from_iter(addresses)).expect("addresses are serializable"))
+}
+
+impl ClusterIdentity {
+    pub fn new(local: Member, now_us: u64) -> Self {
+        Self {
+            local,
+            started_us: now_us,
+            shared: SharedIdentity::default(),
+            age_at_us: (0, now_us),
+            seed_addresses: BTreeSet::new(),
+            seed_list_hashes: Vec::new(),
+            joinable_seeds: BTreeSet::new(),
+            foreign_hashes: BTreeMap::new(),
+            next_warning_us: 0,
+        }
+    }
+
+    pub fn get_shared(&self) -> &SharedIdentity {
+        &self.shared
+    }
+
+    pub fn get_seed_addresses(&self) -> &BTreeSet<SocketAddr> {
+        &self.seed_addresses
+    }
+
+    pub fn set_seed_addresses(&mut self, seed_addresses: Vec<SocketAddr>) {
+        self.seed_addresses = BTreeSet::from_iter(seed_addresses);
+        let seeds = || self.seed_addresses.iter().copied();
+        self.seed_list_hashes = match self.seed_addresses.is_empty() {
+            true => Vec::new(),
+            false => vec![hash_seed_list(seeds()), hash_seed_list(seeds().chain([get_server_address(&self.local)]))],
+        };
+        if self.shared.cluster_id.is_none() {
+            self.joinable_seeds.clone_from(&self.seed_addresses);
+        }
+    }
+
+    pub fn get_gossip(&self, now_us: u64) -> IdentityGossip {
+        let (age_us, time_us) = self.age_at_us;
+        (self.shared.clone(), age_us.saturating_add(now_us - time_us))
+    }
+
+    pub fn handle_gossip(&mut self, now_us: u64, (other, age_us): IdentityGossip) {
+        let Some(other_id) = other.cluster_id else { return };
+        if self.shared.cluster_id.is_none() {
+            self.age_at_us = (age_us, now_us);
+            if age_us > now_us - self.started_us {
+                self.joinable_seeds.clear();
+            }
+        }
+        self.shared.cluster_id = Some(self.shared.cluster_id.map_or(other_id, |own_id| own_id.min(other_id)));
+        self.add_self_seeded_hashes(other.self_seeded_hashes);
+    }
+
+    fn add_self_seeded_hashes(&mut self, hashes: impl IntoIterator<Item = u64>) {
+        self.shared.self_seeded_hashes.extend(hashes);
+        while self.shared.self_seeded_hashes.len() > MAX_HASH_COUNT {
+            self.shared.self_seeded_hashes.pop_last();
+        }
+    }
+
+    /// Call it while the member list is settled. `random_id` names the cluster if no member has done so.
+    pub fn handle_settled_view(&mut self, now_us: u64, random_id: u64, is_member: impl Fn(SocketAddr) -> bool) {
+        if self.shared.cluster_id.is_none() {
+            (self.shared.cluster_id, self.age_at_us) = (Some(random_id), (0, now_us));
+        }
+        self.joinable_seeds.retain(|seed| !is_member(*seed));
+        if self.seed_addresses.iter().eq([&get_server_address(&self.local)]) {
+            self.add_self_seeded_hashes(self.seed_list_hashes.first().copied());
+        }
+    }
+
+    pub fn build_introduction(&self, now_us: u64) -> Introduction {
+        let recent = self.foreign_hashes.iter().filter(|(_, time_us)| now_us < **time_us + REJECTION_LIFETIME_US);
+        Introduction {
+            member: self.local,
+            identity: self.get_gossip(now_us),
+            seed_list_hashes: self.seed_list_hashes.clone(),
+            foreign_hashes: recent.map(|(hash, _)| *hash).collect(),
+            clock_us: now_us,
+        }
+    }
+
+    pub fn is_same_cluster(&self, other: &Introduction) -> bool {
+        let (address, other_hashes) = (other.member.peer_address, &other.seed_list_hashes);
+        let is_local_server = get_server_address(&other.member) == get_server_address(&self.local);
+        let has_same_id = self.shared.cluster_id.is_some() && self.shared.cluster_id == other.identity.0.cluster_id;
+        let has_same_seeds = self.seed_list_hashes.iter().any(|hash| other_hashes.contains(hash));
+        let is_returning_seed = self.seed_addresses.contains(&address)
+            && other_hashes.first().is_some_and(|hash| self.shared.self_seeded_hashes.contains(hash));
+        is_local_server || has_same_id || has_same_seeds || is_returning_seed
+    }
+
+    /// `address` is where `other` was reached, which can be an alias of its advertised address.
+    pub fn may_join(&self, now_us: u64, address: SocketAddr, other: &Introduction) -> bool {
+        self.joinable_seeds.contains(&address)
+            && now_us >= self.started_us + JOIN_DELAY_US
+            && !self.seed_list_hashes.iter().any(|hash| other.foreign_hashes.contains(hash))
+    }
+
+    pub fn accept_introduction(&mut self, now_us: u64, other: Introduction) {
+        self.handle_gossip(now_us, other.identity);
+    }
+
+    /// Returns `None` while the local node cannot tell that the other one is foreign: it is in no cluster, or may still
+    /// join the one at `address`.
+    pub fn reject_introduction(&mut self, now_us: u64, address: SocketAddr, other: &Introduction) -> Option<Rejection> {
+        if self.shared.cluster_id.is_none() || self.joinable_seeds.contains(&address) {
+            return None;
+        }
+        if other.identity.0.cluster_id.is_some() {
+            self.warn_of_other_cluster(now_us, other.member.peer_address);
+        }
+        Some(Rejection {
+            sender_address: self.local.peer_address,
+            seed_list_hash: self.seed_list_hashes.first().copied(),
+            receiver: (other.member.id.boot_id, other.clock_us),
+        })
+    }
+
+    pub fn handle_rejection(&mut self, now_us: u64, rejection: &Rejection) {
+        let (boot_id, clock_us) = rejection.receiver;
+        if boot_id != self.local.id.boot_id || now_us.wrapping_sub(clock_us) >= REJECTION_LIFETIME_US {
+            return;
+        }
+        self.foreign_hashes.retain(|_, time_us| now_us < *time_us + REJECTION_LIFETIME_US);
+        if let Some(hash) = rejection.seed_list_hash.filter(|_| self.foreign_hashes.len() < MAX_HASH_COUNT) {
+            let time_us = self.foreign_hashes.entry(hash).or_default();
+            *time_us = clock_us.min(now_us).max(*time_us);
+        }
+        // A node of the same cluster is rejected too, until it has joined through its own seeds.
+        if clock_us >= self.started_us + 4 * JOIN_DELAY_US {
+            self.warn_of_other_cluster(now_us, rejection.sender_address);
+        }
+    }
+
+    fn warn_of_other_cluster(&mut self, now_us: u64, other_address: SocketAddr) {
+        if now_us >= self.next_warning_us {
+            self.next_warning_us = now_us + WARNING_INTERVAL_US;
+            tracing::warn!(
+                %other_address,
+                "ignoring a server of another cluster that has the same cluster secret; if both belong to one \
+                 cluster, give them the same --seeds"
+            );
+        }
+    }
+}

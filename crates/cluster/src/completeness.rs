@@ -1,0 +1,196 @@
+//! Which shards the local node has every record of. Only for those may it say that a room or a key does not exist.
+//!
+//! A node lacks records after it starts, after it was cut off, and when it inherits shards from a node that departs. It
+//! then runs a round in which every holder confirms that the owners have acknowledged its publications. A node that
+//! joins only takes shards away from the others, so they need no round.
+
+use std::collections::BTreeSet;
+
+use framelog_protocol::{Member, MemberId};
+use serde::{Deserialize, Serialize};
+
+use crate::NodeState;
+use crate::message::{Context, Message};
+use crate::view::{Shard, View, ViewEntry, is_one_server};
+
+/// The most shards that a confirmation can exclude.
+pub(crate) const MAX_PENDING_SHARD_COUNT: usize = 128;
+/// After this long a round goes without one server, or one silent zone, whose rooms the other copies have covered. It
+/// exceeds the time for which a failed node is awaited, so it matters only for nodes that gossip lists as running.
+const SINGLE_FAULT_TIMEOUT_US: u64 = 15_000_000;
+/// The requests in one call of [`Completeness::advance`].
+const BATCH_SIZE: usize = 32;
+/// The bounds of the delay before a round that only asks again about excluded shards.
+const MIN_REPETITION_DELAY_US: u64 = 250_000;
+const MAX_REPETITION_DELAY_US: u64 = 16_000_000;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum CompletenessMessage {
+    /// A holder confirms only if its own [`View::running_fingerprint`] is the same, so that both mean the same owners.
+    Request { round_id: u64, running_fingerprint: u64 },
+    /// Everything outside `pending_shards` is published. `None` confirms nothing yet.
+    Reply { round_id: u64, pending_shards: Option<Vec<Shard>> },
+}
+
+/// What the confirmations of one round do not cover.
+#[derive(Default)]
+struct Exclusions {
+    /// The nodes that have stopped being owners since the round began.
+    departed_members: BTreeSet<Member>,
+    pending_shards: BTreeSet<Shard>,
+}
+
+#[derive(Default)]
+struct ConfirmationRound {
+    /// Also the round's id.
+    started_us: u64,
+    confirmed_members: BTreeSet<MemberId>,
+    /// The nodes that have replied without confirming.
+    busy_members: BTreeSet<MemberId>,
+    last_asked_id: Option<MemberId>,
+    exclusions: Exclusions,
+}
+
+#[derive(Default)]
+pub(crate) struct Completeness {
+    /// Those of the last finished round; `None` if there is none, or if the node has been cut off since.
+    exclusions: Option<Exclusions>,
+    /// The shards that every round since the start has excluded; `None` before the first has finished.
+    never_confirmed_shards: Option<BTreeSet<Shard>>,
+    round: Option<ConfirmationRound>,
+    next_repetition_us: u64,
+    repetition_delay_us: u64,
+    /// The local node's gossip generation, which rises when others have listed it as down.
+    generation: u32,
+    /// The nodes of a mass failure that have not confirmed since. Their disks may hold every copy of a room.
+    lost_members: BTreeSet<Member>,
+    last_mass_failure_us: u64,
+}
+
+impl Completeness {
+    /// Returns whether the node has owned `shard` since the running holders confirmed their publications.
+    pub fn has_all_records(&self, view: &View, local: &Member, shard: Shard) -> bool {
+        self.exclusions.as_ref().is_some_and(|exclusions| {
+            !exclusions.pending_shards.contains(&shard)
+                && view.get_owners_including(shard, &exclusions.departed_members).contains(local)
+        })
+    }
+
+    /// Returns whether the rooms of `shard` that an earlier run of this node may have held are known to their owners.
+    pub fn has_caught_up(&self, shard: Shard) -> bool {
+        self.never_confirmed_shards.as_ref().is_some_and(|shards| !shards.contains(&shard))
+    }
+
+    /// Returns whether a room, which lasts for `lifetime_us` without a running holder, may be on failed servers only.
+    pub fn may_have_unreachable_rooms(&self, now_us: u64, lifetime_us: u64) -> bool {
+        !self.lost_members.is_empty() && now_us < self.last_mass_failure_us + lifetime_us
+    }
+
+    pub fn handle_reply(&mut self, sender_id: MemberId, round_id: u64, pending_shards: Option<Vec<Shard>>) {
+        let Some(round) = self.round.as_mut().filter(|round| round.started_us == round_id) else { return };
+        let Some(pending_shards) = pending_shards else {
+            round.busy_members.insert(sender_id);
+            return;
+        };
+        if round.confirmed_members.insert(sender_id) {
+            round.exclusions.pending_shards.extend(pending_shards);
+        }
+    }
+
+    /// Takes in a view, and the nodes that have stopped being owners since the previous call.
+    pub fn handle_view(&mut self, now_us: u64, view: &View, generation: u32, departed_members: &[Member]) {
+        if view.has_mass_failure {
+            let failed = view.get_entries().iter().filter(|entry| entry.has_failed && entry.has_changed);
+            self.lost_members.extend(failed.map(|entry| *entry.member));
+            self.last_mass_failure_us = now_us;
+        }
+        if generation != self.generation || !view.is_settled || !view.has_majority {
+            (self.generation, self.exclusions, self.round) = (generation, None, None);
+        }
+        for exclusions in self.exclusions.iter_mut().chain(self.round.as_mut().map(|round| &mut round.exclusions)) {
+            exclusions.departed_members.extend(departed_members);
+        }
+    }
+
+    pub fn advance(&mut self, context: &mut Context, view: &View) {
+        if self.round.is_none() && view.is_settled && view.has_majority && self.needs_round(context.now_us, view) {
+            self.round = Some(ConfirmationRound::new(context.now_us, view));
+        }
+        if let Some(round) = self.round.take_if(|round| round.is_finished(context.now_us, view)) {
+            // A node that left without confirming may have handed its rooms to nodes that had already confirmed.
+            if !view.get_entries().iter().any(|entry| entry.has_handed_over && !round.is_confirmed(entry)) {
+                self.finish_round(context, view, round);
+            }
+        } else if let Some(round) = &mut self.round {
+            round.send_requests(context, view);
+        }
+    }
+
+    fn needs_round(&self, now_us: u64, view: &View) -> bool {
+        let (Some(exclusions), Some(never_confirmed_shards)) = (&self.exclusions, &self.never_confirmed_shards) else {
+            return true;
+        };
+        let has_returned =
+            |member: &Member| view.get_entry(member.id.node_id).is_some_and(|entry| entry.state != NodeState::Down);
+        let has_pending_shards = !exclusions.pending_shards.is_empty() || !never_confirmed_shards.is_empty();
+        !exclusions.departed_members.is_empty()
+            || self.lost_members.iter().any(has_returned)
+            || has_pending_shards && now_us >= self.next_repetition_us
+    }
+
+    fn finish_round(&mut self, context: &Context, view: &View, round: ConfirmationRound) {
+        self.lost_members
+            .retain(|member| view.get_entry(member.id.node_id).is_some_and(|entry| !round.is_confirmed(entry)));
+        if view.is_one_failure_domain(&Vec::from_iter(&self.lost_members)) {
+            self.lost_members.clear();
+        }
+        let mut exclusions = round.exclusions;
+        let never_confirmed = exclusions.pending_shards.iter().copied().filter(|shard| !self.has_caught_up(*shard));
+        self.never_confirmed_shards = Some(never_confirmed.collect());
+        let is_repetition = self.exclusions.as_ref().is_some_and(|earlier| earlier.departed_members.is_empty());
+        let is_still_pending = |shard: &Shard| match &self.exclusions {
+            Some(earlier) if is_repetition => earlier.pending_shards.contains(shard),
+            _ => !self.has_all_records(view, &context.local, *shard),
+        };
+        exclusions.pending_shards.retain(is_still_pending);
+        self.exclusions = Some(exclusions);
+        let delay_us = if is_repetition { 2 * self.repetition_delay_us } else { 0 };
+        self.repetition_delay_us = delay_us.clamp(MIN_REPETITION_DELAY_US, MAX_REPETITION_DELAY_US);
+        self.next_repetition_us = context.now_us + self.repetition_delay_us;
+    }
+}
+
+impl ConfirmationRound {
+    fn new(now_us: u64, view: &View) -> Self {
+        let empty_entries = view.get_entries().iter().filter(|entry| entry.has_handed_over);
+        let confirmed_members = empty_entries.map(|entry| entry.member.id).collect();
+        Self { started_us: now_us, confirmed_members, ..Self::default() }
+    }
+
+    fn is_confirmed(&self, entry: &ViewEntry) -> bool {
+        self.confirmed_members.contains(&entry.member.id)
+    }
+
+    fn is_finished(&self, now_us: u64, view: &View) -> bool {
+        let holders = view.get_entries().iter().filter(|entry| entry.may_have_unpublished_rooms());
+        let unconfirmed = Vec::from_iter(holders.filter(|entry| !self.is_confirmed(entry)).map(|entry| &*entry.member));
+        let is_silent = || unconfirmed.iter().all(|member| !self.busy_members.contains(&member.id));
+        unconfirmed.is_empty()
+            || now_us >= self.started_us + SINGLE_FAULT_TIMEOUT_US
+                && (is_one_server(&unconfirmed) || is_silent() && view.is_one_failure_domain(&unconfirmed))
+    }
+
+    fn send_requests(&mut self, context: &mut Context, view: &View) {
+        let entries = view.get_entries();
+        let is_awaited = |entry: &&ViewEntry| entry.state != NodeState::Down && !self.is_confirmed(entry);
+        // Each node starts after itself, so that the requests of all nodes do not arrive at the same few together.
+        let last_id = self.last_asked_id.unwrap_or(context.local.id);
+        let (earlier, later) = entries.split_at(entries.partition_point(|entry| entry.member.id <= last_id));
+        let request =
+            CompletenessMessage::Request { round_id: self.started_us, running_fingerprint: view.running_fingerprint };
+        for entry in Vec::from_iter(later.iter().chain(earlier).filter(is_awaited).take(BATCH_SIZE)) {
+            context.send_message(&*entry.member, Message::Completeness(request.clone()));
+            self.last_asked_id = Some(entry.member.id);
+        }
+    }
+}

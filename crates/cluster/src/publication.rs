@@ -1,0 +1,162 @@
+//! Connects the local rooms and the local part of the directory to the [`Publisher`](crate::publisher::Publisher), and
+//! tells other nodes how far it has come.
+
+use std::collections::BTreeSet;
+
+use framelog_protocol::{Member, RoomId};
+
+use crate::completeness::{CompletenessMessage, MAX_PENDING_SHARD_COUNT};
+use crate::directory::{KeyBinding, PUBLICATION_LIFETIME_S};
+use crate::message::{Context, Message};
+use crate::publisher::{Publication, PublicationMessage, RecordId};
+use crate::state::State;
+use crate::view::{Shard, hash_members};
+
+/// Finding a record's owners takes one hash for each node. This many are about 0.5 ms of work.
+const OWNER_HASHES_PER_TICK: usize = 1 << 15;
+const MAX_RECORDS_PER_TICK: usize = 1024;
+
+impl State {
+    /// Returns how many records one tick may find the owners of.
+    pub fn get_record_budget(&self) -> usize {
+        (OWNER_HASHES_PER_TICK / self.membership.get_view().get_entries().len()).clamp(1, MAX_RECORDS_PER_TICK)
+    }
+
+    /// Enqueues the room's current state for its owners.
+    pub fn publish_room(&mut self, room_id: RoomId) {
+        let owners = self.membership.get_view().get_owners(Shard::from_room_id(room_id));
+        let record_id = self.local_rooms.mark_published(self.now_us, room_id, hash_members(&owners));
+        self.publisher.enqueue_record(record_id, &owners);
+    }
+
+    /// Call it whenever the alive nodes change.
+    pub fn restart_owner_scans(&mut self) {
+        self.local_rooms.restart_owner_scans();
+        self.directory.restart_owner_scan();
+    }
+
+    pub fn has_unqueued_records(&self) -> bool {
+        self.local_rooms.has_unqueued_rooms() || self.directory.is_scanning_owners()
+    }
+
+    /// Checks some of the records, live rooms first, and enqueues those whose owners have changed.
+    pub fn scan_owners(&mut self) {
+        for _ in 0..self.get_record_budget() {
+            let view = self.membership.get_view();
+            let next_record = (self.local_rooms.poll_scanned_live_room())
+                .or_else(|| self.directory.poll_scanned_key())
+                .or_else(|| self.local_rooms.poll_scanned_ended_room());
+            let Some((record_id, owners_hash)) = next_record else {
+                return self.publisher.remove_departed_owners(view);
+            };
+            match record_id {
+                _ if owners_hash == hash_members(&view.get_owners(record_id.get_shard())) => {}
+                RecordId::LiveRoom(room_id) | RecordId::EndedRoom(room_id) => self.publish_room(room_id),
+                RecordId::Key(idempotency_hash) => self.forward_key(idempotency_hash),
+            }
+        }
+    }
+
+    fn forward_key(&mut self, idempotency_hash: u128) {
+        let owners = self.membership.get_view().get_owners(Shard::from_idempotency_hash(idempotency_hash));
+        self.directory.set_owners_hash(idempotency_hash, hash_members(&owners));
+        if self.directory.describe_key(self.now_us, idempotency_hash).is_some() {
+            self.publisher.enqueue_record(RecordId::Key(idempotency_hash), &owners);
+        }
+    }
+
+    /// Notes the owners of a binding that has just been stored. If the local node is not one of them, the sender's
+    /// member list was outdated, and the binding is forwarded.
+    pub fn register_new_binding(&mut self, idempotency_hash: u128) {
+        let owners = self.membership.get_view().get_owners(Shard::from_idempotency_hash(idempotency_hash));
+        match owners.contains(&self.local) {
+            true => self.directory.set_owners_hash(idempotency_hash, hash_members(&owners)),
+            false => self.forward_key(idempotency_hash),
+        }
+    }
+
+    pub fn send_publications(&mut self, context: &mut Context) {
+        let now_us = context.now_us;
+        self.publisher.send_batches(context, |record_id| match record_id {
+            RecordId::LiveRoom(room_id) | RecordId::EndedRoom(room_id) => {
+                Some(self.local_rooms.describe_room(now_us, room_id))
+            }
+            RecordId::Key(idempotency_hash) => self.directory.describe_key(now_us, idempotency_hash),
+        });
+    }
+
+    pub fn handle_publication_message(&mut self, context: &mut Context, sender: &Member, message: PublicationMessage) {
+        match message {
+            PublicationMessage::Batch { batch_id, publications } => {
+                publications.into_iter().for_each(|publication| self.store_publication(sender, publication));
+                context.send_message(sender, Message::Publication(PublicationMessage::Acknowledgement { batch_id }));
+            }
+            PublicationMessage::Acknowledgement { batch_id } => {
+                self.publisher.handle_acknowledgement(sender.id, batch_id)
+            }
+        }
+    }
+
+    fn store_publication(&mut self, sender: &Member, publication: Publication) {
+        match publication {
+            Publication::Room { room_id, lifetime_s, binding } => {
+                self.directory.publish_holder(self.now_us, room_id, sender.id.node_id, lifetime_s);
+                binding.into_iter().for_each(|binding| self.store_binding(binding, PUBLICATION_LIFETIME_S));
+            }
+            Publication::Key { lifetime_s, binding } => self.store_binding(binding, lifetime_s),
+        }
+    }
+
+    fn store_binding(&mut self, binding: Box<KeyBinding>, lifetime_s: u32) {
+        let idempotency_hash = binding.creation.idempotency_hash;
+        let is_new = !self.directory.has_lasting_binding(self.now_us, idempotency_hash);
+        self.directory.publish_binding(self.now_us, binding, lifetime_s);
+        if is_new {
+            self.register_new_binding(idempotency_hash);
+        }
+    }
+
+    pub fn handle_completeness_message(
+        &mut self,
+        context: &mut Context,
+        sender: &Member,
+        message: CompletenessMessage,
+    ) {
+        match message {
+            CompletenessMessage::Request { round_id, running_fingerprint } => {
+                let pending_shards = self.list_pending_shards(context, sender, running_fingerprint);
+                let reply = CompletenessMessage::Reply { round_id, pending_shards };
+                context.send_message(sender, Message::Completeness(reply));
+            }
+            CompletenessMessage::Reply { round_id, pending_shards } => {
+                self.completeness.handle_reply(sender.id, round_id, pending_shards);
+            }
+        }
+    }
+
+    /// Returns the shards in which the owners may lack a local record, or `None` if that could be any.
+    fn list_pending_shards(&self, context: &Context, owner: &Member, running_fingerprint: u64) -> Option<Vec<Shard>> {
+        let view = self.membership.get_view();
+        let is_listed = view.get_entry(owner.id.node_id).is_some_and(|entry| *entry.member == *owner);
+        if !is_listed || running_fingerprint != view.running_fingerprint || self.has_unqueued_records() {
+            return None;
+        }
+        let unindexed_rooms = self.changed_rooms.iter().copied().filter(|id| !self.local_rooms.contains_room(*id));
+        let room_ids = context.host.list_uncommitted_rooms().into_iter().chain(unindexed_rooms);
+        let records = self.publisher.iter_pending_records(owner.id.node_id.server_id);
+        let mut shards = BTreeSet::new();
+        for shard in room_ids.map(Shard::from_room_id).chain(records.map(RecordId::get_shard)) {
+            shards.insert(shard);
+            if shards.len() > MAX_PENDING_SHARD_COUNT {
+                return None;
+            }
+        }
+        Some(Vec::from_iter(shards))
+    }
+
+    /// Returns whether every local room and key is known to two of its current owners.
+    pub fn is_directory_handed_over(&self) -> bool {
+        let mut pending_records = self.publisher.iter_pending_records(self.local.id.node_id.server_id);
+        !self.has_unqueued_records() && pending_records.next().is_none()
+    }
+}

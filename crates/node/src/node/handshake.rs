@@ -1,0 +1,32 @@
+//! Finding out which boot of which cluster's node is at a peer address.
+
+use framelog_cluster::HandshakeOutcome;
+
+use super::Node;
+use crate::peer_transport::HandshakeEvent;
+
+impl Node {
+    /// Call it after each peer datagram.
+    #[inline]
+    pub(super) fn advance_handshake(&mut self, now_us: u64) {
+        let transport = &mut self.context.transport;
+        match transport.poll_handshake_event() {
+            Some(HandshakeEvent::Misdirected { link_id, sender_address }) => {
+                transport.send_handshake(sender_address, link_id, &self.cluster.encode_introduction(now_us));
+            }
+            Some(HandshakeEvent::Received { link_id, bytes }) => {
+                let address = transport.find_link_address(link_id);
+                match self.cluster.handle_handshake(now_us, address, &bytes).zip(address) {
+                    Some((HandshakeOutcome::Accepted(boot_id), address)) => {
+                        transport.bind_link(now_us, address, boot_id)
+                    }
+                    Some((HandshakeOutcome::Rejected(bytes), address)) => {
+                        transport.send_handshake(address, link_id, &bytes)
+                    }
+                    None => {}
+                }
+            }
+            None => {}
+        }
+    }
+}
