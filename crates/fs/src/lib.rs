@@ -14,6 +14,7 @@ mod memory;
 mod operations;
 mod preallocated_file;
 mod real;
+mod space;
 
 use std::fmt::Debug;
 use std::io;
@@ -23,14 +24,7 @@ pub use errors::{ignore_not_found, is_disk_full, is_media_error};
 pub use memory::MemoryFileSystem;
 pub use operations::{TEMPORARY_EXTENSION, create_directories, get_parent_directory, read_file, write_file_atomically};
 pub use real::RealFileSystem;
-
-/// The size of a file system.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct DiskSpace {
-    /// What an unprivileged process can still write.
-    pub available_bytes: u64,
-    pub total_bytes: u64,
-}
+pub use space::{DiskSpace, UnreservedSpace};
 
 /// Directories and the names of files.
 pub trait FileSystem: Debug + Send + Sync {

@@ -5,11 +5,11 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use framelog_protocol::MAX_DATAGRAM_BYTES;
+use framelog_protocol::{MAX_DATAGRAM_BYTES, PacketKind};
 use tokio::net::UdpSocket;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout_at};
 
-/// The server answers only the holder of a token, so this bounds how long anyone else holds a connection.
+/// The server answers a hello only if it comes from a token, so this bounds how long anyone else holds a connection.
 const FIRST_REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 /// The server forgets a silent client after this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -43,17 +43,23 @@ impl Relay {
         }
     }
 
-    /// Passes the server's datagrams to `sink` until either side fails or the server stays silent.
+    /// Passes the server's datagrams to `sink` until either side fails or no client is being served.
     pub async fn forward_downstream(&self, sink: &mut impl DatagramSink) -> Result<()> {
         let mut buffer = [0; MAX_DATAGRAM_BYTES];
-        let mut time_limit = FIRST_REPLY_TIMEOUT;
+        let (mut deadline, mut has_shown_token) = (Instant::now() + FIRST_REPLY_TIMEOUT, false);
         loop {
             let forward_datagram = async {
                 let byte_count = self.socket.recv(&mut buffer).await?;
-                sink.send_downstream(&buffer[..byte_count]).await
+                let datagram = &buffer[..byte_count];
+                sink.send_downstream(datagram).await.map(|()| PacketKind::from_datagram(datagram))
             };
-            timeout(time_limit, forward_datagram).await.context("the connection is idle")??;
-            time_limit = IDLE_TIMEOUT;
+            match timeout_at(deadline, forward_datagram).await.context("the connection is idle")?? {
+                // Anyone can provoke these.
+                Some(PacketKind::VersionMismatch | PacketKind::UnknownConnection) => {}
+                // A token of a match that ended long ago still gets refusals.
+                Some(PacketKind::HelloReply) if has_shown_token => {}
+                _ => (deadline, has_shown_token) = (Instant::now() + IDLE_TIMEOUT, true),
+            }
         }
     }
 }

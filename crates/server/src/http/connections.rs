@@ -4,7 +4,6 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::pin::pin;
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
@@ -13,36 +12,41 @@ use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
 
-/// Half of the usual limit of 1,024 open files. The other half suffices for 64 threads.
-pub(crate) const MAX_CONNECTION_COUNT: usize = 512;
-/// How long an evicted connection may take to finish its request. An idle one closes at once.
+/// With the evicted ones, half of the usual limit of 1,024 open files. The other half suffices for 64 threads.
+pub(crate) const MAX_CONNECTION_COUNT: usize = 512 - MAX_EVICTED_COUNT;
+/// How many evicted connections may finish their requests, and for how long. An idle one closes at once.
+const MAX_EVICTED_COUNT: usize = 64;
 const EVICTION_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Serves `router` on up to `max_connection_count` connections. Each further one evicts the oldest.
+/// Serves `router` on up to `max_connection_count` connections. Each further one evicts the oldest, and never waits
+/// for another connection's caller.
 pub(crate) async fn serve_connections(
     mut listener: TcpListener,
     router: Router,
     max_connection_count: usize,
 ) -> Infallible {
-    let permits = Arc::new(Semaphore::new(max_connection_count));
     // Oldest first. Dropping a sender evicts its connection.
-    let mut eviction_senders: VecDeque<oneshot::Sender<Infallible>> = VecDeque::new();
+    let mut connections: VecDeque<(JoinHandle<()>, oneshot::Sender<Infallible>)> = VecDeque::new();
+    let mut evicted_tasks: VecDeque<JoinHandle<()>> = VecDeque::new();
     loop {
         let (stream, _) = Listener::accept(&mut listener).await;
-        eviction_senders.retain(|sender| !sender.is_closed());
-        if permits.available_permits() == 0 {
-            eviction_senders.pop_front();
+        connections.retain(|(task, _)| !task.is_finished());
+        evicted_tasks.retain(|task| !task.is_finished());
+        if connections.len() == max_connection_count {
+            evicted_tasks.extend(connections.pop_front().map(|(task, _)| task));
         }
-        let permit = permits.clone().acquire_owned().await.expect("the semaphore is never closed");
+        if evicted_tasks.len() > MAX_EVICTED_COUNT
+            && let Some(task) = evicted_tasks.pop_front()
+        {
+            task.abort();
+        }
         let (eviction_sender, eviction) = oneshot::channel();
-        eviction_senders.push_back(eviction_sender);
-        let router = router.clone();
-        tokio::spawn(async move {
-            serve_connection(stream, router, eviction).await;
-            drop(permit);
-        });
+        connections.push_back((tokio::spawn(serve_connection(stream, router.clone(), eviction)), eviction_sender));
+        // The evicted and the aborted connection close their sockets before the next one is accepted.
+        tokio::task::yield_now().await;
     }
 }
 
@@ -63,6 +67,8 @@ async fn serve_connection(stream: TcpStream, router: Router, eviction: oneshot::
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use axum::routing::get;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::sync::Notify;
