@@ -1,6 +1,7 @@
 //! What faults do to the data directory of a server that is not running.
 
-use std::path::Path;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use framelog_fs::ignore_not_found;
@@ -16,6 +17,20 @@ pub fn drop_unsynced_writes(data_directory: &Path) -> io::Result<()> {
 /// Like [`drop_unsynced_writes`], but keeps a random prefix of the changes to names, and random sectors of the writes.
 pub fn tear_unsynced_writes(data_directory: &Path, rng: &mut SmallRng) -> io::Result<()> {
     UndoLog::open(data_directory)?.apply_power_loss(Some(rng))
+}
+
+/// Makes a test server's reads of the file at `path` fail with `EIO` if they cover `offset`.
+pub fn make_sector_unreadable(path: &Path, offset: u64) -> io::Result<()> {
+    fs::write(get_sector_marker_path(path), offset.to_string())
+}
+
+pub fn find_unreadable_offset(path: &Path) -> Option<u64> {
+    fs::read_to_string(get_sector_marker_path(path)).ok()?.parse().ok()
+}
+
+/// The inode number keeps the marker from applying to a later file of the same name.
+fn get_sector_marker_path(path: &Path) -> PathBuf {
+    path.with_extension(format!("unreadable-{}", path.metadata().map_or(0, |metadata| metadata.ino())))
 }
 
 /// Removes a directory tree if it exists.

@@ -8,6 +8,7 @@ use std::{fs, io};
 
 use framelog_fs::{DiskSpace, File, FileSystem, RealFileSystem, get_parent_directory, is_disk_full};
 
+use crate::disk::find_unreadable_offset;
 use crate::undo_log::{NameChange, UndoLog, UnsyncedWrites, Write, WritesFile};
 
 /// The faults that a disk has at the moment.
@@ -88,7 +89,7 @@ impl FaultyFileSystem {
             undo_log.open_writes_file(&raw_file).map(|writes_file| (writes_file, raw_file))
         };
         let tracking = self.undo_log.as_ref().map(open_tracking).transpose()?;
-        Ok(FaultyFile { file, faults: self.faults.clone(), tracking, is_dirty: false })
+        Ok(FaultyFile { file, faults: self.faults.clone(), tracking, is_dirty: false, unreadable_offset: find_unreadable_offset(path) })
     }
 }
 
@@ -151,6 +152,7 @@ struct FaultyFile {
     /// The record of the file's writes, and a handle with which to undo them.
     tracking: Option<(WritesFile, fs::File)>,
     is_dirty: bool,
+    unreadable_offset: Option<u64>,
 }
 
 impl FaultyFile {
@@ -166,7 +168,10 @@ impl File for FaultyFile {
     }
 
     fn read_at(&self, offset: u64, byte_count: usize) -> io::Result<Vec<u8>> {
-        self.file.read_at(offset, byte_count)
+        match self.unreadable_offset.and_then(|unreadable_offset| unreadable_offset.checked_sub(offset)) {
+            Some(index) if index < byte_count as u64 => Err(rustix::io::Errno::IO.into()),
+            _ => self.file.read_at(offset, byte_count),
+        }
     }
 
     fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
