@@ -27,6 +27,7 @@ mod undo_log;
 pub use api_client::{ApiCallError, ApiClient};
 pub use child_process::{ChildProcess, ResourceUsage, get_allowed_cpus};
 pub use cluster_options::{ClusterOptions, Emulation};
+pub use disk::make_sector_unreadable;
 pub use interruption::{check_interruption, install_signal_handlers};
 pub use load::{LoadProgress, ShardConfig, run_shard};
 pub use local_cluster::LocalCluster;
