@@ -1,6 +1,6 @@
-//! Data that release 0.1.0 (commit 2fad00d) stored must open whole. Never regenerate these fixtures.
+//! Data that the releases 0.1.0 (commit 2fad00d) and 402d2b3 stored must open whole. Never regenerate these fixtures.
 //!
-//! `fixtures/0.1.0/data` holds the data directories of three servers that got SIGKILL together. They had three rooms of
+//! `fixtures/*/data` holds the data directories of three servers that got SIGKILL together. They had three rooms of
 //! two seats, each created with its name as the idempotency key: `archived` had only a tombstone and a replay, `ended`
 //! had just ended, and `running` was in play. The other files are what the API and the player of seat 0 had received.
 
@@ -17,109 +17,154 @@ use framelog_client::{Checkpoint, SessionConfig, UdpSession};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-fn get_fixture_path(name: &str) -> PathBuf {
-    Path::new("tests/fixtures/0.1.0").join(name)
+/// The fixtures of one release.
+struct Release {
+    name: &'static str,
+    /// Where its servers ran.
+    subnet: [u8; 2],
 }
 
-fn read_fixture(name: &str) -> Vec<u8> {
-    fs::read(get_fixture_path(name)).unwrap()
+impl Release {
+    fn get_fixture_path(&self, name: &str) -> PathBuf {
+        Path::new("tests/fixtures").join(self.name).join(name)
+    }
+
+    fn read_fixture(&self, name: &str) -> Vec<u8> {
+        fs::read(self.get_fixture_path(name)).unwrap()
+    }
+
+    fn read_json_fixture(&self, name: &str) -> Value {
+        serde_json::from_slice(&self.read_fixture(name)).unwrap()
+    }
 }
 
-fn read_json_fixture(name: &str) -> Value {
-    serde_json::from_slice(&read_fixture(name)).unwrap()
+fn list_releases() -> impl Iterator<Item = Release> {
+    let releases = [Release { name: "0.1.0", subnet: [101, 0] }, Release { name: "402d2b3", subnet: [102, 0] }];
+    releases.into_iter().inspect(|release| println!("release {}", release.name))
+}
+
+/// The WALs and tokens name fixed addresses, so only one stored cluster can run on a machine at a time.
+fn lock_addresses() -> File {
+    let address_lock = File::create(std::env::temp_dir().join("framelog-stored-data-test.lock")).unwrap();
+    address_lock.lock().unwrap();
+    address_lock
 }
 
 struct StoredCluster {
     servers: Vec<TestServer>,
     _directory: TempDir,
-    /// The WALs and tokens name fixed addresses, so only one such cluster can run on a machine at a time.
     _address_lock: File,
 }
 
 impl StoredCluster {
-    fn start() -> Self {
-        Self::start_in_subnet([101, 0])
-    }
-
-    fn start_in_subnet(subnet: [u8; 2]) -> Self {
-        let address_lock = File::create(std::env::temp_dir().join("framelog-stored-data-test.lock")).unwrap();
-        address_lock.lock().unwrap();
+    fn start(release: &Release) -> Self {
+        let address_lock = lock_addresses();
         let directory = tempfile::tempdir().unwrap();
-        let copy_status = Command::new("cp").arg("-R").arg(get_fixture_path("data/.")).arg(directory.path()).status();
+        let copy_status =
+            Command::new("cp").arg("-R").arg(release.get_fixture_path("data/.")).arg(directory.path()).status();
         assert!(copy_status.unwrap().success());
-        let servers = start_cluster(&build_options_in_subnet(subnet, 3, directory.path()));
+        let servers = start_cluster(&build_options_in_subnet(release.subnet, 3, directory.path()));
         Self { servers, _directory: directory, _address_lock: address_lock }
     }
 }
 
 #[test]
 fn ended_rooms_keep_their_results_and_replays() {
-    let cluster = StoredCluster::start();
-    for name in ["archived", "ended"] {
-        let room_id = read_json_fixture(&format!("{name}.creation.json"))["room_id"].take();
-        let path = format!("/v1/rooms/{}", room_id.as_str().unwrap());
-        for server in &cluster.servers {
-            wait_until("the room answers", || server.call("GET", &path, "").status != 503);
-            let result = server.call("GET", &format!("{path}/result"), "").json;
-            let mut expected_result = read_json_fixture(&format!("{name}.result.json"));
-            // The stored logs hold no comparison of the last frame.
-            expected_result["checksum_agreement"] = "unreported".into();
-            assert!(!result["silent_seats"].as_array().unwrap().is_empty(), "room {name}: {result}");
-            for (field, expected) in expected_result.as_object().unwrap() {
-                assert_eq!(&result[field], expected, "{field} of room {name}: {result}");
+    for release in list_releases() {
+        let cluster = StoredCluster::start(&release);
+        for name in ["archived", "ended"] {
+            let room_id = release.read_json_fixture(&format!("{name}.creation.json"))["room_id"].take();
+            let path = format!("/v1/rooms/{}", room_id.as_str().unwrap());
+            for server in &cluster.servers {
+                wait_until("the room answers", || server.call("GET", &path, "").status != 503);
+                let result = server.call("GET", &format!("{path}/result"), "").json;
+                let mut expected_result = release.read_json_fixture(&format!("{name}.result.json"));
+                // The stored logs hold no comparison of the last frame.
+                expected_result["checksum_agreement"] = "unreported".into();
+                assert!(!result["silent_seats"].as_array().unwrap().is_empty(), "room {name}: {result}");
+                for (field, expected) in expected_result.as_object().unwrap() {
+                    assert_eq!(&result[field], expected, "{field} of room {name}: {result}");
+                }
+                let replay = server.call("GET", &format!("{path}/replay"), "").bytes;
+                assert_eq!(replay, release.read_fixture(&format!("{name}.replay")), "room {name}");
             }
-            let replay = server.call("GET", &format!("{path}/replay"), "").bytes;
-            assert_eq!(replay, read_fixture(&format!("{name}.replay")), "room {name}");
         }
     }
 }
 
 #[test]
 fn idempotency_keys_still_name_their_rooms() {
-    let cluster = StoredCluster::start();
-    let authorization = format!("Bearer {API_KEY}");
-    for (name, frame_limit) in [("ended", Some(120)), ("running", None)] {
-        let headers = [("Authorization", authorization.as_str()), ("Idempotency-Key", name)];
-        let body = json!({"seat_count": 2, "tick_hz": 120, "input_bytes": 4, "frame_limit": frame_limit}).to_string();
-        let mut room = Value::Null;
-        wait_until("the retry is answered", || {
-            let response = cluster.servers[0].try_call("POST", "/v1/rooms", &headers, &body).unwrap();
-            room = response.json;
-            response.status != 503
-        });
-        assert_eq!(room["room_id"], read_json_fixture(&format!("{name}.creation.json"))["room_id"], "{name}: {room}");
+    for release in list_releases() {
+        let cluster = StoredCluster::start(&release);
+        let authorization = format!("Bearer {API_KEY}");
+        for (name, frame_limit) in [("ended", Some(120)), ("running", None)] {
+            let headers = [("Authorization", authorization.as_str()), ("Idempotency-Key", name)];
+            let body =
+                json!({"seat_count": 2, "tick_hz": 120, "input_bytes": 4, "frame_limit": frame_limit}).to_string();
+            let mut room = Value::Null;
+            wait_until("the retry is answered", || {
+                let response = cluster.servers[0].try_call("POST", "/v1/rooms", &headers, &body).unwrap();
+                room = response.json;
+                response.status != 503
+            });
+            assert_eq!(
+                room["room_id"],
+                release.read_json_fixture(&format!("{name}.creation.json"))["room_id"],
+                "{name}: {room}"
+            );
+        }
     }
 }
 
 #[test]
 fn a_running_match_continues_with_its_tokens_and_a_checkpoint() {
-    let _cluster = StoredCluster::start();
-    let tokens = read_json_fixture("running.creation.json")["tokens"].take();
-    let spectator_token = read_json_fixture("running.spectator.json")["token"].take();
-    let frame_lines = String::from_utf8(read_fixture("running.frames")).unwrap();
-    let stored_frames: Vec<_> = frame_lines.lines().map(|line| hex::decode(line).unwrap()).collect();
+    for release in list_releases() {
+        let _cluster = StoredCluster::start(&release);
+        let tokens = release.read_json_fixture("running.creation.json")["tokens"].take();
+        let spectator_token = release.read_json_fixture("running.spectator.json")["token"].take();
+        let frame_lines = String::from_utf8(release.read_fixture("running.frames")).unwrap();
+        let stored_frames: Vec<_> = frame_lines.lines().map(|line| hex::decode(line).unwrap()).collect();
 
-    let checkpoint = Checkpoint::from_bytes(&read_fixture("running.checkpoint")).unwrap();
-    assert_eq!(checkpoint.get_frame(), 60);
-    let session = UdpSession::resume(tokens[0].as_str().unwrap(), &checkpoint, SessionConfig::default()).unwrap();
-    let mut players = [
-        Player { session, confirmed_frames: stored_frames[..60].to_vec() },
-        Player::join(&tokens[1]),
-        Player::join(&spectator_token),
-    ];
-    play_frames(&mut players, stored_frames.len());
-    assert_eq!(players[1].confirmed_frames[..stored_frames.len()], stored_frames);
-    // All stored inputs end in 0xa5, a missed input is zeros, and the new inputs are random.
-    let is_new_input = |input: &[u8]| ![0, 0xa5].contains(&input[3]);
-    play_until("both seats play again", &mut players, |players| {
-        players[2].confirmed_frames.iter().any(|frame| frame.chunks(4).all(is_new_input))
-    });
+        let checkpoint = Checkpoint::from_bytes(&release.read_fixture("running.checkpoint")).unwrap();
+        assert_eq!(checkpoint.get_frame(), 60);
+        let session = UdpSession::resume(tokens[0].as_str().unwrap(), &checkpoint, SessionConfig::default()).unwrap();
+        let mut players = [
+            Player { session, confirmed_frames: stored_frames[..60].to_vec() },
+            Player::join(&tokens[1]),
+            Player::join(&spectator_token),
+        ];
+        play_frames(&mut players, stored_frames.len());
+        assert_eq!(players[1].confirmed_frames[..stored_frames.len()], stored_frames);
+        // All stored inputs end in 0xa5, a missed input is zeros, and the new inputs are random.
+        let is_new_input = |input: &[u8]| ![0, 0xa5].contains(&input[3]);
+        play_until("both seats play again", &mut players, |players| {
+            players[2].confirmed_frames.iter().any(|frame| frame.chunks(4).all(is_new_input))
+        });
+    }
 }
 
 #[test]
 fn a_running_room_recovers_after_all_servers_have_changed_their_addresses() {
-    let cluster = StoredCluster::start_in_subnet([101, 1]);
-    let room_id = read_json_fixture("running.creation.json")["room_id"].take();
-    let path = format!("/v1/rooms/{}", room_id.as_str().unwrap());
-    wait_until("the room has a leader", || cluster.servers[0].call("GET", &path, "").status == 200);
+    for release in list_releases() {
+        let cluster = StoredCluster::start(&Release { subnet: [101, 1], ..release });
+        let room_id = release.read_json_fixture("running.creation.json")["room_id"].take();
+        let path = format!("/v1/rooms/{}", room_id.as_str().unwrap());
+        wait_until("the room has a leader", || cluster.servers[0].call("GET", &path, "").status == 200);
+    }
+}
+
+#[test]
+fn a_server_that_starts_alone_knows_the_others_from_its_member_file() {
+    let directory = tempfile::tempdir().unwrap();
+    for name in ["0/identity.toml", "0/replays/0/members"] {
+        let destination = directory.path().join(name);
+        fs::create_dir_all(destination.parent().unwrap()).unwrap();
+        fs::copy(Path::new("tests/fixtures/402d2b3/data").join(name), destination).unwrap();
+    }
+    let _address_lock = lock_addresses();
+    let server = TestServer::start(&build_options_in_subnet([102, 0], 1, directory.path())[0]);
+    server.wait_for_success("/healthz");
+    wait_until("the status lists three nodes", || {
+        server.call("GET", "/v1/status", "").json["nodes"].as_array().is_some_and(|nodes| nodes.len() == 3)
+    });
 }

@@ -89,7 +89,13 @@ impl FaultyFileSystem {
             undo_log.open_writes_file(&raw_file).map(|writes_file| (writes_file, raw_file))
         };
         let tracking = self.undo_log.as_ref().map(open_tracking).transpose()?;
-        Ok(FaultyFile { file, faults: self.faults.clone(), tracking, is_dirty: false, unreadable_offset: find_unreadable_offset(path) })
+        Ok(FaultyFile {
+            file,
+            faults: self.faults.clone(),
+            tracking,
+            is_dirty: false,
+            unreadable_offset: find_unreadable_offset(path),
+        })
     }
 }
 
