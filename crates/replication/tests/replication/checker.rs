@@ -70,9 +70,13 @@ pub struct Checker {
     /// Entries proposed by a leader whose epoch was already superseded.
     superseded_entries: Vec<(u32, Ballot)>,
     pub player: Player,
+    /// The longest prefix that anyone but `player` may have seen: its length, chain hash and committing epoch.
+    observed: Option<(u32, u64, u64)>,
     pub flushed_runs: FlushedRuns,
     /// Whether any node has lost durable records.
     pub has_disk_fault: bool,
+    /// Set by a test that leaves the fault model, in which even stable entries can be lost.
+    pub has_two_old_disks: bool,
     /// The first invariant that failed.
     pub violation: Option<&'static str>,
 }
@@ -98,6 +102,27 @@ impl Checker {
         self.check_histories();
     }
 
+    /// Notes that someone has seen the first `length` committed entries of `replica`, which no recovery may then discard.
+    pub fn observe(&mut self, replica: &Replica, length: u32) {
+        let Some(chain_hash) = self.flushed_runs.get_hash(replica.get_log(), length).filter(|_| length > 0) else {
+            return;
+        };
+        let epoch = self.find_committing_epoch(replica).unwrap_or(replica.get_committed_epoch());
+        let observation = (length, chain_hash, epoch);
+        self.require(self.is_kept(observation), "a recovery lost entries that were observed");
+        if self.observed.is_none_or(|(observed_length, ..)| observed_length < length) {
+            self.observed = Some(observation);
+        }
+    }
+
+    /// Returns whether every epoch from `epoch` on has the prefix of `length` entries with `chain_hash`.
+    fn is_kept(&self, (length, chain_hash, epoch): (u32, u64, u64)) -> bool {
+        let has_prefix = |history: &EpochHistory| {
+            history.prefixes.get(length as usize - 1).is_some_and(|(_, hash)| *hash == chain_hash)
+        };
+        length == 0 || self.histories.range(epoch..).all(|(_, history)| has_prefix(history))
+    }
+
     pub fn note_proposal(&mut self, length: u32, ballot: Ballot) {
         if self.histories.last_key_value().is_some_and(|(epoch, _)| *epoch > ballot.epoch) {
             self.superseded_entries.push((length, ballot));
@@ -113,7 +138,16 @@ impl Checker {
         histories.find(|(_, history)| history.prefixes.get(length - 1) == Some(&prefix_id)).map(|(epoch, _)| *epoch)
     }
 
+    /// Spectators, the room API and the history file may use the stable prefix of any replica at any time.
     pub fn check_replica(&mut self, member_id: MemberId, replica: &Replica) {
+        self.check_committed_prefix(member_id, replica);
+        self.require(replica.get_stable_length() <= replica.get_commit_length(), "an uncommitted entry is stable");
+        if !self.has_two_old_disks {
+            self.observe(replica, replica.get_stable_length());
+        }
+    }
+
+    fn check_committed_prefix(&mut self, member_id: MemberId, replica: &Replica) {
         if replica.is_leader() {
             let leader_id = *self.leaders.entry(replica.get_ballot()).or_insert(member_id);
             self.require(leader_id == member_id, "one ballot had two leaders");
@@ -150,22 +184,21 @@ impl Checker {
         self.check_histories();
     }
 
-    /// A later epoch keeps all that the player has. It keeps every other committed entry too, unless a disk was old
+    /// A later epoch keeps all that anyone has seen. It keeps every other committed entry too, unless a disk was old
     /// and the room recovered by witnesses.
     fn check_histories(&mut self) {
-        let (mut keeps_committed, mut keeps_received) = (true, true);
+        let mut keeps_committed = true;
         for (&epoch, history) in &self.histories {
             for (&earlier_epoch, earlier) in self.histories.range(..epoch) {
                 let may_lose = self.has_disk_fault && history.witnessed_epoch > earlier_epoch;
                 keeps_committed &=
                     may_lose || history.prefixes.get(earlier.prefixes.len() - 1) == earlier.prefixes.last();
             }
-            if epoch >= self.player.history_epoch && self.player.length > 0 {
-                let prefix = history.prefixes.get(self.player.length as usize - 1);
-                keeps_received &= prefix.is_some_and(|(_, chain_hash)| *chain_hash == self.player.chain_hash);
-            }
         }
+        let keeps_received = self.is_kept((self.player.length, self.player.chain_hash, self.player.history_epoch));
+        let keeps_observed = self.observed.is_none_or(|observation| self.is_kept(observation));
         self.require(keeps_received, "a recovery lost entries that the player had received");
+        self.require(keeps_observed, "a recovery lost entries that were observed");
         self.require(keeps_committed, "a recovery lost committed entries");
     }
 }

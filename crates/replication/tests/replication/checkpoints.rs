@@ -109,6 +109,7 @@ fn a_report_from_before_the_tail_is_judged_only_once_that_part_is_loaded() {
 #[test]
 fn a_prefix_that_two_old_disks_have_dropped_is_discarded() {
     let mut simulation = Simulation::start(3);
+    simulation.world.checker.has_two_old_disks = true;
     let record_counts = [0, 1].map(|index| simulation.get_record_count(index));
     simulation.is_player_connected = false;
     grow_and_flush(&mut simulation, 100, &[2]);

@@ -26,6 +26,10 @@ struct Budget {
     restart_count: u8,
     /// How many of the restarts may be with an old or empty disk.
     disk_fault_count: u8,
+    /// Further restarts with an empty disk. After two of them the room may stay paused.
+    wipe_count: u8,
+    /// How often a leader stops, losing its datagrams. It may wake at any later step, unaware of its successor.
+    pause_count: u8,
     replacement_count: u8,
     transfer_count: u8,
     reordering_count: u8,
@@ -60,6 +64,9 @@ enum Action {
     Replace { leader: usize, old: usize, new: usize },
     Transfer { leader: usize },
     TogglePlayer,
+    Wipe { node: usize },
+    Pause { leader: usize },
+    Resume,
 }
 
 #[derive(Clone, Debug)]
@@ -69,6 +76,7 @@ struct State {
     /// A bit for each node that is cut off from node 0's side.
     side_mask: u8,
     is_player_receiving: bool,
+    paused_node: Option<usize>,
     /// The number of `ExpireTimers` steps since the last fault.
     timeout_count: usize,
 }
@@ -76,6 +84,7 @@ struct State {
 impl Hash for State {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         (&self.world, self.budget, self.side_mask, self.is_player_receiving, self.timeout_count).hash(hasher);
+        self.paused_node.hash(hasher);
     }
 }
 
@@ -90,12 +99,17 @@ fn spend(count: &mut u8) {
 }
 
 impl State {
-    fn get_nodes(&self) -> std::ops::Range<usize> {
-        0..self.world.get_node_count()
+    /// Iterates over the nodes that are not paused.
+    fn get_nodes(&self) -> impl Iterator<Item = usize> {
+        (0..self.world.get_node_count()).filter(|&node| self.is_running(node))
     }
 
     fn is_connected(&self, (first, second): (usize, usize)) -> bool {
-        self.side_mask >> first & 1 == self.side_mask >> second & 1
+        self.side_mask >> first & 1 == self.side_mask >> second & 1 && self.is_running(first) && self.is_running(second)
+    }
+
+    fn is_running(&self, node: usize) -> bool {
+        self.paused_node != Some(node)
     }
 
     fn detect_liveness(&self, node: usize) -> Option<crate::world::Liveness> {
@@ -131,7 +145,7 @@ impl State {
     }
 
     fn is_fully_connected(&self) -> bool {
-        self.side_mask == 0
+        self.side_mask == 0 && self.paused_node.is_none()
     }
 
     fn is_settled(&self) -> bool {
@@ -157,6 +171,7 @@ impl State {
                 self.world.check_history(node, false);
                 self.world.testify(node);
             }
+            Step::ExpireTimers { node } if !self.is_running(node) => self.timeout_count += 1,
             Step::ExpireTimers { node } => {
                 self.timeout_count += 1;
                 self.world.set_time(node, self.world.get_node(node).now_us + CLOCK_STEP_US);
@@ -209,6 +224,15 @@ impl State {
                 spend(&mut budget.transfer_count);
                 world.call(leader, |replica, now_us, host| replica.transfer_leadership(now_us, None, host))?.ok()?;
             }
+            Action::Wipe { node } => {
+                spend(&mut budget.wipe_count);
+                world.restart(node, 0);
+            }
+            Action::Pause { leader } => {
+                spend(&mut budget.pause_count);
+                (self.paused_node, old_packet_count) = (Some(leader), 0);
+            }
+            Action::Resume => self.paused_node = None,
             Action::TogglePlayer => {
                 spend(&mut budget.player_outage_count);
                 self.is_player_receiving ^= true;
@@ -253,7 +277,10 @@ impl State {
             let min_count = if budget.disk_fault_count > 0 { 0 } else { host.synced_count };
             actions.extend((min_count..=host.records.len()).map(|record_count| Action::Restart { node, record_count }));
         }
-        for leader in world.get_leaders() {
+        actions.extend(self.get_nodes().filter(|_| budget.wipe_count > 0).map(|node| Action::Wipe { node }));
+        actions.extend(self.paused_node.map(|_| Action::Resume));
+        for leader in world.get_leaders().filter(|&leader| self.is_running(leader)) {
+            actions.extend((budget.pause_count > 0 && self.paused_node.is_none()).then_some(Action::Pause { leader }));
             actions.extend((budget.proposal_count > 0).then_some(Action::Propose { node: leader }));
             actions.extend((budget.transfer_count > 0).then_some(Action::Transfer { leader }));
             let members = world.find_replica(leader).into_iter().flat_map(|replica| replica.get_members());
@@ -277,7 +304,14 @@ impl Model for ReplicationModel {
     /// Starts with entry 0 committed on three nodes.
     fn init_states(&self) -> Vec<State> {
         let (world, side_mask) = (World::new(self.node_count), 0);
-        let mut state = State { world, budget: self.budget, side_mask, is_player_receiving: true, timeout_count: 0 };
+        let mut state = State {
+            world,
+            budget: self.budget,
+            side_mask,
+            is_player_receiving: true,
+            paused_node: None,
+            timeout_count: 0,
+        };
         state.run_without_faults();
         for old in (0..3).filter(|_| self.budget.unrepaired_count > 0) {
             let leader = state.world.find_settled_leader().expect("the room has settled");
@@ -303,8 +337,9 @@ impl Model for ReplicationModel {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always("safety", |_, state: &State| state.world.checker.violation.is_none()),
-            Property::always("a connected room settles", |_, state: &State| {
-                !(state.is_fully_connected() && state.is_player_receiving)
+            Property::always("a connected room settles", |model: &Self, state: &State| {
+                model.budget.wipe_count - state.budget.wipe_count >= 2
+                    || !(state.is_fully_connected() && state.is_player_receiving)
                     || state.get_next_step().is_some()
                     || state.is_settled()
             }),
@@ -346,6 +381,14 @@ define_checks! {
     membership: 4, { replacement_count: 1, partition_count: 1, proposal_count: 1 };
     recovery: 3, { restart_count: 2, disk_fault_count: 1, proposal_count: 1 };
     witnesses: 3, { restart_count: 1, disk_fault_count: 1, proposal_count: 1, partition_count: 1 };
+    deposed_leader: 3, { pause_count: 1, proposal_count: 2, reordering_count: 1 };
+    two_wiped_disks: 3, { pause_count: 1, wipe_count: 2 };
+    #[ignore = "minutes"]
+    deep_three_wiped_disks: 3, { pause_count: 1, wipe_count: 3 };
+    #[ignore = "minutes"]
+    deep_two_wiped_disks_in_a_partition: 3, { partition_count: 2, wipe_count: 2 };
+    #[ignore = "minutes"]
+    deep_move_with_three_wiped_disks: 4, { replacement_count: 1, wipe_count: 3 };
     former_members: 6, { restart_count: 3, unrepaired_count: 1 };
     #[ignore = "minutes"]
     deep_former_members: 6, { restart_count: 3, unrepaired_count: 2 };

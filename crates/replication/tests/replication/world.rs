@@ -237,7 +237,7 @@ impl World {
         if let Some(replica) = self.nodes[index].node.get_replica() {
             self.checker.deliver_to_player(replica);
             if let Some(length) = self.checker.player.find_receipt(replica) {
-                self.call(index, |replica, _, _| replica.confirm_receipt(length));
+                self.call(index, |replica, _, _| replica.mark_stable(length));
             }
         }
     }
