@@ -15,6 +15,8 @@ const SPECTATOR_ROUND_INTERVAL_US: u64 = 80_000;
 const CATCH_UP_ROUND_INTERVAL_US: u64 = 20_000;
 /// The silence after which a player hedges: just over two ticks at 60 Hz, so that one lost datagram does not cause it.
 const MIN_SILENCE_TIMEOUT_US: u64 = 35_000;
+/// The same for a spectator of a running match: just over two of the server's 45 ms batches.
+const SPECTATOR_SILENCE_TIMEOUT_US: u64 = 110_000;
 const IDLE_SILENCE_TIMEOUT_US: u64 = 300_000;
 /// The most messages that one round of a long input queue takes.
 const MAX_MESSAGES_PER_ROUND: usize = 16;
@@ -90,12 +92,14 @@ impl Session {
         }
         let has_backlog = self.log.get_backlog_count() > 0;
         let is_live = self.clock.get_tick_count() > 0 && !self.log.has_all_frames() && !has_backlog;
+        let min_silence_timeout_us = match self.is_spectator() {
+            true if self.log.get_phase() == Phase::Running && !has_backlog => SPECTATOR_SILENCE_TIMEOUT_US,
+            false if is_live => MIN_SILENCE_TIMEOUT_US,
+            _ => IDLE_SILENCE_TIMEOUT_US,
+        };
         let round = Round {
             now_us,
-            silence_timeout_us: match is_live {
-                true => MIN_SILENCE_TIMEOUT_US.max(2 * self.clock.get_tick_us()).min(IDLE_SILENCE_TIMEOUT_US),
-                false => IDLE_SILENCE_TIMEOUT_US,
-            },
+            silence_timeout_us: (2 * self.clock.get_tick_us()).clamp(min_silence_timeout_us, IDLE_SILENCE_TIMEOUT_US),
             log_hash: self.log.get_hash(),
             frame_count: self.log.get_frame_count(),
             has_backlog,

@@ -7,6 +7,7 @@ mod operations;
 mod reconnects;
 mod recovery;
 mod seeds;
+mod spectators;
 
 use framelog_scenario::Scenario;
 use framelog_simulator::{RunOptions, RunOutcome, run_scenario};
