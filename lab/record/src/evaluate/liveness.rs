@@ -45,8 +45,8 @@ impl LivenessChecker<'_> {
     pub fn check_room(&mut self) -> MatchOutcome {
         let room = self.room;
         if room.creation_reply.is_none() && room.lifetime.get_duration_us() >= ANSWER_TIMEOUT_US {
-            let message = format_args!("{}: the creation request got no answer", room.get_label(None));
-            self.violations.add(UnansweredJoins, message);
+            let label = room.get_label(None);
+            self.violations.add(UnansweredJoins, format_args!("{label}: the creation request got no answer"));
         }
         self.check_idempotency();
         for client in room.clients.iter().filter(|client| client.info.role != Role::Intruder && !client.info.is_faulty)
