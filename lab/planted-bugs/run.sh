@@ -6,9 +6,6 @@
 set -euo pipefail
 
 script_directory=$(dirname "$(realpath "$0")")
-repository=$(git -C "$script_directory" rev-parse --show-toplevel)
-source_directory=$repository/target/planted-bugs/source
-export CARGO_TARGET_DIR=$repository/target/planted-bugs/build RUST_BACKTRACE=0
 simulator_seed_count=${SIMULATOR_SEEDS:-10000}
 random_seed_count=${RANDOM_SEEDS:-30000}
 
@@ -16,10 +13,8 @@ patches=()
 for patch in "$@"; do patches+=("$(realpath "$patch")"); done
 if ((${#patches[@]} == 0)); then patches=(/dev/null "$script_directory"/*.patch); fi
 
-rm -rf "$source_directory"
-mkdir -p "$source_directory"
-git -C "$repository" archive HEAD | tar -x -m -C "$source_directory"
-cd "$source_directory"
+# shellcheck source=lab/planted-bugs/copy-source.sh
+source "$script_directory/copy-source.sh"
 
 run_tests() {
     cargo test -q -p framelog-replication --test replication -- "$@" 2>&1 || true
