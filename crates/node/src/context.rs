@@ -13,7 +13,7 @@ use crate::peer_transport::PeerTransport;
 use crate::tick_phases::TickPhases;
 use crate::token_bucket::TokenBucket;
 use crate::wal_batches::WalBatches;
-use crate::{NodeConfig, NodeCounters};
+use crate::{HistoryCounters, NodeConfig, NodeCounters};
 
 // Background traffic is limited in proportion to the node's capacity, each kind to about a tenth of its CPU.
 const REPLICA_CATCH_UP_BYTES_PER_ROOM_S: u64 = 50_000;
@@ -53,7 +53,10 @@ pub(crate) struct Context {
     pub client_backlog_since_us: Option<u64>,
     pub counters: NodeCounters,
     pub room_counters: RoomCounters,
+    pub history_counters: HistoryCounters,
     replica_catch_up_budget: TokenBucket,
+    /// Separate, so that a long prefix cannot starve the catch-up that lets a replacement vote.
+    prefix_budget: TokenBucket,
     client_catch_up_budget: TokenBucket,
     spectator_budget: TokenBucket,
     notice_budget: TokenBucket,
@@ -80,12 +83,19 @@ impl Context {
             client_backlog_since_us: None,
             counters: NodeCounters::default(),
             room_counters: RoomCounters::default(),
+            history_counters: HistoryCounters::default(),
             replica_catch_up_budget: TokenBucket::new(room_count * REPLICA_CATCH_UP_BYTES_PER_ROOM_S),
+            prefix_budget: TokenBucket::new(room_count * REPLICA_CATCH_UP_BYTES_PER_ROOM_S),
             client_catch_up_budget: TokenBucket::new(room_count * BACKGROUND_DATAGRAMS_PER_ROOM_S),
             notice_budget: TokenBucket::with_burst(room_count * BACKGROUND_DATAGRAMS_PER_ROOM_S, NOTICE_BURST_US),
             spike_budget: TokenBucket::new(SPIKE_WAITS_PER_S),
             spectator_budget: TokenBucket::new(room_count * BACKGROUND_DATAGRAMS_PER_ROOM_S),
         }
+    }
+
+    /// Returns whether `byte_count` of a room's prefix may be sent to a peer now.
+    pub fn take_prefix_budget(&mut self, byte_count: usize) -> bool {
+        self.prefix_budget.take(self.now_us, byte_count as u64)
     }
 
     /// Returns whether one more unauthenticated datagram may be answered now.

@@ -5,6 +5,8 @@ mod cluster_host;
 mod context;
 mod failure_detector;
 mod health;
+#[expect(dead_code, reason = "no flush is started yet")]
+mod history;
 mod link_ids;
 mod loss_estimator;
 mod metrics;
@@ -20,6 +22,7 @@ mod token_bucket;
 mod unconfirmed_messages;
 mod wal_batches;
 
+pub use history::{HistoryConfig, HistoryCounters};
 pub use metrics::{NodeCounters, NodeMetrics};
 pub use node::{Node, NodeConfig};
 pub use pacing::Pacing;

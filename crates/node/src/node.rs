@@ -23,6 +23,7 @@ use self::repair::Repair;
 use crate::NodeMetrics;
 use crate::cluster_host::ClusterHost;
 use crate::context::Context;
+use crate::history::{HistoryConfig, HistoryStore};
 use crate::room_table::{RoomTable, SlotIndex};
 
 /// A shorter stall is within the tolerance of the rooms' timeouts, and not worth a pass over all rooms.
@@ -48,6 +49,7 @@ pub struct NodeConfig {
 pub struct Node {
     context: Context,
     rooms: RoomTable,
+    history: HistoryStore,
     cluster: Cluster,
     /// The rooms in the WAL, each with its first batch, until the first call after [`Node::restore_batch`].
     restorers: FxHashMap<RoomId, (u64, Restorer)>,
@@ -68,6 +70,7 @@ impl Node {
             cluster: Cluster::new(config.cluster, config.local, context.random.random(), now_us),
             context,
             rooms: RoomTable::default(),
+            history: HistoryStore::new(HistoryConfig::new("history")),
             restorers: FxHashMap::default(),
             locations: RoomLocations::default(),
             repair: Repair::default(),
@@ -147,6 +150,7 @@ impl Node {
             while let Some(index) = self.rooms.advance_next_room(&mut self.context, &mut delivered_count) {
                 self.report_room_change(index);
             }
+            self.history.advance(&mut self.context, &mut self.rooms);
             let (cluster, mut host) = self.split_cluster();
             cluster.advance(now_us, &mut host);
             if self.rooms.get_next_deadline_us() > now_us {
@@ -170,6 +174,7 @@ impl Node {
             self.context.detector.get_next_deadline_us(),
             self.cluster.get_next_deadline_us(),
             self.maintenance.get_next_deadline_us(),
+            self.history.get_next_deadline_us().unwrap_or(u64::MAX),
             self.context.file_queue.get_next_deadline_us().unwrap_or(u64::MAX),
         ];
         deadlines_us.into_iter().fold(u64::MAX, u64::min).max(self.context.now_us + 1)
@@ -276,7 +281,7 @@ impl Node {
         for (_, room) in self.get_rooms() {
             let replica = room.get_replica();
             metrics.connection_count += room.get_connection_count();
-            metrics.log_byte_count += replica.get_log().get_byte_count();
+            metrics.log_byte_count += replica.get_log().get_tail_byte_count();
             let has_suspected_voter = || replica.get_members().any(|member| detector.is_suspected(member.id));
             if room.get_ended_us().is_some() {
                 metrics.ended_room_count += 1;

@@ -8,6 +8,7 @@ const LOG: u8 = 2;
 const ROOM: u8 = 3;
 const CLUSTER: u8 = 4;
 const PADDING: u8 = 5;
+const HISTORY: u8 = 8;
 const RECEIVER: u8 = 15;
 
 /// What a node says about its own fitness to hold rooms.
@@ -54,10 +55,11 @@ pub(crate) enum PeerMessage<'a> {
     /// The boot that the link is for. It precedes a heartbeat that has no echo to name it.
     Receiver(BootId),
     Heartbeat(Heartbeat),
-    /// The member that the following `Log` and `Room` messages of this datagram are for.
+    /// The member that the following `Log`, `Room` and `History` messages of this datagram are for.
     Target(MemberId),
     Log(RoomId, &'a [u8]),
     Room(RoomId, &'a [u8]),
+    History(RoomId, &'a [u8]),
     Cluster(&'a [u8]),
     /// The rest of the datagram is ignored.
     Padding,
@@ -102,8 +104,12 @@ impl<'a> PeerMessage<'a> {
                 writer.write_u8(TARGET);
                 member_id.encode(writer);
             }
-            Self::Log(room_id, bytes) | Self::Room(room_id, bytes) => {
-                writer.write_u8(if matches!(self, Self::Log(..)) { LOG } else { ROOM });
+            Self::Log(room_id, bytes) | Self::Room(room_id, bytes) | Self::History(room_id, bytes) => {
+                writer.write_u8(match self {
+                    Self::Log(..) => LOG,
+                    Self::Room(..) => ROOM,
+                    _ => HISTORY,
+                });
                 writer.write_u64(room_id.0);
                 writer.write_prefixed(bytes);
             }
@@ -137,6 +143,7 @@ impl<'a> PeerMessage<'a> {
             TARGET => Self::Target(MemberId::decode(reader)?),
             LOG => Self::Log(RoomId(reader.read_u64()?), reader.read_prefixed()?),
             ROOM => Self::Room(RoomId(reader.read_u64()?), reader.read_prefixed()?),
+            HISTORY => Self::History(RoomId(reader.read_u64()?), reader.read_prefixed()?),
             CLUSTER => Self::Cluster(reader.read_prefixed()?),
             PADDING => {
                 reader.read_remaining();

@@ -12,6 +12,7 @@ mod downstream;
 mod entry;
 mod handshake;
 mod history;
+mod history_checkpoint;
 mod identity;
 mod key_ring;
 mod peer_link;
@@ -32,6 +33,7 @@ pub use entry::{
 };
 pub use handshake::{HELLO_BYTES, HandshakeNonce, Hello, HelloReply, decode_version_mismatch, encode_version_mismatch};
 pub use history::{History, MAX_CLAIM_COUNT, MissReason, Phase, SeatState, SeatStatus, Slot};
+pub use history_checkpoint::HistoryCheckpoint;
 pub use identity::{BootId, Grant, Member, MemberId, NodeId, RoomId, SeatSet, ServerId, SessionId, Zone};
 pub use key_ring::{KeyId, KeyRing, KeyRingError, MIN_SECRET_BYTES};
 pub use peer_link::{LinkId, MAX_PEER_MESSAGE_BYTES, PeerHeader, PeerOpener, PeerSealer};

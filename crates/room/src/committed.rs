@@ -1,6 +1,6 @@
 //! The state of the match after the entries that this replica knows to be committed.
 
-use framelog_protocol::{DecodeError, Entry, History, Upstream};
+use framelog_protocol::{DecodeError, Entry, History, HistoryCheckpoint, Upstream};
 use framelog_replication::{Log, Replica};
 
 /// For this long a new or restored replica applies old entries rather than following the match.
@@ -45,6 +45,14 @@ pub(crate) struct CommittedLog {
     created_us: u64,
     /// Why an entry of the log does not decode. Only a faulty peer or disk can put one there.
     corruption: Option<Box<DecodeError>>,
+}
+
+#[cold]
+fn decode_checkpoint(log: &Log) -> Result<HistoryCheckpoint, DecodeError> {
+    let checkpoint = HistoryCheckpoint::decode(log.get_checkpoint_state().ok_or(DecodeError::Truncated)?)?;
+    let (length, hash) = (checkpoint.history.get_length(), checkpoint.history.get_hash());
+    let is_matching = length == log.get_tail_start() && log.get_hash(length) == Some(hash);
+    is_matching.then_some(checkpoint).ok_or(DecodeError::Invalid("checkpoint: its state is of another log"))
 }
 
 impl CommittedLog {
@@ -154,9 +162,7 @@ impl CommittedLog {
         }
         let (old_length, length) = (self.get_length(), replica.get_commit_length());
         if old_length < length && self.corruption.is_none() {
-            if let Err(error) =
-                self.apply_entries(now_us, replica.get_log().get_payloads(old_length, length), &mut changes)
-            {
+            if let Err(error) = self.apply_log(now_us, replica.get_log(), length, &mut changes) {
                 (self.corruption, changes.has_new_status) = (Some(Box::new(error)), true);
             }
             changes.has_recovered = changes.has_new_status
@@ -165,6 +171,16 @@ impl CommittedLog {
                     .is_some_and(|recovery| (old_length + 1..=length).contains(&recovery.length));
         }
         changes
+    }
+
+    /// Extends the history to the first `length` entries of `log`, from its checkpoint if that is ahead.
+    #[inline]
+    fn apply_log(&mut self, now_us: u64, log: &Log, length: u32, changes: &mut LogChanges) -> Result<(), DecodeError> {
+        if self.get_length() < log.get_tail_start() {
+            let HistoryCheckpoint { history, started_length } = decode_checkpoint(log)?;
+            (self.history, self.started_length, changes.has_new_status) = (Some(history), started_length, true);
+        }
+        self.apply_entries(now_us, log.get_payloads(self.get_length(), length), changes)
     }
 
     /// Applies the committed `payloads` that follow the history, and adds what they held to `changes`.

@@ -5,7 +5,7 @@
 //! A witness discards lower epochs from then on, so no delayed datagram can extend its history afterwards.
 
 use framelog_protocol::{History, SeatSet, Upstream, Witness};
-use framelog_replication::{HistoryCheck, Log, Replica, WitnessOutcome, WitnessReport};
+use framelog_replication::{HistoryCheck, Log, PrefixStatus, Replica, WitnessOutcome, WitnessReport};
 
 use crate::Host;
 use crate::committed::CommittedLog;
@@ -15,6 +15,8 @@ use crate::message::Sender;
 const HISTORY_CHECK_TIMEOUT_US: u64 = 750_000;
 /// The same while no client has connected. The room may have moved away, in which case its members report that.
 const UNCONTACTED_HISTORY_CHECK_TIMEOUT_US: u64 = 1_500_000;
+/// How often the flushed entries that a report needs are requested again.
+const LOAD_RETRY_US: u64 = 10_000;
 /// The next recovery attempt must exceed the epoch that a witness reports, so a false report could use up all epochs.
 /// A witness that claims a lead of more than 4,096 attempts counts as missing.
 const MAX_EPOCH_LEAD: u64 = 4096 << 32;
@@ -25,9 +27,9 @@ pub(crate) fn is_epoch_ahead(upstream: &Upstream, replica: &Replica) -> bool {
     (1..=MAX_EPOCH_LEAD).contains(&upstream.epoch.saturating_sub(replica.get_ballot().epoch))
 }
 
-/// Returns whether the witness has entries that `log` lacks.
+/// Returns whether the witness has entries that `log` lacks. It is false while that part of the log is not loaded.
 fn is_prefix_mismatch(report: &WitnessReport, log: &Log) -> bool {
-    log.get_hash(report.length) != Some(report.chain_hash)
+    log.get_hash(report.length).map_or(report.length > log.get_length(), |hash| hash != report.chain_hash)
 }
 
 /// Returns whether a recovery goes ahead without the report of `seats`.
@@ -103,6 +105,15 @@ impl Recovery {
         let epoch = replica.get_witness_request()?;
         if self.seat_groups.is_empty() {
             self.seat_groups = committed.decode_log(replica.get_log()).ok()?.get_creation().seat_groups.to_vec();
+        }
+        // A report that ends in entries which no replica has can never be judged, so its seat counts as silent.
+        let log = replica.get_log();
+        if log.get_prefix_status() == PrefixStatus::Unavailable {
+            self.history_reports.retain(|stored| !(1..log.get_verified_start().0).contains(&stored.report.length));
+        }
+        let current_reports = self.history_reports.iter().filter(|stored| stored.epoch == epoch);
+        if !replica.load_reported_entries(current_reports.map(|stored| &stored.report), host) {
+            return Some(now_us + LOAD_RETRY_US);
         }
         let witnesses = self.seat_groups.iter().filter(|seats| !is_report_optional(**seats, committed));
         let reports: Vec<_> = witnesses.map(|seats| self.find_report(*seats, epoch)).collect();

@@ -61,6 +61,9 @@ impl Node {
                 (PeerMessage::Room(room_id, bytes), Some(sender), Some(_)) => {
                     self.handle_room_message(now_us, room_id, sender, bytes)?
                 }
+                (PeerMessage::History(room_id, bytes), Some(sender), Some(_)) => {
+                    self.history.handle_message((room_id, sender, bytes), &mut self.context, &mut self.rooms)?
+                }
                 (PeerMessage::Cluster(bytes), Some(sender), _) => {
                     let (cluster, mut host) = self.split_cluster();
                     cluster.handle_message(now_us, &mut host, sender, bytes);

@@ -230,7 +230,10 @@ impl Connection {
             (false, true) => (Some(TrafficClass::CatchUp), CATCH_UP_INTERVAL_US),
             (false, false) => (None, 0),
         };
-        let mut retry_us = None;
+        let mut retry_us = self.window.find_unloaded_index(log, visible_length).map(|index| {
+            host.request_entries(index);
+            now_us + BUDGET_RETRY_US
+        });
         if let Some(class) = class.filter(|_| selection.is_some()) {
             if now_us < self.last_sent_us + interval_us {
                 retry_us = Some((self.last_sent_us + interval_us).max(now_us + CATCH_UP_INTERVAL_US));
@@ -251,11 +254,10 @@ impl Connection {
             }),
             checksum_acknowledgement: self.checksum_acknowledgement.take(),
             path_challenge: self.path.get_challenge(),
-            entries: selection.or_else(|| self.window.select_backlog_notice(visible_length)).map(|span| EntrySpan {
-                first_index: span.start,
-                backlog_count: visible_length - span.end,
-                end_hash: log.get_hash(span.end).expect("a selected span lies within the log") as u32,
-                stream: span.stream,
+            entries: selection.or_else(|| self.window.select_backlog_notice(visible_length)).and_then(|span| {
+                // A notice may be for a length that is not loaded.
+                let (end_hash, backlog_count) = (log.get_hash(span.end)? as u32, visible_length - span.end);
+                Some(EntrySpan { first_index: span.start, backlog_count, end_hash, stream: span.stream })
             }),
             ..status
         };

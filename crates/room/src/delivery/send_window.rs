@@ -108,6 +108,12 @@ impl SendWindow {
         self.sent_length < visible_length
     }
 
+    /// Returns the index of the next entry to send, if that must first be read from the history file.
+    #[inline]
+    pub fn find_unloaded_index(&self, log: &Log, visible_length: u32) -> Option<u32> {
+        (self.has_unsent_entries(visible_length) && !log.is_loaded(self.sent_length)).then_some(self.sent_length)
+    }
+
     /// Chooses entries below `visible_length`. At most `redundancy_bytes` are sent when they include repeats.
     #[inline]
     pub fn select<'a>(

@@ -1,0 +1,191 @@
+//! The history files of a node's rooms: the entries that have left memory. See docs/history.md.
+
+mod cache;
+mod files;
+mod flush;
+mod message;
+mod repair;
+mod upload;
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::mpsc::{self, Receiver, Sender};
+
+use framelog_file_queue::ChunkStream;
+use framelog_protocol::{DecodeError, Member, Reader, RoomId};
+use framelog_replication::{Log, PrefixStatus, Replica};
+
+use self::cache::Cache;
+use self::files::{FileId, HistoryFiles};
+use self::flush::Flusher;
+use self::message::HistoryMessage;
+use self::repair::PrefixRepair;
+use self::upload::Uploads;
+use crate::context::{Context, RoomHost};
+use crate::room_table::{RoomTable, SlotIndex};
+
+/// The size of the runs that are verified, sent to a peer or copied to a replay.
+const BULK_RUN_BYTES: usize = 128 << 10;
+
+#[derive(Clone, Debug)]
+pub struct HistoryConfig {
+    /// Holds this node's history files and nothing else. It is created on demand.
+    pub directory: PathBuf,
+    /// A log with this many bytes in memory flushes all but half as many.
+    pub flush_threshold_bytes: usize,
+}
+
+impl HistoryConfig {
+    /// An ordinary match, of about 75 KB, never reaches it.
+    pub const DEFAULT_FLUSH_THRESHOLD_BYTES: usize = 256 << 10;
+
+    pub fn new(directory: impl Into<PathBuf>) -> Self {
+        Self { directory: directory.into(), flush_threshold_bytes: Self::DEFAULT_FLUSH_THRESHOLD_BYTES }
+    }
+}
+
+/// Totals since the node started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct HistoryCounters {
+    pub flushed_byte_total: u64,
+    /// Read back for clients and followers.
+    pub loaded_byte_total: u64,
+    /// Received from other members.
+    pub fetched_byte_total: u64,
+    /// Failed writes, and failed reads of verified entries.
+    pub error_total: u64,
+}
+
+/// The rest of the node, as the parts of a [`HistoryStore`] use it.
+struct Environment<'a> {
+    config: &'a HistoryConfig,
+    context: &'a mut Context,
+    rooms: &'a mut RoomTable,
+}
+
+impl Environment<'_> {
+    fn find_replica(&self, room_id: RoomId) -> Option<&Replica> {
+        Some(self.rooms.find_room(room_id)?.get_replica())
+    }
+
+    /// Returns the log whose prefix is in the files `id`, unless it has been discarded.
+    fn find_log(&self, id: FileId) -> Option<&Log> {
+        Some(self.find_replica(id.room_id)?.get_log()).filter(|log| FileId::from_log(id.room_id, log) == Some(id))
+    }
+
+    fn get_files(&self, id: FileId) -> HistoryFiles {
+        HistoryFiles::new(&self.config.directory, id)
+    }
+
+    /// Calls `update` if the room has a replica here, and schedules the room's next step.
+    fn update_replica(&mut self, room_id: RoomId, update: impl FnOnce(&mut Replica, &mut RoomHost)) {
+        if let Some(index) = self.rooms.find_index(room_id)
+            && let Some(slot) = self.rooms.get_slot(index)
+        {
+            slot.room.update_replica(self.context.now_us, &mut self.context.get_host(room_id), update);
+            self.rooms.mark_pending(index);
+        }
+    }
+
+    /// Has the whole prefix in the files `id` verified again, and its damaged parts fetched.
+    fn report_damage(&mut self, id: FileId, error: &io::Error) {
+        if self.find_log(id).is_some() {
+            tracing::warn!(room = %id.room_id, %error, "a history file is damaged; peers restore it");
+            self.context.history_counters.error_total += 1;
+            self.update_replica(id.room_id, |replica, _| replica.reset_prefix_verification());
+        }
+    }
+}
+
+/// A failed read of an entry stream.
+type StreamError = (FileId, io::ErrorKind);
+
+pub(crate) struct HistoryStore {
+    config: HistoryConfig,
+    flusher: Flusher,
+    cache: Cache,
+    repair: PrefixRepair,
+    uploads: Uploads,
+    stream_errors: (Sender<StreamError>, Receiver<StreamError>),
+}
+
+impl HistoryStore {
+    pub fn new(config: HistoryConfig) -> Self {
+        Self {
+            config,
+            flusher: Flusher::default(),
+            cache: Cache::default(),
+            repair: PrefixRepair::default(),
+            uploads: Uploads::default(),
+            stream_errors: mpsc::channel(),
+        }
+    }
+
+    /// Starts the flush or the repair that the room needs. Call it once a second.
+    pub fn inspect_room(&mut self, index: SlotIndex, context: &mut Context, rooms: &mut RoomTable) {
+        let Some(room_id) = rooms.get_slot(index).map(|slot| slot.room_id) else { return };
+        let environment = &mut Environment { config: &self.config, context, rooms };
+        self.flusher.inspect_room(room_id, environment);
+        self.repair.inspect_room(room_id, environment);
+    }
+
+    /// Deletes the files that no replica uses. Call it once a second.
+    pub fn collect_garbage(&mut self, context: &mut Context, rooms: &mut RoomTable) {
+        let environment = &mut Environment { config: &self.config, context, rooms };
+        self.stream_errors.1.try_iter().for_each(|(id, kind)| environment.report_damage(id, &kind.into()));
+        self.flusher.delete_unused_files(environment);
+    }
+
+    pub fn handle_message(
+        &mut self,
+        (room_id, sender, bytes): (RoomId, &Member, &[u8]),
+        context: &mut Context,
+        rooms: &mut RoomTable,
+    ) -> Result<(), DecodeError> {
+        let environment = &mut Environment { config: &self.config, context, rooms };
+        match HistoryMessage::decode(&mut Reader::new(bytes))? {
+            HistoryMessage::Request(request) => self.uploads.handle_request(room_id, sender, request, environment),
+            HistoryMessage::Response { end, fragment } => {
+                self.repair.handle_response(room_id, sender, end, fragment, environment);
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes in finished file jobs and the rooms' requests for entries, and sends what is due.
+    #[inline]
+    pub fn advance(&mut self, context: &mut Context, rooms: &mut RoomTable) {
+        let environment = &mut Environment { config: &self.config, context, rooms };
+        self.flusher.advance(environment);
+        self.cache.advance(environment);
+        self.repair.advance(environment);
+        self.uploads.advance(environment);
+    }
+
+    #[inline]
+    pub fn get_next_deadline_us(&self) -> Option<u64> {
+        self.repair.get_next_deadline_us().into_iter().chain(self.uploads.get_next_deadline_us()).min()
+    }
+
+    /// Returns the first `length` entries of `log`, which reach its tail, or `None` while its prefix is incomplete.
+    pub fn open_entry_stream(&self, room_id: RoomId, log: &Log, length: u32) -> Option<ChunkStream> {
+        let tail_start = log.get_tail_start();
+        if log.get_prefix_status() != PrefixStatus::Complete {
+            return None;
+        }
+        let tail = log.get_span(tail_start, length, usize::MAX).1.to_vec();
+        let Some(id) = FileId::from_log(room_id, log) else { return Some(ChunkStream::from_bytes(tail)) };
+        let byte_count = log.get_byte_count() - log.get_tail_byte_count() + tail.len();
+        let (files, errors) = (HistoryFiles::new(&self.config.directory, id), self.stream_errors.0.clone());
+        let (mut start, mut tail) = (0, Some(tail));
+        Some(ChunkStream::new(byte_count as u64, move |file_system| {
+            if start == tail_start {
+                return Ok(tail.take());
+            }
+            let run = files.read_first_blocks(file_system, start..tail_start, 2 * BULK_RUN_BYTES);
+            let run = run.inspect_err(|error| _ = errors.send((id, error.kind())))?;
+            start = run.get_end();
+            Ok(Some(run.into_stream()))
+        }))
+    }
+}

@@ -1,0 +1,64 @@
+//! The messages with which a node fetches a room's prefix from another.
+
+use framelog_protocol::{DecodeError, Member, Reader, RoomId, Writer};
+use framelog_replication::{BLOCK_ENTRY_COUNT, Fragment, Receipt};
+
+use crate::context::Context;
+use crate::peer_message::PeerMessage;
+
+const REQUEST: u8 = 0;
+const FRAGMENT: u8 = 1;
+const REFUSAL: u8 = 2;
+
+/// Asks for a run of blocks that ends at the length `end` with the chain hash `end_hash`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Request {
+    pub end: u32,
+    pub end_hash: u64,
+    /// The fragments that earlier requests have brought.
+    pub receipt: Receipt,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum HistoryMessage<'a> {
+    Request(Request),
+    /// A fragment of the run that ends at `end`, or `None` if the sender lacks it.
+    Response {
+        end: u32,
+        fragment: Option<Fragment<'a>>,
+    },
+}
+
+impl<'a> HistoryMessage<'a> {
+    pub fn send(&self, room_id: RoomId, recipient: &Member, context: &mut Context) {
+        let mut bytes = Vec::new();
+        match self {
+            Self::Request(Request { end, end_hash, receipt }) => {
+                bytes.write_u32(*end);
+                bytes.write_u8(REQUEST);
+                bytes.write_u64(*end_hash);
+                receipt.encode(&mut bytes);
+            }
+            Self::Response { end, fragment } => {
+                bytes.write_u32(*end);
+                bytes.write_u8(if fragment.is_some() { FRAGMENT } else { REFUSAL });
+                fragment.inspect(|fragment| fragment.encode(&mut bytes));
+            }
+        }
+        let message = PeerMessage::History(room_id, &bytes);
+        context.transport.send(context.now_us, recipient.peer_address, Some(recipient.id), message);
+    }
+
+    pub fn decode(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
+        let end = reader.read_u32()?;
+        if end == 0 || !end.is_multiple_of(BLOCK_ENTRY_COUNT) {
+            return Err(DecodeError::Invalid("end of an entry run"));
+        }
+        Ok(match reader.read_u8()? {
+            REQUEST => Self::Request(Request { end, end_hash: reader.read_u64()?, receipt: Receipt::decode(reader)? }),
+            FRAGMENT => Self::Response { end, fragment: Some(Fragment::decode(reader)?) },
+            REFUSAL => Self::Response { end, fragment: None },
+            _ => return Err(DecodeError::Invalid("history message type")),
+        })
+    }
+}
