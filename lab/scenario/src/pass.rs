@@ -42,6 +42,7 @@ pub const METRIC_NAMES: &[&str] = &[
     "confirmed_frames",
     "rooms_per_core",
     "server_rss_max_mib",
+    "server_rss_growth_max",
     "uplink_bytes_per_player_s",
     "downlink_bytes_per_player_s",
     "rollback_depth_p99_frames",

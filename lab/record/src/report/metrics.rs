@@ -245,17 +245,43 @@ fn insert_server_metrics(metrics: &mut Metrics, plan: &Plan, timeline: &Timeline
     );
 
     let compute_rss_per_frame = |time: Interval| {
-        let get_mean_rss = |server: &crate::ServerRecord| {
-            let samples = || server.rss_samples.iter().filter(|&&(time_us, _)| time.contains(time_us));
-            divide(samples().map(|&(_, bytes)| bytes).sum(), samples().count() as u64)
-        };
         let load = result.load.get((time.start_us / SECOND_US) as usize..(time.end_us / SECOND_US) as usize)?;
         let mean_frame_count = divide(load.iter().map(|sample| sample.retained_frame_count).sum(), load.len() as u64)?;
-        let rss_bytes: f64 = timeline.servers.iter().filter_map(get_mean_rss).sum();
+        let rss_bytes: f64 = timeline.servers.iter().filter_map(|server| compute_mean_rss(server, time)).sum();
         (rss_bytes > 0.0 && mean_frame_count > 0.0).then_some(rss_bytes / mean_frame_count)
     };
     let growth = plan
         .get_drift_times()
         .and_then(|[early, late]| Some(compute_rss_per_frame(late)? / compute_rss_per_frame(early)?));
     metrics.insert_max("memory_growth_max", growth);
+    for server in &timeline.servers {
+        metrics.insert_max("server_rss_growth_max", compute_rss_growth(server, plan.measured_time));
+    }
+}
+
+fn compute_mean_rss(server: &crate::ServerRecord, time: Interval) -> Option<f64> {
+    let samples = || server.rss_samples.iter().filter(|&&(time_us, _)| time.contains(time_us));
+    divide(samples().map(|&(_, bytes)| bytes).sum(), samples().count() as u64)
+}
+
+/// Returns the mean RSS in the last minute of `measured_time` over that in its fifth minute.
+fn compute_rss_growth(server: &crate::ServerRecord, measured_time: Interval) -> Option<f64> {
+    const MINUTE_US: u64 = 60 * SECOND_US;
+    let early_end_us = Some(measured_time.start_us + 5 * MINUTE_US).filter(|end_us| *end_us < measured_time.end_us)?;
+    let [early, late] = [early_end_us, measured_time.end_us].map(|end_us| Interval::new(end_us - MINUTE_US, end_us));
+    Some(compute_mean_rss(server, late)? / compute_mean_rss(server, early)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rss_growth_compares_the_last_minute_with_the_fifth() {
+        let samples = [(100, 1), (270, 10), (500, 90), (590, 15), (620, 90)];
+        let rss_samples = samples.map(|(time_s, bytes)| (time_s * SECOND_US, bytes)).into();
+        let server = crate::ServerRecord { rss_samples, ..Default::default() };
+        assert_eq!(compute_rss_growth(&server, Interval::new(0, 600 * SECOND_US)), Some(1.5));
+        assert_eq!(compute_rss_growth(&server, Interval::new(0, 290 * SECOND_US)), None);
+    }
 }

@@ -56,6 +56,7 @@ const SECTIONS: [(&str, &[&str]); 5] = [
         &[
             "rooms_per_core",
             "server_rss_max_mib",
+            "server_rss_growth_max",
             "memory_growth_max",
             "unprovoked_failovers",
             "false_suspicions",
