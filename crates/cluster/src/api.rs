@@ -3,6 +3,8 @@
 use framelog_protocol::{EndReason, Member, MemberId, Phase, RoomId, RoomSettings, SeatSet};
 use serde::{Deserialize, Serialize};
 
+use crate::NodeLoad;
+
 use crate::LocalRoom;
 use crate::verdict::StoredChecksums;
 
@@ -226,17 +228,4 @@ pub enum NodeState {
     Alive,
     Draining,
     Down,
-}
-
-/// The live rooms on one node. A room's cost is `seat_count * tick_hz`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct NodeLoad {
-    pub led_room_count: u32,
-    pub followed_room_count: u32,
-    pub led_cost: u32,
-    pub followed_cost: u32,
-    /// [`crate::ClusterConfig::room_capacity`] of the node.
-    pub room_capacity: u32,
-    /// False while the node is draining, overloaded or unhealthy.
-    pub is_accepting_rooms: bool,
 }

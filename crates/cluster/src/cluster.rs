@@ -1,5 +1,7 @@
 //! The interface between a node and its control plane.
 
+mod moves;
+
 use std::net::SocketAddr;
 
 use framelog_protocol::{BootId, Member, NodeId, RoomId};
@@ -157,32 +159,6 @@ impl Cluster {
     /// Notes that a local replica committed entry 0, changed leader or members, ended or was dropped.
     pub fn mark_room_changed(&mut self, room_id: RoomId) {
         self.state.changed_rooms.insert(room_id);
-    }
-
-    /// Chooses a member to take over the replica of `leaving`, which is one of `members`. It prefers a new run of the
-    /// same node, then a lightly loaded peer in the zone that the remaining members lack.
-    pub fn choose_replacement(
-        &mut self,
-        host: &dyn Host,
-        room_id: RoomId,
-        members: &[Member],
-        leaving: &Member,
-    ) -> Option<Member> {
-        self.state.create_planner(host).choose_replacement(room_id, members, leaving)
-    }
-
-    /// Returns a follower among `members` and a better member for its replica, if there is one: in a zone that the room
-    /// lacks, or else on a nearly empty node while the local one is well loaded. Call it once a second for a led room.
-    pub fn choose_better_member(
-        &mut self,
-        host: &dyn Host,
-        room_id: RoomId,
-        members: &[Member],
-    ) -> Option<(Member, Member)> {
-        let mut planner = self.state.create_planner(host);
-        planner
-            .choose_member_in_missing_zone(room_id, members)
-            .or_else(|| planner.choose_emptier_member(room_id, members))
     }
 
     /// Returns the current run of a node that gossip reports as running.

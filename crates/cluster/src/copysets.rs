@@ -7,13 +7,14 @@
 
 use std::collections::BTreeMap;
 
-use framelog_protocol::{Member, MemberId};
+use framelog_protocol::{Member, MemberId, Zone};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use crate::message::{Context, Message};
+use crate::stability::Stability;
 use crate::view::{View, count_zones, hash_member_id, hash_members, mix_bits};
-use crate::{Host, NodeLoad};
+use crate::{Host, NodeLoad, ZONE_WAIT_US};
 
 const MIN_COPYSET_COUNT: usize = 6;
 const MAX_COPYSET_COUNT: usize = 8;
@@ -42,10 +43,11 @@ pub(crate) enum CopysetMessage {
     Dissolve {
         copyset_id: u64,
     },
-    /// `copyset_ids` are those that the sender shares with the receiver.
+    /// `copysets` are the ids of those that the sender shares with the receiver, each with whether the sender hears
+    /// both other members. A triple in which two nodes cannot reach each other is thereby usable for none of the three.
     Report {
         load: NodeLoad,
-        copyset_ids: Vec<u64>,
+        copysets: Vec<(u64, bool)>,
     },
 }
 
@@ -56,10 +58,16 @@ struct Copyset {
     peers: [Member; 2],
     /// When each of `peers` last named this copyset.
     confirmed_us: [Option<u64>; 2],
+    /// Whether each of `peers` then heard both other members.
+    is_peer_connected: [bool; 2],
 }
 
 impl Copyset {
     fn is_usable(&self, now_us: u64) -> bool {
+        self.is_connected(now_us) && self.is_peer_connected == [true; 2]
+    }
+
+    fn is_connected(&self, now_us: u64) -> bool {
         self.confirmed_us.iter().all(|time_us| time_us.is_some_and(|time_us| now_us < time_us + REPORT_TIMEOUT_US))
     }
 
@@ -88,6 +96,9 @@ impl Peer {
 pub(crate) struct Copysets {
     copysets: Vec<Copyset>,
     pub peers: BTreeMap<MemberId, Peer>,
+    pub stability: Stability,
+    /// When each zone last had a live member in a usable copyset.
+    zone_seen_us: BTreeMap<Zone, u64>,
     reported_load: NodeLoad,
     next_report_us: u64,
     next_proposal_us: u64,
@@ -127,6 +138,21 @@ impl Copysets {
         3 * suspected.len() >= self.peers.len().max(1) || suspected.iter().any(is_in_lost_zone)
     }
 
+    /// Returns for how long no usable copyset has had a live member in `zone`, or 0 if none ever had.
+    pub fn get_zone_outage_us(&self, now_us: u64, zone: Zone) -> u64 {
+        self.zone_seen_us.get(&zone).map_or(0, |seen_us| now_us.saturating_sub(*seen_us))
+    }
+
+    /// Returns a zone that `members` lack, and whose last live peer fell silent less than [`ZONE_WAIT_US`] ago.
+    pub fn find_awaited_zone(&self, now_us: u64, host: &dyn Host, members: &[Member]) -> Option<Zone> {
+        let is_live = |peer: &Peer| peer.is_reporting(now_us) && !host.is_suspected(peer.member.id);
+        self.zone_seen_us.keys().copied().find(|&zone| {
+            self.get_zone_outage_us(now_us, zone) < ZONE_WAIT_US
+                && members.iter().all(|member| member.zone != zone)
+                && !self.peers.values().any(|peer| peer.member.zone == zone && is_live(peer))
+        })
+    }
+
     pub fn handle_message(&mut self, context: &mut Context, sender: &Member, message: CopysetMessage, load: NodeLoad) {
         match message {
             CopysetMessage::Propose { members, failure_count, is_isolated } => {
@@ -139,13 +165,21 @@ impl Copysets {
                 self.handle_proposal(context, &members, limit, load);
             }
             CopysetMessage::Dissolve { copyset_id } => self.copysets.retain(|copyset| copyset.id != copyset_id),
-            CopysetMessage::Report { load, copyset_ids } => {
-                for copyset in self.copysets.iter_mut().filter(|copyset| copyset_ids.contains(&copyset.id)) {
-                    if let Some(index) = copyset.peers.iter().position(|peer| peer.id == sender.id) {
-                        copyset.confirmed_us[index] = Some(context.now_us);
-                        self.peers.insert(sender.id, Peer { member: *sender, load, reported_us: context.now_us });
+            CopysetMessage::Report { load: sender_load, copysets } => {
+                let (now_us, mut recipients) = (context.now_us, Vec::new());
+                for copyset in &mut self.copysets {
+                    if let Some((_, is_connected)) = copysets.iter().find(|(id, _)| *id == copyset.id)
+                        && let Some(index) = copyset.peers.iter().position(|peer| peer.id == sender.id)
+                    {
+                        let was_connected = copyset.is_connected(now_us);
+                        (copyset.confirmed_us[index], copyset.is_peer_connected[index]) = (Some(now_us), *is_connected);
+                        self.peers.insert(sender.id, Peer { member: *sender, load: sender_load, reported_us: now_us });
+                        if !was_connected && copyset.is_connected(now_us) {
+                            recipients.extend(copyset.peers);
+                        }
                     }
                 }
+                self.send_reports(context, &recipients, load);
             }
         }
     }
@@ -156,15 +190,15 @@ impl Copysets {
             return;
         }
         let others: Vec<Member> = members.iter().filter(|member| member.id != context.local.id).copied().collect();
-
-        if self.copysets.len() >= limit {
+        let is_stable = members.iter().all(|member| !self.stability.is_unstable(member.id.node_id));
+        if is_stable && self.copysets.len() >= limit {
             let zone_count = count_zones(members);
             if let Some(index) = self.copysets.iter().position(|copyset| copyset.zone_count < zone_count) {
                 self.dissolve_copyset(context, index);
             }
         }
         match <[Member; 2]>::try_from(others.as_slice()) {
-            Ok(peers) if self.copysets.len() < limit => self.join_copyset(context, peers, load),
+            Ok(peers) if is_stable && self.copysets.len() < limit => self.join_copyset(context, peers, load),
             _ => send_to_all(context, &others, CopysetMessage::Dissolve { copyset_id }),
         }
     }
@@ -177,6 +211,7 @@ impl Copysets {
             created_us: context.now_us,
             peers,
             confirmed_us: [None; 2],
+            is_peer_connected: [false; 2],
         });
         self.send_reports(context, &peers, load);
     }
@@ -189,14 +224,17 @@ impl Copysets {
     fn send_reports(&self, context: &mut Context, peers: &[Member], load: NodeLoad) {
         for peer in peers {
             let shared = self.copysets.iter().filter(|copyset| copyset.peers.iter().any(|other| other.id == peer.id));
-            let report = CopysetMessage::Report { load, copyset_ids: shared.map(|copyset| copyset.id).collect() };
-            context.send_message(peer.peer_address, Message::Copyset(report));
+            let copysets = shared.map(|copyset| (copyset.id, copyset.is_connected(context.now_us))).collect();
+            let report = CopysetMessage::Report { load, copysets };
+            context.send_message(peer, Message::Copyset(report));
         }
     }
 
     /// Reports to all peers periodically, and at once after a rise in load, so that they stop choosing this node.
     pub fn report_load(&mut self, context: &mut Context, load: NodeLoad) {
-        let has_risen = load.get_utilization() >= self.reported_load.get_utilization() + REPORTED_UTILIZATION_STEP;
+        let has_risen = [NodeLoad::get_utilization, NodeLoad::get_replica_share]
+            .iter()
+            .any(|get_share| get_share(&load) >= get_share(&self.reported_load) + REPORTED_UTILIZATION_STEP);
         if has_risen || context.now_us >= self.next_report_us {
             (self.reported_load, self.next_report_us) = (load, context.now_us + REPORT_INTERVAL_US);
             self.send_reports(context, &self.get_peer_members(), load);
@@ -220,6 +258,12 @@ impl Copysets {
         self.report_load(context, load);
         if std::mem::replace(&mut self.view_fingerprint, view.fingerprint) != view.fingerprint {
             self.next_proposal_us = self.next_proposal_us.min(now_us + PROPOSAL_INTERVAL_US);
+            self.stability.record_restarts(now_us, view);
+        }
+        self.stability.advance(now_us, view);
+        for copyset in self.copysets.iter().filter(|copyset| copyset.is_usable(now_us)) {
+            let live_peers = copyset.peers.iter().filter(|peer| !context.host.is_suspected(peer.id));
+            self.zone_seen_us.extend(live_peers.map(|peer| (peer.zone, now_us)));
         }
         if now_us >= self.next_proposal_us && !view.is_departed(context.local.id) && self.resolve_proposal(now_us) {
             self.next_proposal_us = now_us + self.propose_copyset(context, view, rng.next_u64(), load);
@@ -284,6 +328,7 @@ impl Copysets {
             let best = view
                 .iter_alive()
                 .filter(|candidate| is_on_other_server(candidate, chosen) && !context.host.is_suspected(candidate.id))
+                .filter(|candidate| !self.stability.is_unstable(candidate.id.node_id))
                 .max_by_key(|candidate| {
                     let is_new_zone = (ignores_zone && index == 2) || is_in_other_zone(candidate, chosen);
                     let is_new_peer = known_peers.binary_search_by_key(&candidate.id, |peer| peer.id).is_err();
@@ -306,6 +351,6 @@ pub(crate) fn is_in_other_zone(candidate: &Member, members: &[Member]) -> bool {
 
 fn send_to_all(context: &mut Context, members: &[Member], message: CopysetMessage) {
     for member in members {
-        context.send_message(member.peer_address, Message::Copyset(message.clone()));
+        context.send_message(member, Message::Copyset(message.clone()));
     }
 }

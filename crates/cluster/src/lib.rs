@@ -1,6 +1,7 @@
 //! The control plane that every node embeds: membership, placement, admission, the room directory, the room API and
 //! the replay archive. No I/O: time and randomness are passed in, and effects go through [`Host`].
 
+mod admission;
 mod api;
 mod archive;
 mod archive_copies;
@@ -13,6 +14,7 @@ mod directory;
 mod duplicate_id;
 mod host;
 mod identity;
+mod load;
 mod local_room_index;
 mod member_file;
 mod membership;
@@ -24,6 +26,7 @@ mod publication;
 mod publisher;
 mod round_trip;
 mod service;
+mod stability;
 mod state;
 mod verdict;
 mod view;
@@ -33,5 +36,6 @@ pub use archive::{ArchiveRequest, is_archive_file_intact};
 pub use cluster::{Cluster, ClusterMetrics, HandshakeOutcome};
 pub use config::ClusterConfig;
 pub use host::{Host, LocalRoom, MAX_MESSAGE_BYTES};
-pub use placement::MIN_BALANCED_UTILIZATION;
+pub use load::{ClientAddressState, NodeLoad, NodeReport, ReaderLoad, ReplicaPriority, get_room_cost};
+pub use placement::{MIN_BALANCED_UTILIZATION, MoveRequest, ZONE_WAIT_US};
 pub use verdict::{ChecksumAgreement, ChecksumVerdict, StoredChecksums};

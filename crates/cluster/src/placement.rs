@@ -1,65 +1,38 @@
-//! The load model, admission, and the choice of nodes for new rooms and replacement replicas.
+//! The choice of nodes for new rooms and replacement replicas.
 
 use std::cmp::Reverse;
 
-use framelog_protocol::{Member, RoomId, RoomSettings};
+use framelog_protocol::{Member, MemberId, RoomId};
 use serde::{Deserialize, Serialize};
 
 use crate::copysets::{Copysets, is_in_other_zone, is_on_other_server};
+pub(crate) use crate::load::get_room_cost;
+use crate::load::{FOLLOWER_WEIGHT, LEADER_WEIGHT, ReplicaPriority};
 use crate::view::{View, count_zones, hash_member_id, hash_members, mix_bits};
 use crate::{Host, NodeLoad, NodeState, UnavailableReason};
 
-/// The cost of a four-seat 60 Hz room, which is the unit of `room_capacity`.
-const STANDARD_ROOM_COST: u32 = 240;
-/// The leader's share of a room's work. The two followers split the rest.
-const LEADER_WEIGHT: f32 = 0.8;
-const FOLLOWER_WEIGHT: f32 = (1.0 - LEADER_WEIGHT) / 2.0;
-
+/// How long a room goes without its third copy before it puts two in one zone, whose wipe would then end its match.
+/// It leaves 10 s for the repair before a further death 30 s after the first. See journal/waiting-for-a-zone.md.
+pub const ZONE_WAIT_US: u64 = 20_000_000;
 /// Below this utilization a node moves no running room for balance: the imbalance is harmless, and a move is not free.
 pub const MIN_BALANCED_UTILIZATION: f32 = 0.5;
 /// One in this many requests for a move to an emptier node is considered, so that its reports keep up with the moves.
 const MOVED_ROOM_INTERVAL: u64 = 8;
 
-pub(crate) fn get_room_cost(settings: &RoomSettings) -> u32 {
-    settings.seat_count as u32 * settings.tick_hz
+/// A running room that looks for a node to move a replica to.
+pub struct MoveRequest<'a> {
+    pub room_id: RoomId,
+    pub cost: u32,
+    pub members: &'a [Member],
+    /// Returns whether a node has recently refused such a replica, or failed to copy one.
+    pub is_excluded: &'a dyn Fn(MemberId) -> bool,
 }
 
-impl NodeLoad {
-    /// Returns the load as a share of the node's capacity.
-    pub fn get_utilization(&self) -> f32 {
-        self.get_capacity_share(self.led_cost as f32 * LEADER_WEIGHT + self.followed_cost as f32 * FOLLOWER_WEIGHT)
-    }
-
-    /// Utilization alone would let a node lead far more than others as long as it follows less, and its crash would
-    /// then hit more rooms. So the load in the role counts as well.
-    fn get_leader_score(&self) -> f32 {
-        self.get_utilization() + self.get_capacity_share(self.led_cost as f32)
-    }
-
-    fn get_follower_score(&self) -> f32 {
-        self.get_utilization() + self.get_capacity_share(self.followed_cost as f32 / 2.0)
-    }
-
-    fn get_replica_share(&self) -> f32 {
-        self.get_capacity_share(self.led_cost as f32 + self.followed_cost as f32)
-    }
-
-    fn get_capacity_share(&self, weighted_cost: f32) -> f32 {
-        weighted_cost / (self.room_capacity.max(1) as f32 * STANDARD_ROOM_COST as f32)
-    }
-
-    pub(crate) fn can_lead(&self, cost: u32, admission_share: f32) -> bool {
-        self.is_within_limit(cost as f32 * LEADER_WEIGHT, admission_share)
-    }
-
-    /// A follower may use the reserve. Otherwise the survivors of a lost zone would block new rooms after its return.
-    fn can_follow(&self, cost: u32) -> bool {
-        self.is_within_limit(cost as f32 * FOLLOWER_WEIGHT, 1.0)
-    }
-
-    fn is_within_limit(&self, weighted_cost: f32, limit: f32) -> bool {
-        self.is_accepting_rooms && self.get_utilization() + self.get_capacity_share(weighted_cost) <= limit
-    }
+/// A replica that needs a node.
+#[derive(Clone, Copy)]
+struct Demand {
+    cost: u32,
+    priority: ReplicaPriority,
 }
 
 /// A directory owner's suggestion for a new room.
@@ -86,6 +59,8 @@ enum Suitability {
     Available,
     /// Alive according to gossip, with unknown load.
     Unverified,
+    /// Players cannot reach it. It can still hold a copy, if no other node can.
+    UnusableAddress,
     Full,
     Unreachable,
 }
@@ -109,49 +84,61 @@ impl Planner<'_> {
         }
     }
 
-    fn get_suitability(&self, member: &Member, cost: u32) -> Suitability {
-        if self.view.is_departed(member.id) || self.host.is_suspected(member.id) {
+    fn get_suitability(&self, member: &Member, demand: Demand) -> Suitability {
+        if self.view.is_departed(member.id)
+            || self.host.is_suspected(member.id)
+            || self.copysets.stability.is_unstable(member.id.node_id)
+        {
             return Suitability::Unreachable;
         }
         let is_current = self.copysets.peers.get(&member.id).is_none_or(|peer| peer.is_reporting(self.now_us));
         match self.get_load(member).filter(|_| is_current) {
-            Some(load) if load.can_follow(cost) => Suitability::Available,
+            // A node on trial accepts rooms, and gets one at a time.
+            Some(load)
+                if !load.has_usable_address() && (!load.is_accepting_rooms || load.get_replica_share() > 0.0) =>
+            {
+                Suitability::UnusableAddress
+            }
+            Some(load) if load.can_follow(demand.cost, demand.priority) => Suitability::Available,
             Some(_) => Suitability::Full,
             None => Suitability::Unverified,
         }
     }
 
-    fn rate_placement(&self, members: [Member; 3], cost: u32) -> Placement {
+    fn rate_placement(&self, members: [Member; 3], demand: Demand) -> Placement {
         let [leader, left, right] = members.map(|member| self.get_load(&member).unwrap_or(self.local_load));
         let utilization = leader.get_leader_score() * LEADER_WEIGHT
             + (left.get_follower_score() + right.get_follower_score()) * FOLLOWER_WEIGHT;
-        let verified = members.iter().filter(|member| self.get_suitability(member, cost) == Suitability::Available);
+        let verified = members.iter().filter(|member| self.get_suitability(member, demand) == Suitability::Available);
         Placement { members, verified_member_count: verified.count() as u8, utilization: (utilization * 1e6) as u32 }
     }
 
     /// Returns the least loaded choice of copyset and leader. `salt` breaks ties.
     pub fn suggest_placement(&mut self, cost: u32, salt: u64) -> Result<Placement, UnavailableReason> {
+        let demand = Demand { cost, priority: ReplicaPriority::Creation };
         let best = self
             .copysets
             .iter_usable(self.now_us)
             .flat_map(|&[left, right]| {
                 [[self.local, left, right], [left, right, self.local], [right, self.local, left]]
             })
-            .filter(|members| self.get_load(&members[0]).is_some_and(|load| load.can_lead(cost, self.admission_share)))
-            .map(|members| self.rate_placement(members, cost))
+            .filter(|members| self.can_lead(&members[0], cost))
+            .map(|members| self.rate_placement(members, demand))
             .filter(|placement| placement.verified_member_count == 3)
             .min_by_key(|placement| {
                 let tie_breaker = hash_members(&placement.members) ^ hash_member_id(placement.members[0].id) >> 1;
                 (placement.get_rank(), mix_bits(tie_breaker ^ salt))
             });
-        let placement = match best {
-            Some(mut placement) => {
+        let mut members = match best {
+            Some(Placement { mut members, .. }) => {
                 // The first follower takes over after a crash. A random order spreads a node's rooms over all its peers.
-                placement.members.swap(1, 1 + (salt % 2) as usize);
-                placement
+                members.swap(1, 1 + (salt % 2) as usize);
+                members
             }
-            None => self.place_without_copyset(cost, salt)?,
+            None => self.place_without_copyset(demand, salt)?,
         };
+        self.await_missing_zone(&mut members, salt);
+        let placement = self.rate_placement(members, demand);
         // One of the three owners' suggestions is taken. Counting it keeps a burst from landing on one node.
         self.add_expected_cost(&placement.members[0], cost.div_ceil(3), 0);
         for follower in &placement.members[1..] {
@@ -160,45 +147,75 @@ impl Planner<'_> {
         Ok(placement)
     }
 
-    /// Places a room on the local node and any two others, for the seconds after a start or a zone loss, and for a
-    /// cluster with only two running servers. The third member may be unreachable: two of three commit.
-    fn place_without_copyset(&self, cost: u32, salt: u64) -> Result<Placement, UnavailableReason> {
-        if !self.local_load.can_lead(cost, self.admission_share) {
+    /// If no node in view has a usable address, only a room on such nodes can show that players reach them again.
+    fn can_lead(&self, member: &Member, cost: u32) -> bool {
+        let loads = self.copysets.peers.values().map(|peer| &peer.load).chain([&self.local_load]);
+        self.get_load(member).is_some_and(|load| {
+            load.can_lead(cost, self.admission_share)
+                && (load.has_usable_address() || !loads.clone().any(NodeLoad::has_usable_address))
+        })
+    }
+
+    /// Places a room on any three nodes: in the seconds after a start or a zone loss, if each copyset has a full node,
+    /// and in a cluster with only two running servers. The third member may be unreachable: two of three commit.
+    fn place_without_copyset(&self, demand: Demand, salt: u64) -> Result<[Member; 3], UnavailableReason> {
+        let leader = std::iter::once(self.local)
+            .chain(self.copysets.peers.values().map(|peer| peer.member))
+            .filter(|member| self.get_suitability(member, demand) == Suitability::Available)
+            .filter(|member| self.can_lead(member, demand.cost))
+            .min_by_key(|member| self.get_load(member).map(|load| (load.get_leader_score() * 1e6) as u32))
+            .ok_or(UnavailableReason::AtCapacity)?;
+        let choose_follower = |members: &[Member]| {
+            self.choose_follower(members, &|_| false, demand, salt).ok_or(UnavailableReason::TooFewServers)
+        };
+        let second = match choose_follower(&[leader])? {
+            (_, Suitability::Full) => return Err(UnavailableReason::AtCapacity),
+            (_, Suitability::Unreachable) => return Err(UnavailableReason::TooFewServers),
+            (second, _) => second,
+        };
+        let (third, _) = choose_follower(&[leader, second])?;
+        let has_capacity = |load: NodeLoad| load.has_replica_capacity(demand.cost, demand.priority);
+        if ![second, third].iter().all(|follower| self.get_load(follower).is_none_or(has_capacity)) {
             return Err(UnavailableReason::AtCapacity);
         }
-        let (second, suitability) =
-            self.choose_follower(&[self.local], None, cost, salt).ok_or(UnavailableReason::TooFewServers)?;
-        match suitability {
-            Suitability::Full => return Err(UnavailableReason::AtCapacity),
-            Suitability::Unreachable => return Err(UnavailableReason::TooFewServers),
-            Suitability::Available | Suitability::Unverified => {}
+        Ok([leader, second, third])
+    }
+
+    /// Exchanges a follower that shares a zone for a failed node of a zone that may soon return.
+    fn await_missing_zone(&self, members: &mut [Member; 3], salt: u64) {
+        if count_zones(&*members) != 2 {
+            return;
         }
-        let third = self.choose_follower(&[self.local, second], None, cost, salt);
-        Ok(self.rate_placement([self.local, second, third.ok_or(UnavailableReason::TooFewServers)?.0], cost))
+        let kept = [members[0], if members[1].zone == members[0].zone { members[2] } else { members[1] }];
+        let Some(zone) = self.copysets.find_awaited_zone(self.now_us, self.host, &kept) else { return };
+        let entries = self.view.get_entries().iter().filter(|entry| entry.member.zone == zone);
+        let failed = entries.filter(|entry| entry.has_failed || entry.state == NodeState::Alive);
+        if let Some(entry) = failed.min_by_key(|entry| get_tie_breaker(&entry.member, &kept, salt)) {
+            *members = [kept[0], kept[1], *entry.member];
+        }
     }
 
     /// Returns the best node to join `members`: usable, then in another zone, then a peer, then lightly loaded.
     fn choose_follower(
         &self,
         members: &[Member],
-        excluded: Option<&Member>,
-        cost: u32,
+        is_excluded: &dyn Fn(MemberId) -> bool,
+        demand: Demand,
         noise_seed: u64,
     ) -> Option<(Member, Suitability)> {
-        // Rooms of one replica set choose among the same two nodes of unknown load, so that they add few links.
-        let salt = hash_members(members) ^ (noise_seed % 2);
-        let is_eligible = |candidate: &&Member| {
-            is_on_other_server(candidate, members) && excluded.is_none_or(|excluded| excluded.id != candidate.id)
-        };
+        // A node confirms a move before it begins, but not a new room, so that prefers a node of known load.
+        let usable =
+            if demand.priority == ReplicaPriority::Creation { Suitability::Available } else { Suitability::Unverified };
+        let is_eligible = |candidate: &&Member| is_on_other_server(candidate, members) && !is_excluded(candidate.id);
         let rate_candidate = |candidate: &Member| {
-            let suitability = self.get_suitability(candidate, cost);
+            let suitability = self.get_suitability(candidate, demand);
             let load = self.get_load(candidate).filter(|_| suitability == Suitability::Available);
             // Many leaders choose at once from the same reports. Noise keeps them from all taking the least loaded node.
             let noise = 1.0 + (mix_bits(hash_member_id(candidate.id) ^ noise_seed) % 1000) as f32 / 1000.0;
             let utilization = load.map_or(0, |load| (load.get_follower_score() * noise * 1e6) as u32);
-            let tie_breaker = mix_bits(hash_member_id(candidate.id) ^ salt);
+            let tie_breaker = get_tie_breaker(candidate, members, noise_seed);
             let shares_zone = !is_in_other_zone(candidate, members);
-            ((suitability.max(Suitability::Unverified), shares_zone, suitability, utilization, tie_breaker), *candidate)
+            ((suitability.max(usable), shares_zone, suitability, utilization, tie_breaker), *candidate)
         };
         let peers = self.copysets.peers.values().map(|peer| &peer.member);
         let best_peer = peers.filter(is_eligible).map(rate_candidate).min();
@@ -210,44 +227,58 @@ impl Planner<'_> {
         best.map(|(rank, member)| (member, rank.2))
     }
 
-    pub fn choose_replacement(&mut self, room_id: RoomId, members: &[Member], leaving: &Member) -> Option<Member> {
-        let remaining: Vec<Member> = members.iter().filter(|member| member.id != leaving.id).copied().collect();
+    pub fn choose_replacement(&mut self, request: &MoveRequest, leaving: &Member, waited_us: u64) -> Option<Member> {
+        let demand = Demand { cost: request.cost, priority: ReplicaPriority::Repair };
         // A restarted node may still have most of the log in its WAL.
-        let restarted = self.view.get_entry(leaving.id.node_id).filter(|entry| {
-            entry.state == NodeState::Alive && entry.member.id != leaving.id && !self.host.is_suspected(entry.member.id)
+        let restarted = self.view.get_entry(leaving.id.node_id).map(|entry| *entry.member).filter(|member| {
+            member.id != leaving.id
+                && self.get_suitability(member, demand) <= Suitability::Unverified
+                && !(request.is_excluded)(member.id)
         });
-        if let Some(entry) = restarted.filter(|entry| is_on_other_server(&entry.member, &remaining)) {
-            return Some(*entry.member);
-        }
-        let cost = self.get_cost(room_id);
-        let (replacement, suitability) = self.choose_follower(&remaining, Some(leaving), cost, room_id.0)?;
-        self.add_expected_cost(&replacement, 0, cost);
-        (suitability <= Suitability::Unverified).then_some(replacement)
+        let may_lose_zone = waited_us.max(self.copysets.get_zone_outage_us(self.now_us, leaving.zone)) >= ZONE_WAIT_US;
+        let min_zone_count = if may_lose_zone { 0 } else { count_zones(request.members) };
+        restarted.or_else(|| self.choose_substitute(request, leaving, demand, min_zone_count))
     }
 
-    pub fn choose_member_in_missing_zone(&mut self, room_id: RoomId, members: &[Member]) -> Option<(Member, Member)> {
-        if count_zones(members) >= self.view.alive_zone_count {
+    pub fn choose_member_in_missing_zone(&mut self, request: &MoveRequest) -> Option<(Member, Member)> {
+        let (members, zone_count) = (request.members, count_zones(request.members));
+        if zone_count >= self.view.alive_zone_count {
             return None;
         }
         let shares_zone =
             |member: &Member| members.iter().any(|other| other.id != member.id && other.zone == member.zone);
-        let leaving = *members.iter().rev().find(|member| member.id != self.local.id && shares_zone(member))?;
-        let remaining: Vec<Member> = members.iter().filter(|member| member.id != leaving.id).copied().collect();
-        let cost = self.get_cost(room_id);
-        let (replacement, suitability) = self.choose_follower(&remaining, Some(&leaving), cost, room_id.0)?;
-        (suitability <= Suitability::Unverified && is_in_other_zone(&replacement, &remaining)).then(|| {
-            self.add_expected_cost(&replacement, 0, cost);
-            (leaving, replacement)
-        })
+        let leaving = members.iter().rev().find(|member| member.id != self.local.id && shares_zone(member))?;
+        let demand = Demand { cost: request.cost, priority: ReplicaPriority::Rebalancing };
+        Some((*leaving, self.choose_substitute(request, leaving, demand, zone_count + 1)?))
+    }
+
+    /// Returns the best usable node for the replica of `leaving`, if the room then spans `min_zone_count` zones.
+    fn choose_substitute(
+        &mut self,
+        request: &MoveRequest,
+        leaving: &Member,
+        demand: Demand,
+        min_zone_count: usize,
+    ) -> Option<Member> {
+        let remaining = Vec::from_iter(request.members.iter().filter(|member| member.id != leaving.id).copied());
+        let is_excluded = |member_id| member_id == leaving.id || (request.is_excluded)(member_id);
+        let (substitute, suitability) = self.choose_follower(&remaining, &is_excluded, demand, request.room_id.0)?;
+        if suitability > Suitability::Unverified || count_zones(remaining.iter().chain([&substitute])) < min_zone_count
+        {
+            return None;
+        }
+        self.add_expected_cost(&substitute, 0, demand.cost);
+        Some(substitute)
     }
 
     /// A nearly empty node, such as a new or restarted one, needs replicas before it can take over leadership.
-    pub fn choose_emptier_member(&mut self, room_id: RoomId, members: &[Member]) -> Option<(Member, Member)> {
+    pub fn choose_emptier_member(&mut self, request: &MoveRequest) -> Option<(Member, Member)> {
+        let &MoveRequest { room_id, cost, members, is_excluded } = request;
         let is_selected = mix_bits(room_id.0 ^ self.now_us).is_multiple_of(MOVED_ROOM_INTERVAL);
         if !is_selected || self.local_load.get_utilization() < MIN_BALANCED_UTILIZATION {
             return None;
         }
-        let cost = self.get_cost(room_id);
+        let demand = Demand { cost, priority: ReplicaPriority::Rebalancing };
         let max_share = self.local_load.get_replica_share() / 2.0;
         let is_nearly_empty =
             |member: &Member| self.get_load(member).is_some_and(|load| load.get_replica_share() < max_share);
@@ -262,15 +293,12 @@ impl Planner<'_> {
             .peers
             .values()
             .map(|peer| &peer.member)
-            .filter(|peer| is_nearly_empty(peer) && self.get_suitability(peer, cost) == Suitability::Available)
+            .filter(|peer| is_nearly_empty(peer) && self.get_suitability(peer, demand) == Suitability::Available)
+            .filter(|peer| !is_excluded(peer.id))
             .filter_map(find_move)
             .min_by_key(|(_, replacement)| mix_bits(hash_member_id(replacement.id) ^ room_id.0))?;
         self.add_expected_cost(&replacement, 0, cost);
         Some((leaving, replacement))
-    }
-
-    fn get_cost(&self, room_id: RoomId) -> u32 {
-        self.host.get_room(room_id).map_or(STANDARD_ROOM_COST, |room| get_room_cost(room.history.get_settings()))
     }
 
     fn add_expected_cost(&mut self, member: &Member, led_cost: u32, followed_cost: u32) {
@@ -279,4 +307,9 @@ impl Planner<'_> {
             peer.load.followed_cost = peer.load.followed_cost.saturating_add(followed_cost);
         }
     }
+}
+
+/// Rooms of one replica set choose among the same two nodes of unknown load, so that they add few links.
+fn get_tie_breaker(candidate: &Member, members: &[Member], noise_seed: u64) -> u64 {
+    mix_bits(hash_member_id(candidate.id) ^ hash_members(members) ^ (noise_seed % 2))
 }

@@ -39,6 +39,7 @@ pub(crate) struct State {
     /// The time of the latest call that was given one.
     pub now_us: u64,
     pub is_overloaded: bool,
+    pub node_report: crate::NodeReport,
     pub rng: StdRng,
     pub membership: Membership,
     pub member_file: MemberFile,
@@ -83,6 +84,7 @@ impl State {
             local,
             now_us,
             is_overloaded: false,
+            node_report: crate::NodeReport::default(),
             rng,
             member_file: MemberFile::default(),
             duplicate_id_guard: DuplicateIdGuard::new(now_us),
@@ -119,18 +121,23 @@ impl State {
     }
 
     pub fn get_load(&self, host: &dyn Host) -> NodeLoad {
-        NodeLoad {
+        self.node_report.complete_load(NodeLoad {
             led_cost: self.local_rooms.load.led_cost + self.recent_creations.uncommitted_cost,
             room_capacity: self.config.room_capacity,
             is_accepting_rooms: !self.is_draining() && !self.is_overloaded && host.can_accept_rooms(),
             ..self.local_rooms.load
-        }
+        })
     }
 
     /// The reserve is released as soon as the peers suggest a zone loss, because gossip takes seconds to confirm it.
     pub fn get_admission_share(&self, host: &dyn Host) -> f32 {
         let is_zone_lost = self.copysets.suspects_zone_loss(self.now_us, host);
-        if is_zone_lost { 1.0 } else { self.membership.get_view().admission_share }
+        let view = self.membership.get_view();
+        if is_zone_lost {
+            1.0
+        } else {
+            (view.admission_share / self.copysets.stability.get_stable_share(view)).min(1.0)
+        }
     }
 
     pub fn create_planner<'a>(&'a mut self, host: &'a dyn Host) -> Planner<'a> {

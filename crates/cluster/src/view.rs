@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::NodeState;
+use crate::admission::compute_admission_share;
 
 /// The nodes that hold one directory shard, in order of preference.
 pub(crate) type Owners = ArrayVec<Member, 3>;
@@ -154,7 +155,8 @@ impl View {
 
         view.alive_server_count = entries.chunk_by(is_same_server).filter(|server| server.iter().any(is_alive)).count();
         view.known_server_count = entries.chunk_by(is_same_server).count();
-        view.admission_share = compute_admission_share(&entries, view.candidates.len());
+        let counted = entries.iter().filter(|entry| entry.state != NodeState::Down || entry.has_failed);
+        view.admission_share = compute_admission_share(counted.map(|entry| &*entry.member), view.candidates.len());
         view.voter_count = entries.iter().filter(|entry| entry.is_voter).count() as u32;
         view.recent_node_count = entries.iter().filter(|entry| entry.may_have_unpublished_rooms()).count() as u32;
         view.has_majority = is_majority(&entries, |entry| entry.state != NodeState::Down);
@@ -297,21 +299,4 @@ fn is_majority(entries: &[ViewEntry], is_included: impl Fn(&ViewEntry) -> bool) 
     };
     let margin: f64 = zones.values().map(get_margin).sum();
     margin > TOLERANCE || margin > -TOLERANCE && has_first_server == Some(true)
-}
-
-/// Reserves the capacity of the largest zone, or of the largest server with fewer than three zones, and releases that
-/// reserve as nodes fail.
-fn compute_admission_share(entries: &[ViewEntry], alive_count: usize) -> f32 {
-    let is_counted = |entry: &&ViewEntry| entry.state != NodeState::Down || entry.has_failed;
-    let mut zone_sizes = BTreeMap::<Zone, usize>::new();
-    for entry in entries.iter().filter(is_counted) {
-        *zone_sizes.entry(entry.member.zone).or_default() += 1;
-    }
-    let total_count = zone_sizes.values().sum::<usize>().max(1) as f32;
-    let largest_domain_size = match zone_sizes.len() {
-        3.. => zone_sizes.into_values().max(),
-        _ => entries.chunk_by(is_same_server).map(|server| server.iter().filter(is_counted).count()).max(),
-    };
-    let share = (1.0 - largest_domain_size.unwrap_or(0) as f32 / total_count).clamp(0.5, 0.9);
-    (share * total_count / alive_count.max(1) as f32).min(1.0)
 }

@@ -103,6 +103,9 @@ impl framelog_cluster::Host for ClusterHost<'_> {
     fn can_accept_rooms(&self) -> bool {
         let Context { now_us, health, detector, .. } = &*self.context;
         let has_better_peers = || detector.get_peers().filter(|peer| peer.is_available()).count() >= 2;
-        !(health.is_overloaded(*now_us) || health.is_unhealthy(*now_us) && has_better_peers())
+        !(health.is_overloaded(*now_us)
+            || health.has_hung_disk()
+            || health.has_unusable_address
+            || health.is_unhealthy(*now_us) && has_better_peers())
     }
 }

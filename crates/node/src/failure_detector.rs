@@ -1,6 +1,7 @@
 //! Liveness per peer, shared by all rooms. It only starts elections; no safety property depends on it.
 //!
 //! A peer is live while its heartbeats echo ours, so a link that works in one direction fails on both sides.
+//! A node whose disk hangs can vote but commit nothing, so it and its peers treat each other as silent.
 //! A restarted peer is a new member: its old boot id falls silent and stays suspected.
 
 use framelog_protocol::{Member, MemberId};
@@ -35,6 +36,9 @@ pub(crate) struct Peer {
     timeout_us: u64,
     last_false_alarm_us: Option<u64>,
     pub suspected_since_us: Option<u64>,
+    pub first_seen_us: u64,
+    /// The link has worked both ways at some time.
+    pub has_echoed: bool,
     pub condition: Condition,
     /// Since when `condition` is not fit.
     pub unfit_since_us: Option<u64>,
@@ -50,6 +54,11 @@ pub(crate) struct Peer {
 }
 
 impl Peer {
+    /// Returns whether a local replica depends on the peer.
+    pub fn is_monitored(&self, now_us: u64) -> bool {
+        now_us < self.monitored_until_us
+    }
+
     pub fn is_available(&self) -> bool {
         self.suspected_since_us.is_none() && self.condition.is_fit()
     }
@@ -60,6 +69,8 @@ pub(crate) struct FailureDetector {
     peers: FxHashMap<MemberId, Peer>,
     /// The peers whose suspicion began or ended, until the node has told their rooms.
     pub changed_peers: Vec<MemberId>,
+    /// That of the local node.
+    pub has_hung_disk: bool,
     next_deadline_us: Option<u64>,
     last_advance_us: u64,
 }
@@ -74,6 +85,8 @@ impl FailureDetector {
                 timeout_us: MIN_SUSPICION_TIMEOUT_US,
                 last_false_alarm_us: None,
                 suspected_since_us: None,
+                first_seen_us: now_us,
+                has_echoed: false,
                 condition: Condition::default(),
                 unfit_since_us: None,
                 unavailable_us: now_us,
@@ -133,6 +146,9 @@ impl FailureDetector {
             peer.last_unhealthy_us = Some(now_us);
         }
         peer.unfit_since_us = if heartbeat.condition.is_fit() { None } else { peer.unfit_since_us.or(Some(now_us)) };
+        if self.has_hung_disk || heartbeat.condition.has_hung_disk {
+            return;
+        }
         let Some(echo) = heartbeat.echo.filter(|echo| echo.boot_id == local.id.boot_id) else { return };
         let round_trip_us = ((now_us as u32).wrapping_sub(echo.clock_us) as i32).clamp(0, 1_000_000) as u64;
         // It rises slowly and falls at once, so that only a lasting delay shows, and no stall of this node.
@@ -153,7 +169,7 @@ impl FailureDetector {
             }
             self.changed_peers.push(sender.id);
         }
-        peer.last_live_us = now_us;
+        (peer.last_live_us, peer.has_echoed) = (now_us, true);
     }
 
     /// Discounts a time in which this node did not run, and so could neither hear nor be echoed.

@@ -12,6 +12,8 @@ const SLOW_SYNC_US: u64 = 40_000;
 const SLOW_ROUND_TRIP_US: u64 = 30_000;
 /// This many consecutive bad windows make a node unhealthy, so that one pause does not.
 const BAD_WINDOW_LIMIT: u32 = 3;
+/// A sync that spans this many windows hangs. By then the node has been unhealthy long enough to hand over its rooms.
+const HUNG_WINDOW_COUNT: u32 = 2 * BAD_WINDOW_LIMIT;
 /// A node stays unhealthy this long after its last bad window, so that rooms do not oscillate.
 const RECOVERY_DELAY_US: u64 = 5_000_000;
 
@@ -32,11 +34,15 @@ impl Symptom {
 
 #[derive(Debug, Default)]
 pub(crate) struct Health {
+    /// Players cannot reach the node.
+    pub has_unusable_address: bool,
     window_end_us: u64,
     stalled_us: u64,
     slow_sync_us: u64,
     /// When the batch that is being written was handed to the disk.
     sync_start_us: Option<u64>,
+    /// The windows that have ended during that sync. A pause of the whole process adds only one.
+    sync_window_count: u32,
     stalls: Symptom,
     slow_io: Symptom,
 }
@@ -55,6 +61,7 @@ impl Health {
 
     pub fn finish_sync(&mut self, now_us: u64) {
         let duration_us = self.sync_start_us.take().map_or(0, |start_us| now_us.saturating_sub(start_us));
+        self.sync_window_count = 0;
         self.slow_sync_us += if duration_us > SLOW_SYNC_US { duration_us } else { 0 };
     }
 
@@ -64,6 +71,7 @@ impl Health {
         }
         self.window_end_us = now_us + WINDOW_US;
         let is_sync_stuck = self.sync_start_us.is_some_and(|start_us| now_us > start_us + BAD_DURATION_US);
+        self.sync_window_count += u32::from(is_sync_stuck);
         let has_slow_disk = std::mem::take(&mut self.slow_sync_us) > BAD_DURATION_US || is_sync_stuck;
         // One bad link may be the peer's fault. All of them are this node's, unless the peers have no good link either.
         let is_bad =
@@ -76,11 +84,20 @@ impl Health {
         self.stalls.add_window(now_us, std::mem::take(&mut self.stalled_us) > BAD_DURATION_US);
     }
 
+    /// Returns whether the sync in progress has taken over a second.
+    pub fn is_sync_overdue(&self) -> bool {
+        self.sync_window_count >= BAD_WINDOW_LIMIT
+    }
+
+    pub fn has_hung_disk(&self) -> bool {
+        self.sync_window_count >= HUNG_WINDOW_COUNT
+    }
+
     pub fn is_overloaded(&self, now_us: u64) -> bool {
         now_us < self.stalls.present_until_us
     }
 
     pub fn is_unhealthy(&self, now_us: u64) -> bool {
-        self.is_overloaded(now_us) || now_us < self.slow_io.present_until_us
+        self.is_overloaded(now_us) || now_us < self.slow_io.present_until_us || self.has_unusable_address
     }
 }

@@ -16,6 +16,8 @@ mod pacing;
 mod peer_link_tests;
 mod peer_message;
 mod peer_transport;
+mod reachability;
+mod repair_message;
 mod room_table;
 mod tick_phases;
 mod token_bucket;
@@ -24,5 +26,5 @@ mod wal_batches;
 
 pub use history::{HistoryConfig, HistoryCounters};
 pub use metrics::{NodeCounters, NodeMetrics};
-pub use node::{Node, NodeConfig};
+pub use node::{Node, NodeConfig, ReadinessError};
 pub use pacing::Pacing;

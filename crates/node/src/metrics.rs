@@ -1,6 +1,6 @@
 //! What a node reports about itself.
 
-use framelog_cluster::ClusterMetrics;
+use framelog_cluster::{ClientAddressState, ClusterMetrics};
 use framelog_room::RoomCounters;
 
 /// Totals since the node started.
@@ -14,6 +14,8 @@ pub struct NodeCounters {
     /// Suspicions of a peer that was heard again shortly afterwards.
     pub false_suspicion_total: u64,
     pub replacement_total: u64,
+    /// Replacements whose new member failed or made no progress.
+    pub abandoned_replacement_total: u64,
     pub leadership_transfer_total: u64,
     /// Replicas that were given up after a long time without a leader.
     pub abandoned_replica_total: u64,
@@ -30,7 +32,9 @@ pub struct NodeMetrics {
     pub live_replica_count: usize,
     /// Replicas of rooms that have not ended and that know no leader.
     pub leaderless_room_count: usize,
-    /// Led rooms with a suspected voter or an unfinished membership change, and replicas of ended rooms with a
+    /// The same, and those with an entry that has not committed within a second.
+    pub paused_room_count: usize,
+    /// Led rooms with a copy that does not count or an unfinished membership change, and replicas of ended rooms with a
     /// suspected voter that still owe frames to a client.
     pub under_replicated_room_count: usize,
     pub ended_room_count: usize,
@@ -41,6 +45,7 @@ pub struct NodeMetrics {
     pub suspected_peer_count: usize,
     /// The node stalls, or its disk or its links are slow.
     pub is_unhealthy: bool,
+    pub client_address_state: ClientAddressState,
     pub is_draining: bool,
     pub counters: NodeCounters,
     pub room_counters: RoomCounters,

@@ -1,12 +1,17 @@
 //! The node's interface to its driver, and the order of its work within one turn.
 
 mod balance;
+mod client_address;
 mod client_input;
+mod drain;
 mod handshake;
 mod locations;
 mod maintenance;
 mod peer_input;
+mod readiness;
+mod redundancy;
 mod repair;
+mod replacements;
 mod restarts;
 
 use framelog_cluster::{ApiRequest, ApiResponse, Cluster, ClusterConfig};
@@ -19,11 +24,17 @@ use rustc_hash::FxHashMap;
 
 use self::locations::RoomLocations;
 use self::maintenance::Maintenance;
+use self::readiness::Readiness;
+pub use self::readiness::ReadinessError;
+pub(crate) use self::redundancy::LengthSamples;
+use self::redundancy::PeerReports;
 use self::repair::Repair;
+use self::replacements::Replacements;
 use crate::NodeMetrics;
 use crate::cluster_host::ClusterHost;
 use crate::context::Context;
 use crate::history::{HistoryConfig, HistoryStore};
+use crate::reachability::Reachability;
 use crate::room_table::{RoomTable, SlotIndex};
 
 /// A shorter stall is within the tolerance of the rooms' timeouts, and not worth a pass over all rooms.
@@ -55,6 +66,10 @@ pub struct Node {
     restorers: FxHashMap<RoomId, (u64, Restorer)>,
     locations: RoomLocations,
     repair: Repair,
+    replacements: Replacements,
+    peer_reports: PeerReports,
+    readiness: Readiness,
+    reachability: Reachability,
     /// The slot that leadership balancing considered last.
     balance_index: SlotIndex,
     maintenance: Maintenance,
@@ -68,12 +83,16 @@ impl Node {
         let mut context = Context::new(&config, now_us);
         Self {
             cluster: Cluster::new(config.cluster, config.local, context.random.random(), now_us),
+            reachability: Reachability::new(context.random.random()),
             context,
             rooms: RoomTable::default(),
             history: HistoryStore::new(HistoryConfig::new("history")),
             restorers: FxHashMap::default(),
             locations: RoomLocations::default(),
             repair: Repair::default(),
+            replacements: Replacements::default(),
+            peer_reports: PeerReports::default(),
+            readiness: Readiness::default(),
             balance_index: 0,
             maintenance: Maintenance::default(),
             expected_advance_us: u64::MAX,
@@ -204,6 +223,9 @@ impl Node {
             slot.reported_status_version = status_version;
             self.cluster.mark_room_changed(slot.room_id);
             monitor_contacts(&mut self.context, slot.room.get_replica());
+            if slot.is_live_and_led() {
+                self.repair.add_led_room(slot.room_id);
+            }
             let corruption = slot.room.get_corruption();
             corruption.inspect(
                 |error| tracing::error!(room = %slot.room_id, %error, "discarding a log with an invalid entry"),
@@ -272,14 +294,15 @@ impl Node {
             monitored_peer_count: detector.get_peers().count(),
             suspected_peer_count: detector.get_peers().filter(|peer| peer.suspected_since_us.is_some()).count(),
             is_unhealthy: transport.condition.is_unhealthy,
+            client_address_state: self.reachability.get_state(),
             is_draining: transport.condition.is_draining,
             counters: crate::NodeCounters { wal_byte_total: wal.byte_total, ..*counters },
             room_counters: *room_counters,
             cluster: self.cluster.get_metrics(),
             ..NodeMetrics::default()
         };
-        for (_, room) in self.get_rooms() {
-            let replica = room.get_replica();
+        for slot in self.rooms.iter() {
+            let (room, replica) = (&slot.room, slot.room.get_replica());
             metrics.connection_count += room.get_connection_count();
             metrics.log_byte_count += replica.get_log().get_tail_byte_count();
             let has_suspected_voter = || replica.get_members().any(|member| detector.is_suspected(member.id));
@@ -290,12 +313,11 @@ impl Node {
                     usize::from(has_suspected_voter() && room.is_owing_frames(self.context.now_us));
                 continue;
             }
-            let is_joint = replica.get_members().count() > 3;
             metrics.live_replica_count += 1;
             metrics.led_room_count += usize::from(replica.is_leader());
             metrics.leaderless_room_count += usize::from(replica.get_leader().is_none());
-            metrics.under_replicated_room_count +=
-                usize::from(replica.is_leader() && (has_suspected_voter() || is_joint));
+            metrics.paused_room_count += usize::from(slot.is_paused());
+            metrics.under_replicated_room_count += usize::from(replica.is_leader() && !self.is_fully_replicated(slot));
         }
         metrics
     }

@@ -8,6 +8,7 @@ const LOG: u8 = 2;
 const ROOM: u8 = 3;
 const CLUSTER: u8 = 4;
 const PADDING: u8 = 5;
+const REPAIR: u8 = 6;
 const HISTORY: u8 = 8;
 const RECEIVER: u8 = 15;
 
@@ -16,6 +17,7 @@ const RECEIVER: u8 = 15;
 pub(crate) struct Condition {
     pub is_draining: bool,
     pub is_unhealthy: bool,
+    pub has_hung_disk: bool,
 }
 
 impl Condition {
@@ -61,6 +63,7 @@ pub(crate) enum PeerMessage<'a> {
     Room(RoomId, &'a [u8]),
     History(RoomId, &'a [u8]),
     Cluster(&'a [u8]),
+    Repair(&'a [u8]),
     /// The rest of the datagram is ignored.
     Padding,
 }
@@ -83,6 +86,7 @@ impl<'a> PeerMessage<'a> {
                 writer.write_flags([
                     (condition.is_draining, 1),
                     (condition.is_unhealthy, 2),
+                    (condition.has_hung_disk, 128),
                     (is_monitoring, 4),
                     (echo.is_some(), 8),
                     (reports_loss, 16),
@@ -114,8 +118,8 @@ impl<'a> PeerMessage<'a> {
                 writer.write_prefixed(bytes);
             }
             Self::Padding => writer.write_u8(PADDING),
-            Self::Cluster(bytes) => {
-                writer.write_u8(CLUSTER);
+            Self::Cluster(bytes) | Self::Repair(bytes) => {
+                writer.write_u8(if matches!(self, Self::Cluster(_)) { CLUSTER } else { REPAIR });
                 writer.write_prefixed(bytes);
             }
         }
@@ -127,7 +131,11 @@ impl<'a> PeerMessage<'a> {
             HEARTBEAT => {
                 let flags = reader.read_u8()?;
                 Self::Heartbeat(Heartbeat {
-                    condition: Condition { is_draining: flags & 1 != 0, is_unhealthy: flags & 2 != 0 },
+                    condition: Condition {
+                        is_draining: flags & 1 != 0,
+                        is_unhealthy: flags & 2 != 0,
+                        has_hung_disk: flags & 128 != 0,
+                    },
                     is_monitoring: flags & 4 != 0,
                     reports_loss: flags & 16 != 0,
                     has_good_link: flags & 32 != 0,
@@ -145,6 +153,7 @@ impl<'a> PeerMessage<'a> {
             ROOM => Self::Room(RoomId(reader.read_u64()?), reader.read_prefixed()?),
             HISTORY => Self::History(RoomId(reader.read_u64()?), reader.read_prefixed()?),
             CLUSTER => Self::Cluster(reader.read_prefixed()?),
+            REPAIR => Self::Repair(reader.read_prefixed()?),
             PADDING => {
                 reader.read_remaining();
                 Self::Padding

@@ -9,6 +9,7 @@ use framelog_room::{CONNECTION_SERIAL_BITS, Room};
 use rustc_hash::FxHashMap;
 
 use crate::context::{Context, Delivery};
+use crate::node::LengthSamples;
 
 /// A connection id has this many values for the slot of its room.
 const MAX_SLOT_COUNT: usize = 1 << (u32::BITS - CONNECTION_SERIAL_BITS);
@@ -29,6 +30,7 @@ pub(crate) struct Slot {
     pub room: Room,
     /// The room's status version that the cluster was last told of.
     pub reported_status_version: Option<u32>,
+    pub length_samples: LengthSamples,
     pub wal_base_sequence: u64,
 }
 
@@ -80,6 +82,10 @@ impl RoomTable {
     #[inline]
     pub fn find_index(&self, room_id: RoomId) -> Option<SlotIndex> {
         self.indices.get(&room_id).copied()
+    }
+
+    pub fn find_slot(&self, room_id: RoomId) -> Option<&Slot> {
+        self.slots[self.find_index(room_id)? as usize].as_deref()
     }
 
     pub fn find_room(&self, room_id: RoomId) -> Option<&Room> {
@@ -134,6 +140,7 @@ impl RoomTable {
             room_id,
             room: Room::new(context.now_us, replica),
             reported_status_version: None,
+            length_samples: LengthSamples::default(),
             wal_base_sequence,
         }));
         assert!(self.indices.insert(room_id, index).is_none(), "room {room_id} already has a replica on this node");

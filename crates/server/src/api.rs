@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use framelog_cluster::{ChecksumAgreement, ClusterStatus, CreatedRoom, RoomInfo, RoomState};
-pub use framelog_cluster::{NodeLoad, NodeState, SeatStatus};
+pub use framelog_cluster::{ClientAddressState, NodeLoad, NodeState, SeatStatus};
 use framelog_protocol::{Member, RoomSettings};
 use serde::{Deserialize, Serialize};
 

@@ -290,7 +290,7 @@ impl EventLoop {
 
     fn take_snapshot(&mut self) -> ThreadSnapshot {
         ThreadSnapshot {
-            is_ready: self.node.get_cluster().is_ready(),
+            readiness: self.node.check_readiness(),
             is_overloaded: self.pacing.is_overloaded,
             node: self.node.get_metrics(),
             event_loop: self.metrics.clone(),

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use framelog_cluster::ClientAddressState;
 use framelog_net::DatagramSocket;
-use framelog_node::NodeMetrics;
+use framelog_node::{NodeMetrics, ReadinessError};
 use framelog_protocol::DatagramQueue;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, text};
@@ -114,7 +115,7 @@ impl HttpMetrics {
 /// The state of one server thread at one instant.
 #[derive(Clone, Debug)]
 pub(crate) struct ThreadSnapshot {
-    pub is_ready: bool,
+    pub readiness: Result<(), ReadinessError>,
     pub is_overloaded: bool,
     pub node: NodeMetrics,
     pub event_loop: LoopMetrics,
@@ -126,15 +127,18 @@ type MetricDefinition<T = u64> = (&'static str, &'static str, fn(&ThreadSnapshot
 
 #[rustfmt::skip]
 const GAUGES: &[MetricDefinition] = &[
-    ("ready", "1 if the thread can create rooms", |thread| thread.is_ready.into()),
+    ("ready", "1 if the thread can create rooms and has its copies again after a start", |thread| thread.readiness.is_ok().into()),
     ("draining", "1 after SIGTERM", |thread| thread.node.is_draining.into()),
     ("overloaded", "1 while the event loop is too busy to accept rooms", |thread| thread.is_overloaded.into()),
     ("unhealthy", "1 while the thread stalls or its disk or links are slow", |thread| thread.node.is_unhealthy.into()),
+    ("client_address_unreachable", "1 while players reach other replicas of this thread's rooms, and not this one", |thread| (thread.node.client_address_state == ClientAddressState::Unreachable).into()),
+    ("client_address_duplicate", "1 while this thread advertises the client address of another", |thread| (thread.node.client_address_state == ClientAddressState::Duplicate).into()),
     ("led_rooms", "Live rooms that this thread leads", |thread| thread.node.led_room_count as u64),
     ("live_replicas", "Replicas of live rooms, the led ones included", |thread| thread.node.live_replica_count as u64),
     ("leaderless_rooms", "Replicas of live rooms that know no leader", |thread| thread.node.leaderless_room_count as u64),
+    ("paused_rooms", "Replicas of live rooms that know no leader or cannot commit", |thread| thread.node.paused_room_count as u64),
     ("under_replicated_replays", "Replay files that lack a copy on one of two other running servers", |thread| thread.node.cluster.under_replicated_replay_count as u64),
-    ("under_replicated_rooms", "Rooms with a suspected or changing voter that are led here, or have ended and owe frames to a client", |thread| thread.node.under_replicated_room_count as u64),
+    ("under_replicated_rooms", "Rooms with fewer than three copies that count, and that are led here, or have ended and owe frames to a client", |thread| thread.node.under_replicated_room_count as u64),
     ("ended_rooms", "Ended rooms still in memory", |thread| thread.node.ended_room_count as u64),
     ("client_connections", "Connections of players and spectators", |thread| thread.node.connection_count as u64),
     ("log_bytes", "Room history in memory", |thread| thread.node.log_byte_count as u64),
@@ -159,6 +163,7 @@ const COUNTERS: &[MetricDefinition] = &[
     ("suspicions", "Times that a peer was suspected", |thread| thread.node.counters.suspicion_total),
     ("false_suspicions", "Suspected peers that were heard again shortly afterwards", |thread| thread.node.counters.false_suspicion_total),
     ("replica_replacements", "Replacements of replicas that this thread started", |thread| thread.node.counters.replacement_total),
+    ("abandoned_replacements", "Replacements whose new replica failed or made no progress", |thread| thread.node.counters.abandoned_replacement_total),
     ("leadership_transfers", "Leadership transfers that this thread started", |thread| thread.node.counters.leadership_transfer_total),
     ("deferred_deliveries", "Times that a room's frames waited because the send queue was full", |thread| thread.node.counters.deferred_delivery_total),
     ("abandoned_replicas", "Replicas given up after a long time without a leader", |thread| thread.node.counters.abandoned_replica_total),

@@ -154,7 +154,8 @@ async fn broadcast_command(threads: &[ThreadHandle], build_command: impl Fn() ->
 /// A server with wrong seeds or a wrong cluster secret gets no answer, so it has no other error to report.
 async fn warn_until_ready(config: &ServerConfig, thread: &ThreadHandle) -> std::convert::Infallible {
     let mut next_warning = Instant::now() + READINESS_WARNING_INTERVAL;
-    while !thread.take_snapshot().await.is_some_and(|snapshot| snapshot.is_ready) {
+    let alone = Err(framelog_node::ReadinessError::CannotCreateRooms);
+    while thread.take_snapshot().await.is_none_or(|snapshot| snapshot.readiness == alone) {
         if Instant::now() >= next_warning {
             next_warning = Instant::now() + READINESS_WARNING_INTERVAL;
             tracing::warn!(

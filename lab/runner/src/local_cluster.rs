@@ -231,6 +231,11 @@ impl LocalCluster {
             .with_context(|| format!("cannot copy the data directory of server {index}"))
     }
 
+    /// Adds a flag of `framelog serve` for the servers that start from now on.
+    pub fn add_server_argument(&mut self, argument: String) {
+        self.options.server_arguments.push(argument);
+    }
+
     /// Starts a server, after killing its previous process, if any. `RestartDisk::default()` leaves its disk intact.
     pub fn start_server(&mut self, index: usize, disk: RestartDisk) -> Result<()> {
         self.kill_server(index);

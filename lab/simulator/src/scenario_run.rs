@@ -37,6 +37,8 @@ pub struct RunOptions {
     pub forces_parallelism: bool,
     /// The cluster secrets for each successive start of a server, to rehearse their rotation. One fixed secret if empty.
     pub key_rings: Vec<KeyRing>,
+    /// The capacity of each thread. By default it suffices for the scenario.
+    pub room_capacity: Option<u32>,
 }
 
 pub struct RunOutcome {
@@ -55,6 +57,7 @@ pub fn run_scenario(
     let size = scenario.get_size(options.size_name);
     let thread_count = size.cores_per_server.unwrap_or(1);
     let mut settings = ServerSettings { measures_host_time: true, ..create_settings(&size, thread_count) };
+    settings.room_capacity = options.room_capacity.unwrap_or(settings.room_capacity);
     if !options.key_rings.is_empty() {
         settings.key_rings.clone_from(&options.key_rings);
     }
@@ -93,6 +96,7 @@ fn run_phases(simulation: &mut Simulation, mut report_progress: impl FnMut(u64, 
             |simulation: &Simulation| simulation.shards.iter().all(|shard| shard.population.is_finished());
         while simulation.now_us < end_us && simulation.get_violation().is_none() && !is_finished(simulation) {
             simulation.run_until(end_us.min(simulation.now_us + PROGRESS_INTERVAL_US));
+            simulation.servers.iter_mut().for_each(|server| server.usage.record_load(&mut server.threads));
             let room_counts = simulation.shards.iter().map(|shard| shard.population.get_progress().live_room_count);
             report_progress(simulation.now_us, room_counts.sum());
         }

@@ -5,6 +5,7 @@ use std::fmt;
 use serde::Serialize;
 
 use crate::address::SocketKind;
+use crate::node_thread::NodeThread;
 
 /// Totals of one socket. Bytes include the IP and UDP headers.
 #[derive(Clone, Copy, Debug, Default)]
@@ -36,9 +37,19 @@ pub(crate) struct ServerUsage {
     pub model_cpu_time_us: u64,
     pub host_time_ns: u64,
     pub longest_drain_us: u64,
+    peak_replica_count: usize,
+    peak_utilization: f32,
 }
 
 impl ServerUsage {
+    pub fn record_load(&mut self, threads: &mut [NodeThread]) {
+        for NodeThread { node, .. } in threads {
+            let replica_count = node.get_rooms().filter(|(_, room)| room.get_ended_us().is_none()).count();
+            self.peak_replica_count = self.peak_replica_count.max(replica_count);
+            self.peak_utilization = self.peak_utilization.max(node.get_cluster().get_utilization());
+        }
+    }
+
     pub fn get_traffic(&mut self, kind: SocketKind) -> &mut Traffic {
         if kind == SocketKind::Client { &mut self.client } else { &mut self.peer }
     }
@@ -61,6 +72,9 @@ pub struct ServerFigures {
     pub dropped_datagrams_per_s: f64,
     pub led_room_count: usize,
     pub replica_count: usize,
+    /// The highest values of any thread, sampled ten times a second.
+    pub peak_replica_count: usize,
+    pub peak_utilization: f32,
     pub under_replicated_room_count: usize,
     pub wal_disk_bytes: usize,
     /// The nodes with which this server exchanges heartbeats.
@@ -82,6 +96,8 @@ impl ServerFigures {
             peer_bytes_per_s: get_rate(|usage| usage.peer.byte_count),
             wal_bytes_per_s: get_rate(|usage| usage.wal_byte_count),
             dropped_datagrams_per_s: get_rate(|usage| usage.overflow_count),
+            peak_replica_count: end.peak_replica_count,
+            peak_utilization: end.peak_utilization,
             drain_s: (end.longest_drain_us > 0).then(|| end.longest_drain_us as f64 / 1e6),
             ..Self::default()
         }
@@ -95,7 +111,7 @@ pub struct ServerTable(pub Vec<ServerFigures>);
 impl fmt::Display for ServerTable {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         type Column = (&'static str, fn(&ServerFigures) -> Option<f64>);
-        const COLUMNS: [Column; 13] = [
+        const COLUMNS: [Column; 15] = [
             ("CPU %, cost model", |server| Some(server.model_cpu_share * 100.0)),
             ("CPU %, host time", |server| Some(server.host_cpu_share * 100.0)),
             ("client datagrams/s", |server| Some(server.client_datagrams_per_s)),
@@ -105,6 +121,8 @@ impl fmt::Display for ServerTable {
             ("dropped datagrams/s", |server| Some(server.dropped_datagrams_per_s)),
             ("led rooms", |server| Some(server.led_room_count as f64)),
             ("replicas", |server| Some(server.replica_count as f64)),
+            ("peak replicas", |server| Some(server.peak_replica_count as f64)),
+            ("peak utilization %", |server| Some(f64::from(server.peak_utilization) * 100.0)),
             ("peers", |server| Some(server.peer_count as f64)),
             ("drain, s", |server| server.drain_s),
             ("WAL size, KiB", |server| Some(server.wal_disk_bytes as f64 / 1024.0)),

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use framelog_server::api::{ErrorResponse, NodeState, NodeStatus, StatusResponse};
+use framelog_server::api::{ClientAddressState, ErrorResponse, NodeState, NodeStatus, StatusResponse};
 use framelog_server::{Secret, read_secrets};
 use ureq::tls::{RootCerts, TlsConfig};
 
@@ -57,7 +57,10 @@ pub fn execute_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 }
 
 fn format_row(status: &NodeStatus) -> [String; 7] {
+    let address_state = status.load.unwrap_or_default().client_address_state;
     let state = match status.state {
+        NodeState::Alive if address_state == ClientAddressState::Unreachable => "unreachable for players",
+        NodeState::Alive if address_state == ClientAddressState::Duplicate => "duplicate address",
         NodeState::Alive if status.load.is_some_and(|load| !load.is_accepting_rooms) => "not accepting",
         NodeState::Alive => "alive",
         NodeState::Draining => "draining",

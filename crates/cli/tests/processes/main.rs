@@ -8,6 +8,7 @@ mod commands;
 mod faults;
 mod hostile_input;
 mod recovery;
+mod redundancy;
 mod scheduling;
 mod sessions;
 mod support;

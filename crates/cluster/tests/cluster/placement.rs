@@ -1,12 +1,16 @@
 use std::collections::BTreeSet;
 
-use framelog_cluster::{ApiError, ApiRequest, UnavailableReason};
-use framelog_protocol::{Member, RoomSettings};
+use framelog_cluster::{ApiError, ApiRequest, MoveRequest, UnavailableReason};
+use framelog_protocol::{Member, RoomId, RoomSettings};
 
 use crate::harness::{Network, SETTINGS, get_node_index, unwrap_creation};
 
 fn count_zones(members: &[Member; 3]) -> usize {
     BTreeSet::from(members.map(|member| member.zone)).len()
+}
+
+fn create_move_request(room_id: RoomId, members: &[Member]) -> MoveRequest<'_> {
+    MoveRequest { room_id, cost: framelog_cluster::get_room_cost(&SETTINGS), members, is_excluded: &|_| false }
 }
 
 fn get_imbalance(room_counts: &[usize]) -> f64 {
@@ -72,7 +76,7 @@ fn only_well_loaded_leaders_move_replicas_and_only_to_an_empty_node_of_the_same_
             let rooms = Vec::from_iter(network.world.rooms.iter().map(|(room_id, room)| (*room_id, room.members)));
             let choose_move = |(room_id, members): (_, [Member; 3])| {
                 network.call_node(get_node_index(&members[0]), |cluster, _, host| {
-                    cluster.choose_better_member(host, room_id, &members)
+                    cluster.choose_better_member(host, &create_move_request(room_id, &members))
                 })
             };
             rooms.into_iter().filter_map(choose_move).collect()
@@ -201,8 +205,9 @@ fn replacements_keep_three_zones_spread_out_and_prefer_a_restarted_node() {
     let rooms: Vec<_> = rooms.map(|(room_id, room)| (*room_id, room.members)).collect();
     let choose_replacement = |network: &mut Network, &(room_id, members): &(_, [Member; 3])| {
         let leader_index = get_node_index(&members[0]);
-        network
-            .call_node(leader_index, |cluster, _, host| cluster.choose_replacement(host, room_id, &members, &leaving))
+        network.call_node(leader_index, |cluster, _, host| {
+            cluster.choose_replacement(host, &create_move_request(room_id, &members), &leaving, 0)
+        })
     };
     network.stop_node(10);
     network.run_for_ms(3000);

@@ -44,6 +44,7 @@ impl Node {
         }
         let result = match PacketKind::from_datagram(datagram) {
             Some(PacketKind::Hello) => self.handle_hello(now_us, source, datagram),
+            None if self.reachability.handle_probe(datagram) => Ok(()),
             _ => self.handle_upstream(now_us, source, datagram),
         };
         if result == Err(OpenError::UnknownKey)
@@ -70,6 +71,7 @@ impl Node {
         )? {
             self.rooms.mark_pending(index);
         }
+        self.reachability.record_client_message();
         Ok(())
     }
 

@@ -1,5 +1,6 @@
 //! Periodic work, spread over many turns: expiry of connections, rooms and tombstones, and WAL reclamation.
 
+use framelog_cluster::ReaderLoad;
 use framelog_protocol::RoomId;
 
 use super::{Node, monitor_contacts};
@@ -27,6 +28,7 @@ pub(super) struct Maintenance {
     state_bytes: Option<u64>,
     /// The same for the rooms visited so far in this cycle.
     visited_state_bytes: u64,
+    visited_load: ReaderLoad,
     /// The cluster's member list at the previous step.
     view_fingerprint: u64,
 }
@@ -54,6 +56,7 @@ impl Node {
         let fingerprint = self.cluster.get_view_fingerprint();
         if std::mem::replace(&mut self.maintenance.view_fingerprint, fingerprint) != fingerprint {
             (0..self.rooms.get_index_limit()).for_each(|index| self.contact_restarted_nodes(index));
+            self.check_for_duplicate_address();
         }
         self.maintenance.step_index = (self.maintenance.step_index + 1) % STEPS_PER_CYCLE;
         if self.maintenance.step_index == 0 {
@@ -61,8 +64,12 @@ impl Node {
             self.notify_former_members_of_ended_rooms();
         }
         self.context.transport.remove_idle_links(now_us);
+        self.update_client_address_state();
         self.update_condition();
         self.repair_rooms();
+        self.advance_replacements();
+        self.exchange_reports();
+        self.advance_readiness();
         self.balance_leadership();
         self.reclaim_wal();
     }
@@ -70,8 +77,17 @@ impl Node {
     fn maintain_room(&mut self, index: SlotIndex) {
         let now_us = self.context.now_us;
         let Some(slot) = self.rooms.get_slot(index) else { return };
+        slot.length_samples.add_sample(slot.room.get_replica().get_log().get_length());
+        if slot.has_playing_player() {
+            self.reachability.record_playing_room();
+        }
         let room = &mut slot.room;
         room.remove_idle_connections(now_us);
+        if let Some(history) = room.get_history() {
+            let other_count = room.get_connection_count().saturating_sub(history.get_seats().len());
+            let spectator_count = if room.has_active_spectators() { other_count } else { 0 };
+            self.maintenance.visited_load.add_replica(history, spectator_count);
+        }
         monitor_contacts(&mut self.context, room.get_replica());
         self.maintenance.visited_state_bytes +=
             room.get_replica().get_log().get_byte_count() as u64 + FIXED_STATE_BYTES;
@@ -100,6 +116,8 @@ impl Node {
         });
         context.transport.release_unused_memory(context.now_us);
         self.locations.finish_cycle(context.now_us);
+        self.reachability.finish_cycle(context.now_us);
+        self.cluster.get_node_report().reader_load = std::mem::take(&mut self.maintenance.visited_load);
         let tombstone_bytes = self.rooms.tombstones.len() as u64 * FIXED_STATE_BYTES;
         self.maintenance.state_bytes =
             Some(std::mem::take(&mut self.maintenance.visited_state_bytes) + tombstone_bytes);
@@ -108,6 +126,11 @@ impl Node {
     fn update_condition(&mut self) {
         let context = &mut self.context;
         context.health.advance(context.now_us, &context.detector, &mut context.transport);
+        let has_hung_disk = context.health.has_hung_disk();
+        context.detector.has_hung_disk = has_hung_disk;
+        if std::mem::replace(&mut context.transport.condition.has_hung_disk, has_hung_disk) != has_hung_disk {
+            tracing::error!(has_hung_disk, "a WAL sync hangs, or has completed at last; a hung node counts as failed");
+        }
         let is_unhealthy = context.health.is_unhealthy(context.now_us) || self.cluster.has_duplicate_id();
         if std::mem::replace(&mut context.transport.condition.is_unhealthy, is_unhealthy) != is_unhealthy {
             let is_overloaded = context.health.is_overloaded(context.now_us);

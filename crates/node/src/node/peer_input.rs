@@ -64,6 +64,9 @@ impl Node {
                 (PeerMessage::History(room_id, bytes), Some(sender), Some(_)) => {
                     self.history.handle_message((room_id, sender, bytes), &mut self.context, &mut self.rooms)?
                 }
+                (PeerMessage::Repair(bytes), Some(sender), Some(target)) if target == local.id => {
+                    self.handle_repair_message(sender, bytes)?
+                }
                 (PeerMessage::Cluster(bytes), Some(sender), _) => {
                     let (cluster, mut host) = self.split_cluster();
                     cluster.handle_message(now_us, &mut host, sender, bytes);

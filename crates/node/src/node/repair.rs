@@ -4,22 +4,25 @@
 //! in a cluster that is overloaded everywhere, each move would add work and pass the overload on. See
 //! journal/overload-everywhere.md.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
-use framelog_protocol::{Member, MemberId};
+use framelog_cluster::{MoveRequest, ReplicaPriority, get_room_cost};
+use framelog_protocol::{Member, MemberId, RoomId};
 use framelog_replication::Replica;
 
-use super::{Node, monitor_contacts};
+use super::Node;
+use super::redundancy::CopyDefect;
+use crate::cluster_host::ClusterHost;
 use crate::failure_detector::{FailureDetector, Peer};
-use crate::room_table::SlotIndex;
+use crate::repair_message::ReservationRequest;
+use crate::room_table::{Slot, SlotIndex};
 
-/// A silent voter is replaced after this long. A restarted one rejoins at once, and needs little of its log.
+/// A voter without a link is replaced after this long. A restarted one rejoins at once, and needs little of its log.
 const ABSENCE_TIMEOUT_US: u64 = 3_000_000;
-/// Many silent peers suggest a partition, which may heal. Replacing them all is costly and leaves rooms in two zones.
-const MASS_ABSENCE_TIMEOUT_US: u64 = 12_000_000;
-const MASS_ABSENCE_SERVER_COUNT: usize = 3;
+/// The same for a voter that is only slow.
 const UNHEALTHY_TIMEOUT_US: u64 = 10_000_000;
-const LEARNER_TIMEOUT_US: u64 = 500_000;
+/// How often the led rooms are checked while nothing is known to be wrong, and a room that found no node tries again.
+const IDLE_INTERVAL_US: u64 = 500_000;
 /// The rooms that one node re-replicates at a time. They share its catch-up budget.
 const MAX_REPLACEMENT_COUNT: usize = 48;
 /// Spreading rooms over zones is less urgent than replacing a lost replica, and leaves it most of that budget.
@@ -27,38 +30,36 @@ const MAX_SPREADING_REPLACEMENT_COUNT: usize = 16;
 /// The transfers in one maintenance step. 500 rooms take 0.6 s, and an unhealthy node sheds half as fast.
 const DRAIN_TRANSFERS_PER_STEP: usize = 16;
 const UNHEALTHY_TRANSFERS_PER_STEP: usize = 8;
-/// A draining node from which nothing has moved for this long has nowhere to move the rest. It exceeds the handover,
-/// for which a new leader keeps its predecessor.
-const DRAIN_SETTLE_US: u64 = 1_000_000;
+
+#[derive(Clone, Copy, Debug, Default)]
+struct LedRoom {
+    /// Since when some voter has been due for a replacement, now or after a timeout.
+    degraded_since_us: Option<u64>,
+    next_attempt_us: u64,
+}
+
+/// A voter that is due for a replacement.
+struct Departure {
+    member: Member,
+    /// For how long the room has been without a good copy there. A draining node cannot be waited for.
+    waited_us: u64,
+    is_due: bool,
+}
 
 #[derive(Debug, Default)]
 pub(super) struct Repair {
-    /// The slot at which the next step starts, so that rooms that cannot be repaired do not starve the others.
-    next_index: SlotIndex,
+    /// The live rooms that this node leads, and until the next pass some that it has led.
+    led_rooms: BTreeMap<RoomId, LedRoom>,
+    next_pass_us: u64,
     /// When the drain began, or leadership or a replica last moved away. A match that ends is no such progress.
     pub last_move_us: u64,
-    is_drained: bool,
+    pub is_drained: bool,
 }
 
-fn needs_replacement(now_us: u64, detector: &FailureDetector, peer: &Peer) -> bool {
-    let is_absent_for =
-        |timeout_us: u64| peer.suspected_since_us.is_some_and(|since_us| now_us > since_us + timeout_us);
-    let is_mass_absence = || {
-        let suspected = detector.get_peers().filter(|peer| peer.suspected_since_us.is_some());
-        BTreeSet::from_iter(suspected.map(|peer| peer.member.id.node_id.server_id)).len() >= MASS_ABSENCE_SERVER_COUNT
-    };
-    peer.condition.is_draining
-        || is_absent_for(MASS_ABSENCE_TIMEOUT_US)
-        || is_absent_for(ABSENCE_TIMEOUT_US) && !is_mass_absence()
-        || peer.unfit_since_us.is_some_and(|since_us| now_us > since_us + UNHEALTHY_TIMEOUT_US)
-            && detector.is_ill_health_rare(now_us, false)
-}
-
-/// Returns the voter to replace: a suspected one before a live one, which still counts toward the majority.
-fn find_leaving_member(now_us: u64, detector: &FailureDetector, replica: &Replica) -> Option<Member> {
-    let peers = replica.get_members().filter_map(|member| Some((member, detector.get_peer(member.id)?)));
-    let leaving = peers.filter(|(_, peer)| needs_replacement(now_us, detector, peer));
-    leaving.max_by_key(|(_, peer)| peer.suspected_since_us.is_some()).map(|(member, _)| *member)
+impl Repair {
+    pub fn add_led_room(&mut self, room_id: RoomId) {
+        self.led_rooms.entry(room_id).or_default();
+    }
 }
 
 fn find_transfer_target(detector: &FailureDetector, replica: &Replica) -> Option<MemberId> {
@@ -67,36 +68,13 @@ fn find_transfer_target(detector: &FailureDetector, replica: &Replica) -> Option
 }
 
 impl Node {
-    /// Starts to move leadership and replicas away, and takes no new rooms.
-    pub fn begin_drain(&mut self, now_us: u64) {
-        self.begin_call(now_us);
-        if !std::mem::replace(&mut self.context.transport.condition.is_draining, true) {
-            self.repair.last_move_us = now_us;
-        }
-        self.cluster.begin_drain();
-    }
-
-    /// Returns whether the node can exit without interrupting a match: it leads nothing, and each replica that
-    /// could not move away has two other live voters, and each replay two other copies.
-    pub fn is_drained(&self) -> bool {
-        self.repair.is_drained
-    }
-
-    /// Announces the exit of a drained node. The driver then sends the peer datagrams.
-    pub fn leave(&mut self, now_us: u64) {
-        self.begin_call(now_us);
-        let (cluster, mut host) = self.split_cluster();
-        cluster.leave(now_us, &mut host);
-        self.context.transport.flush();
-    }
-
     pub(super) fn repair_rooms(&mut self) {
         let (now_us, condition) = (self.context.now_us, self.context.transport.condition);
-        let is_troubled =
-            |peer: &Peer| peer.suspected_since_us.is_some() || needs_replacement(now_us, &self.context.detector, peer);
-        if condition.is_fit() && !self.context.detector.get_peers().any(is_troubled) {
+        let needs_repair = !condition.is_fit() || !self.context.detector.get_peers().all(Peer::is_available);
+        if !needs_repair && now_us < self.repair.next_pass_us {
             return;
         }
+        self.repair.next_pass_us = now_us + IDLE_INTERVAL_US;
         let mut transfer_budget = match condition {
             _ if condition.is_draining => DRAIN_TRANSFERS_PER_STEP,
             _ if self.context.health.is_overloaded(now_us)
@@ -107,23 +85,18 @@ impl Node {
             _ if condition.is_unhealthy => UNHEALTHY_TRANSFERS_PER_STEP,
             _ => 0,
         };
-        let mut replacement_budget = MAX_REPLACEMENT_COUNT.saturating_sub(self.count_replacements());
-        let (first_index, index_limit) = (self.repair.next_index, self.rooms.get_index_limit());
-        for index in (first_index..index_limit).chain(0..first_index) {
-            let is_led = |slot: &mut crate::room_table::Slot| {
-                slot.room.get_replica().is_leader() && slot.room.get_ended_us().is_none()
-            };
-            if !self.rooms.get_slot(index).is_some_and(is_led) {
-                continue;
-            }
+        let mut led_rooms = std::mem::take(&mut self.repair.led_rooms);
+        led_rooms.retain(|&room_id, led_room| {
+            let Some(index) = self.find_led_room(room_id).and(self.rooms.find_index(room_id)) else { return false };
             if transfer_budget > 0 && self.transfer_leadership(index) {
                 transfer_budget -= 1;
                 self.repair.last_move_us = now_us;
-            } else if self.replace_member(index, replacement_budget > 0) {
-                replacement_budget -= 1;
-                self.repair.next_index = index + 1;
+            } else {
+                self.repair_room(room_id, led_room);
             }
-        }
+            true
+        });
+        self.repair.led_rooms = led_rooms;
         if condition.is_draining {
             self.update_drain_progress();
         }
@@ -145,101 +118,99 @@ impl Node {
         is_planned
     }
 
-    /// Drops a learner that has failed. If `may_start`, it then looks for a voter to replace, and returns whether
-    /// it asked placement for a replacement.
-    fn replace_member(&mut self, index: SlotIndex, may_start: bool) -> bool {
+    fn repair_room(&mut self, room_id: RoomId, led_room: &mut LedRoom) {
         let now_us = self.context.now_us;
-        let Some(slot) = self.rooms.get_slot(index) else { return false };
-        let (room_id, detector, replica) = (slot.room_id, &self.context.detector, slot.room.get_replica());
+        let Some(slot) = self.rooms.find_slot(room_id) else { return };
+        let replica = slot.room.get_replica();
+        // The log adds a restarted voter as a learner by itself.
         if let Some((_, learner)) = replica.get_replacement() {
-            let has_failed = detector.get_peer(learner.id).is_some_and(|peer| {
-                peer.condition.is_draining
-                    || peer.suspected_since_us.is_some_and(|since_us| now_us > since_us + LEARNER_TIMEOUT_US)
-            });
-            if has_failed {
-                slot.room.update_replica(now_us, &mut self.context.get_host(room_id), |replica, _| {
-                    replica.abort_replacement()
-                });
+            self.replacements.watch_learner(now_us, room_id, learner.id);
+        }
+        let degraded_since_us = led_room.degraded_since_us.take().unwrap_or(now_us);
+        let Some(departure) = self.find_departure(slot, degraded_since_us) else { return };
+        (led_room.degraded_since_us, self.repair.next_pass_us) = (Some(degraded_since_us), now_us);
+        if departure.is_due
+            && now_us >= led_room.next_attempt_us
+            && self.can_start_move(slot, MAX_REPLACEMENT_COUNT)
+            && self.start_move(room_id, Some(departure)).is_none()
+        {
+            led_room.next_attempt_us = now_us + IDLE_INTERVAL_US / 2 + room_id.0 % IDLE_INTERVAL_US;
+        }
+    }
+
+    /// Returns the voter to replace first: one whose copy does not count before one that still helps to commit.
+    fn find_departure(&self, slot: &Slot, degraded_since_us: u64) -> Option<Departure> {
+        let (now_us, detector) = (self.context.now_us, &self.context.detector);
+        let rate_voter = |member: &Member| {
+            let (peer, defect) = (detector.get_peer(member.id)?, self.find_defect(slot, member.id));
+            let is_unstable = self.cluster.is_unstable(member.id.node_id);
+            if defect.is_none() && peer.condition.is_fit() && !is_unstable {
+                return None;
             }
-            return false;
-        }
-        // A live predecessor still serves the players who have not switched, which its removal would end.
-        let is_needed = |leaving: &Member| slot.room.is_taking_over(now_us) && !detector.is_suspected(leaving.id);
-        let leaving = find_leaving_member(now_us, detector, replica).filter(|leaving| !is_needed(leaving));
-        let Some(leaving) = leaving.filter(|_| may_start && !replica.is_changing_membership()) else { return false };
-        let members: Vec<Member> = replica.get_members().copied().collect();
-        let (cluster, host) = self.split_cluster();
-        if let Some(replacement) = cluster.choose_replacement(&host, room_id, &members, &leaving) {
-            self.start_replacement(index, &leaving, replacement);
-        }
-        true
+            let since_us = peer.suspected_since_us.or(peer.unfit_since_us).unwrap_or(degraded_since_us);
+            let is_due = match defect {
+                _ if peer.condition.is_draining || is_unstable => true,
+                Some(CopyDefect::Suspected | CopyDefect::Disconnected) => now_us > since_us + ABSENCE_TIMEOUT_US,
+                Some(CopyDefect::Lagging) | None => {
+                    now_us > since_us + UNHEALTHY_TIMEOUT_US
+                        && (detector.is_ill_health_rare(now_us, false) || self.cluster.has_unusable_address(member))
+                }
+            };
+            let waited_us =
+                if peer.condition.is_draining { u64::MAX } else { now_us - since_us.min(degraded_since_us) };
+            // Of two followers without a link, the one that lacks more links goes.
+            let suspicion_count =
+                (defect == Some(CopyDefect::Disconnected)).then(|| self.peer_reports.count_suspicions(member.id));
+            Some(((is_due, defect, suspicion_count), Departure { member: *member, waited_us, is_due }))
+        };
+        let departures = slot.room.get_replica().get_members().filter_map(rate_voter);
+        departures.max_by_key(|(rank, _)| *rank).map(|(_, departure)| departure)
     }
 
     /// Moves one replica of a healthy room to a nearly empty node, or to a zone that the room lacks. A room that was
     /// created or repaired while a zone was down would not survive the loss of its doubled zone.
     pub(super) fn improve_placement(&mut self, index: SlotIndex) {
-        let Some(slot) = self.rooms.get_slot(index).filter(|slot| slot.room.get_ended_us().is_none()) else {
-            return;
-        };
-        let (room_id, detector, replica) = (slot.room_id, &self.context.detector, slot.room.get_replica());
-        let is_available = |member: &Member| detector.get_peer(member.id).is_none_or(Peer::is_available);
-        if !replica.can_propose()
-            || replica.is_changing_membership()
-            || replica.get_replacement().is_some()
-            || !self.context.transport.condition.is_fit()
-            || !replica.get_members().all(is_available)
+        let Some(room_id) = self.rooms.get_slot(index).map(|slot| slot.room_id) else { return };
+        let is_available = |member: &Member| self.context.detector.get_peer(member.id).is_none_or(Peer::is_available);
+        if let Some(slot) = self.find_led_room(room_id)
+            && self.can_start_move(slot, MAX_SPREADING_REPLACEMENT_COUNT)
+            && self.context.transport.condition.is_fit()
+            && slot.room.get_replica().get_members().all(is_available)
+            && self.is_fully_replicated(slot)
         {
-            return;
-        }
-        let members: Vec<Member> = replica.get_members().copied().collect();
-        let (cluster, host) = self.split_cluster();
-        let Some((leaving, replacement)) = cluster.choose_better_member(&host, room_id, &members) else {
-            return;
-        };
-        if self.count_replacements() < MAX_SPREADING_REPLACEMENT_COUNT
-            && self.context.detector.get_peer(replacement.id).is_none_or(Peer::is_available)
-        {
-            self.start_replacement(index, &leaving, replacement);
+            self.start_move(room_id, None);
         }
     }
 
-    fn count_replacements(&self) -> usize {
-        self.rooms.iter().filter(|slot| slot.room.get_replica().get_replacement().is_some()).count()
+    fn can_start_move(&self, slot: &Slot, max_move_count: usize) -> bool {
+        self.replacements.get_count() < max_move_count
+            && !self.replacements.contains_room(slot.room_id)
+            && slot.room.get_replica().can_propose()
+            && !slot.room.get_replica().is_changing_membership()
     }
 
-    fn start_replacement(&mut self, index: SlotIndex, leaving: &Member, replacement: Member) {
-        let now_us = self.context.now_us;
-        let Some(slot) = self.rooms.get_slot(index) else { return };
-        let host = &mut self.context.get_host(slot.room_id);
-        let result = slot.room.update_replica(now_us, host, |replica, host| {
-            replica.replace_member(now_us, leaving.id, replacement, host)
-        });
-        tracing::debug!(room = %slot.room_id, leaving = %leaving.id.node_id, replacement = %replacement.id.node_id, ?result, "replacing a voter");
-        self.context.counters.replacement_total += u64::from(result.is_ok());
-        monitor_contacts(&mut self.context, slot.room.get_replica());
-        self.rooms.mark_pending(index);
-    }
-
-    fn update_drain_progress(&mut self) {
-        let (now_us, detector, local_id) = (self.context.now_us, &self.context.detector, self.context.get_local().id);
-        let live_rooms = || self.rooms.iter().filter(|slot| slot.room.get_ended_us().is_none());
-
-        let is_dispensable = |replica: &Replica| {
-            let mut other_voters = replica.get_members().filter(|member| member.id != local_id);
-            !replica.is_voter(local_id)
-                || !replica.is_leader()
-                    && !replica.is_changing_membership()
-                    && other_voters.all(|member| {
-                        detector
-                            .get_peer(member.id)
-                            .is_some_and(|peer| peer.suspected_since_us.is_none() && !peer.condition.is_draining)
-                    })
+    /// Looks for a node for the replica of `departure`, or else for a better placement. Returns `None` if there is none.
+    fn start_move(&mut self, room_id: RoomId, departure: Option<Departure>) -> Option<()> {
+        let Self { context, rooms, cluster, replacements, .. } = self;
+        let (room, local_id) = (rooms.find_room(room_id)?, context.get_local().id);
+        // A live predecessor still serves the players who have not switched, which its removal would end.
+        let is_urgent = departure.as_ref().is_some_and(|departure| context.detector.is_suspected(departure.member.id));
+        if room.is_taking_over(context.now_us) && !is_urgent {
+            return Some(());
+        }
+        let members = &Vec::from_iter(room.get_replica().get_members().copied());
+        let cost = get_room_cost(room.get_history()?.get_settings());
+        let priority = if departure.is_some() { ReplicaPriority::Repair } else { ReplicaPriority::Rebalancing };
+        let is_excluded = &|candidate_id| replacements.is_excluded(candidate_id, members, priority);
+        let (request, host) = (MoveRequest { room_id, cost, members, is_excluded }, ClusterHost { context, rooms });
+        let (leaving, candidate) = match departure {
+            Some(Departure { member, waited_us, .. }) => {
+                (member, cluster.choose_replacement(&host, &request, &member, waited_us)?)
+            }
+            None => cluster.choose_better_member(&host, &request)?,
         };
-        // A room that was placed here just before the drain began may still be on its way.
-        let settle_us = if live_rooms().next().is_none() { DRAIN_SETTLE_US / 10 } else { DRAIN_SETTLE_US };
-        self.repair.is_drained = now_us >= self.repair.last_move_us + settle_us
-            && self.cluster.is_archive_handed_over()
-            && self.cluster.is_directory_handed_over()
-            && live_rooms().all(|slot| is_dispensable(slot.room.get_replica()));
+        let follower = *members.iter().find(|member| ![local_id, leaving.id].contains(&member.id))?;
+        self.begin_replacement(ReservationRequest { room_id, cost, priority, follower }, leaving.id, candidate);
+        Some(())
     }
 }

@@ -103,12 +103,8 @@ async fn check_health(State(state): State<Arc<ApiState>>) -> Result<&'static str
 }
 
 async fn check_readiness(State(state): State<Arc<ApiState>>) -> Result<&'static str, HttpError> {
-    match state.collect_snapshots().await?.iter().all(|snapshot| snapshot.is_ready) {
-        true => Ok("ready\n"),
-        false => {
-            Err(HttpError::from_unavailable("not_ready", "the server is draining or knows too few running servers", 1))
-        }
-    }
+    let readiness = state.collect_snapshots().await?.iter().try_for_each(|snapshot| snapshot.readiness);
+    readiness.map(|()| "ready\n").map_err(|error| HttpError::from_unavailable("not_ready", error.get_message(), 1))
 }
 
 async fn get_metrics(State(state): State<Arc<ApiState>>) -> Result<impl IntoResponse, HttpError> {

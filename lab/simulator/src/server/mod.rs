@@ -146,7 +146,7 @@ impl Server {
 
     /// Returns whether `/readyz` would succeed.
     pub fn is_ready(&mut self) -> bool {
-        self.is_serving() && self.threads.iter_mut().all(|thread| thread.node.get_cluster().is_ready())
+        self.is_serving() && self.threads.iter_mut().all(|thread| thread.node.check_readiness().is_ok())
     }
 
     /// Runs every event before `end_us`.

@@ -6,6 +6,7 @@ mod gray_failures;
 mod operations;
 mod reconnects;
 mod recovery;
+mod redundancy;
 mod seeds;
 mod spectators;
 

@@ -1,0 +1,59 @@
+//! The part of the interface through which a node decides where the replicas of its running rooms go.
+
+use framelog_protocol::{Member, NodeId};
+
+use super::Cluster;
+use crate::{Host, MoveRequest, NodeLoad, NodeReport, NodeState};
+
+impl Cluster {
+    /// Chooses a member to take over the replica of `leaving`: a new run of the same node, or else a lightly loaded
+    /// peer in the zone that the remaining members lack. It puts a second replica in a zone only once `waited_us`, or
+    /// the outage of the zone of `leaving`, has reached [`ZONE_WAIT_US`](crate::ZONE_WAIT_US).
+    pub fn choose_replacement(
+        &mut self,
+        host: &dyn Host,
+        request: &MoveRequest,
+        leaving: &Member,
+        waited_us: u64,
+    ) -> Option<Member> {
+        self.state.create_planner(host).choose_replacement(request, leaving, waited_us)
+    }
+
+    /// Returns a follower and a better member for its replica, if there is one: in a zone that the room lacks, or else
+    /// on a nearly empty node while the local one is well loaded. Call it once a second for a led room.
+    pub fn choose_better_member(&mut self, host: &dyn Host, request: &MoveRequest) -> Option<(Member, Member)> {
+        let mut planner = self.state.create_planner(host);
+        planner.choose_member_in_missing_zone(request).or_else(|| planner.choose_emptier_member(request))
+    }
+
+    pub fn get_load(&self, host: &dyn Host) -> NodeLoad {
+        self.state.get_load(host)
+    }
+
+    /// Returns the part of the load that the node keeps up to date.
+    pub fn get_node_report(&mut self) -> &mut NodeReport {
+        &mut self.state.node_report
+    }
+
+    /// Returns whether a peer has reported that players cannot reach it.
+    pub fn has_unusable_address(&self, member: &Member) -> bool {
+        let peer = self.state.copysets.peers.get(&member.id);
+        peer.is_some_and(|peer| !peer.load.has_usable_address())
+    }
+
+    /// Notes that a node has fallen silent without a drain.
+    pub fn record_outage(&mut self, now_us: u64, node_id: NodeId) {
+        self.state.copysets.stability.record_outage(now_us, node_id);
+    }
+
+    /// Returns whether a node keeps failing, while enough others do not.
+    pub fn is_unstable(&self, node_id: NodeId) -> bool {
+        self.state.copysets.stability.is_unstable(node_id)
+    }
+
+    /// Iterates over the nodes that gossip reports as alive or draining, the local one included.
+    pub fn iter_running_members(&self) -> impl Iterator<Item = &Member> + Clone {
+        let entries = self.state.membership.get_view().get_entries().iter();
+        entries.filter(|entry| entry.state != NodeState::Down).map(|entry| &*entry.member)
+    }
+}

@@ -1,0 +1,199 @@
+//! What a room costs, and the two limits of a node: on what it leads, and on the replicas that it holds.
+//! See journal/admission-costs.md.
+
+use framelog_protocol::{History, RoomSettings};
+use serde::{Deserialize, Serialize};
+
+/// The cost of a four-seat 60 Hz room with small inputs, which is the unit of `room_capacity`.
+pub(crate) const STANDARD_ROOM_COST: u32 = 240;
+/// Every room takes an election in a failover and a membership change in a repair, however slowly it ticks.
+const MIN_ROOM_COST: u32 = STANDARD_ROOM_COST / 4;
+/// Larger inputs cost more in the WAL, on the links and in repairs than their datagrams cost in CPU.
+const MAX_SMALL_INPUT_BYTES: u32 = 32;
+/// A replica stays in memory for a minute or more after the end. This bounds the rate of very short matches.
+const ENDED_REPLICA_COST: u32 = 4;
+/// A node sends to spectators within a budget of this part of its capacity, however many there are.
+const SPECTATOR_BUDGET_DIVISOR: u32 = 10;
+/// The leader's share of a room's work. The two followers split the rest.
+pub(crate) const LEADER_WEIGHT: f32 = 0.8;
+pub(crate) const FOLLOWER_WEIGHT: f32 = (1.0 - LEADER_WEIGHT) / 2.0;
+
+/// Returns the cost of the resource that the room uses most, so that a limit on the sum bounds every resource.
+pub fn get_room_cost(settings: &RoomSettings) -> u32 {
+    let inputs_per_s = settings.seat_count as u32 * settings.tick_hz;
+    let byte_cost = inputs_per_s * settings.input_bytes as u32 / MAX_SMALL_INPUT_BYTES;
+    inputs_per_s.max(byte_cost).max(MIN_ROOM_COST)
+}
+
+/// Why a node is asked for another replica. A lower priority leaves the last of its capacity to the higher ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum ReplicaPriority {
+    /// The room has three copies, and could have better ones.
+    Rebalancing,
+    Creation,
+    /// The room has lost a copy, or is about to.
+    Repair,
+}
+
+impl ReplicaPriority {
+    fn get_max_replica_share(self) -> f32 {
+        match self {
+            Self::Rebalancing => 0.9,
+            Self::Creation => 0.95,
+            Self::Repair => 1.0,
+        }
+    }
+}
+
+/// Whether players can reach a node at the address that it advertises.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ClientAddressState {
+    /// Nothing suggests otherwise.
+    #[default]
+    Usable,
+    /// Players reach the other replicas of its rooms, and none reaches this node.
+    Unreachable,
+    /// Another node advertises the same address, and datagrams for it do not arrive here.
+    Duplicate,
+}
+
+/// The load that does not follow from the settings of the live rooms.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ReaderLoad {
+    ended_room_count: u32,
+    spectator_cost: u32,
+}
+
+impl ReaderLoad {
+    /// A spectator gets a player's frames and sends no inputs, so it costs half a seat.
+    pub fn add_replica(&mut self, history: &History, spectator_count: usize) {
+        let settings = history.get_settings();
+        let spectator_cost = spectator_count as u32 * get_room_cost(settings) / (2 * settings.seat_count as u32);
+        self.spectator_cost = self.spectator_cost.saturating_add(spectator_cost);
+        self.ended_room_count += u32::from(history.has_ended());
+    }
+}
+
+/// What a node measures about itself for its load reports.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct NodeReport {
+    pub reader_load: ReaderLoad,
+    pub client_address_state: ClientAddressState,
+}
+
+impl NodeReport {
+    pub(crate) fn complete_load(&self, load: NodeLoad) -> NodeLoad {
+        let ReaderLoad { ended_room_count, spectator_cost } = self.reader_load;
+        let max_spectator_cost = load.room_capacity.saturating_mul(STANDARD_ROOM_COST) / SPECTATOR_BUDGET_DIVISOR;
+        let spectator_cost = spectator_cost.min(max_spectator_cost);
+        NodeLoad { ended_room_count, spectator_cost, client_address_state: self.client_address_state, ..load }
+    }
+}
+
+/// The rooms on one node. A four-seat 60 Hz room costs 240; see [`get_room_cost`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeLoad {
+    pub led_room_count: u32,
+    pub followed_room_count: u32,
+    pub led_cost: u32,
+    pub followed_cost: u32,
+    /// [`crate::ClusterConfig::room_capacity`] of the node.
+    pub room_capacity: u32,
+    /// False while the node is draining, overloaded or unhealthy.
+    pub is_accepting_rooms: bool,
+    /// The replicas of ended rooms that are still in memory.
+    #[serde(default)]
+    pub ended_room_count: u32,
+    #[serde(default)]
+    pub spectator_cost: u32,
+    #[serde(default)]
+    pub client_address_state: ClientAddressState,
+}
+
+impl NodeLoad {
+    /// Returns the load as a share of the node's capacity.
+    pub fn get_utilization(&self) -> f32 {
+        let room_cost = self.led_cost as f32 * LEADER_WEIGHT + self.followed_cost as f32 * FOLLOWER_WEIGHT;
+        self.get_capacity_share(room_cost + self.get_reader_cost())
+    }
+
+    /// Returns the cost of all live replicas, as a share of three times the node's capacity.
+    pub fn get_replica_share(&self) -> f32 {
+        self.get_capacity_share((self.led_cost as f32 + self.followed_cost as f32) / 3.0)
+    }
+
+    /// Utilization alone would let a node lead far more than others as long as it follows less, and its crash would
+    /// then hit more rooms. So the load in the role counts as well.
+    pub(crate) fn get_leader_score(&self) -> f32 {
+        self.get_utilization() + self.get_capacity_share(self.led_cost as f32)
+    }
+
+    pub(crate) fn get_follower_score(&self) -> f32 {
+        self.get_utilization() + self.get_capacity_share(self.followed_cost as f32 / 2.0)
+    }
+
+    pub(crate) fn has_usable_address(&self) -> bool {
+        self.client_address_state == ClientAddressState::Usable
+    }
+
+    pub(crate) fn can_lead(&self, cost: u32, admission_share: f32) -> bool {
+        self.can_follow(cost, ReplicaPriority::Creation)
+            && self.get_capacity_share(self.led_cost as f32 + cost as f32 + self.get_reader_cost()) <= admission_share
+    }
+
+    /// A follower may use the reserve. Otherwise the survivors of a lost zone would block new rooms after its return.
+    pub fn can_follow(&self, cost: u32, priority: ReplicaPriority) -> bool {
+        self.is_accepting_rooms && self.has_replica_capacity(cost, priority)
+    }
+
+    pub(crate) fn has_replica_capacity(&self, cost: u32, priority: ReplicaPriority) -> bool {
+        self.get_replica_share() + self.get_capacity_share(cost as f32 / 3.0) <= priority.get_max_replica_share()
+    }
+
+    fn get_reader_cost(&self) -> f32 {
+        self.spectator_cost as f32 + self.ended_room_count as f32 * ENDED_REPLICA_COST as f32
+    }
+
+    fn get_capacity_share(&self, weighted_cost: f32) -> f32 {
+        weighted_cost / (self.room_capacity.max(1) as f32 * STANDARD_ROOM_COST as f32)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_room_costs_its_most_used_resource() {
+        let get_cost = |seat_count, tick_hz, input_bytes| {
+            get_room_cost(&RoomSettings { seat_count, tick_hz, input_bytes, join_timeout_ms: 1, frame_limit: 1 })
+        };
+        assert_eq!(get_cost(4, 60, 8), STANDARD_ROOM_COST);
+        assert_eq!(get_cost(2, 1, 1), STANDARD_ROOM_COST / 4);
+        assert_eq!(get_cost(16, 120, 8), 8 * STANDARD_ROOM_COST);
+        assert_eq!(get_cost(8, 120, 128), 16 * STANDARD_ROOM_COST);
+    }
+
+    #[test]
+    fn spectators_and_ended_rooms_use_up_the_admission_share() {
+        let idle = NodeLoad { room_capacity: 10, is_accepting_rooms: true, ..NodeLoad::default() };
+        assert!(idle.can_lead(STANDARD_ROOM_COST, 0.5));
+        assert!(!NodeLoad { spectator_cost: 1000, ..idle }.can_lead(STANDARD_ROOM_COST, 0.5));
+        assert!(!NodeLoad { ended_room_count: 250, ..idle }.can_lead(STANDARD_ROOM_COST, 0.5));
+    }
+
+    #[test]
+    fn the_last_replica_capacity_is_left_to_repairs() {
+        use ReplicaPriority::{Creation, Rebalancing, Repair};
+        let get_answers = |replica_count: u32| {
+            let followed_cost = replica_count * STANDARD_ROOM_COST;
+            let load = NodeLoad { room_capacity: 100, is_accepting_rooms: true, followed_cost, ..NodeLoad::default() };
+            [Rebalancing, Creation, Repair].map(|priority| load.can_follow(STANDARD_ROOM_COST, priority))
+        };
+        assert_eq!(get_answers(260), [true, true, true]);
+        assert_eq!(get_answers(275), [false, true, true]);
+        assert_eq!(get_answers(290), [false, false, true]);
+        assert_eq!(get_answers(300), [false, false, false]);
+    }
+}

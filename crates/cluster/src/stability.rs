@@ -1,0 +1,97 @@
+//! Which nodes keep failing. They get no replicas, and lose those that they have, until they have been stable.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use framelog_protocol::{BootId, NodeId};
+
+use crate::NodeState;
+use crate::view::View;
+
+/// A node's failures are forgotten once it has had none for this long.
+const STABLE_DURATION_US: u64 = 60_000_000;
+const UNSTABLE_FAILURE_COUNT: u32 = 3;
+
+/// One crash can show as both kinds, so they are counted apart.
+#[derive(Default)]
+struct Failures {
+    restart_count: u32,
+    outage_count: u32,
+    latest_us: u64,
+}
+
+/// The run of a node in the previous view.
+struct Run {
+    node_id: NodeId,
+    /// The low bits of the boot id, or `None` if a restart is expected.
+    boot_bits: Option<u32>,
+}
+
+#[derive(Default)]
+pub(crate) struct Stability {
+    /// Ordered by node id.
+    runs: Vec<Run>,
+    failures: BTreeMap<NodeId, Failures>,
+    unstable_nodes: BTreeSet<NodeId>,
+}
+
+impl Stability {
+    pub fn is_unstable(&self, node_id: NodeId) -> bool {
+        self.unstable_nodes.contains(&node_id)
+    }
+
+    /// Returns the share of the alive nodes that are stable.
+    pub fn get_stable_share(&self, view: &View) -> f32 {
+        let entries = self.unstable_nodes.iter().filter_map(|node_id| view.get_entry(*node_id));
+        let unstable_count = entries.filter(|entry| entry.state == NodeState::Alive).count();
+        1.0 - unstable_count as f32 / view.iter_alive().len().max(unstable_count + 1) as f32
+    }
+
+    pub fn record_outage(&mut self, now_us: u64, node_id: NodeId) {
+        self.record_failure(now_us, node_id).outage_count += 1;
+    }
+
+    /// Counts the nodes that have restarted without a drain since the previous call.
+    pub fn record_restarts(&mut self, now_us: u64, view: &View) {
+        let runs = view.get_entries().iter().map(|entry| {
+            let (id, has_drained) = (entry.member.id, entry.state != NodeState::Alive && !entry.has_failed);
+            let is_restart_expected = has_drained || id.boot_id == BootId::UNKNOWN;
+            Run { node_id: id.node_id, boot_bits: (!is_restart_expected).then_some(id.boot_id.0 as u32) }
+        });
+        for run in std::mem::replace(&mut self.runs, runs.collect()) {
+            if let (Some(boot_bits), Some(entry)) = (run.boot_bits, view.get_entry(run.node_id))
+                && entry.member.id.boot_id.0 as u32 != boot_bits
+            {
+                self.record_failure(now_us, run.node_id).restart_count += 1;
+            }
+        }
+    }
+
+    fn record_failure(&mut self, now_us: u64, node_id: NodeId) -> &mut Failures {
+        let failures = self.failures.entry(node_id).or_default();
+        failures.latest_us = now_us;
+        failures
+    }
+
+    /// Nodes count as unstable only while they are the exception: the others must be able to carry all rooms.
+    pub fn advance(&mut self, now_us: u64, view: &View) {
+        self.failures.retain(|_, failures| now_us < failures.latest_us + STABLE_DURATION_US);
+        let is_failing =
+            |failures: &Failures| failures.restart_count.max(failures.outage_count) >= UNSTABLE_FAILURE_COUNT;
+        let failing = self.failures.iter().filter(|(_, failures)| is_failing(failures));
+        let mut node_ids = BTreeSet::from_iter(failing.map(|(node_id, _)| *node_id));
+        if !node_ids.is_empty() {
+            let stable = view.iter_alive().map(|member| member.id.node_id).filter(|id| !node_ids.contains(id));
+            if count_servers(stable) < (2 * count_servers(node_ids.iter().copied())).max(3) {
+                node_ids.clear();
+            }
+        }
+        for node_id in node_ids.difference(&self.unstable_nodes) {
+            tracing::warn!(%node_id, "a node keeps failing, and gets no rooms until it has been stable for 60 s");
+        }
+        self.unstable_nodes = node_ids;
+    }
+}
+
+fn count_servers(node_ids: impl Iterator<Item = NodeId>) -> usize {
+    BTreeSet::from_iter(node_ids.map(|node_id| node_id.server_id)).len()
+}

@@ -1,0 +1,126 @@
+//! When a node that has started is ready: once it has again every copy that an earlier run of it had.
+//!
+//! With an empty disk it cannot know which those were, so it asks every running node. A deploy that waits for this
+//! before it stops the next server never leaves a room or a replay with one copy. See journal/copies-that-count.md.
+
+use framelog_protocol::{Member, MemberId};
+use rustc_hash::FxHashSet;
+
+use super::Node;
+use crate::repair_message::RepairMessage;
+use crate::room_table::Slot;
+
+const REQUEST_INTERVAL_US: u64 = 50_000;
+/// The nodes that are asked at a time.
+const MAX_REQUEST_COUNT: usize = 64;
+/// The default pause timeout of clients. A room that has had no leader for longer has lost its match already.
+const MAX_AWAITED_PAUSE_US: u64 = 60_000_000;
+
+/// Why a node is not ready.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadinessError {
+    CannotCreateRooms,
+    HungDisk,
+    MissingCopies,
+}
+
+impl ReadinessError {
+    pub fn get_message(self) -> &'static str {
+        match self {
+            Self::CannotCreateRooms => "the server is draining or knows too few running servers",
+            Self::HungDisk => "a sync of the server's WAL does not complete",
+            Self::MissingCopies => {
+                "not all running servers have confirmed that this one has its rooms and replays again"
+            }
+        }
+    }
+}
+
+#[derive(Debug)]
+pub(super) enum Readiness {
+    Asking {
+        confirmed_ids: FxHashSet<MemberId>,
+        /// How many of the unconfirmed nodes the next requests skip.
+        skip_count: usize,
+        next_request_us: u64,
+    },
+    /// All have confirmed, and this WAL batch holds the last of what they sent. It is final, so that the failure of
+    /// another server does not take this one out of a load balancer.
+    Confirmed { wal_sequence: u64 },
+}
+
+impl Default for Readiness {
+    fn default() -> Self {
+        Self::Asking { confirmed_ids: FxHashSet::default(), skip_count: 0, next_request_us: 0 }
+    }
+}
+
+impl Readiness {
+    pub fn add_confirmation(&mut self, member_id: MemberId) {
+        if let Self::Asking { confirmed_ids, .. } = self {
+            confirmed_ids.insert(member_id);
+        }
+    }
+}
+
+impl Node {
+    /// Succeeds if the node can create rooms, and a deploy may go on to the next server.
+    pub fn check_readiness(&self) -> Result<(), ReadinessError> {
+        match self.readiness {
+            _ if self.context.health.has_hung_disk() => Err(ReadinessError::HungDisk),
+            _ if !self.cluster.is_ready() => Err(ReadinessError::CannotCreateRooms),
+            Readiness::Confirmed { wal_sequence } if wal_sequence <= self.context.wal.get_synced_sequence() => Ok(()),
+            _ => Err(ReadinessError::MissingCopies),
+        }
+    }
+
+    pub(super) fn advance_readiness(&mut self) {
+        let (now_us, local_id) = (self.context.now_us, self.context.get_local().id);
+        let Readiness::Asking { confirmed_ids, skip_count, next_request_us } = &mut self.readiness else { return };
+        if now_us < *next_request_us || !self.cluster.is_ready() {
+            return;
+        }
+        *next_request_us = now_us + REQUEST_INTERVAL_US;
+        let members = self.cluster.iter_running_members();
+        let request = RepairMessage::ReadinessRequest { running_node_count: members.clone().count() as u32 };
+        let unconfirmed = members.filter(|member| member.id != local_id && !confirmed_ids.contains(&member.id));
+        let unconfirmed_count = unconfirmed.clone().count();
+        if unconfirmed_count > 0 {
+            for member in unconfirmed.cycle().skip(*skip_count).take(unconfirmed_count.min(MAX_REQUEST_COUNT)) {
+                self.context.send_repair_message(member, request);
+            }
+            *skip_count = (*skip_count + MAX_REQUEST_COUNT) % unconfirmed_count;
+        } else if !self.rooms.iter().any(|slot| self.is_awaiting_copy(slot, local_id)) {
+            let wal = &self.context.wal;
+            let wal_sequence = wal.get_open_sequence() - u64::from(wal.get_backlog_bytes() == 0);
+            self.readiness = Readiness::Confirmed { wal_sequence };
+        }
+    }
+
+    pub(super) fn handle_readiness_request(&mut self, sender: &Member, running_node_count: u32) {
+        // A sender that knows fewer nodes does not ask all of them.
+        if self.cluster.get_member(sender.id.node_id).is_some_and(|member| member.id == sender.id)
+            && running_node_count as usize >= self.cluster.iter_running_members().count()
+            && !self.rooms.iter().any(|slot| self.is_awaiting_copy(slot, sender.id))
+        {
+            self.context.send_repair_message(sender, RepairMessage::ReadinessConfirmation);
+        }
+    }
+
+    /// Returns whether the room counts on a copy at the node of `member_id` that this run of it does not have yet.
+    fn is_awaiting_copy(&self, slot: &Slot, member_id: MemberId) -> bool {
+        let (now_us, room, replica) = (self.context.now_us, &slot.room, slot.room.get_replica());
+        let has_earlier_run =
+            replica.get_members().any(|voter| voter.id.node_id == member_id.node_id && voter.id != member_id);
+        if room.get_ended_us().is_some() {
+            return has_earlier_run && room.is_owing_frames(now_us);
+        }
+        if room.get_leaderless_since_us().is_some_and(|since_us| now_us > since_us + MAX_AWAITED_PAUSE_US) {
+            return false;
+        }
+        let is_defective = || replica.is_leader() && self.find_defect(slot, member_id).is_some();
+        has_earlier_run
+            || replica.is_voter(member_id)
+                && (replica.is_changing_membership() || !replica.is_prefix_replicated() || is_defective())
+    }
+}

@@ -1,0 +1,228 @@
+//! The life of one move of a replica: the leader reserves capacity on a node, and then watches it copy the log.
+//!
+//! Hundreds of leaders choose from the same load reports at once, so only the chosen node can keep its limit. A node
+//! that refuses, does not answer or does not catch up is excluded for a while, and the leader chooses another.
+
+use std::collections::BTreeMap;
+
+use framelog_cluster::ReplicaPriority;
+use framelog_protocol::{Member, MemberId, RoomId};
+use rustc_hash::FxHashMap;
+
+use super::{Node, monitor_contacts};
+use crate::repair_message::{RepairMessage, ReservationRequest};
+use crate::room_table::SlotIndex;
+
+const REQUEST_INTERVAL_US: u64 = 40_000;
+/// It covers the round trip to the chosen node, and that node's first heartbeats to the follower.
+const REPLY_TIMEOUT_US: u64 = 1_000_000;
+/// How long a node keeps capacity for a replica that does not arrive.
+const RESERVATION_LIFETIME_US: u64 = 2 * REPLY_TIMEOUT_US;
+const EXCLUSION_DURATION_US: u64 = 3_000_000;
+const LEARNER_SILENCE_TIMEOUT_US: u64 = 500_000;
+/// A learner that has come no closer to the commit length for this long is abandoned.
+const LEARNER_PROGRESS_TIMEOUT_US: u64 = 5_000_000;
+/// A learner that lacks no more committed entries than this keeps up.
+const MAX_CURRENT_LEARNER_LAG: u32 = 16;
+
+#[derive(Clone, Copy, Debug)]
+struct PendingRequest {
+    request: ReservationRequest,
+    leaving_id: MemberId,
+    candidate: Member,
+    next_send_us: u64,
+    expiry_us: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct LearnerProgress {
+    learner_id: MemberId,
+    min_lag: u32,
+    /// When `min_lag` last fell.
+    progress_us: u64,
+}
+
+impl LearnerProgress {
+    /// Returns for how long the learner has made no progress.
+    fn record_lag(&mut self, now_us: u64, lag: u32) -> u64 {
+        if lag < self.min_lag || lag <= MAX_CURRENT_LEARNER_LAG {
+            (self.min_lag, self.progress_us) = (lag, now_us);
+        }
+        now_us - self.progress_us
+    }
+}
+
+/// The moves that a node is not asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum ExclusionScope {
+    All,
+    Like { follower_id: MemberId, priority: ReplicaPriority },
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Replacements {
+    requests: BTreeMap<RoomId, PendingRequest>,
+    learners: BTreeMap<RoomId, LearnerProgress>,
+    /// The values are expiry times.
+    exclusions: FxHashMap<(MemberId, ExclusionScope), u64>,
+    /// The cost and the expiry of the replicas that this node has agreed to take.
+    reservations: FxHashMap<RoomId, (u32, u64)>,
+}
+
+impl Replacements {
+    /// Returns the number of moves that this node leads.
+    pub fn get_count(&self) -> usize {
+        self.requests.len() + self.learners.len()
+    }
+
+    pub fn contains_room(&self, room_id: RoomId) -> bool {
+        self.requests.contains_key(&room_id) || self.learners.contains_key(&room_id)
+    }
+
+    pub fn is_excluded(&self, candidate_id: MemberId, members: &[Member], priority: ReplicaPriority) -> bool {
+        let scopes = members.iter().map(|member| ExclusionScope::Like { follower_id: member.id, priority });
+        scopes.chain([ExclusionScope::All]).any(|scope| self.exclusions.contains_key(&(candidate_id, scope)))
+    }
+
+    /// Starts to watch the progress of a learner, unless that is watched already.
+    pub fn watch_learner(&mut self, now_us: u64, room_id: RoomId, learner_id: MemberId) {
+        self.learners.entry(room_id).or_insert(LearnerProgress { learner_id, min_lag: u32::MAX, progress_us: now_us });
+    }
+}
+
+impl Node {
+    /// Asks `candidate` to take the replica of `leaving_id`.
+    pub(super) fn begin_replacement(&mut self, request: ReservationRequest, leaving_id: MemberId, candidate: Member) {
+        let expiry_us = self.context.now_us + REPLY_TIMEOUT_US;
+        let pending = PendingRequest { request, leaving_id, candidate, next_send_us: 0, expiry_us };
+        self.replacements.requests.insert(request.room_id, pending);
+    }
+
+    pub(super) fn advance_replacements(&mut self) {
+        let now_us = self.context.now_us;
+        let Replacements { requests, exclusions, reservations, .. } = &mut self.replacements;
+        exclusions.retain(|_, expiry_us| now_us < *expiry_us);
+        requests.retain(|_, pending| {
+            if now_us >= pending.expiry_us {
+                exclusions.insert((pending.candidate.id, ExclusionScope::All), now_us + EXCLUSION_DURATION_US);
+            } else if now_us >= pending.next_send_us {
+                pending.next_send_us = now_us + REQUEST_INTERVAL_US;
+                self.context
+                    .send_repair_message(&pending.candidate, RepairMessage::ReservationRequest(pending.request));
+            }
+            now_us < pending.expiry_us
+        });
+        // The cluster counts a replica from the turn in which it arrives, so its reservation lasts one step longer.
+        reservations.retain(|room_id, (_, expiry_us)| {
+            let is_kept = now_us < *expiry_us;
+            if self.rooms.find_room(*room_id).is_some_and(|room| room.get_history().is_some()) {
+                *expiry_us = now_us;
+            }
+            is_kept
+        });
+        for room_id in Vec::from_iter(self.replacements.learners.keys().copied()) {
+            self.check_learner(room_id);
+        }
+    }
+
+    /// Gives no answer until the link to the follower is known to work or to fail.
+    pub(super) fn handle_reservation_request(&mut self, sender: &Member, request: &ReservationRequest) {
+        let &ReservationRequest { room_id, cost, priority, follower } = request;
+        let now_us = self.context.now_us;
+        let others = self.replacements.reservations.iter().filter(|(other_id, _)| **other_id != room_id);
+        let total_cost = others.fold(cost, |sum, (_, (cost, _))| sum.saturating_add(*cost));
+        let (cluster, host) = self.split_cluster();
+        let mut is_granted = cluster.get_load(&host).can_follow(total_cost, priority);
+        if is_granted {
+            self.context.detector.monitor(now_us, &follower);
+            let peer = self.context.detector.get_peer(follower.id).expect("a monitored member is a peer");
+            if !peer.has_echoed && now_us < peer.first_seen_us + REPLY_TIMEOUT_US / 2 {
+                return;
+            }
+            is_granted = peer.suspected_since_us.is_none();
+        }
+        if is_granted {
+            self.replacements.reservations.insert(room_id, (cost, now_us + RESERVATION_LIFETIME_US));
+        }
+        self.context.send_repair_message(sender, RepairMessage::ReservationReply { room_id, is_granted });
+    }
+
+    pub(super) fn handle_reservation_reply(&mut self, sender: &Member, room_id: RoomId, is_granted: bool) {
+        let requests = &mut self.replacements.requests;
+        let Some(&pending) = requests.get(&room_id).filter(|pending| pending.candidate.id == sender.id) else { return };
+        requests.remove(&room_id);
+        if !is_granted {
+            let ReservationRequest { follower, priority, .. } = pending.request;
+            let scope = ExclusionScope::Like { follower_id: follower.id, priority };
+            self.replacements.exclusions.insert((sender.id, scope), self.context.now_us + EXCLUSION_DURATION_US);
+        } else if self.find_led_room(room_id).is_some_and(|slot| !slot.room.get_replica().is_changing_membership())
+            && let Some(index) = self.rooms.find_index(room_id)
+        {
+            self.add_learner(index, pending.leaving_id, pending.candidate);
+        }
+    }
+
+    fn add_learner(&mut self, index: SlotIndex, leaving_id: MemberId, learner: Member) {
+        let now_us = self.context.now_us;
+        let Some(slot) = self.rooms.get_slot(index) else { return };
+        let host = &mut self.context.get_host(slot.room_id);
+        let result = slot
+            .room
+            .update_replica(now_us, host, |replica, host| replica.replace_member(now_us, leaving_id, learner, host));
+        tracing::debug!(room = %slot.room_id, leaving = %leaving_id.node_id, learner = %learner.id.node_id, ?result, "replacing a voter");
+        self.context.counters.replacement_total += u64::from(result.is_ok());
+        self.replacements.watch_learner(now_us, slot.room_id, learner.id);
+        monitor_contacts(&mut self.context, slot.room.get_replica());
+        self.rooms.mark_pending(index);
+    }
+
+    /// Stops watching a learner that has become a voter, and abandons one that has failed.
+    fn check_learner(&mut self, room_id: RoomId) {
+        let Self { context, rooms, replacements, .. } = self;
+        let now_us = context.now_us;
+        let Some(mut progress) = replacements.learners.remove(&room_id) else { return };
+        let Some(slot) = rooms.find_index(room_id).and_then(|index| rooms.get_slot(index)) else { return };
+        let (replica, learner_id) = (slot.room.get_replica(), progress.learner_id);
+        if replica.get_replacement().is_none_or(|(_, learner)| learner.id != learner_id) {
+            return;
+        }
+        let lag = match replica.get_log().get_length() - replica.get_peer_lag(learner_id).unwrap_or(0) {
+            0 => u32::MAX,
+            synced_length => replica.get_commit_length().saturating_sub(synced_length),
+        };
+        let stalled_us = progress.record_lag(now_us, lag);
+        let has_failed = context.detector.get_peer(learner_id).is_some_and(|peer| {
+            peer.condition.is_draining
+                || peer.suspected_since_us.is_some_and(|since_us| now_us > since_us + LEARNER_SILENCE_TIMEOUT_US)
+        });
+        if !has_failed && stalled_us < LEARNER_PROGRESS_TIMEOUT_US {
+            replacements.learners.insert(room_id, progress);
+            return;
+        }
+        tracing::debug!(room = %room_id, learner = %learner_id.node_id, has_failed, "abandoning a learner");
+        context.counters.abandoned_replacement_total += 1;
+        replacements.exclusions.insert((learner_id, ExclusionScope::All), now_us + EXCLUSION_DURATION_US);
+        slot.room.update_replica(now_us, &mut context.get_host(room_id), |replica, _| replica.abort_replacement());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use framelog_protocol::{BootId, NodeId, ServerId};
+
+    use super::*;
+
+    #[test]
+    fn only_a_shrinking_or_small_lag_is_progress() {
+        let get_stalled_us = |lags: [u32; 4]| {
+            let learner_id =
+                MemberId { node_id: NodeId { server_id: ServerId(1), thread_index: 0 }, boot_id: BootId(1) };
+            let mut progress = LearnerProgress { learner_id, min_lag: u32::MAX, progress_us: 0 };
+            (0..).zip(lags).fold(0, |_, (now_us, lag)| progress.record_lag(now_us, lag))
+        };
+        assert_eq!(get_stalled_us([900, 800, 700, 699]), 0);
+        assert_eq!(get_stalled_us([3, 5, 4, 9]), 0);
+        assert_eq!(get_stalled_us([900, 100, 130, 110]), 2);
+        assert_eq!(get_stalled_us([u32::MAX; 4]), 3);
+    }
+}

@@ -1,0 +1,152 @@
+//! Whether players can reach this node at the address that it advertises. See journal/unreachable-servers.md.
+//!
+//! Servers often cannot reach each other's public addresses, or their own, so a failed probe proves nothing by itself.
+//! The players are the evidence: each of them keeps a connection to every replica of its room.
+
+use framelog_cluster::ClientAddressState;
+
+/// The maintenance cycles, of a second each, in which players play and none is heard. Their keepalives come every 3 s.
+const SILENT_CYCLE_LIMIT: u32 = 5;
+/// Only a player can show that the address works again, so after this long the node follows a room as a trial.
+const TRIAL_DELAY_US: u64 = 60_000_000;
+const PROBE_INTERVAL_US: u64 = 100_000;
+
+/// Its first byte is no packet kind.
+type Probe = [u8; 16];
+
+#[derive(Debug)]
+pub(crate) struct Reachability {
+    probe: Probe,
+    /// The probes sent since another node began to advertise the same address.
+    probe_count: u32,
+    next_probe_us: u64,
+    has_duplicate: bool,
+    /// A datagram for the advertised address has arrived here at some time.
+    is_address_proven: bool,
+    /// Both cover the current cycle.
+    has_heard_client: bool,
+    has_playing_room: bool,
+    silent_cycle_count: u32,
+    trial_start_us: u64,
+}
+
+impl Reachability {
+    pub fn new(mut random_bytes: Probe) -> Self {
+        random_bytes[0] = 0;
+        Self {
+            probe: random_bytes,
+            probe_count: 0,
+            next_probe_us: 0,
+            has_duplicate: false,
+            is_address_proven: false,
+            has_heard_client: false,
+            has_playing_room: false,
+            silent_cycle_count: 0,
+            trial_start_us: 0,
+        }
+    }
+
+    /// Notes an authentic message on a connection, whose handshake has needed both directions.
+    #[inline]
+    pub fn record_client_message(&mut self) {
+        (self.has_heard_client, self.is_address_proven) = (true, true);
+    }
+
+    /// Notes a local replica that has recently got a frame with a player's input.
+    pub fn record_playing_room(&mut self) {
+        self.has_playing_room = true;
+    }
+
+    pub fn finish_cycle(&mut self, now_us: u64) {
+        if self.has_heard_client {
+            self.silent_cycle_count = 0;
+        } else if self.has_playing_room {
+            self.silent_cycle_count = self.silent_cycle_count.saturating_add(1);
+            self.trial_start_us = now_us + TRIAL_DELAY_US;
+        }
+        (self.has_heard_client, self.has_playing_room) = (false, false);
+    }
+
+    /// Sets whether another running node advertises the same address.
+    pub fn set_duplicate(&mut self, has_duplicate: bool) {
+        self.has_duplicate = has_duplicate;
+        self.probe_count *= u32::from(has_duplicate);
+    }
+
+    /// Returns a datagram to send to the advertised address. Of two nodes that advertise it, one gets its own back.
+    pub fn poll_probe(&mut self, now_us: u64) -> Option<&[u8]> {
+        if !self.has_duplicate || self.is_address_proven || now_us < self.next_probe_us {
+            return None;
+        }
+        (self.probe_count, self.next_probe_us) = (self.probe_count.saturating_add(1), now_us + PROBE_INTERVAL_US);
+        Some(&self.probe)
+    }
+
+    /// Returns whether `datagram` is this node's probe.
+    pub fn handle_probe(&mut self, datagram: &[u8]) -> bool {
+        let is_probe = datagram == self.probe;
+        self.is_address_proven |= is_probe;
+        is_probe
+    }
+
+    pub fn get_state(&self) -> ClientAddressState {
+        if self.probe_count > 1 && !self.is_address_proven {
+            ClientAddressState::Duplicate
+        } else if self.silent_cycle_count >= SILENT_CYCLE_LIMIT {
+            ClientAddressState::Unreachable
+        } else {
+            ClientAddressState::Usable
+        }
+    }
+
+    pub fn can_accept_rooms(&self, now_us: u64) -> bool {
+        match self.get_state() {
+            ClientAddressState::Usable => true,
+            ClientAddressState::Unreachable => now_us >= self.trial_start_us,
+            ClientAddressState::Duplicate => false,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ClientAddressState::{Duplicate, Unreachable, Usable};
+
+    use super::*;
+
+    fn run_playing_cycles(reachability: &mut Reachability, cycle_count: u32) {
+        for _ in 0..cycle_count {
+            reachability.record_playing_room();
+            reachability.finish_cycle(0);
+        }
+    }
+
+    #[test]
+    fn silence_counts_only_while_players_reach_other_replicas() {
+        let mut reachability = Reachability::new([1; 16]);
+        (0..100).for_each(|_| reachability.finish_cycle(0));
+        run_playing_cycles(&mut reachability, 4);
+        assert_eq!(reachability.get_state(), Usable);
+        run_playing_cycles(&mut reachability, 1);
+        assert_eq!(reachability.get_state(), Unreachable);
+        assert!(!reachability.can_accept_rooms(TRIAL_DELAY_US - 1) && reachability.can_accept_rooms(TRIAL_DELAY_US));
+        reachability.record_client_message();
+        run_playing_cycles(&mut reachability, 1);
+        assert_eq!(reachability.get_state(), Usable);
+    }
+
+    #[test]
+    fn of_two_nodes_with_one_address_only_its_owner_stays_usable() {
+        let [mut owner, mut other] = [1, 2].map(|byte| Reachability::new([byte; 16]));
+        assert_eq!(owner.poll_probe(0), None);
+        owner.set_duplicate(true);
+        other.set_duplicate(true);
+        for now_us in [0, PROBE_INTERVAL_US] {
+            let probes = [&mut owner, &mut other].map(|node| node.poll_probe(now_us).map(<[u8]>::to_vec));
+            probes.iter().flatten().for_each(|probe| _ = owner.handle_probe(probe));
+        }
+        assert_eq!([owner.get_state(), other.get_state()], [Usable, Duplicate]);
+        other.set_duplicate(false);
+        assert_eq!(other.get_state(), Usable);
+    }
+}

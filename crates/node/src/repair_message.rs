@@ -1,0 +1,100 @@
+//! What nodes tell each other about the copies of their rooms. Each request is repeated until it is answered.
+
+use framelog_cluster::ReplicaPriority;
+use framelog_protocol::{DecodeError, Member, MemberId, Reader, RoomId, Writer};
+
+use crate::context::Context;
+use crate::peer_message::PeerMessage;
+
+const SUSPICION: u8 = 0;
+const RESERVATION_REQUEST: u8 = 1;
+const RESERVATION_REPLY: u8 = 2;
+const READINESS_REQUEST: u8 = 3;
+const READINESS_CONFIRMATION: u8 = 4;
+const DRAIN_CONFIRMATION: u8 = 5;
+
+/// A leader's question whether the recipient can take a replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct ReservationRequest {
+    pub room_id: RoomId,
+    pub cost: u32,
+    /// Never `Creation`.
+    pub priority: ReplicaPriority,
+    /// The follower that stays, which the recipient must be able to reach.
+    pub follower: Member,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum RepairMessage {
+    /// The sender suspects this member, with which it shares a room.
+    Suspicion(MemberId),
+    ReservationRequest(ReservationRequest),
+    ReservationReply {
+        room_id: RoomId,
+        is_granted: bool,
+    },
+    /// From a node that has started, and knows of `running_node_count` nodes.
+    ReadinessRequest {
+        running_node_count: u32,
+    },
+    /// Nothing that the sender holds lacks the copy that the recipient's node had.
+    ReadinessConfirmation,
+    /// Every room that the sender leads has two copies that count besides the recipient's.
+    DrainConfirmation,
+}
+
+impl RepairMessage {
+    pub fn encode(&self, writer: &mut impl Writer) {
+        match *self {
+            Self::Suspicion(member_id) => {
+                writer.write_u8(SUSPICION);
+                member_id.encode(writer);
+            }
+            Self::ReservationRequest(request) => {
+                writer.write_u8(RESERVATION_REQUEST);
+                writer.write_u64(request.room_id.0);
+                writer.write_u32(request.cost);
+                writer.write_bool(request.priority == ReplicaPriority::Repair);
+                request.follower.encode(writer);
+            }
+            Self::ReservationReply { room_id, is_granted } => {
+                writer.write_u8(RESERVATION_REPLY);
+                writer.write_u64(room_id.0);
+                writer.write_bool(is_granted);
+            }
+            Self::ReadinessRequest { running_node_count } => {
+                writer.write_u8(READINESS_REQUEST);
+                writer.write_u32(running_node_count);
+            }
+            Self::ReadinessConfirmation => writer.write_u8(READINESS_CONFIRMATION),
+            Self::DrainConfirmation => writer.write_u8(DRAIN_CONFIRMATION),
+        }
+    }
+
+    pub fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(match reader.read_u8()? {
+            SUSPICION => Self::Suspicion(MemberId::decode(reader)?),
+            RESERVATION_REQUEST => Self::ReservationRequest(ReservationRequest {
+                room_id: RoomId(reader.read_u64()?),
+                cost: reader.read_u32()?,
+                priority: if reader.read_bool()? { ReplicaPriority::Repair } else { ReplicaPriority::Rebalancing },
+                follower: Member::decode(reader)?,
+            }),
+            RESERVATION_REPLY => {
+                Self::ReservationReply { room_id: RoomId(reader.read_u64()?), is_granted: reader.read_bool()? }
+            }
+            READINESS_REQUEST => Self::ReadinessRequest { running_node_count: reader.read_u32()? },
+            READINESS_CONFIRMATION => Self::ReadinessConfirmation,
+            DRAIN_CONFIRMATION => Self::DrainConfirmation,
+            _ => return Err(DecodeError::Invalid("repair message kind")),
+        })
+    }
+}
+
+impl Context {
+    pub fn send_repair_message(&mut self, recipient: &Member, message: RepairMessage) {
+        let mut bytes = Vec::new();
+        message.encode(&mut bytes);
+        self.transport.send(self.now_us, recipient.peer_address, Some(recipient.id), PeerMessage::Repair(&bytes));
+    }
+}
