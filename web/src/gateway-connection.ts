@@ -18,7 +18,8 @@ interface OpenWebTransport {
 /** One path to one client port of one server. It is never reopened. */
 export class GatewayConnection {
   readonly startTimeMs = performance.now();
-  isClosed = false;
+  hasOpened = false;
+  #isClosed = false;
   readonly #url: URL;
   readonly #onDatagram: (datagram: Uint8Array) => void;
   readonly #socket: WebSocket;
@@ -34,6 +35,7 @@ export class GatewayConnection {
     this.#socket = new WebSocket(url.href.replace(/^http/, "ws"));
     this.#socket.binaryType = "arraybuffer";
     this.#socket.onopen = () => {
+      this.hasOpened = true;
       if (this.#earlyDatagram) {
         this.#socket.send(this.#earlyDatagram);
       }
@@ -76,7 +78,7 @@ export class GatewayConnection {
   }
 
   close(): void {
-    this.isClosed = true;
+    this.#isClosed = true;
     this.#socket.close();
     this.#webTransport?.session.close();
     this.#webTransport = undefined;
@@ -92,7 +94,7 @@ export class GatewayConnection {
     const opened = await openWebTransport(this.#url, certificateHash).catch(
       () => undefined,
     );
-    if (!opened || this.isClosed) {
+    if (!opened || this.#isClosed) {
       opened?.session.close();
       return;
     }

@@ -1,13 +1,8 @@
-import {
-  GatewayConnection,
-  type GatewayProtocol,
-} from "./gateway-connection.js";
+import type { GatewayProtocol } from "./gateway-connection.js";
+import { GatewayRoute } from "./gateway-route.js";
 import type { Transport } from "./types.js";
 
 export type { GatewayProtocol };
-
-/** A connection that has ended is replaced at most this often. */
-const RECONNECT_INTERVAL_MS = 250;
 
 export interface GatewayOptions {
   /**
@@ -22,7 +17,7 @@ export interface GatewayOptions {
 export class GatewayTransport implements Transport {
   onDatagram: Transport["onDatagram"] = () => undefined;
   readonly #options: GatewayOptions;
-  readonly #connections = new Map<string, GatewayConnection>();
+  readonly #routes = new Map<string, GatewayRoute>();
   readonly #addressesWithoutGateway = new Set<string>();
 
   constructor(options: GatewayOptions) {
@@ -30,37 +25,37 @@ export class GatewayTransport implements Transport {
   }
 
   send(destination: string, datagram: Uint8Array<ArrayBuffer>): void {
-    let connection = this.#connections.get(destination);
-    if (
-      !connection ||
-      (connection.isClosed &&
-        performance.now() - connection.startTimeMs >= RECONNECT_INTERVAL_MS)
-    ) {
-      const gatewayUrl = this.#options.getGatewayUrl(destination);
-      if (gatewayUrl === undefined) {
-        this.#warnOfMissingGateway(destination);
-        return;
-      }
-      const url = new URL(
-        `/v1/datagrams/${destination.slice(destination.lastIndexOf(":") + 1)}`,
-        gatewayUrl,
+    let route = this.#routes.get(destination);
+    if (!route) {
+      route = new GatewayRoute(
+        () => this.#findUrl(destination),
+        (received) => this.onDatagram(destination, received),
       );
-      connection = new GatewayConnection(url, (received) =>
-        this.onDatagram(destination, received),
-      );
-      this.#connections.set(destination, connection);
+      this.#routes.set(destination, route);
     }
-    connection.send(datagram);
+    route.send(datagram);
   }
 
   /** Returns how the server at `address` is currently reached, or undefined if it is not. */
   getProtocol(address: string): GatewayProtocol | undefined {
-    return this.#connections.get(address)?.getProtocol();
+    return this.#routes.get(address)?.getProtocol();
   }
 
   close(): void {
-    this.#connections.forEach((connection) => connection.close());
-    this.#connections.clear();
+    this.#routes.forEach((route) => route.close());
+    this.#routes.clear();
+  }
+
+  #findUrl(address: string): URL | undefined {
+    const gatewayUrl = this.#options.getGatewayUrl(address);
+    if (gatewayUrl === undefined) {
+      this.#warnOfMissingGateway(address);
+      return undefined;
+    }
+    return new URL(
+      `/v1/datagrams/${address.slice(address.lastIndexOf(":") + 1)}`,
+      gatewayUrl,
+    );
   }
 
   #warnOfMissingGateway(address: string): void {

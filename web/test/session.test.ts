@@ -9,7 +9,7 @@ import {
   type Session,
   type SessionEvent,
 } from "framelog-client";
-import { WEB_DIRECTORY, startDemo } from "./support.js";
+import { WEB_DIRECTORY, openBlankPage, startDemo } from "./support.js";
 
 const framelog = await Framelog.load(
   await readFile(`${WEB_DIRECTORY}dist/framelog.wasm`),
@@ -143,11 +143,7 @@ async function resumeFromCheckpoint(): Promise<ResumeResult> {
 await test("a second session resumes from a checkpoint, takes the seat and is told of its desync", async () => {
   const demo = await startDemo(6);
   try {
-    const page = await demo.browser.newPage();
-    await page.route("**/main.js", (route) =>
-      route.fulfill({ contentType: "text/javascript", body: "" }),
-    );
-    await page.goto(demo.url);
+    const page = await openBlankPage(demo);
     const result = await page.evaluate(resumeFromCheckpoint);
     const expectedFrames = [...Array(360).keys()].slice(result.checkpointFrame);
     assert.deepEqual(result.resumedFrames, expectedFrames);

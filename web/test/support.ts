@@ -2,7 +2,7 @@ import { type ChildProcess, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { createInterface } from "node:readline";
 import { fileURLToPath } from "node:url";
-import { type Browser, chromium } from "playwright-core";
+import { type Browser, type Page, chromium } from "playwright-core";
 
 export const WEB_DIRECTORY = fileURLToPath(new URL("../../", import.meta.url));
 
@@ -48,4 +48,14 @@ export async function startDemo(matchDurationS: number): Promise<Demo> {
   }
   await stop();
   throw new Error("framelog play printed no address");
+}
+
+/** Opens the demo's page without its script, so that a test can use the package there. */
+export async function openBlankPage(demo: Demo): Promise<Page> {
+  const page = await demo.browser.newPage();
+  await page.route("**/main.js", (route) =>
+    route.fulfill({ contentType: "text/javascript", body: "" }),
+  );
+  await page.goto(demo.url);
+  return page;
 }

@@ -1,4 +1,6 @@
 //! WebSocket connections. The first message is text: the hash with which the browser can then open WebTransport.
+//!
+//! A request other than `GET` is answered with 204, so that a browser can test its path without failing a WebSocket.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,13 +9,14 @@ use anyhow::{Context, Result};
 use framelog_protocol::MAX_DATAGRAM_BYTES;
 use futures_util::stream::SplitSink;
 use futures_util::{SinkExt, StreamExt};
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
-use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::tungstenite::error::ProtocolError;
 use tokio_tungstenite::tungstenite::handshake::server::{ErrorResponse, Request, Response};
 use tokio_tungstenite::tungstenite::http::StatusCode;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+use tokio_tungstenite::tungstenite::{Error, Message};
 use tokio_tungstenite::{WebSocketStream, accept_hdr_async_with_config};
 
 use crate::relay::{DatagramSink, Relay};
@@ -22,6 +25,7 @@ use crate::{HANDSHAKE_TIMEOUT, SharedState};
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const READ_BUFFER_BYTES: usize = 4096;
 const MAX_WRITE_BUFFER_BYTES: usize = 16 * 1024;
+const PROBE_RESPONSE: &[u8] = b"HTTP/1.1 204 No Content\r\nAccess-Control-Allow-Origin: *\r\nConnection: close\r\n\r\n";
 
 pub(crate) async fn accept_connections(listener: TcpListener, state: Arc<SharedState>) {
     loop {
@@ -48,7 +52,7 @@ async fn serve_tcp_stream(stream: TcpStream, state: &SharedState) -> Result<()> 
     }
 }
 
-async fn serve_connection(stream: impl AsyncRead + AsyncWrite + Send + Unpin, state: &SharedState) -> Result<()> {
+async fn serve_connection(mut stream: impl AsyncRead + AsyncWrite + Send + Unpin, state: &SharedState) -> Result<()> {
     let mut route = None;
     #[allow(clippy::result_large_err, reason = "tungstenite defines the callback's signature")]
     let select_route = |request: &Request, response: Response| {
@@ -65,8 +69,17 @@ async fn serve_connection(stream: impl AsyncRead + AsyncWrite + Send + Unpin, st
         .max_write_buffer_size(MAX_WRITE_BUFFER_BYTES)
         .max_frame_size(Some(MAX_DATAGRAM_BYTES))
         .max_message_size(Some(MAX_DATAGRAM_BYTES));
-    let mut socket =
-        timeout(HANDSHAKE_TIMEOUT, accept_hdr_async_with_config(stream, select_route, Some(config))).await??;
+    let handshake = accept_hdr_async_with_config(&mut stream, select_route, Some(config));
+    let mut socket = match timeout(HANDSHAKE_TIMEOUT, handshake).await? {
+        Err(Error::Protocol(ProtocolError::WrongHttpMethod)) => {
+            let respond = async {
+                stream.write_all(PROBE_RESPONSE).await?;
+                stream.shutdown().await
+            };
+            return Ok(timeout(HANDSHAKE_TIMEOUT, respond).await??);
+        }
+        result => result?,
+    };
     let relay = Relay::open(route.context("the handshake selected no route")?).await?;
     socket.send(Message::text(state.get_credentials().certificate_hash.clone())).await?;
     let (mut sink, mut messages) = socket.split();

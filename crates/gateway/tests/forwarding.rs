@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use framelog_gateway::{CertificateFiles, Gateway, GatewayConfig};
 use framelog_protocol::MAX_DATAGRAM_BYTES;
 use futures_util::{SinkExt, StreamExt};
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, UdpSocket};
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
@@ -87,6 +87,16 @@ async fn port_that_is_not_advertised_is_refused() {
     let error = open_web_socket(address, other_port).await.unwrap_err();
     assert!(matches!(*error, Error::Http(ref response) if response.status() == 404), "{error}");
     assert!(open_web_transport(address, other_port).await.is_err());
+}
+
+#[tokio::test]
+async fn head_request_is_answered_for_any_origin() {
+    let gateway = Gateway::start(build_config().await).await.unwrap();
+    let mut stream = TcpStream::connect(gateway.get_local_address()).await.unwrap();
+    stream.write_all(b"HEAD /v1/datagrams/7700 HTTP/1.1\r\nHost: localhost\r\n\r\n").await.unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).await.unwrap();
+    assert!(response.starts_with("HTTP/1.1 204") && response.contains("Access-Control-Allow-Origin: *"), "{response}");
 }
 
 #[tokio::test]

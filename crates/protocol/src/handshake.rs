@@ -32,6 +32,8 @@ pub struct Hello {
     pub client_nonce: HandshakeNonce,
     /// Rises within a session, also when a hello is repeated, which tells a repetition from a replay.
     pub sequence: u32,
+    /// The hello only restarts the player's reconnect window, and a replica does not answer it.
+    pub is_contact_only: bool,
     client_key: ClientKey,
 }
 
@@ -51,7 +53,7 @@ pub enum HelloReply {
 impl Hello {
     pub fn new(token: &Token, session_id: SessionId, client_nonce: HandshakeNonce) -> Self {
         let Token { key_id, room_id, grant, client_key, .. } = *token;
-        Self { key_id, room_id, grant, session_id, client_nonce, sequence: 0, client_key }
+        Self { key_id, room_id, grant, session_id, client_nonce, sequence: 0, is_contact_only: false, client_key }
     }
 
     /// Appends the hello datagram to `buffer`.
@@ -64,6 +66,7 @@ impl Hello {
         buffer.write_u64(self.session_id.0);
         buffer.write_bytes(&self.client_nonce);
         buffer.write_u32(self.sequence);
+        buffer.write_bool(self.is_contact_only);
         buffer.resize(start + SIGNED_BYTES, 0);
         let signature = blake3::keyed_hash(&self.client_key.0, &buffer[start..]);
         buffer.write_bytes(signature.as_bytes());
@@ -84,7 +87,16 @@ impl Hello {
         if blake3::keyed_hash(&client_key.0, &datagram[..SIGNED_BYTES]) != datagram[SIGNED_BYTES..] {
             return Err(OpenError::Forged);
         }
-        Ok(Self { key_id, room_id, grant, session_id, client_nonce, sequence, client_key })
+        Ok(Self {
+            key_id,
+            room_id,
+            grant,
+            session_id,
+            client_nonce,
+            sequence,
+            is_contact_only: reader.read_bool()?,
+            client_key,
+        })
     }
 
     /// Appends the reply datagram to `buffer`. One `server_nonce` must never seal two different replies.

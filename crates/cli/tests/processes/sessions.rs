@@ -1,6 +1,7 @@
 //! The client's features over real sockets: couch play, a spectator, a relaunch and desync detection, in one match.
 
 mod checksums;
+mod reconnect_window;
 
 use std::time::Duration;
 
@@ -50,7 +51,7 @@ impl Client {
         Self::new(UdpSession::connect(token, SessionConfig::default()).unwrap(), Arena::new(SEAT_COUNT))
     }
 
-    fn play(&mut self) {
+    pub fn play(&mut self) {
         for seat in self.session.get_local_seats().iter() {
             self.session.add_local_input(seat, &[choose_buttons(self.game.get_state(), seat, 1)]).unwrap();
         }

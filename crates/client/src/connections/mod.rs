@@ -246,6 +246,12 @@ impl Connections {
                 is_interrupted || !is_full || (is_primary && is_primary_silent) || link.path_challenge.is_some();
             link.send(now_us, &message, is_padded, datagrams, observer);
             observer.on_acknowledgement_sent(link.address, round.frame_count);
+            // A replica that has restarted cannot open the probe, and the return may be over before it can say so.
+            if is_probe_due && !self.is_spectator && now_us >= link.last_received_us + INTERRUPTION_TIMEOUT_US {
+                let mut hello = Hello::new(&self.token, self.session_id, Default::default());
+                (hello.sequence, hello.is_contact_only) = (self.round_count, true);
+                datagrams.push_with(link.address, |buffer| hello.seal(buffer));
+            }
         }
     }
 }

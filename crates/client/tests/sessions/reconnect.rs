@@ -150,9 +150,8 @@ fn brief_return_to_any_one_replica_restarts_the_window() {
     }
 }
 
-/// Takes player 0 offline for `absence_ms`. It then reaches only `node_index`, in a pause, and all nodes restart 50 ms
-/// after it has left again.
-fn run_return_before_restart(mut world: World, absence_ms: u64, pause_ms: u64, node_index: usize) -> World {
+/// Takes player 0 offline for `absence_ms`. It then reaches only `node_index`, in a pause, and has left again for 50 ms.
+fn run_return_in_pause(mut world: World, absence_ms: u64, pause_ms: u64, node_index: usize) -> World {
     world.players[0].set_link_up(false);
     world.run_for_ms(absence_ms);
     world.is_running = std::array::from_fn(|index| index == node_index);
@@ -161,6 +160,11 @@ fn run_return_before_restart(mut world: World, absence_ms: u64, pause_ms: u64, n
     world.run_for_ms(300);
     world.players[0].set_link_up(false);
     world.run_for_ms(50);
+    world
+}
+
+fn run_return_before_restart(world: World, absence_ms: u64, pause_ms: u64, node_index: usize) -> World {
+    let mut world = run_return_in_pause(world, absence_ms, pause_ms, node_index);
     (0..3).for_each(|index| world.restart_node(index));
     world.is_running = [true; 3];
     world
@@ -207,6 +211,66 @@ fn replica_that_learns_of_a_recovery_late_reports_the_true_age_of_a_return() {
             assert!(world.players[1].stats.first_receipt_us.is_some(), "no recovery without node {node_index}");
             world.is_running[node_index] = true;
             assert_eq!(reconnect_after(&mut world, absence_ms - 10_150), expected_state, "node {node_index}");
+        }
+    }
+}
+
+#[test]
+fn brief_return_to_a_restarted_replica_restarts_the_window() {
+    for (node_index, delay_ms) in [(0, 500), (1, 900), (2, 1300)] {
+        let restart = |world: &mut World| {
+            world.restart_node(node_index);
+            world.run_for_ms(delay_ms);
+        };
+        let reached_nodes = std::array::from_fn(|index| index == node_index);
+        assert_eq!(run_brief_return(World::start_match(), reached_nodes, 19_200, restart), SessionState::Playing);
+        assert_eq!(run_brief_return(World::start_match(), reached_nodes, 21_000, restart), SEAT_EXPIRED);
+    }
+}
+
+#[test]
+fn datagrams_that_waited_in_a_stopped_server_do_not_restart_the_window() {
+    for is_relayed in [false, true] {
+        for (absence_ms, expected_state) in [(19_400, SessionState::Playing), (21_000, SEAT_EXPIRED)] {
+            let mut world = World::start_match();
+            let node_index = (world.get_leader() + usize::from(is_relayed)) % 3;
+            world.players[0].uplink.is_blocked = std::array::from_fn(|index| index != node_index);
+            world.run_for_ms(1000);
+            assert_eq!(world.players[0].session.get_network_stats().is_relayed, is_relayed);
+            world.is_running[node_index] = false;
+            // The datagrams are read in the node's first step after the stop.
+            let uplink = &mut world.players[0].uplink;
+            uplink.hold_until_us = world.now_us + 2_000_001 - uplink.delay_us;
+            world.run_for_ms(30);
+            world.players[0].set_link_up(false);
+            world.run_for_ms(1970);
+            world.is_running[node_index] = true;
+            assert_eq!(reconnect_after(&mut world, absence_ms - 1970), expected_state, "is_relayed = {is_relayed}");
+        }
+    }
+}
+
+#[test]
+fn clock_jump_after_a_return_in_a_pause_does_not_shorten_the_window() {
+    for node_index in 0..3 {
+        let mut world = run_return_in_pause(World::start_match(), 15_000, 1000, node_index);
+        // The players' clocks do not follow this step.
+        world.now_us += 4_000_000;
+        world.is_running = [true; 3];
+        assert_eq!(reconnect_after(&mut world, 19_350), SessionState::Playing, "node {node_index}");
+    }
+}
+
+#[test]
+fn window_has_the_same_limits_at_every_tick_rate() {
+    for (tick_hz, phase_ms) in [(1, 0), (1, 300), (1, 600), (3, 0), (120, 0)] {
+        for (absence_ms, is_seated) in [(19_400, true), (21_000, false)] {
+            let settings = RoomSettings { tick_hz, frame_limit: 10_000, ..SETTINGS };
+            let mut world = World::with_players(settings, SessionConfig::default());
+            world.run_for_ms(3000 + phase_ms);
+            world.players[0].set_link_up(false);
+            let state = reconnect_after(&mut world, absence_ms);
+            assert_eq!(state != SEAT_EXPIRED, is_seated, "{tick_hz} Hz, phase {phase_ms} ms, {absence_ms} ms");
         }
     }
 }

@@ -27,7 +27,9 @@ impl Room {
         self.replica.note_client_contact();
         let claim_count =
             self.get_newest_history().map_or(0, |history| history.get_claim_count(hello.grant.get_seats()));
-        self.delivery.handle_hello(now_us, source, hello, id_prefix, claim_count, host);
+        if !hello.is_contact_only {
+            self.delivery.handle_hello(now_us, source, hello, id_prefix, claim_count, host);
+        }
         self.presence.handle_hello(self.get_arrival(now_us, host), hello, &self.committed, &mut self.timers);
         self.timers.is_due(Timer::ContactReport, now_us)
     }
