@@ -82,8 +82,8 @@ pub(crate) struct Membership {
     next_challenge_us: u64,
     last_sync_us: Option<u64>,
     sync_interval_us: u64,
-    /// The latest sender of a message that `view` does not list as running.
-    unknown_sender: Option<Destination>,
+    /// The latest node whose member list is known to differ from the local one.
+    sync_target: Option<Destination>,
     has_left: bool,
 }
 
@@ -123,7 +123,7 @@ impl Membership {
             next_challenge_us: 0,
             last_sync_us: None,
             sync_interval_us: MIN_SYNC_INTERVAL_US,
-            unknown_sender: None,
+            sync_target: None,
             has_left: false,
         };
         membership.cluster_identity.set_seed_addresses(seed_addresses);
@@ -185,8 +185,13 @@ impl Membership {
     pub fn observe_sender(&mut self, sender: &Member) {
         let entry = self.view.get_entry(sender.id.node_id);
         if entry.is_none_or(|entry| entry.member.id != sender.id || entry.state == NodeState::Down) {
-            self.unknown_sender = Some(sender.into());
+            self.request_sync(sender);
         }
+    }
+
+    /// Makes the next digest go to `member`, and soon.
+    pub fn request_sync(&mut self, member: &Member) {
+        self.sync_target = Some(member.into());
     }
 
     pub fn handle_message(&mut self, context: &mut Context, sender: &Member, message: MembershipMessage) {
@@ -249,7 +254,7 @@ impl Membership {
         self.refresh_view(now_us);
         self.update_settling(now_us);
 
-        let interval_us = if self.unknown_sender.is_some() { MIN_SYNC_INTERVAL_US } else { self.sync_interval_us };
+        let interval_us = if self.sync_target.is_some() { MIN_SYNC_INTERVAL_US } else { self.sync_interval_us };
         if self.last_sync_us.is_none_or(|last_sync_us| now_us >= last_sync_us + interval_us) {
             self.last_sync_us = Some(now_us);
             self.send_digests(context);
@@ -320,7 +325,7 @@ impl Membership {
         let mut seed_targets = [None; STARTING_SEED_COUNT];
         absent_seeds.map(|seed| Some(seed.into())).sample_fill(&mut self.rng, &mut seed_targets[..seed_count]);
         let targets = [
-            self.unknown_sender.take().or_else(|| running_entries().choose(&mut self.rng).map(get_destination)),
+            self.sync_target.take().or_else(|| running_entries().choose(&mut self.rng).map(get_destination)),
             remote_entries().filter(|entry| entry.has_failed).choose(&mut self.rng).map(get_destination),
         ];
         let digest = MembershipMessage::Digest {

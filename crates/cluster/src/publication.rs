@@ -124,6 +124,9 @@ impl State {
     ) {
         match message {
             CompletenessMessage::Request { round_id, running_fingerprint } => {
+                if running_fingerprint != self.membership.get_view().running_fingerprint {
+                    self.membership.request_sync(sender);
+                }
                 let pending_shards = self.list_pending_shards(context, sender, running_fingerprint);
                 let reply = CompletenessMessage::Reply { round_id, pending_shards };
                 context.send_message(sender, Message::Completeness(reply));

@@ -197,7 +197,7 @@ impl FailureDetector {
         // Two boots of one node share an address, so the monitored peers go last and decide the link's flag.
         for is_monitored in [false, true] {
             for peer in self.peers.values_mut().filter(|peer| (now_us < peer.monitored_until_us) == is_monitored) {
-                deadline_us = deadline_us.min(transport.send_heartbeat(now_us, peer.member.peer_address, is_monitored));
+                deadline_us = deadline_us.min(transport.send_heartbeat(now_us, &peer.member, is_monitored));
                 peer.timeout_us = peer.timeout_us.saturating_sub(decay_us).max(MIN_SUSPICION_TIMEOUT_US);
                 if peer.suspected_since_us.is_some() {
                     continue;

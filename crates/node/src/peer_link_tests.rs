@@ -37,12 +37,11 @@ fn catch_up_waits_for_the_peers_next_heartbeat() {
     let count_granted_kib = |transport: &mut PeerTransport| {
         (0..1000).filter(|_| transport.take_catch_up_credit(peer.peer_address, 1024, || true)).count()
     };
-    transport.send_heartbeat(0, peer.peer_address, true);
-    transport.bind_link(0, peer.peer_address, peer.id.boot_id);
+    transport.send_heartbeat(0, &peer, true);
     assert!(!transport.take_catch_up_credit(peer.peer_address, 1024, || false), "the node's budget applies too");
     assert_eq!(count_granted_kib(&mut transport), 64);
 
-    peer_transport.send_heartbeat(0, local.peer_address, true);
+    peer_transport.send_heartbeat(0, &local, true);
     peer_transport.flush();
     let (link_id, ..) = transport.open(0, peer_transport.datagrams.get_mut(0).unwrap().1).unwrap();
     (0..3).for_each(|_| transport.handle_heartbeat(0, &link_id, &create_heartbeat(peer, &local)));

@@ -211,8 +211,9 @@ impl PeerTransport {
         }
     }
 
-    /// Sends a heartbeat unless a datagram went to `address` recently, and returns when the next one is due.
-    pub fn send_heartbeat(&mut self, now_us: u64, address: SocketAddr, is_monitoring: bool) -> u64 {
+    /// Sends a heartbeat unless a datagram went to `peer` recently, and returns when the next one is due.
+    pub fn send_heartbeat(&mut self, now_us: u64, peer: &Member, is_monitoring: bool) -> u64 {
+        let address = peer.peer_address;
         if let Some(link) = self.outbound.get_mut(&address) {
             link.is_monitoring = is_monitoring;
             // Heartbeats that are nearly due go along with this one, which saves wake-ups.
@@ -220,7 +221,7 @@ impl PeerTransport {
                 return link.last_sent_us + HEARTBEAT_INTERVAL_US;
             }
         }
-        self.open_link(now_us, address, BootId::UNKNOWN).0.is_monitoring = is_monitoring;
+        self.open_link(now_us, address, peer.id.boot_id).0.is_monitoring = is_monitoring;
         now_us + HEARTBEAT_INTERVAL_US
     }
 

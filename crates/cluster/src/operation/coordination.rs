@@ -12,11 +12,11 @@ use super::search::SearchResult;
 use super::{
     COORDINATION_TIMEOUT_US, JOIN_TIMEOUT_US, Operation, Outcome, Round, SILENCE_TIMEOUT_US, STRAGGLER_TIMEOUT_US,
 };
+use crate::UnavailableReason;
 use crate::directory::{Ballot, KeyBinding, KeyEvidence, has_key};
 use crate::message::{Context, OwnerDetails, Reply, Request};
 use crate::placement::{Placement, get_room_cost};
 use crate::view::{Shard, View, mix_bits};
-use crate::{NodeState, UnavailableReason};
 
 const QUORUM_SIZE: usize = 2;
 /// How long a phase waits for a quorum before it starts over with the current owners.
@@ -160,8 +160,9 @@ impl Coordination {
     }
 
     fn begin_search(&mut self, round: &mut Round, context: &mut Context, view: &View) -> Decision {
-        let running = view.get_entries().iter().filter(|entry| entry.state != NodeState::Down);
-        self.acceptors = running.map(|entry| *entry.member).collect();
+        // A node that has just been listed as down may be running: a sick node suspects healthy ones.
+        let holders = view.get_entries().iter().filter(|entry| entry.may_have_unpublished_rooms());
+        self.acceptors = holders.map(|entry| *entry.member).collect();
         let request = Request::SearchKey { idempotency_hash: self.creation.idempotency_hash, ballot: self.ballot };
         round.broadcast_request(context, &self.acceptors, request);
         self.step = Step::Search;

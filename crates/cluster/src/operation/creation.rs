@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use framelog_protocol::{Creation, Grant, RoomSettings, SeatSet};
+use framelog_protocol::{Creation, Grant, Member, RoomSettings, SeatSet};
 
 use super::{JOIN_TIMEOUT_US, Operation, Outcome, Round, SILENCE_TIMEOUT_US};
 use crate::directory::{KEYLESS_HASH_MASK, KeyBinding};
@@ -90,7 +90,11 @@ impl CreationRequest {
                 return if may_join { Ok(()) } else { Err(UnavailableReason::TooFewServers) };
             }
             let untried = owners.iter().filter(|owner| round.calls.iter().all(|call| call.target.id != owner.id));
-            if let Some(owner) = untried.min_by_key(|owner| context.host.is_suspected(owner.id)) {
+            // A node that keeps crashing comes back with a new boot id each time.
+            let has_restarted =
+                |owner: &Member| round.calls.iter().any(|call| call.target.id.node_id == owner.id.node_id);
+            if let Some(owner) = untried.min_by_key(|owner| (has_restarted(owner), context.host.is_suspected(owner.id)))
+            {
                 round.send_request(context, *owner, Request::Coordinate(self.creation.clone()));
             }
         }

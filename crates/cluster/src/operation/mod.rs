@@ -113,15 +113,14 @@ impl Round {
         let call_id = CallId { operation_id: self.operation_id, call_index: self.first_call_index + index as u32 };
         let call = &mut self.calls[index];
         call.sent_us = context.now_us;
-        context.send_message(call.target.peer_address, Message::Request(call_id, call.request.clone()));
+        context.send_message(&call.target, Message::Request(call_id, call.request.clone()));
     }
 
     pub fn retransmit_requests(&mut self, context: &mut Context) {
         for index in 0..self.calls.len() {
             let call = &self.calls[index];
             // The interval grows with the age of the round, so that an overloaded node is not flooded.
-            let interval_us = (RETRANSMIT_INTERVAL_US + context.round_trip_us / 2)
-                .max(call.sent_us.saturating_sub(call.heard_us) / 2);
+            let interval_us = RETRANSMIT_INTERVAL_US.max(call.sent_us.saturating_sub(call.heard_us) / 2);
             if call.reply.is_none() && context.now_us >= call.sent_us + interval_us {
                 self.transmit_call(context, index);
             }

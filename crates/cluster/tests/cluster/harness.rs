@@ -1,6 +1,6 @@
 //! A network of [`Cluster`]s in steps of one millisecond. A message takes one step.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 
 use framelog_cluster::{
@@ -56,13 +56,15 @@ impl ModelRoom {
     }
 }
 
+type SentMessage = (Member, SocketAddr, Vec<u8>);
+
 #[derive(Default)]
 pub struct World {
     pub rooms: BTreeMap<RoomId, ModelRoom>,
     room_ids: BTreeMap<u128, Vec<RoomId>>,
     /// The rooms with an entry to commit: the creation, or else the end.
     pub uncommitted_rooms: BTreeSet<RoomId>,
-    pub messages: Vec<(Member, SocketAddr, Vec<u8>)>,
+    pub messages: Vec<SentMessage>,
     /// The members that every node's failure detector suspects.
     pub suspected_members: BTreeSet<MemberId>,
 }
@@ -77,6 +79,8 @@ pub struct TestNode {
     pub is_paused: bool,
     /// Messages pass only between nodes on the same side.
     pub side: usize,
+    /// Longer messages from this node are lost.
+    pub max_message_bytes: usize,
 }
 
 struct TestHost<'a> {
@@ -166,6 +170,10 @@ pub struct Network {
     pub world: World,
     pub config: ClusterConfig,
     pub loss_probability: f64,
+    /// Added to the step that each message takes.
+    pub delay_us: u64,
+    /// Each with its time of arrival.
+    delayed_messages: VecDeque<(u64, SentMessage)>,
     /// The pairs of sender and receiver between which all messages are lost.
     pub blocked_links: BTreeSet<(usize, usize)>,
     pub rng: StdRng,
@@ -183,6 +191,8 @@ impl Network {
             world: World::default(),
             config: ClusterConfig { seed_addresses, ..ClusterConfig::default() },
             loss_probability: 0.0,
+            delay_us: 0,
+            delayed_messages: VecDeque::new(),
             blocked_links: BTreeSet::new(),
             rng: StdRng::seed_from_u64(seed),
             responses: BTreeMap::new(),
@@ -217,6 +227,7 @@ impl Network {
                 has_failing_disk: false,
                 is_paused: false,
                 side: 0,
+                max_message_bytes: usize::MAX,
             });
             self.start_node(self.nodes.len() - 1);
         }
@@ -306,7 +317,12 @@ impl Network {
         if self.now_us.is_multiple_of(REPAIR_INTERVAL_US) {
             self.repair_rooms();
         }
-        for (sender, destination, bytes) in std::mem::take(&mut self.world.messages) {
+        let messages = self.world.messages.drain(..);
+        let messages =
+            messages.filter(|(sender, _, bytes)| bytes.len() <= self.nodes[get_node_index(sender)].max_message_bytes);
+        self.delayed_messages.extend(messages.map(|message| (self.now_us + self.delay_us, message)));
+        for _ in 0..self.delayed_messages.partition_point(|(arrival_us, _)| *arrival_us <= self.now_us) {
+            let (_, (sender, destination, bytes)) = self.delayed_messages.pop_front().unwrap();
             let index = usize::from(destination.port() - FIRST_PORT);
             if self.is_reachable(get_node_index(&sender), index) && !self.rng.random_bool(self.loss_probability) {
                 self.call_node(index, |cluster, now_us, host| cluster.handle_message(now_us, host, &sender, &bytes));

@@ -1,0 +1,98 @@
+//! The directory while its owners change.
+
+use framelog_cluster::{ApiError, ApiRequest, ApiResponse};
+use framelog_protocol::RoomId;
+
+use crate::harness::{Network, build_create_request, get_node_index};
+
+const NOT_FOUND: ApiResponse = ApiResponse::Error(ApiError::RoomNotFound);
+
+fn create_keyed_rooms(network: &mut Network, room_count: usize) -> Vec<RoomId> {
+    (0..room_count).map(|index| network.create_room(0, Some(&format!("key {index}"))).unwrap().room_id).collect()
+}
+
+/// Asks node `index` for every room and repeats its creation. Panics on a wrong answer, and returns the number of 503s.
+#[track_caller]
+fn count_unavailable_answers(network: &mut Network, index: usize, room_ids: &[RoomId]) -> usize {
+    let mut requests = Vec::new();
+    for (key_index, &room_id) in room_ids.iter().enumerate() {
+        for request in [ApiRequest::InspectRoom { room_id }, build_create_request(Some(&format!("key {key_index}")))] {
+            requests.push((network.send_request(index, request), room_id));
+        }
+    }
+    let mut unavailable_count = 0;
+    for (request_id, room_id) in requests {
+        match network.wait_for_response(request_id) {
+            ApiResponse::Room(info) => assert_eq!(info.room_id, room_id),
+            ApiResponse::Created(room) => assert_eq!(room.room_id, room_id, "the key made a second room"),
+            ApiResponse::Error(ApiError::Unavailable { .. }) => unavailable_count += 1,
+            response => panic!("room {room_id} got {response:?}"),
+        }
+    }
+    unavailable_count
+}
+
+#[test]
+fn new_owners_deny_nothing_for_as_long_as_publications_are_outstanding() {
+    let mut network = Network::new(50).with_servers(3);
+    let room_ids = create_keyed_rooms(&mut network, 200);
+    // Gossip and requests pass, and full batches of publications do not.
+    network.nodes.iter_mut().for_each(|node| node.max_message_bytes = 600);
+    let mut network = network.with_servers(9);
+    for index in 3..8 {
+        count_unavailable_answers(&mut network, index, &room_ids);
+        network.run_for_ms(5000);
+    }
+    assert!(count_unavailable_answers(&mut network, 8, &room_ids) > 0, "the publications were not held back");
+    network.nodes.iter_mut().for_each(|node| node.max_message_bytes = usize::MAX);
+    network.run_for_ms(20_000);
+    assert_eq!(count_unavailable_answers(&mut network, 9, &room_ids), 0);
+    assert_eq!(network.call_api(10, ApiRequest::InspectRoom { room_id: RoomId(7) }), NOT_FOUND);
+}
+
+#[test]
+fn a_key_outlives_its_replicas_and_owners_for_five_minutes() {
+    let mut network = Network::new(51).with_servers(3);
+    let room_ids = create_keyed_rooms(&mut network, 20);
+    for &room_id in &room_ids {
+        network.call_api(0, ApiRequest::EndRoom { room_id });
+    }
+    network.run_for_ms(60_000);
+    for &room_id in &room_ids {
+        network.mark_room_changed(room_id);
+        network.world.rooms.get_mut(&room_id).unwrap().members.iter_mut().for_each(|member| member.id.boot_id.0 ^= 1);
+    }
+    let mut network = network.with_servers(6);
+    for index in 0..9 {
+        network.start_node(index);
+        network.run_for_ms(25_000);
+    }
+    assert_eq!(count_unavailable_answers(&mut network, 4, &room_ids), 0);
+}
+
+#[test]
+fn replicas_that_do_not_know_their_state_after_a_restart_do_not_deny_the_room() {
+    let mut network = Network::new(52).with_servers(12);
+    let room_id = create_keyed_rooms(&mut network, 1)[0];
+    let holders = network.world.rooms[&room_id].members.map(|member| get_node_index(&member));
+    network.blocked_links.extend([(holders[0], holders[1]), (holders[1], holders[2]), (holders[2], holders[0])]);
+    holders.into_iter().for_each(|index| network.restore_node(index));
+    for index in 0..12 {
+        assert_ne!(network.call_api(index, ApiRequest::InspectRoom { room_id }), NOT_FOUND, "node {index}");
+    }
+}
+
+#[test]
+fn a_room_on_three_failed_servers_is_not_missing_while_they_could_return_with_it() {
+    let mut network = Network::new(53).with_servers(9);
+    let room_id = create_keyed_rooms(&mut network, 1)[0];
+    let holders = network.world.rooms[&room_id].members.map(|member| get_node_index(&member));
+    let others = Vec::from_iter((0..9).filter(|index| !holders.contains(index)));
+    holders.into_iter().for_each(|index| network.stop_node(index));
+    others.iter().for_each(|index| network.restore_node(*index));
+    network.run_for_ms(120_000);
+    assert_ne!(network.call_api(others[0], ApiRequest::InspectRoom { room_id }), NOT_FOUND);
+    holders.into_iter().for_each(|index| network.start_node_with_empty_disk(index));
+    network.run_for_ms(5000);
+    assert_eq!(network.call_api(others[0], ApiRequest::InspectRoom { room_id }), NOT_FOUND);
+}
