@@ -25,7 +25,7 @@ struct CommandLine {
 
 fn main() -> ExitCode {
     commands::execute_command(CommandLine::parse().command).unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        framelog_server::print_error_line(&format!("error: {error:#}"));
         ExitCode::from(ERROR_EXIT_STATUS)
     })
 }

@@ -105,6 +105,7 @@ impl framelog_cluster::Host for ClusterHost<'_> {
         let has_better_peers = || detector.get_peers().filter(|peer| peer.is_available()).count() >= 2;
         !(health.is_overloaded(*now_us)
             || health.has_hung_disk()
+            || health.is_low_on_disk_space
             || health.has_unusable_address
             || health.is_unhealthy(*now_us) && has_better_peers())
     }

@@ -36,6 +36,7 @@ impl Symptom {
 pub(crate) struct Health {
     /// Players cannot reach the node.
     pub has_unusable_address: bool,
+    pub is_low_on_disk_space: bool,
     window_end_us: u64,
     stalled_us: u64,
     slow_sync_us: u64,

@@ -23,8 +23,10 @@ mod tick_phases;
 mod token_bucket;
 mod unconfirmed_messages;
 mod wal_batches;
+mod wal_rooms;
 
 pub use history::{HistoryConfig, HistoryCounters};
 pub use metrics::{NodeCounters, NodeMetrics};
 pub use node::{Node, NodeConfig, ReadinessError};
 pub use pacing::Pacing;
+pub use wal_rooms::WalRooms;

@@ -268,6 +268,11 @@ impl Node {
         self.context.wal.get_release_sequence()
     }
 
+    /// While `is_low`, the node takes no new rooms.
+    pub fn set_low_on_disk_space(&mut self, is_low: bool) {
+        self.context.health.is_low_on_disk_space = is_low;
+    }
+
     /// Returns whether the disk has fallen so far behind that the process must exit.
     pub fn has_failed(&self) -> bool {
         self.context.wal.has_failed()

@@ -3,16 +3,18 @@
 //! ```text
 //! identity.toml                  the server that owns the directory
 //! wal/THREAD/SEQUENCE.wal        one WAL for each thread
+//! wal/THREAD/quarantine/N/       a damaged WAL, until peers have repaired its rooms
 //! replays/THREAD/ROOM.replay     ended rooms, until their retention ends
 //! ```
 
 use std::fs::{File, TryLockError};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use framelog_fs::{FileSystem, create_directories, get_parent_directory, read_file, write_file_atomically};
+use framelog_fs::{DiskSpace, FileSystem, create_directories, get_parent_directory, read_file, write_file_atomically};
 use framelog_protocol::ServerId;
 use serde::{Deserialize, Serialize};
 
@@ -29,7 +31,7 @@ struct Identity {
 pub(crate) struct DataDirectory {
     file_system: Arc<dyn FileSystem>,
     path: PathBuf,
-    _lock: File,
+    lock: File,
 }
 
 impl DataDirectory {
@@ -65,7 +67,17 @@ impl DataDirectory {
             }
             Err(error) => return Err(error).context("cannot read identity.toml"),
         }
-        Ok(Self { file_system, path, _lock: lock })
+        Ok(Self { file_system, path, lock })
+    }
+
+    /// Fails if a restart would not find this directory: nothing in it counts as a copy then.
+    pub fn check_and_measure_space(&self) -> Result<DiskSpace> {
+        let describe_failure =
+            || format!("--data-directory {} was deleted, replaced or unmounted", self.path.display());
+        self.path.join("identity.toml").metadata().with_context(describe_failure)?;
+        let (current, locked) = (self.path.metadata().with_context(describe_failure)?, self.lock.metadata()?);
+        ensure!((current.dev(), current.ino()) == (locked.dev(), locked.ino()), describe_failure());
+        self.file_system.get_disk_space(&self.path).with_context(describe_failure)
     }
 
     pub fn get_file_system(&self) -> Arc<dyn FileSystem> {

@@ -209,6 +209,7 @@ impl EventLoop {
                 Command::CompleteArchiveRead { read_id, bytes } => {
                     self.node.get_cluster().handle_archive_read(read_id, bytes)
                 }
+                Command::SetDiskSpace(space) => self.node.set_low_on_disk_space(!space.can_take_rooms()),
                 Command::Drain => {
                     self.is_draining = true;
                     self.node.begin_drain(now_us);

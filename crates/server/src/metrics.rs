@@ -14,7 +14,7 @@ use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
@@ -110,6 +110,14 @@ impl HttpMetrics {
     pub fn count_response(&self, status: u16) {
         self.responses.get_or_create(&[("status", status)]).inc();
     }
+}
+
+/// Clones share their values.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct DiskMetrics {
+    pub available_bytes: Gauge,
+    pub size_bytes: Gauge,
+    pub quarantined_bytes: Gauge,
 }
 
 /// The state of one server thread at one instant.
@@ -216,9 +224,14 @@ impl Collector for ThreadCollector {
     }
 }
 
-pub(crate) fn encode_metrics(snapshots: &[ThreadSnapshot], http: &HttpMetrics) -> String {
+pub(crate) fn encode_metrics(snapshots: &[ThreadSnapshot], http: &HttpMetrics, disk: &DiskMetrics) -> String {
     let mut registry = Registry::with_prefix("framelog");
     registry.register("api_responses", "Responses under /v1 by HTTP status", http.responses.clone());
+    registry.register("disk_available_bytes", "Free space for the data directory", disk.available_bytes.clone());
+    registry.register("disk_size_bytes", "Size of the data directory's file system", disk.size_bytes.clone());
+    registry.register("wal_quarantined_bytes", "Damaged WALs that await repair", disk.quarantined_bytes.clone());
+    let dropped_line_count = ConstCounter::new(crate::logging::get_dropped_line_count());
+    registry.register("dropped_log_lines", "Log lines that standard error did not take", dropped_line_count);
     registry.register_collector(Box::new(ThreadCollector(snapshots.to_vec())));
     let mut output = String::new();
     text::encode(&mut output, &registry).expect("writing to a String cannot fail");

@@ -7,6 +7,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use framelog_cluster::ClusterConfig;
 use framelog_file_queue::FileJob;
+use framelog_fs::UnreservedSpace;
 use framelog_net::{BatchedUdpSocket, DatagramSocket, attach_xdp_sockets};
 use framelog_node::{Node, NodeConfig};
 use framelog_protocol::{BootId, KeyRing, Member, MemberId, NodeId};
@@ -17,7 +18,7 @@ use tokio::sync::mpsc;
 use crate::archive::Archive;
 use crate::data_directory::DataDirectory;
 use crate::event_loop::{Clock, EventLoop, LoopIo};
-use crate::metrics::WalMetrics;
+use crate::metrics::{DiskMetrics, WalMetrics};
 use crate::scheduling::pin_thread_if_no_core_is_spare;
 use crate::supervisor::Spawner;
 use crate::thread_handle::{Command, ThreadHandle};
@@ -32,6 +33,7 @@ pub(crate) struct ServerContext {
     pub cluster_config: ClusterConfig,
     pub data_directory: DataDirectory,
     pub clock: Clock,
+    pub disk_metrics: DiskMetrics,
 }
 
 fn offset_port(address: SocketAddr, thread_index: u16) -> SocketAddr {
@@ -129,9 +131,10 @@ impl ServerContext {
             duration_ms,
             "replayed the WAL"
         );
-        if report.discarded_bytes > 0 {
+        if report.discarded_bytes > 0 || report.is_quarantined {
             tracing::warn!(
                 byte_count = report.discarded_bytes,
+                unreadable_bytes = report.unreadable_bytes,
                 "discarded the WAL from a torn or corrupt record on; peers restore it"
             );
         }
@@ -170,10 +173,10 @@ impl ServerContext {
             Ok(())
         })?;
         let ((file_jobs, job_receiver), job_notifier) = (std::sync::mpsc::channel::<FileJob>(), notifier.clone());
-        let file_system = self.data_directory.get_file_system();
+        let file_system = UnreservedSpace(self.data_directory.get_file_system());
         spawner.spawn_thread(format!("files-{thread_index}"), move || {
             for job in job_receiver {
-                job.run(&*file_system);
+                job.run(&file_system);
                 job_notifier.notify();
             }
             Ok(())

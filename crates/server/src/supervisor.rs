@@ -15,14 +15,17 @@ use tokio::time::{sleep, timeout};
 
 use crate::capacity::estimate_room_capacity;
 use crate::data_directory::DataDirectory;
+use crate::disk_monitor::monitor_disk;
 use crate::event_loop::Clock;
 use crate::http::{MAX_CONNECTION_COUNT, build_router, serve_connections};
+use crate::logging::{flush_log, initialize_logging};
+use crate::quarantine::start_quarantine_checks;
 use crate::scheduling::disable_huge_pages;
+use crate::seeds::resolve_seeds_periodically;
 use crate::startup::ServerContext;
 use crate::thread_handle::{Command, ThreadHandle};
-use crate::{IoFactory, LogFormat, ServerConfig};
+use crate::{IoFactory, ServerConfig};
 
-const SEED_RESOLUTION_INTERVAL: Duration = Duration::from_secs(5);
 const READINESS_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// How long threads get to finish their current write once the server stops.
 const STOP_TIMEOUT: Duration = Duration::from_secs(1);
@@ -44,30 +47,22 @@ impl Spawner {
 }
 
 /// Runs a server until SIGTERM or SIGINT has drained it, or until a socket or a disk fails. A second signal ends the
-/// drain early. The server logs to standard error, at the level in `RUST_LOG`.
+/// drain early, and SIGHUP is ignored. The server logs to standard error, at the level in `RUST_LOG`.
 pub fn run(config: ServerConfig, io_factory: Arc<dyn IoFactory>) -> Result<()> {
     initialize_logging(config.log_format);
     disable_huge_pages();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let result = runtime.block_on(async {
         let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        // A closed terminal or a log rotation sends SIGHUP, possibly to every server at once.
+        let _ignored_hangups = signal(SignalKind::hangup())?;
         let wait_for_signal = async || tokio::select! { _ = terminate.recv() => (), _ = interrupt.recv() => () };
         serve(config, io_factory, wait_for_signal).await
     });
     // A name lookup in progress must not delay the exit.
     runtime.shutdown_background();
+    flush_log();
     result
-}
-
-fn initialize_logging(format: LogFormat) {
-    use std::io::IsTerminal;
-    let level = std::env::var("RUST_LOG").ok().and_then(|level| level.parse().ok()).unwrap_or(tracing::Level::INFO);
-    let builder = tracing_subscriber::fmt().with_max_level(level).with_writer(std::io::stderr).with_target(false);
-    // An error means that the embedding program has installed its own subscriber.
-    _ = match format {
-        LogFormat::Text => builder.with_ansi(std::io::stderr().is_terminal()).try_init(),
-        LogFormat::Json => builder.json().flatten_event(true).with_span_list(false).try_init(),
-    };
 }
 
 /// Like [`run`], on the caller's Tokio runtime, with `wait_for_stop_request` in place of the signals.
@@ -88,7 +83,8 @@ pub async fn serve(
         bootstrap_address: config.bootstrap_address,
     };
     let clock = Clock { io_factory, start: Instant::now() };
-    let context = Arc::new(ServerContext { config, cluster_config, data_directory, clock });
+    let context =
+        Arc::new(ServerContext { config, cluster_config, data_directory, clock, disk_metrics: Default::default() });
     let config = &context.config;
     context.check_removed_threads()?;
 
@@ -109,7 +105,8 @@ pub async fn serve(
         version = env!("CARGO_PKG_VERSION"),
         "started"
     );
-    let router = build_router(threads.clone(), config.api_keys.clone());
+    start_quarantine_checks(&context, &threads);
+    let router = build_router(threads.clone(), config.api_keys.clone(), context.disk_metrics.clone());
     let drain_on_request = async {
         wait_for_stop_request().await;
         tracing::info!("draining");
@@ -122,7 +119,8 @@ pub async fn serve(
         () = drain_on_request => Ok(()),
         never = warn_until_ready(config, &threads[0]) => match never {},
         never = serve_connections(listener, router, MAX_CONNECTION_COUNT) => match never {},
-        never = resolve_seeds_periodically(config, &threads) => match never {},
+        never = announce_seeds(config, &threads) => match never {},
+        Err(error) = monitor_disk(&context, &threads) => Err(error),
     };
     let stop_threads = async {
         broadcast_command(&threads, || Command::Stop).await;
@@ -169,32 +167,11 @@ async fn warn_until_ready(config: &ServerConfig, thread: &ThreadHandle) -> std::
     std::future::pending().await
 }
 
-/// A seed whose name does not resolve keeps its last addresses. A server without seeds is its own seed.
-async fn resolve_seeds_periodically(config: &ServerConfig, threads: &[ThreadHandle]) -> std::convert::Infallible {
-    let mut addresses_by_seed: Vec<Option<Vec<SocketAddr>>> = vec![None; config.seeds.len()];
-    let mut announced_addresses = Vec::new();
-    loop {
-        for (seed, addresses) in config.seeds.iter().zip(&mut addresses_by_seed) {
-            match tokio::net::lookup_host(seed).await {
-                Ok(found) => {
-                    let is_reachable = |address: &SocketAddr| address.is_ipv4() || config.peer_listen_address.is_ipv6();
-                    *addresses = Some(found.filter(is_reachable).collect());
-                }
-                Err(error) if addresses.is_none() => {
-                    tracing::warn!(seed, %error, "cannot resolve a seed yet");
-                    *addresses = Some(Vec::new());
-                }
-                Err(_) => {}
-            }
-        }
-        let mut addresses: Vec<_> = addresses_by_seed.iter().flatten().flatten().copied().collect();
-        addresses.extend(config.seeds.is_empty().then_some(config.peer_advertised_address));
-        addresses.sort_unstable();
-        addresses.dedup();
-        if addresses != announced_addresses {
-            broadcast_command(threads, || Command::SetSeedAddresses(addresses.clone())).await;
-            announced_addresses = addresses;
-        }
-        sleep(SEED_RESOLUTION_INTERVAL).await;
-    }
+/// Thread 0 is always a seed of its own server's threads.
+async fn announce_seeds(config: &ServerConfig, threads: &[ThreadHandle]) -> std::convert::Infallible {
+    let is_reachable = |address: &SocketAddr| address.is_ipv4() || config.peer_listen_address.is_ipv6();
+    let resolve_seed = async |seed: &str| Ok(tokio::net::lookup_host(seed).await?.filter(is_reachable).collect());
+    let announce_addresses =
+        async |addresses: Vec<_>| broadcast_command(threads, || Command::SetSeedAddresses(addresses.clone())).await;
+    resolve_seeds_periodically(&config.seeds, config.peer_advertised_address, resolve_seed, announce_addresses).await
 }

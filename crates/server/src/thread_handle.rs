@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use framelog_cluster::{ApiError, ApiRequest, ApiResponse, UnavailableReason};
+use framelog_fs::DiskSpace;
 use framelog_net::Notifier;
 use framelog_protocol::RoomId;
 use tokio::sync::{mpsc, oneshot};
@@ -20,6 +21,7 @@ pub(crate) enum Command {
     CallApi(ApiRequest, oneshot::Sender<ApiResponse>),
     TakeSnapshot(oneshot::Sender<ThreadSnapshot>),
     SetSeedAddresses(Vec<SocketAddr>),
+    SetDiskSpace(DiskSpace),
     RetryMemberFileWrite,
     CompleteArchiveVerification {
         room_id: RoomId,

@@ -5,8 +5,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Instant;
 
 use anyhow::{Context, Result};
+use framelog_fs::is_disk_full;
 use framelog_net::Notifier;
-use framelog_wal::Wal;
+use framelog_wal::{FULL_DISK_RETRY_INTERVAL, Wal};
 use tokio::sync::mpsc::{self, Receiver, Sender};
 
 use crate::metrics::WalMetrics;
@@ -92,8 +93,7 @@ impl WalWriter {
         framelog_net::request_short_time_slice();
         while let Some(Batch { sequence, release_sequence, mut bytes }) = self.batches.blocking_recv() {
             let start = Instant::now();
-            self.wal.append(sequence, &bytes).context("cannot write to the WAL")?;
-            self.wal.sync().context("cannot synchronize the WAL")?;
+            self.write_batch(sequence, &bytes).context("cannot write or synchronize the WAL")?;
             self.metrics.record_batch(bytes.len(), start.elapsed(), self.wal.get_segment_count());
             bytes.clear();
             _ = self.returned_buffers.try_send(bytes);
@@ -102,6 +102,25 @@ impl WalWriter {
                 self.notifier.notify();
             }
             self.wal.release(release_sequence).context("cannot delete a WAL segment")?;
+        }
+        Ok(())
+    }
+
+    /// Waits while the disk is full. A restart would free no space, and a running server still deletes old replays.
+    fn write_batch(&mut self, sequence: u64, bytes: &[u8]) -> std::io::Result<()> {
+        let mut has_waited = false;
+        while let Err(error) = self.wal.append(sequence, bytes).and_then(|()| self.wal.sync()) {
+            if !is_disk_full(&error) || self.batches.is_closed() {
+                return Err(error);
+            }
+            if !has_waited {
+                tracing::error!(%error, "this thread confirms nothing until the disk has space for its WAL");
+                has_waited = true;
+            }
+            std::thread::sleep(FULL_DISK_RETRY_INTERVAL);
+        }
+        if has_waited {
+            tracing::info!("the disk has space for the WAL again");
         }
         Ok(())
     }

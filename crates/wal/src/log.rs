@@ -113,7 +113,11 @@ impl Wal {
         while self.segment_ids.get(1).is_some_and(|&end_sequence| end_sequence <= release_sequence) {
             // The batches that supersede the released ones must be durable first.
             self.sync()?;
-            self.run_io(|wal| wal.directory.remove_segment(wal.segment_ids[0]))?;
+            match self.run_io(|wal| wal.directory.remove_segment(wal.segment_ids[0])) {
+                // A copy-on-write file system needs space to delete. The next call tries again.
+                Err(error) if is_disk_full(&error) => break,
+                result => result?,
+            }
             self.segment_ids.pop_front();
         }
         Ok(())

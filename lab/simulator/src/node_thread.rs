@@ -6,10 +6,10 @@ use std::sync::Arc;
 
 use framelog_cluster::{ApiRequest, ArchiveRequest, is_archive_file_intact};
 use framelog_file_queue::FileJob;
-use framelog_fs::MemoryFileSystem;
+use framelog_fs::{FileSystem, MemoryFileSystem, UnreservedSpace, is_disk_full};
 use framelog_node::{Node, NodeConfig, Pacing};
 use framelog_protocol::{DatagramQueue, Member, RoomId, prefetch};
-use framelog_wal::Wal;
+use framelog_wal::{FULL_DISK_RETRY_INTERVAL, Wal};
 use rustc_hash::FxHashMap;
 
 use crate::address::SocketKind;
@@ -178,6 +178,8 @@ impl NodeThread {
         if let Some(sequence) = self.synced_sequence.take() {
             self.node.handle_wal_synced(local_us, sequence);
         }
+        let space = self.file_system.get_disk_space("/".as_ref()).expect("the root exists");
+        self.node.set_low_on_disk_space(!space.can_take_rooms());
         self.node.advance(local_us);
         !self.client_socket.datagrams.is_empty()
     }
@@ -191,17 +193,29 @@ impl NodeThread {
         self.batch.clear();
         let Some(sequence) = self.node.poll_wal_batch(&mut self.batch) else { return Ok(None) };
         let release_sequence = self.node.get_wal_release_sequence();
-        self.wal.append(sequence, &self.batch)?;
+        self.wal
+            .append(sequence, &self.batch)
+            .or_else(|error| if is_disk_full(&error) { Ok(()) } else { Err(error) })?;
         self.pending_sync = Some(PendingSync { completion_us: get_completion_us(), sequence, release_sequence });
         Ok(Some(self.batch.len()))
     }
 
-    pub fn complete_sync(&mut self) -> io::Result<()> {
+    /// Returns false if the disk is full. The batch is then written again later.
+    pub fn complete_sync(&mut self) -> io::Result<bool> {
         let sync = self.pending_sync.take().expect("a sync is pending");
-        self.wal.sync()?;
+        let is_withdrawn = self.wal.get_next_sequence() == sync.sequence;
+        let append_result = if is_withdrawn { self.wal.append(sync.sequence, &self.batch) } else { Ok(()) };
+        match append_result.and_then(|()| self.wal.sync()) {
+            Err(error) if is_disk_full(&error) => {
+                let completion_us = sync.completion_us + FULL_DISK_RETRY_INTERVAL.as_micros() as u64;
+                self.pending_sync = Some(PendingSync { completion_us, ..sync });
+                return Ok(false);
+            }
+            result => result?,
+        }
         self.synced_sequence = Some(sync.sequence);
         self.wake_us = self.wake_us.min(sync.completion_us);
-        self.wal.release(sync.release_sequence)
+        self.wal.release(sync.release_sequence).map(|()| true)
     }
 
     /// Starts the node's next file job, and wakes the thread when the job in progress completes.
@@ -218,7 +232,7 @@ impl NodeThread {
     /// Runs the file job in progress if its duration has passed.
     pub fn complete_file_job(&mut self, now_us: u64) {
         if let Some((_, job)) = self.file_job.take_if(|(completion_us, _)| *completion_us <= now_us) {
-            job.run(&self.file_system);
+            job.run(&UnreservedSpace(Arc::new(self.file_system.clone())));
         }
     }
 

@@ -5,8 +5,11 @@
 mod c_example;
 mod cleanup;
 mod commands;
+mod disk_faults;
 mod faults;
+mod host_faults;
 mod hostile_input;
+mod live_match;
 mod recovery;
 mod redundancy;
 mod scheduling;

@@ -18,7 +18,7 @@ use subtle::ConstantTimeEq;
 pub(crate) use self::connections::{MAX_CONNECTION_COUNT, serve_connections};
 use self::error::HttpError;
 use crate::Secret;
-use crate::metrics::{HttpMetrics, ThreadSnapshot, encode_metrics};
+use crate::metrics::{DiskMetrics, HttpMetrics, ThreadSnapshot, encode_metrics};
 use crate::thread_handle::ThreadHandle;
 
 const MAX_BODY_BYTES: usize = 16 << 10;
@@ -29,6 +29,7 @@ struct ApiState {
     api_keys: Vec<Secret>,
     request_count: AtomicUsize,
     metrics: HttpMetrics,
+    disk_metrics: DiskMetrics,
 }
 
 impl ApiState {
@@ -52,9 +53,14 @@ impl ApiState {
     }
 }
 
-pub(crate) fn build_router(threads: Vec<ThreadHandle>, api_keys: Vec<Secret>) -> Router {
-    let state =
-        Arc::new(ApiState { threads, api_keys, request_count: AtomicUsize::new(0), metrics: HttpMetrics::default() });
+pub(crate) fn build_router(threads: Vec<ThreadHandle>, api_keys: Vec<Secret>, disk_metrics: DiskMetrics) -> Router {
+    let state = Arc::new(ApiState {
+        threads,
+        api_keys,
+        request_count: AtomicUsize::new(0),
+        metrics: HttpMetrics::default(),
+        disk_metrics,
+    });
     Router::new()
         .route("/v1/rooms", post(rooms::create_room))
         .route("/v1/rooms/{room_id}", get(rooms::inspect_room))
@@ -108,6 +114,6 @@ async fn check_readiness(State(state): State<Arc<ApiState>>) -> Result<&'static 
 }
 
 async fn get_metrics(State(state): State<Arc<ApiState>>) -> Result<impl IntoResponse, HttpError> {
-    let text = encode_metrics(&state.collect_snapshots().await?, &state.metrics);
+    let text = encode_metrics(&state.collect_snapshots().await?, &state.metrics, &state.disk_metrics);
     Ok(([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text))
 }

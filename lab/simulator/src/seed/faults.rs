@@ -258,7 +258,9 @@ impl FaultGenerator {
                 }
             }
             FaultClass::DiskError => {
-                FaultKind::DiskError { errno: Errno::Enospc, restart_after_s, disk, snapshot_age_s }
+                // A full disk stalls a server, and any other error ends it.
+                let errno = random.choose(&[Errno::Enospc, Errno::Eio]);
+                FaultKind::DiskError { errno, restart_after_s, disk, snapshot_age_s }
             }
             FaultClass::CpuThrottle => {
                 let period_ms = random.choose(&[20.0, 100.0, 200.0]);

@@ -1,9 +1,11 @@
 //! Starting and stopping a server's process, and the other fault actions.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
 
 use framelog_cluster::ClusterConfig;
+use framelog_fs::is_disk_full;
 use framelog_node::NodeConfig;
 use framelog_protocol::{BootId, Member, MemberId, NodeId, ServerId, Zone};
 use framelog_scenario::{DiskState, Impairments, RandomStream, RestartDisk, ServerAction};
@@ -155,7 +157,8 @@ impl Server {
     }
 
     fn start_process(&mut self, network: &Network, now_us: u64) {
-        if let Some(errno) = self.link.impairments.get_disk_errno() {
+        let disk_errno = self.link.impairments.get_disk_errno();
+        if let Some(errno) = disk_errno.filter(|errno| !is_disk_full(&io::Error::from_raw_os_error(*errno))) {
             self.exit = Some(Exit { time_us: now_us, reason: format!("cannot open the WAL: error number {errno}") });
             return;
         }
@@ -170,6 +173,7 @@ impl Server {
             let wall_time_us = self.get_wall_time_us(now_us);
             self.threads.push(NodeThread::start(config, files, self.settings.segment_bytes, local_us, wall_time_us));
         }
+        self.threads.iter().for_each(|thread| thread.file_system.set_write_errno(disk_errno));
     }
 
     fn create_node_config(&mut self, network: &Network, thread_index: usize) -> NodeConfig {

@@ -236,8 +236,13 @@ impl Server {
     fn complete_sync(&mut self, thread_index: usize, invariants: Option<&mut Invariants>) -> Result<(), String> {
         let thread = &mut self.threads[thread_index];
         let segment_count = thread.wal.get_segment_count();
-        thread.complete_sync().map_err(|error| format!("cannot synchronize the WAL: {error}"))?;
-        self.coverage.add_count("disk.released_segments", (segment_count - thread.wal.get_segment_count()) as u64);
+        let is_durable = thread.complete_sync().map_err(|error| format!("cannot synchronize the WAL: {error}"))?;
+        if !is_durable {
+            self.coverage.add_count("disk.full_retries", 1);
+            return Ok(());
+        }
+        self.coverage
+            .add_count("disk.released_segments", segment_count.saturating_sub(thread.wal.get_segment_count()) as u64);
         if let Some(invariants) = invariants {
             invariants.record_sync(thread.member.id);
         }

@@ -103,11 +103,15 @@ fn rooms_pause_without_a_majority_and_resume_unchanged() {
 }
 
 #[test]
-fn a_server_with_a_failing_disk_exits_and_rejoins() {
+fn a_server_with_a_full_or_failing_disk_rejoins() {
     let faults = r#"
         { at_s = 1, kind = "disk_error", errno = "ENOSPC", target = "busiest", expect = "failover", duration_s = 2, restart_after_s = 0.5 },
         { at_s = 5, kind = "kill", target = "successor", expect = "failover" }"#;
-    assert_metric_at_most(&simulate_faults(3, 7, faults), "failover_stall_max_ms", 150.0);
+    for errno in ["ENOSPC", "EIO"] {
+        let outcome = simulate_faults(3, 7, &faults.replace("ENOSPC", errno));
+        assert_metric_at_most(&outcome, "failover_stall_max_ms", 150.0);
+        assert_eq!(outcome.coverage.get_count("disk.full_retries") > 0, errno == "ENOSPC");
+    }
 }
 
 /// Server 0 falls behind, and `third_disk` and an old copy replace the two disks that have all frames.

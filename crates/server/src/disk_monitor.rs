@@ -1,0 +1,40 @@
+//! Checks once a second that the data directory is still there, and how much space its disk has.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use tokio::task::spawn_blocking;
+
+use crate::startup::ServerContext;
+use crate::thread_handle::{Command, ThreadHandle};
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Returns only with the error that must end the server.
+pub(crate) async fn monitor_disk(context: &Arc<ServerContext>, threads: &[ThreadHandle]) -> Result<Infallible> {
+    let mut reported_state = (false, true);
+    loop {
+        let task_context = context.clone();
+        let space = spawn_blocking(move || task_context.data_directory.check_and_measure_space()).await??;
+        context.disk_metrics.available_bytes.set(space.available_bytes as i64);
+        context.disk_metrics.size_bytes.set(space.total_bytes as i64);
+        let (available_bytes, can_take_rooms) = (space.available_bytes, space.can_take_rooms());
+        if reported_state != (space.needs_warning(), can_take_rooms) {
+            reported_state = (space.needs_warning(), can_take_rooms);
+            match space.needs_warning() {
+                true => tracing::warn!(
+                    available_bytes,
+                    can_take_rooms,
+                    "the disk of --data-directory is almost full: free space, enlarge it or lower --retention-s"
+                ),
+                false => tracing::info!(available_bytes, "the disk of --data-directory has enough space again"),
+            }
+        }
+        for thread in threads {
+            thread.send_command(Command::SetDiskSpace(space)).await;
+        }
+        tokio::time::sleep(CHECK_INTERVAL).await;
+    }
+}
