@@ -301,7 +301,8 @@ impl Coordination {
 }
 
 fn is_phase_over(round: &Round, context: &Context, view: &View) -> bool {
-    !round.is_awaiting_reply(view) || round.is_older_than(context, PHASE_TIMEOUT_US + context.round_trip_us)
+    !round.is_awaiting_reply(view) && round.is_settled(context, STRAGGLER_TIMEOUT_US)
+        || round.is_older_than(context, PHASE_TIMEOUT_US + context.round_trip_us)
 }
 
 fn find_preempting_round(round: &Round) -> Option<u32> {

@@ -1,6 +1,7 @@
 //! The control planes of many nodes on virtual time, over a model of rooms that stands in for the replicated log.
 
 mod archive_copies;
+mod creation_latency;
 mod handover;
 mod harness;
 mod idempotency;

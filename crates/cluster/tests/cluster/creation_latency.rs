@@ -1,0 +1,73 @@
+//! Creation on healthy servers while others are sick, leaving or far away.
+
+use std::collections::BTreeMap;
+
+use crate::harness::{Network, build_create_request, unwrap_creation};
+
+const REQUEST_INTERVAL_MS: u64 = 50;
+const REQUEST_COUNT: usize = 400;
+
+/// Sends requests with and without a key to the first three nodes, and calls `run_step` before each.
+#[track_caller]
+fn assert_creation_within(network: &mut Network, timeout_ms: u64, mut run_step: impl FnMut(&mut Network, usize)) {
+    let (mut pending, start_us) = (BTreeMap::new(), network.now_us);
+    for step in 0.. {
+        if step < REQUEST_COUNT {
+            run_step(network, step);
+            let key = (step % 2 == 0).then(|| format!("key {step}"));
+            pending.insert(network.send_request(step % 3, build_create_request(key.as_deref())), network.now_us);
+        } else if pending.is_empty() {
+            return;
+        }
+        network.run_for_ms(REQUEST_INTERVAL_MS);
+        pending.retain(|request_id, sent_us| {
+            let result = network.responses.remove(request_id).map(unwrap_creation);
+            let is_in_time = network.now_us <= *sent_us + timeout_ms * 1000;
+            assert!(is_in_time && !matches!(result, Some(Err(_))), "sent after {} us: {result:?}", *sent_us - start_us);
+            result.is_none()
+        });
+    }
+}
+
+#[test]
+fn a_server_that_sends_but_cannot_receive_delays_no_creation_by_a_second() {
+    for server_count in 4..10 {
+        let mut network = Network::new(server_count as u64).with_servers(server_count);
+        network.blocked_links.extend((0..server_count).map(|sender| (sender, 3)));
+        assert_creation_within(&mut network, 1000, |_, _| {});
+    }
+}
+
+#[test]
+fn a_server_that_reaches_only_one_other_delays_no_creation_by_a_second() {
+    for server_count in 4..10 {
+        let mut network = Network::new(server_count as u64).with_servers(server_count);
+        network.blocked_links.extend((1..server_count).flat_map(|other| [(other, 3), (3, other)]));
+        assert_creation_within(&mut network, 1000, |_, _| {});
+    }
+}
+
+#[test]
+fn an_announced_scale_in_across_zones_delays_no_creation_by_a_second() {
+    for seed in 0..4 {
+        let mut network = Network::new(seed).with_servers(9);
+        assert_creation_within(&mut network, 1000, |network, step| match step {
+            10 => (3..9).for_each(|index| network.call_node(index, |cluster, _, _| cluster.begin_drain())),
+            23..29 => {
+                network.call_node(step - 20, |cluster, now_us, host| cluster.leave(now_us, host));
+                network.stop_node(step - 20);
+            }
+            _ => {}
+        });
+    }
+}
+
+#[test]
+fn with_250_ms_between_servers_each_request_makes_one_room_within_two_seconds() {
+    let mut network = Network::new(60);
+    network.delay_us = 124_000;
+    let mut network = network.with_servers(9);
+    assert_creation_within(&mut network, 2000, |_, _| {});
+    assert_eq!(network.world.rooms.len(), REQUEST_COUNT);
+    assert!(network.get_metrics().iter().all(|metrics| metrics.alive_node_count == 9 && metrics.copyset_count >= 3));
+}
