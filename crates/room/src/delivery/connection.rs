@@ -70,6 +70,7 @@ pub(super) struct Connection {
     /// The client counts as silent from this time. It is zero if the client wants no entries.
     silent_from_us: u64,
     last_sent_us: u64,
+    was_denied_budget: bool,
     checksum_acknowledgement: Option<u32>,
     window: SendWindow,
     path: Path,
@@ -97,6 +98,7 @@ impl Connection {
             replica_list_version: 0,
             last_received_us: now_us,
             silent_from_us: 0,
+            was_denied_budget: false,
             last_sent_us: 0,
             checksum_acknowledgement: None,
             window: SendWindow::new(),
@@ -213,6 +215,11 @@ impl Connection {
         }
     }
 
+    /// Returns whether the node's datagram budget has held back entries since the previous call.
+    pub fn take_budget_denial(&mut self) -> bool {
+        std::mem::take(&mut self.was_denied_budget)
+    }
+
     /// Sends at most one datagram, and returns when to try again if entries remain that time alone holds back.
     #[inline]
     pub fn send(&mut self, now_us: u64, offer: Offer, host: &mut impl Host) -> Option<u64> {
@@ -238,6 +245,7 @@ impl Connection {
             if now_us < self.last_sent_us + interval_us {
                 retry_us = Some((self.last_sent_us + interval_us).max(now_us + CATCH_UP_INTERVAL_US));
             } else if !host.take_datagram_budget(class) {
+                self.was_denied_budget = true;
                 retry_us = Some(now_us + BUDGET_RETRY_US);
             }
             selection.take_if(|_| retry_us.is_some());

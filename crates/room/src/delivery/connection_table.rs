@@ -24,6 +24,8 @@ pub(super) struct ConnectionTable {
     /// Players first, then spectators.
     connections: Vec<Connection>,
     player_count: usize,
+    /// Where the latest pass over the spectators began.
+    first_spectator_index: usize,
 }
 
 impl ConnectionTable {
@@ -37,8 +39,17 @@ impl ConnectionTable {
     }
 
     #[inline]
-    pub fn get_spectators(&mut self) -> &mut [Connection] {
-        &mut self.connections[self.player_count..]
+    /// Starts with the first spectator for which the previous pass had no budget, so that a short budget starves none.
+    pub fn get_spectators(&mut self) -> impl Iterator<Item = &mut Connection> {
+        let spectators = &mut self.connections[self.player_count..];
+        self.first_spectator_index = self.first_spectator_index.min(spectators.len());
+        for index in (self.first_spectator_index..spectators.len()).chain(0..self.first_spectator_index).rev() {
+            if spectators[index].take_budget_denial() {
+                self.first_spectator_index = index;
+            }
+        }
+        let (earlier, later) = spectators.split_at_mut(self.first_spectator_index);
+        later.iter_mut().chain(earlier)
     }
 
     #[inline]

@@ -1,5 +1,7 @@
 //! P9 holds for spectators, whichever replica serves them.
 
+use framelog_simulator::{RunOptions, run_scenario};
+
 use crate::{assert_metric_at_most, create_scenario, simulate_scenario};
 
 #[test]
@@ -12,4 +14,17 @@ fn spectators_leave_a_dead_or_drained_server_within_the_stall_limit() {
         scenario.profiles.get_mut("probe").unwrap().base_rtt_ms = 80.0.into();
         assert_metric_at_most(&simulate_scenario(&scenario), "spectator_stall_max_ms", 300.0);
     }
+}
+
+#[test]
+fn spectators_share_a_datagram_budget_that_is_too_small_for_all() {
+    let mut scenario = create_scenario(
+        3,
+        1,
+        r#"{ at_s = 0, target = "all", expect = "none", kind = "pause", duration_s = 0.006, repeat_count = 125, repeat_interval_s = 0.008 }"#,
+    );
+    scenario.room_classes[0].spectators = true;
+    (scenario.size.single_machine.rooms, scenario.size.single_machine.spectators_per_room) = (1, 1600);
+    let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
+    assert_metric_at_most(&outcome, "spectator_stall_max_ms", 300.0);
 }
