@@ -76,6 +76,11 @@ impl TickSeries {
         }
     }
 
+    /// Iterates over the times of the runs of consecutive ticks.
+    pub fn iter_runs(&self, period_us: u64) -> impl Iterator<Item = Interval> {
+        self.runs.iter().map(move |&(start_us, count)| Interval::new(start_us, start_us + u64::from(count) * period_us))
+    }
+
     /// Counts the ticks inside `windows`, which are disjoint.
     pub fn count_within(&self, windows: &[Interval], period_us: u64) -> u64 {
         let count_before = |time_us: u64| -> u64 {

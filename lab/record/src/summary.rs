@@ -222,6 +222,13 @@ pub(crate) struct Attempts {
     pub deliveries: Vec<(SocketAddr, Interval)>,
 }
 
+impl Attempts {
+    /// Iterates over the parts of the silences in which the client was sending.
+    pub fn iter_link_outages(&self) -> impl Iterator<Item = Interval> {
+        self.silences.iter().flat_map(|silence| silence.subtract(self.idle_times.iter().copied()))
+    }
+}
+
 /// How a client's match ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Outcome {

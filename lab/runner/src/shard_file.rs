@@ -10,7 +10,7 @@ use framelog_record::{Report, ShardRecord, ShardResult, Timeline};
 use framelog_scenario::{Scenario, Size};
 use serde::{Deserialize, Serialize};
 
-const SHARD_FORMAT_VERSION: u32 = 1;
+const SHARD_FORMAT_VERSION: u32 = 2;
 
 /// What all shards of one run have in common.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -67,6 +67,7 @@ pub const METRIC_NAMES: &[&str] = &[
     "online_ticks",
     "freeze_share",
     "missed_share",
+    "missed_run_max_ms",
     "missed_changed_share",
     "delayed_input_share",
     "reference_freeze_share",

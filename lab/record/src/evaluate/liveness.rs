@@ -1,12 +1,12 @@
 //! The promises about answers: the reconnect window (P5 to P7, P22), finished matches (P15) and joins (P20).
 
-use framelog_scenario::{JOIN_TIMEOUT_MARGIN_US, RoomPlan, Scenario};
+use framelog_scenario::{ClientRole, JOIN_TIMEOUT_MARGIN_US, RoomPlan, Scenario};
 
 use super::reachability::Reachability;
 use super::windows::RoomWindows;
 use crate::ViolationKind::*;
 use crate::series::Interval;
-use crate::summary::{Attempts, ClientSummary, MIN_SILENCE_US, Outcome, RoomSummary, Seconds};
+use crate::summary::{ClientSummary, MIN_SILENCE_US, Outcome, RoomSummary, Seconds};
 use crate::violation::Violations;
 use crate::{AbsenceKind, CreationReply, Expectation, RefusalReason, Role, Timeline};
 
@@ -49,6 +49,7 @@ impl LivenessChecker<'_> {
             self.violations.add(UnansweredJoins, format_args!("{label}: the creation request got no answer"));
         }
         self.check_idempotency();
+        self.check_spectator_token();
         for client in room.clients.iter().filter(|client| client.info.role != Role::Intruder && !client.info.is_faulty)
         {
             self.check_join(client);
@@ -125,12 +126,32 @@ impl LivenessChecker<'_> {
         self.violations.add(UnansweredJoins, message);
     }
 
+    /// P20: a spectator starts only once it has a token, so a room in which none started got no answer to that request.
+    fn check_spectator_token(&mut self) {
+        let room = self.room;
+        let (Some((created_us, _)), Some(play_time)) = (room.creation_reply, room.play_time) else { return };
+        if room.info.arrival.spectator_count == 0
+            || room.clients.iter().any(|client| client.info.role == Role::Spectator)
+        {
+            return;
+        }
+        let plan = RoomPlan::new(self.scenario, room.info.arrival);
+        let spectators = plan.clients.iter().filter(|client| client.role == ClientRole::Spectator);
+        let Some(join_delay_us) = spectators.filter_map(|client| client.join_delay_us).min() else { return };
+        let end_us = play_time.end_us.min(room.end_requested_us.unwrap_or(u64::MAX));
+        if Interval::new(created_us, end_us).get_uncovered_us(self.iter_excused_times())
+            >= join_delay_us + ANSWER_TIMEOUT_US
+        {
+            let label = room.get_label(None);
+            self.violations.add(UnansweredJoins, format_args!("{label}: the spectator token request got no answer"));
+        }
+    }
+
     /// P20: every join is answered.
     fn check_join(&mut self, client: &ClientSummary) {
         let wait =
             Interval::new(client.first_attempt_us, client.joined_us.unwrap_or(self.room.get_client_end_us(client)));
-        let Attempts { silences, idle_times, .. } = &client.attempts;
-        let drops = silences.iter().flat_map(|silence| silence.subtract(idle_times.iter().copied()));
+        let drops = client.attempts.iter_link_outages();
         let wait_us = wait.get_uncovered_us(self.iter_excused_times().chain(drops).chain(self.iter_absences(client)));
         if wait_us >= ANSWER_TIMEOUT_US && !self.is_abort_allowed(client) {
             let detail = format_args!("the join at {} got no answer in {}", Seconds(wait.start_us), Seconds(wait_us));

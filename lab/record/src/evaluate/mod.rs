@@ -93,6 +93,7 @@ impl RoomEvaluator<'_> {
             profile.ticks.merge_from(count_ticks(room, player, &counted_times));
             profile.reference_ticks.merge_from(reference.ticks);
             reference.rebind_gaps_us.iter().for_each(|&gap_us| self.result.rebind_gap_us.record(gap_us));
+            self.measure_missed_runs(player);
             self.measure_answers(player);
             self.measure_catch_ups(player);
             if room.info.arrival.is_probe {
@@ -178,6 +179,13 @@ impl RoomEvaluator<'_> {
                 self.result.unprovoked_failovers.insert((server_index, learned_us / SECOND_US));
             }
         }
+    }
+
+    /// P18: measures the longest time in which the player's packets arrived, but none of its inputs was confirmed.
+    fn measure_missed_runs(&mut self, player: &ClientSummary) {
+        let excused_times = || self.windows.select_permitted_pauses().chain(player.attempts.iter_link_outages());
+        let runs = player.misses.iter_runs(self.room.get_period_us());
+        self.result.missed_run_us.record(runs.map(|run| run.get_uncovered_us(excused_times())).max().unwrap_or(0));
     }
 
     /// Measures the time until the client is seated, and the time from its latest attempt or return until a refusal.

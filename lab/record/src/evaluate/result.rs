@@ -26,6 +26,8 @@ pub struct ShardResult {
     pub(crate) stalls: StallResult,
     /// From a creation request until its answer, outside `pause` and `abort` windows.
     pub(crate) creation_us: Histogram,
+    /// Each player's longest run of missed inputs.
+    pub(crate) missed_run_us: Histogram,
     pub(crate) join_us: Histogram,
     pub(crate) refusal_us: Histogram,
     pub(crate) rebind_gap_us: Histogram,
@@ -45,6 +47,7 @@ merge_fields!(ShardResult {
     load,
     stalls,
     creation_us,
+    missed_run_us,
     join_us,
     refusal_us,
     rebind_gap_us,

@@ -175,6 +175,7 @@ pub(super) fn compute_run_metrics(plan: &Plan, size: &Size, timeline: &Timeline,
     if timeline.faults.iter().any(|fault| fault.expect == Expectation::Failover) {
         metrics.insert_max("failover_stall_max_ms", metrics.get("stall_max_ms"));
     }
+    metrics.insert_ms("missed_run_max_ms", result.missed_run_us.get_max());
     metrics.insert_ms("creation_p99_ms", result.creation_us.get_percentile(99));
     metrics.insert_ms("creation_max_ms", result.creation_us.get_max());
     metrics.insert_max("live_room_share_min", compute_live_room_share(size, result));

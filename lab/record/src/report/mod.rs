@@ -15,9 +15,14 @@ use crate::{Expectation, ShardResult, Timeline, ViolationKind, ViolationList};
 
 /// A run is void as a speed measurement if the load generator's ticks are later than this at p99.
 const MAX_TICK_LATENESS_MS: f64 = 2.0;
-/// P9, P23, P16 and P20, for each run that measures the figure and whose scenario has no gate of that name.
-const DEFAULT_GATES: [(&str, f64); 4] =
-    [("stall_max_ms", 300.0), ("resume_max_ms", 10_000.0), ("live_room_share_min", 0.9), ("creation_max_ms", 5_000.0)];
+/// P9, P23, P18, P16 and P20, for each run that measures the figure and whose scenario has no gate of that name.
+const DEFAULT_GATES: [(&str, f64); 5] = [
+    ("stall_max_ms", 300.0),
+    ("resume_max_ms", 10_000.0),
+    ("missed_run_max_ms", 3_000.0),
+    ("live_room_share_min", 0.9),
+    ("creation_max_ms", 5_000.0),
+];
 
 /// The outcome of a run. It serializes to the JSON report, and displays as a summary.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -40,6 +40,7 @@ const SECTIONS: [(&str, &[&str]); 5] = [
         &[
             "stall_max_ms",
             "spectator_stall_max_ms",
+            "missed_run_max_ms",
             "rollback_depth_mean_frames",
             "mix_freeze_vs_reference",
             "mix_missed_vs_reference",

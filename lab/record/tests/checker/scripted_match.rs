@@ -76,6 +76,7 @@ pub struct Room {
     pub creation_reply_us: u64,
     pub match_length_us: u64,
     pub is_probe: bool,
+    pub spectator_count: usize,
     pub end_requested_us: Option<u64>,
     pub roles: Vec<Role>,
     pub steps: Vec<Step>,
@@ -89,6 +90,7 @@ impl Room {
             creation_reply_us: 0,
             match_length_us: 40 * SECOND_US,
             is_probe: true,
+            spectator_count: 0,
             end_requested_us: None,
             roles,
             steps: Vec::new(),
@@ -171,9 +173,9 @@ impl Room {
     }
 
     fn record_steps(&self, scenario: &Scenario, recorder: &mut Recorder, room_index: u64) {
-        let Self { match_length_us, is_probe, .. } = *self;
+        let Self { match_length_us, is_probe, spectator_count, .. } = *self;
         let arrival =
-            RoomArrival { room_index, class_index: 0, time_us: 0, match_length_us, is_probe, spectator_count: 0 };
+            RoomArrival { room_index, class_index: 0, time_us: 0, match_length_us, is_probe, spectator_count };
         let room = recorder.open_room(0, RoomInfo::new(scenario, &RoomPlan::new(scenario, arrival)));
         self.creation_replies
             .iter()

@@ -1,4 +1,4 @@
-//! P9 and P15: a stall or a hang fails the run in any room, at any time, unless the client's own link explains it.
+//! A lack of service fails the run in any room and at any time, unless a fault or the client's own link explains it.
 
 use std::ops::Range;
 
@@ -107,4 +107,19 @@ fn creations_that_time_out_in_the_warm_up_fail_the_run() {
     });
     assert_missed_gates(&run, &["creation_max_ms", "live_room_share_min"]);
     assert_eq!(run.check().metrics.get("admitted_share_min"), Some(0.5));
+}
+
+#[test]
+fn a_seat_whose_inputs_are_all_missed_for_seconds_fails_the_run() {
+    assert_missed_gates(
+        &Run::from_script(Script { late_frames: 600..900, ..Script::default() }),
+        &["missed_run_max_ms"],
+    );
+}
+
+#[test]
+fn spectators_that_never_got_a_token_fail_the_run() {
+    let mut run = Run::from_script(Script::default());
+    run.rooms[0].spectator_count = 2;
+    assert_missed_gates(&run, &["unanswered_joins"]);
 }
