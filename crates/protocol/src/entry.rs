@@ -169,6 +169,12 @@ pub enum Entry<'a> {
 }
 
 impl<'a> Entry<'a> {
+    /// Returns whether `payload` has the tag of [`Entry::Ended`], without decoding the rest.
+    #[inline]
+    pub fn is_end(payload: &[u8]) -> bool {
+        Reader::new(payload).read_varint() == Ok(ENDED)
+    }
+
     /// Writes the entry's payload.
     #[inline]
     pub fn encode(&self, writer: &mut impl Writer) {

@@ -6,6 +6,7 @@
 
 use framelog_protocol::{DecodeError, Reader, Writer};
 
+use crate::ballot::Position;
 use crate::configuration::CommittedNodes;
 use crate::former_members::FormerMembers;
 use crate::message::Buffer;
@@ -21,6 +22,7 @@ pub(crate) enum RecordType {
     Tombstone,
     EndedTombstone,
     Checkpoint,
+    StableLength,
 }
 
 #[inline]
@@ -37,6 +39,13 @@ pub(crate) fn write_checkpoint(log: &Log, host: &mut impl Host) -> u64 {
     buffer.write_u64(log.get_prefix_generation().expect("the log has a checkpoint"));
     log.encode_checkpoint(&mut buffer);
     host.write_record(&buffer)
+}
+
+pub(crate) fn write_stable_length(position: Position, host: &mut impl Host) {
+    let mut buffer = Buffer::new();
+    buffer.write_u8(RecordType::StableLength as u8);
+    position.encode(&mut buffer);
+    host.write_record(&buffer.0);
 }
 
 pub(crate) fn write_state(
@@ -73,16 +82,19 @@ pub struct Restorer {
     notes: Vec<u32>,
     log: Log,
     commit_length: u32,
+    /// The end of a prefix that was stable. Later records may have replaced it.
+    stable_position: Position,
 }
 
 impl Restorer {
     /// Applies the room's next record.
     pub fn apply_record(&mut self, bytes: &[u8]) -> Result<(), DecodeError> {
-        use RecordType::{Checkpoint, EndedTombstone, Entries, ReplicaState, Tombstone};
+        use RecordType::{Checkpoint, EndedTombstone, Entries, ReplicaState, StableLength, Tombstone};
         let mut reader = Reader::new(bytes);
-        let record_types = [Entries, ReplicaState, Tombstone, EndedTombstone, Checkpoint];
+        let record_types = [Entries, ReplicaState, Tombstone, EndedTombstone, Checkpoint, StableLength];
         match read_variant(&mut reader, &record_types, "record type")? {
             Checkpoint => self.apply_checkpoint(reader.read_u64()?, Log::decode_checkpoint(&mut reader)?),
+            StableLength => self.stable_position = Position::decode(&mut reader)?,
             Entries => {
                 let segment = Segment::decode(&mut reader)?;
                 // A gap means that earlier batches were deleted, so a later snapshot repeats these entries.
@@ -127,13 +139,16 @@ impl Restorer {
     pub fn finish(self, now_us: u64) -> Option<RoomState> {
         let (record_type, state) = self.state?;
         Some(match record_type {
-            RecordType::ReplicaState => RoomState::Replica(Box::new(Replica::from_parts(
-                now_us,
-                state,
-                self.notes,
-                self.log,
-                self.commit_length,
-            ))),
+            RecordType::ReplicaState => {
+                let length = self.stable_position.length;
+                let is_in_log =
+                    length <= self.log.get_length() && self.log.get_position(length) == self.stable_position;
+                let stable_length = if is_in_log { length } else { 0 };
+                let mut replica =
+                    Replica::from_parts(now_us, state, self.notes, self.log, self.commit_length.max(stable_length));
+                replica.mark_stable(stable_length);
+                RoomState::Replica(Box::new(replica))
+            }
             _ => RoomState::Tombstone(Tombstone::new(
                 state,
                 record_type == RecordType::EndedTombstone,

@@ -1,7 +1,10 @@
 //! The state of the match after the entries that this replica knows to be committed.
 
-use framelog_protocol::{DecodeError, Entry, History, HistoryCheckpoint, Upstream};
+use framelog_protocol::{DecodeError, Entry, History, HistoryCheckpoint};
 use framelog_replication::{Log, Replica};
+
+use crate::release::RESULT_TIMEOUT_US;
+use crate::stable_prefix::is_stable_without_acknowledgement;
 
 /// For this long a new or restored replica applies old entries rather than following the match.
 const REPLAY_DURATION_US: u64 = 2_000_000;
@@ -13,6 +16,8 @@ pub(crate) struct LogChanges {
     pub has_new_status: bool,
     /// The entries included the log's newest recovery.
     pub has_recovered: bool,
+    /// The end has become stable.
+    pub has_result: bool,
     /// The entries showed for the first time that no frame follows.
     pub stop: Option<StopAge>,
 }
@@ -37,11 +42,12 @@ pub(crate) struct CommittedLog {
     history: Option<History>,
     /// When `history` last gained a frame, or before the first frame, any entry.
     frame_commit_us: u64,
-    /// The longest log that any player has acknowledged.
-    player_acknowledged_length: u32,
+    is_stable_without_acknowledgement: bool,
     /// The length that includes the start entry.
     started_length: Option<u32>,
     ending: Option<Ending>,
+    /// The state before the end, from when the end is committed until it is stable.
+    history_before_end: Option<Box<History>>,
     created_us: u64,
     /// Why an entry of the log does not decode. Only a faulty peer or disk can put one there.
     corruption: Option<Box<DecodeError>>,
@@ -60,9 +66,10 @@ impl CommittedLog {
         Self {
             history: None,
             frame_commit_us: now_us,
-            player_acknowledged_length: 0,
+            is_stable_without_acknowledgement: false,
             started_length: None,
             ending: None,
+            history_before_end: None,
             created_us: now_us,
             corruption: None,
         }
@@ -94,10 +101,6 @@ impl CommittedLog {
         self.started_length
     }
 
-    pub fn get_player_acknowledged_length(&self) -> u32 {
-        self.player_acknowledged_length
-    }
-
     /// Returns when the newest frame was committed here, or before the first frame, the newest entry.
     #[inline]
     pub fn get_frame_commit_us(&self) -> u64 {
@@ -113,6 +116,17 @@ impl CommittedLog {
         self.ending.map(|ending| ending.committed_us)
     }
 
+    /// Returns the state that the room API may report: that of the committed entries, without an end that is not stable.
+    pub fn get_reportable_history(&self) -> Option<&History> {
+        self.history_before_end.as_deref().or(self.history.as_ref())
+    }
+
+    /// Returns until when the result waits for the committed end to become stable, unless it does not wait.
+    #[inline]
+    pub fn get_result_deadline_us(&self) -> Option<u64> {
+        self.history_before_end.as_ref().and(self.ending).map(|ending| ending.committed_us + RESULT_TIMEOUT_US)
+    }
+
     pub fn has_ended(&self) -> bool {
         self.ending.is_some()
     }
@@ -126,39 +140,13 @@ impl CommittedLog {
         self.ending.iter_mut().for_each(|ending| ending.committed_us = now_us.min(ending.committed_us + stall_us));
     }
 
-    /// Notes that a seated player has the first `length` entries of this log.
-    #[inline]
-    pub fn raise_player_acknowledged_length(&mut self, length: u32) {
-        self.player_acknowledged_length = self.player_acknowledged_length.max(length);
-    }
-
-    /// Takes in a seated player's acknowledgement. One from a later epoch, or of entries that are not committed here,
-    /// is of another log.
-    #[inline]
-    pub fn handle_acknowledgement(&mut self, upstream: &Upstream, replica: &Replica) {
-        if upstream.epoch <= replica.get_committed_epoch() && upstream.acknowledged_length <= self.get_length() {
-            self.raise_player_acknowledged_length(upstream.acknowledged_length);
-        }
-    }
-
-    /// Lets a move to another node finish once a recovery from the nodes that missed it would lack a witness.
-    #[inline]
-    pub fn confirm_receipt(&self, replica: &mut Replica) {
-        let (Some(length), Some(history)) = (replica.get_awaited_receipt(), &self.history) else { return };
-        // A seat that is open and unclaimed here is so in every older log, where it is a missing witness.
-        let has_unclaimed_seat = history.get_seats().iter().any(|seat| seat.session_id.is_none() && !seat.is_closed());
-        if self.player_acknowledged_length >= length || has_unclaimed_seat || history.has_ended() {
-            replica.confirm_receipt(length);
-        }
-    }
-
     /// Applies the entries that `replica` has committed since the previous call.
     #[inline]
     pub fn update(&mut self, now_us: u64, replica: &mut Replica) -> LogChanges {
         let mut changes = LogChanges::default();
         if replica.take_truncated_length().is_some_and(|length| length < self.get_length()) {
             (self.history, self.started_length, self.ending) = (None, None, None);
-            (self.player_acknowledged_length, changes.has_new_status) = (0, true);
+            (self.history_before_end, changes.has_new_status) = (None, true);
         }
         let (old_length, length) = (self.get_length(), replica.get_commit_length());
         if old_length < length && self.corruption.is_none() {
@@ -169,6 +157,13 @@ impl CommittedLog {
                 && replica
                     .get_last_recovery()
                     .is_some_and(|recovery| (old_length + 1..=length).contains(&recovery.length));
+            if self.is_stable_without_acknowledgement {
+                replica.mark_stable(self.get_length());
+            }
+        }
+        if self.ending.is_some_and(|ending| ending.length <= replica.get_stable_length()) {
+            changes.has_result = self.history_before_end.take().is_some();
+            changes.has_new_status |= changes.has_result;
         }
         changes
     }
@@ -178,6 +173,7 @@ impl CommittedLog {
     fn apply_log(&mut self, now_us: u64, log: &Log, length: u32, changes: &mut LogChanges) -> Result<(), DecodeError> {
         if self.get_length() < log.get_tail_start() {
             let HistoryCheckpoint { history, started_length } = decode_checkpoint(log)?;
+            self.is_stable_without_acknowledgement = is_stable_without_acknowledgement(&history);
             (self.history, self.started_length, changes.has_new_status) = (Some(history), started_length, true);
         }
         self.apply_entries(now_us, log.get_payloads(self.get_length(), length), changes)
@@ -194,13 +190,17 @@ impl CommittedLog {
         let history = match &mut self.history {
             Some(history) => history,
             absent => {
-                changes.has_new_status = true;
+                (changes.has_new_status, self.is_stable_without_acknowledgement) = (true, true);
                 absent.insert(History::from_first_entry(payloads.next().unwrap_or_default())?)
             }
         };
         let (old_frame_count, had_all_frames) = (history.get_frame_count(), history.has_all_frames());
         for payload in payloads {
+            if Entry::is_end(payload) {
+                self.history_before_end = Some(Box::new(history.clone()));
+            }
             match history.apply(payload)? {
+                Entry::Frame(_) => continue,
                 Entry::Internal => changes.has_new_status = true,
                 Entry::Started => self.started_length = Some(history.get_length()),
                 Entry::Ended(_) => {
@@ -209,6 +209,7 @@ impl CommittedLog {
                 }
                 _ => {}
             }
+            self.is_stable_without_acknowledgement = is_stable_without_acknowledgement(history);
         }
         if history.has_all_frames() && !had_all_frames {
             let is_replay = self.frame_commit_us < self.created_us + REPLAY_DURATION_US;

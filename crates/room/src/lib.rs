@@ -13,7 +13,8 @@
 //! | `role` | Holds what only a leader, a follower or an ended room has |
 //! | `presence` | Decides the reconnect window, and who is served |
 //! | `relay` | Forwards the players who cannot reach the leader |
-//! | `progress` | Tells followers the schedule, and what spectators may see |
+//! | `progress` | Tells followers the schedule |
+//! | `stable_prefix` | Decides who may see entries that a recovery could still discard; `release` bounds their wait |
 //! | `recovery` | Collects the players' reports on logs that may be old copies |
 
 mod committed;
@@ -24,9 +25,11 @@ mod presence;
 mod progress;
 mod recovery;
 mod relay;
+mod release;
 mod role;
 mod room;
 mod sequencer;
+pub mod stable_prefix;
 mod timers;
 
 pub use delivery::CONNECTION_SERIAL_BITS;

@@ -46,7 +46,6 @@ impl Sender {
 pub(crate) struct ProgressReport {
     pub schedule_id: u8,
     pub room_time_us: i64,
-    pub player_acknowledged_length: u32,
 }
 
 /// The reconnect window that a replica's latest contact with the player of `seats` started.
@@ -62,8 +61,6 @@ pub(crate) struct ContactReport {
 pub(crate) enum RoomMessage<'a> {
     /// From the leader.
     Progress(ProgressReport),
-    /// From a follower with spectators, which needs `Progress` often.
-    Subscribe,
     /// From a follower, or a leader that is handing over: a message from a client that may not reach the leader.
     Relay { sender: Sender, upstream: Upstream<'a> },
     /// From any replica.
@@ -85,12 +82,10 @@ impl<'a> RoomMessage<'a> {
 
     fn encode(&self, writer: &mut impl Writer) {
         match *self {
-            Self::Progress(ProgressReport { schedule_id, room_time_us, player_acknowledged_length }) => {
+            Self::Progress(ProgressReport { schedule_id, room_time_us }) => {
                 writer.write_bytes(&[0, schedule_id]);
                 writer.write_signed_varint(room_time_us);
-                writer.write_varint(player_acknowledged_length);
             }
-            Self::Subscribe => writer.write_u8(1),
             Self::Contact(ContactReport { seats, end_room_time_us, remaining_us }) => {
                 writer.write_u8(3);
                 writer.write_u16(seats.0);
@@ -121,9 +116,7 @@ impl<'a> RoomMessage<'a> {
             0 => Self::Progress(ProgressReport {
                 schedule_id: reader.read_u8()?,
                 room_time_us: reader.read_signed_varint()?,
-                player_acknowledged_length: reader.read_varint()?,
             }),
-            1 => Self::Subscribe,
             2 => Self::Relay {
                 sender: Sender {
                     seats: SeatSet(reader.read_u16()?),

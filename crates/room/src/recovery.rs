@@ -4,12 +4,13 @@
 //! history. With three, seats are asked for a limited time, and only a prefix that the log lacks stops the recovery.
 //! A witness discards lower epochs from then on, so no delayed datagram can extend its history afterwards.
 
-use framelog_protocol::{History, SeatSet, Upstream, Witness};
+use framelog_protocol::{History, Refusal, SeatSet, SessionId, Upstream, Witness};
 use framelog_replication::{HistoryCheck, Log, PrefixStatus, Replica, WitnessOutcome, WitnessReport};
 
 use crate::Host;
 use crate::committed::CommittedLog;
 use crate::message::Sender;
+use crate::stable_prefix::{is_report_optional, select_reports};
 
 /// How long a history check waits for silent seats: a probe interval and four round trips of a slow link.
 const HISTORY_CHECK_TIMEOUT_US: u64 = 750_000;
@@ -32,16 +33,12 @@ fn is_prefix_mismatch(report: &WitnessReport, log: &Log) -> bool {
     log.get_hash(report.length).map_or(report.length > log.get_length(), |hash| hash != report.chain_hash)
 }
 
-/// Returns whether a recovery goes ahead without the report of `seats`.
-fn is_report_optional(seats: SeatSet, committed: &CommittedLog) -> bool {
-    committed.get_history().is_some_and(|history| {
-        history.has_ended() || history.get_group_state(seats).is_some_and(|state| state.is_closed())
-    })
-}
-
 #[derive(Clone, Copy, Debug)]
 struct HistoryReport {
     seats: SeatSet,
+    session_id: SessionId,
+    /// The log has a later claim, which may not be committed.
+    is_superseded: bool,
     /// The epoch that the report was asked for.
     epoch: u64,
     report: WitnessReport,
@@ -49,9 +46,7 @@ struct HistoryReport {
 
 #[derive(Debug, Default)]
 pub(crate) struct Recovery {
-    /// The room's seat groups, from the first recovery on.
-    seat_groups: Vec<SeatSet>,
-    /// The latest report of each seat group that has given one.
+    /// The latest report of each session that has given one.
     history_reports: Vec<HistoryReport>,
     /// The epoch of the latest history check, and when it stops waiting for silent seats.
     history_check: Option<(u64, u64)>,
@@ -62,7 +57,7 @@ impl Recovery {
         self.history_check.iter_mut().for_each(|(_, deadline_us)| *deadline_us += stall_us);
     }
 
-    /// Keeps the report in `upstream` if the latest claim in the log names its session. Returns whether it did.
+    /// Keeps the report in `upstream` if its session may hold the seats. Returns whether it did.
     #[cold]
     pub fn handle_report(
         &mut self,
@@ -79,17 +74,22 @@ impl Recovery {
         let report =
             WitnessReport { length: upstream.acknowledged_length, chain_hash: hash, highest_epoch: upstream.epoch };
         let (seats, log, is_check) = (sender.seats, replica.get_log(), replica.get_history_check().is_some());
-        // A newer session may report a mismatch too: its claim may be among the missing entries.
-        let is_witness = |history: History| {
-            let is_newer_session = history.get_refusal(seats, sender.session_id).is_none();
-            history.get_creation().seat_groups.contains(&seats)
-                && (sender.is_holder(&history) || (is_check && is_newer_session && is_prefix_mismatch(&report, log)))
+        let Ok(history) = committed.decode_log(log) else { return false };
+        let (session_id, refusal) = (sender.session_id, history.get_refusal(seats, sender.session_id));
+        let is_possible_holder = match is_check {
+            // A newer session may report a mismatch: its claim may be among the missing entries.
+            true => refusal.is_none() && is_prefix_mismatch(&report, log),
+            false => refusal == Some(Refusal::Superseded),
         };
-        if (is_check && self.find_report(seats, epoch).is_some()) || !committed.decode_log(log).is_ok_and(is_witness) {
+        let is_witness =
+            history.get_creation().seat_groups.contains(&seats) && (sender.is_holder(&history) || is_possible_holder);
+        if !is_witness || (is_check && self.find_report(seats, epoch).is_some()) {
             return false;
         }
-        self.history_reports.retain(|other| other.seats != seats);
-        self.history_reports.push(HistoryReport { seats, epoch, report });
+        self.history_reports
+            .retain(|other| other.epoch == epoch && (other.seats, other.session_id) != (seats, session_id));
+        let is_superseded = refusal == Some(Refusal::Superseded);
+        self.history_reports.push(HistoryReport { seats, session_id, is_superseded, epoch, report });
         true
     }
 
@@ -103,9 +103,6 @@ impl Recovery {
         host: &mut impl Host,
     ) -> Option<u64> {
         let epoch = replica.get_witness_request()?;
-        if self.seat_groups.is_empty() {
-            self.seat_groups = committed.decode_log(replica.get_log()).ok()?.get_creation().seat_groups.to_vec();
-        }
         // A report that ends in entries which no replica has can never be judged, so its seat counts as silent.
         let log = replica.get_log();
         if log.get_prefix_status() == PrefixStatus::Unavailable {
@@ -115,12 +112,25 @@ impl Recovery {
         if !replica.load_reported_entries(current_reports.map(|stored| &stored.report), host) {
             return Some(now_us + LOAD_RETRY_US);
         }
-        let witnesses = self.seat_groups.iter().filter(|seats| !is_report_optional(**seats, committed));
-        let reports: Vec<_> = witnesses.map(|seats| self.find_report(*seats, epoch)).collect();
+        let first_history;
+        let history = match committed.get_history() {
+            Some(history) => history,
+            None => {
+                first_history = History::from_first_entry(log.get_payloads(0, 1).next()?).ok()?;
+                &first_history
+            }
+        };
         if let Some(check) = replica.get_history_check() {
+            let witnesses =
+                history.get_creation().seat_groups.iter().filter(|seats| !is_report_optional(history, **seats));
+            let reports: Vec<_> = witnesses.map(|seats| self.find_report(*seats, epoch)).collect();
             return self.check_history(now_us, epoch, check, &reports, replica, host);
         }
-        let reports: Vec<_> = reports.into_iter().collect::<Option<_>>()?;
+        let reports = select_reports(log, history, |seats, session_id| {
+            let is_match =
+                |stored: &&HistoryReport| (stored.seats, stored.session_id, stored.epoch) == (seats, session_id, epoch);
+            self.history_reports.iter().find(is_match).map(|stored| stored.report)
+        })?;
         let outcome = replica.submit_witness_reports(now_us, epoch, &reports, host);
         tracing::debug!(epoch, ?outcome, "submitted witness reports");
         if !matches!(outcome, WitnessOutcome::Accepted) {
@@ -130,7 +140,10 @@ impl Recovery {
     }
 
     fn find_report(&self, seats: SeatSet, epoch: u64) -> Option<WitnessReport> {
-        let stored = self.history_reports.iter().find(|stored| (stored.seats, stored.epoch) == (seats, epoch));
+        let stored = self
+            .history_reports
+            .iter()
+            .find(|stored| (stored.seats, stored.epoch) == (seats, epoch) && !stored.is_superseded);
         stored.map(|stored| stored.report)
     }
 

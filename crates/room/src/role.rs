@@ -4,7 +4,7 @@ use framelog_protocol::{Entry, History, MemberId, SeatSet};
 use framelog_replication::{Ballot, RecoveryRule, Replica, Role as ReplicaRole};
 
 use crate::Host;
-use crate::progress::{ProgressPublisher, ProgressSubscriber};
+use crate::progress::ScheduleEstimator;
 use crate::relay::{HANDOVER_DURATION_US, RelayedPlayers};
 use crate::sequencer::{Sequencer, SequencerContext};
 
@@ -15,14 +15,14 @@ const MAX_TRANSFER_DELAY_US: u64 = 25_000;
 pub(crate) enum Role {
     Leader(Box<Leader>),
     /// The match runs, and another replica leads or none does.
-    Follower(ProgressSubscriber),
+    Follower(ScheduleEstimator),
     /// The end is committed. Every replica serves clients, with or without a leader.
     Ended(Ended),
 }
 
 impl Default for Role {
     fn default() -> Self {
-        Self::Follower(ProgressSubscriber::default())
+        Self::Follower(ScheduleEstimator::default())
     }
 }
 
@@ -63,7 +63,6 @@ struct PlannedTransfer {
 
 pub(crate) struct Leader {
     pub sequencer: Sequencer,
-    pub progress: ProgressPublisher,
     pub relayed_players: RelayedPlayers,
     planned_transfer: Option<Box<PlannedTransfer>>,
     started_us: u64,
@@ -71,8 +70,7 @@ pub(crate) struct Leader {
 
 impl Leader {
     pub fn new(now_us: u64, sequencer: Sequencer) -> Self {
-        let (progress, relayed_players) = Default::default();
-        Self { sequencer, progress, relayed_players, planned_transfer: None, started_us: now_us }
+        Self { sequencer, relayed_players: RelayedPlayers::default(), planned_transfer: None, started_us: now_us }
     }
 
     pub fn is_taking_over(&self, now_us: u64) -> bool {

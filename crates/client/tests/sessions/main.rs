@@ -7,4 +7,5 @@ mod offline;
 mod player;
 mod reconnect;
 mod situations;
+mod stable_prefix;
 mod world;

@@ -109,6 +109,16 @@ impl World {
         self.restart_node(index);
     }
 
+    pub fn get_batch_count(&self, index: usize) -> usize {
+        self.disks[index].len()
+    }
+
+    /// Restarts a node with the first `batch_count` batches of its WAL, at most once.
+    pub fn restart_node_with_old_disk(&mut self, index: usize, batch_count: usize) {
+        self.disks[index].truncate(batch_count);
+        self.restart_node(index);
+    }
+
     /// Restarts a node with its disk, at most once.
     pub fn restart_node(&mut self, index: usize) {
         self.nodes[index] = create_node(index, self.now_us);

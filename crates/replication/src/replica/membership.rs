@@ -133,11 +133,6 @@ impl Replica {
         (configuration.is_move() && self.stable_length < position.length).then_some(position.length)
     }
 
-    /// Reports that a player has acknowledged `length` entries, or that this room cannot recover by witnesses.
-    pub fn confirm_receipt(&mut self, length: u32) {
-        self.mark_stable(length);
-    }
-
     /// Returns how many of this leader's entries the peer has not acknowledged.
     pub fn get_peer_lag(&self, member_id: MemberId) -> Option<u32> {
         let RoleState::Leader(leader) = &self.role else { return None };

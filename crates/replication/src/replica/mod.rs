@@ -134,7 +134,7 @@ impl Replica {
         state.ballot = state.ballot.max(log.get_last_position().ballot);
         Self {
             commit_length,
-            stable_length: 0,
+            stable_length: log.get_tail_start().min(commit_length),
             truncated_length: None,
             storage: Storage::new(log.get_length()),
             role: RoleState::Candidate(Candidate::new(CandidateState::Polling, now_us)),
@@ -251,6 +251,11 @@ impl Replica {
     #[inline]
     pub fn is_leader(&self) -> bool {
         self.get_role() == Role::Leader
+    }
+
+    /// Returns whether this replica leads and has committed an entry of its own, and so all its predecessors' entries.
+    pub fn is_current_leader(&self) -> bool {
+        self.is_leader() && self.log.get_ballot(self.commit_length) == self.state.ballot
     }
 
     #[inline]

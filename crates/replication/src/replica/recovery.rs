@@ -25,7 +25,7 @@ pub struct Recovery {
 ///
 /// A player records the proposed epoch before it reports, and discards entries of lower epochs from then on. Otherwise
 /// a node that did not answer could still extend its history, and a later recovery could choose a lower epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct WitnessReport {
     pub length: u32,
     /// The chain hash of the first `length` entries.

@@ -6,10 +6,12 @@
 use framelog_protocol::Member;
 
 use super::{Replica, RoleState};
+use crate::Host;
+use crate::record::write_stable_length;
 
 impl Replica {
-    /// Returns the number of entries known to be stable, which is at most the commit length. It is 0 after a restart,
-    /// and otherwise decreases only if a recovery discards entries that [`Self::mark_stable`] released without a witness.
+    /// Returns the number of entries known to be stable, which is at most the commit length. A restart resets it to
+    /// what the WAL records. Otherwise it decreases only outside the fault model, or after a release without a witness.
     #[inline]
     pub fn get_stable_length(&self) -> u32 {
         self.stable_length
@@ -22,6 +24,11 @@ impl Replica {
         let old_length = self.stable_length;
         self.stable_length = old_length.max(length.min(self.commit_length));
         self.stable_length > old_length
+    }
+
+    /// Has the stable length, and so the commit of those entries, survive a restart.
+    pub fn write_stable_length(&self, host: &mut impl Host) {
+        write_stable_length(self.log.get_position(self.stable_length), host);
     }
 
     /// Has a leader extend the stable prefix to what all three nodes hold, under any boot. During a move those are the

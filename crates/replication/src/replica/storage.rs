@@ -111,12 +111,13 @@ impl Replica {
             byte_count += segment.bytes.len();
             cursor.written_length = segment.end;
         }
+        self.write_stable_length(host);
         Some(cursor.first_sequence)
     }
 
     /// Discards the log and writes a tombstone. The room's earlier batches are needed until that record is durable.
     ///
-    /// Pass `is_ended` only if the entry that ends the room is committed: the other replicas retire on hearing it.
+    /// Pass `is_ended` only if the entry that ends the room is stable: the other replicas retire on hearing it.
     /// Without it, retiring is safe at any time, and costs the room this copy of its log.
     pub fn retire(mut self, is_ended: bool, host: &mut impl Host) -> Tombstone {
         let is_ended = is_ended || matches!(self.role, RoleState::Removed { is_ended: true });

@@ -82,7 +82,7 @@ pub struct Checker {
 }
 
 impl Checker {
-    fn require(&mut self, condition: bool, violation: &'static str) {
+    pub fn require(&mut self, condition: bool, violation: &'static str) {
         if !condition {
             self.violation.get_or_insert(violation);
         }

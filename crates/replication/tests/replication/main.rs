@@ -13,6 +13,7 @@ mod node;
 mod random;
 mod recovery;
 mod replication;
+mod sessions;
 mod simulation;
 mod storage;
 mod world;

@@ -10,7 +10,10 @@ use std::hash::{Hash, Hasher};
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use crate::node::{Node, get_node_index};
+use crate::node::{Node, Slot, get_node_index};
+use crate::sessions::{
+    SUPERSEDING_SESSION, Sessions, decode_history, encode_claim, encode_end, encode_frame, encode_start,
+};
 use crate::world::{World, compute_hash};
 
 /// Longer than every timeout, so that a node's armed timers expire together.
@@ -35,9 +38,14 @@ struct Budget {
     reordering_count: u8,
     /// Changes of whether the player receives entries. It always answers as a witness.
     player_outage_count: u8,
+    /// 1 if a new session may claim seat 0. This and `end_count` replace the player by the sessions of `sessions`.
+    relaunch_count: u8,
+    /// 1 if the room API may end the match. A replica may retire once it has served the result.
+    end_count: u8,
     /// Faults that are in force from the start, for configurations too large to try them at every step.
     starts_without_player: bool,
     initial_side_mask: u8,
+    offline_session_mask: u8,
     /// If positive, the room starts on nodes 3, 4 and 5, having moved there, and only its former members restart. This
     /// many of them may lose records between two states in which no node has anything left to do.
     unrepaired_count: u8,
@@ -67,6 +75,9 @@ enum Action {
     Wipe { node: usize },
     Pause { leader: usize },
     Resume,
+    Relaunch { leader: usize },
+    End { leader: usize },
+    Retire { node: usize },
 }
 
 #[derive(Clone, Debug)]
@@ -77,6 +88,7 @@ struct State {
     side_mask: u8,
     is_player_receiving: bool,
     paused_node: Option<usize>,
+    sessions: Option<Sessions>,
     /// The number of `ExpireTimers` steps since the last fault.
     timeout_count: usize,
 }
@@ -84,7 +96,7 @@ struct State {
 impl Hash for State {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         (&self.world, self.budget, self.side_mask, self.is_player_receiving, self.timeout_count).hash(hasher);
-        self.paused_node.hash(hasher);
+        (self.paused_node, self.sessions).hash(hasher);
     }
 }
 
@@ -123,12 +135,15 @@ impl State {
         let detections = self.get_nodes().filter(|&node| self.detect_liveness(node).is_some());
         let syncs = self.get_nodes().filter(|&node| world.get_node(node).host.has_unsynced_records());
         let replicas = || self.get_nodes().filter_map(|node| Some((node, world.find_replica(node)?)));
-        let servers = replicas().filter(|(_, replica)| {
-            self.is_player_receiving && (player.can_receive(replica) || player.find_receipt(replica).is_some())
+        let servers = replicas().filter(|(_, replica)| match &self.sessions {
+            Some(sessions) => sessions.find_delivery(replica).is_some(),
+            None => self.is_player_receiving && (player.can_receive(replica) || player.find_receipt(replica).is_some()),
         });
         let requests = replicas().filter(|(_, replica)| replica.get_witness_request().is_some());
-        let requests =
-            requests.filter(|(_, replica)| replica.get_history_check().is_some() || player.has_testimony(replica));
+        let requests = requests.filter(|(_, replica)| {
+            replica.get_history_check().is_some()
+                || self.sessions.map_or_else(|| player.has_testimony(replica), |sessions| sessions.has_reports(replica))
+        });
         (detections.map(|node| Step::DetectLiveness { node }))
             .chain(servers.map(|(node, _)| Step::ServePlayer { node }))
             .chain((0..world.packets.len()).map(|packet_index| Step::Deliver { packet_index }))
@@ -148,6 +163,19 @@ impl State {
         self.side_mask == 0 && self.paused_node.is_none()
     }
 
+    /// Returns whether the room API gets a result from `node`.
+    fn has_result(&self, node: usize) -> bool {
+        let replica = self.sessions.and(self.world.find_replica(node));
+        replica
+            .and_then(|replica| decode_history(replica, replica.get_stable_length()))
+            .is_some_and(|history| history.has_ended())
+    }
+
+    fn has_retired_node(&self) -> bool {
+        (0..self.world.get_node_count())
+            .any(|node| matches!(&self.world.get_node(node).slot, Slot::Tombstone(tombstone) if tombstone.is_ended()))
+    }
+
     fn is_settled(&self) -> bool {
         let leader = self.world.find_settled_leader().and_then(|node| self.world.find_replica(node));
         self.is_fully_connected()
@@ -165,11 +193,17 @@ impl State {
                 self.world.deliver(&packet);
             }
             Step::Sync { node } => self.world.sync(node, self.world.get_node(node).host.records.len()),
-            Step::ServePlayer { node } => self.world.deliver_to_player(node),
+            Step::ServePlayer { node } => match &mut self.sessions {
+                Some(sessions) => sessions.deliver(&mut self.world, node),
+                None => self.world.deliver_to_player(node),
+            },
             Step::Testify { node } => {
                 // Within the fault model rule 2 must be safe without any player.
                 self.world.check_history(node, false);
-                self.world.testify(node);
+                match &mut self.sessions {
+                    Some(sessions) => sessions.submit_reports(&mut self.world, node),
+                    None => _ = self.world.testify(node),
+                }
             }
             Step::ExpireTimers { node } if !self.is_running(node) => self.timeout_count += 1,
             Step::ExpireTimers { node } => {
@@ -201,7 +235,7 @@ impl State {
                 world.packets.remove(packet_index);
             }
             Action::Propose { node } => {
-                world.propose(node, &[budget.proposal_count])?;
+                world.propose(node, &encode_frame(budget.proposal_count))?;
                 spend(&mut budget.proposal_count);
             }
             Action::Partition { side_mask } => {
@@ -232,6 +266,15 @@ impl State {
                 spend(&mut budget.pause_count);
                 (self.paused_node, old_packet_count) = (Some(leader), 0);
             }
+            Action::Relaunch { leader } => {
+                spend(&mut budget.relaunch_count);
+                world.propose(leader, &encode_claim(SUPERSEDING_SESSION))?;
+            }
+            Action::End { leader } => {
+                (budget.end_count, budget.relaunch_count, budget.proposal_count) = (0, 0, 0);
+                world.propose(leader, &encode_end())?;
+            }
+            Action::Retire { node } => world.update_node(node, |node| node.retire(true)),
             Action::Resume => self.paused_node = None,
             Action::TogglePlayer => {
                 spend(&mut budget.player_outage_count);
@@ -278,10 +321,14 @@ impl State {
             actions.extend((min_count..=host.records.len()).map(|record_count| Action::Restart { node, record_count }));
         }
         actions.extend(self.get_nodes().filter(|_| budget.wipe_count > 0).map(|node| Action::Wipe { node }));
+        let can_retire = |node: &usize| !self.has_retired_node() && self.has_result(*node);
+        actions.extend(self.get_nodes().filter(can_retire).map(|node| Action::Retire { node }));
         actions.extend(self.paused_node.map(|_| Action::Resume));
         for leader in world.get_leaders().filter(|&leader| self.is_running(leader)) {
             actions.extend((budget.pause_count > 0 && self.paused_node.is_none()).then_some(Action::Pause { leader }));
             actions.extend((budget.proposal_count > 0).then_some(Action::Propose { node: leader }));
+            actions.extend((budget.relaunch_count > 0).then_some(Action::Relaunch { leader }));
+            actions.extend((budget.end_count > 0).then_some(Action::End { leader }));
             actions.extend((budget.transfer_count > 0).then_some(Action::Transfer { leader }));
             let members = world.find_replica(leader).into_iter().flat_map(|replica| replica.get_members());
             let voters: Vec<usize> = members.map(|member| get_node_index(member.id)).collect();
@@ -310,12 +357,20 @@ impl Model for ReplicationModel {
             side_mask,
             is_player_receiving: true,
             paused_node: None,
+            sessions: None,
             timeout_count: 0,
         };
         state.run_without_faults();
         for old in (0..3).filter(|_| self.budget.unrepaired_count > 0) {
             let leader = state.world.find_settled_leader().expect("the room has settled");
             assert!(state.world.replace_member(leader, old, old + 3));
+            state.run_without_faults();
+        }
+        if self.budget.relaunch_count + self.budget.end_count > 0 {
+            state.sessions = Some(Sessions::new(self.budget.offline_session_mask));
+            for payload in [encode_claim(0), encode_claim(1), encode_start()] {
+                state.world.propose(0, &payload).expect("node 0 leads");
+            }
             state.run_without_faults();
         }
         state.is_player_receiving = !self.budget.starts_without_player;
@@ -338,7 +393,8 @@ impl Model for ReplicationModel {
         vec![
             Property::always("safety", |_, state: &State| state.world.checker.violation.is_none()),
             Property::always("a connected room settles", |model: &Self, state: &State| {
-                model.budget.wipe_count - state.budget.wipe_count >= 2
+                state.has_retired_node()
+                    || model.budget.wipe_count - state.budget.wipe_count >= 2
                     || !(state.is_fully_connected() && state.is_player_receiving)
                     || state.get_next_step().is_some()
                     || state.is_settled()
@@ -382,6 +438,15 @@ define_checks! {
     recovery: 3, { restart_count: 2, disk_fault_count: 1, proposal_count: 1 };
     witnesses: 3, { restart_count: 1, disk_fault_count: 1, proposal_count: 1, partition_count: 1 };
     deposed_leader: 3, { pause_count: 1, proposal_count: 2, reordering_count: 1 };
+    served_result: 3, { end_count: 1, restart_count: 1, disk_fault_count: 1, partition_count: 1, initial_side_mask: 0b010, offline_session_mask: 0b011 };
+    superseding_session: 3, { relaunch_count: 1, restart_count: 1, disk_fault_count: 1, partition_count: 1, initial_side_mask: 0b010, offline_session_mask: 0b010 };
+    uncommitted_claim: 3, { relaunch_count: 1, restart_count: 1, disk_fault_count: 1, partition_count: 1, initial_side_mask: 0b110, offline_session_mask: 0b010 };
+    #[ignore = "minutes"]
+    deep_result_with_wiped_disks: 3, { end_count: 1, pause_count: 1, wipe_count: 2, offline_session_mask: 0b001 };
+    #[ignore = "minutes"]
+    deep_sessions: 3, { relaunch_count: 1, end_count: 1, restart_count: 1, disk_fault_count: 1, partition_count: 1, initial_side_mask: 0b010 };
+    #[ignore = "minutes"]
+    deep_sessions_with_two_restarts: 3, { relaunch_count: 1, restart_count: 2, disk_fault_count: 1, partition_count: 1, initial_side_mask: 0b010, offline_session_mask: 0b010 };
     two_wiped_disks: 3, { pause_count: 1, wipe_count: 2 };
     #[ignore = "minutes"]
     deep_three_wiped_disks: 3, { pause_count: 1, wipe_count: 3 };

@@ -8,6 +8,7 @@ use framelog_replication::{Replica, WitnessOutcome};
 
 use crate::checker::Checker;
 use crate::node::{MAX_NODE_COUNT, Node, Slot, TestHost, create_member, get_node_index};
+use crate::sessions::encode_creation;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Packet {
@@ -63,7 +64,8 @@ impl World {
             Self { nodes: (0..node_count).map(share).collect(), packets: Vec::new(), checker: Checker::default() };
         world.update_node(0, |node| {
             let members = [0, 1, 2].map(|index| create_member(index, boots[index]));
-            let replica = Replica::create(0, members, b"room", &mut node.host).expect("the members are valid");
+            let replica =
+                Replica::create(0, members, &encode_creation(), &mut node.host).expect("the members are valid");
             node.slot = Slot::Replica(Box::new(replica));
         });
         world

@@ -21,6 +21,7 @@ use crate::committed::CommittedLog;
 use crate::message::Sender;
 use crate::presence::{Access, Presence};
 use crate::sequencer::Schedule;
+use crate::stable_prefix;
 use crate::timers::{Timer, Timers};
 
 /// The longest time between two passes over a room's spectators.
@@ -192,11 +193,14 @@ impl Delivery {
             if host.defer_delivery() {
                 return None;
             }
-            let access = feed.committed.get_history().map_or(Access::Pending, |history| {
-                feed.presence.get_access(now_us, host.get_client_queue_delay_us(), history, connection.get_sender())
+            let (history, sender) = (feed.committed.get_history(), connection.get_sender());
+            let access = history.map_or(Access::Pending, |history| {
+                feed.presence.get_access(now_us, host.get_client_queue_delay_us(), history, sender)
             });
-            let offer =
-                feed.build_offer(connection, access, if access == Access::Seated { streamed_length } else { 0 });
+            let visible_length = history.filter(|_| access == Access::Seated).map_or(0, |history| {
+                stable_prefix::get_visible_length(feed.replica, history, sender.seats, sender.session_id)
+            });
+            let offer = feed.build_offer(connection, access, visible_length.min(streamed_length));
             deadline_us = deadline_us.into_iter().chain(connection.send(now_us, offer, host)).min();
         }
         self.players_active_until_us.take_if(|until_us| now_us >= *until_us);
@@ -210,8 +214,11 @@ impl Delivery {
             let Grant::Spectator { delay_ms } = connection.get_grant() else { continue };
             let next_round_us = connection.wants_entries(now_us).then_some(now_us + SPECTATOR_ROUND_US);
             let is_streaming = next_round_us.is_some() && feed.serves_spectators;
-            let visible_length =
-                if is_streaming { spectators::get_visible_length(now_us, feed.committed, delay_ms) } else { 0 };
+            let visible_length = if is_streaming {
+                spectators::get_visible_length(now_us, feed.committed, feed.replica.get_stable_length(), delay_ms)
+            } else {
+                0
+            };
             let mut retry_us = None;
             if connection.has_work(visible_length) {
                 retry_us = connection.send(now_us, feed.build_offer(connection, Access::Seated, visible_length), host);

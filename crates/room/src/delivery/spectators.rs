@@ -1,15 +1,13 @@
 //! How much of the log a spectator may see.
 //!
-//! A recovery by witnesses preserves only what a player has received, so until the room ends spectators see nothing
-//! more. A token's delay holds back that many further frames.
+//! A spectator is no witness, so it gets only the stable prefix. A token's delay holds back that many further frames.
 
 use crate::committed::CommittedLog;
 
-pub(super) fn get_visible_length(now_us: u64, committed: &CommittedLog, delay_ms: u32) -> u32 {
+pub(super) fn get_visible_length(now_us: u64, committed: &CommittedLog, stable_length: u32, delay_ms: u32) -> u32 {
     let Some(history) = committed.get_history() else { return 0 };
     let length = committed.get_deliverable_length();
-    let released_length =
-        if history.has_ended() { length } else { committed.get_player_acknowledged_length().min(length) };
+    let released_length = stable_length.min(length);
     let ended_duration_us = committed.get_ended_us().map_or(0, |ended_us| now_us - ended_us);
     let delay_us = (u64::from(delay_ms) * 1000).saturating_sub(ended_duration_us);
     match committed.get_started_length() {

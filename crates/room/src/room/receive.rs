@@ -11,6 +11,7 @@ use crate::message::{RoomMessage, Sender};
 use crate::presence::{Access, Arrival};
 use crate::recovery::is_epoch_ahead;
 use crate::role::Role;
+use crate::stable_prefix;
 use crate::timers::Timer;
 
 impl Room {
@@ -53,9 +54,6 @@ impl Room {
             host,
         )?;
         if sender.seats.is_empty() {
-            if let Role::Follower(progress) = &mut self.role {
-                progress.renew_subscription(now_us, &self.replica, host);
-            }
             return Ok(true);
         }
         if self.is_stale_claim(sender) {
@@ -76,18 +74,14 @@ impl Room {
     ) -> Result<(), DecodeError> {
         let is_from_leader = self.replica.get_leader().is_some_and(|leader| leader.id == peer.id);
         match (RoomMessage::decode(bytes)?, &mut self.role) {
-            (RoomMessage::Progress(report), Role::Follower(progress)) if is_from_leader => {
-                self.schedule = Some(progress.handle_report(now_us, report, &self.replica, &mut self.committed));
-            }
-            (RoomMessage::Subscribe, Role::Leader(leader)) => {
-                leader.progress.handle_subscription(now_us);
-                self.timers.set_earlier(Timer::Progress, now_us);
+            (RoomMessage::Progress(report), Role::Follower(estimator)) if is_from_leader => {
+                self.schedule = Some(estimator.handle_report(now_us, report));
             }
             (RoomMessage::Contact(report), _) => self.presence.handle_report(now_us, report, &self.committed),
             (RoomMessage::Relay { sender, upstream }, _) => {
                 self.handle_relayed_message(now_us, sender, &upstream, peer.id, host)
             }
-            (RoomMessage::Progress(_) | RoomMessage::Subscribe, _) => {}
+            (RoomMessage::Progress(_), _) => {}
         }
         Ok(())
     }
@@ -151,7 +145,9 @@ impl Room {
         }
         if access == Access::Seated {
             has_changed |= upstream.has_finished && self.presence.mark_finished(sender.seats);
-            self.committed.handle_acknowledgement(upstream, &self.replica);
+            has_changed |=
+                stable_prefix::handle_acknowledgement(&mut self.replica, upstream.epoch, upstream.acknowledged_length);
+            has_changed |= self.session_release.handle_message(now_us, sender, history, &mut self.replica);
             match &mut self.role {
                 Role::Leader(leader) => leader.relayed_players.handle_message(now_us, sender.seats, upstream, relay_id),
                 Role::Follower(_) | Role::Ended(_) => self.buffer_inputs(now_us, sender, upstream),

@@ -28,9 +28,19 @@ impl Room {
         self.status_version
     }
 
-    /// Returns when the end of the match was committed here.
+    /// Returns the state for the room API: like [`Self::get_history`], but ended only once the end is stable.
+    pub fn get_reportable_history(&self) -> Option<&History> {
+        self.committed.get_reportable_history()
+    }
+
+    /// Returns whether this replica leads, and [`Self::get_reportable_history`] lacks nothing that a predecessor reported.
+    pub fn is_current(&self) -> bool {
+        self.replica.is_current_leader() && self.committed.get_result_deadline_us().is_none()
+    }
+
+    /// Returns when the end of the match was committed here, once it is stable. Until then the room counts as live.
     pub fn get_ended_us(&self) -> Option<u64> {
-        self.committed.get_ended_us()
+        self.committed.get_ended_us().filter(|_| self.committed.get_result_deadline_us().is_none())
     }
 
     /// Returns since when this replica has known no leader.

@@ -7,6 +7,8 @@ use super::Room;
 use crate::Host;
 use crate::committed::LogChanges;
 use crate::delivery::Feed;
+use crate::progress::send_progress_report;
+use crate::release::release_committed_entries;
 use crate::role::{Ended, Leader, Role};
 use crate::sequencer::{Sequencer, SequencerContext};
 use crate::timers::Timer;
@@ -72,6 +74,7 @@ impl Room {
             self.leadership.update(now_us, &self.replica, host);
             if self.replica.is_leader() {
                 self.delivery.notify_players(now_us);
+                self.session_release.handle_takeover(now_us);
             }
             if previous.is_some_and(|previous| previous.is_following()) {
                 // While there was another leader, that one recorded who was heard.
@@ -83,6 +86,10 @@ impl Room {
                 self.cold.relay.start_handover(now_us, None);
             }
             self.role = self.create_role(now_us);
+        }
+        if changes.has_result {
+            // After a restart the room then needs no witnesses, who leave once they have the end.
+            self.replica.write_stable_length(host);
         }
         if self.committed.get_corruption().is_some() {
             self.role = Role::default();
@@ -146,7 +153,11 @@ impl Room {
 
     #[inline]
     pub(super) fn commit_entries(&mut self, now_us: u64, host: &mut impl Host) {
-        self.committed.confirm_receipt(&mut self.replica);
+        match self.committed.get_result_deadline_us() {
+            Some(deadline_us) if now_us < deadline_us => self.timers.set_earlier(Timer::Sequencer, deadline_us),
+            Some(_) => _ = release_committed_entries(&mut self.replica),
+            None => {}
+        }
         self.replica.advance(now_us, host);
         self.follow_log(now_us, host);
         // The replica's own promise, once durable, may have been the last one that a history check needed.
@@ -161,9 +172,9 @@ impl Room {
     #[inline]
     pub(super) fn send_reports(&mut self, now_us: u64, host: &mut impl Host) {
         if self.timers.is_due(Timer::Progress, now_us)
-            && let (Role::Leader(leader), Some(schedule)) = (&self.role, self.schedule)
+            && let (Role::Leader(_), Some(schedule)) = (&self.role, self.schedule)
         {
-            let next_us = leader.progress.send_report(now_us, schedule, &self.committed, &self.replica, host);
+            let next_us = send_progress_report(now_us, schedule, &self.replica, host);
             self.timers.set(Timer::Progress, Some(next_us));
         }
         if self.timers.is_due(Timer::ContactReport, now_us) {

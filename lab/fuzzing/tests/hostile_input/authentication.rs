@@ -339,6 +339,8 @@ fn only_an_acknowledgement_of_this_log_releases_frames_to_spectators() {
     let (player_path, spectator_path) =
         ((get_client_address(10), leader_index), (get_client_address(11), (leader_index + 1) % 3));
     cluster.players.clear();
+    // Entries that all three replicas hold need no acknowledgement.
+    cluster.nodes[(leader_index + 2) % 3] = None;
     let mut player = cluster.connect_client(player_path.0, player_path.1, &player_token, 1);
     let mut spectator = cluster.connect_client(spectator_path.0, spectator_path.1, &spectator_token, 1);
     let mut count_visible_entries = |epoch, acknowledged_length| {
@@ -351,9 +353,9 @@ fn only_an_acknowledgement_of_this_log_releases_frames_to_spectators() {
     };
     let initial_length = count_visible_entries(0, 0);
     // The leader would move past an epoch that is only slightly ahead, after which the acknowledgement is of its log.
-    assert_eq!(count_visible_entries(1 << 62, 50), initial_length);
+    assert_eq!(count_visible_entries(1 << 62, initial_length + 20), initial_length);
     assert_eq!(count_visible_entries(0, u32::MAX), initial_length);
-    assert_eq!(count_visible_entries(0, 50), 50);
+    assert_eq!(count_visible_entries(0, initial_length + 20), initial_length + 20);
 }
 
 #[test]

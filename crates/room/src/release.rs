@@ -1,0 +1,54 @@
+//! Ends the waits for the stable prefix that no player's acknowledgement will end. They occur only while a replica lags.
+
+use framelog_protocol::{History, RECONNECT_WINDOW_MS};
+use framelog_replication::Replica;
+
+use crate::message::Sender;
+use crate::sequencer::get_presence_timeout_us;
+use crate::stable_prefix::get_visible_length;
+
+/// A result waits this long, after which every seat that was absent at the end has expired.
+pub(crate) const RESULT_TIMEOUT_US: u64 = RECONNECT_WINDOW_MS as u64 * 1000;
+/// A new session waits this long for roommates that are connected but acknowledge nothing.
+const SESSION_TIMEOUT_US: u64 = 1_000_000;
+
+#[derive(Debug)]
+struct Wait {
+    since_us: u64,
+    /// The stable length that ends the wait.
+    length: u32,
+}
+
+/// The wait of sessions that have superseded others.
+#[derive(Debug, Default)]
+pub(crate) struct SessionRelease {
+    witness_heard_us: u64,
+    wait: Option<Box<Wait>>,
+}
+
+impl SessionRelease {
+    /// Gives the witnesses time to reach a new leader.
+    pub fn handle_takeover(&mut self, now_us: u64) {
+        *self = Self { witness_heard_us: now_us, wait: None };
+    }
+
+    /// Takes in a message of a seated session. Returns whether it ended that session's wait, by extending the stable prefix.
+    #[inline]
+    pub fn handle_message(&mut self, now_us: u64, sender: Sender, history: &History, replica: &mut Replica) -> bool {
+        let length = history.get_length();
+        if get_visible_length(replica, history, sender.seats, sender.session_id) >= length {
+            self.witness_heard_us = now_us;
+            return false;
+        }
+        self.wait.take_if(|wait| wait.length <= replica.get_stable_length());
+        let wait = self.wait.get_or_insert_with(|| Box::new(Wait { since_us: now_us, length }));
+        let is_alone = now_us >= self.witness_heard_us + get_presence_timeout_us(history.get_settings());
+        (is_alone || now_us >= wait.since_us + SESSION_TIMEOUT_US) && release_committed_entries(replica)
+    }
+}
+
+/// Makes all committed entries stable, and returns whether that changed anything. Only a leader does: a replica that is
+/// cut off may have entries that a recovery has discarded.
+pub(crate) fn release_committed_entries(replica: &mut Replica) -> bool {
+    replica.is_current_leader() && replica.mark_stable(replica.get_commit_length())
+}
