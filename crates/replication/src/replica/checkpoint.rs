@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use framelog_protocol::{Member, MemberId, Reader};
+use framelog_protocol::{Member, Reader};
 
 use super::{Replica, RoleState};
-use crate::{Ballot, EntryRun, Fragment, Host, Log};
+use crate::{Ballot, EntryRun, Fragment, Host, Log, PrefixStatus};
 
 impl Replica {
     /// Copies the oldest stable blocks of the tail, if any remain after the newest `retained_bytes`.
@@ -53,27 +53,36 @@ impl Replica {
         self.log.reset_prefix_verification();
     }
 
-    /// Returns whether this node stores the entries before its checkpoint, as far as any member does.
+    /// Returns whether this node stores all entries before its checkpoint.
+    #[inline]
     pub fn has_prefix(&self) -> bool {
-        !self.log.is_prefix_pending()
+        self.log.get_prefix_status() == PrefixStatus::Complete
     }
 
-    /// Returns whether [`Self::has_prefix`] holds here and, if this replica leads, on every voter.
+    /// Returns whether [`Self::has_prefix`] holds here and, if this replica leads, on every voter. It is also true if no
+    /// member has the prefix, because waiting for it is then futile.
     pub fn is_prefix_replicated(&self) -> bool {
-        let RoleState::Leader(leader) = &self.role else { return self.has_prefix() };
-        self.has_prefix() && leader.peers.iter().all(|peer| peer.half_mask == 0 || peer.has_prefix)
+        let peers = if let RoleState::Leader(leader) = &self.role { leader.peers.as_slice() } else { &[] };
+        self.log.get_prefix_status() == PrefixStatus::Unavailable
+            || (self.has_prefix() && peers.iter().all(|peer| peer.half_mask == 0 || peer.has_prefix))
     }
 
-    /// Returns whether the voter `old_id` must stay until its replacement has the prefix. Only a voter that is down or
-    /// stuck is replaced earlier, so no planned move costs a copy of the prefix.
-    pub(super) fn is_prefix_source(&self, old_id: MemberId) -> bool {
-        let RoleState::Leader(leader) = &self.role else { return false };
-        let (is_current, has_prefix) = match leader.peers.iter().find(|peer| peer.member.id == old_id) {
-            Some(old) => (!old.is_suspected && old.matched_length >= self.log.get_tail_start(), old.has_prefix),
-            None => (leader.get_local().id == old_id, self.has_prefix()),
+    /// Returns whether the learner may become a voter before it has the prefix. The voter that it replaces then deletes
+    /// its copy, so that one must be down or stuck, and a voter that stays must have the prefix.
+    pub(super) fn may_promote_without_prefix(&self) -> bool {
+        let (RoleState::Leader(leader), Some((old_id, learner))) = (&self.role, self.get_replacement()) else {
+            return false;
         };
-        // If only a dead voter has the prefix, waiting would block that voter's own replacement.
-        is_current && (has_prefix || leader.peers.iter().all(|peer| !peer.is_suspected))
+        let min_length = self.log.get_tail_start().max(1);
+        let local_voter = (leader.local_half_mask != 0).then(|| (leader.get_local().id, self.has_prefix()));
+        let current_peers = leader
+            .peers
+            .iter()
+            .filter(|peer| peer.half_mask != 0 && !peer.is_suspected && peer.matched_length >= min_length);
+        let mut current_voters = current_peers.map(|peer| (peer.member.id, peer.has_prefix)).chain(local_voter);
+        learner.id.node_id == old_id.node_id
+            || self.log.get_prefix_status() == PrefixStatus::Unavailable
+            || (current_voters.clone().all(|(id, _)| id != old_id) && current_voters.any(|(_, has_prefix)| has_prefix))
     }
 
     /// Handles a fragment of the checkpoint of the leader of `ballot`, which is at least this replica's.

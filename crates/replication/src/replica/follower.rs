@@ -123,9 +123,9 @@ impl Replica {
 
     #[inline]
     pub(super) fn advance_follower(&mut self, now_us: u64, host: &mut impl Host) {
+        let has_prefix = self.has_prefix();
         let RoleState::Follower(follower) = &mut self.role else { return };
         let length = follower.matched_length.min(self.storage.get_durable_length());
-        let has_prefix = !self.log.is_prefix_pending();
         let has_prefix_changed = std::mem::replace(&mut follower.has_acknowledged_prefix, has_prefix) != has_prefix;
         if length > follower.acknowledged_length || follower.is_acknowledgement_requested || has_prefix_changed {
             follower.acknowledged_length = length;

@@ -243,7 +243,7 @@ impl Replica {
 
     /// Takes the next step of a membership change. Returns true if there is none left.
     pub(super) fn advance_membership(&mut self, now_us: u64, host: &mut impl Host) -> bool {
-        let needs_prefix = self.get_replacement().is_some_and(|(old_id, _)| self.is_prefix_source(old_id));
+        let needs_prefix = !self.may_promote_without_prefix();
         let RoleState::Leader(leader) = &mut self.role else { return true };
         let Some((position, configuration)) = self.log.get_configurations(self.log.get_length()).next() else {
             return true;

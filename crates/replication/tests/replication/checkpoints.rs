@@ -62,6 +62,20 @@ fn a_live_voter_stays_until_its_replacement_has_the_prefix() {
 }
 
 #[test]
+fn the_last_voter_with_the_prefix_is_not_replaced_while_it_is_down() {
+    let mut simulation = start_with_checkpoints(6);
+    for (old_index, new_index) in [(2, 3), (1, 4), (0, 5)] {
+        simulation.isolate(old_index);
+        simulation.play_frames(30);
+        let leader = simulation.world.get_leaders().next().unwrap();
+        assert!(simulation.world.replace_member(leader, old_index, new_index));
+        simulation.play_frames(30);
+        let is_replaced = simulation.get_replica(leader).is_voter(simulation.world.get_member(new_index).id);
+        assert_eq!(is_replaced, old_index != 0);
+    }
+}
+
+#[test]
 fn only_a_follower_far_behind_the_tail_gets_the_checkpoint_and_it_keeps_its_files() {
     for (entry_count, has_prefix) in [(150, true), (1000, false)] {
         let mut simulation = start_with_checkpoints(3);
