@@ -65,8 +65,58 @@ that promised the recovery and then stalled for 10 s measured the age in its own
 limit of 21.8 s had been too loose to notice. Since `3ac43ab` a note travels as a frame count, and the leader measures its age. Counting
 frames alone then refused after 19.35 s, because the frames queued in a pause are confirmed at once, so 0.7 s of them are not counted.
 
-What remains: the note is lost with its disk or unreachable with its server, and a clock jump still shortens the window if the room resumes
-without a recovery. Why seed 1252682 now passes was not traced.
+That left a clock jump shortening the window if the room resumed without a recovery, which the next section closes.
+
+## One owner, one value
+
+At `402d2b3` five files decided the window, from six values for each seat, and three more faults were known.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A player absent for 21 s was seated, if its server was stopped for 2 s just before | The woken leader dated its queued datagrams by the time of reading, and reported them. A woken follower relayed them. | Every replica dates by the socket's watermark, and relays only recent messages |
+| A player still downloading an ended match got `RoomEnded` in a deploy with empty disks | The room owed frames only for the window that ran at the end, whatever it heard later, and readiness did not ask | One predicate serves access, retirement and readiness |
+| A browser offline for 19 s lost its seat | Chromium delays a WebSocket by 1 to 5 s once 16 have failed for each that opened | HTTP probes, below |
+
+`presence.rs` now holds one kind of value: the end of a window on two clocks, room time and local time. The log, a datagram, a peer's
+report and a note on disk each give one, they merge by their maximum, and a seat expires when both clocks have passed it. Two kinds of
+report became one, and the separate deadlines for restored contacts and ended rooms are gone. A clock jump no longer shortens a running
+match's window, because room time has not jumped. Room time also runs between frames now, so a 1 Hz room need not wait for its next one.
+
+**Rejected: room time alone.** It would be simpler still, but it stops at the last frame, and a prediction window of 240 frames confirms up
+to 8 s of it at once after a pause.
+
+**The backlog.** Expiry waited for a socket backlog for at most 5 s, so that overload kept no room forever. That is a refusal by elapsed
+time. The queue is first in, first out, and holds fewer than 32,768 datagrams, so once that many were read since some time, all that
+had arrived by then were. This watermark advances under any overload, and the limit is gone. Kernel timestamps would be exact, but AF_XDP has
+none, they are on the wall clock, and each datagram would pay for them.
+
+**A restarted replica** cannot open a probe, and a brief return can end before the notice and the new hello. An interrupted player now
+adds a hello to each probe of a silent replica, marked as a contact only. It opens no connection and gets no answer, so it does not cause
+the second connection and double backlog that kept ordinary hellos 2.5 s apart. It doubles the 30 datagrams a second of such a player.
+
+**Browsers.** Headless Chromium played through TCP proxies that reset every connection for 19 s, on real processes on a busy machine:
+
+| Client, six tries each | Failed WebSockets | From the network's return to the outcome | Seats lost |
+|---|---|---|---|
+| A WebSocket every 250 ms | 64 to 66 | 0.6 to 6.1 s | 3 |
+| A `HEAD` request every 250 ms, and a WebSocket on its answer or every 3 s | 18 to 19 | 0.28 to 0.48 s | 0 |
+
+Slower retries alone would spend the same seconds, and an open connection waits for TCP's own backoff. A network that drops
+packets silently, and other browsers, were not measured.
+
+## What no design can close
+
+Each case is two executions that look the same to every server that can act, and that need different answers.
+
+| Case | One execution | The other | Choice |
+|---|---|---|---|
+| A return reaches only servers that the room has left | The player sent a probe on a connection whose key went with the replica | An outsider sent the same bytes, recorded earlier or made up | It does not count |
+| A return within a pause, whose witnesses lose their disks or stay unreachable | The player reached only replica A, whose reports were lost. B and C resume. | The player never returned, and A fails alike | B and C expire the seat. Waiting for A would never refuse anyone after a death. |
+| The servers did not hear that a game had the last frame | The game had it, and its last datagrams were lost | The app died just before, and its relaunch needs the frames | The token may read for the rest of its window |
+| A replica of an ended room restarts, or its clock steps | It was down or stopped for 20 s | It was down for an instant, or the clock jumped | That time does not count |
+
+The first row is weaker than the others. A former member can authenticate a hello, and could forward it once it has located the room. That
+was not built: the promise is about attempts that reach a replica, and the client gets there by the redirect that the same search yields.
 
 ## Real processes under overload
 

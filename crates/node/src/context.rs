@@ -1,11 +1,14 @@
 //! The services that all rooms of a node share, and their presentation to one room.
 
 use framelog_file_queue::FileQueue;
+mod client_queue;
+
 use framelog_protocol::{BootId, DatagramQueue, KeyRing, Member, MemberId, RoomId};
 use framelog_room::{RoomCounters, TrafficClass};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+use self::client_queue::ClientQueue;
 use crate::failure_detector::FailureDetector;
 use crate::health::Health;
 use crate::peer_message::PeerMessage;
@@ -49,8 +52,8 @@ pub(crate) struct Context {
     pub client_datagrams: DatagramQueue,
     /// What becomes of the players' datagrams of the room that is being advanced.
     pub delivery: Delivery,
-    /// Since when the client socket has had unread datagrams, if it has not been read in time or to its end.
     pub client_backlog_since_us: Option<u64>,
+    pub client_queue: ClientQueue,
     pub counters: NodeCounters,
     pub room_counters: RoomCounters,
     pub history_counters: HistoryCounters,
@@ -81,6 +84,7 @@ impl Context {
             client_datagrams: DatagramQueue::default(),
             delivery: Delivery::Allowed,
             client_backlog_since_us: None,
+            client_queue: ClientQueue::default(),
             counters: NodeCounters::default(),
             room_counters: RoomCounters::default(),
             history_counters: HistoryCounters::default(),
@@ -194,7 +198,7 @@ impl framelog_room::Host for RoomHost<'_> {
 
     #[inline]
     fn get_client_queue_delay_us(&self) -> u64 {
-        self.context.client_backlog_since_us.map_or(0, |since_us| self.context.now_us.saturating_sub(since_us))
+        self.context.client_queue.get_delay_us(self.context.now_us)
     }
 
     fn take_datagram_budget(&mut self, class: TrafficClass) -> bool {

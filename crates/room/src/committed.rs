@@ -45,6 +45,8 @@ pub(crate) struct CommittedLog {
     is_stable_without_acknowledgement: bool,
     /// The length that includes the start entry.
     started_length: Option<u32>,
+    /// Whether [`LogChanges::stop`] has been reported for `history`.
+    has_reported_stop: bool,
     ending: Option<Ending>,
     /// The state before the end, from when the end is committed until it is stable.
     history_before_end: Option<Box<History>>,
@@ -68,6 +70,7 @@ impl CommittedLog {
             frame_commit_us: now_us,
             is_stable_without_acknowledgement: false,
             started_length: None,
+            has_reported_stop: false,
             ending: None,
             history_before_end: None,
             created_us: now_us,
@@ -146,7 +149,7 @@ impl CommittedLog {
         let mut changes = LogChanges::default();
         if replica.take_truncated_length().is_some_and(|length| length < self.get_length()) {
             (self.history, self.started_length, self.ending) = (None, None, None);
-            (self.history_before_end, changes.has_new_status) = (None, true);
+            (self.history_before_end, self.has_reported_stop, changes.has_new_status) = (None, false, true);
         }
         let (old_length, length) = (self.get_length(), replica.get_commit_length());
         if old_length < length && self.corruption.is_none() {
@@ -194,7 +197,7 @@ impl CommittedLog {
                 absent.insert(History::from_first_entry(payloads.next().unwrap_or_default())?)
             }
         };
-        let (old_frame_count, had_all_frames) = (history.get_frame_count(), history.has_all_frames());
+        let old_frame_count = history.get_frame_count();
         for payload in payloads {
             if Entry::is_end(payload) {
                 self.history_before_end = Some(Box::new(history.clone()));
@@ -211,7 +214,8 @@ impl CommittedLog {
             }
             self.is_stable_without_acknowledgement = is_stable_without_acknowledgement(history);
         }
-        if history.has_all_frames() && !had_all_frames {
+        if history.has_all_frames() && !self.has_reported_stop {
+            self.has_reported_stop = true;
             let is_replay = self.frame_commit_us < self.created_us + REPLAY_DURATION_US;
             changes.stop = Some(if is_replay { StopAge::Unknown } else { StopAge::Recent });
         }
@@ -235,5 +239,37 @@ impl CommittedLog {
     /// Like [`Self::decode_log`], for a new leader. It would commit an invalid entry, so that counts as corruption.
     pub fn decode_tail(&mut self, log: &Log) -> Option<History> {
         self.decode_log(log).inspect_err(|error| self.corruption = Some(Box::new(*error))).ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use framelog_protocol::{End, EndReason, SlotKind};
+
+    use super::*;
+    use crate::test_support::*;
+
+    #[test]
+    fn stop_is_reported_once_and_entries_after_the_end_are_not_deliverable() {
+        let end = End { reason: EndReason::Requested, last_agreed_frame: None, reporting_seats: Default::default() };
+        for (now_us, expected) in [(SECOND_US, StopAge::Unknown), (10 * SECOND_US, StopAge::Recent)] {
+            let mut committed = start_match();
+            commit_frames(&mut committed, now_us, 10 * SECOND_US, SlotKind::Input);
+            let entries = [Entry::Stopped(end.reason), Entry::Ended(end), Entry::Internal];
+            assert_eq!(
+                entries.map(|entry| commit_entry(&mut committed, now_us, entry).stop),
+                [Some(expected), None, None]
+            );
+            assert_eq!(committed.get_deliverable_length(), committed.get_length() - 1);
+        }
+    }
+
+    #[test]
+    fn invalid_entry_in_a_leaders_tail_is_corruption() {
+        let ((mut replica, mut host), mut committed) = (create_leader(), CommittedLog::new(0));
+        assert!(committed.decode_tail(replica.get_log()).is_some());
+        replica.propose(&[126], &mut host).unwrap();
+        assert_eq!(committed.decode_tail(replica.get_log()), None);
+        assert_eq!(committed.get_corruption(), Some(DecodeError::Invalid("entry tag")));
     }
 }

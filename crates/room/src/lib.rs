@@ -30,6 +30,8 @@ mod role;
 mod room;
 mod sequencer;
 pub mod stable_prefix;
+#[cfg(test)]
+mod test_support;
 mod timers;
 
 pub use delivery::CONNECTION_SERIAL_BITS;

@@ -5,6 +5,9 @@
 //! Windows merge by their maximum, whether they come from the log, a datagram, another replica or this replica's disk.
 //! A seat expires when the merged window has passed on both clocks, and the client socket has been read up to its end.
 
+#[cfg(test)]
+mod tests;
+
 use framelog_protocol::{
     Entry, Hello, History, MAX_CLAIM_COUNT, RECONNECT_WINDOW_MS, Refusal, SeatSet, SessionId, prefetch,
 };
@@ -30,9 +33,6 @@ const REDIRECT_ALLOWANCE_US: u64 = 700_000;
 const _: () = assert!(
     QUEUE_ALLOWANCE_US < MAX_EXCESS_US && PAUSE_ALLOWANCE_US < MAX_EXCESS_US && REDIRECT_ALLOWANCE_US < MAX_EXCESS_US
 );
-
-/// A backlog on the client socket postpones an expiry by at most this long, so that overload keeps no room forever.
-const MAX_EXPIRY_DELAY_US: u64 = 5_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Access {
@@ -183,7 +183,7 @@ impl Presence {
             return if sender.is_holder(history) { Access::Seated } else { Access::Pending };
         }
         let is_admitted = self.find_player(sender.seats).is_some_and(|player| {
-            now_us < player.get_window().end_us + queue_delay_us.min(MAX_EXPIRY_DELAY_US)
+            now_us < player.get_window().end_us + queue_delay_us
                 && (sender.is_holder(history) || self.is_unfinished(player.seats, history))
         });
         if is_admitted { Access::Seated } else { Access::Refused(Refusal::RoomEnded) }
@@ -204,7 +204,7 @@ impl Presence {
         logged.end_room_time_us += if seats.is_subset(self.cold.hello_seats) { 0 } else { REDIRECT_ALLOWANCE_US };
         let window = player.get_window().merge(logged);
         let room_time_end_us = (frame_us + window.end_room_time_us).saturating_sub(get_room_time_us(tail));
-        (window.end_us.max(room_time_end_us) + queue_delay_us.min(MAX_EXPIRY_DELAY_US)).saturating_sub(now_us)
+        (window.end_us.max(room_time_end_us) + queue_delay_us).saturating_sub(now_us)
     }
 
     fn is_unfinished(&self, seats: SeatSet, history: &History) -> bool {

@@ -31,3 +31,18 @@ impl ScheduleEstimator {
         previous.filter(|previous| previous.id == sample.id && previous.origin_us < sample.origin_us).unwrap_or(sample)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_delayed_report_does_not_move_the_estimate_but_a_new_schedule_does() {
+        let mut estimator = ScheduleEstimator::default();
+        let origins_us =
+            [(1000, 1, 900), (2500, 1, 1900), (3000, 2, 2000)].map(|(now_us, schedule_id, room_time_us)| {
+                estimator.handle_report(now_us, ProgressReport { schedule_id, room_time_us }).origin_us
+            });
+        assert_eq!(origins_us, [100, 100, 1000]);
+    }
+}

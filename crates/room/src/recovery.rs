@@ -33,6 +33,21 @@ fn is_prefix_mismatch(report: &WitnessReport, log: &Log) -> bool {
     log.get_hash(report.length).map_or(report.length > log.get_length(), |hash| hash != report.chain_hash)
 }
 
+/// Returns whether the log counts as complete, or `None` while the silent seats could change that.
+///
+/// A mismatch cannot be verified. With three logs it implies two old disks, which is less likely than a false report, so
+/// the mismatches must then outnumber the seats that confirm the log.
+fn decide_completeness(
+    check: HistoryCheck,
+    match_count: usize,
+    mismatch_count: usize,
+    silent_count: usize,
+) -> Option<bool> {
+    let is_complete = |match_count, mismatch_count| mismatch_count <= if check.is_disk_lost { 0 } else { match_count };
+    let is_complete_at_worst = is_complete(match_count, mismatch_count + silent_count);
+    (is_complete_at_worst == is_complete(match_count + silent_count, mismatch_count)).then_some(is_complete_at_worst)
+}
+
 #[derive(Clone, Copy, Debug)]
 struct HistoryReport {
     seats: SeatSet,
@@ -147,8 +162,6 @@ impl Recovery {
         stored.map(|stored| stored.report)
     }
 
-    /// A mismatch cannot be verified. With three logs it implies two old disks, which is less likely than a false
-    /// report, so the mismatches must then outnumber the seats that confirm the log.
     fn check_history(
         &mut self,
         now_us: u64,
@@ -163,17 +176,14 @@ impl Recovery {
         let earlier = self.history_check.filter(|(checked_epoch, _)| *checked_epoch == epoch);
         let deadline_us = earlier.map_or(u64::MAX, |(_, deadline_us)| deadline_us).min(now_us + timeout_us);
         self.history_check = Some((epoch, deadline_us));
-        let is_complete =
-            |mismatch_count, match_count| mismatch_count <= if check.is_disk_lost { 0 } else { match_count };
         let mismatch_count =
             reports.iter().flatten().filter(|report| is_prefix_mismatch(report, replica.get_log())).count();
         let match_count = reports.iter().flatten().count() - mismatch_count;
         let silent_count = if now_us < deadline_us { reports.len() - mismatch_count - match_count } else { 0 };
-        let is_log_complete = is_complete(mismatch_count + silent_count, match_count);
+        let Some(is_log_complete) = decide_completeness(check, match_count, mismatch_count, silent_count) else {
+            return Some(deadline_us);
+        };
         if !is_log_complete {
-            if is_complete(mismatch_count, match_count + silent_count) {
-                return Some(deadline_us);
-            }
             if self.correct_report_lengths(replica.get_log()) {
                 return Some(now_us);
             }
@@ -194,5 +204,26 @@ impl Recovery {
             }
         }
         has_changed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_mismatch_decides_only_after_a_lost_disk_and_silent_seats_are_awaited_only_if_they_matter() {
+        for ((match_count, mismatch_count, silent_count), expected) in [
+            ((4, 0, 0), [Some(true), Some(true)]),
+            ((3, 1, 0), [Some(true), Some(false)]),
+            ((2, 0, 2), [Some(true), None]),
+            ((1, 2, 1), [None, Some(false)]),
+            ((0, 3, 1), [Some(false), Some(false)]),
+        ] {
+            let decide = |is_disk_lost| {
+                decide_completeness(HistoryCheck { is_disk_lost }, match_count, mismatch_count, silent_count)
+            };
+            assert_eq!([false, true].map(decide), expected);
+        }
     }
 }

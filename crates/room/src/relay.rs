@@ -127,3 +127,40 @@ impl RelayedPlayers {
         Some(relay_id)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::*;
+
+    #[test]
+    fn former_leader_forwards_a_bounded_burst_of_recent_messages_during_the_handover() {
+        for (now_us, queue_delay_us, expected_count) in
+            [(0, 0, RELAY_BURST_COUNT + 1), (0, SECOND_US, 0), (SECOND_US, 0, 0)]
+        {
+            let ((replica, mut host), committed, mut relay) = (create_leader(), start_match(), Relay::default());
+            relay.start_handover(0, Some(create_member(1).id));
+            let (arrival, history) =
+                (Arrival { now_us, queue_delay_us, is_at_leader: false }, committed.get_history().unwrap());
+            let upstream = Upstream { wants_relay: true, ..Upstream::default() };
+            (0..100).for_each(|_| {
+                relay.forward_message(arrival, create_sender(0), &upstream, history, &replica, &mut host)
+            });
+            assert_eq!(host.room_messages.len() as u64, expected_count);
+            let expected = Ok(RoomMessage::Relay { sender: create_sender(0), upstream });
+            assert!(host.room_messages.iter().all(|bytes| RoomMessage::decode(bytes) == expected));
+        }
+    }
+
+    #[test]
+    fn leadership_follows_a_lasting_majority_of_relayed_players() {
+        let (mut players, relay_id) = (RelayedPlayers::default(), Some(create_member(1).id));
+        let (upstream, present) =
+            (Upstream { wants_relay: true, ..Upstream::default() }, (0..3).map(SeatSet::from_seat));
+        players.handle_message(0, SeatSet::from_seat(0), &upstream, relay_id);
+        players.handle_message(1, SeatSet::from_seat(1), &upstream, relay_id);
+        let targets =
+            [0, 1, 2].map(|offset_us| players.take_majority_relay(TRANSFER_DELAY_US + offset_us, present.clone()));
+        assert_eq!(targets, [None, relay_id, None]);
+    }
+}

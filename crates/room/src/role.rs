@@ -203,3 +203,26 @@ impl Leadership {
         counters.recovery_by_witnesses_total += u64::from(rule == Some(RecoveryRule::Witnesses));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::*;
+
+    #[test]
+    fn first_term_is_no_takeover() {
+        let ((replica, mut host), mut leadership) = (create_leader(), Leadership::default());
+        assert!(leadership.is_outdated(&replica));
+        leadership.update(0, &replica, &mut host);
+        assert!(!leadership.is_outdated(&replica) && !leadership.is_leaderless());
+        assert_eq!(host.counters.takeover_total, 0);
+    }
+
+    #[test]
+    fn ended_room_logs_each_finished_seat_once() {
+        let ((mut replica, mut host), mut ended) = (create_leader(), Ended::new(start_match().get_history().unwrap()));
+        [0, 1, 1, 3].into_iter().for_each(|bits| ended.log_finished_seats(SeatSet(bits), &mut replica, &mut host));
+        let entries = replica.get_log().get_payloads(1, replica.get_log().get_length()).map(Entry::decode);
+        assert!(entries.eq([1, 2].map(|bits| Ok(Entry::Finished { seats: SeatSet(bits) }))));
+    }
+}

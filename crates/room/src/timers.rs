@@ -9,6 +9,8 @@ pub(crate) enum Timer {
     SpectatorDelivery,
     /// The contacts that the log does not show are reported to the other replicas.
     ContactReport,
+    /// The result stops waiting for the end to become stable.
+    Result,
     /// A recovery stops waiting for silent seats.
     Recovery,
     /// The leader reports its progress. This timer wakes no room, so that the report shares a frame's datagrams.
@@ -56,5 +58,22 @@ impl Timers {
     #[inline]
     pub fn get_next_deadline_us(&self) -> Option<u64> {
         self.deadlines_us[..Timer::Progress as usize].iter().copied().min().filter(|time_us| *time_us != STOPPED)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn earliest_timer_other_than_progress_wakes_the_room() {
+        let mut timers = Timers::default();
+        timers.set(Timer::Progress, Some(5));
+        assert_eq!((timers.get_next_deadline_us(), timers.is_due(Timer::Progress, 5)), (None, true));
+        timers.set(Timer::Sequencer, Some(30));
+        [20, 25].into_iter().for_each(|deadline_us| timers.set_earlier(Timer::Recovery, deadline_us));
+        assert_eq!(timers.get_next_deadline_us(), Some(20));
+        timers.set(Timer::Recovery, None);
+        assert_eq!(timers.get_next_deadline_us(), Some(30));
     }
 }

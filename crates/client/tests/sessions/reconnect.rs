@@ -307,17 +307,18 @@ fn ended_room_serves_a_player_for_as_long_as_it_returns_in_time() {
 
 #[test]
 fn seat_outlasts_a_backlog_on_the_leaders_client_socket() {
-    for (backlog_ms, is_seated) in [(3000, true), (7500, false)] {
+    for (backlog_ms, is_return_queued) in [(3000, true), (7500, true), (3000, false), (7500, false)] {
         let mut world = World::start_match();
         let leader = world.get_leader();
         world.players[0].set_link_up(false);
         world.run_for_ms(18_100);
-        // The return is in the socket's queue for all this time.
         world.has_client_backlog[leader] = true;
         world.run_for_ms(backlog_ms);
+        // A timely return is read while the backlog lasts, and a late one after it.
+        world.has_client_backlog[leader] = is_return_queued;
         world.players[0].set_link_up(true);
         world.run_for_ms(1000);
-        assert_eq!(world.players[0].session.get_state() != SEAT_EXPIRED, is_seated, "{backlog_ms} ms");
+        assert_eq!(world.players[0].session.get_state() != SEAT_EXPIRED, is_return_queued, "{backlog_ms} ms");
     }
 }
 

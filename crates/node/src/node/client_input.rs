@@ -28,20 +28,17 @@ impl Node {
         datagrams.clear();
     }
 
-    /// Notes whether the latest read left datagrams in the client socket. Seats expire later while it does.
+    /// Notes whether the read that started at `now_us` left datagrams in the client socket. Call it after each read,
+    /// even one that found none: a seat expires only once the socket has been read up to the end of its window.
     pub fn set_client_backlog(&mut self, now_us: u64, has_backlog: bool) {
-        self.has_client_backlog = has_backlog;
-        let since_us = &mut self.context.client_backlog_since_us;
-        *since_us = since_us.or(Some(now_us)).filter(|_| has_backlog);
+        self.context.client_queue.finish_read(now_us, has_backlog);
     }
 
     /// Takes in a datagram from the client socket, which it may decrypt in place.
     #[inline]
     pub fn handle_client_datagram(&mut self, now_us: u64, source: SocketAddr, datagram: &mut [u8]) {
         self.begin_call(now_us);
-        if now_us > self.expected_advance_us {
-            self.context.client_backlog_since_us.get_or_insert(self.expected_advance_us);
-        }
+        self.context.client_queue.count_datagram();
         let result = match PacketKind::from_datagram(datagram) {
             Some(PacketKind::Hello) => self.handle_hello(now_us, source, datagram),
             None if self.reachability.handle_probe(datagram) => Ok(()),
@@ -94,7 +91,7 @@ impl Node {
         let reply = if self.rooms.tombstones.get(&room_id).is_some_and(|slot| slot.tombstone.is_ended()) {
             HelloReply::Refused(Refusal::RoomEnded)
         } else {
-            self.locations.get_reply(now_us, room_id, &mut self.cluster)
+            self.locations.reply_or_start_search(now_us, room_id, &mut self.cluster)
         };
         let server_nonce = self.context.random.random();
         self.context.client_datagrams.push_with(source, |buffer| hello.seal_reply(&server_nonce, &reply, buffer));

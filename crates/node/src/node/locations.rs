@@ -26,7 +26,7 @@ pub(super) struct RoomLocations {
 
 impl RoomLocations {
     /// Returns the reply to a hello, and starts a search unless the room was located recently.
-    pub fn get_reply(&mut self, now_us: u64, room_id: RoomId, cluster: &mut Cluster) -> HelloReply {
+    pub fn reply_or_start_search(&mut self, now_us: u64, room_id: RoomId, cluster: &mut Cluster) -> HelloReply {
         if let Some((reply, _)) = self.replies.get(&room_id) {
             return reply.clone();
         }

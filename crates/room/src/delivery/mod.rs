@@ -5,6 +5,8 @@ mod connection_table;
 mod path;
 mod send_window;
 mod spectators;
+#[cfg(test)]
+mod tests;
 
 use std::net::SocketAddr;
 
@@ -85,6 +87,8 @@ pub(crate) struct Delivery {
     connections: ConnectionTable,
     /// Until this time some player wants entries from this replica, or an answer.
     players_active_until_us: Option<u64>,
+    /// The members' client addresses at the latest [`Self::announce_members`].
+    announced_addresses: Box<[SocketAddr]>,
 }
 
 impl Delivery {
@@ -152,6 +156,19 @@ impl Delivery {
     pub fn notify_players(&mut self, now_us: u64) {
         self.connections.get_players().iter_mut().for_each(Connection::request_answer);
         self.players_active_until_us = self.players_active_until_us.max(Some(now_us + 1));
+    }
+
+    /// Sends every spectator the replica list if it has a new address. A spectator hears from one follower only, which
+    /// may be the one that leaves, and the other servers that it knows may follow within a moment.
+    pub fn announce_members(&mut self, now_us: u64, replica: &Replica, timers: &mut Timers) {
+        let addresses = || replica.get_members().map(|member| member.client_address);
+        if addresses().any(|address| !self.announced_addresses.contains(&address)) {
+            self.announced_addresses = addresses().collect();
+            for connection in self.connections.get_spectators() {
+                connection.request_answer();
+                timers.set_earlier(Timer::SpectatorDelivery, now_us);
+            }
+        }
     }
 
     pub fn remove_connection(&mut self, id: ConnectionId) {

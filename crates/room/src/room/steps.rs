@@ -98,6 +98,9 @@ impl Room {
             self.status_version += 1;
             // A new member needs the schedule before it can take over without a rebase.
             self.timers.set(Timer::Progress, self.role.is_leader().then_some(now_us));
+            if !self.role.is_leader() {
+                self.delivery.announce_members(now_us, &self.replica, &mut self.timers);
+            }
         }
         self.presence.handle_log_changes(now_us, changes, &self.committed, &self.replica, &mut self.timers);
     }
@@ -153,10 +156,10 @@ impl Room {
 
     #[inline]
     pub(super) fn commit_entries(&mut self, now_us: u64, host: &mut impl Host) {
-        match self.committed.get_result_deadline_us() {
-            Some(deadline_us) if now_us < deadline_us => self.timers.set_earlier(Timer::Sequencer, deadline_us),
-            Some(_) => _ = release_committed_entries(&mut self.replica),
-            None => {}
+        let result_deadline_us = self.committed.get_result_deadline_us();
+        self.timers.set(Timer::Result, result_deadline_us.filter(|deadline_us| now_us < *deadline_us));
+        if result_deadline_us.is_some_and(|deadline_us| now_us >= deadline_us) {
+            release_committed_entries(&mut self.replica);
         }
         self.replica.advance(now_us, host);
         self.follow_log(now_us, host);

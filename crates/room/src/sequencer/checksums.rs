@@ -103,3 +103,33 @@ impl ChecksumComparer {
         self.desync_frame.get_or_insert(frame);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::*;
+
+    #[test]
+    fn seat_that_has_differed_cannot_tie_a_correct_seat() {
+        let committed = start_match();
+        let mut comparer = ChecksumComparer::new(committed.get_history().unwrap());
+        for (seat, checksums) in [&[[1; 4]; 2][..], &[[1; 4]], &[[2; 4]; 2]].into_iter().enumerate() {
+            let batch = ChecksumBatch { checksums, ..ChecksumBatch::default() };
+            comparer.insert(SeatSet::from_seat(seat), batch, 2, SeatSet::from_count(3));
+        }
+        assert_eq!(comparer.finish(EndReason::Requested, 2).reporting_seats, SeatSet(0b101));
+        let desync = comparer.find_unlogged_desync(committed.get_history().unwrap());
+        assert_eq!(desync, Some(Desync { frame: 0, minority: SeatSet::from_seat(2) }));
+    }
+
+    #[test]
+    fn last_frame_stays_open_for_a_seat_that_was_not_expected() {
+        let mut comparer = ChecksumComparer::new(start_match().get_history().unwrap());
+        for (seat, checksum) in [1, 1, 2].into_iter().enumerate() {
+            let batch = ChecksumBatch { checksums: &[[checksum; 4]], ..ChecksumBatch::default() };
+            comparer.insert(SeatSet::from_seat(seat), batch, 1, SeatSet::from_count(2));
+        }
+        assert_eq!(comparer.finish(EndReason::Requested, 1).reporting_seats, SeatSet::from_count(3));
+        assert_eq!(comparer.differing_seats, SeatSet::from_seat(2));
+    }
+}

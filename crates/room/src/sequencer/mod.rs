@@ -11,6 +11,8 @@ mod inputs;
 mod resumption;
 mod schedule;
 mod tail;
+#[cfg(test)]
+mod tests;
 
 use framelog_protocol::{
     ChecksumBatch, EndReason, Entry, History, Phase, SeatSet, SeatState, SeatStatus, SlotKinds, Upstream,

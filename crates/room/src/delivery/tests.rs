@@ -1,0 +1,96 @@
+use framelog_protocol::{Channel, KeyRing, RoomId, SeatSet, SessionId, SlotKind, split_entries};
+
+use super::*;
+use crate::test_support::*;
+
+const PLAYER: Grant = Grant::Player { seats: SeatSet(1) };
+
+/// One client's connection to a replica of a started match, whose log holds entry 0.
+struct Fixture {
+    delivery: Delivery,
+    committed: CommittedLog,
+    timers: Timers,
+    replica: Replica,
+    host: TestHost,
+    channel: Channel,
+}
+
+fn get_client_address() -> SocketAddr {
+    create_member(9).client_address
+}
+
+fn create_hello(grant: Grant, session_id: u64) -> Hello {
+    let token = KeyRing::new([[7; 32]]).unwrap().issue_token(RoomId(1), grant, SETTINGS, []);
+    Hello::new(&token, SessionId(session_id), [0; 16])
+}
+
+impl Fixture {
+    /// Connects a client, which asks for entries.
+    fn new(hello: Hello) -> Self {
+        let ((replica, mut host), mut delivery) = (create_leader(), Delivery::default());
+        let (committed, mut timers, mut datagram) = (start_match(), Timers::default(), Vec::new());
+        delivery.handle_hello(0, get_client_address(), &hello, 0, 0, &mut host);
+        let mut channel = hello.open_reply(host.client_datagrams.get_mut(0).unwrap().1).unwrap().1.unwrap();
+        channel.seal(&mut datagram, |buffer| Upstream { wants_entries: true, ..Upstream::default() }.encode(buffer));
+        let path = (get_client_address(), channel.get_connection_id());
+        delivery.receive(SECOND_US, path, &mut datagram, &committed, &mut timers, &mut host).unwrap();
+        Self { delivery, committed, timers, replica, host, channel }
+    }
+
+    /// Returns the message that is due to the client, if any.
+    fn deliver(&mut self, now_us: u64, serves_players: bool) -> Option<Downstream<'_>> {
+        let feed = Feed {
+            replica: &self.replica,
+            committed: &self.committed,
+            presence: &Presence::default(),
+            schedule: None,
+            serves_players,
+            serves_spectators: !serves_players,
+            status_version: 0,
+            unavailable_s: 0,
+        };
+        self.host.client_datagrams.clear();
+        self.delivery.deliver(now_us, &feed, &mut self.timers, &mut self.host);
+        Downstream::decode(self.channel.open(self.host.client_datagrams.get_mut(0)?.1).unwrap().1).ok()
+    }
+}
+
+#[test]
+fn only_a_seated_session_gets_entries_and_only_from_a_serving_replica() {
+    for (session_id, serves_players, expected) in [(1, true, (true, 1)), (1, false, (true, 0)), (9, true, (false, 0))] {
+        let mut fixture = Fixture::new(create_hello(PLAYER, session_id));
+        let message = fixture.deliver(SECOND_US, serves_players).unwrap();
+        assert_eq!((message.is_seated, message.entries.map_or(0, |span| split_entries(span.stream).count())), expected);
+    }
+}
+
+#[test]
+fn idle_spectator_is_told_of_a_new_member_once() {
+    let mut fixture = Fixture::new(create_hello(Grant::Spectator { delay_ms: 0 }, 1));
+    fixture.deliver(2 * SECOND_US, false).unwrap();
+    fixture.replica =
+        Replica::create(0, [0, 1, 5].map(create_member), &encode_first_entry(), &mut fixture.host).unwrap();
+    for expected in [Some(true), None] {
+        fixture.delivery.announce_members(3 * SECOND_US, &fixture.replica, &mut fixture.timers);
+        let replicas = fixture.deliver(3 * SECOND_US, false).and_then(|message| message.replicas);
+        assert_eq!(replicas.map(|list| list.addresses.contains(&create_member(5).client_address)), expected);
+    }
+}
+
+#[test]
+fn hellos_are_bounded_and_displace_no_established_connection() {
+    let Fixture { mut delivery, mut host, channel, .. } = Fixture::new(create_hello(PLAYER, 1));
+    for session_id in 2..100 {
+        delivery.handle_hello(2 * SECOND_US, get_client_address(), &create_hello(PLAYER, session_id), 0, 0, &mut host);
+    }
+    assert_eq!(delivery.get_connection_count(), 5);
+    assert!(delivery.connections.find_index(channel.get_connection_id()).is_some());
+}
+
+#[test]
+fn spectator_sees_the_stable_prefix_less_its_delay() {
+    let mut committed = start_match();
+    commit_frames(&mut committed, 0, 10 * SECOND_US, SlotKind::Input);
+    let lengths = [0, 1000, 60_000].map(|delay_ms| spectators::get_visible_length(0, &committed, 300, delay_ms));
+    assert_eq!(lengths, [300, 249, committed.get_started_length().unwrap()]);
+}

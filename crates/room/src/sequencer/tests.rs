@@ -1,0 +1,143 @@
+use framelog_protocol::{InputRuns, MissReason, SessionId, Slot};
+
+use super::*;
+use crate::test_support::*;
+
+/// A leader whose entries commit at once.
+struct Fixture {
+    now_us: u64,
+    sequencer: Option<Sequencer>,
+    replica: Replica,
+    inputs: Inputs,
+    presence: Presence,
+    schedule: Option<Schedule>,
+    host: TestHost,
+}
+
+impl Fixture {
+    /// Returns a leader whose first `player_count` seats are claimed.
+    fn new(player_count: usize) -> Self {
+        let ((replica, host), (inputs, presence)) = (create_leader(), Default::default());
+        let mut fixture = Self { now_us: 0, sequencer: None, replica, inputs, presence, schedule: None, host };
+        (0..player_count).for_each(|seat| fixture.send(create_sender(seat), Upstream::default()));
+        fixture
+    }
+
+    /// Returns a leader of a full room, at the time when frame 0 is due.
+    fn start_match() -> Self {
+        let mut fixture = Self::new(SETTINGS.seat_count);
+        fixture.now_us = fixture.advance().unwrap();
+        fixture
+    }
+
+    fn call<T>(&mut self, call: impl FnOnce(&mut Sequencer, &mut SequencerContext, &mut TestHost) -> T) -> T {
+        let Self { sequencer, replica, inputs, presence, schedule, host, .. } = self;
+        let context = &mut SequencerContext {
+            now_us: self.now_us,
+            replica,
+            inputs,
+            presence,
+            schedule,
+            committed_frame_count: u32::MAX,
+        };
+        let create_sequencer = || Sequencer::new(context, History::from_first_entry(&encode_first_entry()).unwrap(), 0);
+        call(sequencer.get_or_insert_with(create_sequencer), context, host)
+    }
+
+    fn advance(&mut self) -> Option<u64> {
+        self.call(|sequencer, context, host| sequencer.advance(context, host))
+    }
+
+    fn send(&mut self, sender: Sender, upstream: Upstream) {
+        let upstream = Upstream { wants_entries: true, is_playing: true, wait_tolerance_2ms: 50, ..upstream };
+        self.call(|sequencer, context, host| sequencer.handle_upstream(context, sender, &upstream, host));
+    }
+
+    /// Sends an input of 7 for frame 0 from each of the first `player_count` seats, and none from the others.
+    fn send_inputs(&mut self, player_count: usize) {
+        for seat in 0..SETTINGS.seat_count {
+            let inputs = (seat < player_count).then_some(InputRuns { first_frame: 0, bytes: &[3, 7] });
+            self.send(create_sender(seat), Upstream { inputs, ..Upstream::default() });
+        }
+    }
+
+    /// Advances at each deadline until `is_done`, and returns the elapsed time.
+    fn run_until(&mut self, is_done: impl Fn(&History) -> bool) -> u64 {
+        let start_us = self.now_us;
+        loop {
+            let deadline_us = self.advance();
+            if is_done(self.get_tail()) {
+                return self.now_us - start_us;
+            }
+            self.now_us = deadline_us.unwrap();
+        }
+    }
+
+    fn get_tail(&self) -> &History {
+        self.sequencer.as_ref().unwrap().get_tail()
+    }
+}
+
+#[test]
+fn match_starts_with_the_last_claim_or_at_the_join_timeout() {
+    for (player_count, expected_us) in [(4, 0), (3, 5 * SECOND_US)] {
+        assert_eq!(Fixture::new(player_count).run_until(|tail| tail.get_phase() == Phase::Running), expected_us);
+    }
+}
+
+#[test]
+fn complete_frame_closes_at_once_and_a_late_input_is_awaited_for_its_budget() {
+    for (player_count, expected) in [(4, (0, Slot::Input(&[7]))), (3, (18_000, Slot::Missed(MissReason::Late)))] {
+        let mut fixture = Fixture::start_match();
+        fixture.send_inputs(player_count);
+        assert_eq!((fixture.run_until(|tail| tail.get_frame_count() == 1), fixture.get_tail().get_slot(3)), expected);
+    }
+}
+
+#[test]
+fn superseded_session_places_no_input() {
+    let mut fixture = Fixture::start_match();
+    fixture.send_inputs(4);
+    fixture.send(Sender { session_id: SessionId(9), ..create_sender(0) }, Upstream::default());
+    fixture.send_inputs(4);
+    fixture.run_until(|tail| tail.get_frame_count() == 1);
+    assert_eq!(fixture.get_tail().get_slot(0), Slot::Missed(MissReason::Late));
+}
+
+#[test]
+fn pause_moves_the_schedule_instead_of_closing_missed_frames() {
+    let mut fixture = Fixture::start_match();
+    fixture.run_until(|tail| tail.get_frame_count() == 5);
+    fixture.now_us += 10 * SECOND_US;
+    fixture.advance();
+    assert_eq!((fixture.get_tail().get_frame_count(), fixture.host.counters.rebase_total), (5, 1));
+}
+
+#[test]
+fn silent_seats_expire_and_abandon_the_match() {
+    let mut fixture = Fixture::start_match();
+    assert!((20 * SECOND_US..21 * SECOND_US).contains(&fixture.run_until(History::has_ended)));
+    assert!(matches!(fixture.get_tail().get_phase(), Phase::Ended(end) if end.reason == EndReason::Abandoned));
+    assert_eq!(fixture.host.counters.expired_seat_total, 4);
+}
+
+#[test]
+fn end_waits_for_the_final_checksums_until_its_timeout() {
+    for (checksums, expected_us) in [(&[1, 1, 2, 1][..], 0), (&[1, 1, 2], FINAL_CHECKSUM_TIMEOUT_US)] {
+        let mut fixture = Fixture::start_match();
+        fixture.run_until(|tail| tail.get_frame_count() == 1);
+        fixture.call(|sequencer, context, host| sequencer.stop(context.replica, EndReason::Requested, host));
+        for (seat, checksum) in checksums.iter().enumerate() {
+            let batch = ChecksumBatch { checksums: &[[*checksum; 4]], is_final: true, ..ChecksumBatch::default() };
+            fixture.send(
+                create_sender(seat),
+                Upstream { checksums: Some(batch), is_leaving: true, ..Upstream::default() },
+            );
+        }
+        assert_eq!(fixture.run_until(History::has_ended), expected_us);
+        let (tail, expected_seats) = (fixture.get_tail(), SeatSet::from_count(checksums.len()));
+        assert!(matches!(tail.get_phase(), Phase::Ended(end) if end.reporting_seats == expected_seats));
+        assert_eq!((tail.get_frame_count(), tail.get_desync().unwrap().minority), (1, SeatSet::from_seat(2)));
+        assert!(!tail.get_seats().iter().any(SeatState::is_closed));
+    }
+}

@@ -1,0 +1,161 @@
+//! A host, a replica and logs for the components' unit tests.
+
+use std::net::SocketAddr;
+
+use framelog_protocol::{
+    BootId, Creation, DatagramQueue, Entry, FrameDelta, Member, MemberId, NodeId, RoomSettings, SeatSet, ServerId,
+    SessionId, SlotKind, SlotKinds, Zone,
+};
+use framelog_replication::Replica;
+
+use crate::committed::{CommittedLog, LogChanges};
+use crate::message::Sender;
+use crate::{RoomCounters, TrafficClass};
+
+pub const SECOND_US: u64 = 1_000_000;
+pub const TICK_US: u64 = 20_000;
+pub const SETTINGS: RoomSettings =
+    RoomSettings { seat_count: 4, tick_hz: 50, input_bytes: 1, join_timeout_ms: 5000, frame_limit: 10_000 };
+
+pub fn create_member(index: u8) -> Member {
+    let node_id = NodeId { server_id: ServerId(index.into()), thread_index: 0 };
+    Member {
+        id: MemberId { node_id, boot_id: BootId(1) },
+        zone: Zone::default(),
+        peer_address: SocketAddr::from(([192, 0, 2, index], 7100)),
+        client_address: SocketAddr::from(([192, 0, 2, index], 7000)),
+    }
+}
+
+/// Records what a room sends. Its budgets never run out, except that it grants no wait for a spike.
+pub struct TestHost {
+    local: Member,
+    random_state: u64,
+    pub room_messages: Vec<Vec<u8>>,
+    pub client_datagrams: DatagramQueue,
+    pub counters: RoomCounters,
+}
+
+impl framelog_replication::Host for TestHost {
+    fn get_local(&self) -> &Member {
+        &self.local
+    }
+
+    fn send(&mut self, _: &Member, _: &[u8]) {}
+
+    fn write_record(&mut self, _: &[u8]) -> u64 {
+        1
+    }
+
+    fn get_synced_sequence(&self) -> u64 {
+        1
+    }
+
+    fn get_disk_boots(&self) -> &[BootId] {
+        &[BootId(1)]
+    }
+
+    fn is_suspected(&self, _: MemberId) -> bool {
+        false
+    }
+
+    fn get_round_trip_us(&self, _: MemberId) -> u64 {
+        1000
+    }
+
+    fn get_sync_duration_us(&self) -> u64 {
+        0
+    }
+
+    fn take_catch_up_budget(&mut self, _: &Member, _: usize) -> bool {
+        true
+    }
+
+    fn request_entries(&mut self, _: u32) {}
+
+    fn get_random(&mut self) -> u64 {
+        self.random_state += 1;
+        self.random_state
+    }
+}
+
+impl crate::Host for TestHost {
+    fn send_room_message(&mut self, _: &Member, bytes: &[u8]) {
+        self.room_messages.push(bytes.to_vec());
+    }
+
+    fn get_client_datagrams(&mut self) -> &mut DatagramQueue {
+        &mut self.client_datagrams
+    }
+
+    fn defer_delivery(&mut self) -> bool {
+        false
+    }
+
+    fn get_client_queue_delay_us(&self) -> u64 {
+        0
+    }
+
+    fn take_datagram_budget(&mut self, _: TrafficClass) -> bool {
+        true
+    }
+
+    fn take_spike_budget(&mut self) -> bool {
+        false
+    }
+
+    fn choose_tick_phase(&mut self, _: &[Member]) -> u32 {
+        0
+    }
+
+    fn get_counters(&mut self) -> &mut RoomCounters {
+        &mut self.counters
+    }
+}
+
+fn encode_entry(entry: &Entry) -> Vec<u8> {
+    let mut payload = Vec::new();
+    entry.encode(&mut payload);
+    payload
+}
+
+pub fn encode_first_entry() -> Vec<u8> {
+    encode_entry(&Entry::Created(Creation::new(SETTINGS, 0)))
+}
+
+/// Returns the leader of a new log, whose followers never answer.
+pub fn create_leader() -> (Replica, TestHost) {
+    let (room_messages, client_datagrams, counters) = Default::default();
+    let mut host = TestHost { local: create_member(0), random_state: 0, room_messages, client_datagrams, counters };
+    (Replica::create(0, [0, 1, 2].map(create_member), &encode_first_entry(), &mut host).unwrap(), host)
+}
+
+/// Returns the session that [`start_match`] seats.
+pub fn create_sender(seat: usize) -> Sender {
+    Sender { seats: SeatSet::from_seat(seat), session_id: SessionId(seat as u64 + 1), claim_count: 0 }
+}
+
+pub fn commit_entry(committed: &mut CommittedLog, now_us: u64, entry: Entry) -> LogChanges {
+    let mut changes = LogChanges::default();
+    committed.apply_entries(now_us, [encode_entry(&entry).as_slice()].into_iter(), &mut changes).unwrap();
+    changes
+}
+
+/// Returns a log in which every seat is claimed and the match has started, at time 0.
+pub fn start_match() -> CommittedLog {
+    let mut committed = CommittedLog::new(0);
+    commit_entry(&mut committed, 0, Entry::Created(Creation::new(SETTINGS, 0)));
+    for Sender { seats, session_id, .. } in (0..SETTINGS.seat_count).map(create_sender) {
+        commit_entry(&mut committed, 0, Entry::Claimed { seats, session_id });
+    }
+    commit_entry(&mut committed, 0, Entry::Started);
+    committed
+}
+
+/// Commits `duration_us` of frames in which seat 0 has `kind`, the last of them at `now_us`.
+pub fn commit_frames(committed: &mut CommittedLog, now_us: u64, duration_us: u64, kind: SlotKind) {
+    let mut kinds = SlotKinds::default();
+    kinds.set(0, kind);
+    let delta = FrameDelta { kinds: Some(kinds), changed_seats: SeatSet::EMPTY, changed_inputs: &[] };
+    (0..duration_us / TICK_US).for_each(|_| _ = commit_entry(committed, now_us, Entry::Frame(delta)));
+}
