@@ -2,20 +2,22 @@
 
 mod moves;
 
+use std::io;
 use std::net::SocketAddr;
+use std::path::Path;
 
-use framelog_protocol::{BootId, Member, NodeId, RoomId};
+use framelog_fs::FileSystem;
+use framelog_protocol::{BootId, Member, MemberId, NodeId, RoomId};
 use rand::RngExt;
 
-use crate::archive_copies::OTHER_COPY_COUNT;
 use crate::cluster_identity::Handshake;
 use crate::member_file::decode_member_file;
 use crate::message::{Context, Message, Outbox};
 use crate::operation::{CreationRequest, QueryKind, RoomQuery, StatusQuery, validate_creation};
 use crate::state::{MAX_OPERATION_COUNT, State};
 use crate::{
-    ApiError, ApiRequest, ApiResponse, ArchiveRequest, ClusterConfig, ClusterStatus, Host, MAX_SPECTATOR_DELAY_MS,
-    NodeLoad, NodeState, NodeStatus, RoomLocation, UnavailableReason,
+    ApiError, ApiRequest, ApiResponse, ClusterConfig, ClusterStatus, Host, MAX_SPECTATOR_DELAY_MS, NodeLoad, NodeState,
+    NodeStatus, RoomLocation, UnavailableReason,
 };
 
 const MAX_LOCATING_ROOM_COUNT: usize = 256;
@@ -31,13 +33,15 @@ pub struct ClusterMetrics {
     pub peer_count: usize,
     pub directory_record_count: usize,
     pub archived_room_count: usize,
-    /// Local archive files that are not known to have two copies on other running servers.
+    /// Local replays that are damaged, or not known to have two copies on other running servers.
     pub under_replicated_replay_count: usize,
     /// Rooms of which the local node was the first leader.
     pub created_room_total: u64,
     /// Creation requests that the local node coordinated and refused.
     pub refused_room_total: u64,
     pub archive_error_total: u64,
+    /// The bytes of results and replays that other nodes have copied from this one.
+    pub archive_uploaded_byte_total: u64,
     pub sent_message_total: u64,
 }
 
@@ -69,7 +73,8 @@ impl Cluster {
     fn run_action(&mut self, now_us: u64, host: &mut dyn Host, action: impl FnOnce(&mut State, &mut Context)) {
         let local = self.state.local;
         let round_trip_us = self.state.membership.get_round_trip_us();
-        let mut context = Context { now_us, local, round_trip_us, host, outbox: &mut self.outbox };
+        let is_busy = self.state.is_overloaded || self.state.is_moving_live_rooms;
+        let mut context = Context { now_us, local, round_trip_us, is_busy, host, outbox: &mut self.outbox };
         self.state.now_us = now_us;
         action(&mut self.state, &mut context);
         while let Some(message) = context.outbox.loopback.pop_front() {
@@ -144,9 +149,9 @@ impl Cluster {
         self.state.api_responses.pop_front()
     }
 
-    /// Runs due timers and queued work. It returns at once before [`Self::get_next_deadline_us`].
+    /// Runs due timers and queued work. Call it at [`Self::get_next_deadline_us`] and after each file job.
     pub fn advance(&mut self, now_us: u64, host: &mut dyn Host) {
-        if now_us >= self.get_next_deadline_us() {
+        if self.state.archive.needs_advance(now_us) || now_us >= self.get_next_deadline_us() {
             self.run_action(now_us, host, State::advance);
         }
     }
@@ -195,16 +200,47 @@ impl Cluster {
         self.state.is_overloaded = is_overloaded;
     }
 
-    /// Tells the cluster to put no more replicas on this node.
+    /// While live rooms are leaving this node, it copies replays slowly.
+    pub fn set_moving_live_rooms(&mut self, is_moving: bool) {
+        self.state.is_moving_live_rooms = is_moving;
+    }
+
+    /// Tells the cluster to put no more replicas or replays on this node.
     pub fn begin_drain(&mut self) {
         self.state.membership.begin_drain(self.state.now_us);
+        self.state.archive.begin_drain();
         self.state.handle_view();
     }
 
-    /// Returns whether each archive file has two copies on servers that stay, or a copy on each of those.
+    /// Returns the number of results and replays that the servers that stay have not acknowledged during the drain.
+    pub fn count_replays_to_hand_over(&self) -> usize {
+        self.state.archive.count_records_to_hand_over(self.state.membership.get_view())
+    }
+
+    /// Returns whether no results or replays are left to hand over.
     pub fn is_archive_handed_over(&self) -> bool {
+        self.count_replays_to_hand_over() == 0
+    }
+
+    /// Returns whether all other servers are draining or have left, so that none can take anything over.
+    pub fn is_whole_cluster_leaving(&self) -> bool {
         let view = self.state.membership.get_view();
-        !view.has_majority || self.state.archive_copies.is_handed_over(view)
+        view.alive_server_count == 0 && !view.get_entries().iter().any(|entry| entry.has_failed && entry.is_voter)
+    }
+
+    /// Returns the number of local replays that must be copied before a deploy may count `member_id` as restored.
+    pub fn count_replays_awaiting(&self, member_id: MemberId) -> usize {
+        self.state.archive.count_records_awaiting(member_id, self.state.membership.get_view())
+    }
+
+    /// Returns whether the archive has the room's result, which shows that the room has ended.
+    pub fn has_result(&self, room_id: RoomId) -> bool {
+        self.state.archive.contains_room(room_id)
+    }
+
+    /// Returns whether an ended room must keep its entries, because its replay is not on the disk yet.
+    pub fn needs_entries(&self, room_id: RoomId) -> bool {
+        self.state.archive.needs_entries(room_id)
     }
 
     /// Returns whether this node's rooms and idempotency keys are known to the directory owners that stay.
@@ -238,31 +274,34 @@ impl Cluster {
     pub fn get_metrics(&self) -> ClusterMetrics {
         let state = &self.state;
         let view = state.membership.get_view();
+        let archive = state.archive.get_metrics(view);
         ClusterMetrics {
             alive_node_count: view.iter_alive().len(),
             down_node_count: view.get_entries().iter().filter(|entry| entry.state == NodeState::Down).count(),
             copyset_count: state.copysets.get_copyset_count(),
             peer_count: state.copysets.get_peer_members().len(),
             directory_record_count: state.directory.get_record_count(),
-            archived_room_count: state.archive.get_room_count(),
-            under_replicated_replay_count: state.archive_copies.count_files_below(OTHER_COPY_COUNT, view),
+            archived_room_count: archive.record_count,
+            under_replicated_replay_count: archive.under_replicated_count,
             created_room_total: state.created_room_total,
             refused_room_total: state.refused_room_total,
-            archive_error_total: state.archive.error_total,
+            archive_error_total: archive.error_total,
+            archive_uploaded_byte_total: archive.uploaded_byte_total,
             sent_message_total: self.outbox.sent_total,
         }
     }
 
-    /// Registers an archive file found at start-up, which was written `age_us` ago.
-    pub fn restore_archived_room(&mut self, now_us: u64, room_id: RoomId, age_us: u64) {
-        let state = &mut self.state;
-        state.archive.restore_room(room_id);
-        state.archive_copies.insert_room(now_us, room_id, std::iter::empty());
-        state.local_rooms.insert_ended_room(room_id, now_us + state.get_retention_us().saturating_sub(age_us), None);
+    /// Reads the archive and the member file in `directory`. It blocks. Call it before any other method.
+    pub fn open_files(&mut self, now_us: u64, file_system: &dyn FileSystem, directory: &Path) -> io::Result<()> {
+        self.state.now_us = now_us;
+        self.state.open_archive(file_system, directory)?;
+        if let Some(bytes) = self.state.member_file.open(file_system, directory)? {
+            self.restore_members(now_us, &bytes);
+        }
+        Ok(())
     }
 
-    /// Takes the content of the last [`ArchiveRequest::WriteMembers`] of an earlier run. Call it before any other method.
-    pub fn restore_members(&mut self, now_us: u64, bytes: &[u8]) {
+    fn restore_members(&mut self, now_us: u64, bytes: &[u8]) {
         match decode_member_file(bytes) {
             Some((members, identity)) => {
                 self.state.membership.cluster_identity.handle_gossip(now_us, (identity, u64::MAX));
@@ -270,33 +309,6 @@ impl Cluster {
             }
             None => tracing::warn!("the member file has a wrong checksum or version, and is ignored"),
         }
-    }
-
-    pub fn handle_member_file_error(&mut self) {
-        self.state.member_file.retry_write(self.state.now_us);
-    }
-
-    pub fn poll_archive_request(&mut self) -> Option<ArchiveRequest> {
-        self.state.archive.poll_request()
-    }
-
-    /// Completes [`ArchiveRequest::Write`].
-    pub fn handle_archive_written(&mut self, room_id: RoomId, is_successful: bool) {
-        self.state.archive.handle_written(room_id, is_successful);
-    }
-
-    /// Completes [`ArchiveRequest::Verify`]. A file that cannot be read is not intact.
-    pub fn handle_archive_verified(&mut self, room_id: RoomId, is_intact: bool) {
-        let state = &mut self.state;
-        if state.archive.handle_verified(room_id, is_intact) {
-            tracing::warn!(%room_id, "a replay file is corrupt or unreadable, and is replaced from another copy");
-            state.archive_copies.insert_room(state.now_us, room_id, std::iter::empty());
-        }
-    }
-
-    /// Completes [`ArchiveRequest::Read`]. `bytes` is `None` if the read failed.
-    pub fn handle_archive_read(&mut self, read_id: u64, bytes: Option<Vec<u8>>) {
-        self.state.archive.handle_read(read_id, bytes);
     }
 }
 

@@ -2,6 +2,8 @@
 
 use std::net::SocketAddr;
 
+const MIN_RETENTION_S: u32 = 60;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ClusterConfig {
     /// Peer addresses of a few nodes. It may include the local node and nodes that are down.
@@ -14,6 +16,12 @@ pub struct ClusterConfig {
     /// A client address that reaches some running server, such as a load balancer's. Tokens carry it after the
     /// replicas' addresses, for a client that returns after all of its room's replicas have moved.
     pub bootstrap_address: Option<SocketAddr>,
+}
+
+impl ClusterConfig {
+    pub(crate) fn get_retention_us(&self) -> u64 {
+        u64::from(self.replay_retention_s.max(MIN_RETENTION_S)) * 1_000_000
+    }
 }
 
 impl Default for ClusterConfig {

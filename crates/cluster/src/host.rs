@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use framelog_file_queue::{ChunkStream, FileQueue};
 use framelog_protocol::{BootId, Creation, Grant, History, Member, MemberId, RoomId, RoomSettings};
 
 /// The largest message that [`Host::send_message`] is given.
@@ -42,8 +43,10 @@ pub trait Host {
     /// Proposes the end of a room that the local node leads. It may be called repeatedly.
     fn end_room(&mut self, room_id: RoomId);
 
-    /// Returns the replay file of an ended room. Every replica must return the same bytes.
-    fn encode_replay(&self, room_id: RoomId) -> Option<Vec<u8>>;
+    /// Returns the entries of an ended room from 0 to its end, or `None` if the local replica lacks any of them.
+    fn open_entry_stream(&self, room_id: RoomId) -> Option<ChunkStream>;
+
+    fn get_file_queue(&mut self) -> &mut FileQueue;
 
     /// Returns the text of a token, which depends only on the arguments and the cluster secret.
     fn issue_token(&self, room_id: RoomId, grant: Grant, settings: &RoomSettings, addresses: &[SocketAddr]) -> String;

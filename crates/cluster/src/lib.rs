@@ -1,10 +1,9 @@
-//! The control plane that every node embeds: membership, placement, admission, the room directory, the room API and
-//! the replay archive. No I/O: time and randomness are passed in, and effects go through [`Host`].
+//! The control plane that every node embeds: membership, placement, admission, the room directory and the room API.
+//! It also drives the archive. No I/O: time and randomness are passed in, and effects go through [`Host`].
 
 mod admission;
 mod api;
-mod archive;
-mod archive_copies;
+mod archive_link;
 mod cluster;
 mod cluster_identity;
 mod completeness;
@@ -32,7 +31,6 @@ mod verdict;
 mod view;
 
 pub use api::*;
-pub use archive::{ArchiveRequest, is_archive_file_intact};
 pub use cluster::{Cluster, ClusterMetrics, HandshakeOutcome};
 pub use config::ClusterConfig;
 pub use host::{Host, LocalRoom, MAX_MESSAGE_BYTES};

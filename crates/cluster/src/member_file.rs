@@ -1,26 +1,57 @@
 //! The member list and the cluster's identity on disk. Without them, a few servers that restart together would take
 //! themselves for the cluster.
 
+use std::io;
+use std::path::{Path, PathBuf};
+
+use framelog_file_queue::{Cost, FileQueue, FileTask, Priority};
+use framelog_fs::{FileSystem, ignore_not_found, read_file, write_file_atomically};
 use framelog_protocol::{BootId, Member, MemberId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster_identity::SharedIdentity;
 use crate::view::{View, hash_node_id};
 
+const FILE_NAME: &str = "members";
 /// Version 1 has no identity after the members.
 const FILE_VERSION: u8 = 2;
 const WRITE_INTERVAL_US: u64 = 250_000;
 
 #[derive(Default)]
 pub(crate) struct MemberFile {
+    /// `None` if the node has opened no files.
+    path: Option<PathBuf>,
+    task: Option<FileTask<io::Result<()>>>,
     written_hash: u64,
     written_identity: SharedIdentity,
     next_write_us: u64,
 }
 
 impl MemberFile {
+    /// Returns the content that an earlier run has written to `directory`, if any.
+    pub fn open(&mut self, file_system: &dyn FileSystem, directory: &Path) -> io::Result<Option<Vec<u8>>> {
+        ignore_not_found(read_file(file_system, self.path.insert(directory.join(FILE_NAME))))
+    }
+
+    /// Writes the file if its content has changed, or the previous write has failed.
+    pub fn advance(&mut self, now_us: u64, file_queue: &mut FileQueue, view: &View, identity: &SharedIdentity) {
+        let Some(path) = self.path.clone() else { return };
+        if let Some(task) = &mut self.task {
+            let Some(result) = task.take_result() else { return };
+            if let Err(error) = result {
+                tracing::warn!(path = %path.display(), %error, "cannot write the member file");
+                (self.written_hash, self.next_write_us) = (0, now_us + 4 * WRITE_INTERVAL_US);
+            }
+        }
+        self.task = self.encode_changes(now_us, view, identity).map(|bytes| {
+            let cost = Cost { byte_count: bytes.len(), sync_count: 2 };
+            file_queue
+                .submit(Priority::Flush, cost, move |file_system| write_file_atomically(file_system, &path, &bytes))
+        });
+    }
+
     /// Returns the file's new content if `identity` or the voters of `view` have changed.
-    pub fn encode_changes(&mut self, now_us: u64, view: &View, identity: &SharedIdentity) -> Option<Vec<u8>> {
+    fn encode_changes(&mut self, now_us: u64, view: &View, identity: &SharedIdentity) -> Option<Vec<u8>> {
         if now_us < self.next_write_us || !view.is_settled {
             return None;
         }
@@ -36,10 +67,6 @@ impl MemberFile {
             postcard::to_stdvec(&(FILE_VERSION, Vec::from_iter(members), identity)).expect("members are serializable");
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
         Some(bytes)
-    }
-
-    pub fn retry_write(&mut self, now_us: u64) {
-        *self = Self { next_write_us: now_us + 4 * WRITE_INTERVAL_US, ..Self::default() };
     }
 }
 

@@ -27,6 +27,7 @@ pub(crate) enum Message {
     Publication(PublicationMessage),
     Completeness(CompletenessMessage),
     DuplicateId(DuplicateIdMessage),
+    Archive(framelog_archive::Message),
 }
 
 /// A peer address, with the boot id of the node that is expected there.
@@ -98,12 +99,6 @@ pub(crate) enum Request {
         offset: u64,
     },
     GetLoad,
-    /// Download this replay from the sender, and keep it for `lifetime_s`. The reply is `Done` once it is on disk.
-    CopyReplay {
-        info: Box<RoomInfo>,
-        replay_size: u64,
-        lifetime_s: u32,
-    },
 }
 
 impl Request {
@@ -185,6 +180,8 @@ pub(crate) struct Context<'a> {
     pub local: Member,
     /// The measured round trip to distant nodes, by which every wait for a reply is extended.
     pub round_trip_us: u64,
+    /// Live rooms need the node's CPU or link.
+    pub is_busy: bool,
     pub host: &'a mut dyn Host,
     pub outbox: &'a mut Outbox,
 }

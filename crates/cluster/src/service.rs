@@ -5,10 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use framelog_protocol::{Creation, Member, RoomId};
 use rand::Rng;
 
-use crate::archive::ArchivePart;
 use crate::directory::{Ballot, KeyBinding, KeyEvidence};
 use crate::message::{Caller, Context, OwnerDetails, Reply, Request, SearchDetails};
-use crate::operation::{Coordination, Download};
+use crate::operation::Coordination;
 use crate::placement::get_room_cost;
 use crate::state::{MAX_OPERATION_COUNT, State};
 use crate::view::Shard;
@@ -19,7 +18,6 @@ const PAUSED_ROOM_LIFETIME_US: u64 = 900_000_000;
 /// How long a first leader maps repeated requests to the same room. It exceeds the life of any coordinator.
 const CREATION_LIFETIME_US: u64 = 5_000_000;
 const MAX_CALLER_COUNT: usize = 64;
-const MAX_DOWNLOAD_COUNT: usize = 4;
 
 struct RecentCreation {
     room_id: RoomId,
@@ -69,13 +67,7 @@ fn is_valid_creation(creation: &Creation) -> bool {
 
 impl State {
     /// Returns the reply, unless it is sent later.
-    pub fn serve_request(
-        &mut self,
-        context: &mut Context,
-        sender: &Member,
-        caller: Caller,
-        request: Request,
-    ) -> Option<Reply> {
+    pub fn serve_request(&mut self, context: &mut Context, caller: Caller, request: Request) -> Option<Reply> {
         let now_us = context.now_us;
         Some(match request {
             Request::Coordinate(creation) | Request::CreateRoom { creation, .. } if !is_valid_creation(&creation) => {
@@ -96,11 +88,9 @@ impl State {
             }
             Request::Accept { ballot, binding } => self.accept_binding(ballot, binding),
             Request::FindHolders(room_id) => self.find_holders(room_id),
-            Request::DescribeRoom { room_id, should_end } => {
-                return self.describe_room(context, caller, room_id, should_end);
-            }
+            Request::DescribeRoom { room_id, should_end } => self.describe_room(context, room_id, should_end),
             Request::ReadReplay { room_id, offset } => {
-                return self.archive.read_part(caller, room_id, ArchivePart::Replay { offset });
+                return self.read_replay_piece(context, caller, room_id, offset);
             }
             Request::SearchKey { idempotency_hash, ballot } => {
                 match self.directory.promise_ballot(now_us, idempotency_hash, ballot) {
@@ -108,46 +98,8 @@ impl State {
                     Err(promised) => Reply::Preempted(promised),
                 }
             }
-            Request::CopyReplay { info, replay_size, lifetime_s } => {
-                let (room_id, expiry_us) = (info.room_id, now_us + u64::from(lifetime_s) * 1_000_000);
-                return self.copy_replay(
-                    context,
-                    caller,
-                    room_id,
-                    Download::new(*sender, info, replay_size, expiry_us),
-                );
-            }
             Request::GetLoad => Reply::Load(self.get_load(context.host)),
         })
-    }
-
-    /// The caller retransmits its request until the file is on disk.
-    fn copy_replay(
-        &mut self,
-        context: &mut Context,
-        caller: Caller,
-        room_id: RoomId,
-        download: Download,
-    ) -> Option<Reply> {
-        if self.archive.get_replay_size(room_id).is_some() {
-            return self.archive.is_written(room_id).then_some(Reply::Done);
-        }
-        self.start_download(context, room_id, Some(caller), download);
-        Some(Reply::InProgress)
-    }
-
-    /// Does nothing if the replay is already being downloaded, or too many others are.
-    pub fn start_download(
-        &mut self,
-        context: &mut Context,
-        room_id: RoomId,
-        caller: Option<Caller>,
-        download: Download,
-    ) {
-        if self.download_callers.len() < MAX_DOWNLOAD_COUNT && !self.download_callers.contains_key(&room_id) {
-            self.download_callers.insert(room_id, caller);
-            self.start_operation(context, download);
-        }
     }
 
     fn has_all_records(&self, shard: Shard) -> bool {
@@ -155,7 +107,8 @@ impl State {
     }
 
     fn find_holders(&self, room_id: RoomId) -> Reply {
-        let (view, lifetime_us) = (self.membership.get_view(), self.get_retention_us() + PAUSED_ROOM_LIFETIME_US);
+        let (view, lifetime_us) =
+            (self.membership.get_view(), self.config.get_retention_us() + PAUSED_ROOM_LIFETIME_US);
         Reply::Holders {
             node_ids: self.directory.find_holders(room_id),
             is_complete: self.has_all_records(Shard::from_room_id(room_id))
@@ -264,34 +217,22 @@ impl State {
         None
     }
 
-    fn describe_room(
-        &mut self,
-        context: &mut Context,
-        caller: Caller,
-        room_id: RoomId,
-        should_end: bool,
-    ) -> Option<Reply> {
+    fn describe_room(&mut self, context: &mut Context, room_id: RoomId, should_end: bool) -> Reply {
         if self.changed_rooms.remove(&room_id) {
             self.synchronize_room(context, room_id);
         }
         // After a restart, the WAL may hold an earlier state of a room than the archive does.
-        let room = context.host.get_room(room_id);
-        let room = room.filter(|room| room.history.has_ended() || !self.archive.contains_room(room_id));
-        let Some((is_current, mut info)) = room.map(|room| (room.is_current, RoomInfo::new(room_id, room))) else {
-            if context.host.has_replica(room_id) && !self.archive.contains_room(room_id) {
-                return Some(Reply::Unreadable);
-            }
-            return self.archive.read_part(caller, room_id, ArchivePart::Header);
+        if let Some(reply) = self.describe_archived_room(context, room_id) {
+            return reply;
+        }
+        let Some(room) = context.host.get_room(room_id) else {
+            return if context.host.has_replica(room_id) { Reply::Unreadable } else { Reply::UnknownRoom };
         };
+        let (is_current, mut info) = (room.is_current, RoomInfo::new(room_id, room));
         if should_end && !info.has_ended() && info.leader == Some(self.local.id) {
             context.host.end_room(room_id);
         }
-        let replay_size = self.archive.get_replay_size(room_id);
-        self.archive.verify_file(room_id);
-        if replay_size.is_none() && self.archive.contains_room(room_id) {
-            return self.archive.read_part(caller, room_id, ArchivePart::Header);
-        }
         info.replicas.truncate(crate::directory::MAX_HOLDER_COUNT);
-        Some(Reply::Room { info: Box::new(info), replay_size, is_current })
+        Reply::Room { info: Box::new(info), replay_size: None, is_current }
     }
 }

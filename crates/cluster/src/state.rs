@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use framelog_archive::{Archive, ArchiveFiles};
 use framelog_protocol::{Member, RoomId};
 use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
 use rustc_hash::FxHashMap;
 
-use crate::archive::Archive;
-use crate::archive_copies::{ArchiveCopies, OtherHolders};
+use crate::archive_link::PendingReads;
 use crate::completeness::Completeness;
 use crate::copysets::Copysets;
 use crate::directory::{Directory, KeyBinding};
@@ -17,21 +17,20 @@ use crate::local_room_index::{DueWork, LocalRoomIndex};
 use crate::member_file::MemberFile;
 use crate::membership::Membership;
 use crate::message::{Caller, Context, Message, Reply};
-use crate::operation::{CopyCheck, Operation, Outcome, QueryKind, RoomQuery, Round};
+use crate::operation::{Operation, Outcome, QueryKind, RoomQuery, Round};
 use crate::placement::Planner;
 use crate::publisher::Publisher;
 use crate::service::RecentCreations;
-use crate::{ApiResponse, ArchiveRequest, ClusterConfig, Host, NodeLoad, RoomInfo};
+use crate::{ApiResponse, ClusterConfig, Host, NodeLoad};
 
 const MAINTENANCE_INTERVAL_US: u64 = 50_000;
 /// The timer resolution while operations or publications are pending.
 const TICK_INTERVAL_US: u64 = 10_000;
 /// How many ended rooms one tick may expire.
 const EXPIRY_BATCH_SIZE: usize = 16;
-/// The replays that one `advance` hashes and copies, about 2 ms of work. Many matches can end at once.
-const MAX_ARCHIVED_BYTES_PER_ADVANCE: usize = 512 << 10;
+/// The changed rooms that one `advance` handles, about 1 ms of work. A start changes all of them.
+const MAX_SYNCHRONIZED_ROOM_COUNT: usize = 512;
 pub(crate) const MAX_OPERATION_COUNT: usize = 4096;
-const MIN_RETENTION_S: u32 = 60;
 
 pub(crate) struct State {
     pub config: ClusterConfig,
@@ -39,6 +38,7 @@ pub(crate) struct State {
     /// The time of the latest call that was given one.
     pub now_us: u64,
     pub is_overloaded: bool,
+    pub is_moving_live_rooms: bool,
     pub node_report: crate::NodeReport,
     pub rng: StdRng,
     pub membership: Membership,
@@ -52,9 +52,7 @@ pub(crate) struct State {
     pub directory: Directory,
     pub local_rooms: LocalRoomIndex,
     pub archive: Archive,
-    pub archive_copies: ArchiveCopies,
-    /// The node, if any, that asked for each replay that is being downloaded.
-    pub download_callers: BTreeMap<RoomId, Option<Caller>>,
+    pub pending_reads: PendingReads,
     pub recent_creations: RecentCreations,
     pub operations: BTreeMap<u64, (Round, Box<dyn Operation>)>,
     next_operation_id: u64,
@@ -80,10 +78,17 @@ impl State {
             // Random, so that a late reply to an earlier run matches no operation.
             next_operation_id: rng.random_range(0..1 << 48),
             publisher: Publisher::new(rng.random_range(0..1 << 48)),
+            archive: Archive::new(
+                now_us,
+                local,
+                config.get_retention_us(),
+                ArchiveFiles::from_empty_directory("/".as_ref()),
+            ),
             config,
             local,
             now_us,
             is_overloaded: false,
+            is_moving_live_rooms: false,
             node_report: crate::NodeReport::default(),
             rng,
             member_file: MemberFile::default(),
@@ -93,9 +98,7 @@ impl State {
             copysets: Copysets::default(),
             directory: Directory::default(),
             local_rooms: LocalRoomIndex::default(),
-            archive: Archive::default(),
-            archive_copies: ArchiveCopies::default(),
-            download_callers: BTreeMap::new(),
+            pending_reads: PendingReads::new(),
             recent_creations: RecentCreations::default(),
             operations: BTreeMap::new(),
             coordination_callers: FxHashMap::default(),
@@ -109,10 +112,6 @@ impl State {
             next_maintenance_us: now_us,
             next_tick_us: now_us,
         }
-    }
-
-    pub fn get_retention_us(&self) -> u64 {
-        u64::from(self.config.replay_retention_s.max(MIN_RETENTION_S)) * 1_000_000
     }
 
     /// Also true while another running server has the local server's id.
@@ -167,9 +166,12 @@ impl State {
             Message::DuplicateId(message) => {
                 self.duplicate_id_guard.handle_message(context, self.membership.get_view(), sender, message)
             }
+            Message::Archive(message) => {
+                self.archive.handle_message(context.now_us, context, self.membership.get_view(), sender, message)
+            }
             Message::Request(call_id, request) => {
                 let caller = Caller { destination: sender.into(), call_id };
-                if let Some(reply) = self.serve_request(context, sender, caller, request) {
+                if let Some(reply) = self.serve_request(context, caller, request) {
                     context.send_reply(caller, reply);
                 }
             }
@@ -202,9 +204,7 @@ impl State {
         self.handle_view();
         let (view, identity) = (self.membership.get_view(), self.membership.cluster_identity.get_shared());
         self.completeness.advance(context, view);
-        if let Some(bytes) = self.member_file.encode_changes(context.now_us, view, identity) {
-            self.archive.push_request(ArchiveRequest::WriteMembers { bytes });
-        }
+        self.member_file.advance(context.now_us, context.host.get_file_queue(), view, identity);
     }
 
     pub fn start_operation(&mut self, context: &mut Context, operation: impl Operation + 'static) {
@@ -232,46 +232,25 @@ impl State {
                 self.locating_rooms.remove(&room_id);
                 self.room_locations.extend(location.map(|location| (room_id, location)));
             }
-            Outcome::CopiesChecked { room_id, holders } => self.archive_copies.finish_check(room_id, holders),
-            Outcome::IntactCopyFound { room_id, download } => {
-                self.archive_copies.finish_check(room_id, OtherHolders::new());
-                self.start_download(context, room_id, None, *download);
-            }
-            Outcome::Downloaded { info, replay, expiry_us } => {
-                match (self.download_callers.remove(&info.room_id).flatten(), replay) {
-                    (_, Some(replay)) => self.store_copy(context, *info, &replay, expiry_us),
-                    (Some(caller), None) => context.send_reply(caller, Reply::Unreadable),
-                    (None, None) => {}
-                }
-            }
         }
     }
 
     pub fn get_next_deadline_us(&self) -> u64 {
         let has_work = !self.changed_rooms.is_empty() || !self.unstarted_locations.is_empty();
-        if has_work || self.archive.has_replies() { self.now_us } else { self.next_tick_us }
+        let deadline_us = if has_work { self.now_us } else { self.next_tick_us };
+        deadline_us.min(self.archive.get_next_deadline_us().unwrap_or(u64::MAX))
     }
 
     pub fn advance(&mut self, context: &mut Context) {
         let now_us = context.now_us;
-        let mut archived_byte_count = 0;
-        while archived_byte_count < MAX_ARCHIVED_BYTES_PER_ADVANCE
-            && let Some(room_id) = self.changed_rooms.pop_first()
-        {
-            archived_byte_count += self.synchronize_room(context, room_id);
+        for _ in 0..MAX_SYNCHRONIZED_ROOM_COUNT {
+            let Some(room_id) = self.changed_rooms.pop_first() else { break };
+            self.synchronize_room(context, room_id);
         }
         while let Some(room_id) = self.unstarted_locations.pop() {
             self.start_operation(context, RoomQuery::new(now_us, 0, room_id, QueryKind::Locate));
         }
-        while let Some((caller, mut reply)) = self.archive.poll_reply() {
-            // The file names no replicas, but a node that has restarted may still have one.
-            if let Reply::Room { info, .. } = &mut reply
-                && let Some(room) = context.host.get_room(info.room_id)
-            {
-                (info.leader, info.replicas) = (room.leader, room.replicas);
-            }
-            context.send_reply(caller, reply);
-        }
+        self.advance_archive(context);
         if now_us < self.next_tick_us {
             return self.send_publications(context);
         }
@@ -281,7 +260,6 @@ impl State {
             let load = self.get_load(context.host);
             self.copysets.advance(context, self.membership.get_view(), &mut self.rng, load);
             self.directory.remove_expired(now_us);
-            self.archive.expire_verifications(now_us);
             self.recent_creations.remove_expired(now_us);
         }
         for operation_id in self.operations.keys().copied().collect::<Vec<_>>() {
@@ -291,7 +269,6 @@ impl State {
             }
         }
         self.maintain_local_rooms(context);
-        self.check_archive_copies(context);
         self.send_publications(context);
         let has_backlog = self.has_unqueued_records() || self.local_rooms.get_due_work(now_us).is_some();
         let is_idle = self.operations.is_empty() && self.publisher.is_idle() && !has_backlog;
@@ -307,49 +284,22 @@ impl State {
                 Some(DueWork::Expire(room_id)) if expired_count < EXPIRY_BATCH_SIZE => {
                     expired_count += 1;
                     self.local_rooms.remove_room(room_id);
-                    self.archive.remove_room(room_id);
-                    self.archive_copies.remove_room(room_id);
                 }
                 _ => break,
             }
         }
     }
 
-    fn check_archive_copies(&mut self, context: &mut Context) {
-        let (now_us, is_draining) = (context.now_us, self.is_draining());
-        while let Some(check) = self.archive_copies.start_next_check(now_us, self.membership.get_view(), is_draining) {
-            let expiry_us = self.local_rooms.get_expiry_us(check.room_id).unwrap_or(now_us);
-            self.start_operation(context, CopyCheck::new(check, self.local.id.node_id, expiry_us));
-        }
-    }
-
-    fn store_copy(&mut self, context: &mut Context, info: RoomInfo, replay: &[u8], expiry_us: u64) {
-        let (room_id, now_us) = (info.room_id, context.now_us);
-        self.archive.insert_room(info, replay, (now_us + self.get_retention_us()).saturating_sub(expiry_us));
-        if self.archive.contains_room(room_id) {
-            let binding = self.local_rooms.get_binding(room_id).cloned();
-            self.local_rooms.insert_ended_room(room_id, expiry_us, binding);
-            self.archive_copies.insert_room(now_us, room_id, std::iter::empty());
-            self.publish_room(room_id);
-        }
-    }
-
-    /// Brings the load, the archive and the directory up to date with a local replica. Returns the size of the replay
-    /// that it archived, or 0.
-    pub fn synchronize_room(&mut self, context: &mut Context, room_id: RoomId) -> usize {
-        let mut archived_byte_count = 0;
+    /// Brings the load, the archive and the directory up to date with a local replica.
+    pub fn synchronize_room(&mut self, context: &mut Context, room_id: RoomId) {
         let needs_publication = match context.host.get_room(room_id) {
             room if self.local_rooms.has_ended(room_id) => self.local_rooms.update_ended_room(room_id, room.as_ref()),
             Some(room) if room.history.has_ended() => {
                 let binding =
                     self.local_rooms.get_binding(room_id).cloned().unwrap_or_else(|| KeyBinding::new(room_id, &room));
-                if let Some(replay) = context.host.encode_replay(room_id) {
-                    let others = room.replicas.iter().filter(|member| member.id.node_id != self.local.id.node_id);
-                    self.archive_copies.insert_room(context.now_us, room_id, others.map(|member| member.id));
-                    self.archive.insert_room(RoomInfo::new(room_id, room), &replay, 0);
-                    archived_byte_count = replay.len();
-                }
-                self.local_rooms.insert_ended_room(room_id, context.now_us + self.get_retention_us(), Some(binding));
+                self.archive_room(room_id, room);
+                let expiry_us = context.now_us + self.config.get_retention_us();
+                self.local_rooms.insert_ended_room(room_id, expiry_us, Some(binding));
                 true
             }
             Some(room) => self.local_rooms.update_live_room(room_id, &room, self.local.id),
@@ -365,6 +315,5 @@ impl State {
         if let Some(binding) = self.local_rooms.get_binding(room_id) {
             self.recent_creations.complete_creation(context, binding);
         }
-        archived_byte_count
     }
 }

@@ -3,17 +3,20 @@
 use std::net::SocketAddr;
 
 use framelog_cluster::LocalRoom;
+use framelog_file_queue::{ChunkStream, FileQueue};
 use framelog_protocol::{BootId, Creation, Entry, Grant, History, Member, MemberId, RoomId, RoomSettings};
 use framelog_replication::Replica;
 use framelog_room::Room;
 
 use crate::context::Context;
+use crate::history::HistoryStore;
 use crate::peer_message::PeerMessage;
 use crate::room_table::RoomTable;
 
 pub(crate) struct ClusterHost<'a> {
     pub context: &'a mut Context,
     pub rooms: &'a mut RoomTable,
+    pub history: &'a HistoryStore,
 }
 
 impl framelog_cluster::Host for ClusterHost<'_> {
@@ -46,11 +49,10 @@ impl framelog_cluster::Host for ClusterHost<'_> {
         let room = self.rooms.find_room(room_id)?;
         let replica = room.get_replica();
         Some(LocalRoom {
-            history: room.get_history()?,
+            history: room.get_reportable_history()?,
             replicas: replica.get_members().copied().collect(),
             leader: replica.get_leader().map(|leader| leader.id),
-            is_current: replica.is_leader()
-                && replica.get_log().get_ballot(replica.get_commit_length()) == replica.get_ballot(),
+            is_current: room.is_current(),
         })
     }
 
@@ -87,8 +89,18 @@ impl framelog_cluster::Host for ClusterHost<'_> {
         }
     }
 
-    fn encode_replay(&self, room_id: RoomId) -> Option<Vec<u8>> {
-        self.rooms.find_room(room_id)?.encode_replay(room_id)
+    fn open_entry_stream(&self, room_id: RoomId) -> Option<ChunkStream> {
+        let room = self.rooms.find_room(room_id)?;
+        let (log, history) = (room.get_replica().get_log(), room.get_history().filter(|history| history.has_ended())?);
+        let is_end = |index: &u32| {
+            log.get_payloads(*index, index + 1).any(|payload| matches!(Entry::decode(payload), Ok(Entry::Ended(_))))
+        };
+        let end_index = (log.get_tail_start()..history.get_length()).rfind(is_end)?;
+        self.history.open_entry_stream(room_id, log, end_index + 1)
+    }
+
+    fn get_file_queue(&mut self) -> &mut FileQueue {
+        &mut self.context.file_queue
     }
 
     fn issue_token(&self, room_id: RoomId, grant: Grant, settings: &RoomSettings, addresses: &[SocketAddr]) -> String {

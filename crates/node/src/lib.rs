@@ -27,6 +27,6 @@ mod wal_rooms;
 
 pub use history::{HistoryConfig, HistoryCounters};
 pub use metrics::{NodeCounters, NodeMetrics};
-pub use node::{Node, NodeConfig, ReadinessError};
+pub use node::{DrainError, Node, NodeConfig, ReadinessError};
 pub use pacing::Pacing;
 pub use wal_rooms::WalRooms;

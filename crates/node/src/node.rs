@@ -1,5 +1,6 @@
 //! The node's interface to its driver, and the order of its work within one turn.
 
+mod background_rooms;
 mod balance;
 mod client_address;
 mod client_input;
@@ -22,6 +23,9 @@ use framelog_room::Room;
 use rand::Rng;
 use rustc_hash::FxHashMap;
 
+pub(crate) use self::background_rooms::is_serving_clients;
+use self::drain::Drain;
+pub use self::drain::DrainError;
 use self::locations::RoomLocations;
 use self::maintenance::Maintenance;
 use self::readiness::Readiness;
@@ -66,6 +70,7 @@ pub struct Node {
     restorers: FxHashMap<RoomId, (u64, Restorer)>,
     locations: RoomLocations,
     repair: Repair,
+    drain: Option<Drain>,
     replacements: Replacements,
     peer_reports: PeerReports,
     readiness: Readiness,
@@ -90,6 +95,7 @@ impl Node {
             restorers: FxHashMap::default(),
             locations: RoomLocations::default(),
             repair: Repair::default(),
+            drain: None,
             replacements: Replacements::default(),
             peer_reports: PeerReports::default(),
             readiness: Readiness::default(),
@@ -124,6 +130,8 @@ impl Node {
                 rooms.insert_state(context, room_id, state, base_sequence);
             }
         }
+        (0..self.rooms.get_index_limit()).for_each(|index| self.update_room_priority(index));
+        self.rooms.defer_pending_background_rooms();
     }
 
     /// Notes that all batches up to `sequence` are durable.
@@ -200,19 +208,26 @@ impl Node {
     }
 
     fn notify_liveness_changes(&mut self) {
-        let (now_us, changed_peers) = (self.context.now_us, std::mem::take(&mut self.context.detector.changed_peers));
+        let changed_peers = std::mem::take(&mut self.context.detector.changed_peers);
         if changed_peers.is_empty() {
             return;
         }
+        let is_affected =
+            |room: &Room| room.get_replica().get_contacts().any(|member| changed_peers.contains(&member.id));
         for index in 0..self.rooms.get_index_limit() {
-            if let Some(slot) = self.rooms.get_slot(index)
-                && slot.room.get_replica().get_contacts().any(|member| changed_peers.contains(&member.id))
-            {
-                let host = &mut self.context.get_host(slot.room_id);
-                slot.room.update_replica(now_us, host, |replica, host| replica.handle_liveness_change(now_us, host));
-                self.rooms.mark_pending(index);
+            if self.rooms.is_background(index) {
+                self.rooms.defer_wakeup(index);
+            } else if self.rooms.get_room(index).is_some_and(is_affected) {
+                self.notify_liveness_change(index);
             }
         }
+    }
+
+    fn notify_liveness_change(&mut self, index: SlotIndex) {
+        let Some(slot) = self.rooms.get_slot(index) else { return };
+        let (now_us, host) = (self.context.now_us, &mut self.context.get_host(slot.room_id));
+        slot.room.update_replica(now_us, host, |replica, host| replica.handle_liveness_change(now_us, host));
+        self.rooms.mark_pending(index);
     }
 
     #[inline]
@@ -238,7 +253,7 @@ impl Node {
     }
 
     fn split_cluster(&mut self) -> (&mut Cluster, ClusterHost<'_>) {
-        (&mut self.cluster, ClusterHost { context: &mut self.context, rooms: &mut self.rooms })
+        (&mut self.cluster, ClusterHost { context: &mut self.context, rooms: &mut self.rooms, history: &self.history })
     }
 
     /// Returns the datagrams for the client socket. The driver sends and clears them.

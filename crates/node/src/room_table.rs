@@ -9,7 +9,7 @@ use framelog_room::{CONNECTION_SERIAL_BITS, Room};
 use rustc_hash::FxHashMap;
 
 use crate::context::{Context, Delivery};
-use crate::node::LengthSamples;
+use crate::node::{LengthSamples, is_serving_clients};
 
 /// A connection id has this many values for the slot of its room.
 const MAX_SLOT_COUNT: usize = 1 << (u32::BITS - CONNECTION_SERIAL_BITS);
@@ -44,6 +44,9 @@ struct Wakeup {
     is_pending: bool,
     is_waiting_for_sync: bool,
     is_waiting_for_delivery: bool,
+    /// Timers and changes of liveness reach the room only through [`RoomTable::pop_deferred_room`].
+    is_background: bool,
+    is_deferred: bool,
 }
 
 impl Wakeup {
@@ -53,6 +56,8 @@ impl Wakeup {
         is_pending: false,
         is_waiting_for_sync: false,
         is_waiting_for_delivery: false,
+        is_background: false,
+        is_deferred: false,
     };
 }
 
@@ -76,6 +81,8 @@ pub(crate) struct RoomTable {
     waiting_for_sync: Vec<SlotIndex>,
     /// The rooms that have datagrams for their players, longest waiting first.
     waiting_for_delivery: VecDeque<SlotIndex>,
+    /// The background rooms that are due, longest waiting first.
+    deferred: VecDeque<SlotIndex>,
 }
 
 impl RoomTable {
@@ -190,6 +197,31 @@ impl RoomTable {
         }
     }
 
+    pub fn is_background(&self, index: SlotIndex) -> bool {
+        self.wakeups[index as usize].is_background
+    }
+
+    pub fn set_background(&mut self, index: SlotIndex, is_background: bool) {
+        self.wakeups[index as usize].is_background = is_background;
+    }
+
+    pub fn defer_wakeup(&mut self, index: SlotIndex) {
+        if !std::mem::replace(&mut self.wakeups[index as usize].is_deferred, true) {
+            self.deferred.push_back(index);
+        }
+    }
+
+    pub fn defer_pending_background_rooms(&mut self) {
+        for index in std::mem::take(&mut self.pending) {
+            self.wakeups[index as usize].is_pending = false;
+            if self.is_background(index) { self.defer_wakeup(index) } else { self.mark_pending(index) }
+        }
+    }
+
+    pub fn pop_deferred_room(&mut self) -> Option<SlotIndex> {
+        self.deferred.pop_front().inspect(|index| self.wakeups[*index as usize].is_deferred = false)
+    }
+
     pub fn handle_wal_synced(&mut self) {
         while let Some(index) = self.waiting_for_sync.pop() {
             if std::mem::take(&mut self.wakeups[index as usize].is_waiting_for_sync) {
@@ -205,7 +237,13 @@ impl RoomTable {
             if wakeup.timer_us == timer_us {
                 wakeup.timer_us = u64::MAX;
                 // A frame that closed early has moved the deadline on, and the room has nothing to do yet.
-                if wakeup.deadline_us > now_us { self.arm_timer(index) } else { self.mark_pending(index) }
+                if wakeup.deadline_us > now_us {
+                    self.arm_timer(index);
+                } else if wakeup.is_background {
+                    self.defer_wakeup(index);
+                } else {
+                    self.mark_pending(index);
+                }
             }
         }
     }
@@ -245,6 +283,7 @@ impl RoomTable {
         let _span = tracing::debug_span!("room", id = %slot.room_id).entered();
         context.delivery = if may_deliver { Delivery::Allowed } else { Delivery::Blocked };
         wakeup.deadline_us = slot.room.advance(now_us, &mut context.get_host(slot.room_id)).max(now_us + 1);
+        wakeup.is_background = wakeup.is_background && !is_serving_clients(now_us, &slot.room);
         if may_deliver {
             *delivered_count += context.client_datagrams.len() - queued_count;
         }

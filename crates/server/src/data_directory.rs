@@ -4,7 +4,7 @@
 //! identity.toml                  the server that owns the directory
 //! wal/THREAD/SEQUENCE.wal        one WAL for each thread
 //! wal/THREAD/quarantine/N/       a damaged WAL, until peers have repaired its rooms
-//! replays/THREAD/ROOM.replay     ended rooms, until their retention ends
+//! replays/THREAD/                the archive of ended rooms, and the member file
 //! ```
 
 use std::fs::{File, TryLockError};
@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
+use framelog_archive::ArchiveFiles;
 use framelog_fs::{DiskSpace, FileSystem, create_directories, get_parent_directory, read_file, write_file_atomically};
 use framelog_protocol::ServerId;
 use serde::{Deserialize, Serialize};
@@ -100,12 +101,7 @@ impl DataDirectory {
 
     /// Hands the replays of a removed thread to `successor_index`. Its WAL stays, for the tombstones in it.
     pub fn move_replays(&self, thread_index: u16, successor_index: u16) -> io::Result<()> {
-        let (source, destination) = (self.get_replay_path(thread_index), self.get_replay_path(successor_index));
-        create_directories(&*self.file_system, &source)?;
-        create_directories(&*self.file_system, &destination)?;
-        for name in self.file_system.list_directory(&source)? {
-            self.file_system.rename_file(&source.join(&name), &destination.join(&name))?;
-        }
-        self.file_system.sync_directory(&destination)
+        let open_files = |index| ArchiveFiles::open(&*self.file_system, &self.get_replay_path(index));
+        open_files(successor_index)?.adopt_records(&*self.file_system, open_files(thread_index)?)
     }
 }

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use framelog_cluster::{ApiResponse, ArchiveRequest};
+use framelog_cluster::ApiResponse;
 use framelog_file_queue::FileJob;
 use framelog_net::{DatagramSocket, Notifier, Poller, set_timer_slack};
-use framelog_node::{Node, Pacing};
+use framelog_node::{DrainError, Node, Pacing};
 use framelog_protocol::{DatagramQueue, MAX_DATAGRAM_BYTES};
 use tokio::sync::{mpsc, oneshot};
 
@@ -54,7 +54,6 @@ pub(crate) struct LoopIo {
     pub peer_socket: Box<dyn DatagramSocket>,
     pub wal: WalHandle,
     pub wal_metrics: WalMetrics,
-    pub archive_requests: std::sync::mpsc::Sender<ArchiveRequest>,
     pub file_jobs: std::sync::mpsc::Sender<FileJob>,
     pub commands: mpsc::Receiver<Command>,
     pub notifier: Arc<Notifier>,
@@ -70,7 +69,8 @@ pub(crate) struct EventLoop {
     metrics: LoopMetrics,
     pending_requests: HashMap<u64, oneshot::Sender<ApiResponse>>,
     next_request_id: u64,
-    is_draining: bool,
+    /// The timeout of the drain in microseconds, and the channel for its failure.
+    drain: Option<(u64, oneshot::Sender<Option<DrainError>>)>,
     is_stopped: bool,
     /// Under load, players' datagrams and WAL records accumulate until these times, which spreads the fixed costs.
     next_client_read_us: u64,
@@ -89,7 +89,7 @@ impl EventLoop {
             metrics: LoopMetrics::default(),
             pending_requests: HashMap::new(),
             next_request_id: 0,
-            is_draining: false,
+            drain: None,
             is_stopped: false,
             next_client_read_us: 0,
             next_sync_us: 0,
@@ -106,10 +106,15 @@ impl EventLoop {
             let has_backlog = self.run_turn(start_us)?;
             ensure!(!self.node.has_failed(), "the disk is too slow: the backlog of the WAL exceeds its limit");
             let end_us = self.io.clock.get_time_us();
-            if self.is_stopped || self.is_draining && self.node.is_drained() {
+            let drain_failure =
+                self.drain.as_ref().and_then(|(timeout_us, _)| self.node.find_drain_failure(*timeout_us));
+            if self.is_stopped || self.node.is_drained() || drain_failure.is_some() {
                 self.node.leave(end_us);
                 self.emit_output(end_us);
                 self.send_client_datagrams(usize::MAX);
+                if let Some((_, sender)) = self.drain.take() {
+                    _ = sender.send(drain_failure.or(self.node.get_drain_interruption()));
+                }
                 return Ok(());
             }
             self.record_turn(start_us, end_us, self.metrics.count_received_datagrams() - received_count);
@@ -199,19 +204,9 @@ impl EventLoop {
                 }
                 Command::TakeSnapshot(response) => _ = response.send(self.take_snapshot()),
                 Command::SetSeedAddresses(addresses) => self.node.get_cluster().set_seed_addresses(addresses),
-                Command::RetryMemberFileWrite => self.node.get_cluster().handle_member_file_error(),
-                Command::CompleteArchiveVerification { room_id, is_intact } => {
-                    self.node.get_cluster().handle_archive_verified(room_id, is_intact);
-                }
-                Command::CompleteArchiveWrite { room_id, is_successful } => {
-                    self.node.get_cluster().handle_archive_written(room_id, is_successful);
-                }
-                Command::CompleteArchiveRead { read_id, bytes } => {
-                    self.node.get_cluster().handle_archive_read(read_id, bytes)
-                }
                 Command::SetDiskSpace(space) => self.node.set_low_on_disk_space(!space.can_take_rooms()),
-                Command::Drain => {
-                    self.is_draining = true;
+                Command::Drain { timeout, failure } => {
+                    self.drain = Some((timeout.as_micros() as u64, failure));
                     self.node.begin_drain(now_us);
                 }
                 Command::Stop => self.is_stopped = true,
@@ -248,10 +243,6 @@ impl EventLoop {
                 // The caller may have disconnected.
                 _ = sender.send(response);
             }
-        }
-        while let Some(request) = node.get_cluster().poll_archive_request() {
-            // This fails only if the archive thread has panicked, which ends the server.
-            _ = self.io.archive_requests.send(request);
         }
     }
 

@@ -1,11 +1,11 @@
 //! A framelog server: one event loop per thread around a node, their WALs, and the HTTP API.
 
 pub mod api;
-mod archive;
 mod capacity;
 mod config;
 mod data_directory;
 mod disk_monitor;
+mod drain;
 mod event_loop;
 mod gateway_config;
 mod http;

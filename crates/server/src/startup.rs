@@ -15,7 +15,6 @@ use framelog_wal::{DEFAULT_SEGMENT_BYTES, Wal};
 use rand::{TryRngCore, rngs::OsRng};
 use tokio::sync::mpsc;
 
-use crate::archive::Archive;
 use crate::data_directory::DataDirectory;
 use crate::event_loop::{Clock, EventLoop, LoopIo};
 use crate::metrics::{DiskMetrics, WalMetrics};
@@ -141,7 +140,7 @@ impl ServerContext {
         Ok((node, wal))
     }
 
-    /// Restores the node of `thread_index`, starts its WAL and archive threads, and runs its event loop.
+    /// Restores the node of `thread_index`, starts its WAL and file threads, and runs its event loop.
     pub fn run_thread(
         self: Arc<Self>,
         thread_index: u16,
@@ -153,25 +152,12 @@ impl ServerContext {
         pin_thread_if_no_core_is_spare(thread_index, self.config.thread_count);
         let (mut node, wal) = self.restore_node(thread_index)?;
         let replay_path = self.data_directory.get_replay_path(thread_index);
-        let (archive, archived_rooms) =
-            Archive::open(&replay_path).with_context(|| format!("cannot open {}", replay_path.display()))?;
-        let member_file = archive.read_member_file();
-        if let Some(bytes) =
-            member_file.with_context(|| format!("cannot read the member file in {}", replay_path.display()))?
-        {
-            node.get_cluster().restore_members(self.clock.get_time_us(), &bytes);
-        }
-        for (room_id, age) in archived_rooms {
-            node.get_cluster().restore_archived_room(self.clock.get_time_us(), room_id, age.as_micros() as u64);
-        }
+        node.get_cluster()
+            .open_files(self.clock.get_time_us(), &*self.data_directory.get_file_system(), &replay_path)
+            .with_context(|| format!("cannot open {}", replay_path.display()))?;
         let (notifier, wal_metrics) = (handle.notifier.clone(), WalMetrics::default());
         let (wal, wal_writer) = create_wal_channel(wal, notifier.clone(), wal_metrics.clone());
         spawner.spawn_thread(format!("wal-{thread_index}"), move || wal_writer.write_batches())?;
-        let (archive_requests, archive_receiver) = std::sync::mpsc::channel();
-        spawner.spawn_thread(format!("archive-{thread_index}"), move || {
-            archive.serve_requests(archive_receiver, &handle);
-            Ok(())
-        })?;
         let ((file_jobs, job_receiver), job_notifier) = (std::sync::mpsc::channel::<FileJob>(), notifier.clone());
         let file_system = UnreservedSpace(self.data_directory.get_file_system());
         spawner.spawn_thread(format!("files-{thread_index}"), move || {
@@ -182,17 +168,7 @@ impl ServerContext {
             Ok(())
         })?;
         let clock = self.clock.clone();
-        let io = LoopIo {
-            clock,
-            client_socket,
-            peer_socket,
-            wal,
-            wal_metrics,
-            archive_requests,
-            file_jobs,
-            commands,
-            notifier,
-        };
+        let io = LoopIo { clock, client_socket, peer_socket, wal, wal_metrics, file_jobs, commands, notifier };
         EventLoop::new(node, io).run()
     }
 }

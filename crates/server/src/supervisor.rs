@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 use crate::capacity::estimate_room_capacity;
 use crate::data_directory::DataDirectory;
 use crate::disk_monitor::monitor_disk;
+use crate::drain::drain_threads;
 use crate::event_loop::Clock;
 use crate::http::{MAX_CONNECTION_COUNT, build_router, serve_connections};
 use crate::logging::{flush_log, initialize_logging};
@@ -109,14 +110,11 @@ pub async fn serve(
     let router = build_router(threads.clone(), config.api_keys.clone(), context.disk_metrics.clone());
     let drain_on_request = async {
         wait_for_stop_request().await;
-        tracing::info!("draining");
-        broadcast_command(&threads, || Command::Drain).await;
-        _ = timeout(config.drain_timeout, wait_for_stop_request()).await;
-        tracing::warn!("stopping before the drain is complete; the remaining rooms fail over");
+        drain_threads(&threads, config.drain_timeout, wait_for_stop_request()).await
     };
     let result = tokio::select! {
-        failure = failures.recv() => failure.map_or(Ok(()), Err),
-        () = drain_on_request => Ok(()),
+        Some(failure) = failures.recv() => Err(failure),
+        result = drain_on_request => result,
         never = warn_until_ready(config, &threads[0]) => match never {},
         never = serve_connections(listener, router, MAX_CONNECTION_COUNT) => match never {},
         never = announce_seeds(config, &threads) => match never {},

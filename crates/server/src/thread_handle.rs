@@ -7,7 +7,7 @@ use std::time::Duration;
 use framelog_cluster::{ApiError, ApiRequest, ApiResponse, UnavailableReason};
 use framelog_fs::DiskSpace;
 use framelog_net::Notifier;
-use framelog_protocol::RoomId;
+use framelog_node::DrainError;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::metrics::ThreadSnapshot;
@@ -22,21 +22,11 @@ pub(crate) enum Command {
     TakeSnapshot(oneshot::Sender<ThreadSnapshot>),
     SetSeedAddresses(Vec<SocketAddr>),
     SetDiskSpace(DiskSpace),
-    RetryMemberFileWrite,
-    CompleteArchiveVerification {
-        room_id: RoomId,
-        is_intact: bool,
+    /// Hand everything over, or fail after `timeout` without progress. Then report `failure` and end the event loop.
+    Drain {
+        timeout: Duration,
+        failure: oneshot::Sender<Option<DrainError>>,
     },
-    CompleteArchiveWrite {
-        room_id: RoomId,
-        is_successful: bool,
-    },
-    CompleteArchiveRead {
-        read_id: u64,
-        bytes: Option<Vec<u8>>,
-    },
-    /// Move the rooms away, then end the event loop.
-    Drain,
     /// End the event loop at once.
     Stop,
 }
@@ -56,13 +46,6 @@ impl ThreadHandle {
     /// Waits for space in the queue. The command is dropped if the event loop has ended.
     pub async fn send_command(&self, command: Command) {
         if self.commands.send(command).await.is_ok() {
-            self.notifier.notify();
-        }
-    }
-
-    /// Like [`Self::send_command`], for a thread outside the async runtime.
-    pub fn send_command_blocking(&self, command: Command) {
-        if self.commands.blocking_send(command).is_ok() {
             self.notifier.notify();
         }
     }

@@ -5,6 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 
 use framelog_client::{Request, RequestSource, Session, SessionConfig};
 use framelog_cluster::{ApiRequest, ApiResponse, ClusterConfig};
+use framelog_fs::MemoryFileSystem;
 use framelog_node::{Node, NodeConfig};
 use framelog_protocol::{
     BootId, DatagramQueue, DecodeError, KeyRing, Member, MemberId, NodeId, RoomId, RoomSettings, ServerId, Slot, Token,
@@ -110,6 +111,8 @@ pub struct TestCluster {
     pub now_us: u64,
     /// `None` while a node is down.
     pub nodes: [Option<Node>; NODE_COUNT],
+    /// The files of each node besides its WAL. A restart empties them.
+    file_systems: [MemoryFileSystem; NODE_COUNT],
     /// The WAL batches of each node.
     pub disks: [Vec<Vec<u8>>; NODE_COUNT],
     pub room_id: RoomId,
@@ -131,6 +134,7 @@ impl TestCluster {
             now_us: 1_000_000,
             nodes: Default::default(),
             disks: Default::default(),
+            file_systems: Default::default(),
             room_id: RoomId(0),
             tokens: Vec::new(),
             players: Vec::new(),
@@ -162,6 +166,7 @@ impl TestCluster {
         let seed_addresses = (0..NODE_COUNT).map(|index| get_node_address(index, PEER_PORT)).collect();
         let cluster = ClusterConfig { seed_addresses, ..ClusterConfig::default() };
         let config = NodeConfig { local, key_ring: create_key_ring(), random_seed: [self.boot_count; 32], cluster };
+        self.file_systems[index] = MemoryFileSystem::default();
         let mut node = Node::new(config, self.now_us);
         (1..).zip(&self.disks[index]).try_for_each(|(sequence, batch)| node.restore_batch(sequence, batch))?;
         self.nodes[index] = Some(node);
@@ -268,6 +273,7 @@ impl TestCluster {
         std::mem::take(&mut self.in_flight).into_iter().for_each(|datagram| self.deliver_datagram(datagram));
         for (index, node) in self.nodes.iter_mut().enumerate() {
             let Some(node) = node else { continue };
+            node.poll_file_job().into_iter().for_each(|job| job.run(&self.file_systems[index]));
             node.advance(now_us);
             let mut batch = Vec::new();
             if let Some(sequence) = node.poll_wal_batch(&mut batch) {

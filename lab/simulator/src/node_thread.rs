@@ -4,11 +4,11 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
-use framelog_cluster::{ApiRequest, ArchiveRequest, is_archive_file_intact};
+use framelog_cluster::ApiRequest;
 use framelog_file_queue::FileJob;
 use framelog_fs::{FileSystem, MemoryFileSystem, UnreservedSpace, is_disk_full};
 use framelog_node::{Node, NodeConfig, Pacing};
-use framelog_protocol::{DatagramQueue, Member, RoomId, prefetch};
+use framelog_protocol::{DatagramQueue, Member, prefetch};
 use framelog_wal::{FULL_DISK_RETRY_INTERVAL, Wal};
 use rustc_hash::FxHashMap;
 
@@ -17,6 +17,7 @@ use crate::cpu::Work;
 use crate::disk::WAL_DIRECTORY;
 use crate::network::{ApiCaller, Datagram};
 
+const ARCHIVE_DIRECTORY: &str = "/replays";
 /// What a queued datagram costs the kernel besides its payload.
 const DATAGRAM_OVERHEAD_BYTES: usize = 700;
 const MAX_CLIENT_DATAGRAMS_PER_TURN: usize = 1024;
@@ -45,18 +46,11 @@ impl SocketQueue {
 #[derive(Debug, Default)]
 pub(crate) struct NodeFiles {
     pub file_system: MemoryFileSystem,
-    /// The time at which each replay file was written, and its content.
-    pub archive: FxHashMap<RoomId, (u64, Vec<u8>)>,
-    pub member_file: Option<Vec<u8>>,
 }
 
 impl Clone for NodeFiles {
     fn clone(&self) -> Self {
-        Self {
-            file_system: self.file_system.copy_files(),
-            archive: self.archive.clone(),
-            member_file: self.member_file.clone(),
-        }
+        Self { file_system: self.file_system.copy_files() }
     }
 }
 
@@ -85,8 +79,6 @@ pub(crate) struct NodeThread {
     pub has_left: bool,
     pub api_requests: Vec<(u64, ApiRequest)>,
     pub api_callers: FxHashMap<u64, ApiCaller>,
-    archive: FxHashMap<RoomId, (u64, Vec<u8>)>,
-    member_file: Option<Vec<u8>>,
     peer_socket: SocketQueue,
     client_socket: SocketQueue,
     client_datagrams: DatagramQueue,
@@ -95,9 +87,8 @@ pub(crate) struct NodeThread {
 }
 
 impl NodeThread {
-    /// Starts a node from `files`. `wall_time_us` dates the archive files. It panics if the WAL cannot be restored,
-    /// because no fault may have that effect.
-    pub fn start(config: NodeConfig, files: NodeFiles, segment_bytes: usize, local_us: u64, wall_time_us: u64) -> Self {
+    /// Starts a node from `files`. It panics if they cannot be opened, because no fault may have that effect.
+    pub fn start(config: NodeConfig, files: NodeFiles, segment_bytes: usize, local_us: u64) -> Self {
         let member = config.local;
         let mut node = Node::new(config, local_us);
         let file_system = Arc::new(files.file_system.clone());
@@ -106,12 +97,9 @@ impl NodeThread {
         })
         .unwrap_or_else(|error| panic!("node {} cannot open its WAL: {error}", member.id.node_id));
         tracing::info!(boot_id = format_args!("{:x}", member.id.boot_id.0), ?report, "started");
-        if let Some(bytes) = &files.member_file {
-            node.get_cluster().restore_members(local_us, bytes);
-        }
-        for (room_id, (written_us, _)) in &files.archive {
-            node.get_cluster().restore_archived_room(local_us, *room_id, wall_time_us.saturating_sub(*written_us));
-        }
+        node.get_cluster()
+            .open_files(local_us, &files.file_system, ARCHIVE_DIRECTORY.as_ref())
+            .unwrap_or_else(|error| panic!("node {} cannot open its archive: {error}", member.id.node_id));
         Self {
             node,
             member,
@@ -125,8 +113,6 @@ impl NodeThread {
             has_left: false,
             api_requests: Vec::new(),
             api_callers: FxHashMap::default(),
-            archive: files.archive,
-            member_file: files.member_file,
             peer_socket: SocketQueue::default(),
             client_socket: SocketQueue::default(),
             client_datagrams: DatagramQueue::default(),
@@ -136,15 +122,11 @@ impl NodeThread {
     }
 
     pub fn into_files(self) -> NodeFiles {
-        NodeFiles { file_system: self.file_system, archive: self.archive, member_file: self.member_file }
+        NodeFiles { file_system: self.file_system }
     }
 
     pub fn copy_files(&mut self) -> NodeFiles {
-        NodeFiles {
-            file_system: self.file_system.copy_files(),
-            archive: self.archive.clone(),
-            member_file: self.member_file.clone(),
-        }
+        NodeFiles { file_system: self.file_system.copy_files() }
     }
 
     /// Queues a datagram on a socket. Returns false if the socket's buffer of `buffer_bytes` is full.
@@ -233,36 +215,6 @@ impl NodeThread {
     pub fn complete_file_job(&mut self, now_us: u64) {
         if let Some((_, job)) = self.file_job.take_if(|(completion_us, _)| *completion_us <= now_us) {
             job.run(&UnreservedSpace(Arc::new(self.file_system.clone())));
-        }
-    }
-
-    /// Performs the node's file requests, which take no virtual time.
-    pub fn serve_archive(&mut self, wall_time_us: u64) {
-        let cluster = self.node.get_cluster();
-        while let Some(request) = cluster.poll_archive_request() {
-            match request {
-                ArchiveRequest::Write { room_id, bytes, age_us } => {
-                    let is_successful = self.file_system.get_write_errno().is_none();
-                    if is_successful {
-                        self.archive.insert(room_id, (wall_time_us.saturating_sub(age_us), bytes));
-                    }
-                    cluster.handle_archive_written(room_id, is_successful);
-                }
-                ArchiveRequest::Read { read_id, room_id, offset, byte_count } => {
-                    let read_range =
-                        |file: &[u8]| file.iter().skip(offset as usize).take(byte_count).copied().collect();
-                    cluster.handle_archive_read(read_id, self.archive.get(&room_id).map(|(_, file)| read_range(file)));
-                }
-                ArchiveRequest::Verify { room_id } => {
-                    let is_intact = self.archive.get(&room_id).is_some_and(|(_, file)| is_archive_file_intact(file));
-                    cluster.handle_archive_verified(room_id, is_intact);
-                }
-                ArchiveRequest::Delete { room_id } => drop(self.archive.remove(&room_id)),
-                ArchiveRequest::WriteMembers { bytes } => match self.file_system.get_write_errno() {
-                    None => self.member_file = Some(bytes),
-                    Some(_) => cluster.handle_member_file_error(),
-                },
-            }
         }
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! They assert safety and progress, which hold on a machine of any speed. Limits on real time belong in scenarios.
 
+mod archive;
 mod c_example;
 mod cleanup;
 mod commands;

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 
 use framelog_client::{DatagramQueue, RoomSettings, SeatSet, SessionConfig};
 use framelog_cluster::{ApiRequest, ApiResponse, ClusterConfig, CreatedRoom};
+use framelog_fs::MemoryFileSystem;
 use framelog_node::{Node, NodeConfig};
 use framelog_protocol::{BootId, KeyRing, Member, MemberId, NodeId, ServerId, Zone};
 
@@ -25,6 +26,8 @@ struct Datagram {
 }
 
 pub struct World {
+    /// The files of each node besides its WAL. A restart empties them.
+    file_systems: [MemoryFileSystem; 3],
     pub now_us: u64,
     pub players: Vec<Player>,
     /// A node that is not running receives nothing and sends nothing.
@@ -71,6 +74,7 @@ impl World {
             now_us: 0,
             players: Vec::new(),
             is_running: [true; 3],
+            file_systems: Default::default(),
             nodes: (0..3).map(|index| create_node(index, 0)).collect(),
             has_client_backlog: [false; 3],
             room: None,
@@ -121,6 +125,7 @@ impl World {
 
     /// Restarts a node with its disk, at most once.
     pub fn restart_node(&mut self, index: usize) {
+        self.file_systems[index] = MemoryFileSystem::default();
         self.nodes[index] = create_node(index, self.now_us);
         for (sequence, batch) in &self.disks[index] {
             self.nodes[index].restore_batch(*sequence, batch).unwrap();
@@ -208,6 +213,7 @@ impl World {
         }
         let (node, now_us) = (&mut self.nodes[index], self.now_us);
         node.set_client_backlog(now_us, self.has_client_backlog[index]);
+        node.poll_file_job().into_iter().for_each(|job| job.run(&self.file_systems[index]));
         node.advance(now_us);
         let mut batch = Vec::new();
         if let Some(sequence) = node.poll_wal_batch(&mut batch) {

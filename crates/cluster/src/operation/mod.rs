@@ -2,26 +2,21 @@
 //! whenever a reply arrives or a tick passes.
 
 mod coordination;
-mod copy_check;
 mod creation;
-mod download;
 mod query;
 mod search;
 mod status;
 
 pub(crate) use coordination::Coordination;
-pub(crate) use copy_check::CopyCheck;
 pub(crate) use creation::{CreationRequest, validate_creation};
-pub(crate) use download::Download;
 use framelog_protocol::{Member, RoomId};
 pub(crate) use query::{QueryKind, RoomQuery};
 pub(crate) use status::StatusQuery;
 
-use crate::archive_copies::OtherHolders;
 use crate::directory::KeyBinding;
 use crate::message::{CallId, Context, Message, Reply, Request};
 use crate::view::View;
-use crate::{ApiResponse, NodeState, RoomInfo, UnavailableReason};
+use crate::{ApiResponse, NodeState, UnavailableReason};
 
 const RETRANSMIT_INTERVAL_US: u64 = 40_000;
 /// How long a round waits for the remaining nodes once it has enough replies to continue.
@@ -33,32 +28,9 @@ const COORDINATION_TIMEOUT_US: u64 = 3_000_000;
 const JOIN_TIMEOUT_US: u64 = 1_000_000;
 
 pub(crate) enum Outcome {
-    Response {
-        request_id: u64,
-        response: ApiResponse,
-    },
-    Coordinated {
-        idempotency_hash: u128,
-        result: Result<KeyBinding, UnavailableReason>,
-    },
-    Located {
-        room_id: RoomId,
-        location: Option<crate::RoomLocation>,
-    },
-    CopiesChecked {
-        room_id: RoomId,
-        holders: OtherHolders,
-    },
-    /// The local file is corrupt, and `download` reads an intact copy.
-    IntactCopyFound {
-        room_id: RoomId,
-        download: Box<Download>,
-    },
-    Downloaded {
-        info: Box<RoomInfo>,
-        replay: Option<Vec<u8>>,
-        expiry_us: u64,
-    },
+    Response { request_id: u64, response: ApiResponse },
+    Coordinated { idempotency_hash: u128, result: Result<KeyBinding, UnavailableReason> },
+    Located { room_id: RoomId, location: Option<crate::RoomLocation> },
 }
 
 pub(crate) trait Operation: Send {

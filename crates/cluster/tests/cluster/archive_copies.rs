@@ -1,7 +1,8 @@
 use framelog_cluster::ApiError;
+use framelog_fs::read_file;
 use framelog_protocol::RoomId;
 
-use crate::harness::{Network, build_replay};
+use crate::harness::{Network, TestNode, build_replay};
 use crate::room_api::{create_ended_room, download_replay};
 
 fn create_replays(network: &mut Network, room_count: usize) -> Vec<RoomId> {
@@ -22,8 +23,15 @@ fn wait_until_replicated(network: &mut Network) -> u64 {
 }
 
 fn count_copies(network: &Network, room_id: RoomId) -> usize {
-    let has_copy = |file: &(u64, Vec<u8>)| file.1.ends_with(&build_replay(room_id));
-    network.nodes.iter().filter(|node| node.cluster.is_some() && node.files.get(&room_id).is_some_and(has_copy)).count()
+    let replay = build_replay(room_id);
+    // Each block of 32 KiB is followed by its checksum.
+    let is_copy =
+        |bytes: &[u8]| bytes.chunks(32_776).zip(replay.chunks(32_768)).all(|(stored, block)| stored.starts_with(block));
+    let has_copy = |node: &&TestNode| {
+        let mut packs = node.list_packs().into_iter().map(|path| read_file(&node.disk, &path).unwrap());
+        node.cluster.is_some() && packs.any(|pack| pack.chunks_exact(replay.len() + 3 * 8).any(is_copy))
+    };
+    network.nodes.iter().filter(has_copy).count()
 }
 
 #[test]
@@ -47,7 +55,7 @@ fn replays_outlast_a_rolling_restart_with_empty_disks_until_their_retention_ends
         }
         network.run_for_ms(15_000);
         assert_eq!(download_replay(&mut network, 0, room_ids[0]), Err(ApiError::RoomNotFound));
-        assert!(network.nodes.iter().all(|node| node.files.is_empty()), "{server_count} servers");
+        assert!(network.nodes.iter().all(|node| node.list_packs().is_empty()), "{server_count} servers");
     }
 }
 
@@ -88,25 +96,12 @@ fn servers_that_drain_together_hand_over_their_replays() {
 }
 
 #[test]
-fn a_node_downloads_between_2_and_7_megabytes_a_second_from_the_intact_copy() {
-    let mut network = Network::new(53).with_servers(3);
-    let room_ids = create_replays(&mut network, 200);
-    network.nodes[1].files.get_mut(&room_ids[0]).unwrap().1.truncate(40_000);
-    network.start_node_with_empty_disk(0);
-    network.wait_until_converged(5000);
-    let bytes_per_ms = 200 * build_replay(room_ids[0]).len() as u64 / wait_until_replicated(&mut network);
-    assert!((2000..7000).contains(&bytes_per_ms), "{bytes_per_ms} bytes a millisecond");
-    assert_eq!(network.nodes[0].files[&room_ids[0]].1, network.nodes[2].files[&room_ids[0]].1);
-    assert_eq!(network.nodes[0].files.len(), 200);
-}
-
-#[test]
 fn a_corrupt_replay_is_neither_served_nor_copied_and_is_replaced() {
     for (corrupt_index, is_restarted) in [(0, false), (1, false), (2, false), (0, true), (1, true), (2, true)] {
         let mut network = Network::new(54).with_servers(3);
         let room_id = create_replays(&mut network, 1)[0];
         network.run_for_ms(2000);
-        network.nodes[corrupt_index].files.get_mut(&room_id).unwrap().1[40_000] ^= 1;
+        network.nodes[corrupt_index].disk.flip_bit(&network.nodes[corrupt_index].list_packs()[0], 8 * 40_000);
         if is_restarted {
             network.start_node(corrupt_index);
             network.start_node_with_empty_disk((corrupt_index + 1) % 3);
@@ -118,15 +113,4 @@ fn a_corrupt_replay_is_neither_served_nor_copied_and_is_replaced() {
         wait_until_replicated(&mut network);
         assert_eq!(count_copies(&network, room_id), 3, "node {corrupt_index}, is_restarted = {is_restarted}");
     }
-}
-
-#[test]
-fn matches_that_end_at_once_are_archived_over_several_turns() {
-    let mut network = Network::new(55).with_servers(3);
-    let room_ids = Vec::from_iter((0..40).map(|_| network.create_room(0, None).unwrap().room_id));
-    room_ids.iter().for_each(|&room_id| _ = network.world.uncommitted_rooms.insert(room_id));
-    network.run_for_ms(1);
-    assert!(network.nodes.iter().all(|node| (1..10).contains(&node.files.len())));
-    network.run_for_ms(10);
-    assert!(room_ids.iter().all(|room_id| count_copies(&network, *room_id) == 3));
 }

@@ -2,11 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
+use std::path::PathBuf;
 
 use framelog_cluster::{
-    ApiError, ApiRequest, ApiResponse, ArchiveRequest, Cluster, ClusterConfig, ClusterMetrics, CreatedRoom, Host,
-    LocalRoom, MAX_MESSAGE_BYTES, is_archive_file_intact,
+    ApiError, ApiRequest, ApiResponse, Cluster, ClusterConfig, ClusterMetrics, CreatedRoom, Host, LocalRoom,
+    MAX_MESSAGE_BYTES,
 };
+use framelog_file_queue::{ChunkStream, FileQueue};
+use framelog_fs::MemoryFileSystem;
 use framelog_protocol::{
     BootId, Creation, End, EndReason, Entry, Grant, History, Member, MemberId, NodeId, Replay, RoomId, RoomSettings,
     ServerId, Zone,
@@ -25,9 +28,12 @@ pub fn build_create_request(idempotency_key: Option<&str>) -> ApiRequest {
     ApiRequest::CreateRoom { settings: SETTINGS, seat_groups: Vec::new(), idempotency_key }
 }
 
+fn build_entries(room_id: RoomId) -> Vec<u8> {
+    (0..75_001u64).map(|index| (index.wrapping_mul(room_id.0 | 1) >> 20) as u8).collect()
+}
+
 pub fn build_replay(room_id: RoomId) -> Vec<u8> {
-    let stream = Vec::from_iter((0..75_001u64).map(|index| (index.wrapping_mul(room_id.0 | 1) >> 20) as u8));
-    Replay::encode(room_id, &stream)
+    Replay::encode(room_id, &build_entries(room_id))
 }
 
 pub fn get_node_index(member: &Member) -> usize {
@@ -72,9 +78,8 @@ pub struct World {
 pub struct TestNode {
     pub member: Member,
     pub cluster: Option<Cluster>,
-    pub files: BTreeMap<RoomId, (u64, Vec<u8>)>,
-    pub member_file: Option<Vec<u8>>,
-    pub has_failing_disk: bool,
+    pub disk: MemoryFileSystem,
+    file_queue: FileQueue,
     /// A paused node runs no timers and receives nothing.
     pub is_paused: bool,
     /// Messages pass only between nodes on the same side.
@@ -83,7 +88,15 @@ pub struct TestNode {
     pub max_message_bytes: usize,
 }
 
+impl TestNode {
+    pub fn list_packs(&self) -> Vec<PathBuf> {
+        let paths = self.disk.list_files().into_iter().map(|(path, _)| path);
+        paths.filter(|path| path.extension().is_some_and(|extension| extension == "pack")).collect()
+    }
+}
+
 struct TestHost<'a> {
+    file_queue: &'a mut FileQueue,
     local: Member,
     world: &'a mut World,
 }
@@ -141,8 +154,12 @@ impl Host for TestHost<'_> {
         self.world.uncommitted_rooms.insert(room_id);
     }
 
-    fn encode_replay(&self, room_id: RoomId) -> Option<Vec<u8>> {
-        Some(build_replay(room_id))
+    fn open_entry_stream(&self, room_id: RoomId) -> Option<ChunkStream> {
+        Some(ChunkStream::from_bytes(build_entries(room_id)))
+    }
+
+    fn get_file_queue(&mut self) -> &mut FileQueue {
+        self.file_queue
     }
 
     fn issue_token(&self, room_id: RoomId, grant: Grant, _: &RoomSettings, addresses: &[SocketAddr]) -> String {
@@ -222,9 +239,8 @@ impl Network {
             self.nodes.push(TestNode {
                 member,
                 cluster: None,
-                files: BTreeMap::new(),
-                member_file: None,
-                has_failing_disk: false,
+                disk: MemoryFileSystem::default(),
+                file_queue: FileQueue::default(),
                 is_paused: false,
                 side: 0,
                 max_message_bytes: usize::MAX,
@@ -241,12 +257,8 @@ impl Network {
         node.member.id.boot_id = BootId(self.rng.random());
         let cluster =
             node.cluster.insert(Cluster::new(self.config.clone(), node.member, self.rng.random(), self.now_us));
-        if let Some(bytes) = &node.member_file {
-            cluster.restore_members(self.now_us, bytes);
-        }
-        for (room_id, (written_us, _)) in &node.files {
-            cluster.restore_archived_room(self.now_us, *room_id, self.now_us - written_us);
-        }
+        node.file_queue = FileQueue::default();
+        cluster.open_files(self.now_us, &node.disk, "/replays".as_ref()).unwrap();
     }
 
     /// Restarts a node with its replicas.
@@ -261,7 +273,7 @@ impl Network {
     }
 
     pub fn start_node_with_empty_disk(&mut self, index: usize) {
-        (self.nodes[index].files, self.nodes[index].member_file) = (BTreeMap::new(), None);
+        self.nodes[index].disk = MemoryFileSystem::default();
         self.start_node(index);
     }
 
@@ -282,7 +294,7 @@ impl Network {
 
     pub fn call_node<T>(&mut self, index: usize, call: impl FnOnce(&mut Cluster, u64, &mut dyn Host) -> T) -> T {
         let node = &mut self.nodes[index];
-        let host = &mut TestHost { local: node.member, world: &mut self.world };
+        let host = &mut TestHost { local: node.member, world: &mut self.world, file_queue: &mut node.file_queue };
         call(node.cluster.as_mut().expect("the node is running"), self.now_us, host)
     }
 
@@ -330,32 +342,18 @@ impl Network {
         }
         for node in &mut self.nodes {
             let Some(cluster) = node.cluster.as_mut().filter(|_| !node.is_paused) else { continue };
-            cluster.advance(self.now_us, &mut TestHost { local: node.member, world: &mut self.world });
+            cluster.advance(
+                self.now_us,
+                &mut TestHost { local: node.member, world: &mut self.world, file_queue: &mut node.file_queue },
+            );
             while let Some((request_id, response)) = cluster.poll_api_response() {
                 assert!(
                     self.responses.insert(request_id, response).is_none(),
                     "request {request_id} has two responses"
                 );
             }
-            while let Some(request) = cluster.poll_archive_request() {
-                match request {
-                    ArchiveRequest::Write { room_id, bytes, age_us } => {
-                        node.files.extend(
-                            (!node.has_failing_disk).then_some((room_id, (self.now_us.saturating_sub(age_us), bytes))),
-                        );
-                        cluster.handle_archive_written(room_id, !node.has_failing_disk);
-                    }
-                    ArchiveRequest::Read { read_id, room_id, offset, byte_count } => {
-                        let read = |file: &[u8]| file.iter().skip(offset as usize).take(byte_count).copied().collect();
-                        cluster.handle_archive_read(read_id, node.files.get(&room_id).map(|(_, file)| read(file)));
-                    }
-                    ArchiveRequest::Verify { room_id } => {
-                        let is_intact = node.files.get(&room_id).is_some_and(|(_, file)| is_archive_file_intact(file));
-                        cluster.handle_archive_verified(room_id, is_intact);
-                    }
-                    ArchiveRequest::Delete { room_id } => _ = node.files.remove(&room_id),
-                    ArchiveRequest::WriteMembers { bytes } => node.member_file = Some(bytes),
-                }
+            while let Some(job) = node.file_queue.poll_job(self.now_us) {
+                job.run(&node.disk);
             }
         }
     }

@@ -1,4 +1,5 @@
 use framelog_cluster::{ApiError, ApiRequest, ApiResponse, RoomInfo, RoomLocation, RoomState};
+use framelog_fs::FileSystem;
 use framelog_protocol::{RoomId, RoomSettings, SeatSet};
 
 use crate::harness::{Network, SETTINGS, build_replay, get_node_index, unwrap_creation};
@@ -124,7 +125,7 @@ fn results_and_replays_survive_a_restart_of_all_servers_until_the_retention_ends
     network.run_for_ms(6000);
     assert_eq!(download_replay(&mut network, 4, room_id), Err(ApiError::RoomNotFound));
     network.run_for_ms(10_000);
-    assert!(network.nodes.iter().all(|node| node.files.is_empty()));
+    assert!(network.nodes.iter().all(|node| node.list_packs().is_empty()));
     assert!(network.get_metrics().iter().all(|metrics| metrics.directory_record_count == 0));
 }
 
@@ -134,8 +135,9 @@ fn a_replay_is_served_from_the_one_intact_copy() {
         let mut network = Network::new(33).with_servers(3);
         let room_id = create_ended_room(&mut network).room_id;
         network.run_for_ms(10);
-        network.nodes[(intact_index + 1) % 3].files.get_mut(&room_id).unwrap().1[5] ^= 1;
-        network.nodes[(intact_index + 2) % 3].files.get_mut(&room_id).unwrap().1.truncate(40_000);
+        let [corrupt, truncated] = [1, 2].map(|offset| &network.nodes[(intact_index + offset) % 3]);
+        corrupt.disk.flip_bit(&corrupt.list_packs()[0].with_extension("index"), 8 * 20);
+        truncated.disk.open_file(&truncated.list_packs()[0]).unwrap().truncate(40_000).unwrap();
         (0..3).for_each(|index| network.start_node(index));
         for index in 0..3 {
             assert_eq!(download_replay(&mut network, index, room_id), Ok(build_replay(room_id)));
@@ -146,7 +148,7 @@ fn a_replay_is_served_from_the_one_intact_copy() {
 #[test]
 fn a_replay_that_cannot_be_written_is_served_from_memory() {
     let mut network = Network::new(34).with_servers(3);
-    network.nodes.iter_mut().for_each(|node| node.has_failing_disk = true);
+    network.nodes.iter().for_each(|node| node.disk.set_capacity_bytes(0));
     let room_id = create_ended_room(&mut network).room_id;
     assert_eq!(download_replay(&mut network, 2, room_id), Ok(build_replay(room_id)));
     assert!(network.get_metrics().iter().all(|metrics| metrics.archive_error_total == 1));

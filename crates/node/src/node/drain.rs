@@ -1,28 +1,125 @@
-//! The start and the completion of a drain.
+//! A drain is complete when servers that are not draining have acknowledged everything that the node held. Elapsed
+//! time can only make it fail. See journal/drains.md.
+
+use std::fmt;
+
+use framelog_room::Room;
 
 use super::Node;
 
+/// A room that was placed here just before the drain began may be on its way for this long. By then the node has
+/// also heard of the drains that began with its own.
+const ANNOUNCEMENT_DURATION_US: u64 = 100_000;
 /// A draining node from which nothing has moved for this long has nowhere to move the rest. It exceeds the handover,
 /// for which a new leader keeps its predecessor.
-const DRAIN_SETTLE_US: u64 = 1_000_000;
+const MOVE_TIMEOUT_US: u64 = 1_000_000;
+
+/// What a draining node still holds alone.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Remainder {
+    has_live_rooms: bool,
+    /// Ended rooms whose last frames a client lacks, and can get from no server that stays.
+    undelivered_room_count: usize,
+    replay_count: usize,
+    has_directory_records: bool,
+}
+
+impl Remainder {
+    fn count_items(self) -> usize {
+        usize::from(self.has_live_rooms) + self.undelivered_room_count + self.replay_count
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum FailureCause {
+    NoProgress { timeout_us: u64 },
+    NoServerStays,
+    Interrupted,
+}
+
+/// Why a drain is incomplete, and what the node has not handed over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DrainError {
+    cause: FailureCause,
+    remainder: Remainder,
+}
+
+impl fmt::Display for DrainError {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let cause = match self.cause {
+            FailureCause::NoProgress { timeout_us } => {
+                format!("it made no progress for {} s (--drain-timeout-s)", timeout_us / 1_000_000)
+            }
+            FailureCause::NoServerStays => "all other servers are draining or have left".to_owned(),
+            FailureCause::Interrupted => "the server was told to stop".to_owned(),
+        };
+        let Remainder { has_live_rooms, undelivered_room_count, replay_count, has_directory_records } = self.remainder;
+        let items = [
+            has_live_rooms.then(|| "live rooms".to_owned()),
+            (undelivered_room_count > 0).then(|| format!("the last frames of {undelivered_room_count} ended rooms")),
+            (replay_count > 0).then(|| format!("{replay_count} results and replays")),
+            has_directory_records.then(|| "directory records".to_owned()),
+        ];
+        let items = Vec::from_iter(items.into_iter().flatten()).join(", ");
+        write!(
+            formatter,
+            "the drain is incomplete, because {cause}. Not handed over: {items}. Keep the data directory and start \
+             this server again to make them available"
+        )
+    }
+}
+
+impl std::error::Error for DrainError {}
+
+#[derive(Debug)]
+pub(super) struct Drain {
+    progress_us: u64,
+    /// As of the latest maintenance step.
+    remainder: Remainder,
+    is_complete: bool,
+    uploaded_byte_total: u64,
+}
 
 impl Node {
-    /// Starts to move leadership and replicas away, and takes no new rooms.
+    /// Starts to move leadership, replicas and replays away, and takes no new ones.
     pub fn begin_drain(&mut self, now_us: u64) {
         self.begin_call(now_us);
-        if !std::mem::replace(&mut self.context.transport.condition.is_draining, true) {
-            self.repair.last_move_us = now_us;
+        if self.drain.is_none() {
+            (self.context.transport.condition.is_draining, self.repair.last_move_us) = (true, now_us);
+            self.cluster.begin_drain();
+            let remainder = self.measure_remainder();
+            self.drain = Some(Drain { progress_us: now_us, remainder, is_complete: false, uploaded_byte_total: 0 });
         }
-        self.cluster.begin_drain();
     }
 
-    /// Returns whether the node can exit without interrupting a match: it leads nothing, and each replica that
-    /// could not move away has two other live voters, and each replay two other copies.
+    /// Returns whether the node can exit, and its disk be discarded, with no loss and no interruption of a match.
     pub fn is_drained(&self) -> bool {
-        self.repair.is_drained
+        self.drain.as_ref().is_some_and(|drain| drain.is_complete)
     }
 
-    /// Announces the exit of a drained node. The driver then sends the peer datagrams.
+    /// Returns the error of a drain that cannot succeed, or has made no progress for `timeout_us`.
+    pub fn find_drain_failure(&self, timeout_us: u64) -> Option<DrainError> {
+        let Drain { progress_us, remainder, .. } = *self.drain.as_ref()?;
+        let idle_us = self.context.now_us.saturating_sub(progress_us);
+        let has_clients = remainder.has_live_rooms || remainder.undelivered_room_count > 0;
+        if idle_us >= MOVE_TIMEOUT_US && !has_clients && self.cluster.is_whole_cluster_leaving() {
+            self.build_drain_error(FailureCause::NoServerStays)
+        } else {
+            self.build_drain_error(FailureCause::NoProgress { timeout_us }).filter(|_| idle_us >= timeout_us)
+        }
+    }
+
+    /// Returns the error of a drain that ends now, unless nothing is left to hand over.
+    pub fn get_drain_interruption(&self) -> Option<DrainError> {
+        self.build_drain_error(FailureCause::Interrupted)
+    }
+
+    fn build_drain_error(&self, cause: FailureCause) -> Option<DrainError> {
+        let remainder = self.drain.as_ref()?.remainder;
+        (remainder != Remainder::default()).then_some(DrainError { cause, remainder })
+    }
+
+    /// Announces the node's exit. The driver then sends the peer datagrams.
     pub fn leave(&mut self, now_us: u64) {
         self.begin_call(now_us);
         let (cluster, mut host) = self.split_cluster();
@@ -31,11 +128,44 @@ impl Node {
     }
 
     pub(super) fn update_drain_progress(&mut self) {
-        // A room that was placed here just before the drain began may still be on its way.
-        let settle_us = if self.iter_live_rooms().next().is_none() { DRAIN_SETTLE_US / 10 } else { DRAIN_SETTLE_US };
-        self.repair.is_drained = self.context.now_us >= self.repair.last_move_us + settle_us
-            && self.cluster.is_archive_handed_over()
-            && self.cluster.is_directory_handed_over()
-            && self.are_live_rooms_handed_over();
+        let (now_us, remainder) = (self.context.now_us, self.measure_remainder());
+        let uploaded_byte_total = self.cluster.get_metrics().archive_uploaded_byte_total;
+        let has_replicas = self.iter_live_rooms().next().is_some();
+        let quiet_us = if has_replicas { MOVE_TIMEOUT_US } else { ANNOUNCEMENT_DURATION_US };
+        self.cluster.set_moving_live_rooms(has_replicas && now_us < self.repair.last_move_us + MOVE_TIMEOUT_US);
+        let Some(drain) = &mut self.drain else { return };
+        // Rooms that go on ending add replays, so their acknowledgements are no progress while live rooms are stuck.
+        let has_progressed = uploaded_byte_total > drain.uploaded_byte_total
+            || !remainder.has_live_rooms && remainder.count_items() < drain.remainder.count_items();
+        *drain = Drain {
+            progress_us: if has_progressed { now_us } else { drain.progress_us.max(self.repair.last_move_us) },
+            remainder,
+            is_complete: remainder == Remainder::default() && now_us >= self.repair.last_move_us + quiet_us,
+            uploaded_byte_total,
+        };
+    }
+
+    fn measure_remainder(&self) -> Remainder {
+        let mut remainder = Remainder {
+            has_live_rooms: !self.are_live_rooms_handed_over(),
+            undelivered_room_count: 0,
+            replay_count: self.cluster.count_replays_to_hand_over(),
+            has_directory_records: !self.cluster.is_directory_handed_over(),
+        };
+        let now_us = self.context.now_us;
+        for (room_id, room) in self.get_rooms() {
+            // The archive hears of an end later in the turn.
+            let has_just_ended = room.get_ended_us().is_some_and(|ended_us| now_us < ended_us + MOVE_TIMEOUT_US);
+            remainder.replay_count += usize::from(has_just_ended && !self.cluster.has_result(room_id));
+            remainder.undelivered_room_count +=
+                usize::from(room.is_owing_frames(now_us) && !self.has_staying_replica(room));
+        }
+        remainder
+    }
+
+    /// The replicas of an ended room do not move.
+    fn has_staying_replica(&self, room: &Room) -> bool {
+        let mut peers = room.get_replica().get_members().filter_map(|member| self.context.detector.get_peer(member.id));
+        peers.any(|peer| peer.suspected_since_us.is_none() && !peer.condition.is_draining)
     }
 }

@@ -49,13 +49,18 @@ impl Node {
         self.maintenance.next_step_us = now_us + STEP_INTERVAL_US;
         for index in (self.maintenance.step_index..self.rooms.get_index_limit()).step_by(STEPS_PER_CYCLE as usize) {
             self.maintain_room(index);
+            self.update_room_priority(index);
             self.improve_placement(index);
             self.contact_restarted_nodes(index);
         }
         // A former member that has restarted with an old disk may be about to recover its old configuration.
         let fingerprint = self.cluster.get_view_fingerprint();
         if std::mem::replace(&mut self.maintenance.view_fingerprint, fingerprint) != fingerprint {
-            (0..self.rooms.get_index_limit()).for_each(|index| self.contact_restarted_nodes(index));
+            for index in 0..self.rooms.get_index_limit() {
+                if !self.rooms.is_background(index) {
+                    self.contact_restarted_nodes(index);
+                }
+            }
             self.check_for_duplicate_address();
         }
         self.maintenance.step_index = (self.maintenance.step_index + 1) % STEPS_PER_CYCLE;
@@ -71,6 +76,7 @@ impl Node {
         self.exchange_reports();
         self.advance_readiness();
         self.balance_leadership();
+        self.wake_background_rooms();
         self.reclaim_wal();
     }
 
@@ -95,7 +101,8 @@ impl Node {
         let lifetime_us = if has_readers { MAX_ENDED_ROOM_LIFETIME_US } else { ENDED_ROOM_LIFETIME_US };
         let is_abandoned =
             room.get_leaderless_since_us().is_some_and(|since_us| now_us > since_us + LEADERLESS_LIFETIME_US);
-        if room.get_ended_us().map_or(is_abandoned, |ended_us| now_us > ended_us + lifetime_us) {
+        let is_expired = |ended_us| now_us > ended_us + lifetime_us && !self.cluster.needs_entries(slot.room_id);
+        if room.get_ended_us().map_or(is_abandoned, is_expired) {
             if room.get_ended_us().is_none() {
                 tracing::warn!(room = %slot.room_id, "giving up a replica that has had no leader for 15 minutes");
                 self.context.counters.abandoned_replica_total += 1;

@@ -101,6 +101,7 @@ impl Node {
         // A sender that knows fewer nodes does not ask all of them.
         if self.cluster.get_member(sender.id.node_id).is_some_and(|member| member.id == sender.id)
             && running_node_count as usize >= self.cluster.iter_running_members().count()
+            && self.cluster.count_replays_awaiting(sender.id) == 0
             && !self.rooms.iter().any(|slot| self.is_awaiting_copy(slot, sender.id))
         {
             self.context.send_repair_message(sender, RepairMessage::ReadinessConfirmation);

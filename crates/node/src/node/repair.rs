@@ -53,7 +53,6 @@ pub(super) struct Repair {
     next_pass_us: u64,
     /// When the drain began, or leadership or a replica last moved away. A match that ends is no such progress.
     pub last_move_us: u64,
-    pub is_drained: bool,
 }
 
 impl Repair {
@@ -202,7 +201,10 @@ impl Node {
         let cost = get_room_cost(room.get_history()?.get_settings());
         let priority = if departure.is_some() { ReplicaPriority::Repair } else { ReplicaPriority::Rebalancing };
         let is_excluded = &|candidate_id| replacements.is_excluded(candidate_id, members, priority);
-        let (request, host) = (MoveRequest { room_id, cost, members, is_excluded }, ClusterHost { context, rooms });
+        let (request, host) = (
+            MoveRequest { room_id, cost, members, is_excluded },
+            ClusterHost { context, rooms, history: &self.history },
+        );
         let (leaving, candidate) = match departure {
             Some(Departure { member, waited_us, .. }) => {
                 (member, cluster.choose_replacement(&host, &request, &member, waited_us)?)

@@ -41,7 +41,6 @@ impl Server {
             settings,
             clock: Clock::default(),
             drift_ppm: infrastructure.server_clock_drift_ppm.sample(&mut stream),
-            wall_clock_offset_us: (infrastructure.server_clock_offset_ms.sample(&mut stream) * 1e3) as i64,
             link: ServerLink {
                 endpoint: Endpoint::new(network, Owner::Server(index)),
                 impairments: Impairments::default(),
@@ -101,7 +100,8 @@ impl Server {
                 }
                 self.link.impairments = impairments;
             }
-            ServerAction::StepClock { step_us } => self.wall_clock_offset_us += step_us,
+            // A node reads no wall clock.
+            ServerAction::StepClock { .. } => {}
         }
         self.next_event_us = self.find_next_event().0;
     }
@@ -170,8 +170,7 @@ impl Server {
             let config = self.create_node_config(network, thread_index);
             set_trace_context(now_us, Some(config.local.id.node_id));
             files.file_system.set_write_errno(None);
-            let wall_time_us = self.get_wall_time_us(now_us);
-            self.threads.push(NodeThread::start(config, files, self.settings.segment_bytes, local_us, wall_time_us));
+            self.threads.push(NodeThread::start(config, files, self.settings.segment_bytes, local_us));
         }
         self.threads.iter().for_each(|thread| thread.file_system.set_write_errno(disk_errno));
     }

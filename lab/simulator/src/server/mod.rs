@@ -84,7 +84,6 @@ pub(crate) struct Server {
     link: ServerLink,
     clock: Clock,
     drift_ppm: f64,
-    wall_clock_offset_us: i64,
     snapshots: BTreeMap<usize, Vec<NodeFiles>>,
     pause: Option<Pause>,
     is_powered_off: bool,
@@ -257,7 +256,7 @@ impl Server {
         thread_index: usize,
         invariants: Option<&mut Invariants>,
     ) -> Result<(), String> {
-        let (local_us, wall_time_us) = (self.clock.get_local_time_us(now_us), self.get_wall_time_us(now_us));
+        let local_us = self.clock.get_local_time_us(now_us);
         let (thread, link) = (&mut self.threads[thread_index], &mut self.link);
         let mut work = Work::default();
         thread.complete_file_job(now_us);
@@ -300,7 +299,6 @@ impl Server {
             let message = Message::ApiResponse(Box::new((request_id, Some(response))));
             link.endpoint.send_message(network, now_us + cost_us, 0, Owner::Shard(shard), message);
         }
-        thread.serve_archive(wall_time_us);
 
         let mut end_us = now_us + cost_us;
         if let Some(quota) = link.impairments.get_cpu_quota() {
@@ -327,11 +325,5 @@ impl Server {
             return Err("drained".into());
         }
         Ok(())
-    }
-
-    fn get_wall_time_us(&self, now_us: u64) -> u64 {
-        /// An arbitrary date, so that a backward step cannot underflow.
-        const START_US: u64 = 1 << 50;
-        (START_US + now_us).saturating_add_signed(self.wall_clock_offset_us)
     }
 }

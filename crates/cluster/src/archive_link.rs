@@ -1,0 +1,134 @@
+//! Connects the archive to the membership, the directory and the room API.
+
+use std::collections::VecDeque;
+use std::io;
+use std::path::Path;
+
+use framelog_archive::{Archive, ArchiveFiles, ReadError};
+use framelog_file_queue::{ChunkStream, FileQueue};
+use framelog_fs::FileSystem;
+use framelog_protocol::{Member, NodeId, RoomId};
+
+use crate::message::{Caller, Context, Message, REPLAY_PIECE_BYTES, Reply};
+use crate::state::State;
+use crate::view::View;
+use crate::{LocalRoom, NodeState, RoomInfo};
+
+/// The first byte of a stored result. [`RoomInfo`] follows in postcard's encoding, as in the files of release 0.1.0.
+const RESULT_VERSION: u8 = 1;
+/// A caller that does not fit gets its answer by retransmitting.
+const MAX_PENDING_READ_COUNT: usize = 4096;
+
+/// The caller, the room and the offset of each replay piece that waits for the disk.
+pub(crate) type PendingReads = VecDeque<(Caller, RoomId, u64)>;
+
+impl framelog_archive::Membership for View {
+    fn find_member(&self, node_id: NodeId) -> Option<&Member> {
+        self.get_entry(node_id).filter(|entry| entry.state == NodeState::Alive).map(|entry| &*entry.member)
+    }
+
+    fn iter_members(&self) -> Box<dyn Iterator<Item = &Member> + '_> {
+        Box::new(self.iter_alive().filter(|_| self.is_settled))
+    }
+}
+
+impl framelog_archive::Host for Context<'_> {
+    fn send_message(&mut self, receiver: &Member, message: framelog_archive::Message) {
+        Context::send_message(self, receiver, Message::Archive(message));
+    }
+
+    fn get_file_queue(&mut self) -> &mut FileQueue {
+        self.host.get_file_queue()
+    }
+
+    fn open_entry_stream(&self, room_id: RoomId) -> Option<ChunkStream> {
+        self.host.open_entry_stream(room_id)
+    }
+
+    fn is_busy(&self) -> bool {
+        self.is_busy
+    }
+}
+
+fn decode_result(bytes: &[u8]) -> Option<RoomInfo> {
+    postcard::from_bytes(bytes.strip_prefix(&[RESULT_VERSION])?).ok()
+}
+
+impl State {
+    pub fn open_archive(&mut self, file_system: &dyn FileSystem, directory: &Path) -> io::Result<()> {
+        let files = ArchiveFiles::open(file_system, directory)?;
+        self.archive = Archive::new(self.now_us, self.local, self.config.get_retention_us(), files);
+        for room_id in Vec::from_iter(self.archive.iter_stored_rooms()) {
+            self.index_archived_room(room_id);
+        }
+        Ok(())
+    }
+
+    /// Has the room published until its retention ends.
+    fn index_archived_room(&mut self, room_id: RoomId) {
+        let expiry_us = self.now_us + self.archive.get_lifetime_us(room_id).unwrap_or(0);
+        let binding = self.local_rooms.get_binding(room_id).cloned();
+        self.local_rooms.insert_ended_room(room_id, expiry_us, binding);
+    }
+
+    pub fn archive_room(&mut self, room_id: RoomId, room: LocalRoom) {
+        let replica_ids = Vec::from_iter(room.replicas.iter().map(|member| member.id));
+        let info = RoomInfo { leader: None, replicas: Vec::new(), ..RoomInfo::new(room_id, room) };
+        let result = postcard::to_stdvec(&(RESULT_VERSION, info)).expect("a result is serializable");
+        self.archive.insert_room(self.now_us, room_id, result, &replica_ids);
+    }
+
+    pub fn advance_archive(&mut self, context: &mut Context) {
+        if !self.archive.needs_advance(context.now_us) {
+            return;
+        }
+        self.archive.advance(context.now_us, context, self.membership.get_view());
+        while let Some(room_id) = self.archive.poll_copied_room() {
+            self.index_archived_room(room_id);
+        }
+        for (caller, room_id, offset) in std::mem::take(&mut self.pending_reads) {
+            if let Some(reply) = self.read_replay_piece(context, caller, room_id, offset) {
+                context.send_reply(caller, reply);
+            }
+        }
+    }
+
+    /// Returns `None` if the archive lacks the room.
+    pub fn describe_archived_room(&self, context: &Context, room_id: RoomId) -> Option<Reply> {
+        let Some(mut info) = decode_result(self.archive.get_result(room_id)?) else { return Some(Reply::Unreadable) };
+        if let Some(room) = context.host.get_room(room_id) {
+            (info.leader, info.replicas) = (room.leader, room.replicas);
+            info.replicas.truncate(crate::directory::MAX_HOLDER_COUNT);
+        }
+        let replay_size = self.archive.get_replay_size(context, room_id);
+        Some(Reply::Room { info: Box::new(info), replay_size, is_current: true })
+    }
+
+    /// Returns the reply, unless it is sent once the disk has been read.
+    pub fn read_replay_piece(
+        &mut self,
+        context: &mut Context,
+        caller: Caller,
+        room_id: RoomId,
+        offset: u64,
+    ) -> Option<Reply> {
+        let mut piece = Vec::new();
+        // A piece at an unaligned offset can span two blocks.
+        while piece.len() < REPLAY_PIECE_BYTES {
+            match self.archive.read_replay(context.now_us, context, room_id, offset.saturating_add(piece.len() as u64))
+            {
+                Ok([]) => break,
+                Ok(bytes) => piece.extend_from_slice(&bytes[..bytes.len().min(REPLAY_PIECE_BYTES - piece.len())]),
+                Err(ReadError::UnknownRoom) => return Some(Reply::UnknownRoom),
+                Err(ReadError::Unreadable) => return Some(Reply::Unreadable),
+                Err(ReadError::Pending) => {
+                    if self.pending_reads.len() < MAX_PENDING_READ_COUNT {
+                        self.pending_reads.push_back((caller, room_id, offset));
+                    }
+                    return None;
+                }
+            }
+        }
+        Some(Reply::ReplayPiece(piece))
+    }
+}
