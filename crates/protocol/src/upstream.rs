@@ -126,7 +126,9 @@ impl ChecksumBatch<'_> {
 pub struct Witness {
     /// The epoch that the request named, which is unique to one recovery attempt.
     pub nonce: u64,
-    /// The chain hash at `Upstream::acknowledged_length`.
+    /// The length that `hash` is of. A server finds a hash by its length only, because old entries are on its disk.
+    pub length: u32,
+    /// The chain hash of the first `length` entries.
     pub hash: u64,
 }
 
@@ -193,6 +195,7 @@ impl<'a> Upstream<'a> {
         }
         if let Some(witness) = self.witness {
             writer.write_u64(witness.nonce);
+            writer.write_varint(witness.length);
             writer.write_u64(witness.hash);
         }
         if let Some(batch) = self.checksums {
@@ -223,7 +226,7 @@ impl<'a> Upstream<'a> {
             epoch: reader.read_if(has_flag(HAS_EPOCH), Reader::read_varint)?.unwrap_or(0),
             path_response: reader.read_if(has_flag(HAS_PATH_RESPONSE), Reader::read_u32)?,
             witness: reader.read_if(has_flag(HAS_WITNESS), |reader| {
-                Ok(Witness { nonce: reader.read_u64()?, hash: reader.read_u64()? })
+                Ok(Witness { nonce: reader.read_u64()?, length: reader.read_varint()?, hash: reader.read_u64()? })
             })?,
             checksums: reader.read_if(has_flag(HAS_CHECKSUMS), |reader| {
                 Ok(ChecksumBatch {

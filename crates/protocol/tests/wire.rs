@@ -120,7 +120,7 @@ fn the_largest_upstream_header_is_within_its_limit() {
         acknowledged_length: u32::MAX,
         epoch: u64::MAX,
         path_response: Some(1),
-        witness: Some(Witness { nonce: 2, hash: 3 }),
+        witness: Some(Witness { nonce: 2, length: u32::MAX, hash: 3 }),
         checksums: Some(ChecksumBatch {
             first_frame: u32::MAX,
             skipped_mask: u64::MAX,

@@ -99,17 +99,6 @@ impl Log {
         (length <= self.get_length()).then(|| self.get_tail_boundary(length).hash)
     }
 
-    /// Returns the length, within the tail, at which the log has `chain_hash`. It reads the whole tail.
-    pub fn find_prefix(&self, chain_hash: u64) -> Option<u32> {
-        let start_hash = self.tail.get_boundaries()[0].hash;
-        let hashes = iterate_payloads(&self.tail.bytes).scan(start_hash, |hash, payload| {
-            *hash = extend_chain_hash(*hash, payload);
-            Some(*hash)
-        });
-        let entry_count = [start_hash].into_iter().chain(hashes).position(|hash| hash == chain_hash)?;
-        Some(self.get_tail_start() + entry_count as u32)
-    }
-
     /// Returns the longest run of whole entries from `start`, up to `end`, that fits `max_bytes`: its end and its
     /// length-prefixed payloads. `end` is clamped to the log's length, and `start` to `end`. Before the tail, the run
     /// ends with the cached one, and is empty unless `start` is [loaded](Self::is_loaded).

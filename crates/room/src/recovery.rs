@@ -85,9 +85,8 @@ impl Recovery {
             replica.get_witness_request() == Some(witness.nonce)
                 && upstream.epoch.saturating_sub(witness.nonce) <= MAX_EPOCH_LEAD
         };
-        let Some(Witness { nonce: epoch, hash }) = upstream.witness.filter(is_plausible) else { return false };
-        let report =
-            WitnessReport { length: upstream.acknowledged_length, chain_hash: hash, highest_epoch: upstream.epoch };
+        let Some(Witness { nonce: epoch, length, hash }) = upstream.witness.filter(is_plausible) else { return false };
+        let report = WitnessReport { length, chain_hash: hash, highest_epoch: upstream.epoch };
         let (seats, log, is_check) = (sender.seats, replica.get_log(), replica.get_history_check().is_some());
         let Ok(history) = committed.decode_log(log) else { return false };
         let (session_id, refusal) = (sender.session_id, history.get_refusal(seats, sender.session_id));
@@ -184,26 +183,11 @@ impl Recovery {
             return Some(deadline_us);
         };
         if !is_log_complete {
-            if self.correct_report_lengths(replica.get_log()) {
-                return Some(now_us);
-            }
             tracing::error!(mismatch_count, "the room is lost: players have confirmed entries that no replica has");
             host.get_counters().lost_room_total += 1;
         }
         replica.finish_history_check(now_us, is_log_complete, host);
         None
-    }
-
-    /// The hash alone identifies a history, so a client that misreports its length need not end the match. Returns
-    /// whether any report changed.
-    fn correct_report_lengths(&mut self, log: &Log) -> bool {
-        let mut has_changed = false;
-        for HistoryReport { report, .. } in &mut self.history_reports {
-            if let Some(length) = log.find_prefix(report.chain_hash) {
-                has_changed |= std::mem::replace(&mut report.length, length) != length;
-            }
-        }
-        has_changed
     }
 }
 

@@ -237,7 +237,11 @@ impl Connections {
                 epoch: self.epoch,
                 replica_list_version: link.replica_list_version,
                 path_response: link.path_challenge,
-                witness: link.witness_request.map(|nonce| Witness { nonce, hash: round.log_hash }),
+                witness: link.witness_request.map(|nonce| Witness {
+                    nonce,
+                    length: message.acknowledged_length,
+                    hash: round.log_hash,
+                }),
                 checksums: message.checksums.filter(|_| is_primary),
                 inputs: message.inputs.filter(|_| is_full),
                 ..*message

@@ -318,7 +318,7 @@ fn a_lying_witness_cannot_prevent_recovery_by_all_replicas() {
         let room_id = cluster.room_id;
         let request =
             cluster.get_node(node_index).get_room(room_id).and_then(|room| room.get_replica().get_witness_request());
-        let witness = request.map(|nonce| Witness { nonce, hash: history.get_hash() });
+        let witness = request.map(|nonce| Witness { nonce, length: history.get_length(), hash: history.get_hash() });
         testimony_count += usize::from(witness.is_some());
         let lie =
             Upstream { epoch: u64::MAX, acknowledged_length: history.get_length(), witness, ..Upstream::default() };
