@@ -121,7 +121,7 @@ impl HistoryStore {
         }
     }
 
-    /// Starts the flush or the repair that the room needs. Call it once a second.
+    /// Starts the flush or the repair that the room needs. Call it once a second, and when the room's status changes.
     pub fn inspect_room(&mut self, index: SlotIndex, context: &mut Context, rooms: &mut RoomTable) {
         let Some(room_id) = rooms.get_slot(index).map(|slot| slot.room_id) else { return };
         let environment = &mut Environment { config: &self.config, context, rooms };
@@ -134,6 +134,10 @@ impl HistoryStore {
         let environment = &mut Environment { config: &self.config, context, rooms };
         self.stream_errors.1.try_iter().for_each(|(id, kind)| environment.report_damage(id, &kind.into()));
         self.flusher.delete_unused_files(environment);
+    }
+
+    pub fn keep_unknown_files(&mut self) {
+        self.flusher.keep_unknown_files();
     }
 
     pub fn handle_message(

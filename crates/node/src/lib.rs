@@ -5,7 +5,6 @@ mod cluster_host;
 mod context;
 mod failure_detector;
 mod health;
-#[expect(dead_code, reason = "no flush is started yet")]
 mod history;
 mod link_ids;
 mod loss_estimator;

@@ -3,6 +3,8 @@
 use framelog_cluster::{ClientAddressState, ClusterMetrics};
 use framelog_room::RoomCounters;
 
+use crate::HistoryCounters;
+
 /// Totals since the node started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct NodeCounters {
@@ -40,7 +42,10 @@ pub struct NodeMetrics {
     pub ended_room_count: usize,
     pub tombstone_count: usize,
     pub connection_count: usize,
+    /// The entries in memory.
     pub log_byte_count: usize,
+    /// Replicas that lack, or have not yet verified, some of the entries before their checkpoint.
+    pub incomplete_history_count: usize,
     pub monitored_peer_count: usize,
     pub suspected_peer_count: usize,
     /// The node stalls, or its disk or its links are slow.
@@ -49,5 +54,6 @@ pub struct NodeMetrics {
     pub is_draining: bool,
     pub counters: NodeCounters,
     pub room_counters: RoomCounters,
+    pub history_counters: HistoryCounters,
     pub cluster: ClusterMetrics,
 }

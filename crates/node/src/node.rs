@@ -18,7 +18,7 @@ mod restarts;
 use framelog_cluster::{ApiRequest, ApiResponse, Cluster, ClusterConfig};
 use framelog_file_queue::FileJob;
 use framelog_protocol::{DatagramQueue, DecodeError, KeyRing, Member, RoomId};
-use framelog_replication::{Replica, Restorer};
+use framelog_replication::{PrefixStatus, Replica, Restorer};
 use framelog_room::Room;
 use rand::Rng;
 use rustc_hash::FxHashMap;
@@ -55,6 +55,7 @@ pub struct NodeConfig {
     /// The seed of all nonces and ids. Outside a simulation it must come from the operating system.
     pub random_seed: [u8; 32],
     pub cluster: ClusterConfig,
+    pub history: HistoryConfig,
 }
 
 /// One server thread. `now_us` is monotonic in every call.
@@ -91,7 +92,7 @@ impl Node {
             reachability: Reachability::new(context.random.random()),
             context,
             rooms: RoomTable::default(),
-            history: HistoryStore::new(HistoryConfig::new("history")),
+            history: HistoryStore::new(config.history),
             restorers: FxHashMap::default(),
             locations: RoomLocations::default(),
             repair: Repair::default(),
@@ -111,6 +112,11 @@ impl Node {
         self.context.wal.restore_batch(sequence, bytes, |room_id, record| {
             self.restorers.entry(room_id).or_insert_with(|| (sequence, Restorer::default())).1.apply_record(record)
         })
+    }
+
+    /// Keeps, in this run, the history files that no restored room names. A damaged part of the WAL may name them.
+    pub fn keep_unknown_history_files(&mut self) {
+        self.history.keep_unknown_files();
     }
 
     #[inline]
@@ -249,6 +255,7 @@ impl Node {
                 self.repair.last_move_us = self.context.now_us;
                 self.rooms.retire(&mut self.context, index);
             }
+            self.history.inspect_room(index, &mut self.context, &mut self.rooms);
         }
     }
 
@@ -318,6 +325,7 @@ impl Node {
             is_draining: transport.condition.is_draining,
             counters: crate::NodeCounters { wal_byte_total: wal.byte_total, ..*counters },
             room_counters: *room_counters,
+            history_counters: self.context.history_counters,
             cluster: self.cluster.get_metrics(),
             ..NodeMetrics::default()
         };
@@ -325,6 +333,8 @@ impl Node {
             let (room, replica) = (&slot.room, slot.room.get_replica());
             metrics.connection_count += room.get_connection_count();
             metrics.log_byte_count += replica.get_log().get_tail_byte_count();
+            metrics.incomplete_history_count +=
+                usize::from(replica.get_log().get_prefix_status() != PrefixStatus::Complete);
             let has_suspected_voter = || replica.get_members().any(|member| detector.is_suspected(member.id));
             if room.get_ended_us().is_some() {
                 metrics.ended_room_count += 1;

@@ -167,7 +167,7 @@ pub struct Upstream<'a> {
 
 impl<'a> Upstream<'a> {
     /// An upper limit on the encoded size without the bytes of `checksums` and `inputs`.
-    pub const MAX_FIXED_BYTES: usize = 66;
+    pub const MAX_FIXED_BYTES: usize = 71;
 
     #[inline]
     pub fn encode(&self, writer: &mut impl Writer) {

@@ -3,6 +3,7 @@
 //! ```text
 //! identity.toml                  the server that owns the directory
 //! wal/THREAD/SEQUENCE.wal        one WAL for each thread
+//! history/THREAD/                the older entries of large rooms
 //! wal/THREAD/quarantine/N/       a damaged WAL, until peers have repaired its rooms
 //! replays/THREAD/                the archive of ended rooms, and the member file
 //! ```
@@ -83,6 +84,10 @@ impl DataDirectory {
 
     pub fn get_file_system(&self) -> Arc<dyn FileSystem> {
         self.file_system.clone()
+    }
+
+    pub fn get_history_path(&self, thread_index: u16) -> PathBuf {
+        self.path.join("history").join(thread_index.to_string())
     }
 
     pub fn get_wal_path(&self, thread_index: u16) -> PathBuf {

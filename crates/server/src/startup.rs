@@ -9,9 +9,9 @@ use framelog_cluster::ClusterConfig;
 use framelog_file_queue::FileJob;
 use framelog_fs::UnreservedSpace;
 use framelog_net::{BatchedUdpSocket, DatagramSocket, attach_xdp_sockets};
-use framelog_node::{Node, NodeConfig};
+use framelog_node::{HistoryConfig, Node, NodeConfig};
 use framelog_protocol::{BootId, KeyRing, Member, MemberId, NodeId};
-use framelog_wal::{DEFAULT_SEGMENT_BYTES, Wal};
+use framelog_wal::{DEFAULT_SEGMENT_BYTES, Quarantine, Wal};
 use rand::{TryRngCore, rngs::OsRng};
 use tokio::sync::mpsc;
 
@@ -114,7 +114,13 @@ impl ServerContext {
             client_address: offset_port(config.client_advertised_address, thread_index),
         };
         let key_ring = KeyRing::new(config.cluster_secrets.iter().map(Secret::get_text))?;
-        let node_config = NodeConfig { local, key_ring, random_seed, cluster: self.cluster_config.clone() };
+        let node_config = NodeConfig {
+            local,
+            history: HistoryConfig::new(self.data_directory.get_history_path(thread_index)),
+            key_ring,
+            random_seed,
+            cluster: self.cluster_config.clone(),
+        };
         let mut node = Node::new(node_config, self.clock.get_time_us());
 
         let (path, start) = (self.data_directory.get_wal_path(thread_index), Instant::now());
@@ -136,6 +142,9 @@ impl ServerContext {
                 unreadable_bytes = report.unreadable_bytes,
                 "discarded the WAL from a torn or corrupt record on; peers restore it"
             );
+        }
+        if Quarantine::new(self.data_directory.get_file_system(), &path).count_bytes().ok() != Some(0) {
+            node.keep_unknown_history_files();
         }
         Ok((node, wal))
     }

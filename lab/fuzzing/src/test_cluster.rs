@@ -6,7 +6,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use framelog_client::{Request, RequestSource, Session, SessionConfig};
 use framelog_cluster::{ApiRequest, ApiResponse, ClusterConfig};
 use framelog_fs::MemoryFileSystem;
-use framelog_node::{Node, NodeConfig};
+use framelog_node::{HistoryConfig, Node, NodeConfig};
 use framelog_protocol::{
     BootId, DatagramQueue, DecodeError, KeyRing, Member, MemberId, NodeId, RoomId, RoomSettings, ServerId, Slot, Token,
     Zone,
@@ -165,7 +165,13 @@ impl TestCluster {
         };
         let seed_addresses = (0..NODE_COUNT).map(|index| get_node_address(index, PEER_PORT)).collect();
         let cluster = ClusterConfig { seed_addresses, ..ClusterConfig::default() };
-        let config = NodeConfig { local, key_ring: create_key_ring(), random_seed: [self.boot_count; 32], cluster };
+        let config = NodeConfig {
+            local,
+            history: HistoryConfig::new("/history"),
+            key_ring: create_key_ring(),
+            random_seed: [self.boot_count; 32],
+            cluster,
+        };
         self.file_systems[index] = MemoryFileSystem::default();
         let mut node = Node::new(config, self.now_us);
         (1..).zip(&self.disks[index]).try_for_each(|(sequence, batch)| node.restore_batch(sequence, batch))?;

@@ -29,6 +29,10 @@ impl Coverage {
 
     pub(crate) fn add_node_metrics(&mut self, metrics: &NodeMetrics) {
         let (node, room) = (&metrics.counters, &metrics.room_counters);
+        self.add_count("history.flushed_bytes", metrics.history_counters.flushed_byte_total);
+        self.add_count("history.loaded_bytes", metrics.history_counters.loaded_byte_total);
+        self.add_count("history.fetched_bytes", metrics.history_counters.fetched_byte_total);
+        self.add_count("history.errors", metrics.history_counters.error_total);
         self.add_count("node.suspicions", node.suspicion_total);
         self.add_count("node.false_suspicions", node.false_suspicion_total);
         self.add_count("node.leadership_transfers", node.leadership_transfer_total);

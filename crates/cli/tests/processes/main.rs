@@ -8,6 +8,7 @@ mod cleanup;
 mod commands;
 mod disk_faults;
 mod faults;
+mod history;
 mod host_faults;
 mod hostile_input;
 mod live_match;

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use framelog_client::{DatagramQueue, RoomSettings, SeatSet, SessionConfig};
 use framelog_cluster::{ApiRequest, ApiResponse, ClusterConfig, CreatedRoom};
 use framelog_fs::MemoryFileSystem;
-use framelog_node::{Node, NodeConfig};
+use framelog_node::{HistoryConfig, Node, NodeConfig};
 use framelog_protocol::{BootId, KeyRing, Member, MemberId, NodeId, ServerId, Zone};
 
 use crate::player::Player;
@@ -64,7 +64,7 @@ fn create_node(index: usize, now_us: u64) -> Node {
     let cluster = ClusterConfig { seed_addresses, ..ClusterConfig::default() };
     let key_ring = KeyRing::new([[7; 32]]).unwrap();
     let random_seed = [index as u8 + if now_us == 0 { 0 } else { 3 }; 32];
-    Node::new(NodeConfig { local, key_ring, random_seed, cluster }, now_us)
+    Node::new(NodeConfig { local, history: HistoryConfig::new("/history"), key_ring, random_seed, cluster }, now_us)
 }
 
 impl World {

@@ -28,6 +28,7 @@ pub(super) struct Flusher {
     file_ids: BTreeSet<FileId>,
     /// Yields the files that earlier runs have left.
     listing: Option<FileTask<Vec<FileId>>>,
+    keeps_unknown_files: bool,
 }
 
 impl Flusher {
@@ -76,6 +77,10 @@ impl Flusher {
         }
     }
 
+    pub fn keep_unknown_files(&mut self) {
+        self.keeps_unknown_files = true;
+    }
+
     /// A power loss may bring back a replica whose files are deleted. It then fetches its prefix like a new one.
     pub fn delete_unused_files(&mut self, environment: &mut Environment) {
         let listing = self.listing.get_or_insert_with(|| {
@@ -85,7 +90,7 @@ impl Flusher {
                 names.iter().filter_map(|name| FileId::from_file_name(name)).collect()
             })
         });
-        self.file_ids.extend(listing.take_result().into_iter().flatten());
+        self.file_ids.extend(listing.take_result().filter(|_| !self.keeps_unknown_files).into_iter().flatten());
         self.file_ids.retain(|&id| {
             let is_used = environment.find_log(id).is_some() || self.flushes.iter().any(|flush| flush.id == id);
             if !is_used {

@@ -49,6 +49,7 @@ impl Node {
         self.maintenance.next_step_us = now_us + STEP_INTERVAL_US;
         for index in (self.maintenance.step_index..self.rooms.get_index_limit()).step_by(STEPS_PER_CYCLE as usize) {
             self.maintain_room(index);
+            self.history.inspect_room(index, &mut self.context, &mut self.rooms);
             self.update_room_priority(index);
             self.improve_placement(index);
             self.contact_restarted_nodes(index);
@@ -66,6 +67,7 @@ impl Node {
         self.maintenance.step_index = (self.maintenance.step_index + 1) % STEPS_PER_CYCLE;
         if self.maintenance.step_index == 0 {
             self.finish_cycle();
+            self.history.collect_garbage(&mut self.context, &mut self.rooms);
             self.notify_former_members_of_ended_rooms();
         }
         self.context.transport.remove_idle_links(now_us);
@@ -96,7 +98,7 @@ impl Node {
         }
         monitor_contacts(&mut self.context, room.get_replica());
         self.maintenance.visited_state_bytes +=
-            room.get_replica().get_log().get_byte_count() as u64 + FIXED_STATE_BYTES;
+            room.get_replica().get_log().get_tail_byte_count() as u64 + FIXED_STATE_BYTES;
         let has_readers = room.has_active_spectators() || room.has_unfinished_players(now_us);
         let lifetime_us = if has_readers { MAX_ENDED_ROOM_LIFETIME_US } else { ENDED_ROOM_LIFETIME_US };
         let is_abandoned =

@@ -328,7 +328,7 @@ impl FaultGenerator {
                 "disk.restored_from_snapshot"
             }
             _ => {
-                machine.files.iter().for_each(|files| crate::disk::corrupt_wal(&files.file_system, random));
+                machine.files.iter().for_each(|files| crate::disk::corrupt_files(&files.file_system, random));
                 "disk.corrupted"
             }
         };

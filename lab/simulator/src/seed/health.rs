@@ -105,6 +105,10 @@ impl Simulation {
                 replica.get_replacement().map(|(_, learner)| format_member(learner.id)),
                 replica.get_witness_request(),
             );
+            if log.get_tail_start() > 0 {
+                let (status, verified_start) = (log.get_prefix_status(), log.get_verified_start().0);
+                _ = write!(text, ", prefix {status:?} with {verified_start}..{}", log.get_tail_start());
+            }
         }
         text
     }

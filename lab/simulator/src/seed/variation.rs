@@ -18,6 +18,8 @@ pub(super) struct Variation {
     pub has_backend: bool,
     pub has_any_room_shape: bool,
     pub has_large_history: bool,
+    /// So small that ordinary rooms have history files and checkpoints.
+    pub flush_threshold_bytes: Option<usize>,
     pub has_distant_zones: bool,
     /// The backend creates rooms until it is refused, before the faults.
     pub is_at_capacity: bool,
@@ -41,6 +43,12 @@ impl Variation {
             is_at_capacity: random.draw_bool(0.03),
             archived_room_count: if random.draw_bool(0.03) { random.draw_log_uniform(5.0, 500.0) as usize } else { 0 },
             episodes: (0..episode_count).map(|_| Episode::draw(random)).collect(),
+            flush_threshold_bytes: RandomStream::new(seed).derive("flush_threshold", 0).choose(&[
+                None,
+                Some(0),
+                Some(0),
+                Some(2048),
+            ]),
         }
     }
 
@@ -71,6 +79,9 @@ impl Variation {
             let max_rtt_ms = draw_with_corners(random, 20, MAX_SERVER_RTT_MS as usize) as f64;
             scenario.infrastructure.zones = 3;
             scenario.infrastructure.inter_zone_rtt_ms = uniform(max_rtt_ms * random.choose(&[0.1, 1.0]), max_rtt_ms);
+        }
+        if let Some(byte_count) = self.flush_threshold_bytes {
+            shape.settings.flush_threshold_bytes = byte_count;
         }
         if self.is_at_capacity {
             shape.settings.room_capacity = random.choose(&[6, 12]);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use framelog_cluster::ClusterConfig;
 use framelog_fs::is_disk_full;
-use framelog_node::NodeConfig;
+use framelog_node::{HistoryConfig, NodeConfig};
 use framelog_protocol::{BootId, Member, MemberId, NodeId, ServerId, Zone};
 use framelog_scenario::{DiskState, Impairments, RandomStream, RestartDisk, ServerAction};
 use rand::Rng;
@@ -16,6 +16,7 @@ use crate::address::{Owner, SocketKind, get_node_address};
 use crate::clock::Clock;
 use crate::coverage::Coverage;
 use crate::cpu::Throttle;
+use crate::disk::HISTORY_DIRECTORY;
 use crate::network::{Endpoint, Network};
 use crate::node_thread::{NodeFiles, NodeThread};
 use crate::trace::set_trace_context;
@@ -191,7 +192,16 @@ impl Server {
             ..ClusterConfig::default()
         };
         let key_ring = self.settings.key_rings[self.start_count.min(self.settings.key_rings.len()) - 1].clone();
-        NodeConfig { local, key_ring, random_seed: self.link.stream.random(), cluster }
+        NodeConfig {
+            local,
+            history: HistoryConfig {
+                directory: HISTORY_DIRECTORY.into(),
+                flush_threshold_bytes: self.settings.flush_threshold_bytes,
+            },
+            key_ring,
+            random_seed: self.link.stream.random(),
+            cluster,
+        }
     }
 
     fn begin_drain(&mut self, now_us: u64) {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use framelog_cluster::ClusterConfig;
+use framelog_node::HistoryConfig;
 use framelog_protocol::{DatagramQueue, KeyRing};
 use framelog_scenario::{FaultDirection, Impairments, RandomStream, Remote};
 use framelog_wal::DEFAULT_SEGMENT_BYTES;
@@ -32,6 +33,7 @@ pub(crate) struct ServerSettings {
     pub seed_server_count: usize,
     pub room_capacity: u32,
     pub segment_bytes: usize,
+    pub flush_threshold_bytes: usize,
     pub socket_buffer_bytes: usize,
     /// A lower bound on the time between the turns of a node, which makes each turn handle more input.
     pub min_turn_interval_us: u64,
@@ -49,6 +51,7 @@ impl ServerSettings {
             seed_server_count: server_count.min(3),
             room_capacity: ClusterConfig::default().room_capacity,
             segment_bytes: DEFAULT_SEGMENT_BYTES,
+            flush_threshold_bytes: HistoryConfig::DEFAULT_FLUSH_THRESHOLD_BYTES,
             socket_buffer_bytes: 8 << 20,
             min_turn_interval_us: 0,
             duplicate_probability: 0.0,

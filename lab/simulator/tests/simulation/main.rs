@@ -3,6 +3,7 @@
 mod client_scripts;
 mod determinism;
 mod gray_failures;
+mod history;
 mod operations;
 mod reconnects;
 mod recovery;
