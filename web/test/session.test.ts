@@ -28,7 +28,8 @@ function runSyncTest(session: Session, isDeterministic: boolean): number {
       } else if (request.kind === "loadState" && isDeterministic) {
         state = slots[request.slot] ?? NaN;
       } else if (request.kind === "advanceFrame") {
-        state += Number(request.inputs[1]?.[1]);
+        const input = request.inputs[1];
+        state += input instanceof Uint8Array ? Number(input[1]) : 0;
       } else if (request.kind === "reportChecksum") {
         session.reportChecksum(
           request.frame,
