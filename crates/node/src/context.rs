@@ -52,7 +52,6 @@ pub(crate) struct Context {
     pub client_datagrams: DatagramQueue,
     /// What becomes of the players' datagrams of the room that is being advanced.
     pub delivery: Delivery,
-    pub client_backlog_since_us: Option<u64>,
     pub client_queue: ClientQueue,
     pub counters: NodeCounters,
     pub room_counters: RoomCounters,
@@ -83,7 +82,6 @@ impl Context {
             tick_phases: TickPhases::default(),
             client_datagrams: DatagramQueue::default(),
             delivery: Delivery::Allowed,
-            client_backlog_since_us: None,
             client_queue: ClientQueue::default(),
             counters: NodeCounters::default(),
             room_counters: RoomCounters::default(),

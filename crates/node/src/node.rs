@@ -81,7 +81,6 @@ pub struct Node {
     maintenance: Maintenance,
     /// The deadline that the previous `advance` left, against which stalls are measured.
     expected_advance_us: u64,
-    has_client_backlog: bool,
 }
 
 impl Node {
@@ -103,7 +102,6 @@ impl Node {
             balance_index: 0,
             maintenance: Maintenance::default(),
             expected_advance_us: u64::MAX,
-            has_client_backlog: false,
         }
     }
 
@@ -165,7 +163,6 @@ impl Node {
         if !context.wal.is_boot_durable() {
             return;
         }
-        context.client_backlog_since_us.take_if(|_| !self.has_client_backlog);
         let stall_us = context.health.add_lateness(now_us.saturating_sub(self.expected_advance_us));
         if stall_us > 0 {
             context.detector.handle_local_stall(now_us, stall_us);
