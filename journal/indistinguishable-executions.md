@@ -1,0 +1,36 @@
+# What no rule can close
+
+**Problem.** `docs/guarantees.md` lists cases in which a history can be lost. Each should be closed, unless the servers that must decide see exactly
+the same in another execution, in which the guarantees require them to go on. A, B and C are a room's servers, and *n* < *m* are lengths of its log.
+
+| Case | The execution that must go on | The one that loses entries | What the servers see in both |
+|---|---|---|---|
+| Two damaged disks, all restart | Power fails at *n*, and C's disk is replaced. The players are offline, or never come back | B lags at *n* while A and C reach *m*. A is restored to *n*, and C wiped. The players have *m*, and are offline | Two logs of *n*, an empty disk, no report. A longer wait only moves the limit, and delays every power loss |
+| The same with two old disks | Power fails at *n* | B lags at *n*; A and C are restored to *n* | Three logs of *n* |
+| A false objection (the reverse: a match ends needlessly) | Power fails at *n*, C is wiped, and a player invents a history | The first row's loss, with the player online | Two logs of *n* and a hash that they lack. See below |
+| Three former members | Power fails at *n*, and the rest of the cluster is unreachable | The room moves on to D, E and F. A, B and C get their disks of *n* back, and the rest is unreachable | Three logs of *n*. The first word from a current member ends it |
+| A lying witness | B lags at *n*, A restarts at *n*, C dies. The player has *n* | A and C reach *m*, A is restored to *n*, C dies. The player has *m*, and reports *n* | Two logs of *n*, and a report of *n*. A client can always pretend that a datagram was lost |
+| A release | The same, and every session of *n* reports *n* | While B lags and the players are cut off, A and C serve a result or a new session. A is restored, C dies, and the old sessions reach B | The same. The only alternative is to wait for B, which may be dead |
+| One disk restored twice | A and C commit the end; A restarts, B dies, and the players leave | They commit the end, A is restored to before it, and A and B recover. Then A is restored to after it, and meets only C | Two logs with the end, and no player |
+| A voter that never ran | The room is created while C is down. B is wiped, and C starts with a new disk | C starts, and B and C go on while A is cut off. Both are wiped | A's log, which names no boot of C, and two empty disks |
+
+**The false objection is the weakest row.** Entries could carry a server's MAC, which an objector would have to show. That was not built: it adds bytes to every
+datagram and needs retired keys, and all it prevents is an explicit error after all three servers have restarted. No wrong history is served.
+
+**Closed instead:** a result or spectator's end that is discarded, and a superseded session's report, both in stable-prefix.md; two wiped disks beside a
+deposed leader, in committed-readmission.md; most of memory-snapshots.md.
+
+## Three seeds
+
+Only 1719293 fails at `402d2b3`. The other two were traced at the commits where they had failed, `30b67a6` and `4763353`.
+
+- **782313: closed.** All three replicas had known for 1.2 s that the end was committed when they restarted, but their disks showed 143 of 145 entries as
+  committed, since a commit was written only with the next entry. One server then died, and the others waited for the report of a session that no longer ran.
+  A replica now writes its stable length when the end becomes stable, so that room needs no recovery to serve its players
+  (`a_relaunched_app_gets_the_end_from_two_restarted_servers`).
+- **1719293: the pause is right.** Entry 0 reached all three servers. Within 9 ms one disk was wiped, and another cut short by corruption to before the record of its
+  boot. The survivor sees one log and two empty disks. It sees the same if the other two elected a leader while it was paused, played the match and were then wiped.
+  Going on from one log would fork in that execution. The generator had exceeded its own limit of one damaged disk.
+- **554461: no history is at stake.** A player's only hello in 23 s reached a server that the room had left, and the seat expired. No replica can tell that from a hello
+  that was lost. The former member cannot tell it from a replay, because the hello sequences went with its replica. It could forward the hello, so this one is a
+  choice: the promise covers attempts that reach a replica (reconnect-window.md).
