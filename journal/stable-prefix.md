@@ -39,16 +39,24 @@ An entry is stable once all three nodes hold it or a seated player has acknowled
   report would then block recoveries that used to succeed. A report that contains the claim proves its commit, so it lifts that demand.
 
 **Releases.** Without one, a lone player's relaunch and an abandoned room's result would wait for a dead server. So the leader declares its commits
-stable when a new session has no connected roommate, or has waited 1 s for roommates that acknowledge nothing, and 20 s after the end. The 1 s keeps
+stable when a new session has no connected roommate, or has waited 1 s for roommates that acknowledge nothing, and when entries have had no acknowledgement for 20 s. The 1 s keeps
 an opponent from locking out a relaunched player. A first draft let every replica apply these timeouts. But the replica that a recovery leaves
 behind is exactly one that is cut off with a discarded end, and it would have served that end 20 s later.
 
+Two seeds corrected the first version:
+
+- **2001578.** A move was expected to wait only until the seats expire. But a player whose downlink fails keeps its seat and acknowledges nothing, so a move stayed
+  joint for 25 s, and the next death paused the room. The 20 s now apply to every entry, not only to the end.
+- **2001161.** A room with unclaimed seats was ended, and its leader served the result and lost its disk 17 ms later. One follower had not yet learned of the commit,
+  and the other had never received the room, so the result was not served again. A leader now serves a result only once a follower knows that it is stable, which
+  adds about 40 ms to the request.
+
 ## Evidence
 
-- The five tests in `crates/client/tests/sessions/stable_prefix.rs` failed before. In one, the session with the uncommitted claim played 248 frames of a
+- Five of the tests in `crates/client/tests/sessions/stable_prefix.rs` failed before. In one, the session with the uncommitted claim played 248 frames of a
   second history. `the_api_serves_no_result_that_a_recovery_from_an_old_disk_discards` runs on real processes.
 - The model check treats every replica's stable prefix as observed, and drives the room layer's own rules for sessions. It has no releases.
   `docs/replication.md` lists its configurations and the planted bugs that they find.
-- One existing test changed. It showed that false acknowledgements release nothing to spectators, with three live replicas, which now suffice. It stops one first.
+- One existing test changed. It showed that false acknowledgements release nothing to spectators, with three live replicas, which now suffice. It now stops one, and claims every seat.
 
 indistinguishable-executions.md has the cases that remain.

@@ -3,7 +3,7 @@
 use framelog_protocol::{DecodeError, Entry, History, HistoryCheckpoint};
 use framelog_replication::{Log, Replica};
 
-use crate::release::RESULT_TIMEOUT_US;
+use crate::release::ACKNOWLEDGEMENT_TIMEOUT_US;
 use crate::stable_prefix::is_stable_without_acknowledgement;
 
 /// For this long a new or restored replica applies old entries rather than following the match.
@@ -127,7 +127,7 @@ impl CommittedLog {
     /// Returns until when the result waits for the committed end to become stable, unless it does not wait.
     #[inline]
     pub fn get_result_deadline_us(&self) -> Option<u64> {
-        self.history_before_end.as_ref().and(self.ending).map(|ending| ending.committed_us + RESULT_TIMEOUT_US)
+        self.history_before_end.as_ref().and(self.ending).map(|ending| ending.committed_us + ACKNOWLEDGEMENT_TIMEOUT_US)
     }
 
     pub fn has_ended(&self) -> bool {
@@ -164,7 +164,7 @@ impl CommittedLog {
                 replica.mark_stable(self.get_length());
             }
         }
-        if self.ending.is_some_and(|ending| ending.length <= replica.get_stable_length()) {
+        if self.ending.is_some_and(|ending| ending.length <= replica.get_shared_stable_length()) {
             changes.has_result = self.history_before_end.take().is_some();
             changes.has_new_status |= changes.has_result;
         }

@@ -7,29 +7,48 @@ use crate::message::Sender;
 use crate::sequencer::get_presence_timeout_us;
 use crate::stable_prefix::get_visible_length;
 
-/// A result waits this long, after which every seat that was absent at the end has expired.
-pub(crate) const RESULT_TIMEOUT_US: u64 = RECONNECT_WINDOW_MS as u64 * 1000;
+/// An entry waits this long for an acknowledgement. By then every absent seat has expired, and a player who is still
+/// heard receives nothing.
+pub(crate) const ACKNOWLEDGEMENT_TIMEOUT_US: u64 = RECONNECT_WINDOW_MS as u64 * 1000;
 /// A new session waits this long for roommates that are connected but acknowledge nothing.
 const SESSION_TIMEOUT_US: u64 = 1_000_000;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Wait {
     since_us: u64,
     /// The stable length that ends the wait.
     length: u32,
 }
 
-/// The wait of sessions that have superseded others.
 #[derive(Debug, Default)]
-pub(crate) struct SessionRelease {
+pub(crate) struct Release {
     witness_heard_us: u64,
-    wait: Option<Box<Wait>>,
+    /// The wait of moves and spectators.
+    entry_wait: Wait,
+    /// The wait of sessions that have superseded others.
+    session_wait: Option<Box<Wait>>,
 }
 
-impl SessionRelease {
+impl Release {
     /// Gives the witnesses time to reach a new leader.
     pub fn handle_takeover(&mut self, now_us: u64) {
-        *self = Self { witness_heard_us: now_us, wait: None };
+        *self = Self { witness_heard_us: now_us, ..Self::default() };
+    }
+
+    pub fn discount_stall(&mut self, stall_us: u64) {
+        self.witness_heard_us += stall_us;
+        self.entry_wait.since_us += stall_us;
+        self.session_wait = None;
+    }
+
+    /// Extends the stable prefix if committed entries have waited too long. New frames call it often enough.
+    #[inline]
+    pub fn advance(&mut self, now_us: u64, replica: &mut Replica) {
+        if self.entry_wait.length <= replica.get_stable_length() {
+            self.entry_wait = Wait { since_us: now_us, length: replica.get_commit_length() };
+        } else if now_us >= self.entry_wait.since_us + ACKNOWLEDGEMENT_TIMEOUT_US {
+            release_committed_entries(replica);
+        }
     }
 
     /// Takes in a message of a seated session. Returns whether it ended that session's wait, by extending the stable prefix.
@@ -40,8 +59,8 @@ impl SessionRelease {
             self.witness_heard_us = now_us;
             return false;
         }
-        self.wait.take_if(|wait| wait.length <= replica.get_stable_length());
-        let wait = self.wait.get_or_insert_with(|| Box::new(Wait { since_us: now_us, length }));
+        self.session_wait.take_if(|wait| wait.length <= replica.get_stable_length());
+        let wait = self.session_wait.get_or_insert_with(|| Box::new(Wait { since_us: now_us, length }));
         let is_alone = now_us >= self.witness_heard_us + get_presence_timeout_us(history.get_settings());
         (is_alone || now_us >= wait.since_us + SESSION_TIMEOUT_US) && release_committed_entries(replica)
     }

@@ -12,7 +12,7 @@ use crate::delivery::Delivery;
 use crate::presence::Presence;
 use crate::recovery::Recovery;
 use crate::relay::Relay;
-use crate::release::SessionRelease;
+use crate::release::Release;
 use crate::role::{Leadership, Role};
 use crate::sequencer::{Inputs, Schedule};
 use crate::timers::Timers;
@@ -28,7 +28,7 @@ pub struct Room {
     schedule: Option<Schedule>,
     presence: Presence,
     delivery: Delivery,
-    session_release: SessionRelease,
+    release: Release,
     timers: Timers,
     /// Changes with the leader, the members and the phase.
     status_version: u32,
@@ -53,7 +53,7 @@ impl Room {
             schedule: None,
             presence: Presence::default(),
             delivery: Delivery::default(),
-            session_release: SessionRelease::default(),
+            release: Release::default(),
             timers: Timers::default(),
             status_version: 0,
             cold: Box::default(),

@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use framelog_client::{RequestSource, SessionConfig, UdpSession};
 use framelog_runner::{ClusterOptions, Emulation, LocalCluster};
 use framelog_scenario::{DiskState, FaultDirection, Impairment, Impairments, PacketEffect, RemoteSet, RestartDisk};
 use framelog_server::api::CreateRoomRequest;
@@ -52,4 +53,44 @@ fn a_deposed_leader_does_not_revive_an_ended_room_on_two_wiped_disks() {
         assert!(room.as_ref().ok().is_none_or(|room| room.result.is_some()), "the ended room runs again: {room:?}");
         std::thread::sleep(Duration::from_millis(20));
     }
+}
+
+/// Runs `session` until it has received `frame_count` frames.
+fn play_until_frame(session: &mut UdpSession, frame_count: u32) {
+    wait_until("the player has the frames", || {
+        session.advance();
+        while session.poll_request().is_some() {}
+        session.get_history().is_some_and(|history| history.get_frame_count() >= frame_count)
+    });
+}
+
+#[test]
+fn the_api_serves_no_result_that_a_recovery_from_an_old_disk_discards() {
+    let mut cluster = start_cluster();
+    let room = cluster.get_api_client(0).create_room(&build_request(1), None).unwrap();
+    let mut session = UdpSession::connect(&room.tokens[0], SessionConfig::default()).unwrap();
+    play_until_frame(&mut session, 10);
+    // The room stops sending to a silent player after 1.75 s.
+    let get_frame_count = || cluster.get_api_client(0).inspect_room(&room.room_id).map_or(0, |room| room.frame_count);
+    let silent_frame = get_frame_count() + 120;
+    wait_until("the player gets no more frames", || get_frame_count() > silent_frame);
+
+    let leader = cluster.find_leader(&room.room_id).unwrap();
+    let (lagging, follower) = ((leader + 1) % 3, (leader + 2) % 3);
+    cluster.kill_server(lagging);
+    cluster.snapshot_disk(leader, 0).unwrap();
+    let response = cluster.get_api_client(leader).end_room(&room.room_id);
+    assert!(response.is_err(), "only two replicas and no player have this result: {response:?}");
+
+    cluster.kill_server(follower);
+    cluster.start_server(leader, RestartDisk { state: DiskState::Snapshot, snapshot_id: 0 }).unwrap();
+    cluster.start_server(lagging, RestartDisk::default()).unwrap();
+    play_until_frame(&mut session, silent_frame + 60);
+    let api_client = cluster.get_api_client(leader).clone();
+    let request = std::thread::spawn(move || api_client.end_room(&room.room_id));
+    wait_until("the API answers", || {
+        play_until_frame(&mut session, 0);
+        request.is_finished()
+    });
+    assert!(request.join().unwrap().unwrap().frame_count >= silent_frame + 60);
 }

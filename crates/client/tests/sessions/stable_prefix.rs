@@ -1,6 +1,7 @@
 //! What spectators, the room API and new sessions may see while a recovery could still discard it.
 
-use framelog_client::{RoomSettings, SessionConfig};
+use framelog_client::{Event, RoomSettings, SessionConfig};
+use framelog_cluster::{ApiRequest, ApiResponse};
 
 use crate::world::{SETTINGS, World};
 
@@ -10,6 +11,56 @@ fn start_match(seat_count: usize) -> (World, [usize; 3]) {
     world.run_for_ms(1500);
     let leader = world.get_leader();
     (world, [0, 1, 2].map(|offset| (leader + offset) % 3))
+}
+
+/// Returns the frame count of the result, if the API serves one.
+fn end_room(world: &mut World) -> Option<u32> {
+    match world.call_api(ApiRequest::EndRoom { room_id: world.get_room().room_id }) {
+        ApiResponse::Room(info) => Some(info.frame_count),
+        _ => None,
+    }
+}
+
+fn add_spectator(world: &mut World) -> usize {
+    let request = ApiRequest::CreateSpectatorToken { room_id: world.get_room().room_id, delay_ms: 0 };
+    let ApiResponse::SpectatorToken(token) = world.call_api(request) else { panic!("no spectator token") };
+    world.add_player(&token, SessionConfig::default())
+}
+
+fn has_ended(world: &World, player_index: usize) -> bool {
+    world.players[player_index].events.iter().any(|event| matches!(event, Event::Ended { .. }))
+}
+
+#[test]
+fn no_spectator_or_api_call_sees_an_end_that_a_recovery_discards() {
+    let (mut world, [leader, lagging, follower]) = start_match(2);
+    world.players.iter_mut().for_each(|player| player.set_link_up(false));
+    let spectator = add_spectator(&mut world);
+    world.run_for_ms(100);
+    let batch_count = world.get_batch_count(leader);
+    world.is_running[lagging] = false;
+    assert_eq!(end_room(&mut world), None);
+    assert!(!has_ended(&world, spectator));
+
+    (world.is_running[lagging], world.is_running[follower]) = (true, false);
+    world.restart_node_with_old_disk(leader, batch_count);
+    world.players.iter_mut().for_each(|player| player.set_link_up(true));
+    world.measure_for_ms(4000);
+    assert!(world.players.iter().all(|player| player.stats.confirmed_frame_count > 60));
+    world.assert_histories_agree();
+}
+
+#[test]
+fn a_result_waits_for_one_player_or_at_most_until_the_seats_expire() {
+    for does_player_return in [true, false] {
+        let (mut world, [_, dead, _]) = start_match(2);
+        world.is_running[dead] = false;
+        world.players.iter_mut().for_each(|player| player.set_link_up(false));
+        assert_eq!(end_room(&mut world), None);
+        world.players[0].set_link_up(does_player_return);
+        world.run_for_ms(if does_player_return { 0 } else { 17_000 });
+        assert!(end_room(&mut world).is_some());
+    }
 }
 
 #[test]
@@ -31,6 +82,18 @@ fn a_new_session_waits_for_a_connected_roommate_only_and_for_at_most_a_second() 
         });
         assert!(wait_ms.is_some_and(|wait_ms| expected_ms.contains(&wait_ms)), "{wait_ms:?} is not in {expected_ms:?}");
     }
+}
+
+#[test]
+fn a_lone_relaunched_app_gets_an_end_that_only_two_replicas_have() {
+    let (mut world, [_, dead, _]) = start_match(1);
+    world.is_running[dead] = false;
+    world.players[0].set_link_up(false);
+    assert_eq!(end_room(&mut world), None);
+    let index = world.add_player(&world.get_token(0), SessionConfig::default());
+    world.run_for_ms(1500);
+    assert!(has_ended(&world, index));
+    assert_eq!(end_room(&mut world), Some(world.players[index].get_confirmed_frame_count()));
 }
 
 #[test]
@@ -58,4 +121,29 @@ fn a_session_whose_claim_is_uncommitted_does_not_report_for_its_seat_alone() {
     world.run_for_ms(5000);
     assert!(world.players[index].get_confirmed_frame_count() > world.players[0].get_confirmed_frame_count());
     world.assert_histories_agree();
+}
+
+#[test]
+fn a_relaunched_app_gets_the_end_from_two_restarted_servers() {
+    let (mut world, [dead, first, second]) = start_match(1);
+    world.players[0].set_link_up(false);
+    assert!(end_room(&mut world).is_some());
+    world.run_for_ms(200);
+    world.is_running[dead] = false;
+    [first, second].into_iter().for_each(|node| world.restart_node(node));
+    let index = world.add_player(&world.get_token(0), SessionConfig::default());
+    world.run_for_ms(3000);
+    assert!(has_ended(&world, index));
+}
+
+#[test]
+fn players_who_keep_their_seats_but_receive_nothing_delay_the_stable_prefix_by_at_most_20_s() {
+    let (mut world, [_, dead, _]) = start_match(2);
+    let spectator = add_spectator(&mut world);
+    world.is_running[dead] = false;
+    world.players[..spectator].iter_mut().for_each(|player| player.downlink.is_blocked = [true; 3]);
+    world.run_for_ms(19_000);
+    assert!(world.players[spectator].get_confirmed_frame_count() < 100);
+    world.run_for_ms(4000);
+    assert!(world.players[spectator].get_confirmed_frame_count() > 1000);
 }

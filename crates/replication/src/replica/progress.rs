@@ -43,7 +43,7 @@ pub(super) struct Progress {
     base_length: u32,
     sent_length: u32,
     acknowledged_commit_length: u32,
-    acknowledged_stable_length: u32,
+    pub acknowledged_stable_length: u32,
     pub deadline: Deadline,
     /// A bit for each half of the configuration in which the peer votes. 0 for a learner or a departing member.
     pub half_mask: u8,

@@ -17,6 +17,12 @@ impl Replica {
         self.stable_length
     }
 
+    /// Like [`Self::get_stable_length`], but a leader counts only what a peer knows to be stable too.
+    pub fn get_shared_stable_length(&self) -> u32 {
+        let RoleState::Leader(leader) = &self.role else { return self.stable_length };
+        leader.peers.iter().map(|peer| peer.acknowledged_stable_length.min(self.stable_length)).max().unwrap_or(0)
+    }
+
     /// Reports that a witness has acknowledged the first `length` committed entries, or that no witness can. Returns
     /// whether the stable prefix grew.
     #[inline]

@@ -27,6 +27,8 @@ struct Budget {
     /// Changes of how the network is split in two, healing included.
     partition_count: u8,
     restart_count: u8,
+    /// A bit for each node that does not restart.
+    restart_exclusion_mask: u8,
     /// How many of the restarts may be with an old or empty disk.
     disk_fault_count: u8,
     /// Further restarts with an empty disk. After two of them the room may stay paused.
@@ -315,7 +317,9 @@ impl State {
             actions.push(Action::TogglePlayer);
         }
         let can_restart = |node| budget.unrepaired_count == 0 || (node < 3 && budget.disk_fault_count > 0);
-        for node in self.get_nodes().filter(|&node| budget.restart_count > 0 && can_restart(node)) {
+        for node in self.get_nodes().filter(|&node| {
+            budget.restart_count > 0 && budget.restart_exclusion_mask >> node & 1 == 0 && can_restart(node)
+        }) {
             let host = &world.get_node(node).host;
             let min_count = if budget.disk_fault_count > 0 { 0 } else { host.synced_count };
             actions.extend((min_count..=host.records.len()).map(|record_count| Action::Restart { node, record_count }));
@@ -440,7 +444,9 @@ define_checks! {
     deposed_leader: 3, { pause_count: 1, proposal_count: 2, reordering_count: 1 };
     served_result: 3, { end_count: 1, restart_count: 1, disk_fault_count: 1, partition_count: 1, initial_side_mask: 0b010, offline_session_mask: 0b011 };
     superseding_session: 3, { relaunch_count: 1, restart_count: 1, disk_fault_count: 1, partition_count: 1, initial_side_mask: 0b010, offline_session_mask: 0b010 };
-    uncommitted_claim: 3, { relaunch_count: 1, restart_count: 1, disk_fault_count: 1, partition_count: 1, initial_side_mask: 0b110, offline_session_mask: 0b010 };
+    uncommitted_claim: 3, { relaunch_count: 1, restart_count: 1, disk_fault_count: 1, partition_count: 1, initial_side_mask: 0b110, offline_session_mask: 0b010, restart_exclusion_mask: 0b101 };
+    #[ignore = "minutes"]
+    deep_uncommitted_claim: 3, { relaunch_count: 1, restart_count: 1, disk_fault_count: 1, partition_count: 1, initial_side_mask: 0b110, offline_session_mask: 0b010 };
     #[ignore = "minutes"]
     deep_result_with_wiped_disks: 3, { end_count: 1, pause_count: 1, wipe_count: 2, offline_session_mask: 0b001 };
     #[ignore = "minutes"]

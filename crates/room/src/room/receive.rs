@@ -147,7 +147,7 @@ impl Room {
             has_changed |= upstream.has_finished && self.presence.mark_finished(sender.seats);
             has_changed |=
                 stable_prefix::handle_acknowledgement(&mut self.replica, upstream.epoch, upstream.acknowledged_length);
-            has_changed |= self.session_release.handle_message(now_us, sender, history, &mut self.replica);
+            has_changed |= self.release.handle_message(now_us, sender, history, &mut self.replica);
             match &mut self.role {
                 Role::Leader(leader) => leader.relayed_players.handle_message(now_us, sender.seats, upstream, relay_id),
                 Role::Follower(_) | Role::Ended(_) => self.buffer_inputs(now_us, sender, upstream),

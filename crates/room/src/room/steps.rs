@@ -51,6 +51,7 @@ impl Room {
         self.committed.discount_stall(now_us, stall_us);
         self.leadership.discount_stall(now_us, stall_us);
         self.presence.discount_stall(stall_us, &self.committed);
+        self.release.discount_stall(stall_us);
         self.cold.recovery.discount_stall(stall_us);
         if let Role::Leader(leader) = &mut self.role {
             leader.sequencer.discount_stall(stall_us);
@@ -74,7 +75,7 @@ impl Room {
             self.leadership.update(now_us, &self.replica, host);
             if self.replica.is_leader() {
                 self.delivery.notify_players(now_us);
-                self.session_release.handle_takeover(now_us);
+                self.release.handle_takeover(now_us);
             }
             if previous.is_some_and(|previous| previous.is_following()) {
                 // While there was another leader, that one recorded who was heard.
@@ -156,6 +157,7 @@ impl Room {
 
     #[inline]
     pub(super) fn commit_entries(&mut self, now_us: u64, host: &mut impl Host) {
+        self.release.advance(now_us, &mut self.replica);
         let result_deadline_us = self.committed.get_result_deadline_us();
         self.timers.set(Timer::Result, result_deadline_us.filter(|deadline_us| now_us < *deadline_us));
         if result_deadline_us.is_some_and(|deadline_us| now_us >= deadline_us) {

@@ -338,8 +338,10 @@ fn only_an_acknowledgement_of_this_log_releases_frames_to_spectators() {
     let leader_index = cluster.find_leader().unwrap();
     let (player_path, spectator_path) =
         ((get_client_address(10), leader_index), (get_client_address(11), (leader_index + 1) % 3));
+    // Entries need no acknowledgement while a seat is unclaimed, or if all three replicas hold them.
+    cluster.players.push(Player::new(&cluster.tokens[HOSTILE_SEAT], HOSTILE_SEAT as u8, cluster.now_us));
+    cluster.run_for_us(100_000);
     cluster.players.clear();
-    // Entries that all three replicas hold need no acknowledgement.
     cluster.nodes[(leader_index + 2) % 3] = None;
     let mut player = cluster.connect_client(player_path.0, player_path.1, &player_token, 1);
     let mut spectator = cluster.connect_client(spectator_path.0, spectator_path.1, &spectator_token, 1);
