@@ -83,8 +83,10 @@ impl IoFactory for FailingDisk {
 fn a_failing_disk_ends_the_server_but_not_the_match() {
     let (directory, disk) = (tempfile::tempdir().unwrap(), Arc::new(FailingDisk::default()));
     let options = build_options(3, directory.path());
-    // The lock is taken on the real directory.
-    std::fs::create_dir(options[0].data_directory.as_ref().unwrap()).unwrap();
+    // The server locks the real directory, and checks that it has not been emptied.
+    let data_directory = options[0].data_directory.as_ref().unwrap();
+    std::fs::create_dir(data_directory).unwrap();
+    std::fs::write(data_directory.join("identity.toml"), "").unwrap();
     let failing_server = TestServer::start_with_io(&options[0], disk.clone());
     let servers = start_cluster(&options[1..]);
     let (_, mut players) = servers[0].create_match();
