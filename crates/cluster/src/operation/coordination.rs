@@ -102,7 +102,8 @@ impl Coordination {
 
     fn start_over(&mut self, round: &mut Round, context: &Context) {
         // A first preemption usually comes from a coordinator that has long finished.
-        let random_delay_us = mix_bits(self.ballot.coordinator_id ^ context.now_us) % MAX_BACKOFF_US;
+        let random_delay_us =
+            mix_bits(self.ballot.coordinator_id ^ context.now_us) % (MAX_BACKOFF_US + 4 * context.round_trip_us);
         let is_first_attempt = self.ballot.round == 1 && self.created_room.is_none();
         self.step = Step::Wait { until_us: context.now_us + if is_first_attempt { 0 } else { random_delay_us } };
         self.ballot.round = self.ballot.round.max(find_preempting_round(round).unwrap_or(0));

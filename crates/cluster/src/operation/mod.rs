@@ -131,12 +131,13 @@ impl Round {
         context.now_us >= self.started_us + duration_us
     }
 
-    /// Returns whether every target has answered, is suspected, or has been silent for a round trip and `timeout_us`.
+    /// Returns whether every target has answered, or has been silent for a round trip and, unless it is suspected, for
+    /// `timeout_us` more.
     fn is_settled(&self, context: &Context, timeout_us: u64) -> bool {
         self.calls.iter().all(|call| {
             call.reply.is_some()
                 || context.now_us >= call.heard_us + context.round_trip_us + timeout_us
-                || context.host.is_suspected(call.target.id)
+                || context.now_us >= call.heard_us + context.round_trip_us && context.host.is_suspected(call.target.id)
         })
     }
 }

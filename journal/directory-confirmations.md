@@ -1,0 +1,83 @@
+# When an owner may say "no such room"
+
+**Problem.** Going from 3 to 12 servers with 40,000 retained results gave 404 for rooms that existed, and second rooms
+for one key. `rooms_and_keys_are_found_while_three_servers_with_40000_results_become_twelve` gets the 404 from `402d2b3`
+on real processes. A new owner waited for the holders' confirmations, but only for 15 s. Holders published one room a
+message, 1,600 a second, in the order of their ids, which is 25 s for 40,000 (computed).
+
+Reading the code for other timers that end in a denial found four more wrong answers:
+
+| Case | Fix |
+|---|---|
+| An owner that inherited a shard called it complete after 10 s, with no confirmation at all. | Departures start a round of confirmations too. |
+| Replicas that had restarted, and did not know their commit index yet, answered "unknown room". | They answer "unreadable", which is 503. |
+| A key is promised for 5 minutes after its room ends, but replicas last 60 s. Then only the owners knew it, and never passed it on. | Owners forward their keys when a shard's owners change, and a drain waits for that. |
+| A new room counted as missing if its publication took over 100 ms. | An owner that accepted the binding denies nothing until a holder publishes. |
+
+## Options (on paper)
+
+| Option | Why not |
+|---|---|
+| A longer timeout, or faster publication alone | It moves the size at which answers go wrong. |
+| Ask every node before each 404 | It needs no state, but costs N messages for each expired room that a backend polls, and for each new key. |
+| Remove the timeout and keep the old confirmation | That required a holder with nothing in flight and no uncommitted replica. One sick owner then blocks every confirmation in the cluster for good. |
+| **Confirm with exceptions, from one queue for each owner** | Chosen. |
+
+A holder confirms once its member list equals the owner's, and names up to 128 shards that are still in flight. It ignores
+the one other server that is furthest behind, since two owners have each of those records. A round costs 2N messages on
+each node after a departure. An arrival only takes shards from the others, so only the new node runs one. Batches carry
+about 55 results, live rooms first.
+
+Two timers remain, and neither is enough alone. A round goes on after 15 s without one server, or one silent zone, and a
+failed node is awaited for 10 s. In both cases every other node has confirmed, and a room has a second copy among those.
+After three servers fail across zones that is no longer so, and unknown rooms give 503 until the servers return or
+whatever they held has expired.
+
+## Creation beside a sick server
+
+Real processes on a busy machine, one run each: 400 requests in 20 s to healthy servers, half with a key.
+
+| Fault | `402d2b3`: failed, longest success | Now: failed, longest |
+|---|---|---|
+| One of six sends but cannot receive | 124, 2.9 s | 0, 0.49 s |
+| One of six loses packets over 1,000 bytes | 132, 3.0 s | 0, 0.38 s |
+| SIGTERM to six of nine | 81, 3.0 s | 0, 0.16 s |
+| 250 ms between zones | 36, 3.1 s | 0, 1.3 s |
+
+- A server that hears nobody suspects everybody, and each suspect raised its generation and went back to "catching up".
+  With one node silent, no search was then exhaustive. That flag had two meanings. Being cut off can cost a node
+  directory records, but only a restart can cost it a replica, so the second now holds for the whole boot.
+- That alone left requests of 2.1 s with the size limit. The sick server also gets healthy ones listed as down, and a
+  search did not ask those. It does now, and differing member lists are compared at once.
+- A drained node counted as a possible holder for 10 s. It now tells every node that it has handed everything over.
+- A coordinator or first leader that answers but makes no progress is joined by a second one after 450 or 300 ms.
+- Waits for replies add the round trip, measured on the digest exchange. A creation takes five round trips.
+  The longest was still 3.0 s in one run, until a suspicion and the backoff between coordinators allowed for it too.
+
+## What failed
+
+- **The first version failed seed 60 of `random_faults.rs`.** I suspected the new confirmations, but the flaw was older.
+  A losing coordinator's phase 2 was refused by the owners and accepted by the other nodes. The owners then restarted and
+  forgot the winner, and a search took the highest proposal that was left. With several rooms, a proposal now counts only
+  if the nodes that have restarted or gone silent since cannot be a quorum. 1,000 seeds then passed.
+- Asking nodes that are listed as down made phase 2 start over before the wait for them had ended, without end.
+- An owner in a crash loop has a new boot id each time, so a request took it for an untried owner again and again.
+
+## What can still make a second room
+
+Each case pairs two executions in which every reachable server has the same disk and receives the same messages. In A the
+key has a room, and in B it is new. B must get a room, because dead servers must not stop creation for good, so A gets one.
+
+| Case | A | B |
+|---|---|---|
+| Every server that knew the key is unreachable | They bound the key, and were cut off before telling anyone else, or the others have restarted since. | They died at the same instant, before any request. |
+| Two of them lost their disks | Entry 0 was on those two only, and the owners' memory is gone too. | The same servers lost their disks just before the first request. |
+| Three servers with empty disks know only each other | The rest of their cluster holds the room, out of reach. | They are a new cluster. |
+| A partition has lasted 10 minutes, or its minority was given new servers | The other side runs, and has bound the key. | The other side was destroyed, and an operator is rebuilding. |
+
+The times (10 s, 60 s and 10 minutes) only choose how long B waits. A 404 has the first three pairs too, but no promise
+needs it promptly, so after a mass failure it waits for the whole retention.
+
+**Left open.** A key whose earlier attempt was interrupted can give 503 for minutes: if it left two rooms and the nodes that
+knew the winner have restarted, or one replica that cannot learn whether it committed. A log entry that marks the winner
+would decide the first, for one more commit in every creation.
