@@ -15,6 +15,9 @@ const REQUEST_INTERVAL_US: u64 = 50_000;
 const MAX_REQUEST_COUNT: usize = 64;
 /// The default pause timeout of clients. A room that has had no leader for longer has lost its match already.
 const MAX_AWAITED_PAUSE_US: u64 = 60_000_000;
+/// The same for a room without clients. A recovery that is possible takes less, and a lone leftover replica, of an
+/// interrupted creation for example, must not keep all servers out of a load balancer.
+const MAX_AWAITED_RECOVERY_US: u64 = 5_000_000;
 
 /// Why a node is not ready.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -116,7 +119,8 @@ impl Node {
         if room.get_ended_us().is_some() {
             return has_earlier_run && room.is_owing_frames(now_us);
         }
-        if room.get_leaderless_since_us().is_some_and(|since_us| now_us > since_us + MAX_AWAITED_PAUSE_US) {
+        let max_pause_us = if room.get_connection_count() > 0 { MAX_AWAITED_PAUSE_US } else { MAX_AWAITED_RECOVERY_US };
+        if room.get_leaderless_since_us().is_some_and(|since_us| now_us > since_us + max_pause_us) {
             return false;
         }
         let is_defective = || replica.is_leader() && self.find_defect(slot, member_id).is_some();

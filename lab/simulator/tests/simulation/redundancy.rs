@@ -3,6 +3,8 @@
 use framelog_scenario::Scenario;
 use framelog_simulator::{RunOptions, run_scenario};
 
+use crate::get_metric;
+
 /// Runs a shipped scenario with few rooms, and without its time after `duration_s`. With short matches, rooms also start
 /// during the faults.
 fn assert_scenario_passes(name: &str, duration_s: f64, match_length_s: f64) {
@@ -43,4 +45,48 @@ fn a_server_that_keeps_crashing_loses_its_replicas() {
 #[test]
 fn one_of_two_followers_without_a_link_is_replaced() {
     assert_scenario_passes("partial-partition", 36.0, 40.0);
+}
+
+/// Loses a zone at 85% of the admission limit. Its servers return one at a time, from 25 s later on. The rooms have the
+/// minimum cost, a quarter of the unit of capacity, so that many of them simulate quickly.
+fn check_returning_zone(server_count: usize, max_led_count: u32, return_duration_s: u32) {
+    let room_count = (server_count as f64 * f64::from(max_led_count) * 2.0 / 3.0 * 0.85) as usize;
+    let last_return_s = 25 + return_duration_s;
+    let text = format!(
+        r#"
+        schema_version = 1
+        name = "returning-zone"
+        seed = 1
+        warmup_s = 5
+        duration_s = {duration_s}
+        size.single_machine = {{ servers = {server_count}, rooms = {room_count} }}
+        infrastructure = {{ zones = 3, inter_zone_rtt_ms = 1, intra_zone_rtt_ms = 0.5, fsync_ms = 1 }}
+        rooms = {{ probe_fraction = 1 }}
+        room_classes = [{{ name = "slow", share = 1, players = 1, tick_hz = 4, input_bytes = 1, input_changes_per_s = 1, match_length_s = 300 }}]
+        network_mix.probe = 1
+        profiles.probe.base_rtt_ms = 20
+        faults = [{{ at_s = 1, kind = "power_loss", target = "zone:2", expect = "failover", disk = "empty", restart_after_s = {{ dist = "uniform", min = 25, max = {last_return_s} }} }}]
+        "#,
+        duration_s = last_return_s + 6,
+    );
+    let options = RunOptions { room_capacity: Some(max_led_count / 4), thread_count: Some(4), ..RunOptions::default() };
+    let outcome = run_scenario(&Scenario::parse(&text).unwrap(), &options, |_, _| {}).unwrap();
+    println!("{}\n{}", outcome.servers, outcome.report);
+    assert_eq!(outcome.report.violation_count, 0);
+    assert_eq!(get_metric(&outcome, "admitted_rooms"), get_metric(&outcome, "requested_rooms"));
+    for server in outcome.servers.0 {
+        assert!(server.peak_replica_count <= 3 * max_led_count as usize, "{server:?}");
+        assert!(server.peak_utilization <= 1.0, "{server:?}");
+    }
+}
+
+#[test]
+fn the_first_server_of_a_returning_zone_stays_within_its_capacity() {
+    check_returning_zone(12, 100, 8);
+}
+
+#[test]
+#[ignore = "takes several minutes; it prints the figures of docs/placement.md"]
+fn a_zone_of_a_hundred_servers_returns_one_at_a_time() {
+    check_returning_zone(300, 340, 50);
 }
