@@ -6,8 +6,8 @@ tests:
     input_series:
       - { series: 'up{job="framelog", instance="failing"}', values: 0x20 }
       - { series: 'up{job="framelog", instance="healthy"}', values: 1x20 }
-      - { series: 'framelog_leaderless_rooms{instance="failing"}', values: 3x20 }
-      - { series: 'framelog_leaderless_rooms{instance="healthy"}', values: 0 0 0 0 0 0 0 0 3 }
+      - { series: 'framelog_paused_rooms{instance="failing"}', values: 3x20 }
+      - { series: 'framelog_paused_rooms{instance="healthy"}', values: 0 0 0 0 0 0 0 0 3 }
       - { series: 'framelog_under_replicated_rooms{instance="failing"}', values: 3x20 }
       - { series: 'framelog_under_replicated_rooms{instance="healthy"}', values: 0 0 0 0 0 0 3 3 3 }
       - { series: 'framelog_turn_duration_seconds_sum{instance="failing"}', values: 0+12x60 }
@@ -18,6 +18,10 @@ tests:
       - { series: 'framelog_wal_sync_duration_seconds_bucket{instance="healthy", le="0.016"}', values: 0+1000x60 }
       - { series: 'framelog_wal_sync_duration_seconds_bucket{instance="failing", le="+Inf"}', values: 0+1000x60 }
       - { series: 'framelog_wal_sync_duration_seconds_bucket{instance="healthy", le="+Inf"}', values: 0+1000x60 }
+      - { series: 'framelog_client_address_unreachable{instance="failing"}', values: 1x20 }
+      - { series: 'framelog_client_address_unreachable{instance="healthy"}', values: 0x17 1x2 }
+      - { series: 'framelog_client_address_duplicate{instance="failing"}', values: 0x20 }
+      - { series: 'framelog_client_address_duplicate{instance="healthy"}', values: 0x20 }
       - { series: 'framelog_unhealthy{instance="failing"}', values: 1x20 }
       - { series: 'framelog_unhealthy{instance="healthy"}', values: 0x17 1x2 }
       - { series: 'framelog_false_suspicions_total{instance="failing"}', values: 0+1x60 }
@@ -43,7 +47,7 @@ tests:
         eval_time: 2m
         exp_alerts:
           - exp_labels: { instance: failing, severity: critical }
-            exp_annotations: { summary: "3 rooms on failing have no leader." }
+            exp_annotations: { summary: "3 rooms on failing cannot confirm frames." }
       - alertname: FramelogUnderReplicated
         eval_time: 2m
         exp_alerts:
@@ -64,6 +68,11 @@ tests:
         exp_alerts:
           - exp_labels: { instance: failing, severity: warning }
             exp_annotations: { summary: "failing stalls, or its disk or links are slow." }
+      - alertname: FramelogClientAddressUnusable
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { instance: failing, severity: critical }
+            exp_annotations: { summary: "Players cannot reach failing at the address that it advertises." }
       - alertname: FramelogFalseSuspicions
         eval_time: 15m
         exp_alerts:

@@ -8,9 +8,9 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} does not answer." }
       - alert: FramelogRoomsPaused
-        expr: min_over_time(framelog_leaderless_rooms[30s]) > 0
+        expr: min_over_time(framelog_paused_rooms[30s]) > 0
         labels: { severity: critical }
-        annotations: { summary: "{{ $value }} rooms on {{ $labels.instance }} have no leader." }
+        annotations: { summary: "{{ $value }} rooms on {{ $labels.instance }} cannot confirm frames." }
       - alert: FramelogUnderReplicated
         expr: framelog_under_replicated_rooms > 0
         for: 1m
@@ -44,6 +44,11 @@ groups:
         expr: avg_over_time(framelog_unhealthy[5m]) > 0.5
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} stalls, or its disk or links are slow." }
+      - alert: FramelogClientAddressUnusable
+        expr: framelog_client_address_unreachable + framelog_client_address_duplicate > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "Players cannot reach {{ $labels.instance }} at the address that it advertises." }
       - alert: FramelogFalseSuspicions
         expr: increase(framelog_false_suspicions_total[15m]) > 20
         labels: { severity: warning }

@@ -34,6 +34,6 @@ pub use api::*;
 pub use cluster::{Cluster, ClusterMetrics, HandshakeOutcome};
 pub use config::ClusterConfig;
 pub use host::{Host, LocalRoom, MAX_MESSAGE_BYTES};
-pub use load::{ClientAddressState, NodeLoad, NodeReport, ReaderLoad, ReplicaPriority, get_room_cost};
+pub use load::{ClientAddressState, MeasuredLoad, NodeLoad, NodeReport, ReplicaPriority, get_room_cost};
 pub use placement::{MIN_BALANCED_UTILIZATION, MoveRequest, ZONE_WAIT_US};
 pub use verdict::{ChecksumAgreement, ChecksumVerdict, StoredChecksums};

@@ -14,6 +14,8 @@ const MAX_SMALL_INPUT_BYTES: u32 = 32;
 const ENDED_REPLICA_COST: u32 = 4;
 /// A node sends to spectators within a budget of this part of its capacity, however many there are.
 const SPECTATOR_BUDGET_DIVISOR: u32 = 10;
+/// The default frame limit is four hours, and reserving disk space for that would idle most servers.
+const DISK_HORIZON_S: u32 = 300;
 /// The leader's share of a room's work. The two followers split the rest.
 pub(crate) const LEADER_WEIGHT: f32 = 0.8;
 pub(crate) const FOLLOWER_WEIGHT: f32 = (1.0 - LEADER_WEIGHT) / 2.0;
@@ -58,33 +60,44 @@ pub enum ClientAddressState {
     Duplicate,
 }
 
-/// The load that does not follow from the settings of the live rooms.
+/// The load that a node sums up over its replicas once a second.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct ReaderLoad {
+pub struct MeasuredLoad {
     ended_room_count: u32,
     spectator_cost: u32,
+    disk_growth_bytes: u64,
 }
 
-impl ReaderLoad {
+impl MeasuredLoad {
+    /// Returns what the live rooms add to their histories within five minutes if every input changes.
+    pub fn get_disk_growth_bytes(&self) -> u64 {
+        self.disk_growth_bytes
+    }
+
     /// A spectator gets a player's frames and sends no inputs, so it costs half a seat.
     pub fn add_replica(&mut self, history: &History, spectator_count: usize) {
         let settings = history.get_settings();
         let spectator_cost = spectator_count as u32 * get_room_cost(settings) / (2 * settings.seat_count as u32);
         self.spectator_cost = self.spectator_cost.saturating_add(spectator_cost);
         self.ended_room_count += u32::from(history.has_ended());
+        if !history.has_ended() {
+            let remaining_count = settings.frame_limit.saturating_sub(history.get_frame_count());
+            let frame_count = remaining_count.min(DISK_HORIZON_S * settings.tick_hz);
+            self.disk_growth_bytes += u64::from(frame_count) * (settings.seat_count * settings.input_bytes) as u64;
+        }
     }
 }
 
 /// What a node measures about itself for its load reports.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct NodeReport {
-    pub reader_load: ReaderLoad,
+    pub measured_load: MeasuredLoad,
     pub client_address_state: ClientAddressState,
 }
 
 impl NodeReport {
     pub(crate) fn complete_load(&self, load: NodeLoad) -> NodeLoad {
-        let ReaderLoad { ended_room_count, spectator_cost } = self.reader_load;
+        let MeasuredLoad { ended_room_count, spectator_cost, .. } = self.measured_load;
         let max_spectator_cost = load.room_capacity.saturating_mul(STANDARD_ROOM_COST) / SPECTATOR_BUDGET_DIVISOR;
         let spectator_cost = spectator_cost.min(max_spectator_cost);
         NodeLoad { ended_room_count, spectator_cost, client_address_state: self.client_address_state, ..load }

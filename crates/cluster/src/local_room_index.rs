@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use framelog_protocol::{MemberId, RoomId};
 
 use crate::directory::{KeyBinding, PUBLICATION_LIFETIME_S};
+use crate::load::get_room_cost;
 use crate::owner_scan::OwnerScan;
-use crate::placement::get_room_cost;
 use crate::publisher::{Publication, RecordId};
 use crate::{LocalRoom, NodeLoad};
 

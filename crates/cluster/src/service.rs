@@ -6,9 +6,9 @@ use framelog_protocol::{Creation, Member, RoomId};
 use rand::Rng;
 
 use crate::directory::{Ballot, KeyBinding, KeyEvidence};
+use crate::load::get_room_cost;
 use crate::message::{Caller, Context, OwnerDetails, Reply, Request, SearchDetails};
 use crate::operation::Coordination;
-use crate::placement::get_room_cost;
 use crate::state::{MAX_OPERATION_COUNT, State};
 use crate::view::Shard;
 use crate::{Host, RoomInfo, UnavailableReason};

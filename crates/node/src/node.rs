@@ -287,9 +287,10 @@ impl Node {
         self.context.wal.get_release_sequence()
     }
 
-    /// While `is_low`, the node takes no new rooms.
-    pub fn set_low_on_disk_space(&mut self, is_low: bool) {
-        self.context.health.is_low_on_disk_space = is_low;
+    /// The node takes no new replicas while the space is low, or will be once its live rooms have grown.
+    pub fn set_disk_space(&mut self, mut space: framelog_fs::DiskSpace) {
+        space.available_bytes = space.available_bytes.saturating_sub(self.maintenance.get_disk_growth_bytes());
+        self.context.health.is_low_on_disk_space = !space.can_take_rooms();
     }
 
     /// Returns whether the disk has fallen so far behind that the process must exit.

@@ -204,7 +204,7 @@ impl EventLoop {
                 }
                 Command::TakeSnapshot(response) => _ = response.send(self.take_snapshot()),
                 Command::SetSeedAddresses(addresses) => self.node.get_cluster().set_seed_addresses(addresses),
-                Command::SetDiskSpace(space) => self.node.set_low_on_disk_space(!space.can_take_rooms()),
+                Command::SetDiskSpace(space) => self.node.set_disk_space(space),
                 Command::Drain { timeout, failure } => {
                     self.drain = Some((timeout.as_micros() as u64, failure));
                     self.node.begin_drain(now_us);

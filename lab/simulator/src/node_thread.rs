@@ -161,7 +161,7 @@ impl NodeThread {
             self.node.handle_wal_synced(local_us, sequence);
         }
         let space = self.file_system.get_disk_space("/".as_ref()).expect("the root exists");
-        self.node.set_low_on_disk_space(!space.can_take_rooms());
+        self.node.set_disk_space(space);
         self.node.advance(local_us);
         !self.client_socket.datagrams.is_empty()
     }

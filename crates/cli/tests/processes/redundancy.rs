@@ -199,3 +199,30 @@ fn a_match_survives_a_death_beside_as_many_idle_rooms_as_are_admitted() {
     });
     println!("{admitted_count} idle rooms: 30 frames took {frames_duration:?}, all elections {:?}", start.elapsed());
 }
+
+#[test]
+fn the_first_server_of_a_drained_zone_keeps_its_limit_and_does_not_stop_admission() {
+    const MAX_REPLICA_COUNT: usize = 3 * 4 * 10;
+    let server_arguments = vec!["--max-rooms-per-thread=10".to_owned()];
+    let mut cluster =
+        LocalCluster::start(ClusterOptions { server_arguments, ..ClusterOptions::new(PROGRAM, 12) }).unwrap();
+    let api = cluster.get_api_client(0).clone();
+    let create_rooms =
+        |room_count| (0..room_count).for_each(|_| _ = api.create_room(&create_request(2, 1), None).unwrap());
+    create_rooms(230);
+    let zone = [2, 5, 8, 11];
+    zone.into_iter().for_each(|index| cluster.terminate_server(index));
+    wait_until("the zone has drained", || {
+        cluster.poll_exit();
+        zone.iter().all(|index| !cluster.is_running(*index))
+    });
+    cluster.start_server(2, RestartDisk::default()).unwrap();
+    cluster.wait_until_ready().unwrap();
+    let count_replicas = || read_gauge(&cluster, 2, "live_replicas");
+    wait_until("rooms have moved to the returned server", || count_replicas() >= MAX_REPLICA_COUNT * 8 / 10);
+    for _ in 0..20 {
+        create_rooms(1);
+        sleep(Duration::from_millis(100));
+        assert!(count_replicas() <= MAX_REPLICA_COUNT, "{} replicas", count_replicas());
+    }
+}

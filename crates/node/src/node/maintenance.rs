@@ -1,6 +1,6 @@
 //! Periodic work, spread over many turns: expiry of connections, rooms and tombstones, and WAL reclamation.
 
-use framelog_cluster::ReaderLoad;
+use framelog_cluster::MeasuredLoad;
 use framelog_protocol::RoomId;
 
 use super::{Node, monitor_contacts};
@@ -28,12 +28,18 @@ pub(super) struct Maintenance {
     state_bytes: Option<u64>,
     /// The same for the rooms visited so far in this cycle.
     visited_state_bytes: u64,
-    visited_load: ReaderLoad,
+    visited_load: MeasuredLoad,
+    disk_growth_bytes: u64,
     /// The cluster's member list at the previous step.
     view_fingerprint: u64,
 }
 
 impl Maintenance {
+    /// Returns the disk space that the live rooms of all of this server's threads will soon need.
+    pub fn get_disk_growth_bytes(&self) -> u64 {
+        self.disk_growth_bytes
+    }
+
     pub fn get_next_deadline_us(&self) -> u64 {
         self.next_step_us
     }
@@ -126,7 +132,11 @@ impl Node {
         context.transport.release_unused_memory(context.now_us);
         self.locations.finish_cycle(context.now_us);
         self.reachability.finish_cycle(context.now_us);
-        self.cluster.get_node_report().reader_load = std::mem::take(&mut self.maintenance.visited_load);
+        let (load, server_id) =
+            (std::mem::take(&mut self.maintenance.visited_load), context.get_local().id.node_id.server_id);
+        let threads = self.cluster.iter_running_members().filter(|member| member.id.node_id.server_id == server_id);
+        self.maintenance.disk_growth_bytes = load.get_disk_growth_bytes() * threads.count() as u64;
+        self.cluster.get_node_report().measured_load = load;
         let tombstone_bytes = self.rooms.tombstones.len() as u64 * FIXED_STATE_BYTES;
         self.maintenance.state_bytes =
             Some(std::mem::take(&mut self.maintenance.visited_state_bytes) + tombstone_bytes);

@@ -11,7 +11,8 @@ fn assert_scenario_passes(name: &str, duration_s: f64, match_length_s: f64) {
     let path = format!("{}/../../scenarios/{name}.toml", env!("CARGO_MANIFEST_DIR"));
     let mut scenario = Scenario::load(path).unwrap();
     (scenario.size.single_machine.rooms, scenario.duration_s) = (12, duration_s);
-    scenario.room_classes[0].match_length_s = match_length_s.into();
+    let class = &mut scenario.room_classes[0];
+    (class.players, class.tick_hz, class.match_length_s) = (2.0.into(), 20.0.into(), match_length_s.into());
     let report = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap().report;
     assert!(report.passed, "{report}");
 }
@@ -82,7 +83,7 @@ fn check_returning_zone(server_count: usize, max_led_count: u32, return_duration
 
 #[test]
 fn the_first_server_of_a_returning_zone_stays_within_its_capacity() {
-    check_returning_zone(12, 100, 8);
+    check_returning_zone(9, 60, 5);
 }
 
 #[test]
