@@ -168,7 +168,7 @@ impl NodeLoad {
         self.spectator_cost as f32 + self.ended_room_count as f32 * ENDED_REPLICA_COST as f32
     }
 
-    fn get_capacity_share(&self, weighted_cost: f32) -> f32 {
+    pub(crate) fn get_capacity_share(&self, weighted_cost: f32) -> f32 {
         weighted_cost / (self.room_capacity.max(1) as f32 * STANDARD_ROOM_COST as f32)
     }
 }

@@ -78,7 +78,10 @@ impl Health {
         let is_bad =
             |peer: &Peer| peer.round_trip_us > SLOW_ROUND_TRIP_US || transport.is_lossy(peer.member.peer_address);
         let mut live_peers = detector.get_peers().filter(|peer| peer.suspected_since_us.is_none());
-        let has_good_link = !live_peers.clone().all(is_bad);
+        // A link inside a zone says nothing about how far the zones are apart.
+        let is_remote = |peer: &&Peer| peer.member.zone != transport.local.zone;
+        let has_remote_peer = live_peers.clone().any(|peer| is_remote(&peer));
+        let has_good_link = !live_peers.clone().filter(|peer| is_remote(peer) == has_remote_peer).all(is_bad);
         let has_bad_links = !has_good_link && live_peers.any(|peer| peer.has_good_link);
         transport.has_good_link = has_good_link;
         self.slow_io.add_window(now_us, has_slow_disk || has_bad_links);

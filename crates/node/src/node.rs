@@ -24,6 +24,7 @@ use rand::Rng;
 use rustc_hash::FxHashMap;
 
 pub(crate) use self::background_rooms::is_serving_clients;
+use self::balance::Balance;
 use self::drain::Drain;
 pub use self::drain::DrainError;
 use self::locations::RoomLocations;
@@ -76,8 +77,7 @@ pub struct Node {
     peer_reports: PeerReports,
     readiness: Readiness,
     reachability: Reachability,
-    /// The slot that leadership balancing considered last.
-    balance_index: SlotIndex,
+    balance: Balance,
     maintenance: Maintenance,
     /// The deadline that the previous `advance` left, against which stalls are measured.
     expected_advance_us: u64,
@@ -99,7 +99,7 @@ impl Node {
             replacements: Replacements::default(),
             peer_reports: PeerReports::default(),
             readiness: Readiness::default(),
-            balance_index: 0,
+            balance: Balance::default(),
             maintenance: Maintenance::default(),
             expected_advance_us: u64::MAX,
         }

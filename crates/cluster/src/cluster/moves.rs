@@ -30,6 +30,11 @@ impl Cluster {
         self.state.get_load(host)
     }
 
+    pub fn get_capacity_share(&self, cost: u32) -> f32 {
+        NodeLoad { room_capacity: self.state.config.room_capacity, ..NodeLoad::default() }
+            .get_capacity_share(cost as f32)
+    }
+
     /// Returns the part of the load that the node keeps up to date.
     pub fn get_node_report(&mut self) -> &mut NodeReport {
         &mut self.state.node_report

@@ -92,7 +92,8 @@ impl Node {
         let now_us = self.context.now_us;
         let Some(slot) = self.rooms.get_slot(index) else { return };
         slot.length_samples.add_sample(slot.room.get_replica().get_log().get_length());
-        if slot.has_playing_player() {
+        // Players do not know a learner.
+        if slot.room.get_replica().is_voter(self.context.get_local().id) && slot.has_playing_player() {
             self.reachability.record_playing_room();
         }
         let room = &mut slot.room;

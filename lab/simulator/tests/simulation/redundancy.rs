@@ -3,7 +3,7 @@
 use framelog_scenario::Scenario;
 use framelog_simulator::{RunOptions, run_scenario};
 
-use crate::get_metric;
+use crate::{create_scenario, get_metric};
 
 /// Runs a shipped scenario with few rooms, and without its time after `duration_s`. With short matches, rooms also start
 /// during the faults.
@@ -89,5 +89,13 @@ fn the_first_server_of_a_returning_zone_stays_within_its_capacity() {
 #[test]
 #[ignore = "takes several minutes; it prints the figures of docs/placement.md"]
 fn a_zone_of_a_hundred_servers_returns_one_at_a_time() {
-    check_returning_zone(300, 340, 50);
+    check_returning_zone(300, 100, 50);
+}
+
+#[test]
+fn leadership_settles_when_one_room_is_a_large_part_of_the_capacity() {
+    let options = RunOptions { room_capacity: Some(4), ..RunOptions::default() };
+    let outcome = run_scenario(&create_scenario(3, 5, ""), &options, |_, _| {}).unwrap();
+    assert!(outcome.servers.0.iter().any(|server| server.peak_utilization > 0.5), "{}", outcome.servers);
+    assert!(outcome.coverage.get_count("node.leadership_transfers") <= 2, "{:?}", outcome.coverage);
 }
