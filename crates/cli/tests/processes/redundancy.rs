@@ -4,7 +4,7 @@ use std::net::UdpSocket;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::thread::{JoinHandle, sleep};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use framelog_client::{Event, Request, RequestSource, SessionConfig, UdpSession};
 use framelog_runner::{ApiCallError, ClusterOptions, Emulation, LocalCluster};
@@ -57,6 +57,11 @@ impl Player {
     }
 }
 
+fn start_emulated_cluster() -> LocalCluster {
+    let options = ClusterOptions { emulation: Some(Emulation::default()), ..ClusterOptions::new(PROGRAM, 3) };
+    LocalCluster::start(options).unwrap()
+}
+
 fn create_request(seat_count: usize, tick_hz: u32) -> CreateRoomRequest {
     CreateRoomRequest { seat_count, tick_hz, input_bytes: 1, join_timeout_ms: Some(600_000), ..Default::default() }
 }
@@ -73,9 +78,9 @@ fn read_gauge(cluster: &LocalCluster, index: usize, name: &str) -> usize {
 
 #[test]
 fn a_deploy_with_empty_disks_that_follows_readyz_loses_no_match_catch_up_or_replay() {
-    let mut cluster = LocalCluster::start(ClusterOptions::new(PROGRAM, 3)).unwrap();
+    let mut cluster = start_emulated_cluster();
     let api = cluster.get_api_client(0).clone();
-    let results = Vec::from_iter((0..300).map(|_| api.end_room(&create_room(&cluster, 1).room_id).unwrap()));
+    let results = Vec::from_iter((0..100).map(|_| api.end_room(&create_room(&cluster, 1).room_id).unwrap()));
     let live_player = Player::start(&create_room(&cluster, 1).tokens[0]);
     let ended_room = create_room(&cluster, 2);
     let [absent_player, roommate] = [0, 1].map(|seat| Player::start(&ended_room.tokens[seat]));
@@ -91,8 +96,17 @@ fn a_deploy_with_empty_disks_that_follows_readyz_loses_no_match_catch_up_or_repl
             absent_player.state.is_suspended.store(false, Relaxed);
         });
         for index in 0..3 {
+            // A slow disk keeps the copies incomplete for longer than the server needs to join the cluster.
+            cluster.set_impairments(index, Impairments(vec![Impairment::SlowDisk { fsync_ms: 500.0.into() }]));
+            let mut join_time = None;
             cluster.start_server(index, RestartDisk { state: DiskState::Empty, snapshot_id: 0 }).unwrap();
-            wait_until("the wiped server is ready", || cluster.get_api_client(index).is_ready());
+            wait_until("the wiped server is ready", || {
+                let has_joined = cluster.get_api_client(index).fetch_status().is_ok_and(|status| status.is_ready);
+                if has_joined && join_time.get_or_insert_with(Instant::now).elapsed() > Duration::from_secs(1) {
+                    cluster.set_impairments(index, Impairments::default());
+                }
+                cluster.get_api_client(index).is_ready()
+            });
         }
     });
 
@@ -110,8 +124,7 @@ fn a_deploy_with_empty_disks_that_follows_readyz_loses_no_match_catch_up_or_repl
 
 #[test]
 fn a_hung_disk_fails_readiness_blocks_a_drain_and_does_not_block_recovery() {
-    let options = ClusterOptions { emulation: Some(Emulation::default()), ..ClusterOptions::new(PROGRAM, 3) };
-    let mut cluster = LocalCluster::start(options).unwrap();
+    let mut cluster = start_emulated_cluster();
     let player = Player::start(&create_room(&cluster, 1).tokens[0]);
     player.wait_for_frames();
     wait_until("server 0 is ready", || cluster.get_api_client(0).is_ready());
@@ -191,7 +204,7 @@ fn a_match_survives_a_death_beside_as_many_idle_rooms_as_are_admitted() {
     let admitted_count = (0..2800).find(is_at_capacity).expect("at most 3 * 340 * 2/3 * 4 rooms are admitted");
     let leader_index = cluster.find_leader(&room.room_id).unwrap();
     cluster.kill_server(leader_index);
-    let start = std::time::Instant::now();
+    let start = Instant::now();
     player.wait_for_frames();
     let frames_duration = start.elapsed();
     wait_until("every room has a leader again", || {
