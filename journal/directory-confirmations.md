@@ -33,6 +33,10 @@ failed node is awaited for 10 s. In both cases every other node has confirmed, a
 After three servers fail across zones that is no longer so, and unknown rooms give 503 until the servers return or
 whatever they held has expired.
 
+On real processes, the first run with 40,000 results had no wrong answer, but 10 of its 15 requests got 503, and the test
+passed. It now allows 1%. That run kept no logs, so its cause is not established; it had one file for each result. With
+the packed archive, none of 9,471 requests in the 30 s after the scale-out got 503 or a wrong answer.
+
 ## Creation beside a sick server
 
 Real processes on a busy machine, one run each: 400 requests in 20 s to healthy servers, half with a key.

@@ -1,0 +1,199 @@
+//! Which servers and datagrams a cluster accepts: secrets, reused addresses, duplicate ids and replays.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::process::Command;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use framelog_runner::{ApiCallError, ApiClient, ChildProcess};
+use framelog_server::api::NodeState;
+use tempfile::TempDir;
+
+use crate::directory::build_room_request;
+use crate::support::{PROGRAM, wait_until};
+
+const API_KEY: &str = "the-key-of-the-test-matchmaker";
+const PEER_PORT: u16 = 7800;
+/// Servers contact absent seeds and failed members every 2 s.
+const CONTACT_DURATION: Duration = Duration::from_secs(3);
+
+/// A random block of loopback addresses. A host is the last byte of one, and has a data directory and a log.
+struct Hosts {
+    network: [u8; 2],
+    directory: TempDir,
+}
+
+impl Hosts {
+    fn new() -> Self {
+        Self { network: [rand::random_range(128..255), rand::random()], directory: tempfile::tempdir().unwrap() }
+    }
+
+    fn get_address(&self, host: u8, port: u16) -> SocketAddr {
+        (Ipv4Addr::new(127, self.network[0], self.network[1], host), port).into()
+    }
+
+    fn get_client(&self, host: u8) -> ApiClient {
+        ApiClient::new(self.get_address(host, 7900), API_KEY)
+    }
+
+    fn read_log(&self, host: u8) -> String {
+        std::fs::read_to_string(self.directory.path().join(format!("{host}.log"))).unwrap()
+    }
+
+    fn wipe_disk(&self, host: u8) {
+        std::fs::remove_dir_all(self.directory.path().join(host.to_string())).unwrap();
+    }
+
+    fn build_command(&self, host: u8, server_id: u8, seed_hosts: &[u8]) -> Command {
+        let seeds = Vec::from_iter(seed_hosts.iter().map(|host| self.get_address(*host, PEER_PORT).to_string()));
+        let mut command = Command::new(PROGRAM);
+        command.args(["serve", "--id", &server_id.to_string(), "--seeds", &seeds.join(",")]);
+        command.args(["--listen", &self.get_address(host, 7700).to_string()]);
+        command.args(["--api-listen", &self.get_address(host, 7900).to_string()]);
+        command.arg("--data-directory").arg(self.directory.path().join(host.to_string()));
+        command.env("FRAMELOG_CLUSTER_SECRET", "the-secret-of-both-clusters").env("FRAMELOG_API_KEY", API_KEY);
+        command.stderr(File::create(self.directory.path().join(format!("{host}.log"))).unwrap());
+        command
+    }
+
+    fn start_server(&self, host: u8, server_id: u8, seed_hosts: &[u8]) -> ChildProcess {
+        ChildProcess::spawn(self.build_command(host, server_id, seed_hosts), &[]).unwrap()
+    }
+
+    /// Returns whether each of `hosts` is ready and lists exactly those as alive.
+    fn is_cluster(&self, hosts: &[u8]) -> bool {
+        let expected = BTreeSet::from_iter(hosts.iter().map(|host| self.get_address(*host, 0).ip()));
+        hosts.iter().all(|host| {
+            self.get_client(*host).fetch_status().is_ok_and(|status| {
+                let alive = status.nodes.iter().filter(|node| node.state == NodeState::Alive);
+                status.is_ready && BTreeSet::from_iter(alive.map(|node| node.node.client_address.ip())) == expected
+            })
+        })
+    }
+
+    fn wait_for_cluster(&self, hosts: &[u8]) {
+        wait_until(&format!("hosts {hosts:?} are one cluster"), || self.is_cluster(hosts));
+    }
+
+    fn read_metric(&self, host: u8, name: &str) -> f64 {
+        let text = self.get_client(host).fetch_metrics().unwrap();
+        let lines = text.lines().filter(|line| line.starts_with(name));
+        lines.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()).reduce(|a, b| a + b).expect(name)
+    }
+}
+
+#[test]
+fn a_server_does_not_start_with_a_comment_among_its_secrets() {
+    let hosts = Hosts::new();
+    let path = hosts.directory.path().join("secrets");
+    std::fs::write(&path, "## production API keys\n5f2b8c1d9e7a40368b1c2d3e4f5a6b7c\n").unwrap();
+    for variable in ["FRAMELOG_API_KEY", "FRAMELOG_CLUSTER_SECRET"] {
+        let mut command = hosts.build_command(1, 1, &[]);
+        command.env_remove(variable).env(format!("{variable}_FILE"), &path);
+        let mut server = ChildProcess::spawn(command, &[]).unwrap();
+        wait_until("the server fails", || server.poll_exit().is_some_and(|status| !status.success()));
+        assert!(hosts.read_log(1).contains("comment at line 1"), "{}", hosts.read_log(1));
+    }
+}
+
+#[test]
+fn two_clusters_stay_apart_when_one_reuses_the_address_of_a_dead_seed() {
+    let (hosts, old_seeds) = (Hosts::new(), [1, 2, 4]);
+    let mut old_servers = Vec::from([1, 2, 3, 4].map(|host| hosts.start_server(host, host, &old_seeds)));
+    hosts.wait_for_cluster(&[1, 2, 3, 4]);
+    old_servers.pop();
+    hosts.wipe_disk(4);
+    let _new_servers = [4, 5, 6].map(|host| hosts.start_server(host, host, &[4]));
+    hosts.wait_for_cluster(&[1, 2, 3]);
+    // A server without a disk knows only its seeds, one of which now belongs to the other cluster.
+    old_servers.pop();
+    hosts.wipe_disk(3);
+    old_servers.push(hosts.start_server(3, 3, &old_seeds));
+    sleep(CONTACT_DURATION);
+    hosts.wait_for_cluster(&[1, 2, 3]);
+    hosts.wait_for_cluster(&[4, 5, 6]);
+    assert!(hosts.read_log(4).contains("ignoring a server of another cluster"));
+}
+
+#[test]
+fn servers_with_different_seeds_join_and_return_with_empty_disks_or_new_addresses() {
+    let hosts = Hosts::new();
+    let (first, second) = (hosts.start_server(1, 1, &[]), hosts.start_server(2, 2, &[1, 2]));
+    let _third = hosts.start_server(3, 3, &[2]);
+    hosts.wait_for_cluster(&[1, 2, 3]);
+    sleep(CONTACT_DURATION);
+    drop(first);
+    hosts.wipe_disk(1);
+    let _first = hosts.start_server(1, 1, &[]);
+    hosts.wait_for_cluster(&[1, 2, 3]);
+    drop(second);
+    std::fs::rename(hosts.directory.path().join("2"), hosts.directory.path().join("12")).unwrap();
+    let _second = hosts.start_server(12, 2, &[11, 12, 13]);
+    hosts.wait_for_cluster(&[1, 12, 3]);
+}
+
+#[test]
+fn a_second_server_with_the_same_id_takes_no_rooms_until_the_first_stops() {
+    let hosts = Hosts::new();
+    let mut servers = Vec::from([1, 2, 3].map(|host| hosts.start_server(host, host, &[1, 2])));
+    hosts.wait_for_cluster(&[1, 2, 3]);
+    let mut command = hosts.build_command(4, 3, &[1, 2]);
+    command.args(["--threads", "2"]);
+    let _duplicate = ChildProcess::spawn(command, &[]).unwrap();
+    let start = Instant::now();
+    while start.elapsed() < CONTACT_DURATION {
+        hosts.get_client(1).create_room(&build_room_request(), None).unwrap();
+        sleep(Duration::from_millis(100));
+    }
+    assert_eq!(hosts.read_metric(4, "framelog_created_rooms_total"), 0.0);
+    assert!(hosts.is_cluster(&[1, 2, 3]) && !hosts.get_client(4).is_ready());
+    assert!(hosts.read_log(4).contains("another running server has this --id"));
+    let result = hosts.get_client(4).create_room(&build_room_request(), None);
+    assert!(matches!(result, Err(ApiCallError::Refused { detail, .. }) if detail.code == "duplicate_server_id"));
+    servers.pop();
+    hosts.wait_for_cluster(&[1, 2, 4]);
+}
+
+#[test]
+fn peer_datagrams_have_no_effect_on_a_restarted_server_or_another_server() {
+    let hosts = Hosts::new();
+    let others = [1, 2].map(|host| hosts.start_server(host, host, &[1]));
+    // Server 3 advertises a socket of the test, which records its peer datagrams and forwards them.
+    let recorder = UdpSocket::bind(hosts.get_address(3, 0)).unwrap();
+    recorder.set_read_timeout(Some(Duration::from_millis(50))).unwrap();
+    let mut command = hosts.build_command(3, 3, &[1]);
+    command.args(["--peer-advertise", &recorder.local_addr().unwrap().to_string()]);
+    let third = ChildProcess::spawn(command, &[]).unwrap();
+    let mut recording = Vec::new();
+    std::thread::scope(|scope| {
+        let workload = scope.spawn(|| {
+            hosts.wait_for_cluster(&[1, 2, 3]);
+            wait_until("server 3 has led rooms", || {
+                _ = hosts.get_client(1).create_room(&build_room_request(), None);
+                hosts.read_metric(3, "framelog_created_rooms_total") >= 5.0
+            });
+        });
+        let mut buffer = [0; 2048];
+        while !workload.is_finished() {
+            let Ok(size) = recorder.recv(&mut buffer) else { continue };
+            recorder.send_to(&buffer[..size], hosts.get_address(3, PEER_PORT)).unwrap();
+            recording.push(buffer[..size].to_vec());
+        }
+    });
+    drop((others, third));
+    hosts.wipe_disk(3);
+    for host in [3, 4] {
+        let _server = hosts.start_server(host, host, &[1]);
+        wait_until("the server answers", || hosts.get_client(host).fetch_status().is_ok());
+        sleep(Duration::from_millis(200));
+        for datagram in &recording {
+            recorder.send_to(datagram, hosts.get_address(host, PEER_PORT)).unwrap();
+            sleep(Duration::from_micros(200));
+        }
+        sleep(Duration::from_millis(300));
+        assert_eq!(hosts.get_client(host).fetch_status().unwrap().nodes.len(), 1, "server {host}");
+        assert_eq!(hosts.read_metric(host, "framelog_directory_records"), 0.0, "server {host}");
+    }
+}
