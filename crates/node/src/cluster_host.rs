@@ -91,12 +91,7 @@ impl framelog_cluster::Host for ClusterHost<'_> {
 
     fn open_entry_stream(&self, room_id: RoomId) -> Option<ChunkStream> {
         let room = self.rooms.find_room(room_id)?;
-        let (log, history) = (room.get_replica().get_log(), room.get_history().filter(|history| history.has_ended())?);
-        let is_end = |index: &u32| {
-            log.get_payloads(*index, index + 1).any(|payload| matches!(Entry::decode(payload), Ok(Entry::Ended(_))))
-        };
-        let end_index = (log.get_tail_start()..history.get_length()).rfind(is_end)?;
-        self.history.open_entry_stream(room_id, log, end_index + 1)
+        self.history.open_entry_stream(room_id, room.get_replica().get_log(), room.get_end_length()?)
     }
 
     fn get_file_queue(&mut self) -> &mut FileQueue {

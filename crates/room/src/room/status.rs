@@ -1,6 +1,6 @@
 //! What the node reads of a room, and its cache hints.
 
-use framelog_protocol::{ConnectionId, DecodeError, History, Replay, RoomId, prefetch};
+use framelog_protocol::{ConnectionId, DecodeError, History, prefetch};
 use framelog_replication::Replica;
 
 use super::Room;
@@ -77,12 +77,9 @@ impl Room {
         self.committed.has_ended() && (self.has_active_spectators() || self.has_unfinished_players(now_us))
     }
 
-    /// Returns the replay file, once the end is committed.
-    pub fn encode_replay(&self, room_id: RoomId) -> Option<Vec<u8>> {
-        self.committed.has_ended().then(|| {
-            let (_, stream) = self.replica.get_log().get_span(0, self.committed.get_deliverable_length(), usize::MAX);
-            Replay::encode(room_id, stream)
-        })
+    /// Returns the log length that includes the end of the room, once that is committed.
+    pub fn get_end_length(&self) -> Option<u32> {
+        self.committed.has_ended().then(|| self.committed.get_deliverable_length())
     }
 
     /// Loads what any step of this replica touches. It follows the load of the `Room` itself.

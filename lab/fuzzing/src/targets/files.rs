@@ -60,9 +60,11 @@ pub fn build_replay_corpus() -> Vec<Vec<u8>> {
     cluster.run_for_us(200_000);
     let room_id = cluster.room_id;
     cluster.call_api(ApiRequest::EndRoom { room_id });
-    let file = cluster.nodes.iter().flatten().find_map(|node| node.get_room(room_id)?.encode_replay(room_id));
-    let file = file.expect("the room has ended");
-    vec![Replay::decode(&file).expect("the replay is valid").stream.into(), file]
+    let mut rooms = cluster.nodes.iter().flatten().filter_map(|node| node.get_room(room_id));
+    let span =
+        rooms.find_map(|room| Some(room.get_replica().get_log().get_span(0, room.get_end_length()?, usize::MAX)));
+    let (_, stream) = span.expect("the room has ended");
+    vec![stream.into(), Replay::encode(room_id, stream)]
 }
 
 /// A checkpoint that parses also encodes to the same checkpoint, and resumes a session or is refused.

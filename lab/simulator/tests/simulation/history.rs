@@ -5,22 +5,26 @@ use framelog_simulator::{RunOptions, RunOutcome, run_scenario};
 
 const LARGE_HISTORY: &str = include_str!("../../../../scenarios/large-history.toml");
 
-fn simulate_text(text: &str) -> RunOutcome {
-    let outcome = run_scenario(&Scenario::parse(text).unwrap(), &RunOptions::default(), |_, _| {}).unwrap();
+fn simulate_and_check(scenario: &Scenario) -> RunOutcome {
+    let outcome = run_scenario(scenario, &RunOptions::default(), |_, _| {}).unwrap();
     assert!(outcome.report.passed && outcome.report.violation_count == 0, "{}", outcome.report);
     outcome
 }
 
 #[test]
-fn a_room_with_a_large_history_is_repaired_before_a_second_death() {
-    let outcome = simulate_text(LARGE_HISTORY);
-    // Two replacements each fetch at least 180 s of 70 KB.
-    assert!(outcome.coverage.get_count("history.fetched_bytes") > 25_000_000, "{:?}", outcome.coverage);
+fn a_room_with_a_large_history_survives_a_second_death_after_six_seconds() {
+    let mut scenario = Scenario::parse(LARGE_HISTORY).unwrap();
+    (scenario.faults[0].at_s, scenario.faults[1].at_s, scenario.duration_s) = (40.0, 46.0, 55.0);
+    let outcome = simulate_and_check(&scenario);
+    // The first replacement alone fetches 40 s of 123 KB.
+    assert!(outcome.coverage.get_count("history.fetched_bytes") > 4_900_000, "{:?}", outcome.coverage);
     assert!(outcome.servers.0.iter().all(|server| server.under_replicated_room_count == 0), "{}", outcome.servers);
 }
 
 #[test]
-#[ignore = "simulates half an hour, which takes about 40 s"]
-fn repair_is_as_fast_after_half_an_hour() {
-    simulate_text(include_str!("../../../../scenarios/large-history-late.toml"));
+#[ignore = "simulates 36 minutes, which takes about a minute"]
+fn the_large_history_scenarios_pass() {
+    for text in [LARGE_HISTORY, include_str!("../../../../scenarios/large-history-late.toml")] {
+        simulate_and_check(&Scenario::parse(text).unwrap());
+    }
 }
