@@ -12,6 +12,7 @@ use framelog_scenario::{DiskState, RestartDisk};
 use super::{Client, create_room, play_until};
 use crate::support::{PROGRAM, wait_until};
 
+const ROOM_COUNT: usize = 30;
 const STEP: Duration = Duration::from_millis(4);
 
 fn play_until_time(clients: &mut [Client], deadline: Instant) {
@@ -25,21 +26,24 @@ fn play_until_time(clients: &mut [Client], deadline: Instant) {
 #[ignore = "takes 25 s"]
 fn a_leader_stopped_for_two_seconds_does_not_extend_the_window() {
     let mut cluster = LocalCluster::start(ClusterOptions::new(PROGRAM, 3)).unwrap();
-    let room = create_room(&cluster, 3600, Vec::new());
-    let mut clients: Vec<_> = room.tokens.iter().map(|token| Client::connect(token)).collect();
-    play_until(&mut clients, "the match runs", |client| client.confirmed_state.get_frame() >= 60);
-    let leader = cluster.find_leader(&room.room_id).unwrap();
+    // The rooms differ in their leaders and tick phases. The clients are ordered by seat.
+    let rooms = [(); ROOM_COUNT].map(|()| create_room(&cluster, 3600, vec![vec![2, 3]]));
+    let connect_seat = |seat: usize| rooms.iter().map(move |room| Client::connect(&room.tokens[seat]));
+    let mut clients: Vec<_> = (0..3).flat_map(connect_seat).collect();
+    play_until(&mut clients, "the matches run", |client| client.confirmed_state.get_frame() >= 60);
+    let leader = cluster.find_leader(&rooms[0].room_id).unwrap();
     cluster.pause_server(leader, false);
     play_until_time(&mut clients, Instant::now() + Duration::from_millis(30));
 
     let absence_start = Instant::now();
-    play_until_time(&mut clients[2..], absence_start + Duration::from_secs(2));
+    play_until_time(&mut clients[2 * ROOM_COUNT..], absence_start + Duration::from_secs(2));
     cluster.resume_server(leader);
-    play_until_time(&mut clients[2..], absence_start + Duration::from_millis(19_400));
-    play_until_time(&mut clients[1..], absence_start + Duration::from_secs(21));
+    play_until_time(&mut clients[2 * ROOM_COUNT..], absence_start + Duration::from_millis(19_400));
+    play_until_time(&mut clients[ROOM_COUNT..], absence_start + Duration::from_secs(21));
     play_until_time(&mut clients, absence_start + Duration::from_secs(22));
-    assert_eq!(clients[0].session.get_state(), SessionState::Failed(SessionError::Refused(Refusal::SeatExpired)));
-    assert_eq!(clients[1].session.get_state(), SessionState::Playing);
+    let states: Vec<_> = clients.iter().map(|client| client.session.get_state()).collect();
+    assert_eq!(states[..ROOM_COUNT], [SessionState::Failed(SessionError::Refused(Refusal::SeatExpired)); ROOM_COUNT]);
+    assert_eq!(states[ROOM_COUNT..], [SessionState::Playing; 2 * ROOM_COUNT]);
 }
 
 /// Runs a session whose downlink delivers nothing from its first frame until `outage_end`. Returns its final state.
@@ -65,13 +69,15 @@ fn play_with_downlink_outage(token: &str, outage_end: Duration) -> SessionState 
 }
 
 #[test]
-#[ignore = "takes 45 s"]
+#[ignore = "takes 50 s"]
 fn a_player_gets_the_rest_of_an_ended_match_through_a_deploy_with_empty_disks() {
     let mut cluster = LocalCluster::start(ClusterOptions::new(PROGRAM, 3)).unwrap();
     let room = create_room(&cluster, 120, vec![vec![1, 2, 3]]);
     let token = room.tokens[0].clone();
-    let slow_player = std::thread::spawn(move || play_with_downlink_outage(&token, Duration::from_secs(40)));
+    let slow_player = std::thread::spawn(move || play_with_downlink_outage(&token, Duration::from_secs(45)));
     play_until(&mut [Client::connect(&room.tokens[1])], "the match ends", |client| client.session.is_closed());
+    // The window that ran at the end has passed, so only the player's later datagrams can hold up the deploy.
+    std::thread::sleep(Duration::from_secs(22));
     for index in 0..3 {
         cluster.terminate_server(index);
         wait_until("the server exits", || cluster.poll_exit().is_some());
