@@ -66,6 +66,9 @@ Real processes on a busy machine, one run each: 400 requests in 20 s to healthy 
   if the nodes that have restarted or gone silent since cannot be a quorum. 1,000 seeds then passed.
 - Asking nodes that are listed as down made phase 2 start over before the wait for them had ended, without end.
 - An owner in a crash loop has a new boot id each time, so a request took it for an untried owner again and again.
+- A retry of a key that was long decided needed a search once two owners had changed, and failed beside a sick server in 3
+  of 4,000 seeds. A coordinator now tells the acceptors the outcome, and any one of them can answer.
+- A digest that waited for a starting seed counted as a round trip of 300 ms. Only replies of the expected boot count now.
 
 ## What can still make a second room
 

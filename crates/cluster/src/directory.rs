@@ -37,6 +37,11 @@ pub(crate) struct Ballot {
     pub coordinator_id: u64,
 }
 
+impl Ballot {
+    /// Marks a binding that a quorum is known to have accepted. It is higher than any that a coordinator uses.
+    pub const CHOSEN: Self = Self { round: u32::MAX, coordinator_id: u64::MAX };
+}
+
 /// A room whose entry 0 is committed, with all that its tokens are derived from.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct KeyBinding {
@@ -168,7 +173,8 @@ impl Directory {
     /// Returns what the next owners of the key need, if anything.
     pub fn describe_key(&self, now_us: u64, idempotency_hash: u128) -> Option<Publication> {
         let (binding, lifetime_s) = self.find_lasting_binding(now_us, idempotency_hash)?;
-        Some(Publication::Key { lifetime_s, binding: Box::new(binding.clone()) })
+        let is_chosen = matches!(self.keys[&idempotency_hash].accepted, Some((Ballot::CHOSEN, _)));
+        Some(Publication::Key { lifetime_s, is_chosen, binding: Box::new(binding.clone()) })
     }
 
     pub fn find_holders(&self, room_id: RoomId) -> ArrayVec<NodeId, MAX_HOLDER_COUNT> {
@@ -206,6 +212,13 @@ impl Directory {
         record.accepted.get_or_insert((Ballot::default(), binding));
     }
 
+    /// Does nothing if the node has no record of the key.
+    pub fn mark_chosen(&mut self, binding: Box<KeyBinding>) {
+        if let Some(record) = self.keys.get_mut(&binding.creation.idempotency_hash) {
+            record.accepted = Some((Ballot::CHOSEN, binding));
+        }
+    }
+
     /// Returns the accepted value, or the higher ballot that was already promised.
     pub fn promise_ballot(
         &mut self,
@@ -235,6 +248,9 @@ impl Directory {
             return Err(record.promised);
         }
         record.promised = ballot;
+        if let Some((Ballot::CHOSEN, chosen)) = &record.accepted {
+            return if chosen.room_id == binding.room_id { Ok(()) } else { Err(ballot) };
+        }
         record.accepted_us = now_us;
         let (room_id, expiry_s) = (binding.room_id, record.expiry_s);
         let earlier = record.accepted.replace((ballot, Box::new(binding)));

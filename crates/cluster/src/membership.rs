@@ -39,6 +39,13 @@ const SETTLE_US: u64 = 300_000;
 const MAX_SETTLE_US: u64 = 3_000_000;
 const DOWN_RECORD_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Timestamp {
+    sent_us: u64,
+    /// If another boot replies, the digest has waited for a handshake and does not measure the round trip.
+    receiver_boot_id: BootId,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum MembershipMessage {
     Swim(Vec<u8>),
@@ -46,11 +53,11 @@ pub(crate) enum MembershipMessage {
     Digest {
         sender: Box<Record>,
         bucket_hashes: [u32; BUCKET_COUNT],
-        clock_us: u64,
+        timestamp: Timestamp,
     },
-    /// `clock_us` is that of the digest.
+    /// `timestamp` is that of the digest.
     DigestReply {
-        clock_us: u64,
+        timestamp: Timestamp,
         identity: IdentityGossip,
     },
     Records(Vec<Record>),
@@ -200,10 +207,10 @@ impl Membership {
         }
         match message {
             MembershipMessage::Swim(bytes) => log_error(self.foca.handle_data(&bytes, &mut self.runtime)),
-            MembershipMessage::Digest { sender: record, bucket_hashes, clock_us } => {
+            MembershipMessage::Digest { sender: record, bucket_hashes, timestamp } => {
                 let identity = self.cluster_identity.get_gossip(context.now_us);
                 context
-                    .send_message(sender, Message::Membership(MembershipMessage::DigestReply { clock_us, identity }));
+                    .send_message(sender, Message::Membership(MembershipMessage::DigestReply { timestamp, identity }));
                 self.apply_record(context, sender, *record);
                 let local_hashes = self.compute_bucket_hashes();
                 let is_different = |record: &Record| {
@@ -216,8 +223,10 @@ impl Membership {
                 let records: Vec<Record> = self.iter_records().filter(is_needed).collect();
                 send_records(context, sender, records);
             }
-            MembershipMessage::DigestReply { clock_us, identity } => {
-                self.round_trip.add_sample(context.now_us.saturating_sub(clock_us));
+            MembershipMessage::DigestReply { timestamp, identity } => {
+                if timestamp.receiver_boot_id == sender.id.boot_id {
+                    self.round_trip.add_sample(context.now_us.saturating_sub(timestamp.sent_us));
+                }
                 self.cluster_identity.handle_gossip(context.now_us, identity);
             }
             MembershipMessage::Records(records) => {
@@ -328,13 +337,12 @@ impl Membership {
             self.sync_target.take().or_else(|| running_entries().choose(&mut self.rng).map(get_destination)),
             remote_entries().filter(|entry| entry.has_failed).choose(&mut self.rng).map(get_destination),
         ];
-        let digest = MembershipMessage::Digest {
-            sender: Box::new(self.get_local_record()),
-            bucket_hashes: self.compute_bucket_hashes(),
-            clock_us: context.now_us,
-        };
+        let bucket_hashes = self.compute_bucket_hashes();
         for target in targets.into_iter().chain(seed_targets).flatten() {
-            context.send_message(target, Message::Membership(digest.clone()));
+            let timestamp = Timestamp { sent_us: context.now_us, receiver_boot_id: target.boot_id };
+            let digest =
+                MembershipMessage::Digest { sender: Box::new(self.get_local_record()), bucket_hashes, timestamp };
+            context.send_message(target, Message::Membership(digest));
         }
     }
 

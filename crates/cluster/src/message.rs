@@ -34,7 +34,7 @@ pub(crate) enum Message {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Destination {
     peer_address: SocketAddr,
-    boot_id: BootId,
+    pub boot_id: BootId,
 }
 
 impl From<&Member> for Destination {
@@ -84,6 +84,8 @@ pub(crate) enum Request {
         ballot: Ballot,
         binding: KeyBinding,
     },
+    /// Phase 2 has succeeded. It has no reply: a node that misses it only makes a repeated request slower.
+    MarkChosen(KeyBinding),
     /// To `members[0]`: mint a room id and start its log.
     CreateRoom {
         creation: Creation,

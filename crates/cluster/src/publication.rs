@@ -103,7 +103,12 @@ impl State {
                 self.directory.publish_holder(self.now_us, room_id, sender.id.node_id, lifetime_s);
                 binding.into_iter().for_each(|binding| self.store_binding(binding, PUBLICATION_LIFETIME_S));
             }
-            Publication::Key { lifetime_s, binding } => self.store_binding(binding, lifetime_s),
+            Publication::Key { lifetime_s, is_chosen, binding } => {
+                self.store_binding(binding.clone(), lifetime_s);
+                if is_chosen {
+                    self.directory.mark_chosen(binding);
+                }
+            }
         }
     }
 

@@ -39,7 +39,7 @@ pub(crate) enum Publication {
     /// The sender holds the room for `lifetime_s` more; 0 withdraws it.
     Room { room_id: RoomId, lifetime_s: u32, binding: Option<Box<KeyBinding>> },
     /// From one owner to the next, because a key outlives the replicas of its room.
-    Key { lifetime_s: u32, binding: Box<KeyBinding> },
+    Key { lifetime_s: u32, is_chosen: bool, binding: Box<KeyBinding> },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -87,6 +87,10 @@ impl State {
                 }
             }
             Request::Accept { ballot, binding } => self.accept_binding(ballot, binding),
+            Request::MarkChosen(binding) => {
+                self.directory.mark_chosen(Box::new(binding));
+                return None;
+            }
             Request::FindHolders(room_id) => self.find_holders(room_id),
             Request::DescribeRoom { room_id, should_end } => self.describe_room(context, room_id, should_end),
             Request::ReadReplay { room_id, offset } => {
@@ -171,7 +175,8 @@ impl State {
 
     fn coordinate_creation(&mut self, context: &mut Context, caller: Caller, creation: Creation) -> Option<Reply> {
         if let Some(callers) = self.coordination_callers.get_mut(&creation.idempotency_hash) {
-            return Some(add_caller(callers, caller));
+            // A node that has just started makes no progress yet, so the caller should ask another too.
+            return Some(add_caller(callers, caller)).filter(|_| self.membership.get_view().is_settled);
         }
         if self.operations.len() >= MAX_OPERATION_COUNT {
             return Some(Reply::Refused(UnavailableReason::TooManyRequests));

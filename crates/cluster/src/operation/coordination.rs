@@ -223,11 +223,18 @@ impl Coordination {
                 round.is_settled(context, STRAGGLER_TIMEOUT_US) && result.is_exhaustive(round, view)
             }
         };
-        if self.check_quorum(round, context, view, has_quorum) {
-            self.finish_binding(round, context, binding)
-        } else {
-            None
+        let is_awaited = |voter: &Member| round.iter_replies().all(|(sender, _)| sender != voter);
+        if !has_quorum && matches!(&self.quorum, Quorum::Owners(voters) if !voters.iter().any(is_awaited)) {
+            self.start_over(round, context);
+            return None;
         }
+        if !self.check_quorum(round, context, view, has_quorum) {
+            return None;
+        }
+        if has_key(self.creation.idempotency_hash) {
+            round.broadcast_request(context, &self.acceptors, Request::MarkChosen(binding.clone()));
+        }
+        self.finish_binding(round, context, binding)
     }
 
     fn begin_create(&mut self, round: &mut Round, context: &mut Context) -> Decision {
@@ -306,6 +313,15 @@ fn is_phase_over(round: &Round, context: &Context, view: &View) -> bool {
         || round.is_older_than(context, PHASE_TIMEOUT_US + context.round_trip_us)
 }
 
+/// One node that knows the outcome is enough, whatever its member list.
+fn find_chosen_binding(round: &Round) -> Option<KeyBinding> {
+    round.iter_replies().find_map(|(_, reply)| match reply {
+        Reply::Promised { accepted: Some((Ballot::CHOSEN, binding)), .. }
+        | Reply::Searched(KeyEvidence::Accepted(Ballot::CHOSEN, binding), _) => Some(binding.clone()),
+        _ => None,
+    })
+}
+
 fn find_preempting_round(round: &Round) -> Option<u32> {
     round
         .iter_replies()
@@ -328,13 +344,14 @@ fn find_established_owners(owners: &[(Member, OwnerDetails)]) -> Vec<Member> {
 
 impl Operation for Coordination {
     fn poll(&mut self, round: &mut Round, context: &mut Context, view: &View) -> Option<Outcome> {
-        let mut decision = match &self.step {
+        let mut decision = match (&self.step, find_chosen_binding(round)) {
+            (_, Some(binding)) => self.finish_binding(round, context, binding),
             _ if context.now_us >= self.started_us + COORDINATION_TIMEOUT_US => Some(Err(UnavailableReason::Timeout)),
-            Step::Wait { .. } => None,
-            Step::Prepare => self.poll_prepare(round, context, view),
-            Step::Search => self.poll_search(round, context, view),
-            Step::Create => self.poll_create(round, context),
-            Step::Accept(binding) => self.poll_accept(round, context, view, binding.clone()),
+            (Step::Wait { .. }, _) => None,
+            (Step::Prepare, _) => self.poll_prepare(round, context, view),
+            (Step::Search, _) => self.poll_search(round, context, view),
+            (Step::Create, _) => self.poll_create(round, context),
+            (Step::Accept(binding), _) => self.poll_accept(round, context, view, binding.clone()),
         };
         if decision.is_none() && matches!(self.step, Step::Wait { until_us } if until_us <= context.now_us) {
             decision = self.begin_prepare(round, context, view);
