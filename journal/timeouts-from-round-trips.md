@@ -30,4 +30,5 @@ The old stalls are by the old checker, which looked only at the first second aft
 round trips, so elections settle there but the 300 ms promise does not hold. In 200 schedules each with up to 250 ms and syncs of up to 40 ms, a handover took 1 ballot, and
 a leader's return during the election or a recovery by all nodes at most 3.
 
-**A mistake.** The leader first refreshed its timeouts only when one fired, which is never while entries flow. A handover test whose links slowed down in mid-match found that.
+**Two mistakes.** A handover's order at first still went out after a fixed 10 ms. With syncs of 5 ms it sometimes overtook the target's sync, and the stall was 40 ms instead of 28.
+It now allows for the sync. The leader first refreshed its timeouts only when one fired, which is never while entries flow. A handover test whose links slowed down in mid-match found that.

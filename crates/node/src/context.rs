@@ -151,7 +151,7 @@ impl framelog_replication::Host for RoomHost<'_> {
     }
 
     fn get_sync_duration_us(&self) -> u64 {
-        0
+        self.context.health.get_sync_duration_us()
     }
 
     fn take_catch_up_budget(&mut self, to: &Member, byte_count: usize) -> bool {

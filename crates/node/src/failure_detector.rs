@@ -5,6 +5,7 @@
 //! A restarted peer is a new member: its old boot id falls silent and stays suspected.
 
 use framelog_protocol::{Member, MemberId};
+use framelog_replication::MAX_ROUND_TRIP_US;
 use rustc_hash::FxHashMap;
 
 use crate::NodeCounters;
@@ -21,7 +22,7 @@ const FALSE_ALARM_SILENCE_US: u64 = 300_000;
 const FALSE_ALARM_MEMORY_US: u64 = 10_000_000;
 /// A raised timeout falls by one microsecond in this many.
 const TIMEOUT_DECAY_DIVISOR: u64 = 500;
-/// The time that a newly monitored peer gets to start its echoes.
+/// The time that a newly monitored peer gets to start its echoes, besides the round trip of the most distant peer.
 const FIRST_CONTACT_GRACE_US: u64 = 100_000;
 /// Longer than an overloaded node looks healthy after it has shed its rooms.
 const ILL_HEALTH_MEMORY_US: u64 = 15_000_000;
@@ -71,6 +72,8 @@ pub(crate) struct FailureDetector {
     pub changed_peers: Vec<MemberId>,
     /// That of the local node.
     pub has_hung_disk: bool,
+    /// `None` while no live peer has echoed.
+    max_round_trip_us: Option<u64>,
     next_deadline_us: Option<u64>,
     last_advance_us: u64,
 }
@@ -81,7 +84,7 @@ impl FailureDetector {
             self.next_deadline_us = Some(now_us);
             Peer {
                 member: *member,
-                last_live_us: now_us + FIRST_CONTACT_GRACE_US,
+                last_live_us: now_us + FIRST_CONTACT_GRACE_US + self.max_round_trip_us.unwrap_or(MAX_ROUND_TRIP_US),
                 timeout_us: MIN_SUSPICION_TIMEOUT_US,
                 last_false_alarm_us: None,
                 suspected_since_us: None,
@@ -152,7 +155,7 @@ impl FailureDetector {
         let Some(echo) = heartbeat.echo.filter(|echo| echo.boot_id == local.id.boot_id) else { return };
         let round_trip_us = ((now_us as u32).wrapping_sub(echo.clock_us) as i32).clamp(0, 1_000_000) as u64;
         // It rises slowly and falls at once, so that only a lasting delay shows, and no stall of this node.
-        peer.round_trip_us = round_trip_us.min(peer.round_trip_us + 200);
+        peer.round_trip_us = if peer.has_echoed { round_trip_us.min(peer.round_trip_us + 200) } else { round_trip_us };
         if peer.suspected_since_us.take().is_some() {
             // A peer that no room here depends on owes no heartbeats.
             let is_monitored = now_us < peer.monitored_until_us;
@@ -194,6 +197,7 @@ impl FailureDetector {
             is_needed
         });
         let mut deadline_us = u64::MAX;
+        self.max_round_trip_us = None;
         // Two boots of one node share an address, so the monitored peers go last and decide the link's flag.
         for is_monitored in [false, true] {
             for peer in self.peers.values_mut().filter(|peer| (now_us < peer.monitored_until_us) == is_monitored) {
@@ -202,6 +206,8 @@ impl FailureDetector {
                 if peer.suspected_since_us.is_some() {
                     continue;
                 }
+                let round_trip_us = peer.has_echoed.then_some(peer.round_trip_us.min(MAX_ROUND_TRIP_US));
+                self.max_round_trip_us = self.max_round_trip_us.max(round_trip_us);
                 if now_us < peer.last_live_us + peer.timeout_us {
                     deadline_us = deadline_us.min(peer.last_live_us + peer.timeout_us);
                 } else {

@@ -40,6 +40,8 @@ pub(crate) struct Health {
     window_end_us: u64,
     stalled_us: u64,
     slow_sync_us: u64,
+    /// A moving average over about eight syncs.
+    sync_duration_us: u64,
     /// When the batch that is being written was handed to the disk.
     sync_start_us: Option<u64>,
     /// The windows that have ended during that sync. A pause of the whole process adds only one.
@@ -63,6 +65,7 @@ impl Health {
     pub fn finish_sync(&mut self, now_us: u64) {
         let duration_us = self.sync_start_us.take().map_or(0, |start_us| now_us.saturating_sub(start_us));
         self.sync_window_count = 0;
+        self.sync_duration_us = (7 * self.sync_duration_us + duration_us) / 8;
         self.slow_sync_us += if duration_us > SLOW_SYNC_US { duration_us } else { 0 };
     }
 
@@ -91,6 +94,10 @@ impl Health {
     /// Returns whether the sync in progress has taken over a second.
     pub fn is_sync_overdue(&self) -> bool {
         self.sync_window_count >= BAD_WINDOW_LIMIT
+    }
+
+    pub fn get_sync_duration_us(&self) -> u64 {
+        self.sync_duration_us
     }
 
     pub fn has_hung_disk(&self) -> bool {

@@ -160,7 +160,7 @@ impl Node {
     pub fn advance(&mut self, now_us: u64) {
         self.begin_call(now_us);
         let context = &mut self.context;
-        if !context.wal.is_boot_durable() {
+        if !context.wal.is_boot_durable() || context.transport.is_rolled_back() {
             return;
         }
         let stall_us = context.health.add_lateness(now_us.saturating_sub(self.expected_advance_us));
@@ -293,9 +293,12 @@ impl Node {
         self.context.health.is_low_on_disk_space = !space.can_take_rooms();
     }
 
-    /// Returns whether the disk has fallen so far behind that the process must exit.
-    pub fn has_failed(&self) -> bool {
-        self.context.wal.has_failed()
+    /// Returns why the process must exit, if it must.
+    pub fn get_failure(&self) -> Option<&'static str> {
+        if self.context.transport.is_rolled_back() {
+            return Some("this process was restored from a memory snapshot: a peer has heard a later state of it");
+        }
+        self.context.wal.has_failed().then_some("the disk is too slow: the backlog of the WAL exceeds its limit")
     }
 
     /// Returns the control plane, for its archive requests and readiness.

@@ -26,6 +26,8 @@ fn create_heartbeat(sender: Member, receiver: &Member) -> Heartbeat {
         has_good_link: true,
         utilization: 0,
         clock_us: 0,
+        sequence: 1,
+        received_sequence: 0,
         echo: Some(Echo { boot_id: receiver.id.boot_id, clock_us: 0 }),
     }
 }

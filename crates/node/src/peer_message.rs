@@ -50,6 +50,10 @@ pub(crate) struct Heartbeat {
     /// The low bits of the sender's clock.
     pub clock_us: u32,
     pub echo: Option<Echo>,
+    /// How many heartbeats this boot of the sender has sent, to all its peers.
+    pub sequence: u64,
+    /// The highest `sequence` that the sender has had from this boot of the receiver, or 0.
+    pub received_sequence: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,6 +85,8 @@ impl<'a> PeerMessage<'a> {
                 utilization,
                 clock_us,
                 echo,
+                sequence,
+                received_sequence,
             }) => {
                 writer.write_u8(HEARTBEAT);
                 writer.write_flags([
@@ -95,6 +101,8 @@ impl<'a> PeerMessage<'a> {
                 sender.encode(writer);
                 writer.write_u8(utilization);
                 writer.write_u32(clock_us);
+                writer.write_varint(sequence);
+                writer.write_varint(received_sequence);
                 if let Some(echo) = echo {
                     writer.write_u64(echo.boot_id.0);
                     writer.write_u32(echo.clock_us);
@@ -142,6 +150,8 @@ impl<'a> PeerMessage<'a> {
                     sender: Member::decode(reader)?,
                     utilization: reader.read_u8()?,
                     clock_us: reader.read_u32()?,
+                    sequence: reader.read_varint()?,
+                    received_sequence: reader.read_varint()?,
                     echo: reader.read_if(flags & 8 != 0, |reader| {
                         Ok(Echo { boot_id: BootId(reader.read_u64()?), clock_us: reader.read_u32()? })
                     })?,

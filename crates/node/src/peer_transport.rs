@@ -57,6 +57,8 @@ struct OutboundLink {
     catch_up_credit_bytes: u32,
     /// The boot id and clock of the latest heartbeat from this address, and when it arrived.
     heard: Option<(BootId, u32, u64)>,
+    /// The boot that was last heard at this address, and its highest heartbeat sequence.
+    received_sequence: (BootId, u64),
     /// Many datagrams from this address are lost.
     has_inbound_loss: bool,
     /// The peer's latest heartbeat said the same of this node's datagrams. They are then padded to the full size, so
@@ -95,6 +97,8 @@ pub(crate) struct PeerTransport {
     /// The links with an open datagram.
     open_addresses: Vec<SocketAddr>,
     handshake_event: Option<HandshakeEvent>,
+    heartbeat_sequence: u64,
+    is_rolled_back: bool,
 }
 
 impl PeerTransport {
@@ -112,6 +116,8 @@ impl PeerTransport {
             inbound: FxHashMap::default(),
             open_addresses: Vec::new(),
             handshake_event: None,
+            heartbeat_sequence: 0,
+            is_rolled_back: false,
         }
     }
 
@@ -135,6 +141,7 @@ impl PeerTransport {
                 is_monitoring: false,
                 catch_up_credit_bytes: CATCH_UP_CREDIT_BYTES,
                 heard: None,
+                received_sequence: (BootId::UNKNOWN, 0),
                 has_inbound_loss: false,
                 has_outbound_loss: false,
                 probe_datagram_count: 0,
@@ -149,7 +156,10 @@ impl PeerTransport {
                 link.renewal_us = now_us + UNECHOED_LINK_LIFETIME_US;
             }
             let recent = link.heard.filter(|(_, _, heard_us)| now_us < heard_us + ECHO_LIFETIME_US);
+            self.heartbeat_sequence += 1;
             let heartbeat = Heartbeat {
+                sequence: self.heartbeat_sequence,
+                received_sequence: link.get_received_sequence(),
                 sender: self.local,
                 condition: self.condition,
                 utilization: self.utilization,
@@ -340,6 +350,7 @@ impl PeerTransport {
 
     #[inline]
     pub fn handle_heartbeat(&mut self, now_us: u64, link_id: &LinkId, heartbeat: &Heartbeat) {
+        self.is_rolled_back |= heartbeat.received_sequence > self.heartbeat_sequence;
         let Some(inbound) = self.inbound.get_mut(link_id) else { return };
         inbound.sender = Some(heartbeat.sender);
         if let Some(link) = self.outbound.get_mut(&heartbeat.sender.peer_address)
@@ -347,12 +358,19 @@ impl PeerTransport {
         {
             link.unconfirmed_messages = UnconfirmedMessages::default();
             link.catch_up_credit_bytes = CATCH_UP_CREDIT_BYTES;
+            link.received_sequence = (link.receiver_boot_id, link.get_received_sequence().max(heartbeat.sequence));
             link.heard = Some((heartbeat.sender.id.boot_id, heartbeat.clock_us, now_us));
             if heartbeat.echo.is_some_and(|echo| echo.boot_id == self.local.id.boot_id) {
                 link.renewal_us = now_us + UNECHOED_LINK_LIFETIME_US;
             }
             (link.has_inbound_loss, link.has_outbound_loss) = (inbound.loss.is_lossy(), heartbeat.reports_loss);
         }
+    }
+
+    /// Returns whether a peer has had a heartbeat that this boot does not remember sending. See journal/memory-snapshots.md.
+    #[inline]
+    pub fn is_rolled_back(&self) -> bool {
+        self.is_rolled_back
     }
 
     /// Returns whether the link with `address` loses many datagrams in either direction.
@@ -391,6 +409,12 @@ fn decode_link_ends(plaintext: &[u8]) -> Result<Option<(BootId, SocketAddr)>, De
 }
 
 impl OutboundLink {
+    #[inline]
+    fn get_received_sequence(&self) -> u64 {
+        let (boot_id, sequence) = self.received_sequence;
+        if boot_id == self.receiver_boot_id { sequence } else { 0 }
+    }
+
     fn seal(&mut self, address: SocketAddr, datagrams: &mut DatagramQueue) {
         if let Some(start) = &mut self.unconfirmed_start {
             self.unconfirmed_messages.push_datagram(self.last_sent_us, &self.plaintext[std::mem::take(start)..]);

@@ -66,6 +66,11 @@ impl Timeouts {
         (self.round_trip_us + self.sync_us) * 3 / 2
     }
 
+    /// Returns how long a peer may take to sync an entry that has arrived.
+    pub fn get_sync_allowance_us(self) -> u64 {
+        self.sync_us * 3 / 2
+    }
+
     /// Returns how long a leader waits for an acknowledgement, or for the vote request of a transfer's target.
     pub fn get_reply_timeout_us(self) -> u64 {
         REPLY_MARGIN_US + self.get_exchange_us()

@@ -5,7 +5,7 @@ use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use framelog_cluster::ApiResponse;
 use framelog_file_queue::FileJob;
 use framelog_net::{DatagramSocket, Notifier, Poller, set_timer_slack};
@@ -104,7 +104,9 @@ impl EventLoop {
             let start_us = self.io.clock.get_time_us();
             let received_count = self.metrics.count_received_datagrams();
             let has_backlog = self.run_turn(start_us)?;
-            ensure!(!self.node.has_failed(), "the disk is too slow: the backlog of the WAL exceeds its limit");
+            if let Some(failure) = self.node.get_failure() {
+                bail!(failure);
+            }
             let end_us = self.io.clock.get_time_us();
             let drain_failure =
                 self.drain.as_ref().and_then(|(timeout_us, _)| self.node.find_drain_failure(*timeout_us));

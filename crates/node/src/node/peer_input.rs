@@ -18,7 +18,7 @@ impl Node {
     /// Takes in a datagram from the peer socket, which it decrypts in place.
     pub fn handle_peer_datagram(&mut self, now_us: u64, source: SocketAddr, datagram: &mut [u8]) {
         self.begin_call(now_us);
-        if !self.context.wal.is_boot_durable() {
+        if !self.context.wal.is_boot_durable() || self.context.transport.is_rolled_back() {
             return;
         }
         let Err(error) = self.handle_peer_messages(now_us, datagram) else { return self.advance_handshake(now_us) };
@@ -43,6 +43,9 @@ impl Node {
                 (PeerMessage::Heartbeat(heartbeat), ..) => {
                     let context = &mut self.context;
                     context.transport.handle_heartbeat(now_us, &link_id, &heartbeat);
+                    if context.transport.is_rolled_back() {
+                        break;
+                    }
                     context.detector.handle_heartbeat(now_us, &local, &heartbeat, &mut context.counters);
                     sender = Some(heartbeat.sender);
                     self.notify_liveness_changes();

@@ -47,8 +47,8 @@ impl Replacement {
 pub(super) struct Transfer {
     target_id: MemberId,
     is_ordered: bool,
-    /// When to send the order to campaign even if the target has not acknowledged the whole log. Over a slow link the
-    /// acknowledgement would arrive after the timeout.
+    /// When to send the order to campaign even if the target has not acknowledged the whole log. That saves a round trip.
+    /// An order that overtook the target's sync would leave the last frame uncommitted until the election is over.
     retry: Deadline,
     timeout: Deadline,
 }
@@ -176,7 +176,7 @@ impl Replica {
         leader.administration.transfer = Some(Transfer {
             target_id: target.member.id,
             is_ordered: false,
-            retry: Deadline::after(now_us, TRANSFER_RETRY_US),
+            retry: Deadline::after(now_us, TRANSFER_RETRY_US + target.get_timeouts().get_sync_allowance_us()),
             timeout: Deadline::after(now_us, target.get_timeouts().get_reply_timeout_us()),
         });
         leader.needs_administration = true;

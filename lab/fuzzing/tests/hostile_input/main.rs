@@ -1,6 +1,7 @@
 //! Forged, replayed, truncated and excessive input, against nodes on virtual time.
 
 mod authentication;
+mod memory_snapshot;
 mod mutations;
 mod resources;
 

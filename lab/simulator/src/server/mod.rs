@@ -320,8 +320,8 @@ impl Server {
             if has_backlog { now_us } else { self.clock.get_virtual_time_us(thread.node.get_next_deadline_us()) };
         thread.start_file_job(end_us, || link.sample_sync_us(network));
 
-        if thread.node.has_failed() {
-            return Err("the backlog of the WAL exceeds its limit".into());
+        if let Some(failure) = thread.node.get_failure() {
+            return Err(failure.into());
         }
         if self.threads.iter().all(|thread| thread.has_left) {
             self.usage.longest_drain_us = self.usage.longest_drain_us.max(now_us - self.drain_start_us);
