@@ -49,6 +49,8 @@ pub struct SeedOutcome {
     pub catch_up_us: Option<u64>,
     /// From the permanent loss of a server, or the return of a second one, until the slowest room confirmed a frame.
     pub resume_after_loss_us: Option<u64>,
+    /// The longest stall of any client outside the faults that permit a pause.
+    pub stall_us: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -102,6 +104,8 @@ fn check_seed(outcome: &mut SeedOutcome) -> Result<(), String> {
     outcome
         .coverage
         .add_count("client.checked_frame_receipts", report.metrics.get("checked_frame_receipts").unwrap_or(0.0) as u64);
+    outcome.stall_us = report.metrics.get("stall_max_ms").map(convert_ms_to_us);
+    tracing::info!("longest stalls: {:?}", report.longest_stalls);
     // A run that stops after the wipe leaves clients waiting, which excuses nothing else.
     let is_excused = |kind: &ViolationKind, message: &str| {
         let is_waiting = *kind == ViolationKind::UnexplainedRoomLosses

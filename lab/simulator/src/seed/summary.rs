@@ -35,6 +35,7 @@ impl SeedSummary {
             ("confirmation to redundancy", outcome.redundancy_us),
             ("redundancy to catch-up", outcome.catch_up_us),
             ("lost server to confirmation", outcome.resume_after_loss_us),
+            ("stall outside pauses", outcome.stall_us),
         ] {
             self.durations_us
                 .entry(name)
