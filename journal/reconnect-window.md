@@ -77,6 +77,10 @@ At `402d2b3` five files decided the window, from six values for each seat, and t
 | A player still downloading an ended match got `RoomEnded` in a deploy with empty disks | The room owed frames only for the window that ran at the end, whatever it heard later, and readiness did not ask | One predicate serves access, retirement and readiness |
 | A browser offline for 19 s lost its seat | Chromium delays a WebSocket by 1 to 5 s once 16 have failed for each that opened | HTTP probes, below |
 
+The first two causes come from reading the code. On virtual time, restoring the leader's old dating seats the late player. The two tests on
+real processes pass, but also with the earlier server: with 1 and 30 rooms for the stop, and with outages of 40 to 72 s for the deploy. My
+guess for the deploy is that a log of 120 frames is copied to an empty disk before the next server stops, and that only a large log is not.
+
 `presence.rs` now holds one kind of value: the end of a window on two clocks, room time and local time. The log, a datagram, a peer's
 report and a note on disk each give one, they merge by their maximum, and a seat expires when both clocks have passed it. Two kinds of
 report became one, and the separate deadlines for restored contacts and ended rooms are gone. A clock jump no longer shortens a running

@@ -14,5 +14,9 @@ the crate had no tests of its own. Five files decided the reconnect window, and 
 Times are still plain microseconds, as in the crates on both sides, and `Connection` is not yet split into a hot and a cold part, apart
 from its handshake's nonces. The cost of a frame was not measured for this change.
 
-The rules of sequencing and delivery were meant to stay the same. One of the 60 session tests caught a slip: I had taken "this replica
+The rules of sequencing and delivery were meant to stay the same. In one simulated run each of `mixed-networks.toml`, before and after,
+probe latency was 24.4 ms at p50 and 27.9 ms at p99 in both, mean rollback depth 4.83 and 4.82 frames, misses 0.167 and 0.165 times the
+reference, and freezes 1.22 and 1.28 times. Neighbouring commits gave freezes of 1.15 and 1.46 times.
+
+One of the 60 session tests caught a slip: I had taken "this replica
 has recorded no contact" for "this replica has no connection", but a follower gets its hello before it knows that entry 0 is committed.

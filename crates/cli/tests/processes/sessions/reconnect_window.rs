@@ -76,7 +76,7 @@ fn a_player_gets_the_rest_of_an_ended_match_through_a_deploy_with_empty_disks() 
     let token = room.tokens[0].clone();
     let slow_player = std::thread::spawn(move || play_with_downlink_outage(&token, Duration::from_secs(45)));
     play_until(&mut [Client::connect(&room.tokens[1])], "the match ends", |client| client.session.is_closed());
-    // The window that ran at the end has passed, so only the player's later datagrams can hold up the deploy.
+    // The deploy starts after the window that ran at the end has passed.
     std::thread::sleep(Duration::from_secs(22));
     for index in 0..3 {
         cluster.terminate_server(index);
