@@ -341,7 +341,7 @@ impl Node {
                 metrics.ended_room_count += 1;
                 // An ended room's replicas do not move, so a deploy has to wait until its clients are served.
                 metrics.under_replicated_room_count +=
-                    usize::from(has_suspected_voter() && room.is_owing_frames(self.context.now_us));
+                    usize::from(has_suspected_voter() && room.has_undelivered_frames(self.context.now_us));
                 continue;
             }
             metrics.live_replica_count += 1;

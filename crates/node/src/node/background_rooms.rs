@@ -12,7 +12,7 @@ const WAKEUPS_PER_STEP: usize = 20;
 
 /// Returns whether a connected client may be waiting for the room's frames.
 pub(crate) fn is_serving_clients(now_us: u64, room: &Room) -> bool {
-    room.get_connection_count() > 0 && (room.get_ended_us().is_none() || room.is_owing_frames(now_us))
+    room.get_connection_count() > 0 && (room.get_ended_us().is_none() || room.has_undelivered_frames(now_us))
 }
 
 impl Node {

@@ -158,7 +158,7 @@ impl Node {
             let has_just_ended = room.get_ended_us().is_some_and(|ended_us| now_us < ended_us + MOVE_TIMEOUT_US);
             remainder.replay_count += usize::from(has_just_ended && !self.cluster.has_result(room_id));
             remainder.undelivered_room_count +=
-                usize::from(room.is_owing_frames(now_us) && !self.has_staying_replica(room));
+                usize::from(room.has_undelivered_frames(now_us) && !self.has_staying_replica(room));
         }
         remainder
     }

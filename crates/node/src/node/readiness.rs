@@ -117,7 +117,7 @@ impl Node {
         let has_earlier_run =
             replica.get_members().any(|voter| voter.id.node_id == member_id.node_id && voter.id != member_id);
         if room.get_ended_us().is_some() {
-            return has_earlier_run && room.is_owing_frames(now_us);
+            return has_earlier_run && room.has_undelivered_frames(now_us);
         }
         let max_pause_us = if room.get_connection_count() > 0 { MAX_AWAITED_PAUSE_US } else { MAX_AWAITED_RECOVERY_US };
         if room.get_leaderless_since_us().is_some_and(|since_us| now_us > since_us + max_pause_us) {

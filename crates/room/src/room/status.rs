@@ -73,7 +73,7 @@ impl Room {
     }
 
     /// Returns whether the match has ended, and a spectator or a player who may still return lacks its last frames.
-    pub fn is_owing_frames(&self, now_us: u64) -> bool {
+    pub fn has_undelivered_frames(&self, now_us: u64) -> bool {
         self.committed.has_ended() && (self.has_active_spectators() || self.has_unfinished_players(now_us))
     }
 
