@@ -1,6 +1,6 @@
 //! Connects the archive to the membership, the directory and the room API.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 
@@ -19,8 +19,8 @@ const RESULT_VERSION: u8 = 1;
 /// A caller that does not fit gets its answer by retransmitting.
 const MAX_PENDING_READ_COUNT: usize = 4096;
 
-/// The caller, the room and the offset of each replay piece that waits for the disk.
-pub(crate) type PendingReads = VecDeque<(Caller, RoomId, u64)>;
+/// The caller of each replay piece that waits for the disk, by room, offset and operation id.
+pub(crate) type PendingReads = BTreeMap<(RoomId, u64, u64), Caller>;
 
 impl framelog_archive::Membership for View {
     fn find_member(&self, node_id: NodeId) -> Option<&Member> {
@@ -86,7 +86,7 @@ impl State {
         while let Some(room_id) = self.archive.poll_copied_room() {
             self.index_archived_room(room_id);
         }
-        for (caller, room_id, offset) in std::mem::take(&mut self.pending_reads) {
+        for ((room_id, offset, _), caller) in std::mem::take(&mut self.pending_reads) {
             if let Some(reply) = self.read_replay_piece(context, caller, room_id, offset) {
                 context.send_reply(caller, reply);
             }
@@ -123,7 +123,7 @@ impl State {
                 Err(ReadError::Unreadable) => return Some(Reply::Unreadable),
                 Err(ReadError::Pending) => {
                     if self.pending_reads.len() < MAX_PENDING_READ_COUNT {
-                        self.pending_reads.push_back((caller, room_id, offset));
+                        self.pending_reads.insert((room_id, offset, caller.call_id.operation_id), caller);
                     }
                     return None;
                 }

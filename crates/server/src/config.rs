@@ -96,7 +96,7 @@ pub struct ServeOptions {
     /// How long results and replays of ended rooms are kept, and never less than 60 [default: 3600]
     #[arg(long, env = "FRAMELOG_RETENTION_S", value_name = "SECONDS")]
     pub retention_s: Option<u32>,
-    /// How long the server tries to move its rooms after SIGTERM before it exits [default: 20]
+    /// How long a drain after SIGTERM may make no progress before the server exits with an error [default: 25]
     #[arg(long, env = "FRAMELOG_DRAIN_TIMEOUT_S", value_name = "SECONDS")]
     pub drain_timeout_s: Option<u32>,
     /// Network back end [default: socket]
@@ -217,7 +217,7 @@ impl ServeOptions {
             api_keys,
             max_rooms_per_thread,
             retention: Duration::from_secs(self.retention_s.or(file.retention_s).unwrap_or(3600).into()),
-            drain_timeout: Duration::from_secs(self.drain_timeout_s.or(file.drain_timeout_s).unwrap_or(20).into()),
+            drain_timeout: Duration::from_secs(self.drain_timeout_s.or(file.drain_timeout_s).unwrap_or(25).into()),
             io_backend: self.io.or(file.io).unwrap_or_default(),
             log_format: self.log_format.or(file.log_format).unwrap_or_default(),
             gateway: gateway_flags.resolve(gateway_file, client_listen, client_advertised.port(), thread_count)?,

@@ -140,13 +140,13 @@ fn check_scale_in(room_count: usize, staying_indices: [usize; 3]) {
 
 #[test]
 fn six_of_nine_servers_drain_at_once_and_lose_no_result() {
-    check_scale_in(600, [0, 1, 2]);
+    check_scale_in(600, [6, 7, 8]);
 }
 
 #[test]
 #[ignore = "takes over a minute"]
 fn six_of_nine_servers_drain_a_full_archive() {
-    check_scale_in(40_000, [0, 1, 2]);
+    check_scale_in(40_000, [6, 7, 8]);
     check_scale_in(40_000, [0, 3, 6]);
 }
 

@@ -1,6 +1,7 @@
 //! The handlers under `/v1`. Each validates its request and passes it to one of the server's nodes.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::body::{Body, Bytes};
@@ -120,6 +121,10 @@ pub(super) async fn create_spectator_token(
     }
 }
 
+/// Once the status is sent, an error can only cut the download short, so a later chunk is awaited this long.
+const REPLAY_STALL_TIMEOUT: Duration = Duration::from_secs(30);
+const REPLAY_RETRY_DELAY: Duration = Duration::from_millis(100);
+
 /// Streams the replay chunk by chunk, so that a download holds little memory and goes at the caller's pace.
 pub(super) async fn download_replay(
     State(state): State<Arc<ApiState>>,
@@ -129,9 +134,17 @@ pub(super) async fn download_replay(
     let read_chunk = move |offset| {
         let thread = thread.clone();
         async move {
-            match thread.call_api(ApiRequest::ReadReplay { room_id, offset }).await {
-                ApiResponse::ReplayChunk { bytes, total_bytes } => Ok((bytes, total_bytes)),
-                response => Err(convert_to_error(response)),
+            let start = Instant::now();
+            loop {
+                match thread.call_api(ApiRequest::ReadReplay { room_id, offset }).await {
+                    ApiResponse::ReplayChunk { bytes, total_bytes } => return Ok((bytes, total_bytes)),
+                    ApiResponse::Error(ApiError::Unavailable { .. })
+                        if offset > 0 && start.elapsed() < REPLAY_STALL_TIMEOUT =>
+                    {
+                        tokio::time::sleep(REPLAY_RETRY_DELAY).await
+                    }
+                    response => return Err(convert_to_error(response)),
+                }
             }
         }
     };
