@@ -1,0 +1,36 @@
+# A drain ends with acknowledgements
+
+**Problem.** With 600 results on nine idle servers, SIGTERM to servers 0 to 5 made all six exit with status 0 after 0.1 s.
+147 replays were no longer served (real processes). Each server judged by its member list, in which the other holders
+were still staying.
+
+**A wrong guess: any six servers show it.** With servers 0, 1 and 2 or 0, 3 and 6 staying, the old drain took 3 s and lost
+nothing. A first version of the test used such a set, and passed on the old code.
+
+| Option (on paper) | Why not |
+|---|---|
+| Wait longer for gossip | No duration is enough under loss, and every deploy pays it. |
+| A lock, so that one server drains at a time | It needs a majority, which a scale-in removes. |
+| Count the acknowledgements of the past | Three holders that drain together all have them. |
+| **Count only acknowledgements of offers made after the drain began** | Chosen. A draining server gives none, so whoever acknowledges begins its own drain later, and must then hand the record on. |
+
+A rolling restart costs one offer and one answer for 96 records, and no copying.
+
+- **Order.** While live rooms move, a node sends one batch at a time. Records with no other copy come before second copies.
+  Simulated, with 3,000 replays of 20 KB and six of nine servers leaving, all were safe after 290 ms of an 810 ms drain.
+- **The timeout counts from the last progress.** A fixed 20 s would have cut a healthy drain of 38 s short. It is 25 s, because
+  the last replica of an ended room waits out the 20 s in which an absent player may return for the last frames.
+- **No server stays.** When the whole cluster is stopped, nothing can be handed over. Status 0 would say that the disks may
+  be discarded, so each server exits with status 2 after a second, and names what is only on its disk.
+
+**Measured on real processes**, on a machine with other load, one run each. Six of nine servers leave. All exited with status 0,
+and every replay was served afterwards.
+
+| Results | Staying servers | Duration |
+|---|---|---|
+| 600 | 6, 7, 8; 0, 1, 2; 0, 3, 6 | 0.4 s each |
+| 40,000, without frames | 0, 1, 2 | 11.9 s |
+| 40,000, without frames | 0, 3, 6 | 23.4 s |
+
+**Not done.** The last two are far slower than their bytes explain, and were not profiled. The handover of directory records
+is part of a drain, but does not count as progress.
