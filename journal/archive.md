@@ -24,7 +24,6 @@ round trip of 30 ms, and 7 while the receiver is busy.
 |---|---|
 | Three servers each migrate 20,000 released files of 75 KB | Ready after 18.5 s |
 | They drain at once to three new servers | 37.7 s for at least 3 GB. All 20,000 replays were served, and a receiver's peak memory was 69 MB. |
-LARGE_ROWS
 
 **Wrong guesses.**
 

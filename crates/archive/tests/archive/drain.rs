@@ -24,22 +24,24 @@ fn six_of_nine_servers_drain_in_any_order_and_leave_two_copies_of_everything() {
         let mut indices = Vec::from_iter(0..9);
         indices.shuffle(&mut network.random);
         let spread_ms = [1, 30, 1000][seed as usize % 3];
-        let mut drains =
+        let drains =
             Vec::from_iter(indices[..6].iter().map(|index| (*index, network.random.random_range(0..spread_ms))));
+        let is_complete = |network: &Network| drains.iter().all(|(index, _)| network.nodes[*index].archive.is_none());
         for elapsed_ms in 0..10_000 {
-            drains.retain(|&(index, start_ms)| {
+            for &(index, start_ms) in drains.iter().filter(|(_, start_ms)| elapsed_ms >= *start_ms) {
                 if elapsed_ms == start_ms {
                     begin_drain(&mut network, index);
                 } else if elapsed_ms == start_ms + 300 {
-                    // Until gossip has spread, the other nodes count on this one to stay.
+                    // Until gossip has spread, the other nodes count on this one, even if it has exited.
                     network.remove_from_view(index);
                 }
-                let is_drained = elapsed_ms >= start_ms && is_handed_over(&network, index);
-                is_drained.then(|| network.stop_node(index)).is_none()
-            });
-            network.run_for_ms(u64::from(!drains.is_empty()));
+                if network.nodes[index].archive.is_some() && is_handed_over(&network, index) {
+                    network.nodes[index].archive = None;
+                }
+            }
+            network.run_for_ms(u64::from(!is_complete(&network)));
         }
-        assert_eq!(drains, [], "seed {seed}");
+        assert!(is_complete(&network), "seed {seed}");
         assert!(network.has_copies(&room_ids, 2), "seed {seed}");
     }
 }
