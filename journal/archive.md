@@ -24,6 +24,9 @@ round trip of 30 ms, and 7 while the receiver is busy.
 |---|---|
 | Three servers each migrate 20,000 released files of 75 KB | Ready after 18.5 s |
 | They drain at once to three new servers | 37.7 s for at least 3 GB. All 20,000 replays were served, and a receiver's peak memory was 69 MB. |
+| 24 rooms of 8 seats, 120 Hz and 128 bytes end together after 100 s | 295 MB were stored and downloaded in 8.4 s, with no turn of an event loop over 64 ms |
+| Four such rooms end after five minutes | 148 MB in 5.6 s, with no turn over 64 ms |
+| Each server with those 295 MB is killed and wiped, as soon as the previous one is ready | Ready after 8 to 12 s. Every replay was served unchanged. |
 
 **Wrong guesses.**
 
