@@ -52,6 +52,8 @@ pub struct HistoryCounters {
     pub loaded_byte_total: u64,
     /// Received from other members.
     pub fetched_byte_total: u64,
+    /// Sent to other members.
+    pub uploaded_byte_total: u64,
     /// Failed writes, and failed reads of verified entries.
     pub error_total: u64,
 }

@@ -172,7 +172,8 @@ impl Repair {
         })))
     }
 
-    /// Asks the best source that has not failed: a live follower, which spares the leader, and a suspected node last.
+    /// Asks the best source that has not failed. Draining nodes come first and take turns, because their drains time out
+    /// without progress. Then comes a live follower, which spares the leader, and a suspected node last.
     fn start_fetch(&self, environment: &mut Environment) -> Step {
         let room_id = self.id.room_id;
         let (Some(log), Some(replica)) = (environment.find_log(self.id), environment.find_replica(room_id)) else {
@@ -183,7 +184,15 @@ impl Repair {
             || replica.get_contacts().filter(|member| member.id.node_id != context.get_local().id.node_id);
         let source = get_sources()
             .filter(|member| self.failed_sources.iter().all(|(node_id, _)| *node_id != member.id.node_id))
-            .min_by_key(|member| (context.detector.is_suspected(member.id), replica.get_leader() == Some(member)))
+            .min_by_key(|member| {
+                let is_draining = context.detector.get_peer(member.id).is_some_and(|peer| peer.condition.is_draining);
+                let rank = if is_draining {
+                    end.1 ^ member.id.boot_id.0
+                } else {
+                    (replica.get_leader() == Some(member)).into()
+                };
+                (context.detector.is_suspected(member.id), !is_draining, rank)
+            })
             .copied();
         let is_refused_by_all = get_sources().all(|member| self.failed_sources.contains(&(member.id.node_id, true)));
         if is_refused_by_all && log.is_prefix_pending() {

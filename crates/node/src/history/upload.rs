@@ -93,6 +93,7 @@ impl Upload {
                 return false;
             }
             HistoryMessage::Response { end, fragment: Some(fragment) }.send(self.room_id, &self.recipient, context);
+            context.history_counters.uploaded_byte_total += fragment.get_byte_count() as u64;
             *sent_count += 1;
         }
         true
