@@ -250,12 +250,16 @@ impl Cluster {
             || self.state.is_directory_handed_over()
     }
 
-    /// Announces that this node, whose live rooms are safe on others, is about to exit.
+    /// Announces that this node is about to exit.
     pub fn leave(&mut self, now_us: u64, host: &mut dyn Host) {
         self.begin_drain();
         let view = self.state.membership.get_view();
         let has_successors = view.has_majority && view.alive_server_count >= 2;
-        let has_handed_over = has_successors && self.is_archive_handed_over() && self.is_directory_handed_over();
+        // A drain that is cut short leaves too, with its live rooms.
+        let load = self.state.local_rooms.load;
+        let has_live_rooms = load.led_room_count + load.followed_room_count > 0;
+        let has_handed_over =
+            !has_live_rooms && has_successors && self.is_archive_handed_over() && self.is_directory_handed_over();
         if !self.has_duplicate_id() {
             self.run_action(now_us, host, |state, context| state.membership.leave(context, has_handed_over));
         }
