@@ -130,7 +130,8 @@ impl Node {
 
     pub(super) fn update_drain_progress(&mut self) {
         let (now_us, remainder) = (self.context.now_us, self.measure_remainder());
-        let uploaded_byte_total = self.cluster.get_metrics().archive_uploaded_byte_total;
+        let uploaded_byte_total =
+            self.cluster.get_metrics().archive_uploaded_byte_total + self.context.history_counters.uploaded_byte_total;
         let has_replicas = self.iter_live_rooms().next().is_some();
         let quiet_us = if has_replicas { MOVE_TIMEOUT_US } else { ANNOUNCEMENT_DURATION_US };
         self.cluster.set_moving_live_rooms(has_replicas && now_us < self.repair.last_move_us + MOVE_TIMEOUT_US);
