@@ -37,7 +37,7 @@ An empty disk does not know what it held, so a starting node asks every running 
 The answer latches. Readiness that followed redundancy all the time would take every server out of the load balancer when one
 dies. Waiting for *full* replication would do so too when only two of three servers return.
 
-**A wrong guess.** At first any leaderless room delayed readiness for 60 s, the clients' pause timeout. 14 of 2,000 seeds then
+**A wrong guess.** At first any leaderless room delayed readiness for 60 s, the clients' pause timeout. 14 of about 1,200 seeds then
 had a server that was not ready for 30 s. One cause was a creation that a crash had interrupted. Exempting those left one
 seed, with a lone replica of an ended room whose end was not marked as committed. The general rule is that a room without
 clients is awaited for only 5 s.
