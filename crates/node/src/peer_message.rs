@@ -92,7 +92,7 @@ impl<'a> PeerMessage<'a> {
                 writer.write_flags([
                     (condition.is_draining, 1),
                     (condition.is_unhealthy, 2),
-                    (condition.has_hung_disk, 128),
+                    (condition.has_hung_disk, 64),
                     (is_monitoring, 4),
                     (echo.is_some(), 8),
                     (reports_loss, 16),
@@ -137,12 +137,12 @@ impl<'a> PeerMessage<'a> {
     pub fn decode(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
         Ok(match reader.read_u8()? {
             HEARTBEAT => {
-                let flags = reader.read_u8()?;
+                let flags: u32 = reader.read_varint()?;
                 Self::Heartbeat(Heartbeat {
                     condition: Condition {
                         is_draining: flags & 1 != 0,
                         is_unhealthy: flags & 2 != 0,
-                        has_hung_disk: flags & 128 != 0,
+                        has_hung_disk: flags & 64 != 0,
                     },
                     is_monitoring: flags & 4 != 0,
                     reports_loss: flags & 16 != 0,
@@ -170,5 +170,36 @@ impl<'a> PeerMessage<'a> {
             }
             _ => return Err(DecodeError::Invalid("peer message kind")),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use framelog_protocol::{NodeId, ServerId, Zone};
+
+    use super::*;
+
+    #[test]
+    fn a_heartbeat_decodes_with_every_combination_of_flags() {
+        let id = MemberId { node_id: NodeId { server_id: ServerId(3), thread_index: 1 }, boot_id: BootId(7) };
+        let address = ([127, 0, 0, 1], 7700).into();
+        for bits in 0..1 << 7 {
+            let is_set = |index: u32| bits >> index & 1 == 1;
+            let message = PeerMessage::Heartbeat(Heartbeat {
+                sender: Member { id, zone: Zone::new(), peer_address: address, client_address: address },
+                condition: Condition { is_draining: is_set(0), is_unhealthy: is_set(1), has_hung_disk: is_set(2) },
+                is_monitoring: is_set(3),
+                reports_loss: is_set(4),
+                has_good_link: is_set(5),
+                utilization: 100,
+                clock_us: 1,
+                echo: is_set(6).then_some(Echo { boot_id: BootId(9), clock_us: 2 }),
+                sequence: 300,
+                received_sequence: 200,
+            });
+            let mut bytes = Vec::new();
+            message.encode(&mut bytes);
+            assert_eq!(PeerMessage::decode(&mut Reader::new(&bytes)), Ok(message));
+        }
     }
 }
