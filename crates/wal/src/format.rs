@@ -8,6 +8,8 @@
 //!
 //! The sequence number is not stored. It seeds the checksum, so a record is valid only at its own position.
 
+use std::io;
+
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const MAGIC: &[u8; 8] = b"FRAMEWAL";
@@ -16,8 +18,7 @@ pub(crate) const SEGMENT_HEADER_BYTES: usize = 20;
 const RECORD_HEADER_BYTES: usize = 12;
 /// After damage, a record is looked for only where this many lengths in a row stay within the segment.
 const CONSISTENT_RECORD_COUNT: usize = 4;
-/// The most records that one damaged range may cover, and the most bytes that failed checksums may cost a segment.
-const MAX_SKIPPED_RECORD_COUNT: usize = 1024;
+/// The most bytes that failed checksums may cost a segment.
 const MAX_SALVAGE_WORK_BYTES: usize = 256 << 20;
 
 pub(crate) fn encode_header(buffer: &mut Vec<u8>, version: u32, first_sequence: u64) {
@@ -58,7 +59,8 @@ pub(crate) fn count_content_bytes(bytes: &[u8]) -> usize {
 }
 
 /// Yields the payloads of the intact records among `records`, which begin with that of `sequence`, and skips damage.
-pub(crate) fn salvage_records(mut records: &[u8], mut sequence: u64) -> impl Iterator<Item = &[u8]> {
+/// An error means that the search was too costly, so that further records may exist.
+pub(crate) fn salvage_records(mut records: &[u8], mut sequence: u64) -> impl Iterator<Item = io::Result<&[u8]>> {
     let padding_bytes = records.len() - count_content_bytes(records);
     let mut remaining_work_bytes = MAX_SALVAGE_WORK_BYTES;
     std::iter::from_fn(move || {
@@ -69,12 +71,15 @@ pub(crate) fn salvage_records(mut records: &[u8], mut sequence: u64) -> impl Ite
         for offset in [0, successor_offset].into_iter().chain(other_offsets) {
             let candidate = &records[offset..];
             let record_bytes = skip_record(candidate).map_or(0, |rest| candidate.len() - rest.len());
-            for skipped_count in 0..=(offset / RECORD_HEADER_BYTES).min(MAX_SKIPPED_RECORD_COUNT) as u64 {
+            for skipped_count in 0..=(offset / RECORD_HEADER_BYTES) as u64 {
                 if let Some((payload, rest)) = decode_record(candidate, sequence.wrapping_add(skipped_count)) {
                     (records, sequence) = (rest, sequence.wrapping_add(skipped_count + 1));
-                    return Some(payload);
+                    return Some(Ok(payload));
                 }
-                remaining_work_bytes = remaining_work_bytes.checked_sub(record_bytes)?;
+                remaining_work_bytes = remaining_work_bytes.saturating_sub(record_bytes);
+                if remaining_work_bytes == 0 {
+                    return Some(Err(io::Error::other("a segment has too much damage to find all its records")));
+                }
             }
         }
         None
@@ -91,4 +96,28 @@ fn skip_record(records: &[u8]) -> Option<&[u8]> {
 fn has_consistent_lengths(records: &[u8], padding_bytes: usize) -> bool {
     let successors = std::iter::successors(skip_record(records), |rest| skip_record(rest));
     (1..).zip(successors).any(|(count, rest)| count == CONSISTENT_RECORD_COUNT || rest.len() == padding_bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn encode_records(sequences: std::ops::Range<u64>, payload_bytes: usize) -> Vec<u8> {
+        let mut records = Vec::new();
+        sequences.for_each(|sequence| encode_record(&mut records, sequence, &vec![0xee; payload_bytes]));
+        records
+    }
+
+    #[test]
+    fn records_behind_thousands_of_lost_ones_are_found() {
+        let mut records = encode_records(1..3006, 4);
+        records[..3000 * (RECORD_HEADER_BYTES + 4)].fill(0);
+        assert_eq!(salvage_records(&records, 1).map(Result::unwrap).filter(|payload| payload.len() == 4).count(), 5);
+    }
+
+    #[test]
+    fn an_incomplete_search_is_an_error() {
+        let records = encode_records(1_000_000..1_000_100, 4096);
+        assert!(salvage_records(&records, 1).next().unwrap().is_err());
+    }
 }

@@ -28,11 +28,12 @@ impl Quarantine {
     }
 
     /// Passes the intact batches before and after the damage to `visit_batch`, oldest first.
+    /// It fails if it may have missed one.
     pub fn visit_batches(&self, mut visit_batch: impl FnMut(&[u8])) -> io::Result<()> {
         for (log, segment_id) in self.list_segments()? {
             let bytes = log.read_segment(segment_id)?.bytes;
             salvage_records(bytes.get(SEGMENT_HEADER_BYTES..).unwrap_or_default(), segment_id)
-                .for_each(&mut visit_batch);
+                .try_for_each(|batch| batch.map(&mut visit_batch))?;
         }
         Ok(())
     }
