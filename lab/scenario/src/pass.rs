@@ -77,6 +77,7 @@ pub const METRIC_NAMES: &[&str] = &[
     "rollback_depth_mean_frames",
     "frame_rate_ratio",
     "tick_lateness_p99_ms",
+    "load_generator_stop_max_ms",
     "creation_p99_ms",
     "creation_max_ms",
     "live_room_share_min",

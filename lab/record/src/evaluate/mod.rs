@@ -36,6 +36,7 @@ impl ShardRecord {
         for (name, samples) in &self.profiles {
             result.profiles.entry(name.clone()).or_default().samples = samples.clone();
         }
+        self.harness_stalls.iter().for_each(|stall| result.harness_stall_us.record(stall.get_duration_us()));
         let minority_checker = MinorityChecker::new(timeline);
         for room in &self.rooms {
             minority_checker.check_room(room, &mut result.totals.violations);
@@ -131,18 +132,21 @@ impl RoomEvaluator<'_> {
         let (room, measured_time, load) = (self.room, self.plan.measured_time, &mut self.result.load);
         load.resize(measured_time.end_us.div_ceil(SECOND_US) as usize, Default::default());
         let is_admitted = matches!(room.creation_reply, Some((_, CreationReply::Admitted { .. })));
+        if room.info.is_optional && !is_admitted {
+            return;
+        }
         let requested_us = room.lifetime.start_us;
+        if let Some(sample) = load.get_mut((requested_us / SECOND_US) as usize) {
+            sample.requested_count += 1;
+            sample.admitted_count += u64::from(is_admitted);
+        }
         let answered_us = room.creation_reply.map_or(room.lifetime.end_us, |(time_us, _)| time_us);
         let is_paused = self.windows.overlaps_pause(Interval::new(requested_us, answered_us + 1));
-        if (room.info.is_optional || is_paused) && !is_admitted {
+        if is_paused && !is_admitted {
             return;
         }
         if !is_paused {
             self.result.creation_us.record(answered_us.saturating_sub(requested_us));
-        }
-        if let Some(sample) = load.get_mut((requested_us / SECOND_US) as usize) {
-            sample.requested_count += 1;
-            sample.admitted_count += u64::from(is_admitted);
         }
         let nominal_end_us = requested_us + u64::from(room.info.frame_limit) * room.get_period_us();
         let offered_time = Interval::new(requested_us, room.play_time.map_or(nominal_end_us, |time| time.end_us));

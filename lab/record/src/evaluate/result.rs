@@ -28,6 +28,7 @@ pub struct ShardResult {
     pub(crate) creation_us: Histogram,
     /// Each player's longest run of missed inputs.
     pub(crate) missed_run_us: Histogram,
+    pub(crate) harness_stall_us: Histogram,
     pub(crate) join_us: Histogram,
     pub(crate) refusal_us: Histogram,
     pub(crate) rebind_gap_us: Histogram,
@@ -48,6 +49,7 @@ merge_fields!(ShardResult {
     stalls,
     creation_us,
     missed_run_us,
+    harness_stall_us,
     join_us,
     refusal_us,
     rebind_gap_us,

@@ -186,6 +186,7 @@ pub(super) fn compute_run_metrics(plan: &Plan, size: &Size, timeline: &Timeline,
     metrics.insert_ms("refusal_p99_ms", result.refusal_us.get_percentile(99));
     metrics.insert_ms("rebind_gap_p99_ms", result.rebind_gap_us.get_percentile(99));
     metrics.insert_ms("tick_lateness_p99_ms", totals.tick_lateness_us.get_percentile(99));
+    metrics.insert_ms("load_generator_stop_max_ms", result.harness_stall_us.get_max());
     metrics.insert_max("admitted_share_min", compute_admitted_share(size, result));
     metrics.insert_max(
         "matches_completed_share_min",

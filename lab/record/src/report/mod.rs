@@ -15,6 +15,8 @@ use crate::{Expectation, ShardResult, Timeline, ViolationKind, ViolationList};
 
 /// A run is void as a speed measurement if the load generator's ticks are later than this at p99.
 const MAX_TICK_LATENESS_MS: f64 = 2.0;
+/// It is also void if the load generator stopped for longer than this, because such a stop hides a violation of P9.
+const MAX_LOAD_GENERATOR_STOP_MS: f64 = 300.0;
 /// P9, P23, P18, P16 and P20, for each run that measures the figure and whose scenario has no gate of that name.
 const DEFAULT_GATES: [(&str, f64); 5] = [
     ("stall_max_ms", 300.0),
@@ -161,7 +163,10 @@ impl Report {
             scenario: scenario.name.clone(),
             seed: scenario.seed,
             passed: missed_gates.is_empty(),
-            void: metrics.get("tick_lateness_p99_ms").is_some_and(|lateness_ms| lateness_ms > MAX_TICK_LATENESS_MS),
+            void: metrics.get("tick_lateness_p99_ms").is_some_and(|lateness_ms| lateness_ms > MAX_TICK_LATENESS_MS)
+                || metrics
+                    .get("load_generator_stop_max_ms")
+                    .is_some_and(|stop_ms| stop_ms > MAX_LOAD_GENERATOR_STOP_MS),
             metrics,
             faults,
             client_events,

@@ -62,6 +62,7 @@ const SECTIONS: [(&str, &[&str]); 5] = [
             "unprovoked_failovers",
             "false_suspicions",
             "tick_lateness_p99_ms",
+            "load_generator_stop_max_ms",
         ],
     ),
 ];
@@ -163,7 +164,10 @@ impl Display for Report {
         self.missed_targets.iter().try_for_each(|target| writeln!(formatter, "Missed target: {target}"))?;
         self.missed_gates.iter().try_for_each(|gate| writeln!(formatter, "Missed gate: {gate}"))?;
         if self.void {
-            writeln!(formatter, "Void as a speed measurement: the load generator's ticks were over 2 ms late at p99")?;
+            writeln!(
+                formatter,
+                "Void as a speed measurement: the load generator was over 2 ms late at p99, or stopped for over 300 ms"
+            )?;
         }
         write!(formatter, "{}", if self.passed { "PASSED: every gate held" } else { "FAILED" })
     }

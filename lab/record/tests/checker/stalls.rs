@@ -123,3 +123,27 @@ fn spectators_that_never_got_a_token_fail_the_run() {
     run.rooms[0].spectator_count = 2;
     assert_missed_gates(&run, &["unanswered_joins"]);
 }
+
+#[test]
+fn a_refusal_during_a_pause_lowers_only_the_admitted_share() {
+    let mut run = Run::from_script(Script::default());
+    let creation_replies = vec![CreationReply::Refused];
+    run.rooms.push(Room { creation_replies, roles: Vec::new(), steps: Vec::new(), ..run.rooms[0].clone() });
+    run.add_fault(Expectation::Pause, 0..SECOND_US);
+    run.scenario.pass.gate.insert("admitted_share_min".into(), 0.999);
+    assert_missed_gates(&run, &["admitted_share_min"]);
+}
+
+#[test]
+fn a_load_generator_stop_that_can_hide_a_stall_is_reported_and_voids_the_run() {
+    let run = Run::from_script(Script { stall_us: STALL_US, ..Script::default() });
+    for (stop_ms, is_excused) in [(100, false), (1000, true)] {
+        let report = run.check_with(|mut recorder, _| {
+            (0..200).for_each(|tick| recorder.record_tick_lateness(get_frame_time_us(tick), 0));
+            recorder.record_tick_lateness(STALL_US.end, stop_ms * 1000);
+            recorder
+        });
+        assert_eq!((report.passed, report.void), (is_excused, is_excused), "{report}");
+        assert_eq!(report.metrics.get("load_generator_stop_max_ms"), Some(stop_ms as f64));
+    }
+}

@@ -45,7 +45,7 @@ fn repeated_stalls_of_all_servers_do_not_extend_the_window() {
     let fault = r#"{ at_s = 1, kind = "pause", target = "all", expect = "none", duration_s = 0.28, repeat_count = 20, repeat_interval_s = 0.3 }"#;
     let mut scenario = create_scenario(3, 29, fault);
     // All servers are stopped for 93% of 6 s, and `expect = "pause"` would excuse a longer reconnect window.
-    scenario.pass.gate.insert("stall_max_ms".into(), 6000.0);
+    scenario.pass.gate.insert("stall_max_ms".into(), 1200.0);
     add_outage(&mut scenario, 0.4, (22.0, 22.5));
     let outcome = simulate_scenario(&scenario);
     assert!(outcome.coverage.get_count("room.expired_seats") >= 5, "{:?}", outcome.coverage);
