@@ -24,15 +24,29 @@ pub struct Cluster<'a> {
     binary: &'a Path,
     log_directory: &'a Path,
     api: &'a LoadBalancer,
+    bootstrap_server_id: Option<u8>,
     data_root: TempDir,
     processes: BTreeMap<u8, Child>,
     faults: FaultRecord,
 }
 
 impl<'a> Cluster<'a> {
-    pub fn new(binary: &'a Path, log_directory: &'a Path, api: &'a LoadBalancer) -> Result<Self> {
+    pub fn new(
+        binary: &'a Path,
+        log_directory: &'a Path,
+        api: &'a LoadBalancer,
+        bootstrap_server_id: Option<u8>,
+    ) -> Result<Self> {
         let data_root = TempDir::new()?;
-        Ok(Self { binary, log_directory, api, data_root, processes: BTreeMap::new(), faults: FaultRecord::default() })
+        Ok(Self {
+            binary,
+            log_directory,
+            api,
+            bootstrap_server_id,
+            data_root,
+            processes: BTreeMap::new(),
+            faults: FaultRecord::default(),
+        })
     }
 
     fn get_data_directory(&self, server_id: u8) -> PathBuf {
@@ -48,6 +62,7 @@ impl<'a> Cluster<'a> {
                 .args(format!("serve --id {server_id} --zone zone-{zone} --seeds {seeds}").split(' '))
                 .args(format!("--listen {ip}:7700 --api-listen {ip}:7900 --data-directory").split(' '))
                 .arg(self.get_data_directory(server_id))
+                .args(self.bootstrap_server_id.map(|id| format!("--bootstrap-address={}:7700", get_server_ip(id))))
                 .envs([("FRAMELOG_CLUSTER_SECRET", CLUSTER_SECRET), ("FRAMELOG_API_KEY", API_KEY)])
                 .stderr(File::options().create(true).append(true).open(log_path)?)
                 .spawn()

@@ -46,7 +46,7 @@ struct Arguments {
 
 fn record_case(case: &Case, arguments: &Arguments, log_directory: &Path) -> Result<Record> {
     let (api, are_faults_finished) = (&api::LoadBalancer::default(), &AtomicBool::new(false));
-    let mut cluster = cluster::Cluster::new(&arguments.binary, log_directory, api)?;
+    let mut cluster = cluster::Cluster::new(&arguments.binary, log_directory, api, case.bootstrap_server_id)?;
     cluster.start_servers(1..=case.server_count)?;
     cluster.wait_until_ready()?;
     let (rooms, script_result) = std::thread::scope(|scope| {

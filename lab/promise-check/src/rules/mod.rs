@@ -20,12 +20,16 @@ const PREDICTION_WINDOW_FRAMES: u32 = 30;
 /// A pause is recorded once its fault is complete, which can take this long.
 const MAX_INJECTION_MS: u64 = 200;
 const MAX_RESUME_MS: u64 = 3000;
-const MAX_MISSED_PERCENT: usize = 10;
+const MAX_CASE_MISSED_PERCENT: usize = 1;
+/// Of a player's due inputs, or of one second's if it has fewer.
+const MAX_PLAYER_MISSED_PERCENT: usize = 10;
 
 #[derive(Debug, Default)]
 pub struct Totals {
     pub room_count: usize,
     pub frame_count: usize,
+    pub due_input_count: usize,
+    pub missed_input_count: usize,
     pub api_call_count: usize,
     pub timely_return_count: usize,
     pub late_return_count: usize,
@@ -57,6 +61,10 @@ pub fn check_record(record: &Record) -> Report {
             checker.check_outcome(client);
             checker.check_progress(client);
         }
+    }
+    let Totals { due_input_count, missed_input_count, .. } = report.totals;
+    if missed_input_count * 100 > due_input_count * MAX_CASE_MISSED_PERCENT {
+        report.violations.push(("P18", format!("all players missed {missed_input_count} of {due_input_count} inputs")));
     }
     report
 }
@@ -219,7 +227,9 @@ impl RoomChecker<'_> {
         let due_frames: Vec<_> = client.frames.iter().filter(|confirmed| is_due(confirmed.frame)).collect();
         let (due_count, missed_count) =
             (due_frames.len(), due_frames.iter().filter(|due| due.inputs[seat].is_err()).count());
-        let is_playing = missed_count * 100 <= due_count * MAX_MISSED_PERCENT;
+        self.report.totals.due_input_count += due_count;
+        self.report.totals.missed_input_count += missed_count;
+        let is_playing = missed_count * 100 <= due_count.max(TICK_HZ as usize) * MAX_PLAYER_MISSED_PERCENT;
         require!(self, promise, is_playing, "seat {seat} missed {missed_count} of {due_count} inputs");
     }
 

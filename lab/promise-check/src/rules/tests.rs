@@ -99,7 +99,8 @@ fn planted_seat_and_progress_violations_are_found() {
     assert_violation("P16", "of frames", |room, _| {
         room.clients[0].receipts.values_mut().for_each(|receipt| receipt.0 += receipt.0 / 20);
     });
-    assert_violation("P18", "missed", |room, _| *room = create_record(500).rooms.remove(0));
+    assert_violation("P18", "all players missed 30", |room, _| *room = create_record(570).rooms.remove(0));
+    assert_violation("P18", "seat 0 missed", |room, _| *room = create_record(500).rooms.remove(0));
     assert_violation("P19", "Ended", |room, _| room.clients[0].behavior = Behavior::DuplicateSession);
     assert_violation("P20", "no admission", |room, _| room.clients[0].joined_ms = None);
     assert_violation("P22", "missed", |room, _| {
