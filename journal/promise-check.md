@@ -2,8 +2,65 @@
 
 **Problem.** The checker, the simulator and the product were written together, so they can share a blind spot, and a
 checker rule can be relaxed until a failure goes away. Someone who had written none of them checked the promises again
-with a second checker, on real processes. That checker and its scenarios are kept outside this repository, so that they
-are not tuned along with it.
+with a second checker, on real processes. The first two were kept outside this repository, so nobody else could repeat
+them. The third is `lab/promise-check`; [testing](../docs/testing.md#the-promise-check) says how to run it.
+
+## The third check
+
+### Method
+
+Its only framelog dependency is the client library. Nine cases run plain `framelog serve` processes: a stop, the loss of a
+zone and a second death; kills of all servers and of two; old and empty disks; four kinds of partition; a deploy by
+`/readyz`; and a scale-in and a scale-out with drains, each with and without a bootstrap address. Each case creates a
+room every 0.7 s, with four players and a spectator. One seat is absent for 19.2 or 21.1 s, gets a second session, reports a
+wrong last checksum or none, or never joins. Every 1.5 s each room's key is repeated, and its state, result and replay are fetched.
+
+| Promise | Rule |
+|---|---|
+| P1, P11 | Each log entry, before de-duplication, and each frame has one value. Each replay equals the received frames |
+| P2, P8 | An isolated server, or a cluster without a majority, confirms no input that was sampled in that time |
+| P3, P28 | Each input equals the random bytes that its seat sampled for that frame |
+| P4, P6, P12, P21, P29 | Frames count from 0 to the limit, states equal an offline replay, and prediction stays within 30 frames |
+| P5, P7, P15 | A return within 19.5 s, from a new port, reaches the end. One after 21 s gets `SeatExpired`. Everyone else reaches the end |
+| P9, P16, P17, P23 | No gap over 300 ms, pauses and the 3 s after them aside. A match is at most 0.2% and 300 ms too long |
+| P18, P22 | From 1 s after its join or return a player misses at most 10% of its inputs, and a case at most 1% |
+| P19, P20 | The older of two sessions is superseded. Each join is admitted, and each key makes one room |
+| P30 | Each wrong or silent seat is named, no correct one differs, and `agreed` means that none is named |
+| P31, P33, P34 | No 404. The result never changes, and is served with the replay after the last fault. Drains exit with status 0 |
+| P35, API, operations | A healthy server creates a room in 1 s and answers in 5 s. No server exits by itself or stays unready |
+
+**Not checked:** P10 and P24 beyond one stop and one second death; P13; P14; P16's scale; P19's foreign and ended tokens;
+P25 beyond one absent seat; P26 beyond a new port; P27; P31's end of retention; P32; P35 without a key; hostile input; browsers.
+Links have no delay or loss. A kill keeps the page cache, so it is no power loss. A partition makes sends fail, and is not silent.
+
+**Proof.** Unit tests plant 36 violations in a record. A server with `stall-after-takeover` and `successor-ignores-inputs`
+failed the case `disks` with 98 violations of P9, up to 5.5 s, and 20 of P18. Without them, that case passed.
+
+### Findings
+
+All runs used real processes, tmpfs and 10 cores that builds also used, so the times are noisy.
+
+- **A return to servers that have all gone.** Without `bootstrap-address`, a player who was absent for 19.2 s during a scale-in from
+  nine to three got no answer, and timed out after 60 s, although each drain exited with status 0. This violates P5, and
+  likewise P7 after a scale-out. It did not occur with a bootstrap address.
+- **A brief CPU shortage stops creation for longer.** About 4 s of it gave `at_capacity` for 7 to 8 s, with under 60 rooms.
+- No run had a forked, altered or lost frame, a second room, a 404 or a wrong result.
+
+The check had two faults of its own. With all nine cases at once, servers were overloaded from about 21 s on in two
+runs, and stalled for up to 2.3 s, so four run at once. And 3 missed inputs of 17 failed the 10% limit in a case that missed 0.03%.
+That limit now applies to at least 60 inputs, and the 1% limit was added.
+
+### Review of changed tests and checker rules
+
+| Change since `402d2b3` | Verdict |
+|---|---|
+| `admitted_share_min` ignored refusals in `pause` and `abort` windows | Weaker, and without limit for a fault that never heals. Restored |
+| A stop of the load generator of 50 ms excuses a stall | Sound, and the probes' figure excuses nothing. But one stop of any length left no trace. It is now reported, and over 300 ms it voids the run |
+| `stall_max_ms = 6000` while all servers stop repeatedly | Not weaker, since there was no gate, but the stall is 900 ms (simulated). Now 1,200 |
+| `stall_max_ms` of 400 and 2,000 in two simulations | Not weaker. They bound stalls of 348 and 1,828 ms, which remain violations of P9 |
+| `stall_max_ms = 2000` in the tests on real processes | Not weaker, and no evidence for P9 |
+| `probe_stall_max_ms` in `rolling-restart.toml` and the demo | As strict: it is the former `failover_stall_max_ms`. The gate of 300 ms still needs a probe room that was hit, and now covers every client |
+| Scripted checker tests declare their pauses, raise `creation_max_ms` or join earlier | As strict: their records broke new rules, and their assertions remain. The test of a return beside a stopped server is stricter |
 
 ## The second check
 

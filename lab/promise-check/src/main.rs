@@ -11,8 +11,10 @@ mod rules;
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::num::NonZeroU8;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result};
@@ -36,6 +38,9 @@ struct Arguments {
     /// Runs only this case.
     #[arg(long, value_parser = PossibleValuesParser::new(CASES.iter().map(|case| case.name)))]
     case: Option<String>,
+    /// How many cases run at once. Each needs two idle cores.
+    #[arg(long, default_value = "4")]
+    jobs: NonZeroU8,
     /// The time between two new rooms of a case.
     #[arg(long, default_value_t = 700)]
     room_interval_ms: u64,
@@ -97,16 +102,23 @@ fn run_case(case: &Case, arguments: &Arguments) -> Result<bool> {
 
 /// Returns whether all selected cases passed.
 fn run_child_processes(arguments: &Arguments) -> Result<bool> {
-    let mut children = Vec::new();
-    for (index, case) in CASES.iter().enumerate() {
-        if arguments.case.as_ref().is_none_or(|name| name == case.name) {
+    let is_selected = |index: &usize| arguments.case.as_ref().is_none_or(|name| name == CASES[*index].name);
+    // The last cases take longest, so they start first.
+    let pending_indices = Mutex::new((0..CASES.len()).rev().filter(is_selected));
+    let run_worker = || -> Result<bool> {
+        std::iter::from_fn(|| pending_indices.lock().unwrap().next()).try_fold(true, |has_passed, index| {
             let mut command = Command::new("unshare");
             command.args(["--map-root-user", "--net", "sh", "-c", NAMESPACE_SCRIPT, "sh"]);
             command.args(std::env::args_os()).arg(format!("--child-case-index={index}"));
-            children.push(command.spawn().context("cannot run unshare")?);
-        }
-    }
-    children.iter_mut().try_fold(true, |has_passed, child| Ok(child.wait()?.success() && has_passed))
+            Ok(command.status().context("cannot run unshare")?.success() && has_passed)
+        })
+    };
+    std::thread::scope(|scope| {
+        let workers: Vec<_> = (0..arguments.jobs.get()).map(|_| scope.spawn(run_worker)).collect();
+        workers
+            .into_iter()
+            .try_fold(true, |has_passed, worker| Ok(worker.join().expect("a worker panicked")? && has_passed))
+    })
 }
 
 fn main() -> Result<ExitCode> {
