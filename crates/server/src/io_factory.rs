@@ -1,7 +1,7 @@
 //! The point at which a test harness puts itself between a server and its sockets, disks and clock.
 
 use std::sync::Arc;
-use std::time::{Instant, SystemTime};
+use std::time::Instant;
 
 use framelog_fs::{FileSystem, RealFileSystem};
 use framelog_net::DatagramSocket;
@@ -32,11 +32,6 @@ pub trait IoFactory: Send + Sync {
     /// Returns the monotonic time that the nodes see. `start` is the instant at which the server started.
     fn get_time_us(&self, start: Instant) -> u64 {
         start.elapsed().as_micros() as u64
-    }
-
-    /// Returns the wall-clock time, which may step in either direction. A server reads that clock nowhere else.
-    fn get_wall_time(&self) -> SystemTime {
-        SystemTime::now()
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 use std::{fs, io};
 
 use framelog_fs::ignore_not_found;
@@ -31,6 +32,16 @@ pub fn find_unreadable_offset(path: &Path) -> Option<u64> {
 /// The inode number keeps the marker from applying to a later file of the same name.
 fn get_sector_marker_path(path: &Path) -> PathBuf {
     path.with_extension(format!("unreadable-{}", path.metadata().map_or(0, |metadata| metadata.ino())))
+}
+
+/// Subtracts `age_us` from the modification time of `path` and of everything below it.
+pub fn age_files(path: &Path, age_us: i64) -> io::Result<()> {
+    let Some(file) = ignore_not_found(fs::File::open(path))? else { return Ok(()) };
+    let (metadata, age) = (file.metadata()?, Duration::from_micros(age_us.unsigned_abs()));
+    if metadata.is_dir() {
+        fs::read_dir(path)?.try_for_each(|entry| age_files(&entry?.path(), age_us))?;
+    }
+    file.set_modified(if age_us < 0 { metadata.modified()? + age } else { metadata.modified()? - age })
 }
 
 /// Removes a directory tree if it exists.

@@ -108,7 +108,7 @@ impl FaultInjector {
                 self.cluster.set_throttled(server, false);
                 self.cluster.set_impairments(server, impairments);
             }
-            ServerAction::StepClock { step_us } => self.cluster.step_wall_clock(server, step_us),
+            ServerAction::StepClock { step_us } => self.cluster.step_wall_clock(server, step_us)?,
         }
         Ok(())
     }

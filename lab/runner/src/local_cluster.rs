@@ -29,7 +29,6 @@ struct Server {
     ports: PortBlock,
     api_client: ApiClient,
     impairments: Impairments,
-    wall_clock_offset_us: i64,
     is_paused: bool,
     is_clock_frozen: bool,
     is_throttled: bool,
@@ -76,7 +75,6 @@ impl LocalCluster {
                 api_client: ApiClient::new(ports.get_api_address(), &api_key),
                 ports,
                 impairments: Impairments::default(),
-                wall_clock_offset_us: 0,
                 is_paused: false,
                 is_clock_frozen: false,
                 is_throttled: false,
@@ -218,11 +216,9 @@ impl LocalCluster {
         self.servers[index].impairments = impairments;
     }
 
-    /// Moves a server's wall clock by `step_us`, which outlasts its restarts. Panics without `emulation`.
-    pub fn step_wall_clock(&mut self, index: usize, step_us: i64) {
-        let server = &mut self.servers[index];
-        server.wall_clock_offset_us = server.wall_clock_offset_us.saturating_add(step_us);
-        server.send_control(&Control::SetWallClockOffset { offset_us: server.wall_clock_offset_us });
+    /// Ages a server's files by `step_us`, as a step of its wall clock does. A lint keeps it from reading that clock.
+    pub fn step_wall_clock(&self, index: usize, step_us: i64) -> Result<()> {
+        Ok(disk::age_files(&self.get_data_directory(index), step_us)?)
     }
 
     /// Copies a server's data directory, for a later [`Self::start_server`] with [`DiskState::Snapshot`].
@@ -321,7 +317,6 @@ impl LocalCluster {
             peer_addresses: peer_addresses.collect(),
             tracks_unsynced_writes: emulation.tracks_unsynced_writes,
             impairments: self.servers[index].impairments.clone(),
-            wall_clock_offset_us: self.servers[index].wall_clock_offset_us,
         }
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::process::ExitStatus;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use framelog_client::{Request, RequestSource, SessionConfig, UdpSession};
 use framelog_protocol::Replay;
@@ -189,11 +189,8 @@ fn old_file_times_and_a_wall_clock_step_do_not_end_retention() {
     deploy_with_empty_disks(&mut cluster, 0..3);
     let step = Duration::from_secs(7200);
     for index in 0..3 {
-        cluster.step_wall_clock(index, step.as_micros() as i64);
         cluster.kill_server(index);
-        for entry in std::fs::read_dir(cluster.get_data_directory(index).join("replays/0")).unwrap() {
-            std::fs::File::open(entry.unwrap().path()).unwrap().set_modified(SystemTime::now() - step).unwrap();
-        }
+        cluster.step_wall_clock(index, step.as_micros() as i64).unwrap();
     }
     (0..3).for_each(|index| cluster.start_server(index, RestartDisk::default()).unwrap());
     cluster.wait_until_ready().unwrap();

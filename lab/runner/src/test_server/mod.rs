@@ -7,9 +7,9 @@ mod socket;
 mod storage;
 
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use framelog_fs::FileSystem;
@@ -21,7 +21,6 @@ use serde::{Deserialize, Serialize};
 use self::socket::FaultySocket;
 use self::storage::{DiskFaults, FaultyFileSystem};
 use crate::json_lines::{read_json_lines, write_json_line};
-use crate::scenario_clock::get_unix_time_us;
 use crate::undo_log::UndoLog;
 
 const TRAFFIC_NOTICE_INTERVAL: Duration = Duration::from_millis(100);
@@ -36,7 +35,6 @@ pub(crate) struct Setup {
     pub peer_addresses: Vec<(SocketAddr, usize)>,
     pub tracks_unsynced_writes: bool,
     pub impairments: Impairments,
-    pub wall_clock_offset_us: i64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -44,7 +42,6 @@ pub(crate) enum Control {
     SetImpairments(Impairments),
     FreezeClock,
     ResumeClock,
-    SetWallClockOffset { offset_us: i64 },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -61,7 +58,6 @@ struct FaultState {
     setup: Setup,
     impairments: Mutex<Arc<Impairments>>,
     clock: Mutex<ClockFreeze>,
-    wall_clock_offset_us: AtomicI64,
     client_packet_count: AtomicU64,
 }
 
@@ -84,7 +80,6 @@ impl FaultState {
     fn apply_control(&self, control: Control) {
         match control {
             Control::SetImpairments(impairments) => *self.impairments.lock().unwrap() = Arc::new(impairments),
-            Control::SetWallClockOffset { offset_us } => self.wall_clock_offset_us.store(offset_us, Ordering::Relaxed),
             Control::FreezeClock => _ = self.clock.lock().unwrap().frozen_at.get_or_insert_with(Instant::now),
             Control::ResumeClock => {
                 let clock = &mut *self.clock.lock().unwrap();
@@ -139,11 +134,6 @@ impl IoFactory for FaultyIo {
         let elapsed = (clock.frozen_at.unwrap_or_else(Instant::now) - clock.hidden_time).duration_since(start);
         self.clock_offset_us + (elapsed.as_micros() as f64 * self.clock_rate) as u64
     }
-
-    fn get_wall_time(&self) -> SystemTime {
-        let offset_us = self.state.wall_clock_offset_us.load(Ordering::Relaxed);
-        SystemTime::UNIX_EPOCH + Duration::from_micros(get_unix_time_us().saturating_add_signed(offset_us))
-    }
 }
 
 /// Runs a server under the control of the process that holds its standard input.
@@ -151,13 +141,7 @@ pub fn run_test_server(options: ServeOptions) -> anyhow::Result<()> {
     let config = options.resolve()?;
     let setup: Setup = read_json_lines(std::io::stdin().lock()).next().context("standard input has no setup line")?;
     let impairments = Mutex::new(Arc::new(setup.impairments.clone()));
-    let state = Arc::new(FaultState {
-        wall_clock_offset_us: setup.wall_clock_offset_us.into(),
-        setup,
-        impairments,
-        clock: Mutex::default(),
-        client_packet_count: 0.into(),
-    });
+    let state = Arc::new(FaultState { setup, impairments, clock: Mutex::default(), client_packet_count: 0.into() });
     let (control_state, traffic_state) = (state.clone(), state.clone());
     std::thread::spawn(move || {
         read_json_lines(std::io::stdin().lock()).try_for_each(|control| {
