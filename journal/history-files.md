@@ -35,6 +35,7 @@ Each part has its own effect. The checkpoint removes the stall, and flushing bou
 | `large-history`, real processes on a busy machine | 96 | 110 |
 | `large-history-late`, 402d2b3, simulated | 105 | never resumes |
 | `large-history-late`, simulated | 113 | 105 |
+| `large-history-late`, real processes on a busy machine | 99 | 114 |
 | The same with the deaths after 14,000 s (1.7 GB), simulated | 111 | 103 |
 
 The prefix of `large-history-late` followed in 29 s, or 7.6 MB/s (simulated). One room has one run in flight, so this is
@@ -78,3 +79,5 @@ With the flush threshold at 0, every room of a seed has history files. Three of 
   those entries loses its disk in that time, the match goes on, but its replay and catch-up from before the gap are lost.
   A follower within eight tails of the leader therefore gets ordinary appends.
 - Files are verified at a start and when they are read. Nothing scrubs them in between.
+- Appends still have a window of 16 KiB, and repeat everything after a loss. In one seed with the largest room, 2% loss
+  between servers and 8 ms syncs, a learner stayed unpromoted for 15 s, at the end 86 entries behind.
