@@ -12,7 +12,8 @@ keeps its boot id and forgets votes and acknowledgements. Nothing noticed this.
 
 A node that is told a number above its own handles nothing more, not even the rest of that datagram, and the process exits with an error. Its next start is a new
 member with an old disk, which the fault model covers. In `a_node_restored_from_a_memory_snapshot_stops_at_its_first_heartbeat`, an exact earlier copy of a leader
-stops within 15 ms of simulated time, and the match goes on. No real virtual machine was restored.
+stops within 15 ms of simulated time, and the match goes on. On real processes, a build with a fixed boot id stood in for a restore: the restarted server exited within 62 ms (one run).
+No real virtual machine was restored.
 
 **What remains.** A and C commit entries while B is cut off from both. A is restored to the start of that time, and now reaches B but not C. To A and B this is the
 execution in which A was only paused and C died, where they must go on. A player with the newer entries ends the match with an explicit error. The number also stops

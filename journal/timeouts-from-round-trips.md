@@ -32,3 +32,6 @@ a leader's return during the election or a recovery by all nodes at most 3.
 
 **Two mistakes.** A handover's order at first still went out after a fixed 10 ms. With syncs of 5 ms it sometimes overtook the target's sync, and the stall was 40 ms instead of 28.
 It now allows for the sync. The leader first refreshed its timeouts only when one fired, which is never while entries flow. A handover test whose links slowed down in mid-match found that.
+
+**The window also assumed a short round trip.** 16 KiB per round trip is 68 KB/s at 241 ms, half of what the largest room appends, so such a match hung (seed 2112954).
+The window now follows the exchange too.

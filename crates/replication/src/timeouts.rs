@@ -3,7 +3,7 @@
 
 use framelog_protocol::{MAX_TICK_HZ, MemberId};
 
-use crate::Host;
+use crate::{Host, MAX_PAYLOAD_BYTES};
 
 /// The longest supported round trip between two servers of a room.
 pub const MAX_ROUND_TRIP_US: u64 = 250_000;
@@ -20,6 +20,7 @@ const WITNESS_MARGIN_US: u64 = 2_000_000;
 const REPLY_MARGIN_US: u64 = 40_000;
 /// How many entries a peer that counts as caught up may lack, besides those in flight.
 const LAG_MARGIN: u32 = 16;
+const MIN_WINDOW_BYTES: usize = 16 * 1024;
 
 const _: () = assert!(2 * RETRY_INTERVAL_US < CAMPAIGN_MARGIN_US && CAMPAIGN_MARGIN_US < WITNESS_MARGIN_US);
 
@@ -90,6 +91,11 @@ impl Timeouts {
     /// random part that separates rivals. `failure_count` earlier ballots have committed nothing.
     pub fn get_backoff_us(self, failure_count: u32, random: u64) -> u64 {
         self.round_trip_us + random % apply_backoff(RETRY_INTERVAL_US + self.round_trip_us / 2, failure_count) + 1
+    }
+
+    /// Returns how many bytes may be unacknowledged: twice what the largest room appends in one exchange, so a peer catches up.
+    pub fn get_window_bytes(self) -> usize {
+        (2 * (self.get_max_lag() - LAG_MARGIN) as usize * MAX_PAYLOAD_BYTES).max(MIN_WINDOW_BYTES)
     }
 
     /// Returns how many entries a peer that keeps up can have unacknowledged.

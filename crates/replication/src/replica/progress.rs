@@ -19,7 +19,6 @@ const MAX_TIMEOUT_COUNT: u8 = 3;
 const TIMEOUT_UPDATE_ENTRY_COUNT: u32 = 256;
 const BUDGET_RETRY_US: u64 = 5_000;
 const MAX_REPEATED_BYTES: usize = 256;
-const MAX_IN_FLIGHT_BYTES: usize = 16 * 1024;
 /// A peer that lacks at most this many times the tail's entry count of the prefix gets them as appends, and so keeps
 /// what it has. That is about 10 s of the largest room.
 const MAX_APPENDED_TAIL_COUNT: u32 = 8;
@@ -193,7 +192,8 @@ impl Progress {
         while self.has_work(log) {
             let is_window_open = || {
                 !(self.is_probing || needs_checkpoint)
-                    && log.get_span(self.base_length, self.sent_length, MAX_IN_FLIGHT_BYTES).0 == self.sent_length
+                    && log.get_span(self.base_length, self.sent_length, self.timeouts.get_window_bytes()).0
+                        == self.sent_length
             };
             if self.is_suspected {
                 self.send_append(now_us, tail_start, source, host);
@@ -235,7 +235,7 @@ impl Progress {
             return Some(self.base_length);
         }
         let is_window_open =
-            !self.is_probing && log.get_tail_offset(self.sent_length) - base_offset < MAX_IN_FLIGHT_BYTES;
+            !self.is_probing && log.get_tail_offset(self.sent_length) - base_offset < self.timeouts.get_window_bytes();
         is_window_open.then_some(self.sent_length)
     }
 
