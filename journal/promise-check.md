@@ -38,12 +38,16 @@ failed the case `disks` with 98 violations of P9, up to 5.5 s, and 20 of P18. Wi
 
 ### Findings
 
-All runs used real processes, tmpfs and 10 cores that builds also used, so the times are noisy.
+All runs used real processes, tmpfs and 10 cores that builds also used, so the times are noisy. At `133c56b` the check took
+197 s for 511 rooms, 1.78 million delivered frames and 35,278 API calls. Seven cases passed, and the longest stall was 246 ms.
 
 - **A return to servers that have all gone.** Without `bootstrap-address`, a player who was absent for 19.2 s during a scale-in from
   nine to three got no answer, and timed out after 60 s, although each drain exited with status 0. This violates P5, and
   likewise P7 after a scale-out. It did not occur with a bootstrap address.
 - **A brief CPU shortage stops creation for longer.** About 4 s of it gave `at_capacity` for 7 to 8 s, with under 60 rooms.
+- **Skipped inputs without a fault.** Two seats missed 15 of 144 inputs between two partitions, which fails P18. Most of
+  the traced seat's were never sampled. That run's cases missed 0.15 to 0.41%, and those of an earlier one 0.02 to 0.06%. The cause is unknown; the
+  clients' 4 ms polling on a link without delay may contribute.
 - No run had a forked, altered or lost frame, a second room, a 404 or a wrong result.
 
 The check had two faults of its own. With all nine cases at once, servers were overloaded from about 21 s on in two
