@@ -8,7 +8,7 @@ use framelog_protocol::{
 
 /// Returns a two-frame match in which seat 1 is late for frame 1.
 fn encode_replay() -> Vec<u8> {
-    let settings = RoomSettings { seat_count: 2, tick_hz: 60, input_bytes: 1, join_timeout_ms: 1000, frame_limit: 2 };
+    let settings = RoomSettings::new(2, 60, 1).with_join_timeout_ms(1000).with_frame_limit(2);
     let mut kinds = SlotKinds::default();
     kinds.set(1, SlotKind::Late);
     let entries = [

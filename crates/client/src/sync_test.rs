@@ -3,7 +3,7 @@
 //! Each frame is also simulated with missed markers in place of its inputs, when it is new and again at the depth of
 //! the rollback. Those results are discarded like mispredictions, so the confirmed frames hold the game's own inputs.
 
-use framelog_protocol::{DEFAULT_JOIN_TIMEOUT_MS, RoomSettings, SeatSet, SettingsError};
+use framelog_protocol::{RoomSettings, SeatSet, SettingsError};
 
 use crate::local_inputs::LocalInputs;
 use crate::request::{RequestKind, RequestQueue};
@@ -44,8 +44,7 @@ pub struct SyncTestSession {
 impl SyncTestSession {
     /// `check_distance_frames` is the depth of each rollback.
     pub fn new(seat_count: usize, input_bytes: usize, check_distance_frames: u32) -> Result<Self, SettingsError> {
-        RoomSettings { seat_count, input_bytes, tick_hz: 1, join_timeout_ms: DEFAULT_JOIN_TIMEOUT_MS, frame_limit: 1 }
-            .validate()?;
+        RoomSettings::new(seat_count, 1, input_bytes).validate()?;
         if !(1..=MAX_CHECK_DISTANCE_FRAMES).contains(&check_distance_frames) {
             let (value, maximum) = (check_distance_frames.into(), MAX_CHECK_DISTANCE_FRAMES.into());
             return Err(SettingsError { field: "check_distance_frames", value, maximum });

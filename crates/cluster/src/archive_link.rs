@@ -7,15 +7,15 @@ use std::path::Path;
 use framelog_archive::{Archive, ArchiveFiles, ReadError};
 use framelog_file_queue::{ChunkStream, FileQueue};
 use framelog_fs::FileSystem;
-use framelog_protocol::{Member, NodeId, RoomId};
+use framelog_protocol::{MAX_WAIT_MS, Member, NodeId, RoomId};
 
 use crate::message::{Caller, Context, Message, REPLAY_PIECE_BYTES, Reply};
 use crate::state::State;
 use crate::view::View;
 use crate::{LocalRoom, NodeState, RoomInfo};
 
-/// The first byte of a stored result. [`RoomInfo`] follows in postcard's encoding, as in the files of release 0.1.0.
-const RESULT_VERSION: u8 = 1;
+/// The first byte of a stored result. [`RoomInfo`] follows in postcard's encoding.
+const RESULT_VERSION: u8 = 2;
 /// A caller that does not fit gets its answer by retransmitting.
 const MAX_PENDING_READ_COUNT: usize = 4096;
 
@@ -51,7 +51,17 @@ impl framelog_archive::Host for Context<'_> {
 }
 
 fn decode_result(bytes: &[u8]) -> Option<RoomInfo> {
-    postcard::from_bytes(bytes.strip_prefix(&[RESULT_VERSION])?).ok()
+    match bytes.split_first()? {
+        (&RESULT_VERSION, fields) => postcard::from_bytes(fields).ok(),
+        (1, fields) => {
+            // Version 1 lacks `max_wait_ms`, which follows the room id and five other settings.
+            let (first_fields, other_fields) = postcard::take_from_bytes::<(RoomId, [u32; 5])>(fields).ok()?;
+            let mut fields = postcard::to_stdvec(&(first_fields, MAX_WAIT_MS)).ok()?;
+            fields.extend_from_slice(other_fields);
+            postcard::from_bytes(&fields).ok()
+        }
+        _ => None,
+    }
 }
 
 impl State {

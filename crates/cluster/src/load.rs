@@ -179,9 +179,8 @@ mod tests {
 
     #[test]
     fn a_room_costs_its_most_used_resource() {
-        let get_cost = |seat_count, tick_hz, input_bytes| {
-            get_room_cost(&RoomSettings { seat_count, tick_hz, input_bytes, join_timeout_ms: 1, frame_limit: 1 })
-        };
+        let get_cost =
+            |seat_count, tick_hz, input_bytes| get_room_cost(&RoomSettings::new(seat_count, tick_hz, input_bytes));
         assert_eq!(get_cost(4, 60, 8), STANDARD_ROOM_COST);
         assert_eq!(get_cost(2, 1, 1), STANDARD_ROOM_COST / 4);
         assert_eq!(get_cost(16, 120, 8), 8 * STANDARD_ROOM_COST);

@@ -29,7 +29,7 @@ fn create_token() -> CString {
         key_id: KeyId(1),
         room_id: RoomId(7),
         grant: Grant::Player { seats: SeatSet(0b110) },
-        settings: RoomSettings { seat_count: 4, tick_hz: 60, input_bytes: 2, join_timeout_ms: 1000, frame_limit: 60 },
+        settings: RoomSettings::new(4, 60, 2).with_join_timeout_ms(1000).with_frame_limit(60),
         client_key: ClientKey([0; 32]),
         addresses: AddressList::from_iter(["127.0.0.1:7700".parse().unwrap()]),
     };

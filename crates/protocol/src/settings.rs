@@ -13,9 +13,16 @@ pub const DEFAULT_JOIN_TIMEOUT_MS: u32 = 30_000;
 pub const MAX_MATCH_DURATION_S: u32 = 4 * 3600;
 /// How long a seat is kept for a player who is not heard, counted in confirmed frames.
 pub const RECONNECT_WINDOW_MS: u32 = 20_000;
+/// The default and the limit of `max_wait_ms`. A tick, this wait and a failover take under 300 ms together.
+pub const MAX_WAIT_MS: u32 = 200;
+/// Set in the encoded `seat_count` if `max_wait_ms` is encoded, which release 0.1.0 never does.
+const MAX_WAIT_FLAG: usize = 0x20;
+/// The `max_wait_ms` of an encoding without that flag. Stored logs depend on it.
+const IMPLIED_MAX_WAIT_MS: u32 = 200;
 
 /// The parameters of a room.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
+#[non_exhaustive]
 pub struct RoomSettings {
     pub seat_count: usize,
     pub tick_hz: u32,
@@ -25,6 +32,8 @@ pub struct RoomSettings {
     pub join_timeout_ms: u32,
     /// The match ends after this many frames, unless it is ended earlier.
     pub frame_limit: u32,
+    /// The longest time after its due time for which a frame waits for a late input.
+    pub max_wait_ms: u32,
 }
 
 /// A setting outside its range.
@@ -37,6 +46,42 @@ pub struct SettingsError {
 }
 
 impl RoomSettings {
+    /// Returns settings whose other fields have the room API's defaults.
+    pub const fn new(seat_count: usize, tick_hz: u32, input_bytes: usize) -> Self {
+        Self {
+            seat_count,
+            tick_hz,
+            input_bytes,
+            join_timeout_ms: DEFAULT_JOIN_TIMEOUT_MS,
+            frame_limit: MAX_MATCH_DURATION_S.saturating_mul(tick_hz),
+            max_wait_ms: MAX_WAIT_MS,
+        }
+    }
+
+    pub const fn with_seat_count(self, seat_count: usize) -> Self {
+        Self { seat_count, ..self }
+    }
+
+    pub const fn with_tick_hz(self, tick_hz: u32) -> Self {
+        Self { tick_hz, ..self }
+    }
+
+    pub const fn with_input_bytes(self, input_bytes: usize) -> Self {
+        Self { input_bytes, ..self }
+    }
+
+    pub const fn with_join_timeout_ms(self, join_timeout_ms: u32) -> Self {
+        Self { join_timeout_ms, ..self }
+    }
+
+    pub const fn with_frame_limit(self, frame_limit: u32) -> Self {
+        Self { frame_limit, ..self }
+    }
+
+    pub const fn with_max_wait_ms(self, max_wait_ms: u32) -> Self {
+        Self { max_wait_ms, ..self }
+    }
+
     pub fn validate(&self) -> Result<(), SettingsError> {
         let check_range = |field, value, maximum| match (1..=maximum).contains(&value) {
             true => Ok(()),
@@ -47,6 +92,7 @@ impl RoomSettings {
         let max_input_bytes = MAX_INPUT_BYTES.min(MAX_FRAME_INPUT_BYTES / self.seat_count);
         check_range("input_bytes", self.input_bytes as u64, max_input_bytes as u64)?;
         check_range("join_timeout_ms", self.join_timeout_ms.into(), MAX_JOIN_TIMEOUT_MS.into())?;
+        check_range("max_wait_ms", self.max_wait_ms.into(), MAX_WAIT_MS.into())?;
         check_range("frame_limit", self.frame_limit.into(), (MAX_MATCH_DURATION_S * self.tick_hz).into())
     }
 
@@ -63,20 +109,26 @@ impl RoomSettings {
     }
 
     pub fn encode(&self, writer: &mut impl Writer) {
-        writer.write_varint(self.seat_count as u64);
+        let has_max_wait = self.max_wait_ms != IMPLIED_MAX_WAIT_MS;
+        writer.write_varint((self.seat_count | if has_max_wait { MAX_WAIT_FLAG } else { 0 }) as u64);
         writer.write_varint(self.tick_hz);
         writer.write_varint(self.input_bytes as u64);
         writer.write_varint(self.join_timeout_ms);
         writer.write_varint(self.frame_limit);
+        if has_max_wait {
+            writer.write_varint(self.max_wait_ms);
+        }
     }
 
     pub fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let first_field: usize = reader.read_varint()?;
         let settings = Self {
-            seat_count: reader.read_varint()?,
+            seat_count: first_field & !MAX_WAIT_FLAG,
             tick_hz: reader.read_varint()?,
             input_bytes: reader.read_varint()?,
             join_timeout_ms: reader.read_varint()?,
             frame_limit: reader.read_varint()?,
+            max_wait_ms: if first_field & MAX_WAIT_FLAG == 0 { IMPLIED_MAX_WAIT_MS } else { reader.read_varint()? },
         };
         settings.validate().map_err(|error| DecodeError::Invalid(error.field))?;
         Ok(settings)

@@ -2,8 +2,7 @@
 
 use framelog_protocol::*;
 
-const SETTINGS: RoomSettings =
-    RoomSettings { seat_count: 2, tick_hz: 60, input_bytes: 2, join_timeout_ms: 1000, frame_limit: 100 };
+const SETTINGS: RoomSettings = RoomSettings::new(2, 60, 2).with_join_timeout_ms(1000).with_frame_limit(100);
 const SEAT_0: SeatSet = SeatSet(1);
 const END: Entry =
     Entry::Ended(End { reason: EndReason::Requested, last_agreed_frame: Some(0), reporting_seats: SeatSet(1) });
@@ -111,8 +110,19 @@ fn a_replay_detects_every_changed_byte_and_a_missing_end() {
 #[test]
 fn settings_name_the_field_that_is_out_of_range() {
     let get_field = |settings: RoomSettings| settings.validate().err().map(|error| error.field);
-    assert_eq!(get_field(RoomSettings { seat_count: 8, input_bytes: 128, ..SETTINGS }), None);
-    assert_eq!(get_field(RoomSettings { seat_count: 9, input_bytes: 128, ..SETTINGS }), Some("input_bytes"));
-    assert_eq!(get_field(RoomSettings { seat_count: 0, ..SETTINGS }), Some("seat_count"));
-    assert_eq!(get_field(RoomSettings { tick_hz: 121, ..SETTINGS }), Some("tick_hz"));
+    assert_eq!(get_field(SETTINGS.with_seat_count(8).with_input_bytes(128)), None);
+    assert_eq!(get_field(SETTINGS.with_seat_count(9).with_input_bytes(128)), Some("input_bytes"));
+    assert_eq!(get_field(SETTINGS.with_seat_count(0)), Some("seat_count"));
+    assert_eq!(get_field(SETTINGS.with_tick_hz(121)), Some("tick_hz"));
+}
+
+#[test]
+fn settings_encode_max_wait_only_if_it_differs_from_the_default() {
+    let settings = RoomSettings::new(16, 60, 8).with_join_timeout_ms(100).with_frame_limit(9);
+    for (max_wait_ms, expected_bytes) in [(200, &[16, 60, 8, 100, 9][..]), (75, &[48, 60, 8, 100, 9, 75])] {
+        let (settings, mut bytes) = (settings.with_max_wait_ms(max_wait_ms), Vec::new());
+        settings.encode(&mut bytes);
+        assert_eq!(bytes, expected_bytes);
+        assert_eq!(RoomSettings::decode(&mut framelog_protocol::Reader::new(&bytes)), Ok(settings));
+    }
 }

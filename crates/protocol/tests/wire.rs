@@ -6,8 +6,7 @@ use framelog_protocol::*;
 
 const OLD_SECRET: &str = "the old cluster secret";
 const NEW_SECRET: &str = "the new cluster secret";
-const SETTINGS: RoomSettings =
-    RoomSettings { seat_count: 4, tick_hz: 60, input_bytes: 8, join_timeout_ms: 1000, frame_limit: 100 };
+const SETTINGS: RoomSettings = RoomSettings::new(4, 60, 8).with_join_timeout_ms(1000).with_frame_limit(100);
 
 fn build_addresses() -> AddressList {
     (7000..7004).map(|port| SocketAddr::from((std::net::Ipv6Addr::LOCALHOST, port))).collect()

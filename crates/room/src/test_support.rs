@@ -15,7 +15,7 @@ use crate::{RoomCounters, TrafficClass};
 pub const SECOND_US: u64 = 1_000_000;
 pub const TICK_US: u64 = 20_000;
 pub const SETTINGS: RoomSettings =
-    RoomSettings { seat_count: 4, tick_hz: 50, input_bytes: 1, join_timeout_ms: 5000, frame_limit: 10_000 };
+    RoomSettings::new(4, 50, 1).with_join_timeout_ms(5000).with_frame_limit(10_000).with_max_wait_ms(100);
 
 pub fn create_member(index: u8) -> Member {
     let node_id = NodeId { server_id: ServerId(index.into()), thread_index: 0 };

@@ -19,7 +19,7 @@ pub const INPUT_BYTES: usize = 4;
 pub const HOSTILE_SEAT: usize = 2;
 pub(crate) const NODE_COUNT: usize = 3;
 pub(crate) const SETTINGS: RoomSettings =
-    RoomSettings { seat_count: 3, tick_hz: 60, input_bytes: INPUT_BYTES, join_timeout_ms: 20, frame_limit: 36_000 };
+    RoomSettings::new(3, 60, INPUT_BYTES).with_join_timeout_ms(20).with_frame_limit(36_000);
 /// The length of one step, which is also the delay of every datagram.
 const STEP_US: u64 = 2_000;
 const CLIENT_PORT: u16 = 7000;

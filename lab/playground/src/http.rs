@@ -77,6 +77,7 @@ async fn create_match(State(playground): State<SharedPlayground>) -> Result<Json
         tick_hz: TICK_HZ,
         input_bytes: 1,
         join_timeout_ms: None,
+        max_wait_ms: None,
         frame_limit: Some(frame_limit),
         seat_groups: Vec::new(),
     };

@@ -136,6 +136,8 @@ pub struct RoomClass {
     #[serde(default)]
     pub input_changes_per_s: Distribution,
     pub match_length_s: Distribution,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_wait_ms: Option<u32>,
     pub profile: Option<String>,
     #[serde(default)]
     pub shared_link: bool,

@@ -1,6 +1,6 @@
 //! Everything that is scripted for one room, as a pure function of the scenario and the room's arrival.
 
-use framelog_protocol::{MAX_JOIN_TIMEOUT_MS, MAX_MATCH_DURATION_S, RoomSettings};
+use framelog_protocol::{MAX_JOIN_TIMEOUT_MS, MAX_MATCH_DURATION_S, MAX_WAIT_MS, RoomSettings};
 
 use crate::actions::{draw_actions, find_spectator_join_us};
 use crate::{Action, PROBE_PROFILE, RandomStream, RoomArrival, Scenario};
@@ -86,13 +86,10 @@ impl RoomPlan {
         }
         let frame_limit =
             (length_us * u64::from(tick_hz) / 1_000_000).clamp(1, u64::from(MAX_MATCH_DURATION_S * tick_hz));
-        let settings = RoomSettings {
-            seat_count,
-            tick_hz,
-            input_bytes,
-            join_timeout_ms: (join_timeout_us / 1000) as u32,
-            frame_limit: frame_limit as u32,
-        };
+        let settings = RoomSettings::new(seat_count, tick_hz, input_bytes)
+            .with_join_timeout_ms((join_timeout_us / 1000) as u32)
+            .with_frame_limit(frame_limit as u32)
+            .with_max_wait_ms(class.max_wait_ms.unwrap_or(MAX_WAIT_MS));
         Self {
             arrival,
             settings,

@@ -209,6 +209,13 @@ impl Scenario {
         table.check_distribution("input_bytes", &class.input_bytes, 1.0..=65_536.0)?;
         table.check_distribution("input_changes_per_s", &class.input_changes_per_s, NON_NEGATIVE)?;
         table.check_interval("match_length_s", &class.match_length_s)?;
+        if let Some(max_wait_ms) = class.max_wait_ms {
+            table.check_number(
+                "max_wait_ms",
+                f64::from(max_wait_ms),
+                1.0..=f64::from(framelog_protocol::MAX_WAIT_MS),
+            )?;
+        }
         class.profile.iter().try_for_each(|name| self.check_profile_name(table, "profile", name))
     }
 

@@ -58,6 +58,7 @@ fn c_clients_agree_through_a_failover_and_with_the_replay() {
         tick_hz: 60,
         input_bytes: 2,
         join_timeout_ms: None,
+        max_wait_ms: None,
         frame_limit: Some(FRAME_LIMIT),
         seat_groups: vec![vec![1, 2]],
     };

@@ -78,6 +78,7 @@ pub fn create_room(cluster: &LocalCluster, frame_limit: u32, seat_groups: Vec<Ve
         tick_hz: 60,
         input_bytes: 1,
         join_timeout_ms: None,
+        max_wait_ms: None,
         frame_limit: Some(frame_limit),
         seat_groups,
     };

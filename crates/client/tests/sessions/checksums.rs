@@ -1,6 +1,6 @@
 //! What a match's result says about the players' checksums.
 
-use framelog_client::{Event, RoomSettings, SeatSet, SessionConfig};
+use framelog_client::{Event, SeatSet, SessionConfig};
 use framelog_cluster::ChecksumAgreement::{self, Agreed, Disagreed, Unreported};
 use framelog_cluster::{ApiRequest, ApiResponse, RoomInfo};
 
@@ -11,7 +11,7 @@ const LAST_FRAME: u32 = FRAME_LIMIT - 1;
 
 /// Returns a match of four players, the last of them distant.
 fn create_match() -> World {
-    let settings = RoomSettings { seat_count: 4, frame_limit: FRAME_LIMIT, ..SETTINGS };
+    let settings = SETTINGS.with_seat_count(4).with_frame_limit(FRAME_LIMIT);
     let mut world = World::with_players(settings, SessionConfig::default());
     world.players[3].set_rtt_ms(150);
     world

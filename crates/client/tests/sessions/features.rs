@@ -2,8 +2,7 @@
 
 use framelog_arena::{Arena, ArenaGame};
 use framelog_client::{
-    Event, InputError, JoinError, ReplaySession, RequestSource, RoomSettings, SeatSet, Session, SessionConfig,
-    SessionState,
+    Event, InputError, JoinError, ReplaySession, RequestSource, SeatSet, Session, SessionConfig, SessionState,
 };
 use framelog_cluster::{ApiRequest, ApiResponse};
 
@@ -18,7 +17,7 @@ fn add_spectator(world: &mut World, delay_ms: u32) -> usize {
 
 #[test]
 fn match_reports_its_events_in_order() {
-    let mut world = World::with_players(RoomSettings { frame_limit: 100, ..SETTINGS }, SessionConfig::default());
+    let mut world = World::with_players(SETTINGS.with_frame_limit(100), SessionConfig::default());
     world.run_for_ms(3000);
     for player in &mut world.players {
         player.events.retain(|event| !matches!(event, Event::LeaderChanged { .. }));
@@ -45,7 +44,7 @@ fn every_tick_rate_and_lockstep_play_cleanly() {
         [(1, 30, 0), (10, 8, 0), (30, 8, 1), (120, 30, 0), (60, 0, 3)]
     {
         let config = SessionConfig { prediction_window_frames, input_delay_frames, ..Default::default() };
-        let mut world = World::with_players(RoomSettings { tick_hz, frame_limit: 10_000, ..SETTINGS }, config);
+        let mut world = World::with_players(SETTINGS.with_tick_hz(tick_hz).with_frame_limit(10_000), config);
         world.run_for_ms(4000);
         assert_eq!(world.players[0].stats.missed_count, 0, "{tick_hz} Hz");
         world.measure_for_ms(5000);
@@ -56,7 +55,7 @@ fn every_tick_rate_and_lockstep_play_cleanly() {
 
 #[test]
 fn desync_names_the_first_frame_and_the_minority() {
-    let mut world = World::with_players(RoomSettings { seat_count: 3, ..SETTINGS }, SessionConfig::default());
+    let mut world = World::with_players(SETTINGS.with_seat_count(3), SessionConfig::default());
     world.players[2].desync_frame = Some(90);
     world.run_for_ms(4000);
     for player in &world.players {
@@ -67,7 +66,7 @@ fn desync_names_the_first_frame_and_the_minority() {
 #[test]
 fn one_client_plays_several_seats() {
     let couch_seats = SeatSet::from_iter([0, 2]);
-    let mut world = World::with_room(RoomSettings { seat_count: 3, ..SETTINGS }, vec![couch_seats]);
+    let mut world = World::with_room(SETTINGS.with_seat_count(3), vec![couch_seats]);
     (0..2).for_each(|index| _ = world.add_player(&world.get_token(index), SessionConfig::default()));
     let couch = &mut world.players[0];
     couch.change_probability = 0.0;
@@ -91,7 +90,7 @@ fn one_client_plays_several_seats() {
 #[test]
 fn spectators_watch_from_frame_zero_with_their_delay_through_any_server_death() {
     for stopped_node in 0..3 {
-        let mut world = World::with_players(RoomSettings { frame_limit: 900, ..SETTINGS }, SessionConfig::default());
+        let mut world = World::with_players(SETTINGS.with_frame_limit(900), SessionConfig::default());
         world.run_for_ms(5000);
         let (live, delayed) = (add_spectator(&mut world, 0), add_spectator(&mut world, 2000));
         world.run_for_ms(1000);
@@ -117,7 +116,7 @@ fn spectators_watch_from_frame_zero_with_their_delay_through_any_server_death() 
 
 #[test]
 fn replay_reproduces_the_match() {
-    let mut world = World::with_players(RoomSettings { frame_limit: 200, ..SETTINGS }, SessionConfig::default());
+    let mut world = World::with_players(SETTINGS.with_frame_limit(200), SessionConfig::default());
     world.run_for_ms(5000);
     let mut file = Vec::new();
     loop {

@@ -1,6 +1,6 @@
 //! Time sync, the adaptive deadline and traffic volume.
 
-use framelog_client::{RoomSettings, SessionConfig};
+use framelog_client::SessionConfig;
 
 use crate::player::Execution;
 use crate::world::{SETTINGS, World};
@@ -75,7 +75,7 @@ fn lag_switch_cannot_hold_a_roommate_in_deep_rollback() {
 
 #[test]
 fn traffic_stays_under_6_kb_per_second_each_way() {
-    let mut world = World::with_players(RoomSettings { seat_count: 4, ..SETTINGS }, SessionConfig::default());
+    let mut world = World::with_players(SETTINGS.with_seat_count(4), SessionConfig::default());
     for player in &mut world.players {
         player.set_rtt_ms(50);
         player.change_probability = 10.0 / 60.0;

@@ -1,8 +1,6 @@
 //! Failover, relay, reconnects, refusals and pauses.
 
-use framelog_client::{
-    Checkpoint, Event, JoinError, Refusal, RoomSettings, Session, SessionConfig, SessionError, SessionState,
-};
+use framelog_client::{Checkpoint, Event, JoinError, Refusal, Session, SessionConfig, SessionError, SessionState};
 
 use crate::player::{Execution, Player};
 use crate::world::{SETTINGS, World};
@@ -54,7 +52,7 @@ fn failover_loses_no_input_and_freezes_nobody() {
 #[test]
 fn follower_relays_while_the_leader_is_unreachable() {
     for (is_uplink_blocked, is_downlink_blocked) in [(true, true), (true, false), (false, true)] {
-        let settings = RoomSettings { seat_count: 4, ..SETTINGS };
+        let settings = SETTINGS.with_seat_count(4);
         let mut world = World::with_players(settings, SessionConfig::default());
         world.run_for_ms(1500);
         let leader = world.get_leader();
@@ -130,7 +128,7 @@ fn brief_return_to_any_one_replica_restarts_the_window() {
         for (frame_limit, expected_state) in [(100_000, SessionState::Playing), (300, SessionState::Ended)] {
             for (is_relaunched, is_paused) in [(false, false), (false, true), (true, false), (true, true)] {
                 let run = |absence_ms| {
-                    let mut world = World::with_players(RoomSettings { frame_limit, ..SETTINGS }, Default::default());
+                    let mut world = World::with_players(SETTINGS.with_frame_limit(frame_limit), Default::default());
                     world.run_for_ms(1500);
                     run_brief_return(world, reached_nodes, absence_ms, |world| {
                         if is_paused {
@@ -192,7 +190,7 @@ fn return_in_a_pause_restarts_the_window_although_all_replicas_then_restart() {
 fn frames_queued_in_a_pause_do_not_shorten_the_window_after_a_restart() {
     let config = SessionConfig { prediction_window_frames: 240, ..SessionConfig::default() };
     for node_index in 0..3 {
-        let mut world = World::with_players(RoomSettings { tick_hz: 30, ..SETTINGS }, config);
+        let mut world = World::with_players(SETTINGS.with_tick_hz(30), config);
         world.run_for_ms(1500);
         let mut world = run_return_before_restart(world, 5000, 4000, node_index);
         assert_eq!(reconnect_after(&mut world, 19_350), SessionState::Playing, "node {node_index}");
@@ -265,7 +263,7 @@ fn clock_jump_after_a_return_in_a_pause_does_not_shorten_the_window() {
 fn window_has_the_same_limits_at_every_tick_rate() {
     for (tick_hz, phase_ms) in [(1, 0), (1, 300), (1, 600), (3, 0), (120, 0)] {
         for (absence_ms, is_seated) in [(19_400, true), (21_000, false)] {
-            let settings = RoomSettings { tick_hz, frame_limit: 10_000, ..SETTINGS };
+            let settings = SETTINGS.with_tick_hz(tick_hz).with_frame_limit(10_000);
             let mut world = World::with_players(settings, SessionConfig::default());
             world.run_for_ms(3000 + phase_ms);
             world.players[0].set_link_up(false);
@@ -290,7 +288,7 @@ fn relaunch_in_time_keeps_its_seat_through_a_slow_handshake() {
 #[test]
 fn ended_room_serves_a_player_for_as_long_as_it_returns_in_time() {
     let mut world = World::with_players(
-        RoomSettings { frame_limit: 300, ..SETTINGS },
+        SETTINGS.with_frame_limit(300),
         SessionConfig { pause_timeout_ms: 120_000, ..Default::default() },
     );
     world.run_for_ms(1500);
@@ -395,7 +393,7 @@ fn relaunch_does_not_restart_the_pause_timeout_of_a_wiped_room() {
 
 #[test]
 fn absent_player_gets_the_rest_of_a_match_that_ended_meanwhile() {
-    let mut world = World::with_players(RoomSettings { frame_limit: 300, ..SETTINGS }, SessionConfig::default());
+    let mut world = World::with_players(SETTINGS.with_frame_limit(300), SessionConfig::default());
     world.run_for_ms(1500);
     world.players[0].set_link_up(false);
     world.run_for_ms(15_000);
@@ -444,7 +442,7 @@ fn relaunched_app_continues_from_its_checkpoint() {
         corrupt[index] ^= 1;
         assert!(Checkpoint::from_bytes(&corrupt).is_err() && Checkpoint::from_bytes(&bytes[..index]).is_err());
     }
-    let other_token = World::with_room(RoomSettings { seat_count: 3, ..SETTINGS }, Vec::new()).get_token(0);
+    let other_token = World::with_room(SETTINGS.with_seat_count(3), Vec::new()).get_token(0);
     let result = Session::resume(&other_token, &checkpoint, SessionConfig::default(), [0; 32], 0);
     assert!(matches!(result, Err(JoinError::WrongRoom { .. })));
 }
@@ -453,7 +451,7 @@ fn relaunched_app_continues_from_its_checkpoint() {
 fn catch_up_fits_a_thin_downlink() {
     for (kbps, catch_up_ms) in [(64, 6000), (96, 2000), (256, 800)] {
         for absence_ms in (18_000..18_100).step_by(20) {
-            let mut world = World::with_players(RoomSettings { seat_count: 4, ..SETTINGS }, SessionConfig::default());
+            let mut world = World::with_players(SETTINGS.with_seat_count(4), SessionConfig::default());
             world.players[0].set_rtt_ms(80);
             world.players[0].downlink.kbps = Some(kbps);
             world.run_for_ms(2000);

@@ -1,6 +1,6 @@
 //! Situations that have broken other rollback engines.
 
-use framelog_client::{Event, MAX_DATAGRAM_BYTES, RoomSettings, SeatSet, SessionConfig, SessionState};
+use framelog_client::{Event, MAX_DATAGRAM_BYTES, SeatSet, SessionConfig, SessionState};
 
 use crate::player::{Execution, Player};
 use crate::world::{SETTINGS, World};
@@ -61,7 +61,7 @@ fn round_trip_of_300_ms_reports_no_false_desync() {
 
 #[test]
 fn long_queue_of_incompressible_inputs_fits_datagrams_and_drains() {
-    let settings = RoomSettings { seat_count: 8, input_bytes: 128, ..SETTINGS };
+    let settings = SETTINGS.with_seat_count(8).with_input_bytes(128);
     for local_seat_count in [1, 7, 8] {
         let mut world = World::with_room(settings, vec![SeatSet::from_count(local_seat_count)]);
         for token_index in 0..world.get_room().tokens.len() {
@@ -107,7 +107,7 @@ fn client_stalled_for_hundreds_of_frames_catches_up_in_bounded_steps() {
 
 #[test]
 fn nothing_changes_at_frame_65536() {
-    let mut world = World::with_players(RoomSettings { tick_hz: 120, ..SETTINGS }, SessionConfig::default());
+    let mut world = World::with_players(SETTINGS.with_tick_hz(120), SessionConfig::default());
     world.players[0].clock_drift_ppm = 200;
     world.players[1].clock_drift_ppm = -200;
     world.run_for_ms(5000);

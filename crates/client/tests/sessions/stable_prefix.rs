@@ -1,13 +1,13 @@
 //! What spectators, the room API and new sessions may see while a recovery could still discard it.
 
-use framelog_client::{Event, RoomSettings, SessionConfig};
+use framelog_client::{Event, SessionConfig};
 use framelog_cluster::{ApiRequest, ApiResponse};
 
 use crate::world::{SETTINGS, World};
 
 /// Returns a running match and its nodes, the leader first.
 fn start_match(seat_count: usize) -> (World, [usize; 3]) {
-    let mut world = World::with_players(RoomSettings { seat_count, ..SETTINGS }, SessionConfig::default());
+    let mut world = World::with_players(SETTINGS.with_seat_count(seat_count), SessionConfig::default());
     world.run_for_ms(1500);
     let leader = world.get_leader();
     (world, [0, 1, 2].map(|offset| (leader + offset) % 3))

@@ -16,8 +16,7 @@ const PEER_DELAY_US: u64 = 500;
 const CLIENT_PORT: u16 = 7000;
 const PEER_PORT: u16 = 7100;
 
-pub const SETTINGS: RoomSettings =
-    RoomSettings { seat_count: 2, tick_hz: 60, input_bytes: 8, join_timeout_ms: 5000, frame_limit: 100_000 };
+pub const SETTINGS: RoomSettings = RoomSettings::new(2, 60, 8).with_join_timeout_ms(5000).with_frame_limit(100_000);
 
 struct Datagram {
     source: SocketAddr,

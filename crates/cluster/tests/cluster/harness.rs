@@ -17,8 +17,7 @@ use framelog_protocol::{
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-pub const SETTINGS: RoomSettings =
-    RoomSettings { seat_count: 4, tick_hz: 60, input_bytes: 8, join_timeout_ms: 30_000, frame_limit: 10_000 };
+pub const SETTINGS: RoomSettings = RoomSettings::new(4, 60, 8).with_join_timeout_ms(30_000).with_frame_limit(10_000);
 const STEP_US: u64 = 1000;
 const REPAIR_INTERVAL_US: u64 = 200_000;
 const FIRST_PORT: u16 = 10_000;

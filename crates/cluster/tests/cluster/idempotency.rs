@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 
 use framelog_cluster::{ApiError, ApiRequest, ApiResponse, CreatedRoom};
-use framelog_protocol::{RoomSettings, SeatSet};
+use framelog_protocol::SeatSet;
 use rand::RngExt;
 
 use crate::harness::{Network, SETTINGS, build_create_request, get_node_index, unwrap_creation};
@@ -25,7 +25,7 @@ fn a_key_with_other_settings_or_groups_conflicts() {
         let idempotency_key = Some("key".to_owned());
         unwrap_creation(network.call_api(1, ApiRequest::CreateRoom { settings, seat_groups, idempotency_key }))
     };
-    assert_eq!(create_room(RoomSettings { tick_hz: 30, ..SETTINGS }, vec![]), Err(ApiError::IdempotencyConflict));
+    assert_eq!(create_room(SETTINGS.with_tick_hz(30), vec![]), Err(ApiError::IdempotencyConflict));
     assert_eq!(create_room(SETTINGS, vec![SeatSet(0b11)]), Err(ApiError::IdempotencyConflict));
     assert_eq!(create_room(SETTINGS, vec![SeatSet(0b100)]), room, "a group of one seat is the default");
 }

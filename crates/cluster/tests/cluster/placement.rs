@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
 use framelog_cluster::{ApiError, ApiRequest, MoveRequest, UnavailableReason};
-use framelog_protocol::{Member, RoomId, RoomSettings};
+use framelog_protocol::{Member, RoomId};
 
 use crate::harness::{Network, SETTINGS, get_node_index, unwrap_creation};
 
@@ -177,7 +177,7 @@ fn a_large_room_costs_more_capacity() {
     let mut network = Network::new(11);
     network.config.room_capacity = 120;
     let mut network = network.with_servers(3);
-    let settings = RoomSettings { seat_count: 16, tick_hz: 120, ..SETTINGS };
+    let settings = SETTINGS.with_seat_count(16).with_tick_hz(120);
     let request = ApiRequest::CreateRoom { settings, seat_groups: Vec::new(), idempotency_key: None };
     let admitted_count = (0..60).filter(|_| unwrap_creation(network.call_api(0, request.clone())).is_ok()).count();
     assert!((27..=31).contains(&admitted_count), "{admitted_count} of 3 * 80 / 8 rooms");

@@ -1,6 +1,6 @@
 use framelog_cluster::{ApiError, ApiRequest, ApiResponse, RoomInfo, RoomLocation, RoomState};
 use framelog_fs::FileSystem;
-use framelog_protocol::{RoomId, RoomSettings, SeatSet};
+use framelog_protocol::{RoomId, SeatSet};
 
 use crate::harness::{Network, SETTINGS, build_replay, get_node_index, unwrap_creation};
 
@@ -92,7 +92,7 @@ fn invalid_requests_name_the_field() {
         idempotency_key: Some(key.to_owned()),
     };
     for (request, expected_field) in [
-        (build_request(RoomSettings { seat_count: 17, ..SETTINGS }, &[], "key"), "seat_count"),
+        (build_request(SETTINGS.with_seat_count(17), &[], "key"), "seat_count"),
         (build_request(SETTINGS, &[0], "key"), "seat_groups"),
         (build_request(SETTINGS, &[0b10000], "key"), "seat_groups"),
         (build_request(SETTINGS, &[0b011, 0b110], "key"), "seat_groups"),

@@ -25,7 +25,7 @@ fn get_identity(session_index: usize) -> (SeatSet, SessionId) {
 }
 
 pub fn encode_creation() -> Vec<u8> {
-    let settings = RoomSettings { seat_count: 2, tick_hz: 60, input_bytes: 1, join_timeout_ms: 1000, frame_limit: 100 };
+    let settings = RoomSettings::new(2, 60, 1).with_join_timeout_ms(1000).with_frame_limit(100);
     encode_entry(Entry::Created(Creation::new(settings, 0)))
 }
 

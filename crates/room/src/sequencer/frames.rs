@@ -115,7 +115,7 @@ impl FrameCloser {
             ResumptionStep::ApplyDeadline => {
                 let due_us = now_us - overdue_us;
                 self.deadline_policy
-                    .update_deadline(now_us, due_us, context.inputs, awaited, || host.take_spike_budget())
+                    .update_deadline((now_us, due_us), tail, context.inputs, awaited, || host.take_spike_budget())
             }
             ResumptionStep::WaitUntil(deadline_us) => Some(deadline_us),
             ResumptionStep::Close => {

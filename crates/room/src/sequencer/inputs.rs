@@ -8,10 +8,12 @@ use crate::message::Sender;
 /// The time that a returning player gets to align its clock.
 const RETURN_SYNC_US: u64 = 1_000_000;
 
-/// Returns how long a client may be silent before it counts as absent and its stream stops.
+/// Returns how long a client may be silent before it counts as absent and its stream stops. It is at least twice
+/// `max_wait_ms`, so that a longer spike costs only its first inputs.
 #[inline]
 pub(crate) fn get_presence_timeout_us(settings: &RoomSettings) -> u64 {
-    if settings.tick_hz >= 10 { 250_000 } else { 2_500_000 / u64::from(settings.tick_hz) }
+    let min_timeout_us = if settings.tick_hz >= 10 { 250_000 } else { 2_500_000 / u64::from(settings.tick_hz) };
+    min_timeout_us.max(u64::from(settings.max_wait_ms) * 2000)
 }
 
 /// The state of the seats of one token.

@@ -10,7 +10,7 @@ use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::IntoResponse;
 use framelog_cluster::{ApiError, ApiRequest, ApiResponse};
-use framelog_protocol::{DEFAULT_JOIN_TIMEOUT_MS, MAX_MATCH_DURATION_S, RoomId, RoomSettings, SeatSet};
+use framelog_protocol::{RoomId, RoomSettings, SeatSet};
 
 use super::ApiState;
 use super::error::{HttpError, decode_body};
@@ -60,13 +60,11 @@ pub(super) async fn create_room(
     body: Result<Bytes, BytesRejection>,
 ) -> Result<impl IntoResponse, HttpError> {
     let request: CreateRoomRequest = decode_body(body)?;
-    let settings = RoomSettings {
-        seat_count: request.seat_count,
-        tick_hz: request.tick_hz,
-        input_bytes: request.input_bytes,
-        join_timeout_ms: request.join_timeout_ms.unwrap_or(DEFAULT_JOIN_TIMEOUT_MS),
-        frame_limit: request.frame_limit.unwrap_or(MAX_MATCH_DURATION_S.saturating_mul(request.tick_hz)),
-    };
+    let defaults = RoomSettings::new(request.seat_count, request.tick_hz, request.input_bytes);
+    let settings = defaults
+        .with_join_timeout_ms(request.join_timeout_ms.unwrap_or(defaults.join_timeout_ms))
+        .with_frame_limit(request.frame_limit.unwrap_or(defaults.frame_limit))
+        .with_max_wait_ms(request.max_wait_ms.unwrap_or(defaults.max_wait_ms));
     settings.validate().map_err(|error| HttpError::from_invalid_field(error.field, error))?;
     let seat_groups = parse_seat_groups(&request.seat_groups, settings.seat_count)
         .map_err(|message| HttpError::from_invalid_field("seat_groups", message))?;

@@ -46,6 +46,7 @@ fn call_api(client: &ApiClient, request: ApiRequest) -> Option<ApiResponse> {
                 tick_hz: settings.tick_hz,
                 input_bytes: settings.input_bytes,
                 join_timeout_ms: Some(settings.join_timeout_ms),
+                max_wait_ms: Some(settings.max_wait_ms),
                 frame_limit: Some(settings.frame_limit),
                 seat_groups: seat_groups.iter().map(|seats| seats.iter().collect()).collect(),
             };

@@ -165,13 +165,7 @@ impl Backend {
                 *must_succeed = !self.healthy_servers.is_empty();
                 let join_timeout_ms = MAX_JOIN_TIMEOUT_MS;
                 ApiRequest::CreateRoom {
-                    settings: RoomSettings {
-                        seat_count: 4,
-                        tick_hz: 60,
-                        input_bytes: 8,
-                        join_timeout_ms,
-                        frame_limit: 60,
-                    },
+                    settings: RoomSettings::new(4, 60, 8).with_join_timeout_ms(join_timeout_ms).with_frame_limit(60),
                     seat_groups: Vec::new(),
                     idempotency_key: key_index.map(|index| format!("backend-{index}")),
                 }
