@@ -131,6 +131,12 @@ impl Cluster {
         Some(HandshakeOutcome::Rejected(encode_handshake(&Handshake::Rejection(rejection))))
     }
 
+    /// Returns whether this node has just started and counts as a failure in a search for an idempotency key, although
+    /// running nodes could end that.
+    pub fn is_catching_up(&self) -> bool {
+        self.state.completeness.is_awaiting_running_nodes(self.state.membership.get_view())
+    }
+
     /// Returns whether another running server has this server's id, so that this one must hold no rooms.
     pub fn has_duplicate_id(&self) -> bool {
         self.state.duplicate_id_guard.is_yielding()

@@ -81,6 +81,14 @@ impl Completeness {
         self.never_confirmed_shards.as_ref().is_some_and(|shards| !shards.contains(&shard))
     }
 
+    /// Returns whether the first round since the start still needs a running node's confirmation.
+    pub fn is_awaiting_running_nodes(&self, view: &View) -> bool {
+        let is_confirmed = |entry| self.round.as_ref().is_some_and(|round| round.is_confirmed(entry));
+        self.never_confirmed_shards.is_none()
+            && view.has_majority
+            && !view.get_entries().iter().filter(|entry| entry.state != NodeState::Down).all(is_confirmed)
+    }
+
     /// Returns whether a room, which lasts for `lifetime_us` without a running holder, may be on failed servers only.
     pub fn may_have_unreachable_rooms(&self, now_us: u64, lifetime_us: u64) -> bool {
         !self.lost_members.is_empty() && now_us < self.last_mass_failure_us + lifetime_us

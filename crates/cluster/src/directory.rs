@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::LocalRoom;
 use crate::owner_scan::OwnerScan;
 use crate::publisher::{Publication, RecordId};
+use crate::view::Shard;
 
 pub(crate) const MAX_HOLDER_COUNT: usize = 6;
 /// How long the publication of a live room and its key binding last. Holders renew them at half this time.
@@ -97,6 +98,8 @@ struct KeyRecord {
     promised: Ballot,
     accepted: Option<(Ballot, Box<KeyBinding>)>,
     accepted_us: u64,
+    /// A room that may have tokens, and whose last replica may have left with a draining node.
+    stalled_room_id: Option<RoomId>,
     has_full_history: bool,
     expiry_s: u32,
     /// The hash of the owners that have been sent the binding.
@@ -133,12 +136,15 @@ impl Directory {
             }
             // A delayed publication of a live room must not shorten the retention that its end has published.
             let min_expiry_s = earlier.filter(|_| lifetime_s == PUBLICATION_LIFETIME_S).map_or(0, |holder| holder.1);
-            holders.push((node_id, convert_to_seconds(now_us).saturating_add(lifetime_s).max(min_expiry_s)));
+            holders.push((node_id, (convert_to_seconds(now_us) + 1).saturating_add(lifetime_s).max(min_expiry_s)));
         }
     }
 
-    pub fn is_awaiting_publication(&self, room_id: RoomId) -> bool {
+    /// Returns whether the room may exist although no holder lists it.
+    pub fn is_unpublished(&self, room_id: RoomId) -> bool {
+        let mut records = self.keys.range(Shard::from_room_id(room_id).get_hash_range());
         self.unpublished_rooms.contains_key(&room_id)
+            || records.any(|(_, record)| record.stalled_room_id == Some(room_id))
     }
 
     pub fn restart_owner_scan(&mut self) {
@@ -159,26 +165,57 @@ impl Directory {
         self.keys.entry(idempotency_hash).and_modify(|record| record.owners_hash = owners_hash);
     }
 
-    /// Returns the binding and its remaining lifetime, unless the node has it only from a search or it has no key.
-    fn find_lasting_binding(&self, now_us: u64, idempotency_hash: u128) -> Option<(&KeyBinding, u32)> {
-        let record = self.keys.get(&idempotency_hash).filter(|_| has_key(idempotency_hash))?;
+    /// Returns the record and its remaining lifetime, unless the node has it only from a search.
+    fn find_lasting_record(&self, now_us: u64, idempotency_hash: u128) -> Option<(&KeyRecord, u32)> {
+        let record = self.keys.get(&idempotency_hash)?;
         let lifetime_s = record.expiry_s.saturating_sub(convert_to_seconds(now_us));
-        (lifetime_s > SEARCHED_BINDING_LIFETIME_S).then_some((&record.accepted.as_ref()?.1, lifetime_s))
+        (lifetime_s > SEARCHED_BINDING_LIFETIME_S).then_some((record, lifetime_s))
     }
 
     pub fn has_lasting_binding(&self, now_us: u64, idempotency_hash: u128) -> bool {
-        self.find_lasting_binding(now_us, idempotency_hash).is_some()
+        self.find_lasting_record(now_us, idempotency_hash).is_some_and(|(record, _)| record.accepted.is_some())
     }
 
     /// Returns what the next owners of the key need, if anything.
     pub fn describe_key(&self, now_us: u64, idempotency_hash: u128) -> Option<Publication> {
-        let (binding, lifetime_s) = self.find_lasting_binding(now_us, idempotency_hash)?;
-        let is_chosen = matches!(self.keys[&idempotency_hash].accepted, Some((Ballot::CHOSEN, _)));
-        Some(Publication::Key { lifetime_s, is_chosen, binding: Box::new(binding.clone()) })
+        let (record, lifetime_s) = self.find_lasting_record(now_us, idempotency_hash)?;
+        let binding =
+            record.accepted.as_ref().filter(|_| has_key(idempotency_hash)).map(|(_, binding)| binding.clone());
+        let (is_chosen, stalled_room_id) =
+            (matches!(record.accepted, Some((Ballot::CHOSEN, _))), record.stalled_room_id);
+        (binding.is_some() || stalled_room_id.is_some()).then_some(Publication::Key {
+            idempotency_hash,
+            lifetime_s,
+            binding,
+            is_chosen,
+            stalled_room_id,
+        })
     }
 
-    pub fn find_holders(&self, room_id: RoomId) -> ArrayVec<NodeId, MAX_HOLDER_COUNT> {
-        self.holders.get(&room_id).into_iter().flatten().map(|holder| holder.0).collect()
+    pub fn find_stalled_room(&self, idempotency_hash: u128) -> Option<RoomId> {
+        self.keys.get(&idempotency_hash)?.stalled_room_id
+    }
+
+    /// Returns whether the key had no stalled room before.
+    pub fn insert_stalled_room(
+        &mut self,
+        now_us: u64,
+        idempotency_hash: u128,
+        room_id: RoomId,
+        lifetime_s: u32,
+    ) -> bool {
+        let record = self.renew_key(now_us, idempotency_hash, lifetime_s.min(PUBLICATION_LIFETIME_S));
+        record.stalled_room_id.replace(room_id).is_none()
+    }
+
+    pub fn find_holders(&self, now_us: u64, room_id: RoomId) -> ArrayVec<NodeId, MAX_HOLDER_COUNT> {
+        self.holders
+            .get(&room_id)
+            .into_iter()
+            .flatten()
+            .filter(|holder| holder.1 > convert_to_seconds(now_us))
+            .map(|holder| holder.0)
+            .collect()
     }
 
     pub fn find_binding(&self, idempotency_hash: u128) -> Option<KeyEvidence> {

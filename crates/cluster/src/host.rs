@@ -40,6 +40,9 @@ pub trait Host {
     /// Returns the local replicas for which [`Self::get_room`] is `None`. It may scan all rooms.
     fn list_uncommitted_rooms(&self) -> Vec<RoomId>;
 
+    /// Returns the live replicas that cannot find a leader, each with its idempotency hash. It may scan all rooms.
+    fn list_stalled_rooms(&self) -> Vec<(RoomId, u128)>;
+
     /// Proposes the end of a room that the local node leads. It may be called repeatedly.
     fn end_room(&mut self, room_id: RoomId);
 

@@ -147,6 +147,10 @@ impl Membership {
         std::mem::take(&mut self.departed_members)
     }
 
+    pub fn add_round_trip_sample(&mut self, round_trip_us: u64) {
+        self.round_trip.add_sample(round_trip_us);
+    }
+
     pub fn get_round_trip_us(&self) -> u64 {
         self.round_trip.get_estimate_us()
     }

@@ -92,7 +92,16 @@ impl State {
                 context.send_message(sender, Message::Publication(PublicationMessage::Acknowledgement { batch_id }));
             }
             PublicationMessage::Acknowledgement { batch_id } => {
-                self.publisher.handle_acknowledgement(sender.id, batch_id)
+                let delay_us = self.publisher.handle_acknowledgement(context.now_us, sender.id, batch_id);
+                // A delay includes retransmissions, so it can only show that the estimate is too long.
+                let is_sample = |delay_us: &u64| {
+                    sender.id.node_id.server_id != self.local.id.node_id.server_id
+                        && *delay_us < context.round_trip_us * 5 / 4
+                };
+                delay_us
+                    .filter(is_sample)
+                    .into_iter()
+                    .for_each(|delay_us| self.membership.add_round_trip_sample(delay_us));
             }
         }
     }
@@ -103,12 +112,31 @@ impl State {
                 self.directory.publish_holder(self.now_us, room_id, sender.id.node_id, lifetime_s);
                 binding.into_iter().for_each(|binding| self.store_binding(binding, PUBLICATION_LIFETIME_S));
             }
-            Publication::Key { lifetime_s, is_chosen, binding } => {
-                self.store_binding(binding.clone(), lifetime_s);
-                if is_chosen {
-                    self.directory.mark_chosen(binding);
+            Publication::Key { idempotency_hash, lifetime_s, binding, is_chosen, stalled_room_id } => {
+                if let Some(room_id) = stalled_room_id {
+                    self.store_stalled_room(idempotency_hash, room_id, lifetime_s);
+                }
+                if let Some(binding) = binding {
+                    self.store_binding(binding.clone(), lifetime_s);
+                    if is_chosen {
+                        self.directory.mark_chosen(binding);
+                    }
                 }
             }
+        }
+    }
+
+    /// A room without a leader cannot be moved, and a draining node may have its last replica. The owners then go on
+    /// answering "unavailable" for the room and its key.
+    pub fn publish_stalled_rooms(&mut self, context: &Context) {
+        for (room_id, idempotency_hash) in context.host.list_stalled_rooms() {
+            self.store_stalled_room(idempotency_hash, room_id, PUBLICATION_LIFETIME_S);
+        }
+    }
+
+    fn store_stalled_room(&mut self, idempotency_hash: u128, room_id: RoomId, lifetime_s: u32) {
+        if self.directory.insert_stalled_room(self.now_us, idempotency_hash, room_id, lifetime_s) {
+            self.register_new_binding(idempotency_hash);
         }
     }
 

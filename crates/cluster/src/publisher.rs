@@ -39,7 +39,13 @@ pub(crate) enum Publication {
     /// The sender holds the room for `lifetime_s` more; 0 withdraws it.
     Room { room_id: RoomId, lifetime_s: u32, binding: Option<Box<KeyBinding>> },
     /// From one owner to the next, because a key outlives the replicas of its room.
-    Key { lifetime_s: u32, is_chosen: bool, binding: Box<KeyBinding> },
+    Key {
+        idempotency_hash: u128,
+        lifetime_s: u32,
+        binding: Option<Box<KeyBinding>>,
+        is_chosen: bool,
+        stalled_room_id: Option<RoomId>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,6 +58,7 @@ struct Batch {
     batch_id: u64,
     record_ids: Vec<RecordId>,
     publications: Vec<Publication>,
+    created_us: u64,
     next_transmission_us: u64,
     retransmit_interval_us: u64,
 }
@@ -71,7 +78,7 @@ impl OwnerQueue {
         self.unsent_records.len() + self.batches.iter().map(|batch| batch.record_ids.len()).sum::<usize>()
     }
 
-    fn add_batch(&mut self, batch_id: u64, describe_record: impl Fn(RecordId) -> Option<Publication>) {
+    fn add_batch(&mut self, now_us: u64, batch_id: u64, describe_record: impl Fn(RecordId) -> Option<Publication>) {
         let (mut record_ids, mut publications, mut byte_count) = (Vec::new(), Vec::new(), 0);
         while let Some(&record_id) = self.unsent_records.first() {
             if let Some(publication) = describe_record(record_id) {
@@ -89,7 +96,8 @@ impl OwnerQueue {
             batch_id,
             record_ids,
             publications,
-            next_transmission_us: 0,
+            created_us: now_us,
+            next_transmission_us: now_us,
             retransmit_interval_us,
         });
     }
@@ -123,12 +131,14 @@ impl Publisher {
         self.queues.retain(|owner_id, _| !view.is_departed(*owner_id));
     }
 
-    pub fn handle_acknowledgement(&mut self, owner_id: MemberId, batch_id: u64) {
-        let Some(queue) = self.queues.get_mut(&owner_id) else { return };
-        queue.batches.retain(|batch| batch.batch_id != batch_id);
+    /// Returns the time since the batch was first sent, unless it was acknowledged before.
+    pub fn handle_acknowledgement(&mut self, now_us: u64, owner_id: MemberId, batch_id: u64) -> Option<u64> {
+        let queue = self.queues.get_mut(&owner_id)?;
+        let batch = queue.batches.remove(queue.batches.iter().position(|batch| batch.batch_id == batch_id)?);
         if queue.batches.is_empty() && queue.unsent_records.is_empty() {
             self.queues.remove(&owner_id);
         }
+        Some(now_us - batch.created_us)
     }
 
     /// Sends new batches and repeats those that are overdue. `describe_record` returns `None` for an expired record.
@@ -136,7 +146,7 @@ impl Publisher {
         for queue in self.queues.values_mut() {
             while !queue.unsent_records.is_empty() && queue.batches.len() < MAX_BATCH_COUNT {
                 self.next_batch_id += 1;
-                queue.add_batch(self.next_batch_id, &describe_record);
+                queue.add_batch(context.now_us, self.next_batch_id, &describe_record);
             }
             let now_us = context.now_us;
             for batch in queue.batches.iter_mut().filter(|batch| now_us >= batch.next_transmission_us) {

@@ -114,9 +114,9 @@ impl State {
         let (view, lifetime_us) =
             (self.membership.get_view(), self.config.get_retention_us() + PAUSED_ROOM_LIFETIME_US);
         Reply::Holders {
-            node_ids: self.directory.find_holders(room_id),
+            node_ids: self.directory.find_holders(self.now_us, room_id),
             is_complete: self.has_all_records(Shard::from_room_id(room_id))
-                && !self.directory.is_awaiting_publication(room_id)
+                && !self.directory.is_unpublished(room_id)
                 && !self.completeness.may_have_unreachable_rooms(self.now_us, lifetime_us),
             view_fingerprint: view.fingerprint,
             alive_node_count: view.iter_alive().len() as u32,
@@ -139,7 +139,9 @@ impl State {
 
     fn describe_ownership(&mut self, idempotency_hash: u128) -> OwnerDetails {
         let shard = Shard::from_idempotency_hash(idempotency_hash);
-        let (is_established, owners) = (self.has_all_records(shard), self.membership.get_view().get_owners(shard));
+        let is_established =
+            self.has_all_records(shard) && self.directory.find_stalled_room(idempotency_hash).is_none();
+        let owners = self.membership.get_view().get_owners(shard);
         OwnerDetails {
             established_owners: owners.iter().filter(|_| is_established).map(|owner| owner.id.node_id).collect(),
             has_full_history: self.directory.update_history(idempotency_hash, is_established),
@@ -162,6 +164,7 @@ impl State {
         let mut room_ids = BTreeSet::from_iter(host.find_rooms(idempotency_hash));
         let evidence = room_ids.iter().map(describe_replica).chain(recorded.clone()).max_by_key(KeyEvidence::get_rank);
         room_ids.extend(recorded_binding.map(|binding| binding.room_id));
+        room_ids.extend(self.directory.find_stalled_room(idempotency_hash));
         let view = self.membership.get_view();
         let details = SearchDetails {
             room_ids: room_ids.into_iter().take(2).collect(),
@@ -174,14 +177,14 @@ impl State {
     }
 
     fn coordinate_creation(&mut self, context: &mut Context, caller: Caller, creation: Creation) -> Option<Reply> {
-        if let Some(callers) = self.coordination_callers.get_mut(&creation.idempotency_hash) {
-            // A node that has just started makes no progress yet, so the caller should ask another too.
-            return Some(add_caller(callers, caller)).filter(|_| self.membership.get_view().is_settled);
+        if let Some((operation_id, callers)) = self.coordination_callers.get_mut(&creation.idempotency_hash) {
+            // Silence makes the caller ask another coordinator too.
+            return Some(add_caller(callers, caller)).filter(|_| self.operations[operation_id].1.has_progressed());
         }
         if self.operations.len() >= MAX_OPERATION_COUNT {
             return Some(Reply::Refused(UnavailableReason::TooManyRequests));
         }
-        self.coordination_callers.insert(creation.idempotency_hash, vec![caller]);
+        self.coordination_callers.insert(creation.idempotency_hash, (self.get_next_operation_id(), vec![caller]));
         let coordination = Coordination::new(context.now_us, creation, self.rng.next_u64());
         self.start_operation(context, coordination);
         None

@@ -56,8 +56,8 @@ pub(crate) struct State {
     pub recent_creations: RecentCreations,
     pub operations: BTreeMap<u64, (Round, Box<dyn Operation>)>,
     next_operation_id: u64,
-    /// The callers that wait for the local coordinator of each idempotency hash.
-    pub coordination_callers: FxHashMap<u128, Vec<Caller>>,
+    /// The operation id of each idempotency hash's local coordinator, and the callers that wait for it.
+    pub coordination_callers: FxHashMap<u128, (u64, Vec<Caller>)>,
     pub changed_rooms: BTreeSet<RoomId>,
     /// The rooms being located for clients, and those among them whose query has not started.
     pub locating_rooms: BTreeSet<RoomId>,
@@ -207,9 +207,13 @@ impl State {
         self.member_file.advance(context.now_us, context.host.get_file_queue(), view, identity);
     }
 
+    pub fn get_next_operation_id(&self) -> u64 {
+        self.next_operation_id
+    }
+
     pub fn start_operation(&mut self, context: &mut Context, operation: impl Operation + 'static) {
-        self.next_operation_id += 1;
         let operation_id = self.next_operation_id;
+        self.next_operation_id += 1;
         self.operations.insert(operation_id, (Round::new(operation_id, context.now_us), Box::new(operation)));
         self.next_tick_us = self.next_tick_us.min(context.now_us + TICK_INTERVAL_US);
         self.poll_operation(context, operation_id);
@@ -224,7 +228,7 @@ impl State {
             Outcome::Coordinated { idempotency_hash, result } => {
                 self.refused_room_total += u64::from(result.is_err());
                 let reply = result.map_or_else(Reply::Refused, Reply::Bound);
-                for caller in self.coordination_callers.remove(&idempotency_hash).unwrap_or_default() {
+                for caller in self.coordination_callers.remove(&idempotency_hash).unwrap_or_default().1 {
                     context.send_reply(caller, reply.clone());
                 }
             }
@@ -276,6 +280,9 @@ impl State {
     }
 
     fn maintain_local_rooms(&mut self, context: &mut Context) {
+        if self.is_draining() {
+            self.publish_stalled_rooms(context);
+        }
         self.scan_owners();
         let mut expired_count = 0;
         for _ in 0..self.get_record_budget() {

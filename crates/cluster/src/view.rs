@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use arrayvec::ArrayVec;
@@ -27,6 +27,11 @@ impl Shard {
 
     pub fn from_idempotency_hash(idempotency_hash: u128) -> Self {
         Self((idempotency_hash >> 112) as u16)
+    }
+
+    pub fn get_hash_range(self) -> RangeInclusive<u128> {
+        let first_hash = u128::from(self.0) << 112;
+        first_hash..=first_hash | u128::MAX >> 16
     }
 
     pub fn mint_room_id(self, random_bits: u64) -> RoomId {

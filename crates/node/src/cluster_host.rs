@@ -13,6 +13,9 @@ use crate::history::HistoryStore;
 use crate::peer_message::PeerMessage;
 use crate::room_table::RoomTable;
 
+/// A room that has had no leader for longer is not just changing it.
+const MAX_ELECTION_US: u64 = 500_000;
+
 pub(crate) struct ClusterHost<'a> {
     pub context: &'a mut Context,
     pub rooms: &'a mut RoomTable,
@@ -57,17 +60,9 @@ impl framelog_cluster::Host for ClusterHost<'_> {
     }
 
     fn find_rooms(&self, idempotency_hash: u128) -> Vec<RoomId> {
-        let get_hash = |room: &Room| match room.get_history() {
-            Some(history) => Some(history.get_creation().idempotency_hash),
-            None => {
-                let log = room.get_replica().get_log();
-                let history = History::from_first_entry(log.get_payloads(0, log.get_length().min(1)).next()?).ok()?;
-                Some(history.get_creation().idempotency_hash)
-            }
-        };
         self.rooms
             .iter()
-            .filter(|slot| get_hash(&slot.room) == Some(idempotency_hash))
+            .filter(|slot| find_idempotency_hash(&slot.room) == Some(idempotency_hash))
             .map(|slot| slot.room_id)
             .collect()
     }
@@ -78,6 +73,16 @@ impl framelog_cluster::Host for ClusterHost<'_> {
 
     fn list_uncommitted_rooms(&self) -> Vec<RoomId> {
         self.rooms.iter().filter(|slot| slot.room.get_history().is_none()).map(|slot| slot.room_id).collect()
+    }
+
+    fn list_stalled_rooms(&self) -> Vec<(RoomId, u128)> {
+        let is_stalled = |room: &Room| {
+            let is_overdue =
+                |since_us| room.get_history().is_none() || self.context.now_us >= since_us + MAX_ELECTION_US;
+            room.get_leaderless_since_us().is_some_and(is_overdue)
+        };
+        let slots = self.rooms.iter().filter(|slot| slot.room.get_ended_us().is_none() && is_stalled(&slot.room));
+        slots.filter_map(|slot| Some((slot.room_id, find_idempotency_hash(&slot.room)?))).collect()
     }
 
     fn end_room(&mut self, room_id: RoomId) {
@@ -115,5 +120,16 @@ impl framelog_cluster::Host for ClusterHost<'_> {
             || health.is_low_on_disk_space
             || health.has_unusable_address
             || health.is_unhealthy(*now_us) && has_better_peers())
+    }
+}
+
+fn find_idempotency_hash(room: &Room) -> Option<u128> {
+    match room.get_history() {
+        Some(history) => Some(history.get_creation().idempotency_hash),
+        None => {
+            let log = room.get_replica().get_log();
+            let history = History::from_first_entry(log.get_payloads(0, log.get_length().min(1)).next()?).ok()?;
+            Some(history.get_creation().idempotency_hash)
+        }
     }
 }

@@ -47,6 +47,8 @@ pub(crate) struct Coordination {
     started_us: u64,
     ballot: Ballot,
     step: Step,
+    /// Whether a quorum has answered the latest phase 1.
+    has_reached_owners: bool,
     /// The nodes that were asked to promise `ballot`.
     acceptors: Vec<Member>,
     quorum: Quorum,
@@ -70,6 +72,7 @@ impl Coordination {
             started_us: now_us,
             ballot: Ballot { round: 0, coordinator_id },
             step: Step::Wait { until_us: now_us },
+            has_reached_owners: false,
             acceptors: Vec::new(),
             quorum: Quorum::Owners(Vec::new()),
             unbound_fingerprint: None,
@@ -121,6 +124,13 @@ impl Coordination {
 
     fn poll_prepare(&mut self, round: &mut Round, context: &mut Context, view: &View) -> Decision {
         let has_quorum = round.iter_replies().count() >= QUORUM_SIZE;
+        self.has_reached_owners |= has_quorum;
+        if !has_quorum && find_preempting_round(round).is_none() && is_phase_over(round, context, view) {
+            // Nothing was proposed, so the ballot is used again. A higher one would preempt healthy coordinators.
+            (self.has_reached_owners, self.step) = (false, Step::Wait { until_us: context.now_us });
+            self.ballot.round -= 1;
+            return None;
+        }
         if !self.check_quorum(round, context, view, has_quorum) || !round.is_settled(context, STRAGGLER_TIMEOUT_US) {
             return None;
         }
@@ -343,6 +353,10 @@ fn find_established_owners(owners: &[(Member, OwnerDetails)]) -> Vec<Member> {
 }
 
 impl Operation for Coordination {
+    fn has_progressed(&self) -> bool {
+        self.has_reached_owners
+    }
+
     fn poll(&mut self, round: &mut Round, context: &mut Context, view: &View) -> Option<Outcome> {
         let mut decision = match (&self.step, find_chosen_binding(round)) {
             (_, Some(binding)) => self.finish_binding(round, context, binding),

@@ -83,7 +83,8 @@ impl CreationRequest {
         }
         let delay_us = SECOND_COORDINATOR_DELAY_US + COORDINATION_ROUND_TRIP_COUNT * context.round_trip_us;
         let is_first_overdue = round.calls.len() == 1 && round.is_older_than(context, delay_us);
-        if is_first_overdue || round.is_settled(context, SILENCE_TIMEOUT_US) {
+        // A coordinator is silent until its own first round trip has succeeded.
+        if is_first_overdue || round.is_settled(context, SILENCE_TIMEOUT_US + context.round_trip_us) {
             let owners = view.get_owners(Shard::from_idempotency_hash(self.creation.idempotency_hash));
             if owners.len() < 2 {
                 let may_join = !view.is_settled && !round.is_older_than(context, JOIN_TIMEOUT_US);

@@ -36,6 +36,11 @@ pub(crate) enum Outcome {
 pub(crate) trait Operation: Send {
     /// Returns `None` until the operation is finished, which must happen within a bounded time.
     fn poll(&mut self, round: &mut Round, context: &mut Context, view: &View) -> Option<Outcome>;
+
+    /// Returns false while a caller should not count on this operation alone.
+    fn has_progressed(&self) -> bool {
+        true
+    }
 }
 
 struct Call {

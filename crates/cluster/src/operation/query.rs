@@ -117,9 +117,9 @@ impl RoomQuery {
             (info.has_ended(), replay_size.is_some(), *is_current, info.frame_count, info.replicas.len())
         });
         let Some((holder, info, replay_size, is_current)) = best else {
-            let is_unknown = round.iter_replies().all(|(_, reply)| matches!(reply, Reply::UnknownRoom));
+            // A listed holder that does not know the room has lost it, and the other replicas may not have published it.
             let is_late_enough = context.now_us >= self.started_us + NOT_FOUND_DELAY_US;
-            if is_exhaustive && round.is_complete() && is_unknown && is_late_enough {
+            if is_exhaustive && round.calls.is_empty() && is_late_enough {
                 return self.respond(Err(ApiError::RoomNotFound));
             }
             return round.is_settled(context, READ_TIMEOUT_US).then(|| self.retry_later(round, context)).flatten();

@@ -96,3 +96,40 @@ fn a_room_on_three_failed_servers_is_not_missing_while_they_could_return_with_it
     network.run_for_ms(5000);
     assert_eq!(network.call_api(others[0], ApiRequest::InspectRoom { room_id }), NOT_FOUND);
 }
+
+/// Returns the index of a follower that has the only replica of the room, and does not know that it is committed.
+fn keep_one_uncommitted_replica(network: &mut Network, room_id: RoomId) -> usize {
+    let [leader, follower, absent] = network.world.rooms[&room_id].members.map(|member| get_node_index(&member));
+    [leader, absent].into_iter().for_each(|index| network.start_node(index));
+    network.restore_node(follower);
+    follower
+}
+
+#[test]
+fn a_room_is_not_missing_while_a_holder_that_has_lost_it_is_listed() {
+    let mut network = Network::new(54).with_servers(12);
+    let room_id = create_keyed_rooms(&mut network, 1)[0];
+    network.run_for_ms(100);
+    for member in network.world.rooms[&room_id].members {
+        network.start_node_with_empty_disk(get_node_index(&member));
+    }
+    network.run_for_ms(3000);
+    assert_ne!(network.call_api(0, ApiRequest::InspectRoom { room_id }), NOT_FOUND);
+}
+
+#[test]
+fn a_stalled_room_keeps_its_key_after_its_last_replica_has_drained() {
+    let mut network = Network::new(55).with_servers(6);
+    let room_ids = create_keyed_rooms(&mut network, 1);
+    let last_holder = keep_one_uncommitted_replica(&mut network, room_ids[0]);
+    (0..6).filter(|index| *index != last_holder).for_each(|index| network.start_node(index));
+    network.run_for_ms(3000);
+    network.call_node(last_holder, |cluster, _, _| cluster.begin_drain());
+    network.run_for_ms(500);
+    network.call_node(last_holder, |cluster, now_us, host| cluster.leave(now_us, host));
+    for index in (0..6).map(|offset| (last_holder + offset) % 6) {
+        network.start_node_with_empty_disk(index);
+        network.run_for_ms(20_000);
+        assert_eq!(count_unavailable_answers(&mut network, 0, &room_ids), 2);
+    }
+}

@@ -149,6 +149,11 @@ impl Host for TestHost<'_> {
         self.world.rooms.iter().filter(|(_, room)| is_uncommitted(room)).map(|(room_id, _)| *room_id).collect()
     }
 
+    fn list_stalled_rooms(&self) -> Vec<(RoomId, u128)> {
+        let add_hash = |room_id| (room_id, self.world.rooms[&room_id].history.get_creation().idempotency_hash);
+        self.list_uncommitted_rooms().into_iter().map(add_hash).collect()
+    }
+
     fn end_room(&mut self, room_id: RoomId) {
         self.world.uncommitted_rooms.insert(room_id);
     }

@@ -93,7 +93,8 @@ impl Node {
                 self.context.send_repair_message(member, request);
             }
             *skip_count = (*skip_count + MAX_REQUEST_COUNT) % unconfirmed_count;
-        } else if !self.rooms.iter().any(|slot| self.is_awaiting_copy(slot, local_id)) {
+        } else if !self.cluster.is_catching_up() && !self.rooms.iter().any(|slot| self.is_awaiting_copy(slot, local_id))
+        {
             let wal = &self.context.wal;
             let wal_sequence = wal.get_open_sequence() - u64::from(wal.get_backlog_bytes() == 0);
             self.readiness = Readiness::Confirmed { wal_sequence };
