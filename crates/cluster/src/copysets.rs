@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::message::{Context, Message};
 use crate::stability::Stability;
 use crate::view::{View, count_zones, hash_member_id, hash_members, mix_bits};
+use crate::zone_health::ZoneHealth;
 use crate::{Host, NodeLoad, ZONE_WAIT_US};
 
 const MIN_COPYSET_COUNT: usize = 6;
@@ -97,8 +98,7 @@ pub(crate) struct Copysets {
     copysets: Vec<Copyset>,
     pub peers: BTreeMap<MemberId, Peer>,
     pub stability: Stability,
-    /// When each zone last had a live member in a usable copyset.
-    zone_seen_us: BTreeMap<Zone, u64>,
+    zones: BTreeMap<Zone, ZoneHealth>,
     reported_load: NodeLoad,
     next_report_us: u64,
     next_proposal_us: u64,
@@ -138,15 +138,15 @@ impl Copysets {
         3 * suspected.len() >= self.peers.len().max(1) || suspected.iter().any(is_in_lost_zone)
     }
 
-    /// Returns for how long no usable copyset has had a live member in `zone`, or 0 if none ever had.
+    /// Returns for how long `zone` has not been reliably able to hold replicas, or 0 if it never was.
     pub fn get_zone_outage_us(&self, now_us: u64, zone: Zone) -> u64 {
-        self.zone_seen_us.get(&zone).map_or(0, |seen_us| now_us.saturating_sub(*seen_us))
+        self.zones.get(&zone).map_or(0, |health| health.get_outage_us(now_us))
     }
 
-    /// Returns a zone that `members` lack, and whose last live peer fell silent less than [`ZONE_WAIT_US`] ago.
+    /// Returns a zone that `members` lack, that has no live peer, and whose outage began less than [`ZONE_WAIT_US`] ago.
     pub fn find_awaited_zone(&self, now_us: u64, host: &dyn Host, members: &[Member]) -> Option<Zone> {
         let is_live = |peer: &Peer| peer.is_reporting(now_us) && !host.is_suspected(peer.member.id);
-        self.zone_seen_us.keys().copied().find(|&zone| {
+        self.zones.keys().copied().find(|&zone| {
             self.get_zone_outage_us(now_us, zone) < ZONE_WAIT_US
                 && members.iter().all(|member| member.zone != zone)
                 && !self.peers.values().any(|peer| peer.member.zone == zone && is_live(peer))
@@ -230,12 +230,12 @@ impl Copysets {
         }
     }
 
-    /// Reports to all peers periodically, and at once after a rise in load, so that they stop choosing this node.
+    /// Reports to all peers periodically, and at once after a rise in load or a change of fitness, so that they stop choosing this node.
     pub fn report_load(&mut self, context: &mut Context, load: NodeLoad) {
         let has_risen = [NodeLoad::get_utilization, NodeLoad::get_replica_share]
             .iter()
             .any(|get_share| get_share(&load) >= get_share(&self.reported_load) + REPORTED_UTILIZATION_STEP);
-        if has_risen || context.now_us >= self.next_report_us {
+        if has_risen || load.is_fit() != self.reported_load.is_fit() || context.now_us >= self.next_report_us {
             (self.reported_load, self.next_report_us) = (load, context.now_us + REPORT_INTERVAL_US);
             self.send_reports(context, &self.get_peer_members(), load);
         }
@@ -261,9 +261,10 @@ impl Copysets {
             self.stability.record_restarts(now_us, view);
         }
         self.stability.advance(now_us, view);
-        for copyset in self.copysets.iter().filter(|copyset| copyset.is_usable(now_us)) {
-            let live_peers = copyset.peers.iter().filter(|peer| !context.host.is_suspected(peer.id));
-            self.zone_seen_us.extend(live_peers.map(|peer| (peer.zone, now_us)));
+        for peer in self.peers.values().filter(|peer| peer.is_reporting(now_us) && peer.load.is_fit()) {
+            if !context.host.is_suspected(peer.member.id) && !self.stability.is_unstable(peer.member.id.node_id) {
+                self.zones.entry(peer.member.zone).or_insert(ZoneHealth::new(now_us)).record_fit_peer(now_us);
+            }
         }
         if now_us >= self.next_proposal_us && !view.is_departed(context.local.id) && self.resolve_proposal(now_us) {
             self.next_proposal_us = now_us + self.propose_copyset(context, view, rng.next_u64(), load);

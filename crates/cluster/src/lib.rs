@@ -29,6 +29,7 @@ mod stability;
 mod state;
 mod verdict;
 mod view;
+mod zone_health;
 
 pub use api::*;
 pub use cluster::{Cluster, ClusterMetrics, HandshakeOutcome};

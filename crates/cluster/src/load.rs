@@ -92,6 +92,7 @@ impl MeasuredLoad {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct NodeReport {
     pub measured_load: MeasuredLoad,
+    pub is_slow: bool,
     pub client_address_state: ClientAddressState,
 }
 
@@ -100,7 +101,13 @@ impl NodeReport {
         let MeasuredLoad { ended_room_count, spectator_cost, .. } = self.measured_load;
         let max_spectator_cost = load.room_capacity.saturating_mul(STANDARD_ROOM_COST) / SPECTATOR_BUDGET_DIVISOR;
         let spectator_cost = spectator_cost.min(max_spectator_cost);
-        NodeLoad { ended_room_count, spectator_cost, client_address_state: self.client_address_state, ..load }
+        NodeLoad {
+            ended_room_count,
+            spectator_cost,
+            is_slow: self.is_slow,
+            client_address_state: self.client_address_state,
+            ..load
+        }
     }
 }
 
@@ -113,8 +120,11 @@ pub struct NodeLoad {
     pub followed_cost: u32,
     /// [`crate::ClusterConfig::room_capacity`] of the node.
     pub room_capacity: u32,
-    /// False while the node is draining, overloaded or unhealthy.
+    /// False while the node is draining or overloaded, or its disk or its client address is unusable.
     pub is_accepting_rooms: bool,
+    /// Its disk or links are slower than its peers', so it gets only rooms that no other node can take.
+    #[serde(default)]
+    pub is_slow: bool,
     /// The replicas of ended rooms that are still in memory.
     #[serde(default)]
     pub ended_room_count: u32,
@@ -146,6 +156,10 @@ impl NodeLoad {
         self.get_utilization() + self.get_capacity_share(self.followed_cost as f32 / 2.0)
     }
 
+    pub(crate) fn is_fit(&self) -> bool {
+        self.is_accepting_rooms && !self.is_slow && self.has_usable_address()
+    }
+
     pub(crate) fn has_usable_address(&self) -> bool {
         self.client_address_state == ClientAddressState::Usable
     }
@@ -157,7 +171,9 @@ impl NodeLoad {
 
     /// A follower may use the reserve. Otherwise the survivors of a lost zone would block new rooms after its return.
     pub fn can_follow(&self, cost: u32, priority: ReplicaPriority) -> bool {
-        self.is_accepting_rooms && self.has_replica_capacity(cost, priority)
+        self.is_accepting_rooms
+            && (!self.is_slow || priority != ReplicaPriority::Rebalancing)
+            && self.has_replica_capacity(cost, priority)
     }
 
     pub(crate) fn has_replica_capacity(&self, cost: u32, priority: ReplicaPriority) -> bool {

@@ -59,8 +59,8 @@ enum Suitability {
     Available,
     /// Alive according to gossip, with unknown load.
     Unverified,
-    /// Players cannot reach it. It can still hold a copy, if no other node can.
-    UnusableAddress,
+    /// It is slow, or players cannot reach it. It can still hold a copy, if no other node can.
+    LastResort,
     Full,
     Unreachable,
 }
@@ -97,10 +97,11 @@ impl Planner<'_> {
             Some(load)
                 if !load.has_usable_address() && (!load.is_accepting_rooms || load.get_replica_share() > 0.0) =>
             {
-                Suitability::UnusableAddress
+                Suitability::LastResort
             }
-            Some(load) if load.can_follow(demand.cost, demand.priority) => Suitability::Available,
-            Some(_) => Suitability::Full,
+            Some(load) if !load.can_follow(demand.cost, demand.priority) => Suitability::Full,
+            Some(load) if load.is_slow => Suitability::LastResort,
+            Some(_) => Suitability::Available,
             None => Suitability::Unverified,
         }
     }
@@ -159,12 +160,15 @@ impl Planner<'_> {
     /// Places a room on any three nodes: in the seconds after a start or a zone loss, if each copyset has a full node,
     /// and in a cluster with only two running servers. The third member may be unreachable: two of three commit.
     fn place_without_copyset(&self, demand: Demand, salt: u64) -> Result<[Member; 3], UnavailableReason> {
-        let leader = std::iter::once(self.local)
-            .chain(self.copysets.peers.values().map(|peer| peer.member))
-            .filter(|member| self.get_suitability(member, demand) == Suitability::Available)
-            .filter(|member| self.can_lead(member, demand.cost))
-            .min_by_key(|member| self.get_load(member).map(|load| (load.get_leader_score() * 1e6) as u32))
-            .ok_or(UnavailableReason::AtCapacity)?;
+        let peers = self.copysets.peers.values().map(|peer| peer.member);
+        let rated = peers.chain([self.local]).map(|member| (member, self.get_suitability(&member, demand)));
+        let known = rated.filter(|(_, rating)| !matches!(rating, Suitability::Unverified | Suitability::Unreachable));
+        // A node that knows only its own load cannot speak for the cluster.
+        let refusal =
+            if known.clone().count() > 1 { UnavailableReason::AtCapacity } else { UnavailableReason::Timeout };
+        let get_score = |member| self.get_load(&member).map(|load| (load.get_leader_score() * 1e6) as u32);
+        let leaders = known.filter(|(member, _)| self.can_lead(member, demand.cost));
+        let (leader, _) = leaders.min_by_key(|&(member, rating)| (rating, get_score(member))).ok_or(refusal)?;
         let choose_follower = |members: &[Member]| {
             self.choose_follower(members, &|_| false, demand, salt).ok_or(UnavailableReason::TooFewServers)
         };
@@ -263,8 +267,9 @@ impl Planner<'_> {
         let remaining = Vec::from_iter(request.members.iter().filter(|member| member.id != leaving.id).copied());
         let is_excluded = |member_id| member_id == leaving.id || (request.is_excluded)(member_id);
         let (substitute, suitability) = self.choose_follower(&remaining, &is_excluded, demand, request.room_id.0)?;
-        if suitability > Suitability::Unverified || count_zones(remaining.iter().chain([&substitute])) < min_zone_count
-        {
+        let is_lost = self.get_suitability(leaving, demand) == Suitability::Unreachable;
+        let worst_suitability = if is_lost { Suitability::LastResort } else { Suitability::Unverified };
+        if suitability > worst_suitability || count_zones(remaining.iter().chain([&substitute])) < min_zone_count {
             return None;
         }
         self.add_expected_cost(&substitute, 0, demand.cost);

@@ -209,8 +209,11 @@ impl State {
             return Some(Reply::Refused(UnavailableReason::Timeout));
         }
         let cost = get_room_cost(&creation.settings);
-        if !self.get_load(context.host).can_lead(cost, self.get_admission_share(context.host)) {
-            let reason = if self.is_draining() { UnavailableReason::Timeout } else { UnavailableReason::AtCapacity };
+        let load = self.get_load(context.host);
+        if !load.can_lead(cost, self.get_admission_share(context.host)) {
+            // The owners have not yet heard that this node takes no rooms, and will suggest another.
+            let reason =
+                if !load.is_accepting_rooms { UnavailableReason::Timeout } else { UnavailableReason::AtCapacity };
             return Some(Reply::Refused(reason));
         }
         let room_id = Shard::from_idempotency_hash(creation.idempotency_hash).mint_room_id(self.rng.next_u64());

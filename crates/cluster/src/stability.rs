@@ -10,6 +10,8 @@ use crate::view::View;
 /// A node's failures are forgotten once it has had none for this long.
 const STABLE_DURATION_US: u64 = 60_000_000;
 const UNSTABLE_FAILURE_COUNT: u32 = 3;
+/// Failures this close together, as in a power loss, do not show which node is worse.
+const COMMON_CAUSE_DURATION_US: u64 = 5_000_000;
 
 /// One crash can show as both kinds, so they are counted apart.
 #[derive(Default)]
@@ -72,19 +74,24 @@ impl Stability {
         failures
     }
 
-    /// Nodes count as unstable only while they are the exception: the others must be able to carry all rooms.
+    /// Nodes count as unstable only while they are the exception: the others must be able to carry all rooms. If too
+    /// many have failed, those that have run for the longest since are trusted first.
     pub fn advance(&mut self, now_us: u64, view: &View) {
         self.failures.retain(|_, failures| now_us < failures.latest_us + STABLE_DURATION_US);
         let is_failing =
             |failures: &Failures| failures.restart_count.max(failures.outage_count) >= UNSTABLE_FAILURE_COUNT;
         let failing = self.failures.iter().filter(|(_, failures)| is_failing(failures));
-        let mut node_ids = BTreeSet::from_iter(failing.map(|(node_id, _)| *node_id));
-        if !node_ids.is_empty() {
-            let stable = view.iter_alive().map(|member| member.id.node_id).filter(|id| !node_ids.contains(id));
-            if count_servers(stable) < (2 * count_servers(node_ids.iter().copied())).max(3) {
-                node_ids.clear();
+        let mut failure_times_us =
+            BTreeMap::from_iter(failing.map(|(node_id, failures)| (*node_id, failures.latest_us)));
+        while let Some(&oldest_us) = failure_times_us.values().min() {
+            let alive = view.iter_alive().map(|member| member.id.node_id);
+            let stable_count = count_servers(alive.filter(|node_id| !failure_times_us.contains_key(node_id)));
+            if stable_count >= (2 * count_servers(failure_times_us.keys().copied())).max(3) {
+                break;
             }
+            failure_times_us.retain(|_, latest_us| *latest_us > oldest_us + COMMON_CAUSE_DURATION_US);
         }
+        let node_ids = BTreeSet::from_iter(failure_times_us.into_keys());
         for node_id in node_ids.difference(&self.unstable_nodes) {
             tracing::warn!(%node_id, "a node keeps failing, and gets no rooms until it has been stable for 60 s");
         }

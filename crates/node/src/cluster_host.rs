@@ -111,15 +111,12 @@ impl framelog_cluster::Host for ClusterHost<'_> {
         self.context.detector.is_suspected(member_id)
     }
 
-    /// A slow disk or network bars new rooms only while peers are better off. If all are slow, that is the norm.
     fn can_accept_rooms(&self) -> bool {
-        let Context { now_us, health, detector, .. } = &*self.context;
-        let has_better_peers = || detector.get_peers().filter(|peer| peer.is_available()).count() >= 2;
+        let Context { now_us, health, .. } = &*self.context;
         !(health.is_overloaded(*now_us)
             || health.has_hung_disk()
             || health.is_low_on_disk_space
-            || health.has_unusable_address
-            || health.is_unhealthy(*now_us) && has_better_peers())
+            || health.has_unusable_address)
     }
 }
 

@@ -62,6 +62,7 @@ fn format_row(status: &NodeStatus) -> [String; 7] {
         NodeState::Alive if address_state == ClientAddressState::Unreachable => "unreachable for players",
         NodeState::Alive if address_state == ClientAddressState::Duplicate => "duplicate address",
         NodeState::Alive if status.load.is_some_and(|load| !load.is_accepting_rooms) => "not accepting",
+        NodeState::Alive if status.load.is_some_and(|load| load.is_slow) => "slow",
         NodeState::Alive => "alive",
         NodeState::Draining => "draining",
         NodeState::Down => "down",

@@ -17,8 +17,9 @@ const MIN_UTILIZATION: u8 = (framelog_cluster::MIN_BALANCED_UTILIZATION / UTILIZ
 const MIN_DIFFERENCE_PERCENT: u16 = 10;
 /// A target has been live and fit for this long, so that a flapping node gets no rooms back.
 const MIN_AVAILABLE_US: u64 = 2_000_000;
-/// The rooms that one step considers.
-const SCAN_COUNT: SlotIndex = 64;
+/// Each room is considered once in this many steps, which is once a second. Hundreds of leaders that share one empty
+/// follower so cannot overfill it before its next heartbeat.
+const STEPS_PER_SCAN: SlotIndex = 50;
 /// A node hands over its whole capacity in no less than this.
 const FULL_TRANSFER_DURATION_US: f32 = 5e6;
 
@@ -46,7 +47,7 @@ impl Node {
         {
             return;
         }
-        for _ in 0..SCAN_COUNT.min(index_limit) {
+        for _ in 0..index_limit.div_ceil(STEPS_PER_SCAN) {
             self.balance.index = (self.balance.index + 1) % index_limit;
             let Some(slot) = self.rooms.get_slot(self.balance.index) else { continue };
             let replica = slot.room.get_replica();

@@ -151,6 +151,9 @@ impl Node {
         if std::mem::replace(&mut context.transport.condition.has_hung_disk, has_hung_disk) != has_hung_disk {
             tracing::error!(has_hung_disk, "a WAL sync hangs, or has completed at last; a hung node counts as failed");
         }
+        // If all nodes are slow, that is the norm.
+        let has_better_peers = context.detector.get_peers().filter(|peer| peer.is_available()).count() >= 2;
+        self.cluster.get_node_report().is_slow = context.health.is_unhealthy(context.now_us) && has_better_peers;
         let is_unhealthy = context.health.is_unhealthy(context.now_us) || self.cluster.has_duplicate_id();
         if std::mem::replace(&mut context.transport.condition.is_unhealthy, is_unhealthy) != is_unhealthy {
             let is_overloaded = context.health.is_overloaded(context.now_us);

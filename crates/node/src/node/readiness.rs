@@ -103,12 +103,15 @@ impl Node {
 
     pub(super) fn handle_readiness_request(&mut self, sender: &Member, running_node_count: u32) {
         // A sender that knows fewer nodes does not ask all of them.
-        if self.cluster.get_member(sender.id.node_id).is_some_and(|member| member.id == sender.id)
-            && running_node_count as usize >= self.cluster.iter_running_members().count()
-            && self.cluster.count_replays_awaiting(sender.id) == 0
-            && !self.rooms.iter().any(|slot| self.is_awaiting_copy(slot, sender.id))
-        {
+        let is_view_shared = self.cluster.get_member(sender.id.node_id).is_some_and(|member| member.id == sender.id)
+            && running_node_count as usize >= self.cluster.iter_running_members().count();
+        let replay_count = self.cluster.count_replays_awaiting(sender.id);
+        let room_id = self.rooms.iter().find(|slot| self.is_awaiting_copy(slot, sender.id)).map(|slot| slot.room_id);
+        if is_view_shared && replay_count == 0 && room_id.is_none() {
             self.context.send_repair_message(sender, RepairMessage::ReadinessConfirmation);
+        } else {
+            let room = room_id.map(tracing::field::display);
+            tracing::debug!(node = %sender.id.node_id, is_view_shared, replay_count, room, "a node is not ready yet");
         }
     }
 

@@ -5,11 +5,14 @@
 //! The leader decides. It has each voter's acknowledgements, its own links, and the followers' reports on the link
 //! between them. See journal/copies-that-count.md.
 
+use std::collections::BTreeSet;
+
 use framelog_protocol::{DecodeError, Member, MemberId, Reader, RoomId};
 use framelog_replication::Replica;
 use rustc_hash::FxHashMap;
 
 use super::Node;
+use crate::failure_detector::Peer;
 use crate::repair_message::RepairMessage;
 use crate::room_table::Slot;
 
@@ -162,8 +165,11 @@ impl Node {
                 messages.push((peer.member, RepairMessage::DrainConfirmation));
             }
         }
-        // If most peers are silent, the fault is probably this node's.
-        for suspect in suspects.iter().filter(|peer| suspects.len() < live_peers.len() && !peer.condition.is_draining) {
+        // If most servers are silent, the fault is probably this node's. One crash loop leaves many silent boots.
+        let count_servers =
+            |peers: &[&Peer]| BTreeSet::from_iter(peers.iter().map(|peer| peer.member.id.node_id.server_id)).len();
+        let is_remote_fault = count_servers(&suspects) <= count_servers(&live_peers);
+        for suspect in suspects.iter().filter(|peer| is_remote_fault && !peer.condition.is_draining) {
             let outage_us = suspect.suspected_since_us.map(|since_us| since_us + MIN_OUTAGE_US);
             if suspect.has_echoed && outage_us.is_some_and(|outage_us| (previous_us..now_us).contains(&outage_us)) {
                 self.cluster.record_outage(now_us, suspect.member.id.node_id);
