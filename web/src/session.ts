@@ -51,6 +51,7 @@ const FAILURES = [
   "tooManySessions",
   "timedOut",
   "versionMismatch",
+  "downlinkTooSlow",
 ] as const;
 const MAX_SEAT_COUNT = 16;
 

@@ -88,7 +88,8 @@ export type Failure =
   | "roomEnded"
   | "tooManySessions"
   | "timedOut"
-  | "versionMismatch";
+  | "versionMismatch"
+  | "downlinkTooSlow";
 
 /** An advisory notification. */
 export type SessionEvent =

@@ -53,6 +53,8 @@ pub enum SessionError {
     TimedOut { timeout_ms: u32 },
     #[error("the servers use wire version {server_version}, but this client uses version {WIRE_VERSION}")]
     VersionMismatch { server_version: u8 },
+    #[error("the downlink is too slow for this room: the backlog has grown to {backlog_frames} frames")]
+    DownlinkTooSlow { backlog_frames: u32 },
 }
 
 /// The facts that events report. Events are the differences between the current facts and those last reported, so

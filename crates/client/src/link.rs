@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use framelog_protocol::{Channel, DatagramQueue, Hello, Upstream};
+use framelog_protocol::{Channel, DatagramQueue, GapReport, Hello, Upstream};
 
 use crate::Observer;
 
@@ -129,6 +129,9 @@ impl Link {
         observer: &mut impl Observer,
     ) {
         let Some(open) = &mut self.channel else { return };
+        let echoed_sequence = open.channel.get_highest_received_sequence() as u16;
+        let message =
+            &Upstream { gaps: message.gaps.map(|report| GapReport { echoed_sequence, ..report }), ..*message };
         datagrams.push_with(self.address, |buffer| {
             open.sent_sequence = open.channel.seal(buffer, |buffer| {
                 let start = buffer.len();
@@ -145,14 +148,16 @@ impl Link {
         self.unanswered_since_us.get_or_insert(now_us);
     }
 
-    /// Decrypts a datagram in place. Returns its message, and whether it is the newest one received.
-    pub fn receive<'a>(&mut self, now_us: u64, datagram: &'a mut [u8]) -> Option<(&'a [u8], bool)> {
+    /// Decrypts a datagram in place. Returns its message and, if it is the newest one received, the number of datagrams
+    /// that are missing directly before it.
+    pub fn receive<'a>(&mut self, now_us: u64, datagram: &'a mut [u8]) -> Option<(&'a [u8], Option<u32>)> {
         let channel = &mut self.channel.as_mut()?.channel;
+        let previous_sequence = channel.get_highest_received_sequence();
         let (sequence, message) = channel.open(datagram).ok()?;
         self.last_received_us = now_us;
         (self.unanswered_since_us, self.is_channel_unknown) = (None, false);
         self.hello = None;
-        Some((message, sequence == channel.get_highest_received_sequence()))
+        Some((message, (sequence > previous_sequence).then(|| sequence - previous_sequence - 1)))
     }
 
     /// Records `echoed_sequence`, and returns whether the replica has received a datagram since its previous report.

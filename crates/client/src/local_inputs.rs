@@ -24,8 +24,6 @@ pub(crate) struct LocalInputs {
     capacity_frames: u32,
     first_frame: u32,
     next_frame: u32,
-    /// The first frame that was never sent.
-    unsent_frame: u32,
 }
 
 impl LocalInputs {
@@ -39,7 +37,6 @@ impl LocalInputs {
             capacity_frames,
             first_frame: 0,
             next_frame: 0,
-            unsent_frame: 0,
         }
     }
 
@@ -107,20 +104,9 @@ impl LocalInputs {
         confirmed_frame_count.max(self.first_frame.saturating_sub(self.capacity_frames))
     }
 
-    /// Encodes the frames from `start_frame` that fit `max_bytes`, and returns where the round's next message starts,
-    /// if it needs one. A queue too long for one message is sent as its oldest frames, which delay confirmation, and
-    /// its newest frames, which were never or rarely sent. The frames between become the oldest in turn.
-    pub fn encode_runs(&mut self, start_frame: u32, max_bytes: usize, writer: &mut InputRunsWriter) -> Option<u32> {
+    /// Encodes the frames from `start_frame` that fit `max_bytes`, and returns the first one that does not, if any.
+    pub fn encode_runs(&self, start_frame: u32, max_bytes: usize, writer: &mut InputRunsWriter) -> Option<u32> {
         writer.reset(start_frame);
-        let mut frame = start_frame;
-        while frame < self.next_frame && writer.push(self.get_input(frame), max_bytes) {
-            frame += 1;
-        }
-        if frame >= self.next_frame {
-            self.unsent_frame = self.next_frame;
-            return None;
-        }
-        let frames_per_message = (max_bytes / (self.current.len() + 1)) as u32;
-        Some(frame.max(self.unsent_frame.min(self.next_frame.saturating_sub(frames_per_message))))
+        (start_frame..self.next_frame).find(|&frame| !writer.push(self.get_input(frame), max_bytes))
     }
 }

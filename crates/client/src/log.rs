@@ -6,8 +6,8 @@
 use std::net::SocketAddr;
 
 use framelog_protocol::{
-    DecodeError, Entry, EntrySpan, History, INITIAL_CHAIN_HASH, Phase, Reader, RoomSettings, Writer, extend_chain_hash,
-    split_entries,
+    DecodeError, Entry, EntrySpan, GapRanges, GapReport, History, INITIAL_CHAIN_HASH, Phase, Reader, RoomSettings,
+    Writer, extend_chain_hash, split_entries,
 };
 
 use crate::held_spans::HeldSpans;
@@ -126,6 +126,14 @@ impl ReceivedLog {
         self.backlog_count
     }
 
+    /// Returns the entries that were sent and have not arrived, if there are any. The link fills in the echoed sequence.
+    pub fn build_gap_report<'a>(&self, ranges: &'a mut GapRanges) -> Option<GapReport<'a>> {
+        let length = self.get_length();
+        let reached_count = self.held_spans.get_reached_length().checked_sub(length).filter(|count| *count > 0)?;
+        *ranges = GapReport::encode_ranges(length, self.held_spans.iter_gaps(length));
+        Some(GapReport { echoed_sequence: 0, reached_count, ranges })
+    }
+
     /// Takes in a span of a message in `epoch`, and any held spans that it connects. Returns whether the log grew.
     pub fn receive_span(
         &mut self,
@@ -136,16 +144,17 @@ impl ReceivedLog {
     ) -> bool {
         let old_length = self.get_length();
         self.held_spans.set_epoch(epoch);
+        let entry_count = split_entries(span.stream).take_while(Result::is_ok).count() as u32;
+        let end_index = span.first_index.saturating_add(entry_count);
         if span.first_index <= old_length {
             self.append_span(source, span, settings, observer);
             while let Some(held) = self.held_spans.pop_connected_span(self.get_length()) {
                 self.append_span(held.source, &held.as_span(), settings, observer);
             }
-        } else if !span.stream.is_empty() {
-            self.held_spans.insert_span(source, span);
+        } else {
+            self.held_spans.insert_span(source, span, end_index);
         }
-        let entry_count = split_entries(span.stream).take_while(Result::is_ok).count() as u32;
-        let available_length = span.first_index.saturating_add(entry_count).saturating_add(span.backlog_count);
+        let available_length = end_index.saturating_add(span.backlog_count);
         self.backlog_count = available_length.saturating_sub(self.get_length());
         self.get_length() > old_length
     }

@@ -215,6 +215,7 @@ pub enum FramelogFailure {
     TooManySessions,
     TimedOut,
     VersionMismatch,
+    DownlinkTooSlow,
 }
 
 impl From<SessionError> for FramelogFailure {
@@ -227,6 +228,7 @@ impl From<SessionError> for FramelogFailure {
             SessionError::Refused(Refusal::TooManySessions) => Self::TooManySessions,
             SessionError::TimedOut { .. } => Self::TimedOut,
             SessionError::VersionMismatch { .. } => Self::VersionMismatch,
+            SessionError::DownlinkTooSlow { .. } => Self::DownlinkTooSlow,
         }
     }
 }

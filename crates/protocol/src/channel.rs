@@ -91,6 +91,12 @@ impl Channel {
         self.replay_window.highest_sequence
     }
 
+    /// Returns which of the 16 datagrams before the highest received one are missing. Bit 0 is the newest of them.
+    #[inline]
+    pub fn get_loss_mask(&self) -> u16 {
+        self.replay_window.get_loss_mask()
+    }
+
     /// Appends one datagram to `buffer`, with the message that `encode` appends, and returns its sequence number.
     /// Once the sequence numbers are exhausted it appends nothing, and the client opens a new connection.
     #[inline]

@@ -78,6 +78,12 @@ pub(crate) struct ReplayWindow {
 }
 
 impl ReplayWindow {
+    /// Returns a mask in which bit `n` is set if `highest_sequence - 1 - n` is positive and was not received.
+    #[inline]
+    pub fn get_loss_mask(&self) -> u16 {
+        !(self.received_bits >> 1) as u16 & !u16::MAX.unbounded_shl(self.highest_sequence.saturating_sub(1))
+    }
+
     /// Opens `sealed` unless `sequence` was seen, and records `sequence` only if the datagram is authentic.
     #[inline]
     pub fn open<'a>(

@@ -1,8 +1,8 @@
 //! The message from a replica to a client: its status, time feedback, and a span of committed entries.
 //!
-//! A live span starts at the client's acknowledged length, so one lost datagram costs one tick. During catch-up
-//! spans follow each other without waiting for acknowledgements. A client applies a span only if it starts at or
-//! before its own length and its hash matches the client's own chain.
+//! Spans follow each other without waiting for acknowledgements, and may overlap. A client applies a span only if it
+//! starts at or before its own length and its hash matches the client's own chain. It keeps a later one, and reports
+//! the gap.
 
 use crate::{AddressList, DecodeError, MAX_MESSAGE_BYTES, Reader, Writer};
 
@@ -12,12 +12,14 @@ const IS_SEATED: u32 = 1 << 2;
 const HAS_TIMING: u32 = 1 << 3;
 const HAS_ENTRIES: u32 = 1 << 4;
 const HAS_CHECKSUM_ACKNOWLEDGEMENT: u32 = 1 << 5;
-const HAS_EPOCH: u32 = 1 << 6;
+const HAS_UPSTREAM_LOSS: u32 = 1 << 6;
 const HAS_REPLICAS: u32 = 1 << 7;
 const HAS_PATH_CHALLENGE: u32 = 1 << 8;
 const HAS_WITNESS_REQUEST: u32 = 1 << 9;
 const HAS_REFUSAL: u32 = 1 << 10;
 const HAS_UNAVAILABLE_TIME: u32 = 1 << 11;
+const HAS_EPOCH: u32 = 1 << 12;
+const IS_THROTTLED: u32 = 1 << 13;
 
 const ROOM_TIME_UNIT_US: i64 = 32;
 const HOLD_TIME_UNIT_US: u64 = 256;
@@ -81,7 +83,7 @@ pub struct ReplicaList {
     pub addresses: AddressList,
 }
 
-/// Consecutive committed entries.
+/// Consecutive committed entries. All entries before `first_index` have been sent, also if the span is empty.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct EntrySpan<'a> {
     pub first_index: u32,
@@ -105,6 +107,10 @@ pub struct Downstream<'a> {
     pub term: u32,
     /// Present once the match has a schedule.
     pub timing: Option<Timing>,
+    /// [`Channel::get_loss_mask`](crate::Channel::get_loss_mask) of the sender, or zero if it has no recent loss to report.
+    pub upstream_loss_mask: u16,
+    /// The sender has held entries back for its own reasons, so the client's backlog is no measure of its downlink.
+    pub is_throttled: bool,
     /// The frame of the next checksum that the leader expects. It answers a message with checksums.
     pub checksum_acknowledgement: Option<u32>,
     /// Present until the client echoes its version.
@@ -144,6 +150,8 @@ impl<'a> Downstream<'a> {
             (self.witness_request.is_some(), HAS_WITNESS_REQUEST),
             (self.refusal.is_some(), HAS_REFUSAL),
             (has_unavailable_time, HAS_UNAVAILABLE_TIME),
+            (self.upstream_loss_mask != 0, HAS_UPSTREAM_LOSS),
+            (self.is_throttled, IS_THROTTLED),
         ];
         writer.write_flags(flags);
         if self.epoch != 0 {
@@ -155,6 +163,9 @@ impl<'a> Downstream<'a> {
             writer.write_u8(timing.schedule_id);
             writer.write_signed_varint(timing.arrival_room_time_us / ROOM_TIME_UNIT_US);
             writer.write_varint(u32::try_from(timing.hold_time_us / HOLD_TIME_UNIT_US).unwrap_or(u32::MAX));
+        }
+        if self.upstream_loss_mask != 0 {
+            writer.write_varint(self.upstream_loss_mask);
         }
         if let Some(frame) = self.checksum_acknowledgement {
             writer.write_varint(frame);
@@ -206,6 +217,8 @@ impl<'a> Downstream<'a> {
                     hold_time_us: u64::from(reader.read_varint::<u32>()?) * HOLD_TIME_UNIT_US,
                 })
             })?,
+            upstream_loss_mask: reader.read_if(has_flag(HAS_UPSTREAM_LOSS), Reader::read_varint)?.unwrap_or(0),
+            is_throttled: has_flag(IS_THROTTLED),
             checksum_acknowledgement: reader.read_if(has_flag(HAS_CHECKSUM_ACKNOWLEDGEMENT), Reader::read_varint)?,
             replicas: reader.read_if(has_flag(HAS_REPLICAS), |reader| {
                 Ok(ReplicaList { version: reader.read_u8()?, addresses: AddressList::decode(reader)? })

@@ -10,6 +10,7 @@ mod codec;
 mod datagram_queue;
 mod downstream;
 mod entry;
+mod gap_report;
 mod handshake;
 mod history;
 mod history_checkpoint;
@@ -17,6 +18,7 @@ mod identity;
 mod key_ring;
 mod peer_link;
 mod prefetch;
+mod repetition;
 mod replay;
 mod settings;
 mod token;
@@ -31,6 +33,7 @@ pub use downstream::{Downstream, EntrySpan, Refusal, ReplicaList, ReplicaRole, T
 pub use entry::{
     Creation, Desync, End, EndReason, Entry, FrameDelta, INTERNAL_ENTRY_TAG, SlotKind, SlotKinds, split_entries,
 };
+pub use gap_report::{GapRanges, GapReport};
 pub use handshake::{HELLO_BYTES, HandshakeNonce, Hello, HelloReply, decode_version_mismatch, encode_version_mismatch};
 pub use history::{History, MAX_CLAIM_COUNT, MissReason, Phase, SeatState, SeatStatus, Slot};
 pub use history_checkpoint::HistoryCheckpoint;
@@ -38,6 +41,7 @@ pub use identity::{BootId, Grant, Member, MemberId, NodeId, RoomId, SeatSet, Ser
 pub use key_ring::{KeyId, KeyRing, KeyRingError, MIN_SECRET_BYTES};
 pub use peer_link::{LinkId, MAX_PEER_MESSAGE_BYTES, PeerHeader, PeerOpener, PeerSealer};
 pub use prefetch::prefetch;
+pub use repetition::{LossRunEstimator, MAX_LOSS_RUN_LENGTH, RepeatCredit};
 pub use replay::{REPLAY_VERSION, Replay};
 pub use settings::*;
 pub use token::{AddressList, ClientKey, TOKEN_VERSION, Token};

@@ -1,22 +1,25 @@
 //! The message from a client to a replica. Each one carries the client's whole state, so any may be lost.
 //!
 //! A client sends one per tick to the leader, and a keepalive to the other replicas every few seconds. The leader
-//! may die with inputs that it has received, so there is no input acknowledgement: a client repeats each input until
-//! its frame is confirmed. A replica keeps the first value that it gets for a frame.
+//! may die with inputs that it has received, so a client keeps each input until its frame is confirmed. A replica keeps
+//! the first value that it gets for a frame.
 
-use crate::{DecodeError, Reader, Writer};
+use crate::{DecodeError, GapReport, MAX_LOSS_RUN_LENGTH, Reader, Writer};
 
 const WANTS_ENTRIES: u32 = 1;
 const IS_PLAYING: u32 = 1 << 1;
 const HAS_INPUTS: u32 = 1 << 2;
 const HAS_CHECKSUMS: u32 = 1 << 3;
-const HAS_EPOCH: u32 = 1 << 4;
-const HAS_PATH_RESPONSE: u32 = 1 << 5;
-const WANTS_RELAY: u32 = 1 << 6;
+/// `loss_run_length` takes three bits, which keeps the flags of a steady message in one byte.
+const LOSS_RUN_LENGTH_SHIFT: u32 = 4;
 const IS_LEAVING: u32 = 1 << 7;
 const HAS_WITNESS: u32 = 1 << 8;
 const HAS_FINISHED: u32 = 1 << 9;
 const HAS_FINAL_CHECKSUMS: u32 = 1 << 10;
+const HAS_EPOCH: u32 = 1 << 11;
+const WANTS_RELAY: u32 = 1 << 12;
+const HAS_GAPS: u32 = 1 << 13;
+const HAS_PATH_RESPONSE: u32 = 1 << 14;
 
 /// Consecutive frames with one input, or with none.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -150,6 +153,9 @@ pub struct Upstream<'a> {
     pub has_finished: bool,
     /// The number of log entries that the client has.
     pub acknowledged_length: u32,
+    pub gaps: Option<GapReport<'a>>,
+    /// The longest recent run of lost downstream datagrams, at most [`MAX_LOSS_RUN_LENGTH`].
+    pub loss_run_length: u8,
     /// The highest `Downstream::epoch` or `Downstream::witness_request` seen.
     pub epoch: u64,
     /// `ReplicaList::version` of the list that this replica last sent on this connection, or zero.
@@ -166,8 +172,8 @@ pub struct Upstream<'a> {
 }
 
 impl<'a> Upstream<'a> {
-    /// An upper limit on the encoded size without the bytes of `checksums` and `inputs`.
-    pub const MAX_FIXED_BYTES: usize = 71;
+    /// An upper limit on the encoded size without `gaps` and the bytes of `checksums` and `inputs`.
+    pub const MAX_FIXED_BYTES: usize = 72;
 
     #[inline]
     pub fn encode(&self, writer: &mut impl Writer) {
@@ -183,6 +189,8 @@ impl<'a> Upstream<'a> {
             (self.is_leaving, IS_LEAVING),
             (self.has_finished, HAS_FINISHED),
             (self.witness.is_some(), HAS_WITNESS),
+            (self.gaps.is_some(), HAS_GAPS),
+            (true, u32::from(self.loss_run_length.min(MAX_LOSS_RUN_LENGTH)) << LOSS_RUN_LENGTH_SHIFT),
         ];
         writer.write_flags(flags);
         writer.write_varint(self.acknowledged_length);
@@ -198,13 +206,17 @@ impl<'a> Upstream<'a> {
             writer.write_varint(witness.length);
             writer.write_u64(witness.hash);
         }
+        if let Some(report) = self.gaps {
+            report.encode(writer);
+        }
         if let Some(batch) = self.checksums {
             writer.write_varint(batch.first_frame);
             writer.write_varint(batch.skipped_mask);
             writer.write_prefixed(batch.checksums.as_flattened());
         }
         if let Some(runs) = self.inputs {
-            writer.write_varint(runs.first_frame);
+            // Nearly all entries are frames, so the difference takes one byte.
+            writer.write_signed_varint(runs.first_frame.wrapping_sub(self.acknowledged_length).cast_signed().into());
             writer.write_prefixed(runs.bytes);
         }
     }
@@ -214,13 +226,15 @@ impl<'a> Upstream<'a> {
         let reader = &mut Reader::new(message);
         let flags: u32 = reader.read_varint()?;
         let has_flag = |flag| flags & flag != 0;
+        let acknowledged_length: u32 = reader.read_varint()?;
         Ok(Self {
             wants_entries: has_flag(WANTS_ENTRIES),
             is_playing: has_flag(IS_PLAYING),
             wants_relay: has_flag(WANTS_RELAY),
             is_leaving: has_flag(IS_LEAVING),
             has_finished: has_flag(HAS_FINISHED),
-            acknowledged_length: reader.read_varint()?,
+            acknowledged_length,
+            loss_run_length: (flags >> LOSS_RUN_LENGTH_SHIFT) as u8 & MAX_LOSS_RUN_LENGTH,
             replica_list_version: reader.read_u8()?,
             wait_tolerance_2ms: reader.read_u8()?,
             epoch: reader.read_if(has_flag(HAS_EPOCH), Reader::read_varint)?.unwrap_or(0),
@@ -228,6 +242,7 @@ impl<'a> Upstream<'a> {
             witness: reader.read_if(has_flag(HAS_WITNESS), |reader| {
                 Ok(Witness { nonce: reader.read_u64()?, length: reader.read_varint()?, hash: reader.read_u64()? })
             })?,
+            gaps: reader.read_if(has_flag(HAS_GAPS), GapReport::decode)?,
             checksums: reader.read_if(has_flag(HAS_CHECKSUMS), |reader| {
                 Ok(ChecksumBatch {
                     first_frame: reader.read_varint()?,
@@ -237,7 +252,8 @@ impl<'a> Upstream<'a> {
                 })
             })?,
             inputs: reader.read_if(has_flag(HAS_INPUTS), |reader| {
-                Ok(InputRuns { first_frame: reader.read_varint()?, bytes: reader.read_prefixed()? })
+                let first_frame = acknowledged_length.wrapping_add(reader.read_signed_varint()? as u32);
+                Ok(InputRuns { first_frame, bytes: reader.read_prefixed()? })
             })?,
         })
     }

@@ -102,7 +102,7 @@ impl<'a> RoomMessage<'a> {
                     bytes: &runs.bytes[..runs.bytes.len().min(MAX_RELAYED_BYTES)],
                     ..runs
                 };
-                upstream.inputs = upstream.inputs.map(cut_runs);
+                (upstream.inputs, upstream.gaps) = (upstream.inputs.map(cut_runs), None);
                 let spare_bytes = MAX_RELAYED_BYTES - upstream.inputs.map_or(0, |runs| runs.bytes.len());
                 upstream.checksums.take_if(|batch| batch.checksums.as_flattened().len() > spare_bytes);
                 upstream.encode(writer);

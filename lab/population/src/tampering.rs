@@ -57,7 +57,7 @@ impl Tampering {
                     oversize_bytes.extend_from_slice(runs.bytes);
                     oversize_bytes.resize(runs.bytes.len().max(MAX_RUNS_BYTES), 0xff);
                     upstream.inputs = Some(InputRuns { bytes: &oversize_bytes, ..runs });
-                    upstream.checksums = None;
+                    (upstream.checksums, upstream.gaps) = (None, None);
                 }
                 Some(InvalidInputVariant::Truncated) => self.is_truncating = true,
                 Some(InvalidInputVariant::AckBeyondConfirmed) => upstream.acknowledged_length += FAR_OFFSET,

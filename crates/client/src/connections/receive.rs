@@ -33,6 +33,8 @@ pub(crate) struct Received<'a> {
     pub message: Downstream<'a>,
     /// When the datagram that `message.timing` describes was sent, if the report is from the primary.
     pub sent_us: Option<u64>,
+    /// The number of the sender's datagrams that are missing directly before this one.
+    pub lost_count: u32,
 }
 
 impl Connections {
@@ -48,17 +50,17 @@ impl Connections {
         match PacketKind::from_datagram(datagram)? {
             PacketKind::Downstream => {
                 let previous_received_us = self.links[index].last_received_us;
-                let (message, is_newest) = self.links[index].receive(now_us, datagram)?;
+                let (message, lost_count) = self.links[index].receive(now_us, datagram)?;
                 observer.on_datagram_received(source);
                 let mut message = Downstream::decode(message).ok()?;
                 if now_us >= previous_received_us + 2 * LEADER_PROBE_INTERVAL_US && Some(source) == self.leader {
                     self.leader_answer_count = 0;
                 }
-                let sent_us = if is_newest { self.handle_status(now_us, index, &message) } else { None };
+                let sent_us = lost_count.and_then(|_| self.handle_status(now_us, index, &message));
                 if message.epoch < self.epoch {
                     message = Downstream::default();
                 }
-                Some(Received { message, sent_us })
+                Some(Received { message, sent_us, lost_count: lost_count.unwrap_or(0) })
             }
             PacketKind::HelloReply => {
                 let (reply, channel) = self.links[index].hello.as_ref()?.open_reply(datagram).ok()?;
@@ -75,7 +77,7 @@ impl Connections {
                     HelloReply::NotFound { unavailable_s } => self.links[index].unavailable_s = Some(unavailable_s),
                     HelloReply::Refused(refusal) => {
                         let message = Downstream { refusal: Some(refusal), ..Downstream::default() };
-                        return Some(Received { message, sent_us: None });
+                        return Some(Received { message, sent_us: None, lost_count: 0 });
                     }
                 }
                 None

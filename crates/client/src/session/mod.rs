@@ -6,12 +6,16 @@ mod ticks;
 
 use std::net::SocketAddr;
 
-use framelog_protocol::{DecodeError, History, InputRunsWriter, Phase, RoomId, RoomSettings, SeatSet, Token};
+use framelog_protocol::{
+    DecodeError, History, InputRunsWriter, LossRunEstimator, Phase, RoomId, RoomSettings, SeatSet, Token,
+};
 
 use crate::checksums::ChecksumQueue;
 use crate::clock::TickClock;
 use crate::connections::Connections;
+use crate::downlink_monitor::DownlinkMonitor;
 use crate::event::EventFacts;
+use crate::input_repeats::InputRepeats;
 use crate::local_inputs::LocalInputs;
 use crate::log::ReceivedLog;
 use crate::rollback::Rollback;
@@ -84,6 +88,9 @@ pub struct Session {
     connections: Connections,
     checksums: ChecksumQueue,
     runs_writer: InputRunsWriter,
+    input_repeats: InputRepeats,
+    downlink_loss: LossRunEstimator,
+    downlink_monitor: DownlinkMonitor,
     reported_facts: EventFacts,
     log: ReceivedLog,
 }
@@ -139,6 +146,9 @@ impl Session {
             connections: Connections::new(token, random_seed, now_us),
             checksums: ChecksumQueue::default(),
             runs_writer: InputRunsWriter::default(),
+            input_repeats: InputRepeats::default(),
+            downlink_loss: LossRunEstimator::default(),
+            downlink_monitor: DownlinkMonitor::default(),
             reported_facts: EventFacts::default(),
             log,
         })

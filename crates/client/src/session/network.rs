@@ -2,10 +2,13 @@
 
 use std::net::SocketAddr;
 
-use framelog_protocol::{DatagramQueue, MAX_MESSAGE_BYTES, Phase, Refusal, ReplicaRole, Upstream};
+use framelog_protocol::{
+    DatagramQueue, Downstream, GapRanges, GapReport, MAX_MESSAGE_BYTES, Phase, Refusal, ReplicaRole, Upstream,
+};
 
 use super::{Lifecycle, Session};
 use crate::connections::{Received, Round};
+use crate::input_repeats::MAX_FULL_REPEAT_BYTES;
 use crate::{Observer, SessionError};
 
 /// The interval between rounds that no tick causes. It keeps the server's 250 ms subscription alive through loss.
@@ -39,25 +42,35 @@ impl Session {
             return;
         }
         let previous_leader = self.connections.get_leader();
-        let Some(Received { message, sent_us }) = self.connections.receive(now_us, source, datagram, observer) else {
+        let Some(Received { message, sent_us, lost_count }) =
+            self.connections.receive(now_us, source, datagram, observer)
+        else {
             return;
         };
         if let Some(refusal) = message.refusal {
             return self.handle_refusal(refusal);
         }
         self.is_seated |= message.is_seated;
+        self.downlink_loss.handle_arrival(lost_count);
         if self.connections.get_leader() != previous_leader {
             self.checksums.set_acknowledged(0);
+            self.input_repeats.start_repair();
         }
         if let Some(frame_count) = message.checksum_acknowledgement {
             self.checksums.set_acknowledged(frame_count);
         }
         if let Some((sent_us, timing)) = sent_us.zip(message.timing) {
             self.clock.handle_timing(now_us, sent_us, &timing, self.local_inputs.get_next_frame());
+            let round_trip_start_us = sent_us.saturating_add(timing.hold_time_us).min(now_us);
+            self.input_repeats.handle_report(now_us, round_trip_start_us, message.upstream_loss_mask);
         }
         let has_grown = message
             .entries
             .is_some_and(|span| self.log.receive_span((source, message.epoch), &span, &self.settings, observer));
+        if has_grown {
+            self.input_repeats.handle_progress(now_us, self.clock.get_tick_us());
+        }
+        self.check_downlink(now_us, &message);
         // Before the start, and during a spectator's delay, a healthy room has no entries to send.
         let may_be_idle = self.log.get_phase() == Phase::Waiting || self.is_spectator();
         if has_grown || (may_be_idle && message.is_seated && message.role != ReplicaRole::Leaderless) {
@@ -68,6 +81,24 @@ impl Session {
         if self.log.get_backlog_count() > 0 {
             self.next_round_us = self.next_round_us.min(self.last_round_us + CATCH_UP_ROUND_INTERVAL_US);
         }
+    }
+
+    /// Fails a player who falls further and further behind. A spectator just watches with a growing delay.
+    fn check_downlink(&mut self, now_us: u64, message: &Downstream<'_>) {
+        if message.is_throttled || self.is_spectator() || self.lifecycle != Lifecycle::Active {
+            self.downlink_monitor.reset();
+        } else if message.entries.is_some() {
+            let (length, backlog_count) = (self.log.get_length(), self.log.get_backlog_count());
+            let is_too_slow = self.downlink_monitor.handle_span(now_us, length, backlog_count);
+            if is_too_slow {
+                self.lifecycle = Lifecycle::Failed(SessionError::DownlinkTooSlow { backlog_frames: backlog_count });
+            }
+        }
+    }
+
+    /// Returns whether so many entries are missing that predicting is useless. Fewer are a gap under repair.
+    pub(super) fn has_backlog(&self) -> bool {
+        self.log.get_backlog_count() > self.config.prediction_window_frames
     }
 
     fn handle_refusal(&mut self, refusal: Refusal) {
@@ -90,7 +121,7 @@ impl Session {
         if self.is_closed() || !(is_round_due || self.connections.is_reply_due()) {
             return;
         }
-        let has_backlog = self.log.get_backlog_count() > 0;
+        let has_backlog = self.has_backlog();
         let is_live = self.clock.get_tick_count() > 0 && !self.log.has_all_frames() && !has_backlog;
         let min_silence_timeout_us = match self.is_spectator() {
             true if self.log.get_phase() == Phase::Running && !has_backlog => SPECTATOR_SILENCE_TIMEOUT_US,
@@ -128,12 +159,15 @@ impl Session {
     fn send_round(&mut self, round: &Round, datagrams: &mut DatagramQueue, observer: &mut impl Observer) {
         let is_active = self.lifecycle == Lifecycle::Active;
         let next_input_frame = self.local_inputs.get_next_frame();
+        let mut gap_ranges = GapRanges::new();
         let base_message = Upstream {
             wants_entries: is_active && !self.log.has_ended(),
             is_playing: is_active && self.is_seated && !self.is_spectator() && next_input_frame >= round.frame_count,
             is_leaving: matches!(self.lifecycle, Lifecycle::Leaving { .. }),
             has_finished: self.lifecycle == Lifecycle::Ending,
             acknowledged_length: self.log.get_length(),
+            gaps: self.log.build_gap_report(&mut gap_ranges),
+            loss_run_length: self.downlink_loss.get_run_length(),
             wait_tolerance_2ms: u8::try_from(self.clock.get_wait_tolerance_us() / 2000).unwrap_or(u8::MAX),
             ..Upstream::default()
         };
@@ -141,19 +175,45 @@ impl Session {
             let checksums = (is_active && self.rollback.has_all_checksums()).then(|| self.checksums.get_final_batch());
             return self.connections.send(round, &Upstream { checksums, ..base_message }, datagrams, observer);
         }
-        let max_bytes = MAX_MESSAGE_BYTES - Upstream::MAX_FIXED_BYTES;
-        let mut start_frame = self.local_inputs.get_oldest_frame(round.frame_count);
+        self.send_inputs(round, base_message, datagrams, observer);
+    }
+
+    /// A queue too long for one message is sent as its oldest frames, which delay confirmation, and its recent frames,
+    /// which were never or rarely sent. The frames between become the oldest in turn.
+    fn send_inputs(
+        &mut self,
+        round: &Round,
+        base_message: Upstream<'_>,
+        datagrams: &mut DatagramQueue,
+        observer: &mut impl Observer,
+    ) {
+        let (local_inputs, writer, repeats) = (&self.local_inputs, &mut self.runs_writer, &mut self.input_repeats);
+        let max_bytes = MAX_MESSAGE_BYTES
+            - Upstream::MAX_FIXED_BYTES
+            - base_message.gaps.map_or(0, |_| GapReport::MAX_ENCODED_BYTES);
+        let oldest_frame = local_inputs.get_oldest_frame(round.frame_count);
+        let recent_frame = repeats.get_recent_frame().max(oldest_frame);
+        local_inputs.encode_runs(repeats.get_unsent_frame().max(oldest_frame), usize::MAX, writer);
+        let (new_bytes, mut sent_bytes) = (writer.get_runs().map_or(0, |runs| runs.bytes.len()), 0);
+        let is_small = || local_inputs.encode_runs(oldest_frame, MAX_FULL_REPEAT_BYTES, writer).is_none();
+        let is_full_repeat = repeats.is_full_repeat_due(round.now_us, oldest_frame, is_small);
+        let mut start_frame = if is_full_repeat { oldest_frame } else { recent_frame };
         for _ in 0..MAX_MESSAGES_PER_ROUND {
-            let next_start_frame = self.local_inputs.encode_runs(start_frame, max_bytes, &mut self.runs_writer);
-            let inputs = self.runs_writer.get_runs().filter(|_| is_active);
-            let free_bytes = max_bytes - inputs.map_or(0, |runs| runs.bytes.len());
-            let checksums = match next_start_frame.is_none() && !round.is_reply_only {
-                true => self.checksums.poll_batch(round.now_us, free_bytes),
+            let omitted_frame = local_inputs.encode_runs(start_frame, max_bytes, writer);
+            let inputs = writer.get_runs().filter(|_| self.lifecycle == Lifecycle::Active);
+            let input_bytes = inputs.map_or(0, |runs| runs.bytes.len());
+            let checksums = match omitted_frame.is_none() && !round.is_reply_only {
+                true => self.checksums.poll_batch(round.now_us, max_bytes - input_bytes),
                 false => None,
             };
             self.connections.send(round, &Upstream { inputs, checksums, ..base_message }, datagrams, observer);
-            let Some(frame) = next_start_frame else { break };
-            start_frame = frame;
+            sent_bytes += input_bytes;
+            let Some(frame) = omitted_frame else { break };
+            start_frame = frame.max(recent_frame);
+        }
+        // The primary does not get a round of replies.
+        if !round.is_reply_only {
+            repeats.handle_round(oldest_frame, local_inputs.get_next_frame(), sent_bytes.saturating_sub(new_bytes));
         }
     }
 }

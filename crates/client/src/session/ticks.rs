@@ -45,7 +45,7 @@ impl Session {
         };
 
         let confirmed_end = target_frame.min(frame.saturating_add(self.config.catch_up_frames_per_advance));
-        let has_backlog = confirmed_end < target_frame.min(received_count) || self.log.get_backlog_count() > 0;
+        let has_backlog = confirmed_end < target_frame.min(received_count) || self.has_backlog();
         let limits = StepLimits {
             confirmed_end,
             predicted_end: if has_backlog { 0 } else { confirmed_end },

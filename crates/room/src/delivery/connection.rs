@@ -9,7 +9,7 @@ use framelog_protocol::{
 use framelog_replication::Log;
 
 use super::path::Path;
-use super::send_window::SendWindow;
+use super::send_window::{SendWindow, SpanKind};
 use crate::message::Sender;
 use crate::sequencer::{Schedule, get_presence_timeout_us};
 use crate::{Host, TrafficClass};
@@ -29,6 +29,8 @@ const CATCH_UP_INTERVAL_US: u64 = 500;
 const BUDGET_RETRY_US: u64 = 4000;
 /// The bytes of a typical datagram that are not entries. An unvalidated path's credit must cover them too.
 const DOWNSTREAM_OVERHEAD_BYTES: usize = 52;
+/// A lost upstream datagram is reported in this many messages, in case some of them are lost too.
+const LOSS_REPORT_COUNT: u8 = 3;
 
 /// What a connection may be sent now.
 pub(super) struct Offer<'a> {
@@ -38,13 +40,6 @@ pub(super) struct Offer<'a> {
     /// The entries that this client may see; zero unless this replica streams to it.
     pub visible_length: u32,
     pub schedule: Option<Schedule>,
-    pub redundancy_bytes: usize,
-}
-
-/// Returns how many bytes of entries a live datagram may carry, repeats included.
-#[inline]
-pub(super) fn get_redundancy_bytes(settings: &RoomSettings) -> usize {
-    (8 * settings.seat_count * settings.input_bytes).max(256)
 }
 
 /// What only the handshake reads.
@@ -71,6 +66,10 @@ pub(super) struct Connection {
     silent_from_us: u64,
     last_sent_us: u64,
     was_denied_budget: bool,
+    /// Whether the budget or the history file has held entries back since the latest message.
+    is_throttled: bool,
+    /// The number of further messages that report which upstream datagrams were lost.
+    loss_report_count: u8,
     checksum_acknowledgement: Option<u32>,
     window: SendWindow,
     path: Path,
@@ -99,6 +98,8 @@ impl Connection {
             last_received_us: now_us,
             silent_from_us: 0,
             was_denied_budget: false,
+            is_throttled: false,
+            loss_report_count: 0,
             last_sent_us: 0,
             checksum_acknowledgement: None,
             window: SendWindow::new(),
@@ -155,7 +156,7 @@ impl Connection {
     /// Returns whether [`Self::send`] would have anything to say.
     #[inline]
     pub fn has_work(&self, visible_length: u32) -> bool {
-        self.needs_answer || self.window.has_unsent_entries(visible_length)
+        self.needs_answer || self.window.has_due_entries(visible_length)
     }
 
     /// Answers the connection's hello, or a copy of it, at `source`.
@@ -175,9 +176,12 @@ impl Connection {
         settings: Option<&RoomSettings>,
         host: &mut impl Host,
     ) -> Result<Upstream<'a>, OpenError> {
-        let byte_count = datagram.len();
+        let (byte_count, previous_sequence) = (datagram.len(), self.channel.get_highest_received_sequence());
         let (sequence, message) = self.channel.open(datagram)?;
         let upstream = Upstream::decode(message)?;
+        if sequence.saturating_sub(previous_sequence) > 1 {
+            self.loss_report_count = LOSS_REPORT_COUNT;
+        }
         // A reordered message may hold inputs that no later one repeats, but the rest of it is stale.
         if sequence == self.channel.get_highest_received_sequence() {
             self.handle_upstream(now_us, (source, byte_count), &upstream, settings, host);
@@ -198,12 +202,18 @@ impl Connection {
         let draw_challenge = || host.get_random() as u32;
         let is_new_path = self.path.handle_datagram(source, byte_count, upstream.path_response, draw_challenge);
         if is_new_path || now_us >= self.silent_from_us {
-            self.window.restart(upstream.acknowledged_length);
-        } else {
-            self.window.handle_acknowledgement(now_us, upstream.acknowledged_length);
+            self.window.restart();
         }
+        self.window.handle_acknowledgement(
+            now_us,
+            upstream,
+            settings.map_or(0, |settings| settings.get_frame_time_us(1)),
+        );
         let answer_interval_us = if self.is_spectator() { 2 * SPECTATOR_INTERVAL_US } else { ANSWER_INTERVAL_US };
-        self.needs_answer |= is_new_path || !self.is_established || now_us >= self.last_sent_us + answer_interval_us;
+        // A copy of the inputs for the leader's successor expects no answer.
+        let is_standby_copy = upstream.inputs.is_some() && !upstream.wants_entries;
+        let is_answer_due = !is_standby_copy && now_us >= self.last_sent_us + answer_interval_us;
+        self.needs_answer |= is_new_path || !self.is_established || is_answer_due;
         self.is_established = true;
         self.last_received_us = now_us;
         self.wants_relay = upstream.wants_relay;
@@ -223,14 +233,14 @@ impl Connection {
     /// Sends at most one datagram, and returns when to try again if entries remain that time alone holds back.
     #[inline]
     pub fn send(&mut self, now_us: u64, offer: Offer, host: &mut impl Host) -> Option<u64> {
-        let Offer { status, log, visible_length, schedule, redundancy_bytes } = offer;
+        let Offer { status, log, visible_length, schedule } = offer;
         let credit_bytes = self.path.get_credit_bytes().saturating_sub(DOWNSTREAM_OVERHEAD_BYTES);
         let capacity_bytes = status.get_stream_capacity().min(credit_bytes);
-        let mut selection = self.window.select(log, visible_length, capacity_bytes, redundancy_bytes);
+        let mut selection = self.window.select(now_us, log, visible_length, capacity_bytes);
         if now_us >= self.silent_from_us {
-            selection.take_if(|span| span.is_catch_up || now_us < self.last_sent_us + SILENT_INTERVAL_US);
+            selection.take_if(|span| span.kind != SpanKind::Live || now_us < self.last_sent_us + SILENT_INTERVAL_US);
         }
-        let is_catch_up = selection.is_some_and(|span| span.is_catch_up);
+        let is_catch_up = selection.is_some_and(|span| span.kind != SpanKind::Live);
         let (class, interval_us) = match (self.is_spectator(), is_catch_up) {
             (true, true) => (Some(TrafficClass::Spectator), CATCH_UP_INTERVAL_US),
             (true, false) => (Some(TrafficClass::Spectator), SPECTATOR_INTERVAL_US),
@@ -239,13 +249,14 @@ impl Connection {
         };
         let mut retry_us = self.window.find_unloaded_index(log, visible_length).map(|index| {
             host.request_entries(index);
+            self.is_throttled = true;
             now_us + BUDGET_RETRY_US
         });
         if let Some(class) = class.filter(|_| selection.is_some()) {
             if now_us < self.last_sent_us + interval_us {
                 retry_us = Some((self.last_sent_us + interval_us).max(now_us + CATCH_UP_INTERVAL_US));
             } else if !host.take_datagram_budget(class) {
-                self.was_denied_budget = true;
+                (self.was_denied_budget, self.is_throttled) = (true, true);
                 retry_us = Some(now_us + BUDGET_RETRY_US);
             }
             selection.take_if(|_| retry_us.is_some());
@@ -253,6 +264,20 @@ impl Connection {
         if !std::mem::take(&mut self.needs_answer) && selection.is_none() {
             return retry_us;
         }
+        let entries = match selection {
+            Some(span) => log.get_hash(span.end).map(|hash| EntrySpan {
+                first_index: span.start,
+                backlog_count: visible_length - span.end,
+                end_hash: hash as u32,
+                stream: span.stream,
+            }),
+            None => self.window.get_noticed_length(visible_length).map(|length| EntrySpan {
+                first_index: length,
+                backlog_count: visible_length - length,
+                end_hash: 0,
+                stream: &[],
+            }),
+        };
         let message = Downstream {
             timing: schedule.map(|schedule| Timing {
                 echoed_sequence: self.channel.get_highest_received_sequence() as u16,
@@ -260,35 +285,33 @@ impl Connection {
                 arrival_room_time_us: schedule.get_room_time_us(self.last_received_us),
                 hold_time_us: now_us - self.last_received_us,
             }),
+            upstream_loss_mask: if self.loss_report_count > 0 { self.channel.get_loss_mask() } else { 0 },
+            is_throttled: std::mem::take(&mut self.is_throttled),
             checksum_acknowledgement: self.checksum_acknowledgement.take(),
             path_challenge: self.path.get_challenge(),
-            entries: selection.or_else(|| self.window.select_backlog_notice(visible_length)).and_then(|span| {
-                // A notice may be for a length that is not loaded.
-                let (end_hash, backlog_count) = (log.get_hash(span.end)? as u32, visible_length - span.end);
-                Some(EntrySpan { first_index: span.start, backlog_count, end_hash, stream: span.stream })
-            }),
+            entries,
             ..status
         };
-        if !self.seal(message, host) {
-            return None;
-        }
+        let sequence = self.seal(message, host)?;
         self.last_sent_us = now_us;
-        selection.inspect(|span| self.window.handle_sent(now_us, span, redundancy_bytes));
-        retry_us.or(is_catch_up.then_some(now_us + CATCH_UP_INTERVAL_US))
+        self.loss_report_count = self.loss_report_count.saturating_sub(1);
+        selection.inspect(|span| self.window.handle_sent(now_us, log, span, sequence));
+        let has_more = selection.is_some() && self.window.has_due_entries(visible_length);
+        retry_us.or(has_more.then_some(now_us + CATCH_UP_INTERVAL_US))
     }
 
-    /// Queues `message` unless the path lacks the credit.
+    /// Queues `message` and returns its sequence number, unless the path lacks the credit.
     #[inline]
-    fn seal(&mut self, message: Downstream, host: &mut impl Host) -> bool {
-        let (channel, path) = (&mut self.channel, &mut self.path);
+    fn seal(&mut self, message: Downstream, host: &mut impl Host) -> Option<u32> {
+        let (channel, path, mut sequence) = (&mut self.channel, &mut self.path, 0);
         let byte_count = host.get_client_datagrams().push_with(path.address, |buffer| {
             let start = buffer.len();
-            channel.seal(buffer, |buffer| message.encode(buffer));
+            sequence = channel.seal(buffer, |buffer| message.encode(buffer));
             if !path.take_credit(buffer.len() - start) {
                 buffer.truncate(start);
             }
         });
-        byte_count > 0
+        (byte_count > 0).then_some(sequence)
     }
 
     /// Returns whether the client lacks `version` of the list, which fits the credit of a validated address only.

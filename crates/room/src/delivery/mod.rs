@@ -2,6 +2,7 @@
 
 mod connection;
 mod connection_table;
+mod gap_repairs;
 mod path;
 mod send_window;
 mod spectators;
@@ -15,7 +16,7 @@ use framelog_protocol::{
 };
 use framelog_replication::{Replica, Role};
 
-use self::connection::{Connection, Offer, get_redundancy_bytes};
+use self::connection::{Connection, Offer};
 pub use self::connection_table::CONNECTION_SERIAL_BITS;
 use self::connection_table::ConnectionTable;
 use crate::Host;
@@ -68,9 +69,7 @@ impl Feed<'_> {
             }),
             ..Downstream::default()
         };
-        let redundancy_bytes =
-            self.committed.get_history().map_or(0, |history| get_redundancy_bytes(history.get_settings()));
-        Offer { status, log: replica.get_log(), visible_length, schedule: self.schedule, redundancy_bytes }
+        Offer { status, log: replica.get_log(), visible_length, schedule: self.schedule }
     }
 }
 

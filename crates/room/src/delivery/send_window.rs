@@ -1,31 +1,50 @@
 //! Which entries go into a client's next datagram.
 //!
-//! While a client is live, each datagram repeats everything unacknowledged, so a loss costs one tick. A larger
-//! backlog is sent once, within a window of bytes in flight, and again from the acknowledgement after a timeout.
-//! Repeats draw on a credit, which shrinks while the round trip shows a queue: on a thin downlink, repeating more
-//! because acknowledgements are late would keep the queue full for good.
+//! A live datagram repeats the entries of as many earlier datagrams as the link has recently lost in a row. What is
+//! lost all the same, the client reports as a gap. There is no retransmission timeout: every message tells the client
+//! how far the stream has been sent. A backlog is sent within a window of bytes in flight, which shrinks when the round
+//! trip shows a queue or half of it is lost, and not for lesser loss. See `journal/loss-recovery.md`.
 
+use std::ops::Range;
+
+use framelog_protocol::{MAX_DATAGRAM_BYTES, RepeatCredit, Upstream};
 use framelog_replication::Log;
 
-/// Fits the queue of a 64 kbit/s link. An 18 s absence from a four-seat room takes two round trips.
-const INITIAL_WINDOW_BYTES: usize = 3_000;
-const MIN_WINDOW_BYTES: usize = 2_000;
-const MAX_WINDOW_BYTES: usize = 128_000;
-/// This many entries may be in flight whatever their size. Otherwise random loss would hold a room with large frames
-/// below its tick rate.
-const MIN_WINDOW_ENTRY_COUNT: u32 = 128;
-const INITIAL_ROUND_TRIP_US: u64 = 120_000;
-const MAX_ROUND_TRIP_US: u64 = 600_000;
-/// Covers the client's tick, with which it acknowledges.
-const TIMEOUT_MARGIN_US: u64 = 40_000;
+use super::gap_repairs::GapRepairs;
 
-/// Each datagram earns the largest repeat as credit, or this fraction of it while a queue stands.
-const QUEUED_CREDIT_DIVISOR: usize = 8;
-const MAX_CREDIT_REPEAT_COUNT: usize = 4;
-/// A round trip this far above the shortest one shows a queue.
-const QUEUE_DELAY_THRESHOLD_US: u64 = 100_000;
+/// Fits the queue of a 64 kbit/s link. An 18 s absence from a four-seat room takes two round trips.
+const INITIAL_WINDOW_BYTES: u32 = 3_000;
+const MIN_WINDOW_BYTES: u32 = 2_000;
+const MAX_WINDOW_BYTES: u32 = 128_000;
+/// The limit on all unacknowledged bytes, including those that the client holds after a gap.
+const MAX_UNACKNOWLEDGED_BYTES: u32 = 2 * MAX_WINDOW_BYTES;
+/// This many entries may be in flight whatever their size, so that the window cannot hold a room below its tick rate.
+const MIN_WINDOW_ENTRY_COUNT: u32 = 32;
+/// The same while the client has no backlog, so that frames continue while acknowledgements are lost.
+const LIVE_WINDOW_ENTRY_COUNT: u32 = 128;
+/// Fewer repaired bytes in a round trip are too small a sample to show congestion.
+const MIN_CONGESTION_LOSS_BYTES: u32 = 6 * MAX_DATAGRAM_BYTES as u32;
+
+/// All unacknowledged entries are repeated, up to this size, if loss is suspected or the client has no slack.
+const MAX_FULL_REPEAT_BYTES: usize = 256;
+/// A datagram with more new entries is part of a backlog, and is not repeated.
+const MAX_REPEATED_ENTRY_COUNT: u32 = 16;
+/// A repair that takes longer comes too near the 300 ms limit on stalls, whatever the client's prediction window.
+const MAX_REPAIR_TIME_US: u64 = 200_000;
+const MAX_REPAIR_COPY_COUNT: u8 = 3;
 
 const MIN_NOTICED_BACKLOG_COUNT: u32 = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum SpanKind {
+    /// It ends with the newest entry. Every other kind yields to live frames.
+    Live,
+    Backlog,
+    /// Entries that the client has reported as missing.
+    Repair,
+    /// Repeats that did not fit the latest live datagram.
+    Overflow,
+}
 
 /// Consecutive entries chosen for one datagram.
 #[derive(Clone, Copy, Debug)]
@@ -33,139 +52,270 @@ pub(super) struct Selection<'a> {
     pub start: u32,
     pub end: u32,
     pub stream: &'a [u8],
-    /// The span is part of a backlog, and yields to live frames.
-    pub is_catch_up: bool,
+    pub kind: SpanKind,
+}
+
+impl<'a> Selection<'a> {
+    /// Returns the longest prefix of `indices` that fits `max_bytes`, unless that is empty.
+    #[inline]
+    fn new(log: &'a Log, indices: Range<u32>, max_bytes: usize, kind: SpanKind) -> Option<Self> {
+        let (end, stream) = log.get_span(indices.start, indices.end, max_bytes);
+        (end > indices.start).then_some(Self { start: indices.start, end, stream, kind })
+    }
+}
+
+/// The time from sending a new entry until the client reports that the stream has reached it.
+#[derive(Clone, Copy, Debug)]
+struct RoundTrip {
+    start_us: u64,
+    length: u32,
+    sent_bytes: u32,
+    repaired_bytes: u32,
 }
 
 #[derive(Debug)]
 pub(super) struct SendWindow {
     acknowledged_length: u32,
+    /// The entries below this length have arrived or are known to be lost.
+    reached_length: u32,
     sent_length: u32,
-    window_bytes: usize,
-    /// When the acknowledgement last advanced, or the oldest unacknowledged entry was sent.
-    progress_us: u64,
-    round_trip_us: u64,
-    min_round_trip_us: u64,
-    repeat_credit_bytes: usize,
-    /// A length that was sent for the first time, and when.
-    timed_length: Option<(u32, u64)>,
-    highest_sent_length: u32,
+    window_bytes: u32,
+    /// Loss is suspected if the acknowledgement has not advanced by this time.
+    progress_deadline_us: u64,
+    round_trip: Option<RoundTrip>,
+    /// The numbers of new entries in the latest datagrams, the newest first.
+    recent_entry_counts: [u8; 8],
+    loss_run_length: u8,
+    /// Whether the client can wait for a repair without freezing.
+    has_slack: bool,
+    credit: RepeatCredit,
+    overflow_indices: Range<u32>,
+    repairs: GapRepairs,
+}
+
+/// Returns the end of the longest prefix of `indices` that fits `max_bytes`. Entries that are not loaded do not fit.
+fn find_window_end(log: &Log, mut indices: Range<u32>, max_bytes: u32) -> u32 {
+    let mut free_bytes = max_bytes as usize;
+    while let Some(span) = Selection::new(log, indices.clone(), free_bytes, SpanKind::Backlog) {
+        (indices.start, free_bytes) = (span.end, free_bytes - span.stream.len());
+    }
+    indices.start
 }
 
 impl SendWindow {
     pub fn new() -> Self {
         Self {
             acknowledged_length: 0,
+            reached_length: 0,
             sent_length: 0,
             window_bytes: INITIAL_WINDOW_BYTES,
-            progress_us: 0,
-            round_trip_us: INITIAL_ROUND_TRIP_US,
-            min_round_trip_us: MAX_ROUND_TRIP_US,
-            repeat_credit_bytes: 0,
-            timed_length: None,
-            highest_sent_length: 0,
+            progress_deadline_us: 0,
+            round_trip: None,
+            recent_entry_counts: [0; _],
+            loss_run_length: 0,
+            has_slack: false,
+            credit: RepeatCredit::default(),
+            overflow_indices: 0..0,
+            repairs: GapRepairs::default(),
         }
     }
 
-    /// Starts again from the acknowledgement, after a silence or on a new path.
-    pub fn restart(&mut self, acknowledged_length: u32) {
-        (self.acknowledged_length, self.sent_length) = (acknowledged_length, acknowledged_length);
-        self.window_bytes = INITIAL_WINDOW_BYTES;
-        self.timed_length = None;
+    /// Counts nothing as in flight, after a silence or on a new path. The next acknowledgement sets the position.
+    pub fn restart(&mut self) {
+        *self = Self { credit: self.credit, ..Self::new() };
     }
 
-    /// Takes in the acknowledgement of the client's newest message.
+    /// Takes in the acknowledgement of the client's newest message. `tick_us` is the room's frame period.
     #[inline]
-    pub fn handle_acknowledgement(&mut self, now_us: u64, length: u32) {
-        if length > self.acknowledged_length {
-            self.progress_us = now_us;
-            if let Some((_, sent_us)) = self.timed_length.take_if(|(timed_length, _)| length >= *timed_length) {
-                self.round_trip_us = ((3 * self.round_trip_us + now_us - sent_us) / 4).min(MAX_ROUND_TRIP_US);
-                // The minimum creeps upward, so that it follows a longer route.
-                self.min_round_trip_us = (self.min_round_trip_us + self.min_round_trip_us / 256).min(now_us - sent_us);
-                let window_bytes = if self.has_queue() { self.window_bytes / 2 } else { self.window_bytes * 2 };
-                self.window_bytes = window_bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
-            }
-        } else if now_us > self.progress_us + self.round_trip_us * 3 / 2 + TIMEOUT_MARGIN_US
-            && length < self.sent_length
-        {
-            self.sent_length = length;
-            self.window_bytes = MIN_WINDOW_BYTES;
-            self.round_trip_us = (self.round_trip_us * 2).min(MAX_ROUND_TRIP_US);
-            self.timed_length = None;
+    pub fn handle_acknowledgement(&mut self, now_us: u64, upstream: &Upstream, tick_us: u64) {
+        let length = upstream.acknowledged_length;
+        let reached_length = length.saturating_add(upstream.gaps.map_or(0, |report| report.reached_count));
+        if reached_length < self.reached_length {
+            self.restart();
         }
-        self.acknowledged_length = length;
-        self.sent_length = self.sent_length.max(length);
+        if length > self.acknowledged_length || length >= self.sent_length {
+            self.progress_deadline_us = now_us + 2 * tick_us;
+        }
+        (self.acknowledged_length, self.reached_length) = (length, reached_length);
+        self.sent_length = self.sent_length.max(reached_length);
+        self.loss_run_length = upstream.loss_run_length;
+        if let Some(round_trip) = self.round_trip.take_if(|round_trip| reached_length >= round_trip.length) {
+            self.finish_round_trip(now_us, round_trip);
+        }
+        // One tick passes until the next datagram shows the gap, and one until the client reports it.
+        let repair_time_us = self.credit.get_min_round_trip_us() + 2 * tick_us;
+        self.has_slack = repair_time_us <= (u64::from(upstream.wait_tolerance_2ms) * 2000).min(MAX_REPAIR_TIME_US);
+        match upstream.gaps {
+            Some(report) => self.repairs.handle_report(length, report, self.get_repair_copy_count()),
+            None => self.repairs = GapRepairs::default(),
+        }
     }
 
-    #[inline]
-    fn has_queue(&self) -> bool {
-        self.round_trip_us > self.min_round_trip_us + QUEUE_DELAY_THRESHOLD_US
+    fn get_repair_copy_count(&self) -> u8 {
+        if self.credit.has_queue() { 1 } else { (1 + self.loss_run_length).min(MAX_REPAIR_COPY_COUNT) }
     }
 
+    fn finish_round_trip(&mut self, now_us: u64, round_trip: RoundTrip) {
+        // A link that drops its excess without queueing it shows congestion by loss alone.
+        let lost_bytes = round_trip.repaired_bytes / u32::from(self.get_repair_copy_count());
+        let has_heavy_loss = lost_bytes > (self.window_bytes / 2).max(MIN_CONGESTION_LOSS_BYTES);
+        self.credit.handle_round_trip(now_us - round_trip.start_us);
+        let window_bytes = match self.credit.has_queue() || has_heavy_loss {
+            true => self.window_bytes / 2,
+            false => self.window_bytes.max(round_trip.sent_bytes.saturating_mul(2)),
+        };
+        self.window_bytes = window_bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+    }
+
+    /// Returns whether entries below `visible_length` are to be sent, for the first time or again.
     #[inline]
-    pub fn has_unsent_entries(&self, visible_length: u32) -> bool {
+    pub fn has_due_entries(&self, visible_length: u32) -> bool {
         self.sent_length < visible_length
+            || !self.get_due_overflow(visible_length).is_empty()
+            || self.repairs.find_due_indices(visible_length).is_some()
+    }
+
+    #[inline]
+    fn get_due_overflow(&self, visible_length: u32) -> Range<u32> {
+        self.overflow_indices.start.max(self.reached_length)..self.overflow_indices.end.min(visible_length)
     }
 
     /// Returns the index of the next entry to send, if that must first be read from the history file.
     #[inline]
     pub fn find_unloaded_index(&self, log: &Log, visible_length: u32) -> Option<u32> {
-        (self.has_unsent_entries(visible_length) && !log.is_loaded(self.sent_length)).then_some(self.sent_length)
+        let repair_index = self.repairs.find_due_indices(visible_length).map(|indices| indices.start);
+        repair_index
+            .into_iter()
+            .chain([self.sent_length])
+            .find(|&index| index < visible_length && !log.is_loaded(index))
     }
 
-    /// Chooses entries below `visible_length`. At most `redundancy_bytes` are sent when they include repeats.
+    /// Chooses entries below `visible_length`: a live span, or else a repair, an overflow or a part of the backlog.
     #[inline]
     pub fn select<'a>(
         &self,
+        now_us: u64,
         log: &'a Log,
         visible_length: u32,
         capacity_bytes: usize,
-        redundancy_bytes: usize,
     ) -> Option<Selection<'a>> {
-        let (acknowledged, sent) = (self.acknowledged_length, self.sent_length.min(visible_length));
+        let unsent = Selection::new(log, self.sent_length..visible_length, capacity_bytes, SpanKind::Backlog);
+        let unsent = unsent.filter(|span| self.is_window_open(log, span, visible_length));
+        if let Some(span) = unsent.filter(|span| span.end == visible_length) {
+            let repeated = self.select_with_repeats(now_us, log, visible_length, capacity_bytes);
+            return repeated.or(Some(Selection { kind: SpanKind::Live, ..span }));
+        }
+        let repair = self.repairs.find_due_indices(self.get_repair_limit(log).min(visible_length));
+        repair
+            .and_then(|indices| Selection::new(log, indices, capacity_bytes, SpanKind::Repair))
+            .or_else(|| Selection::new(log, self.get_due_overflow(visible_length), capacity_bytes, SpanKind::Overflow))
+            .or(unsent)
+    }
+
+    #[inline]
+    fn is_window_open(&self, log: &Log, unsent: &Selection, visible_length: u32) -> bool {
+        let sent_length = self.sent_length;
+        let fits = |start: u32, max_bytes: u32| find_window_end(log, start..sent_length, max_bytes) == sent_length;
+        let entry_limit = if unsent.end == visible_length { LIVE_WINDOW_ENTRY_COUNT } else { MIN_WINDOW_ENTRY_COUNT };
+        (sent_length - self.reached_length < entry_limit || fits(self.reached_length, self.window_bytes))
+            && (sent_length - self.acknowledged_length < LIVE_WINDOW_ENTRY_COUNT
+                || fits(self.acknowledged_length, MAX_UNACKNOWLEDGED_BYTES))
+    }
+
+    /// Returns the length up to which gaps are repaired, which keeps a long gap from being sent in one burst.
+    fn get_repair_limit(&self, log: &Log) -> u32 {
+        let window_end = find_window_end(log, self.acknowledged_length..self.reached_length, 2 * self.window_bytes);
+        window_end.max(self.acknowledged_length.saturating_add(MIN_WINDOW_ENTRY_COUNT))
+    }
+
+    /// Returns the unsent entries together with as many of the due repeats as fit, unless none does.
+    #[inline]
+    fn select_with_repeats<'a>(
+        &self,
+        now_us: u64,
+        log: &'a Log,
+        visible_length: u32,
+        capacity_bytes: usize,
+    ) -> Option<Selection<'a>> {
         let select_from = |start: u32, max_bytes: usize| {
-            let (end, stream) = log.get_span(start, visible_length, max_bytes.min(capacity_bytes));
-            (end > start).then_some(Selection { start, end, stream, is_catch_up: end < visible_length })
+            Selection::new(log, start..visible_length, max_bytes, SpanKind::Live)
+                .filter(|span| span.end == visible_length)
         };
-        let select_live_from =
-            |start: u32, max_bytes: usize| select_from(start, max_bytes).filter(|span| !span.is_catch_up);
-        if acknowledged >= visible_length {
+        if !self.credit.is_available() {
             return None;
         }
-        select_live_from(acknowledged, redundancy_bytes.min(self.repeat_credit_bytes)).or_else(|| {
-            let is_window_open = sent < acknowledged + MIN_WINDOW_ENTRY_COUNT
-                || log.get_span(acknowledged, sent, self.window_bytes).0 >= sent;
-            let repeat_start = sent.saturating_sub(1).max(acknowledged);
-            is_window_open
-                .then(|| select_live_from(repeat_start, redundancy_bytes).or_else(|| select_from(sent, usize::MAX)))?
-        })
+        if (!self.has_slack || !self.repairs.is_empty() || now_us >= self.progress_deadline_us)
+            && let Some(span) = select_from(self.acknowledged_length, capacity_bytes.min(MAX_FULL_REPEAT_BYTES))
+        {
+            return Some(span);
+        }
+        (self.get_repeat_start()..self.sent_length).find_map(|start| select_from(start, capacity_bytes))
     }
 
-    /// Returns an empty span if a backlog is being held back. It tells the client how far the room is, so that the
-    /// client sends inputs before it has caught up.
+    /// Returns the first entry that the next live datagram should repeat.
     #[inline]
-    pub fn select_backlog_notice(&self, visible_length: u32) -> Option<Selection<'static>> {
-        let start = self.acknowledged_length;
-        let has_backlog = visible_length.saturating_sub(self.sent_length) >= MIN_NOTICED_BACKLOG_COUNT;
-        has_backlog.then_some(Selection { start, end: start, stream: &[], is_catch_up: true })
+    fn get_repeat_start(&self) -> u32 {
+        let datagram_count = usize::from(self.loss_run_length) + usize::from(!self.has_slack);
+        let entry_count: u32 = self.recent_entry_counts.iter().take(datagram_count).copied().map(u32::from).sum();
+        self.sent_length.saturating_sub(entry_count).max(self.reached_length)
+    }
+
+    /// Returns the length that a message without entries states as sent. From it the client learns of lost entries that
+    /// none follows, and of a backlog that is held back, so that it sends inputs before it has caught up.
+    #[inline]
+    pub fn get_noticed_length(&self, visible_length: u32) -> Option<u32> {
+        let length = self.sent_length.min(visible_length);
+        (self.acknowledged_length < length || visible_length - length >= MIN_NOTICED_BACKLOG_COUNT).then_some(length)
+    }
+
+    /// Notes that the datagram `sequence` carried `selection`.
+    #[inline]
+    pub fn handle_sent(&mut self, now_us: u64, log: &Log, selection: &Selection, sequence: u32) {
+        let byte_count = selection.stream.len() as u32;
+        match selection.kind {
+            SpanKind::Repair => {
+                self.repairs.handle_sent(selection.start..selection.end, sequence);
+                if let Some(round_trip) = &mut self.round_trip {
+                    round_trip.repaired_bytes = round_trip.repaired_bytes.saturating_add(byte_count);
+                }
+            }
+            SpanKind::Overflow => self.overflow_indices.start = selection.end,
+            SpanKind::Backlog => self.handle_new_entries(now_us, selection.end, byte_count),
+            SpanKind::Live => {
+                let repeat_bytes = log.get_span(selection.start, self.sent_length, usize::MAX).1.len();
+                let overflow_bytes = self.schedule_overflow(log, selection.start);
+                self.credit.charge_bytes(repeat_bytes + overflow_bytes);
+                self.credit.add_allowance();
+                self.handle_new_entries(now_us, selection.end, byte_count - repeat_bytes as u32);
+            }
+        }
+    }
+
+    /// Schedules the due repeats below `live_start` for datagrams of their own, and returns their size. With slack, a
+    /// repair is cheaper than more than one such datagram for each frame.
+    #[inline]
+    fn schedule_overflow(&mut self, log: &Log, live_start: u32) -> usize {
+        self.overflow_indices = 0..0;
+        if self.loss_run_length == 0 || !self.credit.is_available() {
+            return 0;
+        }
+        let max_bytes = MAX_DATAGRAM_BYTES * if self.has_slack { 1 } else { 3 };
+        let span = (self.get_repeat_start()..live_start).find_map(|start| {
+            Selection::new(log, start..live_start, max_bytes, SpanKind::Overflow).filter(|span| span.end == live_start)
+        });
+        span.inspect(|span| self.overflow_indices = span.start..span.end).map_or(0, |span| span.stream.len())
     }
 
     #[inline]
-    pub fn handle_sent(&mut self, now_us: u64, selection: &Selection, redundancy_bytes: usize) {
-        if selection.start == self.acknowledged_length {
-            self.repeat_credit_bytes = self.repeat_credit_bytes.saturating_sub(selection.stream.len());
-        }
-        let earned_bytes = redundancy_bytes / if self.has_queue() { QUEUED_CREDIT_DIVISOR } else { 1 };
-        self.repeat_credit_bytes =
-            (self.repeat_credit_bytes + earned_bytes).min(MAX_CREDIT_REPEAT_COUNT * redundancy_bytes);
-        if self.sent_length == self.acknowledged_length {
-            self.progress_us = now_us;
-        }
-        self.sent_length = self.sent_length.max(selection.end);
-        if selection.end > self.highest_sent_length {
-            self.highest_sent_length = selection.end;
-            self.timed_length.get_or_insert((selection.end, now_us));
-        }
+    fn handle_new_entries(&mut self, now_us: u64, length: u32, byte_count: u32) {
+        self.recent_entry_counts = match length - self.sent_length {
+            count @ ..=MAX_REPEATED_ENTRY_COUNT => {
+                (u64::from_le_bytes(self.recent_entry_counts) << u8::BITS | u64::from(count)).to_le_bytes()
+            }
+            _ => [0; _],
+        };
+        self.sent_length = length;
+        let round_trip = RoundTrip { start_us: now_us, length, sent_bytes: 0, repaired_bytes: 0 };
+        self.round_trip.get_or_insert(round_trip).sent_bytes += byte_count;
     }
 }

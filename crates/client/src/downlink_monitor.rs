@@ -1,0 +1,73 @@
+//! Detects a downlink that is slower than the room's stream: entries keep arriving, and the backlog grows all the same.
+
+const PERIOD_US: u64 = 4_000_000;
+/// The downlink is too slow once the backlog has grown in this many consecutive periods.
+const MAX_GROWTH_COUNT: u8 = 3;
+/// A longer time without a span is an outage, after which the backlog says nothing about the bandwidth.
+const MAX_SPAN_INTERVAL_US: u64 = 2_000_000;
+/// A smaller backlog occurs in normal play.
+const MIN_BACKLOG_COUNT: u32 = 16;
+
+#[derive(Clone, Copy, Debug)]
+struct Period {
+    end_us: u64,
+    start_backlog_count: u32,
+    /// The number of consecutive earlier periods in which the backlog grew, and the log's length before them.
+    growth_count: u8,
+    first_length: u32,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct DownlinkMonitor {
+    period: Option<Period>,
+    last_span_us: u64,
+}
+
+impl DownlinkMonitor {
+    /// Discards the evidence, because the server limits the stream.
+    pub fn reset(&mut self) {
+        self.period = None;
+    }
+
+    /// Takes in the log's length and backlog after a span, and returns whether the downlink is too slow.
+    pub fn handle_span(&mut self, now_us: u64, length: u32, backlog_count: u32) -> bool {
+        let previous_us = std::mem::replace(&mut self.last_span_us, now_us);
+        if backlog_count < MIN_BACKLOG_COUNT || now_us > previous_us + MAX_SPAN_INTERVAL_US {
+            self.period = None;
+            return false;
+        }
+        let next = Period {
+            end_us: now_us + PERIOD_US,
+            start_backlog_count: backlog_count,
+            growth_count: 0,
+            first_length: length,
+        };
+        let period = self.period.get_or_insert(next);
+        if now_us >= period.end_us {
+            let (growth_count, first_length) = (period.growth_count.saturating_add(1), period.first_length);
+            let has_grown = backlog_count > period.start_backlog_count;
+            *period = if has_grown { Period { growth_count, first_length, ..next } } else { next };
+        }
+        period.growth_count >= MAX_GROWTH_COUNT && length > period.first_length
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the second in which a client fails that gets `entries_per_s` of 60, in one span every `interval_s`.
+    fn find_failure_s(entries_per_s: u32, interval_s: usize) -> Option<u32> {
+        let mut monitor = DownlinkMonitor::default();
+        (0..60).step_by(interval_s).find(|&time_s| {
+            let length = entries_per_s * time_s;
+            monitor.handle_span(u64::from(time_s) * 1_000_000, length, 1000 + 60 * time_s - length)
+        })
+    }
+
+    #[test]
+    fn only_a_backlog_that_grows_while_entries_arrive_is_a_slow_downlink() {
+        assert_eq!(find_failure_s(59, 1), Some(12));
+        assert_eq!([find_failure_s(61, 1), find_failure_s(0, 1), find_failure_s(30, 3)], [None; 3]);
+    }
+}

@@ -1,0 +1,104 @@
+//! Which unconfirmed inputs a round repeats.
+//!
+//! A repair takes a round trip, by when the frame has usually closed. So small inputs are all repeated in every round.
+//! Larger ones are repeated for as many rounds as the uplink has recently lost in a row and two more, and all of them
+//! only when the leader may lack one. See `journal/loss-recovery.md`.
+
+use framelog_protocol::{LossRunEstimator, MAX_LOSS_RUN_LENGTH, RepeatCredit};
+
+/// Unconfirmed inputs that take at most this many bytes are all repeated.
+pub(crate) const MAX_FULL_REPEAT_BYTES: usize = 64;
+const EXTRA_REPEAT_COUNT: usize = 2;
+const ROUND_CAPACITY: usize = MAX_LOSS_RUN_LENGTH as usize + EXTRA_REPEAT_COUNT + 1;
+/// A replica buffers a limited number of frames, so of a longer queue it may discard inputs that arrived.
+const MAX_BUFFERED_FRAME_COUNT: u32 = 32;
+
+#[derive(Debug, Default)]
+pub(crate) struct InputRepeats {
+    /// The frame after the newest input of each recent round, the newest round first.
+    round_end_frames: [u32; ROUND_CAPACITY],
+    /// The leader may lack any input below this frame, so all are repeated until it is confirmed.
+    repair_end_frame: u32,
+    /// The room may be waiting for an input if no frame has arrived by this time.
+    progress_deadline_us: u64,
+    /// The next round-trip sample is of a datagram that was sent from this time on.
+    next_sample_us: u64,
+    loss: LossRunEstimator,
+    credit: RepeatCredit,
+}
+
+impl InputRepeats {
+    fn get_repeat_count(&self) -> usize {
+        usize::from(self.loss.get_run_length()) + EXTRA_REPEAT_COUNT
+    }
+
+    /// Notes that new entries have arrived, in a room with the frame period `tick_us`.
+    pub fn handle_progress(&mut self, now_us: u64, tick_us: u64) {
+        self.progress_deadline_us = now_us + tick_us * 5 / 4;
+    }
+
+    /// Repeats all inputs sent so far until they are confirmed.
+    pub fn start_repair(&mut self) {
+        self.repair_end_frame = self.round_end_frames[0];
+    }
+
+    /// Takes in the primary's report on the datagram sent at `sent_us`, with its `Downstream::upstream_loss_mask`.
+    pub fn handle_report(&mut self, now_us: u64, sent_us: u64, loss_mask: u16) {
+        let masks = std::iter::successors(Some(loss_mask), |mask| Some(mask & mask << 1));
+        let run_length = masks.take_while(|mask| *mask != 0).count();
+        if run_length > self.get_repeat_count() {
+            self.start_repair();
+        }
+        self.loss.handle_arrival(run_length as u32);
+        if sent_us >= self.next_sample_us {
+            self.next_sample_us = now_us;
+            self.credit.handle_round_trip(now_us - sent_us);
+        }
+    }
+
+    /// Returns the first frame that was never sent.
+    pub fn get_unsent_frame(&self) -> u32 {
+        self.round_end_frames[0]
+    }
+
+    /// Returns the first of the recent frames, which this round sends in any case.
+    pub fn get_recent_frame(&self) -> u32 {
+        self.round_end_frames[if self.credit.is_available() { self.get_repeat_count() } else { 0 }]
+    }
+
+    /// Returns whether this round also repeats the older frames from `oldest_frame` on. `is_small` returns whether they
+    /// all fit `MAX_FULL_REPEAT_BYTES`.
+    pub fn is_full_repeat_due(&self, now_us: u64, oldest_frame: u32, is_small: impl FnOnce() -> bool) -> bool {
+        self.credit.is_available()
+            && (oldest_frame < self.repair_end_frame || now_us >= self.progress_deadline_us || is_small())
+    }
+
+    /// Notes a round that repeated `repeat_bytes` of the unconfirmed frames `oldest_frame..end_frame`.
+    pub fn handle_round(&mut self, oldest_frame: u32, end_frame: u32, repeat_bytes: usize) {
+        self.round_end_frames.rotate_right(1);
+        self.round_end_frames[0] = end_frame;
+        if end_frame.saturating_sub(oldest_frame) > MAX_BUFFERED_FRAME_COUNT {
+            self.start_repair();
+        }
+        self.credit.charge_bytes(repeat_bytes);
+        self.credit.add_allowance();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn repeats_follow_the_reported_loss_and_a_longer_run_is_repaired() {
+        for (loss_mask, expected) in [(0, (18, false)), (0b1_0110, (16, false)), (0b1110, (15, true))] {
+            let mut repeats = InputRepeats::default();
+            (11..=20).for_each(|end_frame| repeats.handle_round(10, end_frame, 0));
+            repeats.handle_progress(0, 16_000);
+            repeats.handle_report(0, 0, loss_mask);
+            assert_eq!((repeats.get_recent_frame(), repeats.is_full_repeat_due(0, 10, || false)), expected);
+            assert!(!repeats.is_full_repeat_due(0, 20, || false));
+            assert!(repeats.is_full_repeat_due(20_000, 20, || false));
+        }
+    }
+}
