@@ -70,6 +70,23 @@ Real processes on a busy machine, one run each: 400 requests in 20 s to healthy 
   of 4,000 seeds. A coordinator now tells the acceptors the outcome, and any one of them can answer.
 - A digest that waited for a starting seed counted as a round trip of 300 ms. Only replies of the expected boot count now.
 
+## What 20,000 simulated seeds found
+
+| Finding | Seeds | Fix |
+|---|---|---|
+| 404: a first leader published a room and lost it with its disk, before its followers knew that it was committed. | 5 | A listed holder that does not know the room is no denial. Only a withdrawal or an expiry is. |
+| 404, and elsewhere a second room: a drain removed the only replica of a room that could not recover. | 3 | A draining node tells the owners of its leaderless rooms, and they forward that like a key. |
+| A coordinator that reached only its caller kept the caller waiting, and then preempted its successor. | 4 | It is silent until a quorum answers, and repeats its ballot. |
+
+Two of the simulator's checks demanded what no system can give, and were narrowed.
+
+- **A repeated key need not succeed in 1 s if it was first sent before the sickness began.** In A, a request got tokens, the
+  owners restarted, and one replica is left after a lost disk. In B, the same replica never committed. With two rooms, A
+  gave out the first one's tokens and B the second's. Any answer but 503 is wrong in one of them. Such a key still must
+  never get two rooms, and every new key, and its repetitions, must succeed.
+- **A 404 is excused from a server that started with an empty disk and has met only others like it**, which is the third
+  pair below. The simulator tracks that from the disks that it emptied, and counts each excuse.
+
 ## What can still make a second room
 
 Each case pairs two executions in which every reachable server has the same disk and receives the same messages. In A the

@@ -11,6 +11,7 @@ use framelog_scenario::RandomStream;
 
 use super::random::DrawExt;
 use crate::invariants::Invariants;
+use crate::server::Server;
 
 /// The mean time between two requests that no phase of the run has asked for.
 const MEAN_REQUEST_GAP_US: f64 = 200_000.0;
@@ -51,6 +52,9 @@ pub(crate) struct Backend {
     pending_operations: BTreeMap<u64, PendingOperation>,
     /// For each idempotency key, the room of its first successful request.
     keyed_rooms: Vec<Option<RoomId>>,
+    /// For each key that has been sent, whether that was first done during the current sickness. Faults of several
+    /// servers can leave an earlier key in a state in which only "unavailable" is safe.
+    sent_keys: BTreeMap<usize, bool>,
     created_rooms: BTreeSet<RoomId>,
     /// The history hash of each served result, and when it was first served.
     results: BTreeMap<RoomId, (u64, u64)>,
@@ -73,6 +77,7 @@ impl Backend {
             queued_operations: Vec::new(),
             pending_operations: BTreeMap::new(),
             keyed_rooms: Vec::new(),
+            sent_keys: BTreeMap::new(),
             created_rooms: BTreeSet::new(),
             results: BTreeMap::new(),
             downloaded_rooms: BTreeSet::new(),
@@ -97,6 +102,7 @@ impl Backend {
                 *must_succeed = false;
             }
         }
+        self.sent_keys.values_mut().for_each(|is_current| *is_current = false);
         self.healthy_servers = servers;
     }
 
@@ -162,7 +168,8 @@ impl Backend {
         let server = self.random.choose(if self.healthy_servers.is_empty() { servers } else { &self.healthy_servers });
         let request = match &mut operation {
             Operation::Create { key_index, must_succeed } => {
-                *must_succeed = !self.healthy_servers.is_empty();
+                let is_current = key_index.is_none_or(|index| *self.sent_keys.entry(index).or_insert(true));
+                *must_succeed = is_current && !self.healthy_servers.is_empty();
                 let join_timeout_ms = MAX_JOIN_TIMEOUT_MS;
                 ApiRequest::CreateRoom {
                     settings: RoomSettings::new(4, 60, 8).with_join_timeout_ms(join_timeout_ms).with_frame_limit(60),
@@ -205,11 +212,17 @@ impl Backend {
         now_us: u64,
         request_id: u64,
         response: Option<ApiResponse>,
+        servers: &[Server],
         invariants: &mut Invariants,
     ) -> Result<(), String> {
         let (Some(mut pending), Some(response)) = (self.pending_operations.remove(&request_id), response) else {
             return Ok(());
         };
+        // Servers with empty disks that know only each other cannot tell that they are not a new cluster.
+        if servers[pending.server].is_unaware_of_cluster && response == ApiResponse::Error(ApiError::RoomNotFound) {
+            invariants.coverage.add_count("api.denials_by_unaware_servers", 1);
+            return Ok(());
+        }
         let result = self.check_response(now_us, &mut pending, response, invariants);
         tracing::debug!("BACKEND response {request_id}: {result:?}");
         invariants.coverage.add_count(result.map_err(|problem| pending.describe_failure(request_id, &problem))?, 1);

@@ -21,9 +21,22 @@ impl Simulation {
                 return Err(violation.to_owned());
             }
             self.exchange_backend_messages()?;
+            self.update_unaware_servers();
             if self.now_us >= end_us || self.now_us < step_end_us {
                 return Ok(());
             }
+        }
+    }
+
+    fn update_unaware_servers(&mut self) {
+        let were_unaware = Vec::from_iter(self.servers.iter().map(|server| server.is_unaware_of_cluster));
+        for server in self.servers.iter_mut().filter(|server| server.is_unaware_of_cluster) {
+            server.is_unaware_of_cluster = server.threads.iter_mut().all(|thread| {
+                let cluster = thread.node.get_cluster();
+                let mut members = cluster.iter_running_members();
+                cluster.get_metrics().down_node_count == 0
+                    && members.all(|member| were_unaware.get(member.id.node_id.server_id.0 as usize) == Some(&true))
+            });
         }
     }
 
@@ -31,7 +44,7 @@ impl Simulation {
         let (Some(backend), Some(invariants)) = (&mut self.backend, &mut self.invariants) else { return Ok(()) };
         let shard = &mut self.shards[0];
         for (request_id, response) in shard.backend_responses.drain(..) {
-            backend.handle_response(self.now_us, request_id, response, invariants)?;
+            backend.handle_response(self.now_us, request_id, response, &self.servers, invariants)?;
         }
         backend.advance(self.now_us, invariants)?;
         while let Some((server, request_id, request)) = backend.poll_request(self.now_us, &self.api_servers) {

@@ -80,6 +80,8 @@ pub(crate) struct Server {
     /// The files of each thread while the process is down.
     pub files: Vec<NodeFiles>,
     pub exit: Option<Exit>,
+    /// The server was added or given an empty disk, and has since listed only running servers of which the same holds.
+    pub is_unaware_of_cluster: bool,
     pub usage: ServerUsage,
     /// The counters of the processes that have ended.
     coverage: Coverage,
