@@ -3,6 +3,7 @@
 use framelog_client::{Event, SessionConfig};
 use framelog_cluster::{ApiRequest, ApiResponse};
 
+use crate::player::Player;
 use crate::world::{SETTINGS, World};
 
 /// Returns a running match and its nodes, the leader first.
@@ -47,6 +48,37 @@ fn no_spectator_or_api_call_sees_an_end_that_a_recovery_discards() {
     world.players.iter_mut().for_each(|player| player.set_link_up(true));
     world.measure_for_ms(4000);
     assert!(world.players.iter().all(|player| player.stats.confirmed_frame_count > 60));
+    world.assert_histories_agree();
+}
+
+#[test]
+fn a_checkpoint_of_a_later_epoch_does_not_make_discarded_entries_stable() {
+    let (mut world, [leader, lagging, isolated]) = start_match(2);
+    let spectator = add_spectator(&mut world);
+    world.run_for_ms(500);
+    world.players.iter_mut().for_each(|player| player.set_link_up(false));
+    world.run_for_ms(100);
+    let batch_count = world.get_batch_count(leader);
+    world.is_running[lagging] = false;
+    world.run_for_ms(6000);
+    assert_eq!(end_room(&mut world), None);
+
+    let is_isolated = [0, 1, 2].map(|node| node == isolated);
+    (world.is_running[lagging], world.has_peer_link[isolated]) = (true, false);
+    world.restart_node_with_old_disk(leader, batch_count);
+    for player in &mut world.players[..spectator] {
+        (player.uplink.is_blocked, player.downlink.is_blocked) = (is_isolated, is_isolated);
+    }
+    world.measure_for_ms(3000);
+    assert!(world.players[0].stats.confirmed_frame_count > 60);
+
+    let checkpoint = (world.players[0].session.create_checkpoint(), world.players[0].confirmed_state.clone());
+    world.players.push(Player::new(3, &world.get_token(0), SessionConfig::default(), Some(checkpoint), world.now_us));
+    for player in &mut world.players[spectator..] {
+        player.set_link_up(true);
+        player.uplink.is_blocked = is_isolated.map(|is_isolated| !is_isolated);
+    }
+    world.run_for_ms(3000);
     world.assert_histories_agree();
 }
 

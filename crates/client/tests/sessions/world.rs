@@ -26,11 +26,15 @@ struct Datagram {
 
 pub struct World {
     /// The files of each node besides its WAL. A restart empties them.
-    file_systems: [MemoryFileSystem; 3],
+    pub file_systems: [MemoryFileSystem; 3],
+    /// Whether each node runs its file jobs.
+    pub is_file_worker_running: [bool; 3],
     pub now_us: u64,
     pub players: Vec<Player>,
     /// A node that is not running receives nothing and sends nothing.
     pub is_running: [bool; 3],
+    /// A node without it exchanges datagrams with clients only.
+    pub has_peer_link: [bool; 3],
     /// What the driver tells each node about its client socket.
     pub has_client_backlog: [bool; 3],
     nodes: Vec<Node>,
@@ -74,6 +78,8 @@ impl World {
             players: Vec::new(),
             is_running: [true; 3],
             file_systems: Default::default(),
+            is_file_worker_running: [true; 3],
+            has_peer_link: [true; 3],
             nodes: (0..3).map(|index| create_node(index, 0)).collect(),
             has_client_backlog: [false; 3],
             room: None,
@@ -212,7 +218,9 @@ impl World {
         }
         let (node, now_us) = (&mut self.nodes[index], self.now_us);
         node.set_client_backlog(now_us, self.has_client_backlog[index]);
-        node.poll_file_job().into_iter().for_each(|job| job.run(&self.file_systems[index]));
+        if self.is_file_worker_running[index] {
+            node.poll_file_job().into_iter().for_each(|job| job.run(&self.file_systems[index]));
+        }
         node.advance(now_us);
         let mut batch = Vec::new();
         if let Some(sequence) = node.poll_wal_batch(&mut batch) {
@@ -223,7 +231,9 @@ impl World {
         let peer_datagrams = std::mem::take(node.get_peer_datagrams());
         let client_datagrams = std::mem::take(node.get_client_datagrams());
         for (destination, bytes) in peer_datagrams.iter() {
-            self.send(now_us + PEER_DELAY_US, get_node_address(index, PEER_PORT), destination, bytes);
+            if self.has_peer_link[index] && find_node(destination).is_some_and(|peer| self.has_peer_link[peer]) {
+                self.send(now_us + PEER_DELAY_US, get_node_address(index, PEER_PORT), destination, bytes);
+            }
         }
         for (destination, bytes) in client_datagrams.iter() {
             let player = self.players.iter_mut().find(|player| player.address == destination);

@@ -145,8 +145,13 @@ impl Room {
         }
         if access == Access::Seated {
             has_changed |= upstream.has_finished && self.presence.mark_finished(sender.seats);
-            has_changed |=
-                stable_prefix::handle_acknowledgement(&mut self.replica, upstream.epoch, upstream.acknowledged_length);
+            // An ended room also serves sessions without a claim. Their checkpoints may be of a later epoch's log.
+            has_changed |= sender.is_holder(history)
+                && stable_prefix::handle_acknowledgement(
+                    &mut self.replica,
+                    upstream.epoch,
+                    upstream.acknowledged_length,
+                );
             has_changed |= self.release.handle_message(now_us, sender, history, &mut self.replica);
             match &mut self.role {
                 Role::Leader(leader) => leader.relayed_players.handle_message(now_us, sender.seats, upstream, relay_id),
