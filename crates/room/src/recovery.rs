@@ -5,7 +5,7 @@
 //! A witness discards lower epochs from then on, so no delayed datagram can extend its history afterwards.
 
 use framelog_protocol::{History, Refusal, SeatSet, SessionId, Upstream, Witness};
-use framelog_replication::{HistoryCheck, Log, PrefixStatus, Replica, WitnessOutcome, WitnessReport};
+use framelog_replication::{HistoryCheck, Log, Replica, WitnessOutcome, WitnessReport};
 
 use crate::Host;
 use crate::committed::CommittedLog;
@@ -117,15 +117,10 @@ impl Recovery {
         host: &mut impl Host,
     ) -> Option<u64> {
         let epoch = replica.get_witness_request()?;
-        // A report that ends in entries which no replica has can never be judged, so its seat counts as silent.
         let log = replica.get_log();
-        if log.get_prefix_status() == PrefixStatus::Unavailable {
-            self.history_reports.retain(|stored| !(1..log.get_verified_start().0).contains(&stored.report.length));
-        }
         let current_reports = self.history_reports.iter().filter(|stored| stored.epoch == epoch);
-        if !replica.load_reported_entries(current_reports.map(|stored| &stored.report), host) {
-            return Some(now_us + LOAD_RETRY_US);
-        }
+        let is_loaded = replica.load_reported_entries(current_reports.map(|stored| &stored.report), host);
+        let retry_us = (!is_loaded).then_some(now_us + LOAD_RETRY_US);
         let first_history;
         let history = match committed.get_history() {
             Some(history) => history,
@@ -137,8 +132,14 @@ impl Recovery {
         if let Some(check) = replica.get_history_check() {
             let witnesses =
                 history.get_creation().seat_groups.iter().filter(|seats| !is_report_optional(history, **seats));
-            let reports: Vec<_> = witnesses.map(|seats| self.find_report(*seats, epoch)).collect();
-            return self.check_history(now_us, epoch, check, &reports, replica, host);
+            // Verifying or fetching a prefix can take minutes, or fail. Until then a report that ends in it is silence.
+            let find_report = |seats: &SeatSet| self.find_report(*seats, epoch).filter(|report| report.is_loaded(log));
+            let reports: Vec<_> = witnesses.map(find_report).collect();
+            let deadline_us = self.check_history(now_us, epoch, check, &reports, replica, host)?;
+            return Some(retry_us.unwrap_or(u64::MAX).min(deadline_us));
+        }
+        if !is_loaded {
+            return retry_us;
         }
         let reports = select_reports(log, history, |seats, session_id| {
             let is_match =

@@ -2,6 +2,7 @@
 
 mod checksums;
 mod features;
+mod history_files;
 mod netcode;
 mod offline;
 mod player;

@@ -72,6 +72,10 @@ impl Flusher {
                 Err(error) => {
                     counters.error_total += 1;
                     tracing::warn!(room = %room_id, %error, "cannot write a history file; the entries stay in memory");
+                    // A failed sync also discards the unsynced runs of a repair, and no later sync reports that.
+                    if environment.find_replica(room_id).is_some_and(|replica| !replica.has_prefix()) {
+                        environment.update_replica(room_id, |replica, _| replica.reset_prefix_verification());
+                    }
                 }
             }
         }

@@ -10,7 +10,7 @@ use crate::ballot::Position;
 use crate::quorum::Quorum;
 use crate::segment::Control;
 use crate::status::Activity;
-use crate::{Ballot, Host, RecoveryRule};
+use crate::{Ballot, Host, Log, RecoveryRule};
 
 /// A recovery entry in the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,6 +32,13 @@ pub struct WitnessReport {
     pub chain_hash: u64,
     /// The highest epoch that the player has received entries of or been asked to witness, this request included.
     pub highest_epoch: u64,
+}
+
+impl WitnessReport {
+    /// Returns false while the report ends in flushed entries of `log` that are not in memory.
+    pub fn is_loaded(&self, log: &Log) -> bool {
+        self.length >= log.get_tail_start() || log.get_hash(self.length).is_some()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -186,9 +193,8 @@ impl Replica {
         reports: impl IntoIterator<Item = &'a WitnessReport>,
         host: &mut impl Host,
     ) -> bool {
-        let is_unknown = |length: &u32| *length < self.log.get_tail_start() && self.log.get_hash(*length).is_none();
-        let lengths = reports.into_iter().map(|report| report.length).filter(is_unknown);
-        lengths.map(|length| host.request_entries(length)).count() == 0
+        let pending_reports = reports.into_iter().filter(|report| !report.is_loaded(&self.log));
+        pending_reports.map(|report| host.request_entries(report.length)).count() == 0
     }
 
     /// Answers the request for `epoch` with the reports of all its witnesses.

@@ -1,0 +1,69 @@
+//! Rooms whose older entries are in history files, while those files are slow or fail.
+
+use std::path::PathBuf;
+
+use framelog_client::SessionConfig;
+use framelog_fs::{FileSystem, MemoryFileSystem, read_file};
+
+use crate::world::{SETTINGS, World};
+
+const EIO: i32 = 5;
+
+/// Returns a match that appends 60 KB a second.
+fn start_large_match() -> World {
+    let settings = SETTINGS.with_seat_count(4).with_tick_hz(120).with_input_bytes(128);
+    let mut world = World::with_players(settings, SessionConfig::default());
+    world.players.iter_mut().for_each(|player| player.change_probability = 1.0);
+    world.run_for_ms(1500);
+    world
+}
+
+fn find_entries_path(file_system: &MemoryFileSystem) -> Option<PathBuf> {
+    let mut paths = file_system.list_files().into_iter().map(|(path, _)| path);
+    paths.find(|path| path.extension().is_some_and(|extension| extension == "entries"))
+}
+
+#[test]
+fn a_report_that_ends_in_unread_entries_does_not_block_a_recovery_by_all_nodes() {
+    for is_disk_lost in [false, true] {
+        let mut world = start_large_match();
+        world.players[0].set_link_up(false);
+        world.run_for_ms(6000);
+        assert!(world.file_systems.iter().all(|file_system| find_entries_path(file_system).is_some()));
+        world.is_file_worker_running = [false; 3];
+        (0..3)
+            .for_each(|index| if is_disk_lost && index == 0 { world.wipe_node(0) } else { world.restart_node(index) });
+        world.players[0].set_link_up(true);
+        world.players[1..].iter_mut().for_each(|player| player.set_rtt_ms(100));
+        world.measure_for_ms(3000);
+        assert!(world.players[1].stats.confirmed_frame_count > 60, "is_disk_lost = {is_disk_lost}");
+    }
+}
+
+#[test]
+fn a_repair_writes_again_what_the_failed_sync_of_a_flush_has_discarded() {
+    let mut world = start_large_match();
+    world.run_for_ms(12_000);
+    let (leader, wiped) = (world.get_leader(), (world.get_leader() + 1) % 3);
+    world.wipe_node(wiped);
+    let file_system = world.file_systems[wiped].clone();
+    let path = (0..5000).find_map(|_| {
+        world.run_for_ms(1);
+        find_entries_path(&file_system)
+    });
+    let path = path.expect("the repair writes a run");
+
+    // The repair waits for its sources while a flush fails. Linux reports a failed writeback to one sync only.
+    world.is_file_worker_running = [0, 1, 2].map(|index| index == wiped);
+    file_system.set_write_errno(Some(EIO));
+    file_system.open_file(&path).unwrap().sync().unwrap_err();
+    world.run_for_ms(4000);
+    file_system.set_write_errno(None);
+    world.is_file_worker_running = [true; 3];
+    let source = &world.file_systems[leader];
+    let expected = read_file(source, &find_entries_path(source).unwrap()).unwrap();
+    world.run_for_ms(5000);
+
+    file_system.drop_unsynced_writes();
+    assert!(read_file(&file_system, &path).unwrap().starts_with(&expected));
+}
