@@ -164,6 +164,11 @@ impl Log {
     }
 
     #[inline]
+    pub(crate) fn contains(&self, position: Position) -> bool {
+        position.length <= self.get_length() && self.get_ballot(position.length) == position.ballot
+    }
+
+    #[inline]
     pub(crate) fn get_last_position(&self) -> Position {
         Position { ballot: self.last_ballot, length: self.get_length() }
     }

@@ -140,10 +140,8 @@ impl Restorer {
         let (record_type, state) = self.state?;
         Some(match record_type {
             RecordType::ReplicaState => {
-                let length = self.stable_position.length;
-                let is_in_log =
-                    length <= self.log.get_length() && self.log.get_position(length) == self.stable_position;
-                let stable_length = if is_in_log { length } else { 0 };
+                let stable_length =
+                    if self.log.contains(self.stable_position) { self.stable_position.length } else { 0 };
                 let mut replica =
                     Replica::from_parts(now_us, state, self.notes, self.log, self.commit_length.max(stable_length));
                 replica.mark_stable(stable_length);

@@ -21,6 +21,8 @@ const REPLY_MARGIN_US: u64 = 40_000;
 /// How many entries a peer that counts as caught up may lack, besides those in flight.
 const LAG_MARGIN: u32 = 16;
 const MIN_WINDOW_BYTES: usize = 16 * 1024;
+/// The window of the slowest supported link and disk, rounded up.
+pub(crate) const MAX_WINDOW_BYTES: usize = 144 * 1024;
 
 const _: () = assert!(2 * RETRY_INTERVAL_US < CAMPAIGN_MARGIN_US && CAMPAIGN_MARGIN_US < WITNESS_MARGIN_US);
 
@@ -95,7 +97,7 @@ impl Timeouts {
 
     /// Returns how many bytes may be unacknowledged: twice what the largest room appends in one exchange, so a peer catches up.
     pub fn get_window_bytes(self) -> usize {
-        (2 * (self.get_max_lag() - LAG_MARGIN) as usize * MAX_PAYLOAD_BYTES).max(MIN_WINDOW_BYTES)
+        (2 * (self.get_max_lag() - LAG_MARGIN) as usize * MAX_PAYLOAD_BYTES).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
     }
 
     /// Returns how many entries a peer that keeps up can have unacknowledged.

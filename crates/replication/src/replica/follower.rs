@@ -2,6 +2,7 @@
 
 use framelog_protocol::Member;
 
+use super::held_appends::{HeldAppend, HeldAppends};
 use super::{Replica, RoleState};
 use crate::ballot::Position;
 use crate::deadline::Deadline;
@@ -28,6 +29,7 @@ pub(super) struct Follower {
     /// The `has_prefix` of the latest acknowledgement.
     has_acknowledged_prefix: bool,
     idle_check: Deadline,
+    held_appends: Option<Box<HeldAppends>>,
     pub leader: Member,
 }
 
@@ -36,36 +38,64 @@ impl Follower {
     pub fn get_deadline(&self) -> Deadline {
         self.idle_check
     }
+
+    /// Returns a held append that no gap precedes any longer.
+    fn take_held_append(&mut self) -> Option<HeldAppend> {
+        self.held_appends.take_if(|held| held.is_empty());
+        self.held_appends.as_mut()?.take_next(self.matched_length)
+    }
 }
 
 impl Replica {
-    /// Handles an append whose `ballot` is at least this replica's. Returns whether the log now contains `segment`.
+    /// Handles an append from `leader`, which this replica follows.
     #[inline]
     pub(super) fn handle_append(
         &mut self,
-        now_us: u64,
-        sender: &Member,
-        ballot: Ballot,
+        leader: &Member,
         previous_ballot: Ballot,
         segment: &Segment,
+        unstable_count: u32,
         host: &mut impl Host,
-    ) -> bool {
-        if !self.follow_leader(now_us, sender, ballot, host) {
-            return false;
+    ) {
+        let RoleState::Follower(follower) = &mut self.role else { return };
+        let previous = Position { ballot: previous_ballot, length: segment.start };
+        if !self.log.contains(previous) {
+            if segment.end > segment.start {
+                follower.held_appends.get_or_insert_default().insert(previous_ballot, segment, unstable_count);
+            }
+            let hint = self.log.get_position(self.log.get_match_bound(previous));
+            return Message::Reject { ballot: self.state.ballot, start: segment.start, hint }.send(leader, host);
         }
-        if segment.start > self.log.get_length() || self.log.get_ballot(segment.start) != previous_ballot {
-            let bound = self.log.get_match_bound(Position { ballot: previous_ballot, length: segment.start });
-            Message::Reject { ballot, start: segment.start, hint: self.log.get_position(bound) }.send(sender, host);
-            return false;
+        let has_held_appends = follower.held_appends.is_some();
+        self.merge_append(segment, unstable_count, host);
+        if has_held_appends {
+            self.merge_held_appends(host);
         }
-        let protected_length = self.get_protected_length(ballot);
+    }
+
+    #[cold]
+    fn merge_held_appends(&mut self, host: &mut impl Host) {
+        while let RoleState::Follower(follower) = &mut self.role
+            && let Some(append) = follower.take_held_append()
+        {
+            let segment = append.get_segment();
+            if self.log.contains(Position { ballot: append.previous_ballot, length: segment.start }) {
+                self.merge_append(&segment, append.unstable_count, host);
+            }
+        }
+    }
+
+    /// Makes the log, which equals the leader's up to `segment.start`, contain `segment`.
+    #[inline(always)]
+    fn merge_append(&mut self, segment: &Segment, unstable_count: u32, host: &mut impl Host) {
+        let protected_length = self.get_protected_length(self.state.ballot);
         let Some(merge) = self.log.merge(segment, protected_length) else {
             if let Some(index) = self.log.find_prefix_conflict(segment).filter(|index| *index >= protected_length) {
                 self.discard_conflicting_prefix(index);
             }
-            return false;
+            return;
         };
-        let RoleState::Follower(follower) = &mut self.role else { return false };
+        let RoleState::Follower(follower) = &mut self.role else { return };
         follower.matched_length = follower.matched_length.max(segment.end).min(self.log.get_length());
         follower.is_acknowledgement_requested |= merge.first_new_index == segment.end;
         if merge.is_truncated {
@@ -75,7 +105,7 @@ impl Replica {
         if merge.first_new_index < segment.end {
             self.write_new_entries(merge.first_new_index, host);
         }
-        true
+        self.mark_stable(segment.commit_length.saturating_sub(unstable_count));
     }
 
     /// Takes note of a message from the leader of `ballot`, and returns whether this replica follows it.
@@ -117,6 +147,7 @@ impl Replica {
             has_recent_append: false,
             has_acknowledged_prefix: true,
             idle_check: Deadline::after(now_us, delay_us),
+            held_appends: None,
             leader: *leader,
         });
     }

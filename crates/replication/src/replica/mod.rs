@@ -4,6 +4,7 @@ mod candidate;
 mod checkpoint;
 mod election;
 mod follower;
+mod held_appends;
 mod leader;
 mod membership;
 mod polling;
@@ -163,8 +164,8 @@ impl Replica {
         match message {
             Message::Append { ballot, previous_ballot, segment, unstable_count } => {
                 if envelope.is_for_this_boot && ballot >= self.state.ballot {
-                    if self.handle_append(now_us, sender, ballot, previous_ballot, &segment, host) {
-                        self.mark_stable(segment.commit_length.saturating_sub(unstable_count));
+                    if self.follow_leader(now_us, sender, ballot, host) {
+                        self.handle_append(sender, previous_ballot, &segment, unstable_count, host);
                     }
                 } else {
                     self.send_status(sender, host);

@@ -7,6 +7,7 @@ mod election;
 mod flushed_runs;
 mod hostile_input;
 mod log;
+mod lossy_links;
 mod membership;
 mod model;
 mod node;

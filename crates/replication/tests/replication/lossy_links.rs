@@ -1,0 +1,48 @@
+//! The largest room over links that lose and reorder appends.
+
+use framelog_replication::MAX_PAYLOAD_BYTES;
+
+use crate::simulation::Simulation;
+
+const SYNC_MS: u64 = 8;
+const TICK_MS: u64 = 8;
+const MAX_TICK_COUNT: u64 = 2500;
+
+fn play_tick(simulation: &mut Simulation) {
+    simulation.propose_frame(MAX_PAYLOAD_BYTES);
+    simulation.run_for(TICK_MS);
+}
+
+/// Returns how long a follower that has missed 2 s takes to lag no more than on a clean link, up to 20 s.
+fn measure_catch_up_ms(round_trip_ms: u64, jitter_ms: u64, loss_probability: f64) -> u64 {
+    let mut simulation = Simulation::start(3);
+    for index in 0..3 {
+        simulation.link_delay_ms[index].fill(round_trip_ms / 2 - 1);
+        simulation.sync_duration_ms[index] = SYNC_MS;
+        simulation.world.update_node(index, |node| {
+            node.host.round_trips_us.fill((round_trip_ms + jitter_ms) * 1000);
+            node.host.sync_duration_us = SYNC_MS * 1000;
+        });
+    }
+    simulation.isolate(2);
+    (0..2000 / TICK_MS).for_each(|_| play_tick(&mut simulation));
+    simulation.reconnect(2);
+    (simulation.max_latency_ms, simulation.loss_probability) = (1 + jitter_ms, loss_probability);
+    let max_lag = (4 + (round_trip_ms / 2 + jitter_ms) / TICK_MS) as u32;
+    let tick_count = (1..MAX_TICK_COUNT).find(|_| {
+        play_tick(&mut simulation);
+        let [leader_length, follower_length] = [0, 2].map(|index| simulation.get_replica(index).get_log().get_length());
+        leader_length <= follower_length + max_lag
+    });
+    tick_count.unwrap_or(MAX_TICK_COUNT) * TICK_MS
+}
+
+#[test]
+fn a_follower_of_the_largest_room_catches_up_despite_loss_and_reordering() {
+    let cases = [(2, 0, 0.02, 1000), (2, 4, 0.02, 1500), (20, 10, 0.02, 4000), (2, 4, 0.1, 3000), (250, 0, 0.02, 8000)];
+    let durations_ms = cases.map(|(round_trip_ms, jitter_ms, loss_probability, _)| {
+        measure_catch_up_ms(round_trip_ms, jitter_ms, loss_probability)
+    });
+    println!("{durations_ms:?} ms");
+    assert!(durations_ms.iter().zip(cases).all(|(duration_ms, (.., max_ms))| *duration_ms <= max_ms));
+}
