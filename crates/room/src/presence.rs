@@ -302,7 +302,10 @@ impl Presence {
         let (settings, mut next_us) = (history.get_settings(), None);
         let tolerance_us = get_presence_timeout_us(settings);
         for (index, &Player { seats, direct, .. }) in self.players.iter().enumerate() {
-            let Window { end_room_time_us, end_us } = direct;
+            // The frames that were queued in a pause may have advanced room time by more than local time.
+            let (end_us, remaining_us) = (direct.end_us, direct.end_us.saturating_sub(now_us));
+            let local_end_room_time_us = if remaining_us > 0 { get_room_time_us(history) + remaining_us } else { 0 };
+            let end_room_time_us = direct.end_room_time_us.max(local_end_room_time_us);
             let logged = Window::from_log(history, seats, committed.get_frame_commit_us());
             let is_absent = history.get_group_state(seats).is_some_and(|state| state.absent_frame_count > 0);
             let is_later_in_room_time = is_absent
@@ -314,7 +317,6 @@ impl Presence {
             }
             let is_later = is_later_in_room_time || end_us > now_us.max(logged.end_us + tolerance_us);
             if is_later && !seats.is_subset(self.finished_seats) {
-                let remaining_us = end_us.saturating_sub(now_us);
                 RoomMessage::Contact(ContactReport { seats, end_room_time_us, remaining_us }).broadcast(replica, host);
                 next_us = Some(now_us + REPORT_INTERVAL_US);
             }
@@ -353,9 +355,13 @@ impl Presence {
         }
     }
 
-    /// Reads the windows that [`Self::send_reports`] wrote to the disk: every replica may have restarted since.
+    /// Reads the windows that [`Self::send_reports`] wrote to the disk: every replica may have restarted since. A leader
+    /// also gives the log's windows a local time, and reports them like its own contacts.
     fn restore_windows(&mut self, now: ClockReading, history: &History, replica: &Replica) {
         self.cold.recovery = replica.is_leader().then_some(now);
+        for player in self.players.iter_mut().filter(|_| replica.is_leader()) {
+            player.direct = player.direct.merge(Window::from_log(history, player.seats, now.time_us));
+        }
         for (index, player) in self.players.iter_mut().enumerate().filter(|(index, _)| replica.get_note(*index) > 0) {
             let noted_end_us = history.get_settings().get_frame_time_us(replica.get_note(index)) + WINDOW_US;
             let end_room_time_us = limit_window_end(noted_end_us, history);
