@@ -90,7 +90,7 @@ export class Session {
     }
   }
 
-  /** Sets the input of a local seat for all following ticks, until the next call. */
+  /** Sets the input of a local seat for all following ticks, until the next call. A press bit is one press instead. */
   addLocalInput(seat: number, input: Uint8Array): void {
     this.#abi.callFunction(
       "framelog_session_add_local_input",
@@ -99,6 +99,53 @@ export class Session {
       input,
       input.length,
     );
+  }
+
+  /**
+   * Marks the set bits of `mask`, which has `inputBytes` bytes, as presses for all seats. Set such a bit in one
+   * `addLocalInput` call, when its button goes down. It is then in exactly one confirmed frame, or in none if no frame
+   * can take it for a second.
+   */
+  setPressMask(mask: Uint8Array): void {
+    this.#abi.callFunction(
+      "framelog_session_set_press_mask",
+      this.#getHandle(),
+      mask,
+      mask.length,
+    );
+  }
+
+  /** Moves the input delay to `delayFrames`, by one frame in 8 ticks, and ends the automatic delay. */
+  setInputDelay(delayFrames: number): void {
+    this.#abi.callFunction(
+      "framelog_session_set_input_delay",
+      this.#getHandle(),
+      checkUint32("delayFrames", delayFrames),
+    );
+  }
+
+  /**
+   * Lets the session choose the least input delay, up to `maxDelayFrames`, at which about 99% of confirmations roll
+   * back at most `rollbackBudgetFrames`.
+   */
+  setAutomaticInputDelay(
+    rollbackBudgetFrames: number,
+    maxDelayFrames: number,
+  ): void {
+    this.#abi.callFunction(
+      "framelog_session_set_automatic_input_delay",
+      this.#getHandle(),
+      checkUint32("rollbackBudgetFrames", rollbackBudgetFrames),
+      checkUint32("maxDelayFrames", maxDelayFrames),
+    );
+  }
+
+  /** Returns the current input delay in frames. */
+  getInputDelay(): number {
+    return this.#abi.getOutput(
+      "framelog_session_get_input_delay",
+      this.#getHandle(),
+    )[0];
   }
 
   /** Runs the ticks that are due and sends their inputs. It may be called at any rate. */

@@ -33,11 +33,11 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
                         }
                     }
                 }
-                Request::ConfirmFrame { .. } => {}
                 Request::ReportChecksum { frame, slot } => {
                     let checksum = saved_scores[slot].iter().fold(0u64, |hash, score| hash.rotate_left(7) ^ score);
                     session.report_checksum(frame, checksum);
                 }
+                _ => {}
             }
         }
 

@@ -9,6 +9,7 @@
 use framelog_protocol::{RoomSettings, Timing};
 
 use crate::estimators::{PercentileEstimate, RenderPace, WindowedMaximum};
+use crate::pacing::TickPacer;
 
 /// The share of datagrams, in percent, that the margin covers.
 const MARGIN_PERCENTILE: i64 = 96;
@@ -41,6 +42,9 @@ const MAX_SLEW_BEHIND_US: i64 = 40_000;
 const MAX_SLEW_AHEAD_US: i64 = 300_000;
 /// A delay that exceeds the whole round trip by this much means that one of the two clocks stepped.
 const CLOCK_STEP_THRESHOLD_US: i64 = 10_000;
+
+/// The part of the render lead that the game simulates. See [`TickClock::get_due_frame`].
+const SIMULATED_LEAD_FRAMES: i64 = 1;
 
 /// What is known about one schedule of the room.
 #[derive(Clone, Copy, Debug)]
@@ -100,6 +104,11 @@ pub(crate) struct TickClock {
     downlink_jitter_us: PercentileEstimate,
     smoothed_rtt_us: Option<i64>,
     render_pace: RenderPace,
+    pacer: TickPacer,
+    /// The render lead in whole ticks, with hysteresis.
+    lead_frames: i64,
+    /// How many of the latest ticks the game does not simulate yet.
+    deferred_count: u32,
 }
 
 impl TickClock {
@@ -115,6 +124,9 @@ impl TickClock {
             downlink_jitter_us: PercentileEstimate::default(),
             smoothed_rtt_us: None,
             render_pace: RenderPace::default(),
+            pacer: TickPacer::default(),
+            lead_frames: 0,
+            deferred_count: 0,
         }
     }
 
@@ -124,6 +136,17 @@ impl TickClock {
 
     pub fn get_tick_count(&self) -> u32 {
         self.tick_count
+    }
+
+    /// Returns the frame that a game without input delay simulates up to. A slow game samples inputs a whole rendered
+    /// frame ahead. If it also predicted those frames, each long step would deepen the next rollback, and so lengthen
+    /// the next step. It always simulates the first frame that has its newest input.
+    pub fn get_due_frame(&self) -> u32 {
+        self.tick_count.saturating_sub(self.deferred_count)
+    }
+
+    pub fn set_latency_limit(&mut self, latency_limit_frames: u32) {
+        self.latency_limit_us = self.settings.get_frame_time_us(latency_limit_frames) as i64;
     }
 
     pub fn get_rtt_us(&self) -> Option<u64> {
@@ -197,23 +220,21 @@ impl TickClock {
     /// Runs the ticks that are due, and returns their number.
     pub fn run_ticks(&mut self, now_us: u64) -> u32 {
         let now_us = now_us as i64;
-        let call_interval_us = self.render_pace.handle_call(now_us);
+        self.render_pace.handle_call(now_us);
         let lead_us = self.get_margin_us() + self.render_pace.get_lead_us();
         let Some(schedule) = &mut self.schedule else { return 0 };
 
-        // A game that renders at the tick rate would alternate between 0 and 2 ticks whenever its frames fall on the
-        // tick boundary. It may run one tick slightly early instead.
-        let is_rendering_at_tick_rate = (call_interval_us - self.tick_us).abs() < self.tick_us / 8;
-        let early_us = if is_rendering_at_tick_rate { self.tick_us / 4 } else { 0 };
-        let room_time_us = now_us - schedule.origin_us;
-        let lateness_us = room_time_us - self.settings.get_frame_time_us(self.tick_count) as i64;
-        if lateness_us < -early_us {
+        let tick_count = self.pacer.take_due_ticks(&self.settings, now_us, schedule.origin_us, self.tick_count);
+        if tick_count == 0 {
             return 0;
         }
-        let due_count = self.settings.count_frames(room_time_us.max(0) as u64).saturating_add(1);
-        let tick_count = due_count.saturating_sub(self.tick_count).max(1);
+        let lateness_us = now_us - schedule.origin_us - self.settings.get_frame_time_us(self.tick_count) as i64;
         self.tick_count = self.tick_count.saturating_add(tick_count);
         self.render_pace.handle_ticks(now_us, lateness_us, tick_count);
+        let count_lead_frames = |tolerance_us| (self.render_pace.get_lead_us() + tolerance_us) / self.tick_us;
+        self.lead_frames =
+            self.lead_frames.clamp(count_lead_frames(self.tick_us / 8), count_lead_frames(self.tick_us / 2));
+        self.deferred_count = (self.lead_frames - SIMULATED_LEAD_FRAMES).clamp(0, i64::from(tick_count) - 1) as u32;
 
         let error_us = schedule.base_origin_us.get() - lead_us - schedule.origin_us;
         let excess_lead_us = (error_us - SLOWDOWN_DEADBAND_US - lead_us * DEADBAND_LEAD_PERCENT / 100).max(0);

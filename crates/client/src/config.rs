@@ -1,7 +1,7 @@
 //! The parameters that a game chooses for its session.
 
-const MAX_PREDICTION_WINDOW_FRAMES: u32 = 240;
-const MAX_INPUT_DELAY_FRAMES: u32 = 30;
+pub(crate) const MAX_PREDICTION_WINDOW_FRAMES: u32 = 240;
+pub(crate) const MAX_INPUT_DELAY_FRAMES: u32 = 30;
 const MAX_CATCH_UP_FRAMES: u32 = 100_000;
 
 /// The parameters of a session.
@@ -10,6 +10,7 @@ pub struct SessionConfig {
     /// How many frames the game may simulate past the last confirmed frame. At 0 the game runs in lockstep.
     pub prediction_window_frames: u32,
     /// How many frames after it was sampled a local input takes effect. Each one removes a frame of rollback.
+    /// [`Session::set_input_delay`](crate::Session::set_input_delay) changes it during a match.
     pub input_delay_frames: u32,
     /// The most new frames that one `advance` call simulates while the game works through a backlog.
     pub catch_up_frames_per_advance: u32,
@@ -38,12 +39,15 @@ pub struct ConfigError {
     pub maximum: u32,
 }
 
+pub(crate) fn check_range(field: &'static str, value: u32, minimum: u32, maximum: u32) -> Result<(), ConfigError> {
+    match (minimum..=maximum).contains(&value) {
+        true => Ok(()),
+        false => Err(ConfigError { field, value, minimum, maximum }),
+    }
+}
+
 impl SessionConfig {
     pub fn validate(&self) -> Result<(), ConfigError> {
-        let check_range = |field, value, minimum, maximum| match (minimum..=maximum).contains(&value) {
-            true => Ok(()),
-            false => Err(ConfigError { field, value, minimum, maximum }),
-        };
         check_range("prediction_window_frames", self.prediction_window_frames, 0, MAX_PREDICTION_WINDOW_FRAMES)?;
         check_range("input_delay_frames", self.input_delay_frames, 0, MAX_INPUT_DELAY_FRAMES)?;
         check_range("catch_up_frames_per_advance", self.catch_up_frames_per_advance, 2, MAX_CATCH_UP_FRAMES)?;

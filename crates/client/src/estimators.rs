@@ -88,13 +88,12 @@ impl RenderPace {
         self.expiry_us.map_or(0, |_| self.mean_interval_us)
     }
 
-    /// Notes an `advance` call, and returns the time since the previous one.
-    pub fn handle_call(&mut self, now_us: i64) -> i64 {
+    /// Notes an `advance` call.
+    pub fn handle_call(&mut self, now_us: i64) {
         let interval_us = now_us - self.previous_call_us.replace(now_us).unwrap_or(now_us);
         // One hitch must not count as a slow frame rate.
         let bounded_interval_us = interval_us.min(2 * self.mean_interval_us + RENDER_OFFSET_THRESHOLD_US);
         self.mean_interval_us += (bounded_interval_us - self.mean_interval_us) / 8;
-        interval_us
     }
 
     /// Notes that a call ran `tick_count` ticks, the first of them `lateness_us` after it was due.

@@ -25,6 +25,7 @@ pub enum SessionState {
 
 /// An advisory notification. A game that ignores events still simulates the correct history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[non_exhaustive]
 pub enum Event {
     /// A server admitted this session: a player holds its seats, or a spectator may watch.
     Joined,

@@ -13,12 +13,15 @@ mod downlink_monitor;
 mod estimators;
 mod event;
 mod held_spans;
+mod input_delay;
 mod input_repeats;
 mod inputs;
 mod link;
 mod local_inputs;
 mod log;
 mod observer;
+mod pacing;
+mod presses;
 mod replay;
 mod request;
 mod rollback;
@@ -30,10 +33,14 @@ mod udp;
 pub use checkpoint::Checkpoint;
 pub use config::{ConfigError, SessionConfig};
 pub use event::{Event, SessionError, SessionState};
+#[cfg(feature = "tampering")]
+pub use framelog_protocol::Upstream;
 pub use framelog_protocol::{
-    DatagramQueue, DecodeError, MAX_DATAGRAM_BYTES, MissReason as MissedReason, Refusal, RoomId, RoomSettings, SeatSet,
-    Slot as SeatInput,
+    DatagramQueue, DecodeError, EndReason, History, MAX_DATAGRAM_BYTES, MissReason as MissedReason, Phase, Refusal,
+    RoomId, RoomSettings, SeatSet, SettingsError, Slot as SeatInput,
 };
+#[cfg(feature = "udp")]
+pub use getrandom::Error as RandomError;
 pub use inputs::{FrameInputs, MissedSeats};
 pub use local_inputs::InputError;
 pub use observer::Observer;

@@ -126,7 +126,7 @@ impl Link {
         message: &Upstream<'_>,
         is_padded: bool,
         datagrams: &mut DatagramQueue,
-        observer: &mut impl Observer,
+        #[cfg_attr(not(feature = "tampering"), allow(unused_variables))] observer: &mut impl Observer,
     ) {
         let Some(open) = &mut self.channel else { return };
         let echoed_sequence = open.channel.get_highest_received_sequence() as u16;
@@ -135,10 +135,14 @@ impl Link {
         datagrams.push_with(self.address, |buffer| {
             open.sent_sequence = open.channel.seal(buffer, |buffer| {
                 let start = buffer.len();
+                #[cfg(not(feature = "tampering"))]
+                message.encode(buffer);
+                #[cfg(feature = "tampering")]
                 observer.encode_upstream(message, buffer);
                 if is_padded && buffer.len() < start + PADDED_MESSAGE_BYTES {
                     buffer.resize(start + PADDED_MESSAGE_BYTES, 0);
                 }
+                #[cfg(feature = "tampering")]
                 buffer.truncate(start + observer.choose_message_size(buffer.len() - start));
             });
         });

@@ -6,11 +6,16 @@ use crate::Observer;
 
 /// Why a local input was rejected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
 pub enum InputError {
     #[error("seat {seat} is not a local seat of this session")]
     NotLocalSeat { seat: usize },
     #[error("the input has {actual_bytes} bytes, but the room's input_bytes is {expected_bytes}")]
     WrongSize { actual_bytes: usize, expected_bytes: usize },
+    #[error("the press mask has {actual_bytes} bytes, but the room's input_bytes is {expected_bytes}")]
+    WrongMaskSize { actual_bytes: usize, expected_bytes: usize },
+    #[error("more than {max_count} presses would be unconfirmed; set a press bit in only one call for each press")]
+    TooManyPresses { max_count: usize },
 }
 
 #[derive(Debug)]
@@ -67,6 +72,10 @@ impl LocalInputs {
         }
         self.current[index * self.input_bytes..][..self.input_bytes].copy_from_slice(input);
         Ok(())
+    }
+
+    pub fn get_current_mut(&mut self) -> &mut [u8] {
+        &mut self.current
     }
 
     #[inline]

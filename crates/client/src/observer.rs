@@ -2,8 +2,6 @@
 
 use std::net::SocketAddr;
 
-use framelog_protocol::Upstream;
-
 use crate::FrameInputs;
 
 /// Sees a session's traffic. Pass it to the `*_observed` methods of [`Session`](crate::Session); `()` observes nothing.
@@ -29,11 +27,13 @@ pub trait Observer {
 
     /// Appends `message` to `buffer`, where it is then encrypted. A misbehaving client encodes an edited copy instead,
     /// of at most `MAX_MESSAGE_BYTES`.
-    fn encode_upstream(&mut self, message: &Upstream<'_>, buffer: &mut Vec<u8>) {
+    #[cfg(feature = "tampering")]
+    fn encode_upstream(&mut self, message: &crate::Upstream<'_>, buffer: &mut Vec<u8>) {
         message.encode(buffer);
     }
 
     /// Returns how much of the encoded and padded message is sent. Only a misbehaving client truncates it.
+    #[cfg(feature = "tampering")]
     fn choose_message_size(&mut self, byte_count: usize) -> usize {
         byte_count
     }

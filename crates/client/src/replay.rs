@@ -4,6 +4,7 @@ use framelog_protocol::{DecodeError, Replay, RoomId, RoomSettings, SeatSet};
 
 use crate::local_inputs::LocalInputs;
 use crate::log::FrameQueue;
+use crate::presses::PressLatch;
 use crate::rollback::{Rollback, StepLimits};
 use crate::{AdvanceReport, Request, RequestSource};
 
@@ -55,7 +56,8 @@ impl ReplaySession {
     pub fn advance(&mut self, frame_count: u32) -> AdvanceReport {
         let confirmed_end = self.rollback.get_frame() + frame_count.min(MAX_STEP_FRAME_COUNT);
         let limits = StepLimits { confirmed_end, predicted_end: 0, match_end: self.frame_count };
-        self.rollback.step(&mut self.frames, &LocalInputs::new(SeatSet::EMPTY, self.settings.input_bytes, 0), limits)
+        let local_inputs = LocalInputs::new(SeatSet::EMPTY, self.settings.input_bytes, 0);
+        self.rollback.step(&mut self.frames, &local_inputs, &mut PressLatch::default(), limits)
     }
 }
 

@@ -6,7 +6,9 @@ use crate::{FrameInputs, MissedSeats};
 ///
 /// "The state at frame f" is the state before the inputs of frame f are applied. The game holds
 /// [`SessionConfig::get_slot_count`](crate::SessionConfig::get_slot_count) saved states, indexed by `slot`.
+/// A game may ignore the variants that later releases add.
 #[derive(Clone, Copy, Debug, PartialEq)]
+#[non_exhaustive]
 pub enum Request<'a> {
     /// Copy the current state, which is at `frame`, into `slot`.
     SaveState { frame: u32, slot: usize },

@@ -8,6 +8,7 @@ use framelog_protocol::{RoomSettings, SeatSet};
 
 use crate::local_inputs::LocalInputs;
 use crate::log::FrameQueue;
+use crate::presses::{PressLatch, clear_press_bits};
 use crate::request::{RequestKind, RequestQueue};
 use crate::{AdvanceReport, FrameInputs, MissedSeats};
 
@@ -76,7 +77,13 @@ impl Rollback {
     }
 
     /// Queues the requests that take the game to `limits`. It queues none while earlier requests are pending.
-    pub fn step(&mut self, frames: &mut FrameQueue, local_inputs: &LocalInputs, limits: StepLimits) -> AdvanceReport {
+    pub fn step(
+        &mut self,
+        frames: &mut FrameQueue,
+        local_inputs: &LocalInputs,
+        presses: &mut PressLatch,
+        limits: StepLimits,
+    ) -> AdvanceReport {
         let previous_frame = self.frame;
         let mut rollback_depth_frames = 0;
         if self.requests.begin_batch() {
@@ -85,6 +92,7 @@ impl Rollback {
             }
             while self.confirmed_frame_count < limits.confirmed_end.max(previous_frame) {
                 let Some(inputs) = frames.pop_frame() else { break };
+                presses.handle_confirmed_frame(self.confirmed_frame_count, inputs);
                 rollback_depth_frames += self.confirm_frame(inputs);
             }
             if self.frame > limits.match_end {
@@ -92,7 +100,7 @@ impl Rollback {
             }
             let window_end = self.confirmed_frame_count + self.window_frames;
             while self.frame < limits.predicted_end.max(previous_frame).min(window_end).min(limits.match_end) {
-                self.predict_frame(frames, local_inputs);
+                self.predict_frame(frames, local_inputs, presses.get_mask());
             }
         }
         let new_frame_count = self.frame.saturating_sub(previous_frame);
@@ -151,14 +159,16 @@ impl Rollback {
         FrameInputs::new(bytes, self.input_bytes, self.predicted_missed[index])
     }
 
-    /// Predicts that every remote seat repeats its last confirmed input, or stays missed for the same reason.
-    fn predict_frame(&mut self, frames: &FrameQueue, local_inputs: &LocalInputs) {
+    /// Predicts that every remote seat repeats its last confirmed input without its presses, or stays missed for the
+    /// same reason.
+    fn predict_frame(&mut self, frames: &FrameQueue, local_inputs: &LocalInputs, press_mask: &[u8]) {
         let index = (self.frame % self.window_frames) as usize;
         let bytes = &mut self.predicted_bytes[index * self.frame_bytes..][..self.frame_bytes];
         let mut missed = MissedSeats::default();
         match frames.get_history().map(FrameInputs::from_history) {
             Some(latest) => {
                 bytes.copy_from_slice(latest.get_bytes());
+                clear_press_bits(bytes, press_mask);
                 missed = latest.get_missed_seats();
             }
             None => bytes.fill(0),

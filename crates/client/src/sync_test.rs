@@ -6,6 +6,7 @@
 use framelog_protocol::{RoomSettings, SeatSet, SettingsError};
 
 use crate::local_inputs::LocalInputs;
+use crate::presses::PressLatch;
 use crate::request::{RequestKind, RequestQueue};
 use crate::{FrameInputs, InputError, MissedSeats, Request, RequestSource};
 
@@ -33,6 +34,7 @@ struct FrameChecksums {
 #[derive(Debug)]
 pub struct SyncTestSession {
     inputs: LocalInputs,
+    presses: PressLatch,
     input_bytes: usize,
     requests: RequestQueue,
     check_distance_frames: u32,
@@ -52,6 +54,7 @@ impl SyncTestSession {
         let slot_count = check_distance_frames + 1;
         Ok(Self {
             inputs: LocalInputs::new(SeatSet::from_count(seat_count), input_bytes, slot_count),
+            presses: PressLatch::default(),
             input_bytes,
             requests: RequestQueue::new(seat_count, input_bytes, slot_count as usize),
             check_distance_frames,
@@ -67,7 +70,12 @@ impl SyncTestSession {
 
     /// Sets the input of `seat` for all following frames, until the next call.
     pub fn add_local_input(&mut self, seat: usize, input: &[u8]) -> Result<(), InputError> {
-        self.inputs.set_current(seat, input)
+        self.presses.add_input(&mut self.inputs, seat, input)
+    }
+
+    /// See [`Session::set_press_mask`](crate::Session::set_press_mask).
+    pub fn set_press_mask(&mut self, mask: &[u8]) -> Result<(), InputError> {
+        self.presses.set_mask(mask, self.input_bytes)
     }
 
     /// Queues the requests for one new frame, or returns the first defect that the requests so far have shown.
@@ -82,7 +90,7 @@ impl SyncTestSession {
             return Err(error);
         }
         self.requests.begin_batch();
-        self.inputs.sample_until(new_frame + 1, &mut ());
+        self.presses.sample_until(&mut self.inputs, new_frame + 1, &mut ());
         *self.get_checksums(new_frame) = FrameChecksums::default();
 
         let first_frame = new_frame.saturating_sub(self.check_distance_frames);

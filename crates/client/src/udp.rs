@@ -92,14 +92,11 @@ impl UdpSession {
         }
     }
 
-    /// Gives up the local seats for good, and waits up to about a second for the server to confirm it.
+    /// Gives up the local seats for good, and sends that request once without blocking. Keep calling `advance` until
+    /// `is_closed`, so that a lost request is repeated.
     pub fn leave(&mut self) {
         self.session.leave();
-        while !self.session.is_closed() {
-            while self.session.poll_request().is_some() {}
-            self.wait_for_tick();
-            self.advance();
-        }
+        let _ = self.send_datagrams();
     }
 
     fn receive_datagrams(&mut self) {

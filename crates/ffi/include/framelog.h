@@ -281,11 +281,29 @@ FramelogStatus framelog_session_get_info(struct FramelogSession *session, struct
 
 FramelogStatus framelog_session_get_stats(struct FramelogSession *session, struct FramelogStats *stats);
 
-// Sets the input of a local seat for all following ticks, until the next call.
+// Sets the input of a local seat for all following ticks, until the next call. Each set bit of the press mask is
+// one press instead.
 FramelogStatus framelog_session_add_local_input(struct FramelogSession *session,
                                                 uint32_t seat,
                                                 const uint8_t *input,
                                                 size_t byte_count);
+
+// Marks the set bits of `mask`, which has `input_bytes` bytes, as presses for all seats. Set such a bit in one
+// `framelog_session_add_local_input` call, when its button goes down. It is then in exactly one confirmed frame, or in
+// none if no frame can take it for a second.
+FramelogStatus framelog_session_set_press_mask(struct FramelogSession *session, const uint8_t *mask, size_t byte_count);
+
+// Moves the input delay of a live session to `delay_frames`, by one frame in 8 ticks, and ends the automatic delay.
+FramelogStatus framelog_session_set_input_delay(struct FramelogSession *session, uint32_t delay_frames);
+
+// Lets a live session choose the least input delay, up to `max_delay_frames`, at which about 99% of confirmations
+// roll back at most `rollback_budget_frames`.
+FramelogStatus framelog_session_set_automatic_input_delay(struct FramelogSession *session,
+                                                          uint32_t rollback_budget_frames,
+                                                          uint32_t max_delay_frames);
+
+// Returns the current input delay of a live session.
+FramelogStatus framelog_session_get_input_delay(struct FramelogSession *session, uint32_t *delay_frames);
 
 // Runs the ticks that are due; a UDP session also receives and sends. Call it on each rendered frame, at any rate, and
 // then perform all requests. `report` may be null.

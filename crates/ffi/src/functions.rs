@@ -160,7 +160,8 @@ pub unsafe extern "C" fn framelog_session_get_stats(
     }
 }
 
-/// Sets the input of a local seat for all following ticks, until the next call.
+/// Sets the input of a local seat for all following ticks, until the next call. Each set bit of the press mask is
+/// one press instead.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn framelog_session_add_local_input(
     session: *mut FramelogSession,
@@ -172,6 +173,69 @@ pub unsafe extern "C" fn framelog_session_add_local_input(
         guard_session_call(session, |session| {
             session.core.add_local_input(seat as usize, read_bytes("input", input, byte_count)?)?;
             Ok(FramelogStatus::Ok)
+        })
+    }
+}
+
+/// Marks the set bits of `mask`, which has `input_bytes` bytes, as presses for all seats. Set such a bit in one
+/// `framelog_session_add_local_input` call, when its button goes down. It is then in exactly one confirmed frame, or in
+/// none if no frame can take it for a second.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn framelog_session_set_press_mask(
+    session: *mut FramelogSession,
+    mask: *const u8,
+    byte_count: usize,
+) -> FramelogStatus {
+    unsafe {
+        guard_session_call(session, |session| {
+            session.core.set_press_mask(read_bytes("mask", mask, byte_count)?)?;
+            Ok(FramelogStatus::Ok)
+        })
+    }
+}
+
+/// Moves the input delay of a live session to `delay_frames`, by one frame in 8 ticks, and ends the automatic delay.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn framelog_session_set_input_delay(
+    session: *mut FramelogSession,
+    delay_frames: u32,
+) -> FramelogStatus {
+    unsafe {
+        guard_session_call(session, |session| {
+            session.core.get_live_session()?.set_input_delay(delay_frames).map_err(Error::from_argument)?;
+            Ok(FramelogStatus::Ok)
+        })
+    }
+}
+
+/// Lets a live session choose the least input delay, up to `max_delay_frames`, at which about 99% of confirmations
+/// roll back at most `rollback_budget_frames`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn framelog_session_set_automatic_input_delay(
+    session: *mut FramelogSession,
+    rollback_budget_frames: u32,
+    max_delay_frames: u32,
+) -> FramelogStatus {
+    unsafe {
+        guard_session_call(session, |session| {
+            let session = session.core.get_live_session()?;
+            session
+                .set_automatic_input_delay(rollback_budget_frames, max_delay_frames)
+                .map_err(Error::from_argument)?;
+            Ok(FramelogStatus::Ok)
+        })
+    }
+}
+
+/// Returns the current input delay of a live session.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn framelog_session_get_input_delay(
+    session: *mut FramelogSession,
+    delay_frames: *mut u32,
+) -> FramelogStatus {
+    unsafe {
+        guard_session_call(session, |session| {
+            write_output("delay_frames", delay_frames, || Ok(Some(session.core.get_live_session()?.get_input_delay())))
         })
     }
 }

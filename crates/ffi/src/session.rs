@@ -104,6 +104,14 @@ impl Core {
         result.map_err(Error::from_argument)
     }
 
+    pub fn set_press_mask(&mut self, mask: &[u8]) -> Result<()> {
+        let result = match self {
+            Self::SyncTest { session, .. } => session.set_press_mask(mask),
+            _ => self.get_live_session()?.set_press_mask(mask),
+        };
+        result.map_err(Error::from_argument)
+    }
+
     pub fn advance(&mut self) -> Result<FramelogAdvanceReport> {
         Ok(match self {
             #[cfg(feature = "udp")]
@@ -188,6 +196,7 @@ impl FramelogSession {
         Self { core, is_poisoned: false, inputs: Vec::new(), event_text: CString::default(), checkpoint: Vec::new() }
     }
 
+    #[deny(clippy::wildcard_enum_match_arm, reason = "a new variant needs a C counterpart")]
     pub(crate) fn poll_request(&mut self) -> Option<FramelogRequest> {
         let (kind, frame, slot, inputs) = match self.core.get_request_source().poll_request()? {
             Request::SaveState { frame, slot } => (FramelogRequestKind::SaveState, frame, slot, None),
@@ -197,6 +206,7 @@ impl FramelogSession {
                 (FramelogRequestKind::ConfirmFrame, frame, slot, Some(inputs))
             }
             Request::ReportChecksum { frame, slot } => (FramelogRequestKind::ReportChecksum, frame, slot, None),
+            request => unreachable!("{request:?} has no FramelogRequestKind"),
         };
         let missed = inputs.map_or_else(MissedSeats::default, |inputs| inputs.get_missed_seats());
         if let Some(inputs) = inputs {
@@ -216,6 +226,7 @@ impl FramelogSession {
         })
     }
 
+    #[deny(clippy::wildcard_enum_match_arm, reason = "a new variant needs a C counterpart")]
     pub(crate) fn poll_event(&mut self) -> Option<FramelogEvent> {
         let build_event =
             |kind| FramelogEvent { kind, frame: 0, seats: 0, failure: FramelogFailure::None, text: c"".as_ptr() };
@@ -242,6 +253,7 @@ impl FramelogSession {
                     ..build_event(FramelogEventKind::Failed)
                 }
             }
+            event => unreachable!("{event:?} has no FramelogEventKind"),
         })
     }
 

@@ -43,6 +43,7 @@ impl ArenaGame {
                 Request::ReportChecksum { frame, slot } => {
                     source.report_checksum(frame, self.saved_states[slot].compute_hash());
                 }
+                _ => {}
             }
         }
     }

@@ -128,6 +128,7 @@ impl Client {
                     }
                     self.session.report_checksum(frame, checksum);
                 }
+                _ => {}
             }
         }
     }

@@ -1,5 +1,6 @@
 //! A live session: the public face of the connections, the clock, the log and the rollback state.
 
+mod input;
 mod network;
 mod prefetch;
 mod ticks;
@@ -12,16 +13,18 @@ use framelog_protocol::{
 
 use crate::checksums::ChecksumQueue;
 use crate::clock::TickClock;
+use crate::config::MAX_INPUT_DELAY_FRAMES;
 use crate::connections::Connections;
 use crate::downlink_monitor::DownlinkMonitor;
 use crate::event::EventFacts;
+use crate::input_delay::InputDelay;
 use crate::input_repeats::InputRepeats;
 use crate::local_inputs::LocalInputs;
 use crate::log::ReceivedLog;
+use crate::pacing::Playback;
+use crate::presses::PressLatch;
 use crate::rollback::Rollback;
-use crate::{
-    Checkpoint, ConfigError, Event, InputError, Request, RequestSource, SessionConfig, SessionError, SessionState,
-};
+use crate::{Checkpoint, ConfigError, Event, Request, RequestSource, SessionConfig, SessionError, SessionState};
 
 /// Inputs are sampled this far past the newest confirmed frame even when the prediction window is shorter, so that a
 /// stall freezes the picture but loses no input.
@@ -83,7 +86,10 @@ pub struct Session {
     /// When confirmed frames are next handed to a game that no tick drives.
     next_playback_us: u64,
     clock: TickClock,
+    playback: Playback,
     local_inputs: LocalInputs,
+    presses: PressLatch,
+    input_delay: InputDelay,
     rollback: Rollback,
     connections: Connections,
     checksums: ChecksumQueue,
@@ -129,7 +135,7 @@ impl Session {
         let (settings, seats) = (token.settings, token.grant.get_seats());
         let log = ReceivedLog::new(history);
         let window_frames = if seats.is_empty() { 0 } else { config.prediction_window_frames };
-        let queue_frames = window_frames.max(settings.count_frames(MIN_INPUT_QUEUE_US) + 2) + config.input_delay_frames;
+        let queue_frames = window_frames.max(settings.count_frames(MIN_INPUT_QUEUE_US) + 2) + MAX_INPUT_DELAY_FRAMES;
         Ok(Self {
             settings,
             config,
@@ -141,7 +147,10 @@ impl Session {
             next_round_us: now_us,
             next_playback_us: now_us,
             clock: TickClock::new(settings, window_frames + config.input_delay_frames),
+            playback: Playback::new(now_us),
             local_inputs: LocalInputs::new(seats, settings.input_bytes, queue_frames),
+            presses: PressLatch::default(),
+            input_delay: InputDelay::new(config.input_delay_frames),
             rollback: Rollback::new(&settings, log.get_frame_count(), window_frames, !seats.is_empty()),
             connections: Connections::new(token, random_seed, now_us),
             checksums: ChecksumQueue::default(),
@@ -209,11 +218,6 @@ impl Session {
 
     fn is_interrupted(&self) -> bool {
         self.is_seated && !self.log.has_ended() && self.connections.is_interrupted(self.now_us)
-    }
-
-    /// Sets the input of a local seat for all following ticks, until the next call.
-    pub fn add_local_input(&mut self, seat: usize, input: &[u8]) -> Result<(), InputError> {
-        self.local_inputs.set_current(seat, input)
     }
 
     /// Returns when `advance` and `transmit` next have work to do, or `u64::MAX` once the session is closed.

@@ -1,6 +1,7 @@
 //! The game's side of a session: which frames get a local input, and how far the game simulates.
 
 use super::{Lifecycle, Session};
+use crate::config::MAX_INPUT_DELAY_FRAMES;
 use crate::rollback::StepLimits;
 use crate::{AdvanceReport, Observer, SessionError};
 
@@ -8,9 +9,7 @@ use crate::{AdvanceReport, Observer, SessionError};
 const MAX_CALL_INTERVAL_US: u64 = 1_000_000;
 /// A join fails after this long if servers answer only with another wire version, or that the room has long been paused.
 const NEGATIVE_ANSWER_TIMEOUT_US: u64 = 3_000_000;
-/// A spectator plays two frames per tick while it has buffered more than the first duration, and catches up at full
-/// speed above the second. The buffer thereby settles at the size that the link's jitter needs.
-const SPECTATOR_BUFFER_US: u64 = 100_000;
+/// A game that is further behind the received frames is catching up.
 const CATCH_UP_THRESHOLD_US: u64 = 500_000;
 
 impl Session {
@@ -21,26 +20,29 @@ impl Session {
 
     pub fn advance_observed(&mut self, now_us: u64, observer: &mut impl Observer) -> AdvanceReport {
         self.check_timeout(now_us);
+        self.presses.expire_presses(now_us, self.clock.get_tick_us());
         let frame = self.rollback.get_frame();
         if self.lifecycle != Lifecycle::Active || !self.is_seated {
             let confirmed_frame_count = self.rollback.get_confirmed_frame_count();
             return AdvanceReport { frame, confirmed_frame_count, ..AdvanceReport::default() };
         }
 
-        let tick_count =
-            if self.is_spectator() { self.run_playback_ticks(now_us) } else { self.clock.run_ticks(now_us) };
+        let tick_count = if self.is_spectator() {
+            self.playback.run_ticks(&self.settings, now_us)
+        } else {
+            self.clock.run_ticks(now_us)
+        };
         let mut skipped_frame_count = 0;
         let received_count = self.log.get_frame_count();
         let target_frame = if self.is_spectator() {
-            self.get_spectator_target(tick_count)
+            self.choose_spectator_target(tick_count)
         } else {
             if tick_count > 0 {
                 skipped_frame_count = self.sample_inputs(observer);
                 self.next_round_us = now_us;
             }
             self.next_playback_us = now_us + self.clock.get_tick_us();
-            let due_frame =
-                self.clock.get_tick_count().max(received_count).saturating_sub(self.config.input_delay_frames);
+            let due_frame = self.choose_player_target(tick_count);
             if self.log.has_all_frames() { received_count } else { due_frame }
         };
 
@@ -51,7 +53,7 @@ impl Session {
             predicted_end: if has_backlog { 0 } else { confirmed_end },
             match_end: if self.log.has_all_frames() { received_count } else { self.settings.frame_limit },
         };
-        let report = self.rollback.step(&mut self.log.queue, &self.local_inputs, limits);
+        let report = self.rollback.step(&mut self.log.queue, &self.local_inputs, &mut self.presses, limits);
         let has_game_finished = self.log.has_all_frames()
             && (report.confirmed_frame_count, report.frame) == (received_count, received_count);
         if has_game_finished && self.log.has_ended() {
@@ -88,7 +90,8 @@ impl Session {
         let received_count = self.log.get_frame_count();
         let due_end = self.clock.get_tick_count();
         let room_frame_count = received_count.saturating_add(self.log.get_backlog_count());
-        let queue_end = room_frame_count.saturating_add(self.local_inputs.get_capacity_frames());
+        let unused_delay_frames = MAX_INPUT_DELAY_FRAMES - self.input_delay.get_frames();
+        let queue_end = room_frame_count.saturating_add(self.local_inputs.get_capacity_frames() - unused_delay_frames);
         // The room may be paused, and its schedule rebased afterwards, so inputs must not run further ahead.
         if due_end > queue_end || self.log.has_all_frames() {
             return 0;
@@ -97,33 +100,32 @@ impl Session {
         let skipped_count = self
             .local_inputs
             .skip_to(received_count.max(due_end.saturating_sub(self.local_inputs.get_capacity_frames())));
-        self.local_inputs.sample_until(due_end.min(self.settings.frame_limit), observer);
+        self.presses.sample_until(&mut self.local_inputs, due_end.min(self.settings.frame_limit), observer);
         if was_playing { skipped_count } else { 0 }
     }
 
-    /// Returns the number of ticks that elapsed on a clock that is not synchronized with the room.
-    fn run_playback_ticks(&mut self, now_us: u64) -> u32 {
-        let Some(overdue_us) = now_us.checked_sub(self.next_playback_us) else { return 0 };
-        let tick_count = overdue_us / self.clock.get_tick_us() + 1;
-        self.next_playback_us += tick_count * self.clock.get_tick_us();
-        u32::try_from(tick_count).unwrap_or(u32::MAX)
+    fn choose_player_target(&mut self, tick_count: u32) -> u32 {
+        let received_count = self.log.get_frame_count();
+        let due_frame = self.clock.get_due_frame().max(received_count);
+        // The depth of a catch-up says nothing about the link's latency.
+        if !self.has_backlog() {
+            self.input_delay.handle_advance(tick_count, due_frame, received_count);
+            self.apply_input_delay();
+        }
+        due_frame.saturating_sub(self.input_delay.get_frames())
     }
 
-    fn get_spectator_target(&self, tick_count: u32) -> u32 {
+    fn choose_spectator_target(&mut self, tick_count: u32) -> u32 {
         let (frame, received_count) = (self.rollback.get_frame(), self.log.get_frame_count());
-        let buffered_count = (received_count - frame).saturating_sub(tick_count);
         if self.is_catching_up() {
-            received_count
-        } else if buffered_count > self.settings.count_frames(SPECTATOR_BUFFER_US) {
-            frame + tick_count + tick_count.min(1)
-        } else {
-            frame.saturating_add(tick_count).min(received_count)
+            return received_count;
         }
+        frame + self.playback.choose_frame_count(&self.settings, self.now_us, tick_count, received_count - frame)
     }
 
     pub(super) fn is_catching_up(&self) -> bool {
         let pending_count = self.log.get_frame_count() - self.rollback.get_confirmed_frame_count();
-        let threshold_count = self.settings.count_frames(CATCH_UP_THRESHOLD_US) + 1 + self.config.input_delay_frames;
+        let threshold_count = self.settings.count_frames(CATCH_UP_THRESHOLD_US) + 1 + self.input_delay.get_frames();
         pending_count.saturating_add(self.log.get_backlog_count()) > threshold_count
     }
 
@@ -137,7 +139,9 @@ impl Session {
         match self.clock.get_next_tick_us() {
             // A stretched tick is waited for, but not one that a rebased schedule has postponed.
             Some(tick_us) if !self.is_spectator() => tick_us.min(playback_us.saturating_add(self.clock.get_tick_us())),
-            _ if self.is_spectator() && self.log.get_frame_count() > 0 => self.next_playback_us,
+            _ if self.is_spectator() && self.log.get_frame_count() > 0 => {
+                self.playback.get_next_tick_us(&self.settings)
+            }
             _ => playback_us,
         }
     }

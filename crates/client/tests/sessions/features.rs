@@ -8,7 +8,7 @@ use framelog_cluster::{ApiRequest, ApiResponse};
 
 use crate::world::{SETTINGS, World};
 
-fn add_spectator(world: &mut World, delay_ms: u32) -> usize {
+pub fn add_spectator(world: &mut World, delay_ms: u32) -> usize {
     match world.call_api(ApiRequest::CreateSpectatorToken { room_id: world.get_room().room_id, delay_ms }) {
         ApiResponse::SpectatorToken(token) => world.add_player(&token, SessionConfig::default()),
         response => panic!("no spectator token: {response:?}"),

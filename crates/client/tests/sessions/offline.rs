@@ -31,8 +31,8 @@ fn state_that_is_not_restored_fails_the_synctest_at_its_frame() {
                     unsaved_counter += u64::from(frame == 40);
                     state += 1 + if frame == 40 { unsaved_counter } else { 0 };
                 }
-                Request::ConfirmFrame { .. } => {}
                 Request::ReportChecksum { frame, slot } => session.report_checksum(frame, saved_states[slot]),
+                _ => {}
             }
         }
         error
@@ -69,6 +69,7 @@ fn previous_input_outside_the_saved_state_fails_the_synctest() {
                     }
                     Request::ConfirmFrame { inputs, .. } => assert_eq!(inputs.get_input(0), SeatInput::Input(&[input])),
                     Request::ReportChecksum { frame, slot } => session.report_checksum(frame, slots[slot].0),
+                    _ => {}
                 }
             }
             Ok(())

@@ -57,11 +57,24 @@ pub struct Stats {
     pub max_step_frames: u32,
     /// Rendered frames that simulated no new frame, or more than one.
     pub uneven_step_count: u32,
+    /// The new frames of each rendered frame.
+    pub step_frames: Vec<u32>,
+    pub max_rollback_frames: u32,
     pub max_latency_us: u64,
     pub total_latency_us: u64,
     pub max_receipt_gap_us: u64,
     pub first_receipt_us: Option<u64>,
     last_receipt_us: Option<u64>,
+}
+
+/// A bit of each input's first byte.
+pub const PRESS_BIT: u8 = 0x80;
+
+/// How often `PRESS_BIT` was set, by seat.
+#[derive(Clone, Debug, Default)]
+pub struct PressCounts {
+    pub added: [u32; 16],
+    pub confirmed: [u32; 16],
 }
 
 struct Recorder<'a> {
@@ -126,9 +139,14 @@ pub struct Player {
     pub render_interval_us: Option<u64>,
     /// A random extra of up to this much on each rendered frame's time.
     pub render_jitter_us: u64,
+    /// The time that the game takes to simulate one frame.
+    pub frame_cost_us: u64,
     pub clock_drift_ppm: i64,
     /// The chance that a tick has a new input.
     pub change_probability: f64,
+    /// The chance that a rendered frame sets `PRESS_BIT`. Without one, that bit is as random as the others.
+    pub press_probability: Option<f64>,
+    pub press_counts: PressCounts,
     /// From this frame on, the game reports wrong checksums.
     pub desync_frame: Option<u32>,
     /// Whether the game answers the request for a frame's checksum.
@@ -141,6 +159,7 @@ pub struct Player {
     clock_ns: u64,
     next_render_us: u64,
     render_delay_us: u64,
+    busy_until_us: u64,
     input: Vec<u8>,
     sample_times_us: BTreeMap<u32, u64>,
     rng: SmallRng,
@@ -172,8 +191,11 @@ impl Player {
             execution: Execution::Running,
             render_interval_us: None,
             render_jitter_us: 0,
+            frame_cost_us: 0,
             clock_drift_ppm: 0,
             change_probability: 0.2,
+            press_probability: None,
+            press_counts: PressCounts::default(),
             desync_frame: None,
             has_checksum: |_| true,
             stats: Stats::default(),
@@ -183,6 +205,7 @@ impl Player {
             clock_ns: 0,
             next_render_us: 0,
             render_delay_us: 0,
+            busy_until_us: 0,
             input: vec![0; settings.input_bytes],
             sample_times_us: BTreeMap::new(),
             rng,
@@ -215,7 +238,7 @@ impl Player {
         }
         let clock_us = self.clock_ns / 1000;
         let is_rendering = self.render_interval_us.is_none() || clock_us >= self.next_render_us + self.render_delay_us;
-        if self.execution != Execution::Running || !is_rendering {
+        if self.execution != Execution::Running || !is_rendering || clock_us < self.busy_until_us {
             return;
         }
         let mut recorder = Recorder { now_us, stats: &mut self.stats, sample_times_us: &mut self.sample_times_us };
@@ -234,8 +257,16 @@ impl Player {
     fn play(&mut self, now_us: u64, clock_us: u64, datagrams: &mut DatagramQueue) {
         let local_seats = self.session.get_local_seats();
         for seat in local_seats.iter() {
-            if self.rng.random_bool(self.change_probability) {
+            let is_changed = self.rng.random_bool(self.change_probability);
+            if is_changed {
                 self.rng.fill(&mut self.input[..]);
+            }
+            if let Some(probability) = self.press_probability {
+                let is_pressed = self.rng.random_bool(probability);
+                self.input[0] = self.input[0] & !PRESS_BIT | if is_pressed { PRESS_BIT } else { 0 };
+                self.press_counts.added[seat] += u32::from(is_pressed);
+            }
+            if is_changed || self.press_probability.is_some() {
                 self.session.add_local_input(seat, &self.input).unwrap();
             }
         }
@@ -254,6 +285,9 @@ impl Player {
             self.confirmed_state.advance(inputs);
             assert_eq!(*state, self.confirmed_state, "the state after frame {frame} differs from an offline replay");
             self.confirmed_hashes.push((frame, state.compute_hash()));
+            for (count, input) in self.press_counts.confirmed.iter_mut().zip(inputs.iter()) {
+                *count += u32::from(matches!(input, SeatInput::Input(bytes) if bytes[0] & PRESS_BIT != 0));
+            }
             stats.confirmed_frame_count += 1;
             stats.missed_count +=
                 u32::from(local_seats.iter().any(|seat| matches!(inputs.get_input(seat), SeatInput::Missed(_))));
@@ -268,6 +302,10 @@ impl Player {
         stats.uneven_step_count += u32::from(report.new_frame_count != 1);
         stats.max_prediction_frames = stats.max_prediction_frames.max(prediction_frames);
         stats.max_step_frames = stats.max_step_frames.max(report.new_frame_count);
+        stats.step_frames.push(report.new_frame_count);
+        stats.max_rollback_frames = stats.max_rollback_frames.max(report.rollback_depth_frames);
+        self.busy_until_us =
+            clock_us + self.frame_cost_us * u64::from(report.new_frame_count + report.rollback_depth_frames);
         self.session.transmit(clock_us, datagrams);
         self.events.extend(std::iter::from_fn(|| self.session.poll_event()));
     }

@@ -1,5 +1,9 @@
 //! Situations that have broken other rollback engines.
 
+mod input_delay;
+mod pacing;
+mod presses;
+
 use framelog_client::{Event, MAX_DATAGRAM_BYTES, SeatSet, SessionConfig, SessionState};
 
 use crate::player::{Execution, Player};
