@@ -106,6 +106,10 @@ impl Backend {
         self.healthy_servers = servers;
     }
 
+    pub fn queue_inspection(&mut self, room_id: RoomId) {
+        self.queued_operations.push(Operation::Inspect(room_id));
+    }
+
     pub fn queue_creation(&mut self) {
         let key_index = self.random.draw_bool(0.5).then(|| {
             self.keyed_rooms.push(None);
@@ -124,6 +128,10 @@ impl Backend {
     pub fn begin_audit(&mut self, invariants: &Invariants) -> Vec<RoomId> {
         self.downloaded_rooms.clear();
         self.next_request_us = u64::MAX;
+        self.get_ended_rooms(invariants)
+    }
+
+    pub fn get_ended_rooms(&self, invariants: &Invariants) -> Vec<RoomId> {
         self.get_known_rooms(invariants).filter(|room_id| invariants.rooms[room_id].has_ended).collect()
     }
 

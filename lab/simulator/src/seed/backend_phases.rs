@@ -1,6 +1,7 @@
 //! Connects the [`Backend`] to the simulated servers, and runs the phases of a seed that consist of its requests.
 
 use super::backend::Backend;
+use crate::node_thread::NodeThread;
 use crate::simulation::Simulation;
 
 /// How often the backend reads responses while it expects some, and otherwise.
@@ -74,6 +75,29 @@ impl Simulation {
                 self.get_backend().queue_creation();
             }
             self.run_checked(self.now_us + BUSY_POLL_INTERVAL_US)?;
+        }
+        Ok(())
+    }
+
+    /// Requires that every ended room recovers from the faults so far, which gives two servers its result.
+    pub(super) fn wait_for_result_copies(&mut self) -> Result<(), String> {
+        let start_us = self.now_us;
+        while let Some(backend) = &self.backend {
+            let lacking_room = backend.get_ended_rooms(self.get_invariants()).into_iter().find(|room_id| {
+                let has_result = |thread: &mut NodeThread| thread.node.get_cluster().has_result(*room_id);
+                let copies = self.servers.iter_mut().map(|server| server.threads.iter_mut().any(has_result));
+                copies.filter(|has_copy| *has_copy).count() < 2
+            });
+            let Some(room_id) = lacking_room else { break };
+            if self.now_us > start_us + AUDIT_TIMEOUT_US {
+                let (start_s, replicas) = (start_us as f64 / 1e6, self.describe_room(room_id));
+                return Err(format!("a result does not get two copies from {start_s:.3}: room {room_id}{replicas}"));
+            }
+            // A server with the only log of a room recovers it when somebody asks for it.
+            if self.get_backend().is_idle() {
+                self.get_backend().queue_inspection(room_id);
+            }
+            self.run_checked(self.now_us + IDLE_POLL_INTERVAL_US)?;
         }
         Ok(())
     }

@@ -89,6 +89,7 @@ impl Simulation {
     /// Powers off one server of a room for good. With reliable players, often another one crashes and returns, which
     /// leaves the players as the only witnesses. Returns the time to resume.
     pub(super) fn lose_server(&mut self, has_reliable_players: bool) -> Result<Option<u64>, String> {
+        self.wait_for_result_copies()?;
         let mut random = self.scenario.derive_stream("lost_server", 0);
         let restarts_second_server = has_reliable_players && random.draw_bool(0.7);
         // A player who has received the end leaves, and is then missing as a witness for those who have not.
