@@ -21,11 +21,11 @@ mod summary;
 mod timeline;
 mod violation;
 
-pub use evaluate::result::ShardResult;
+pub use evaluate::result::{LongStall, ShardResult};
 pub use event::{AbsenceKind, ClientEvent, ClientInfo, CreationReply, FrameInputs, RefusalReason, Role, RoomInfo};
 pub use framelog_scenario::Expectation;
 pub use recorder::{ClientHandle, Recorder, RoomHandle};
-pub use report::{DisturbanceReport, Metrics, MissedLimit, Report};
+pub use report::{DisturbanceReport, MAX_STALL_US, Metrics, MissedLimit, Report};
 pub use saved_record::{SavedRecord, write_run_files};
 pub use stream::MAX_UNRECORDED_JITTER_US;
 pub use summary::ShardRecord;

@@ -1,6 +1,6 @@
 //! What one room contributes to the metrics of each fault and client event.
 
-use super::result::{DisturbanceResult, LongestStalls, StallResult};
+use super::result::{DisturbanceResult, LongStall, LongestStalls, StallResult};
 use super::windows::{BYSTANDER_WINDOW_US, RoomFault, RoomWindows};
 use super::{count_ticks, record_latencies};
 use crate::histogram::Histogram;
@@ -30,11 +30,15 @@ impl DisturbanceMeter<'_> {
                 Role::Spectator => result.spectator_stall_us.record(stall_us),
                 _ => result.player_stall_us.record(stall_us),
             }
-            if let Some((duration_us, gap)) = longest.filter(|&(duration_us, _)| duration_us >= MIN_KEPT_STALL_US) {
+            for (duration_us, gap) in
+                self.iter_stalls(client).filter(|&(duration_us, _)| duration_us >= MIN_KEPT_STALL_US)
+            {
                 let (label, profile) = (self.room.get_label(Some(client.info.role)), &client.info.profile);
                 let (start, end, duration) = (Seconds(gap.start_us), Seconds(gap.end_us), Seconds(duration_us));
-                let message = format!("{label}, profile {profile}: {duration} between {start} and {end}");
-                result.longest.merge_from(LongestStalls(vec![(duration_us, message)]));
+                let description = format!("{label}, profile {profile}: {duration} between {start} and {end}");
+                let is_spectator = client.info.role == Role::Spectator;
+                let stall = LongStall { duration_us, end_us: gap.end_us, is_spectator, description };
+                result.longest.merge_from(LongestStalls(vec![stall]));
             }
         }
     }

@@ -8,7 +8,7 @@ use crate::histogram::Histogram;
 use crate::merge::{Merge, merge_fields};
 use crate::summary::{ProfileSamples, StreamTotals};
 
-const MAX_DESCRIBED_STALL_COUNT: usize = 5;
+const MAX_KEPT_STALL_COUNT: usize = 256;
 
 /// Violations and samples from which [`Report::new`](crate::Report::new) computes the metrics.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -74,15 +74,25 @@ pub(crate) struct StallResult {
 
 merge_fields!(StallResult { player_stall_us, spectator_stall_us, longest });
 
-/// Durations and descriptions, the longest first.
+/// One client's stall of at least 100 ms.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LongStall {
+    /// The part of the gap that the service caused.
+    pub duration_us: u64,
+    pub end_us: u64,
+    pub is_spectator: bool,
+    pub description: String,
+}
+
+/// The longest first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct LongestStalls(pub Vec<(u64, String)>);
+pub(crate) struct LongestStalls(pub Vec<LongStall>);
 
 impl Merge for LongestStalls {
     fn merge_from(&mut self, other: Self) {
         self.0.extend(other.0);
         self.0.sort_unstable_by(|left, right| right.cmp(left));
-        self.0.truncate(MAX_DESCRIBED_STALL_COUNT);
+        self.0.truncate(MAX_KEPT_STALL_COUNT);
     }
 }
 

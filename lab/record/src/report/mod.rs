@@ -17,9 +17,12 @@ use crate::{Expectation, ShardResult, Timeline, ViolationKind, ViolationList};
 const MAX_TICK_LATENESS_MS: f64 = 2.0;
 /// It is also void if the load generator stopped for longer than this, because such a stop hides a violation of P9.
 const MAX_LOAD_GENERATOR_STOP_MS: f64 = 300.0;
+/// P9: the longest gap between a client's new frames that the service may cause.
+pub const MAX_STALL_US: u64 = 300_000;
+const MAX_DESCRIBED_STALL_COUNT: usize = 5;
 /// P9, P23, P18, P16 and P20, for each run that measures the figure and whose scenario has no gate of that name.
 const DEFAULT_GATES: [(&str, f64); 5] = [
-    ("stall_max_ms", 300.0),
+    ("stall_max_ms", MAX_STALL_US as f64 / 1e3),
     ("resume_max_ms", 10_000.0),
     ("missed_run_max_ms", 3_000.0),
     ("live_room_share_min", 0.9),
@@ -43,6 +46,9 @@ pub struct Report {
     /// Where and when the longest stalls of at least 100 ms happened.
     #[serde(default)]
     pub longest_stalls: Vec<String>,
+    /// The 256 longest such stalls, the longest first.
+    #[serde(skip)]
+    pub stalls: Vec<crate::LongStall>,
     pub missed_gates: Vec<MissedLimit>,
     pub missed_targets: Vec<MissedLimit>,
     /// Limits on something that did not occur in this run, such as `refusal_p99_ms` if nobody was refused.
@@ -171,7 +177,10 @@ impl Report {
             faults,
             client_events,
             profiles,
-            longest_stalls: result.stalls.longest.0.into_iter().map(|(_, message)| message).collect(),
+            longest_stalls: Vec::from_iter(
+                result.stalls.longest.0.iter().take(MAX_DESCRIBED_STALL_COUNT).map(|stall| stall.description.clone()),
+            ),
+            stalls: result.stalls.longest.0,
             missed_gates,
             missed_targets,
             inapplicable_limits,

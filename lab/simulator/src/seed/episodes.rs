@@ -5,6 +5,7 @@ use framelog_scenario::{DiskState, Errno, Expectation, Fault, FaultDirection, Fa
 
 use super::faults::create_fault;
 use super::random::DrawExt;
+use super::stalls::Phases;
 use crate::simulation::Simulation;
 
 const POLL_INTERVAL_US: u64 = 10_000;
@@ -84,6 +85,7 @@ impl Simulation {
         episode: Episode,
         random: &mut RandomStream,
         has_reliable_players: bool,
+        phases: &mut Phases,
     ) -> Result<(), String> {
         let mut servers = self.get_running_servers();
         self.wait_for_readiness(&servers)?;
@@ -94,9 +96,12 @@ impl Simulation {
         }
         tracing::info!("EPISODE {episode:?}, servers in the order {servers:?}");
         self.get_invariants_mut().coverage.add_count(episode.get_name(), 1);
+        phases.begin_phase(self.now_us, episode.get_name());
         let result = match episode {
             Episode::Death => self.run_death(&servers, random, has_reliable_players),
-            Episode::SickServer(sickness) => self.run_sickness(sickness, &servers, random, has_reliable_players),
+            Episode::SickServer(sickness) => {
+                self.run_sickness(sickness, &servers, random, has_reliable_players, phases)
+            }
             Episode::ScaleIn => {
                 let removed_count = 1 + random.draw_index(servers.len() - MIN_SERVER_COUNT);
                 self.run_scale_in(&servers[..removed_count], random)
@@ -164,6 +169,7 @@ impl Simulation {
         servers: &[usize],
         random: &mut RandomStream,
         has_reliable_players: bool,
+        phases: &mut Phases,
     ) -> Result<(), String> {
         let (sick_server, start_us) = (servers[0], self.now_us);
         let partition = |peer, direction| FaultKind::Partition { peer, direction };
@@ -196,8 +202,10 @@ impl Simulation {
         self.inject_survivable_fault(kind, end_us - self.now_us, sick_server, peer);
         self.run_checked(death_us)?;
         self.set_healthy_servers(Vec::new());
+        phases.begin_phase(self.now_us, "episode.death_after_sickness");
         self.run_death(&servers[1..], random, has_reliable_players)?;
         self.run_checked(self.now_us.max(end_us))?;
+        phases.begin_phase(self.now_us, "episode.reboot_after_sickness");
         // The operator reboots the machine, which also ends a sync that is still hanging.
         self.inject_survivable_fault(create_power_loss(), POLL_INTERVAL_US, sick_server, None);
         self.wait_until(READINESS_TIMEOUT_US, "the sick server does not restart", |simulation| {

@@ -9,9 +9,11 @@ mod health;
 mod liveness;
 mod random;
 mod shape;
+mod stalls;
 mod summary;
 mod variation;
 
+use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
@@ -21,6 +23,7 @@ use framelog_scenario::{Scenario, SizeName, convert_ms_to_us};
 pub(crate) use self::backend::Backend;
 use self::faults::FaultGenerator;
 use self::shape::Shape;
+use self::stalls::{Phases, StallKind};
 pub use self::summary::{SeedSummary, run_seeds};
 pub use self::variation::FIRST_VARIED_SEED;
 use self::variation::Variation;
@@ -51,6 +54,8 @@ pub struct SeedOutcome {
     pub resume_after_loss_us: Option<u64>,
     /// The longest stall of any client outside the faults that permit a pause.
     pub stall_us: Option<u64>,
+    /// The longest stall of each kind that exceeds the limit of P9.
+    pub excessive_stalls_us: BTreeMap<StallKind, u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,7 +102,8 @@ fn check_seed(outcome: &mut SeedOutcome) -> Result<(), String> {
     let size = scenario.get_size(SizeName::SingleMachine);
     let mut simulation =
         Simulation::new(Arc::new(scenario), size, &thread_counts, settings, None).map_err(|error| error.to_string())?;
-    let result = run_phases(&mut simulation, &variation, heal_us, has_reliable_players, outcome);
+    let mut phases = Phases::default();
+    let result = run_phases(&mut simulation, &variation, heal_us, has_reliable_players, &mut phases, outcome);
     (outcome.coverage, outcome.duration_us) = (simulation.get_coverage(), simulation.now_us);
     let ending = result?;
     let report = simulation.into_report(None).map_err(|error| error.to_string())?;
@@ -106,6 +112,7 @@ fn check_seed(outcome: &mut SeedOutcome) -> Result<(), String> {
         .add_count("client.checked_frame_receipts", report.metrics.get("checked_frame_receipts").unwrap_or(0.0) as u64);
     outcome.stall_us = report.metrics.get("stall_max_ms").map(convert_ms_to_us);
     tracing::info!("longest stalls: {:?}", report.longest_stalls);
+    outcome.excessive_stalls_us = phases.classify_stalls(&report.stalls, variation.has_distant_zones);
     // A run that stops after the wipe leaves clients waiting, which excuses nothing else.
     let is_excused = |kind: &ViolationKind, message: &str| {
         let is_waiting = *kind == ViolationKind::UnexplainedRoomLosses
@@ -125,6 +132,7 @@ fn run_phases(
     variation: &Variation,
     heal_us: u64,
     has_reliable_players: bool,
+    phases: &mut Phases,
     outcome: &mut SeedOutcome,
 ) -> Result<Ending, String> {
     simulation.boot_cluster(0);
@@ -147,6 +155,7 @@ fn run_phases(
     simulation.get_invariants_mut().transitions = None;
     simulation.run_checked(heal_us + HEAL_MARGIN_US)?;
     tracing::info!("HEALED");
+    phases.begin_phase(heal_us, "heal");
     outcome.resume_us = Some(simulation.wait_for_resumption(has_reliable_players)?);
     outcome.redundancy_us = Some(simulation.wait_for_redundancy(has_reliable_players)?);
     if has_reliable_players {
@@ -154,9 +163,10 @@ fn run_phases(
     }
     let mut random = simulation.scenario.derive_stream("episodes", 0);
     for episode in &variation.episodes {
-        simulation.run_episode(*episode, &mut random, has_reliable_players)?;
+        simulation.run_episode(*episode, &mut random, has_reliable_players, phases)?;
     }
     let mut random = simulation.scenario.derive_stream("ending", 0);
+    phases.begin_phase(simulation.now_us, "last_loss");
     if random.draw_bool(0.03) {
         simulation.wipe_majority()?;
         return simulation.check_served_results().map(|()| Ending::Interrupted);
@@ -165,6 +175,7 @@ fn run_phases(
         outcome.resume_after_loss_us = simulation.lose_server(has_reliable_players)?;
     }
     tracing::info!("ENDING the matches");
+    phases.begin_phase(simulation.now_us, "end");
     simulation.finish_matches()?;
     simulation.audit_archive().map(|()| Ending::Finished)
 }
