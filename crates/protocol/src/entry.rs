@@ -99,7 +99,8 @@ pub struct FrameDelta<'a> {
     pub kinds: Option<SlotKinds>,
     /// The seats whose input differs from their latest earlier input, which is all zeros at first.
     pub changed_seats: SeatSet,
-    /// The inputs of `changed_seats`, in seat order.
+    /// The inputs of `changed_seats`, in seat order. If it is shorter than these inputs, it holds their byte differences;
+    /// see [`History::compress_inputs`](crate::History::compress_inputs).
     pub changed_inputs: &'a [u8],
 }
 

@@ -2,9 +2,12 @@
 
 mod snapshot;
 
+use arrayvec::ArrayVec;
+
+use crate::input_difference::{apply_difference, get_difference_size, write_difference};
 use crate::{
-    Creation, DecodeError, Desync, End, EndReason, Entry, FrameDelta, INITIAL_CHAIN_HASH, Refusal, RoomSettings,
-    SeatSet, SessionId, SlotKind, SlotKinds, extend_chain_hash,
+    Creation, DecodeError, Desync, End, EndReason, Entry, FrameDelta, INITIAL_CHAIN_HASH, MAX_FRAME_INPUT_BYTES,
+    Reader, Refusal, RoomSettings, SeatSet, SessionId, SlotKind, SlotKinds, extend_chain_hash,
 };
 
 /// How often one token may claim its seats. Each relaunch of an app is one claim; a reconnect is none.
@@ -141,13 +144,16 @@ impl History {
     #[inline]
     fn apply_frame(&mut self, delta: &FrameDelta) -> Result<(), DecodeError> {
         let RoomSettings { seat_count, input_bytes, .. } = self.creation.settings;
-        if !delta.changed_seats.is_subset(SeatSet::from_count(seat_count))
-            || delta.changed_inputs.len() != delta.changed_seats.len() * input_bytes
-        {
+        let whole_bytes = delta.changed_seats.len() * input_bytes;
+        if !delta.changed_seats.is_subset(SeatSet::from_count(seat_count)) || delta.changed_inputs.len() > whole_bytes {
             return Err(DecodeError::Invalid("frame inputs"));
         }
-        for (seat, input) in delta.changed_seats.iter().zip(delta.changed_inputs.chunks_exact(input_bytes)) {
-            self.inputs[seat * input_bytes..][..input_bytes].copy_from_slice(input);
+        if delta.changed_inputs.len() < whole_bytes {
+            self.apply_differences(delta)?;
+        } else {
+            for (seat, input) in delta.changed_seats.iter().zip(delta.changed_inputs.chunks_exact(input_bytes)) {
+                self.inputs[seat * input_bytes..][..input_bytes].copy_from_slice(input);
+            }
         }
         // With an input in every slot of this frame and the one before, all absence counts stay zero.
         if delta.kinds.is_some() || self.kinds != SlotKinds::default() {
@@ -159,6 +165,37 @@ impl History {
         }
         self.frame_count += 1;
         Ok(())
+    }
+
+    fn apply_differences(&mut self, delta: &FrameDelta) -> Result<(), DecodeError> {
+        let (input_bytes, mut reader) = (self.creation.settings.input_bytes, Reader::new(delta.changed_inputs));
+        let mut inputs = ArrayVec::<u8, MAX_FRAME_INPUT_BYTES>::new();
+        inputs.try_extend_from_slice(&self.inputs).expect("valid settings limit the size of a frame");
+        let mut seats = delta.changed_seats.iter();
+        let is_valid =
+            seats.all(|seat| apply_difference(&mut reader, &mut inputs[seat * input_bytes..][..input_bytes]).is_ok());
+        if !is_valid || !reader.is_empty() {
+            return Err(DecodeError::Invalid("frame inputs"));
+        }
+        self.inputs.copy_from_slice(&inputs);
+        Ok(())
+    }
+
+    /// Replaces the next frame's inputs of `changed_seats` by their differences from the latest ones, if those are
+    /// shorter. The result is that frame's [`FrameDelta::changed_inputs`].
+    #[inline]
+    pub fn compress_inputs(&self, changed_seats: SeatSet, changed_inputs: &mut ArrayVec<u8, MAX_FRAME_INPUT_BYTES>) {
+        let iter_pairs = || {
+            let previous_inputs = changed_seats.iter().map(|seat| self.get_latest_input(seat));
+            previous_inputs.zip(changed_inputs.chunks_exact(self.creation.settings.input_bytes))
+        };
+        if iter_pairs().map(|(previous, input)| get_difference_size(previous, input)).sum::<usize>()
+            < changed_inputs.len()
+        {
+            let mut differences = ArrayVec::new();
+            iter_pairs().for_each(|(previous, input)| write_difference(previous, input, &mut differences));
+            *changed_inputs = differences;
+        }
     }
 
     fn apply_claim(&mut self, seats: SeatSet, session_id: SessionId) -> Result<(), DecodeError> {

@@ -4,7 +4,7 @@
 //! may die with inputs that it has received, so a client keeps each input until its frame is confirmed. A replica keeps
 //! the first value that it gets for a frame.
 
-use crate::{DecodeError, GapReport, MAX_LOSS_RUN_LENGTH, Reader, Writer};
+use crate::{DecodeError, GapReport, InputRuns, MAX_LOSS_RUN_LENGTH, Reader, Writer};
 
 const WANTS_ENTRIES: u32 = 1;
 const IS_PLAYING: u32 = 1 << 1;
@@ -20,85 +20,6 @@ const HAS_EPOCH: u32 = 1 << 11;
 const WANTS_RELAY: u32 = 1 << 12;
 const HAS_GAPS: u32 = 1 << 13;
 const HAS_PATH_RESPONSE: u32 = 1 << 14;
-
-/// Consecutive frames with one input, or with none.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct InputRun<'a> {
-    pub first_frame: u32,
-    pub frame_count: u32,
-    /// The inputs of the token's seats, concatenated in seat order. `None` if the client skipped these frames, in
-    /// which case the server does not wait for them.
-    pub input: Option<&'a [u8]>,
-}
-
-/// Run-length coded inputs for consecutive frames. [`InputRunsWriter`] produces `bytes`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct InputRuns<'a> {
-    pub first_frame: u32,
-    pub bytes: &'a [u8],
-}
-
-impl<'a> InputRuns<'a> {
-    /// Iterates over the runs, whose inputs have `input_bytes` for all of the token's seats together.
-    /// It ends after the first error.
-    #[inline]
-    pub fn iter(self, input_bytes: usize) -> impl Iterator<Item = Result<InputRun<'a>, DecodeError>> {
-        let mut reader = Reader::new(self.bytes);
-        let mut next_frame = self.first_frame;
-        let mut read_run = move |reader: &mut Reader<'a>| {
-            let header: u32 = reader.read_varint()?;
-            let (first_frame, frame_count) = (next_frame, header >> 1);
-            next_frame = first_frame.checked_add(frame_count).ok_or(DecodeError::Invalid("input frame"))?;
-            let input = if header & 1 == 1 { Some(reader.read_bytes(input_bytes)?) } else { None };
-            Ok(InputRun { first_frame, frame_count, input })
-        };
-        std::iter::from_fn(move || {
-            (!reader.is_empty()).then(|| read_run(&mut reader).inspect_err(|_| reader = Reader::new(&[])))
-        })
-    }
-}
-
-/// Encodes [`InputRuns`] frame by frame into a reusable buffer.
-#[derive(Clone, Debug, Default)]
-pub struct InputRunsWriter {
-    first_frame: u32,
-    bytes: Vec<u8>,
-    /// The offset of the newest run's header, which stays one byte long.
-    run_offset: usize,
-}
-
-impl InputRunsWriter {
-    /// Discards all runs; the next frame pushed is `first_frame`.
-    pub fn reset(&mut self, first_frame: u32) {
-        self.first_frame = first_frame;
-        self.bytes.clear();
-        self.run_offset = 0;
-    }
-
-    /// Appends the next frame. Returns `false`, with nothing appended, if the runs would exceed `max_bytes`.
-    #[inline]
-    pub fn push(&mut self, input: Option<&[u8]>, max_bytes: usize) -> bool {
-        let input_bytes = input.unwrap_or_default();
-        if let Some((header, run_input)) = self.bytes[self.run_offset..].split_first_mut()
-            && *header < 0x7e
-            && run_input == input_bytes
-        {
-            *header += 2;
-            return true;
-        }
-        if self.bytes.len() + 1 + input_bytes.len() > max_bytes {
-            return false;
-        }
-        self.run_offset = self.bytes.len();
-        self.bytes.push(2 | u8::from(input.is_some()));
-        self.bytes.extend_from_slice(input_bytes);
-        true
-    }
-
-    pub fn get_runs(&self) -> Option<InputRuns<'_>> {
-        (!self.bytes.is_empty()).then_some(InputRuns { first_frame: self.first_frame, bytes: &self.bytes })
-    }
-}
 
 /// State checksums of confirmed frames: the state after simulating each.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

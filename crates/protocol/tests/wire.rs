@@ -105,11 +105,11 @@ fn input_runs_reproduce_inputs_and_skips() {
     writer.reset(70_000);
     assert!(inputs.iter().all(|input| writer.push(input.as_ref().map(|input| input.as_slice()), 40)));
     let mut decoded = Vec::new();
-    for run in writer.get_runs().unwrap().iter(2).map(Result::unwrap) {
+    let result = writer.get_runs().unwrap().decode(2, |run| {
         assert_eq!(run.first_frame, 70_000 + decoded.len() as u32);
         decoded.extend(std::iter::repeat_n(run.input.map(|input| [input[0], input[1]]), run.frame_count as usize));
-    }
-    assert_eq!(decoded, inputs);
+    });
+    assert_eq!((result, decoded), (Ok(()), inputs));
 }
 
 #[test]

@@ -6,10 +6,11 @@ use framelog_arena::{Arena, ArenaGame};
 use framelog_client::{Checkpoint, DatagramQueue, Event, Refusal, Session, SessionConfig, SessionError};
 use framelog_protocol::prefetch;
 use framelog_record::{ClientEvent, RefusalReason};
-use framelog_scenario::{IP_UDP_HEADER_BYTES, RandomStream};
+use framelog_scenario::{IP_UDP_HEADER_BYTES, InputModel, RandomStream};
 use rand::RngCore;
 
 use crate::Progress;
+use crate::analog_stick::AnalogStick;
 use crate::network::Datagram;
 use crate::observer::{ClientLog, SessionObserver, convert_inputs};
 use crate::tampering::Tampering;
@@ -42,6 +43,7 @@ pub(crate) struct AppConfig {
     pub token: String,
     pub session_config: SessionConfig,
     pub input_changes_per_s: f64,
+    pub input_model: InputModel,
     /// Keeps a copy of the last confirmed state, which `save_game` needs.
     pub is_saving_enabled: bool,
 }
@@ -56,6 +58,7 @@ pub(crate) struct App {
     input: Box<[u8]>,
     input_stream: RandomStream,
     change_probability: f64,
+    analog_stick: Option<AnalogStick>,
     confirmed_state: Option<Box<Arena>>,
     knockout_count: u32,
     pub outcome: Option<Outcome>,
@@ -86,21 +89,25 @@ impl App {
             input: vec![0; settings.input_bytes].into(),
             input_stream,
             change_probability: config.input_changes_per_s / f64::from(settings.tick_hz),
+            analog_stick: (config.input_model == InputModel::AnalogStick).then(AnalogStick::default),
             confirmed_state: config.is_saving_enabled.then(|| Box::new(state.clone())),
             knockout_count: state.count_knockouts(),
             game: ArenaGame::new(state, config.session_config.get_slot_count()),
             saved_frames: 0..0,
             outcome: None,
         };
-        app.change_input();
+        app.update_input(true);
         app
     }
 
-    fn change_input(&mut self) {
-        if let Some(seat) = self.seat {
-            self.input_stream.fill_bytes(&mut self.input);
-            self.session.add_local_input(seat, &self.input).expect("the seat and the input size come from the session");
+    fn update_input(&mut self, has_change: bool) {
+        let Some(seat) = self.seat else { return };
+        match &mut self.analog_stick {
+            Some(stick) => stick.update_input(&mut self.input, has_change, &mut self.input_stream),
+            None if has_change => self.input_stream.fill_bytes(&mut self.input),
+            None => return,
         }
+        self.session.add_local_input(seat, &self.input).expect("the seat and the input size come from the session");
     }
 
     /// Prefetches what `run_game_loop` or else `handle_datagram` uses at `depth` pointers from the app.
@@ -162,8 +169,9 @@ impl App {
             observer.log.record(ClientEvent::FrameSimulated { frame, rollback_depth, confirmed_frame_count });
         }
         self.session.transmit_observed(local_us, datagrams, &mut observer);
-        if observer.has_sampled_input && self.input_stream.draw_bool(self.change_probability) {
-            self.change_input();
+        if observer.has_sampled_input {
+            let has_change = self.input_stream.draw_bool(self.change_probability);
+            self.update_input(has_change);
         }
         self.handle_events(log);
     }

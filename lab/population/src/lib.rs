@@ -3,6 +3,7 @@
 //! The process runner and the simulator drive the same [`Population`] through [`PopulationIo`]. All times are
 //! microseconds of scenario time, which is 0 at the start of warm-up.
 
+mod analog_stick;
 mod app;
 mod client;
 mod clock;

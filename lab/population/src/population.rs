@@ -333,6 +333,7 @@ impl Population {
                 ..SessionConfig::default()
             },
             input_changes_per_s: plan.input_changes_per_s,
+            input_model: plan.input_model,
             is_saving_enabled: plan.actions.iter().any(|action| matches!(action.kind, ActionKind::AppRestart { .. })),
         };
         let entry = self.clients.vacant_entry();

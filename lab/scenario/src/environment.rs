@@ -124,6 +124,17 @@ pub struct Rooms {
     pub create_retry_probability: f64,
 }
 
+/// How a player's input changes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum InputModel {
+    /// Each change replaces all bytes by random ones.
+    #[default]
+    Random,
+    /// Two axes move on every frame. Each change gives them a new target, and toggles one button.
+    AnalogStick,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RoomClass {
@@ -135,6 +146,8 @@ pub struct RoomClass {
     /// Drawn per player.
     #[serde(default)]
     pub input_changes_per_s: Distribution,
+    #[serde(default)]
+    pub input_model: InputModel,
     pub match_length_s: Distribution,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_wait_ms: Option<u32>,

@@ -20,8 +20,8 @@ pub use arrivals::{Arrivals, RoomArrival};
 pub use client_script::{Behavior, BehaviorKind, ClientEvent, ClientEventKind, InvalidInputVariant, Selector};
 pub use distribution::Distribution;
 pub use environment::{
-    ArrivalProcess, ClientSettings, GilbertElliott, Infrastructure, Profile, RoomClass, Rooms, Size, SizeName, Sizes,
-    Spike, SpikeMode,
+    ArrivalProcess, ClientSettings, GilbertElliott, Infrastructure, InputModel, Profile, RoomClass, Rooms, Size,
+    SizeName, Sizes, Spike, SpikeMode,
 };
 pub use fault_plan::{
     CpuQuota, FaultAction, FaultOccurrence, FaultPlan, Impairment, Impairments, PacketEffect, Remote, RemoteSet,

@@ -3,7 +3,7 @@
 use framelog_protocol::{MAX_JOIN_TIMEOUT_MS, MAX_MATCH_DURATION_S, MAX_WAIT_MS, RoomSettings};
 
 use crate::actions::{draw_actions, find_spectator_join_us};
-use crate::{Action, PROBE_PROFILE, RandomStream, RoomArrival, Scenario};
+use crate::{Action, InputModel, PROBE_PROFILE, RandomStream, RoomArrival, Scenario};
 
 /// How long after its last scripted join a room starts without the players who are missing.
 pub const JOIN_TIMEOUT_MARGIN_US: u64 = 5_000_000;
@@ -32,6 +32,7 @@ pub struct ClientPlan {
     pub join_delay_us: Option<u64>,
     pub quit: Option<Quit>,
     pub input_changes_per_s: f64,
+    pub input_model: InputModel,
     pub clock_drift_ppm: f64,
     /// Clients with equal values are behind the same public IP address.
     pub public_ip_key: u64,
@@ -128,6 +129,7 @@ fn plan_client(scenario: &Scenario, arrival: &RoomArrival, client_index: usize, 
         join_delay_us: Some(scenario.rooms.join_spread_s.sample_s_as_us(&mut draws)),
         quit: None,
         input_changes_per_s: class.input_changes_per_s.sample(&mut draws),
+        input_model: class.input_model,
         clock_drift_ppm: profile.clock_drift_ppm.sample(&mut draws),
         public_ip_key,
         actions: Vec::new(),

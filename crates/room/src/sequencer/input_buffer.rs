@@ -36,7 +36,7 @@ impl InputBuffer {
     /// Stores the first value that `seats` send for each frame from `next_frame` on. A malformed run ends the list.
     #[inline]
     pub fn insert(&mut self, seats: SeatSet, runs: InputRuns, next_frame: u32) {
-        for run in runs.iter(seats.len() * self.input_bytes).map_while(Result::ok) {
+        _ = runs.decode(seats.len() * self.input_bytes, |run| {
             let end_frame = (run.first_frame + run.frame_count).min(next_frame + FRAME_CAPACITY);
             for frame in run.first_frame.max(next_frame)..end_frame {
                 let index = (frame % FRAME_CAPACITY) as usize;
@@ -56,7 +56,7 @@ impl InputBuffer {
                     }
                 }
             }
-        }
+        });
     }
 
     #[inline]

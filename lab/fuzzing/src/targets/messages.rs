@@ -27,7 +27,11 @@ fn encode_downstream(message: &Downstream) -> Vec<u8> {
 pub fn fuzz_packet(input: &[u8]) {
     if let Ok(message) = Upstream::decode(input) {
         assert_eq!(Upstream::decode(&encode_upstream(&message)), Ok(message));
-        assert!(message.inputs.is_none_or(|runs| runs.iter(INPUT_BYTES).count() <= runs.bytes.len()));
+        if let Some(runs) = message.inputs {
+            let mut run_count = 0;
+            _ = runs.decode(INPUT_BYTES, |_| run_count += 1);
+            assert!(run_count <= runs.bytes.len());
+        }
     }
     if let Ok(message) = Downstream::decode(input) {
         assert_eq!(Downstream::decode(&encode_downstream(&message)), Ok(message));

@@ -2,7 +2,7 @@
 //! no feature hides the bugs of another.
 
 use framelog_scenario::{
-    Behavior, BehaviorKind, ClientSettings, Direction, Distribution, GilbertElliott, Infrastructure,
+    Behavior, BehaviorKind, ClientSettings, Direction, Distribution, GilbertElliott, Infrastructure, InputModel,
     InvalidInputVariant, PROBE_PROFILE, Profile, RandomStream, RoomClass, Rooms, SCHEMA_VERSION, Scenario, Size, Sizes,
     Spike, SpikeMode,
 };
@@ -130,6 +130,7 @@ fn draw_room_classes(random: &mut RandomStream, duration_s: f64) -> Vec<RoomClas
             tick_hz: random.choose(&[10.0, 20.0, 20.0, 30.0, 30.0, 60.0, 60.0]).into(),
             input_bytes: if is_large { 128.0.into() } else { random.choose(&[1.0, 8.0, 8.0, 64.0, 128.0]).into() },
             input_changes_per_s: random.choose(&[2.0, 10.0, 120.0]).into(),
+            input_model: random.derive("input_model", 0).choose(&[InputModel::Random, InputModel::AnalogStick]),
             match_length_s,
             spectators: random.draw_bool(0.5),
             start_at_warmup,

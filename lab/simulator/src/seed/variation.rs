@@ -2,7 +2,7 @@
 //! Each variation is on in a few seeds, independently of the others, so that their combinations occur too.
 
 use framelog_protocol::{MAX_FRAME_INPUT_BYTES, MAX_INPUT_BYTES, MAX_SEAT_COUNT, MAX_TICK_HZ};
-use framelog_scenario::{RandomStream, RoomClass};
+use framelog_scenario::{InputModel, RandomStream, RoomClass};
 
 use super::episodes::Episode;
 use super::random::{DrawExt, uniform};
@@ -74,6 +74,7 @@ impl Variation {
             let (class, seat_count) = (&mut scenario.room_classes[0], random.choose(&[8, MAX_SEAT_COUNT]));
             set_room_shape(class, seat_count, MAX_TICK_HZ as usize, MAX_FRAME_INPUT_BYTES / seat_count);
             class.input_changes_per_s = (4.0 * f64::from(MAX_TICK_HZ)).into();
+            class.input_model = InputModel::Random;
         }
         if self.has_distant_zones {
             let max_rtt_ms = draw_with_corners(random, 20, MAX_SERVER_RTT_MS as usize) as f64;
