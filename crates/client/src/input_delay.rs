@@ -25,13 +25,22 @@ struct DelayController {
 }
 
 impl DelayController {
-    fn choose_target(&mut self, target_frames: u32, received_count: u32, unconfirmed_count: u32) -> u32 {
+    fn choose_target(
+        &mut self,
+        target_frames: u32,
+        tick_count: u32,
+        received_count: u32,
+        unconfirmed_count: u32,
+    ) -> u32 {
         let depth_frames = std::mem::replace(&mut self.unconfirmed_count, unconfirmed_count);
         if std::mem::replace(&mut self.received_count, received_count) == received_count {
             return target_frames;
         }
+        // A game that has missed a display period has extra ticks to simulate. With a full rollback on top of them, it
+        // would miss the next period too.
+        let budget_frames = self.rollback_budget_frames.saturating_sub(tick_count.saturating_sub(1));
         self.required_frames[self.next_index] =
-            depth_frames.saturating_sub(self.rollback_budget_frames).min(self.max_delay_frames) as u8;
+            depth_frames.saturating_sub(budget_frames).min(self.max_delay_frames) as u8;
         self.next_index = (self.next_index + 1) % SAMPLE_COUNT;
         let count_excess =
             |frames: u32| self.required_frames.iter().filter(|required| **required > frames as u8).count();
@@ -94,7 +103,8 @@ impl InputDelay {
     pub fn handle_advance(&mut self, tick_count: u32, due_frame: u32, received_count: u32) {
         if let Some(controller) = &mut self.controller {
             let unconfirmed_count = due_frame.saturating_sub(received_count);
-            self.target_frames = controller.choose_target(self.target_frames, received_count, unconfirmed_count);
+            self.target_frames =
+                controller.choose_target(self.target_frames, tick_count, received_count, unconfirmed_count);
         }
         self.remaining_tick_count = self.remaining_tick_count.saturating_sub(tick_count);
         if tick_count > 0 && self.remaining_tick_count == 0 && self.frames != self.target_frames {

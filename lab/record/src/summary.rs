@@ -67,6 +67,8 @@ pub(crate) struct ProfileSamples {
     pub simulated_input_count: u64,
     /// Inputs that took effect over half a tick later than the input delay allows, because the window was full.
     pub delayed_input_count: u64,
+    /// The sum, over the simulated inputs, of the time from sampling to taking effect, in thousandths of a frame.
+    pub input_delay_milliframes: u64,
 }
 
 merge_fields!(ProfileSamples {
@@ -77,7 +79,8 @@ merge_fields!(ProfileSamples {
     downlink_bytes,
     changed_input_count,
     simulated_input_count,
-    delayed_input_count
+    delayed_input_count,
+    input_delay_milliframes
 });
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -70,6 +70,7 @@ pub const METRIC_NAMES: &[&str] = &[
     "missed_run_max_ms",
     "missed_changed_share",
     "delayed_input_share",
+    "input_delay_mean_frames",
     "reference_freeze_share",
     "reference_missed_share",
     "mix_freeze_vs_reference",

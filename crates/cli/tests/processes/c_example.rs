@@ -97,3 +97,23 @@ fn c_clients_agree_through_a_failover_and_with_the_replay() {
     let output = collect_output(spawn_example(&program, &["--replay", replay_path.to_str().unwrap()]));
     assert_eq!(output.lines().last(), Some(result_line));
 }
+
+#[test]
+fn c_clients_deliver_each_press_once_at_any_render_rate_and_choose_a_delay() {
+    let directory = tempfile::tempdir().unwrap();
+    let program = directory.path().join("play_match");
+    compile_example(&program);
+    let cluster = LocalCluster::start(ClusterOptions::new(PROGRAM, 3)).unwrap();
+    let request = r#"{"seat_count": 4, "tick_hz": 60, "input_bytes": 1, "frame_limit": 240}"#;
+    let room = cluster.get_api_client(0).create_room(&serde_json::from_str(request).unwrap(), None).unwrap();
+    let options: [&[&str]; 4] = [&["10"], &["30"], &["58", "0"], &["144"]];
+    let players: Vec<_> = (room.tokens.iter().zip(options))
+        .map(|(token, options)| spawn_example(&program, &[&[token.as_str()], options].concat()))
+        .collect();
+
+    for (output, options) in players.into_iter().map(collect_output).zip(options) {
+        assert!(output.contains("jumps 40\n") && !output.contains("desync"), "{output}");
+        let has_budget = options.len() == 2;
+        assert_eq!(output.contains("input delay 0\n"), !has_budget, "{output}");
+    }
+}

@@ -16,6 +16,7 @@ mod identity;
 mod live_match;
 mod recovery;
 mod redundancy;
+mod render_loop;
 mod scheduling;
 mod sessions;
 mod support;

@@ -33,7 +33,8 @@ impl Session {
     }
 
     /// Lets the session choose the least input delay, up to `max_delay_frames`, at which about 99% of confirmations
-    /// roll back at most `rollback_budget_frames`. A budget above the prediction window counts as the window.
+    /// roll back at most `rollback_budget_frames`. Each tick after the first of one `advance` uses a frame of that
+    /// budget. A budget above the prediction window counts as the window.
     pub fn set_automatic_input_delay(
         &mut self,
         rollback_budget_frames: u32,

@@ -141,6 +141,8 @@ pub struct Player {
     pub render_jitter_us: u64,
     /// The time that the game takes to simulate one frame.
     pub frame_cost_us: u64,
+    /// A step that takes longer than `render_interval_us` waits for the next multiple of it.
+    pub has_vsync: bool,
     pub clock_drift_ppm: i64,
     /// The chance that a tick has a new input.
     pub change_probability: f64,
@@ -192,6 +194,7 @@ impl Player {
             render_interval_us: None,
             render_jitter_us: 0,
             frame_cost_us: 0,
+            has_vsync: false,
             clock_drift_ppm: 0,
             change_probability: 0.2,
             press_probability: None,
@@ -306,6 +309,9 @@ impl Player {
         stats.max_rollback_frames = stats.max_rollback_frames.max(report.rollback_depth_frames);
         self.busy_until_us =
             clock_us + self.frame_cost_us * u64::from(report.new_frame_count + report.rollback_depth_frames);
+        if let Some(interval_us) = self.render_interval_us.filter(|_| self.has_vsync) {
+            self.busy_until_us = self.busy_until_us.next_multiple_of(interval_us);
+        }
         self.session.transmit(clock_us, datagrams);
         self.events.extend(std::iter::from_fn(|| self.session.poll_event()));
     }

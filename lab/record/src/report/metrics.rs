@@ -125,6 +125,10 @@ fn insert_player_metrics(metrics: &mut Metrics, profile: &ProfileResult) {
     metrics.insert_max("missed_share", profile.ticks.get_missed_share());
     metrics.insert_max("missed_changed_share", divide(profile.changed_missed_count, samples.changed_input_count));
     metrics.insert_max("delayed_input_share", divide(samples.delayed_input_count, samples.simulated_input_count));
+    metrics.insert_max(
+        "input_delay_mean_frames",
+        divide(samples.input_delay_milliframes, 1000 * samples.simulated_input_count),
+    );
     metrics.insert_max("reference_freeze_share", profile.reference_ticks.get_freeze_share());
     metrics.insert_max("reference_missed_share", profile.reference_ticks.get_missed_share());
     if online_us > 0 {

@@ -42,6 +42,7 @@ const SECTIONS: [(&str, &[&str]); 5] = [
             "spectator_stall_max_ms",
             "missed_run_max_ms",
             "rollback_depth_mean_frames",
+            "input_delay_mean_frames",
             "mix_freeze_vs_reference",
             "mix_missed_vs_reference",
             "join_p99_ms",
@@ -68,7 +69,7 @@ const SECTIONS: [(&str, &[&str]); 5] = [
 ];
 
 /// The heading, the metric and the scale of each column of the profile table.
-const PROFILE_COLUMNS: [(&str, &str, f64); 9] = [
+const PROFILE_COLUMNS: [(&str, &str, f64); 10] = [
     ("players", "players", 1.0),
     ("freeze %", "freeze_share", 100.0),
     ("delayed %", "delayed_input_share", 100.0),
@@ -76,6 +77,7 @@ const PROFILE_COLUMNS: [(&str, &str, f64); 9] = [
     ("missed %", "missed_share", 100.0),
     ("reference", "reference_missed_share", 100.0),
     ("rollback p99", "rollback_depth_p99_frames", 1.0),
+    ("mean delay", "input_delay_mean_frames", 1.0),
     ("latency p50", "latency_p50_ms", 1.0),
     ("latency p99", "latency_p99_ms", 1.0),
 ];

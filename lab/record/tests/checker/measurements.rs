@@ -43,6 +43,7 @@ fn a_clean_match_has_its_nominal_figures() {
     assert_metric(&metrics, "probe_missed_share_max", 0.0..=0.0);
     assert_metric(&metrics, "rollback_depth_p99_frames", 2.0..=2.0);
     assert_metric(&metrics, "rollback_depth_mean_frames", 2.0..=2.0);
+    assert_metric(&metrics, "input_delay_mean_frames", 0.0..=0.0);
     assert_metric(&metrics, "stall_max_ms", 16.6..=16.7);
     assert_metric(&metrics, "live_room_share_min", 1.0..=1.0);
     assert_metric(&metrics, "uplink_bytes_per_player_s", 4990.0..=5010.0);

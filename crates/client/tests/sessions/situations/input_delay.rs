@@ -3,6 +3,7 @@
 use framelog_client::SessionConfig;
 
 use super::pacing::start_slow_device_match;
+use crate::player::Execution;
 use crate::world::{SETTINGS, World};
 
 #[test]
@@ -68,12 +69,19 @@ fn automatic_delay_follows_the_round_trip_and_ignores_an_outage() {
 
 #[test]
 fn automatic_delay_gives_a_slow_device_its_full_frame_rate() {
-    let mut world = start_slow_device_match(1.0);
-    world.players[0].session.set_automatic_input_delay(1, 10).unwrap();
-    world.run_for_ms(3000);
-    world.measure_for_ms(20_000);
-    let (stats, delay_frames) = (&world.players[0].stats, world.players[0].session.get_input_delay());
-    let frames_per_s = stats.step_frames.len() / 20;
-    println!("{frames_per_s} fps at a delay of {delay_frames} frames");
-    assert!(frames_per_s >= 58 && delay_frames <= 5 && stats.missed_count == 0);
+    for has_vsync in [false, true] {
+        let mut world = start_slow_device_match(1.0);
+        world.players[0].has_vsync = has_vsync;
+        world.players[0].session.set_automatic_input_delay(1, 10).unwrap();
+        world.run_for_ms(15_000);
+        // With vsync, the two new frames and the rollback after a hitch take two display periods, and so would the next.
+        world.players[0].execution = Execution::Stalled;
+        world.measure_for_ms(20);
+        world.players[0].execution = Execution::Running;
+        world.run_for_ms(20_000);
+        let (stats, delay_frames) = (&world.players[0].stats, world.players[0].session.get_input_delay());
+        let frames_per_s = stats.step_frames.len() / 20;
+        println!("vsync {has_vsync}: {frames_per_s} fps at a delay of {delay_frames} frames");
+        assert!(frames_per_s >= 58 && delay_frames <= 5 && stats.missed_count == 0);
+    }
 }

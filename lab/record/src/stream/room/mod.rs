@@ -185,6 +185,8 @@ impl RoomChecker {
                     let limit_us = half_tick_count * 500_000 / u64::from(self.summary.info.tick_hz);
                     samples.simulated_input_count += 1;
                     samples.delayed_input_count += u64::from(now_us > sampled_us + limit_us);
+                    samples.input_delay_milliframes +=
+                        now_us.saturating_sub(sampled_us).saturating_mul(self.summary.info.tick_hz.into()) / 1000;
                 }
                 let window_frames = context.prediction_window_frames;
                 if frame >= confirmed_frame_count.min(client.received_frame_count).saturating_add(window_frames) {
