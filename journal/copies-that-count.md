@@ -45,6 +45,13 @@ clients is awaited for only 5 s.
 **Cost.** After a restart of all servers, none is ready until the rooms have recovered and absent players of ended rooms have
 returned or expired, up to 20 s. They create rooms meanwhile if they are asked directly.
 
+## A preference must not become a ban
+
+60,000 further seeds showed one mistake in three forms. Slow nodes accepted no rooms, so a cluster in which most had just been
+slow refused creations "at capacity". An unstable node got no replicas, so when it was the only free server, a hung one was
+never replaced. And with two unstable servers of four the rule switched itself off for both, although one had long recovered.
+Slow, unstable and unreachable nodes are now one class, used when no other node can be, and the servers that failed last are barred.
+
 ## Two oscillations that the seeds found
 
 - Balancing moved a room whenever the target carried 10% less. If one room is more than that, the move inverts the imbalance,

@@ -20,5 +20,6 @@ exposes rooms to it. Five voters during an outage would cover both, and were not
 - New rooms wait too: they name a server of the missing zone as their third replica.
 - The 20 s run from the zone's outage, not from the room's creation. A room created after 19 s would otherwise be unrepaired at
   30 s. The outage is taken from load reports, because gossip needs seconds to list each server of a zone as down.
+- A return of under 10 s does not restart the wait. A crash loop on the only server of a zone otherwise restarted it for good.
 - A draining zone is not awaited: its servers must exit within their drain timeout.
 - The special timeout of 12 s for many silent peers is gone. It existed to avoid doubling up.

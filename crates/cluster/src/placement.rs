@@ -59,7 +59,7 @@ enum Suitability {
     Available,
     /// Alive according to gossip, with unknown load.
     Unverified,
-    /// It is slow, or players cannot reach it. It can still hold a copy, if no other node can.
+    /// It is slow or unstable, or players cannot reach it. It can still hold a copy, if no other node can.
     LastResort,
     Full,
     Unreachable,
@@ -85,10 +85,7 @@ impl Planner<'_> {
     }
 
     fn get_suitability(&self, member: &Member, demand: Demand) -> Suitability {
-        if self.view.is_departed(member.id)
-            || self.host.is_suspected(member.id)
-            || self.copysets.stability.is_unstable(member.id.node_id)
-        {
+        if self.view.is_departed(member.id) || self.host.is_suspected(member.id) {
             return Suitability::Unreachable;
         }
         let is_current = self.copysets.peers.get(&member.id).is_none_or(|peer| peer.is_reporting(self.now_us));
@@ -100,6 +97,7 @@ impl Planner<'_> {
                 Suitability::LastResort
             }
             Some(load) if !load.can_follow(demand.cost, demand.priority) => Suitability::Full,
+            _ if self.copysets.stability.is_unstable(member.id.node_id) => Suitability::LastResort,
             Some(load) if load.is_slow => Suitability::LastResort,
             Some(_) => Suitability::Available,
             None => Suitability::Unverified,
@@ -267,8 +265,9 @@ impl Planner<'_> {
         let remaining = Vec::from_iter(request.members.iter().filter(|member| member.id != leaving.id).copied());
         let is_excluded = |member_id| member_id == leaving.id || (request.is_excluded)(member_id);
         let (substitute, suitability) = self.choose_follower(&remaining, &is_excluded, demand, request.room_id.0)?;
-        let is_lost = self.get_suitability(leaving, demand) == Suitability::Unreachable;
-        let worst_suitability = if is_lost { Suitability::LastResort } else { Suitability::Unverified };
+        let is_usable = self.get_suitability(leaving, demand) == Suitability::LastResort;
+        let is_optional = is_usable || demand.priority != ReplicaPriority::Repair;
+        let worst_suitability = if is_optional { Suitability::Unverified } else { Suitability::LastResort };
         if suitability > worst_suitability || count_zones(remaining.iter().chain([&substitute])) < min_zone_count {
             return None;
         }

@@ -1,4 +1,4 @@
-//! Which nodes keep failing. They get no replicas, and lose those that they have, until they have been stable.
+//! Which nodes keep failing. Their replicas go to other nodes, if there are any, until they have been stable.
 
 use std::collections::{BTreeMap, BTreeSet};
 

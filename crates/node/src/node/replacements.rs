@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use framelog_cluster::ReplicaPriority;
-use framelog_protocol::{Member, MemberId, RoomId};
+use framelog_protocol::{MAX_TICK_HZ, Member, MemberId, RoomId};
 use rustc_hash::FxHashMap;
 
 use super::{Node, monitor_contacts};
@@ -22,7 +22,7 @@ const EXCLUSION_DURATION_US: u64 = 3_000_000;
 const LEARNER_SILENCE_TIMEOUT_US: u64 = 500_000;
 /// A learner that has come no closer to the commit length for this long is abandoned.
 const LEARNER_PROGRESS_TIMEOUT_US: u64 = 5_000_000;
-/// A learner that lacks no more committed entries than this keeps up.
+/// A learner that lacks no more committed entries than this, besides those of one round trip, keeps up.
 const MAX_CURRENT_LEARNER_LAG: u32 = 16;
 
 #[derive(Clone, Copy, Debug)]
@@ -186,9 +186,11 @@ impl Node {
         if replica.get_replacement().is_none_or(|(_, learner)| learner.id != learner_id) {
             return;
         }
+        let round_trip_us = context.detector.get_peer(learner_id).map_or(0, |peer| peer.round_trip_us);
+        let in_flight_count = (round_trip_us * u64::from(MAX_TICK_HZ) / 1_000_000) as u32;
         let lag = match replica.get_log().get_length() - replica.get_peer_lag(learner_id).unwrap_or(0) {
             0 => u32::MAX,
-            synced_length => replica.get_commit_length().saturating_sub(synced_length),
+            synced_length => replica.get_commit_length().saturating_sub(synced_length + in_flight_count),
         };
         let stalled_us = progress.record_lag(now_us, lag);
         let has_failed = context.detector.get_peer(learner_id).is_some_and(|peer| {
