@@ -35,7 +35,7 @@ impl Variation {
         }
         let random = &mut RandomStream::new(seed).derive("variation", 0);
         let episode_count = if random.draw_bool(0.2) { random.choose(&[1, 1, 1, 2, 3]) } else { 0 };
-        Self {
+        let mut variation = Self {
             has_backend: true,
             has_any_room_shape: random.draw_bool(0.2),
             has_large_history: random.draw_bool(0.005),
@@ -49,7 +49,16 @@ impl Variation {
                 Some(0),
                 Some(2048),
             ]),
+        };
+        if variation.is_at_capacity {
+            // Admission reserves capacity for one loss. These episodes take more away, and so need free servers.
+            for episode in &mut variation.episodes {
+                if matches!(episode, Episode::ScaleIn | Episode::SickServer(_)) {
+                    *episode = Episode::Death;
+                }
+            }
         }
+        variation
     }
 
     /// Iterates over the coverage names of the variations that are on.
@@ -95,6 +104,10 @@ impl Variation {
                 Episode::SickServer(_) => size.servers = size.servers.max(4),
                 Episode::Death | Episode::EmptyDiskDeploy => {}
             }
+        }
+        if self.episodes.contains(&Episode::ScaleIn) {
+            // A server with an empty disk needs a seed address that the scale-in has not removed.
+            shape.settings.seed_server_count = size.servers + size.spare_servers;
         }
         shape.thread_counts.resize(size.servers + size.spare_servers, 1);
     }
