@@ -114,6 +114,7 @@ pub struct Desync {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[non_exhaustive]
 pub enum EndReason {
     /// The match reached `frame_limit`.
     FrameLimit,

@@ -42,6 +42,8 @@ pub(crate) enum Outcome {
 pub(crate) struct AppConfig {
     pub token: String,
     pub session_config: SessionConfig,
+    /// Makes the input delay automatic, from 0 up to that of `session_config`.
+    pub rollback_budget_frames: Option<u32>,
     pub input_changes_per_s: f64,
     pub input_model: InputModel,
     /// Keeps a copy of the last confirmed state, which `save_game` needs.
@@ -80,7 +82,13 @@ impl App {
             }
             None => Session::new(&config.token, config.session_config, random_seed, local_us),
         };
-        let session = session.expect("the room has parsed the token, and the scenario limits the session config");
+        let mut session = session.expect("the room has parsed the token, and the scenario limits the session config");
+        if let Some(budget_frames) = config.rollback_budget_frames {
+            let max_delay_frames = config.session_config.input_delay_frames;
+            let result =
+                session.set_input_delay(0).and(session.set_automatic_input_delay(budget_frames, max_delay_frames));
+            result.expect("the scenario limits the rollback budget and the input delay");
+        }
         let settings = *session.get_settings();
         let state = saved_game.map_or_else(|| Arena::new(settings.seat_count), |saved| saved.state.clone());
         let mut app = Self {

@@ -332,6 +332,7 @@ impl Population {
                 input_delay_frames: self.scenario.client.input_delay_frames,
                 ..SessionConfig::default()
             },
+            rollback_budget_frames: self.scenario.client.rollback_budget_frames,
             input_changes_per_s: plan.input_changes_per_s,
             input_model: plan.input_model,
             is_saving_enabled: plan.actions.iter().any(|action| matches!(action.kind, ActionKind::AppRestart { .. })),

@@ -88,13 +88,20 @@ impl Default for Infrastructure {
 pub struct ClientSettings {
     pub prediction_window_frames: u32,
     pub input_delay_frames: u32,
+    /// Makes the input delay automatic, with `input_delay_frames` as its maximum.
+    pub rollback_budget_frames: Option<u32>,
     /// Used by the reference sequencer only.
     pub reference_deadline_ms: f64,
 }
 
 impl Default for ClientSettings {
     fn default() -> Self {
-        Self { prediction_window_frames: 30, input_delay_frames: 0, reference_deadline_ms: 90.0 }
+        Self {
+            prediction_window_frames: 30,
+            input_delay_frames: 0,
+            rollback_budget_frames: None,
+            reference_deadline_ms: 90.0,
+        }
     }
 }
 

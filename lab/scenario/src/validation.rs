@@ -168,6 +168,10 @@ impl Scenario {
         let table = Table::new("client");
         table.check_number("prediction_window_frames", f64::from(self.client.prediction_window_frames), 0.0..=240.0)?;
         table.check_number("input_delay_frames", f64::from(self.client.input_delay_frames), 0.0..=30.0)?;
+        if let Some(budget_frames) = self.client.rollback_budget_frames {
+            table.check_number("rollback_budget_frames", f64::from(budget_frames), 0.0..=240.0)?;
+            table.check_number("input_delay_frames", f64::from(self.client.input_delay_frames), 1.0..=30.0)?;
+        }
         table.check_number("reference_deadline_ms", self.client.reference_deadline_ms, NON_NEGATIVE)
     }
 

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use anyhow::{Context, ensure};
 use framelog_arena::Arena;
 use framelog_client::{FrameInputs, MissedReason, ReplaySession, Request, RequestSource, SeatInput};
-use framelog_protocol::{End, EndReason, History, Phase, Replay};
+use framelog_protocol::{End, History, Phase, Replay};
 use serde_json::json;
 
 /// The largest file that a room can produce is below this: four hours of 1,024 changing bytes at 120 Hz.
@@ -143,11 +143,7 @@ fn summarize_replay(file: &[u8], simulates_arena: bool) -> anyhow::Result<serde_
         "tick_hz": settings.tick_hz,
         "input_bytes": settings.input_bytes,
         "frame_count": history.get_frame_count(),
-        "end_reason": match end.reason {
-            EndReason::FrameLimit => "frame_limit",
-            EndReason::Requested => "requested",
-            EndReason::Abandoned => "abandoned",
-        },
+        "end_reason": end.reason,
         "history_hash": format!("{:016x}", history.get_hash()),
         "last_agreed_checksum_frame": end.last_agreed_frame,
         "desync": history.get_desync().map(|desync| {
