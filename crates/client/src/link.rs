@@ -147,9 +147,11 @@ impl Link {
             });
         });
         open.send_times_us[open.sent_sequence as usize % SEND_TIME_COUNT] = now_us as u32;
-        self.last_sent_us = now_us;
-        self.is_reply_due = false;
-        self.unanswered_since_us.get_or_insert(now_us);
+        if !message.is_standby_copy() {
+            self.last_sent_us = now_us;
+            self.is_reply_due = false;
+            self.unanswered_since_us.get_or_insert(now_us);
+        }
     }
 
     /// Decrypts a datagram in place. Returns its message and, if it is the newest one received, the number of datagrams

@@ -207,6 +207,10 @@ impl framelog_room::Host for RoomHost<'_> {
         budget.take(self.context.now_us, 1)
     }
 
+    fn estimate_failover_us(&self) -> u64 {
+        self.context.detector.estimate_failover_us()
+    }
+
     fn take_spike_budget(&mut self) -> bool {
         self.context.spike_budget.take(self.context.now_us, 1)
     }

@@ -11,17 +11,8 @@ use rustc_hash::FxHashMap;
 use crate::NodeCounters;
 use crate::peer_message::{Condition, Heartbeat};
 use crate::peer_transport::PeerTransport;
+use crate::suspicion_timeout::{MAX_SILENCE_US, SuspicionTimeout};
 
-const MIN_SUSPICION_TIMEOUT_US: u64 = 50_000;
-/// With a tick and an election, this keeps a failover under 300 ms even after false alarms.
-const MAX_SUSPICION_TIMEOUT_US: u64 = 150_000;
-/// A peer that is heard again after less silence than this was suspected in error.
-const FALSE_ALARM_SILENCE_US: u64 = 300_000;
-/// Only a second false alarm within this time raises the timeout. A single one predicts nothing, and a raised timeout
-/// delays the next real failover.
-const FALSE_ALARM_MEMORY_US: u64 = 10_000_000;
-/// A raised timeout falls by one microsecond in this many.
-const TIMEOUT_DECAY_DIVISOR: u64 = 500;
 /// The time that a newly monitored peer gets to start its echoes, besides the round trip of the most distant peer.
 const FIRST_CONTACT_GRACE_US: u64 = 100_000;
 /// Longer than an overloaded node looks healthy after it has shed its rooms.
@@ -34,8 +25,7 @@ pub(crate) struct Peer {
     pub member: Member,
     /// When a heartbeat last showed that the link works both ways, moved forward by this node's own stalls.
     last_live_us: u64,
-    timeout_us: u64,
-    last_false_alarm_us: Option<u64>,
+    timeout: SuspicionTimeout,
     pub suspected_since_us: Option<u64>,
     pub first_seen_us: u64,
     /// The link has worked both ways at some time.
@@ -75,7 +65,8 @@ pub(crate) struct FailureDetector {
     /// `None` while no live peer has echoed.
     max_round_trip_us: Option<u64>,
     next_deadline_us: Option<u64>,
-    last_advance_us: u64,
+    /// The longest timeout of a live peer.
+    max_timeout_us: u64,
 }
 
 impl FailureDetector {
@@ -85,8 +76,7 @@ impl FailureDetector {
             Peer {
                 member: *member,
                 last_live_us: now_us + FIRST_CONTACT_GRACE_US + self.max_round_trip_us.unwrap_or(MAX_ROUND_TRIP_US),
-                timeout_us: MIN_SUSPICION_TIMEOUT_US,
-                last_false_alarm_us: None,
+                timeout: SuspicionTimeout::new(now_us),
                 suspected_since_us: None,
                 first_seen_us: now_us,
                 has_echoed: false,
@@ -121,6 +111,11 @@ impl FailureDetector {
         let is_recent = |time_us: &u64| now_us < time_us + ILL_HEALTH_MEMORY_US;
         let unhealthy_count = self.get_peers().filter_map(|peer| peer.last_unhealthy_us).filter(is_recent).count();
         3 * (unhealthy_count + usize::from(is_locally_unhealthy)) <= self.peers.len() + 1
+    }
+
+    /// Estimates the time from this node's crash to a successor's first commit: the timeout, a poll, a vote and an append.
+    pub fn estimate_failover_us(&self) -> u64 {
+        self.max_timeout_us + 3 * self.max_round_trip_us.unwrap_or(0)
     }
 
     pub fn is_suspected(&self, member_id: MemberId) -> bool {
@@ -163,15 +158,12 @@ impl FailureDetector {
             if is_monitored {
                 tracing::info!(peer = %sender.id.node_id, silence_ms = silence_us / 1000, "a suspected peer is live again");
             }
-            if is_monitored && silence_us < FALSE_ALARM_SILENCE_US {
-                let previous_us = peer.last_false_alarm_us.replace(now_us);
-                if previous_us.is_some_and(|previous_us| now_us < previous_us + FALSE_ALARM_MEMORY_US) {
-                    peer.timeout_us = (peer.timeout_us * 3 / 2).min(MAX_SUSPICION_TIMEOUT_US);
-                }
+            if is_monitored && silence_us < MAX_SILENCE_US {
                 counters.false_suspicion_total += 1;
             }
             self.changed_peers.push(sender.id);
         }
+        peer.timeout.handle_heartbeat(now_us);
         (peer.last_live_us, peer.has_echoed) = (now_us, true);
     }
 
@@ -188,7 +180,6 @@ impl FailureDetector {
         if self.next_deadline_us.take_if(|deadline_us| now_us >= *deadline_us).is_none() {
             return;
         }
-        let decay_us = (now_us - std::mem::replace(&mut self.last_advance_us, now_us)) / TIMEOUT_DECAY_DIVISOR;
         self.peers.retain(|_, peer| {
             let is_needed = now_us < peer.monitored_until_us.max(peer.requested_until_us);
             if now_us >= peer.monitored_until_us {
@@ -197,24 +188,25 @@ impl FailureDetector {
             is_needed
         });
         let mut deadline_us = u64::MAX;
-        self.max_round_trip_us = None;
+        (self.max_round_trip_us, self.max_timeout_us) = (None, 0);
         // Two boots of one node share an address, so the monitored peers go last and decide the link's flag.
         for is_monitored in [false, true] {
             for peer in self.peers.values_mut().filter(|peer| (now_us < peer.monitored_until_us) == is_monitored) {
                 deadline_us = deadline_us.min(transport.send_heartbeat(now_us, &peer.member, is_monitored));
-                peer.timeout_us = peer.timeout_us.saturating_sub(decay_us).max(MIN_SUSPICION_TIMEOUT_US);
                 if peer.suspected_since_us.is_some() {
                     continue;
                 }
                 let round_trip_us = peer.has_echoed.then_some(peer.round_trip_us.min(MAX_ROUND_TRIP_US));
                 self.max_round_trip_us = self.max_round_trip_us.max(round_trip_us);
-                if now_us < peer.last_live_us + peer.timeout_us {
-                    deadline_us = deadline_us.min(peer.last_live_us + peer.timeout_us);
+                let timeout_us = peer.timeout.get_timeout_us(now_us);
+                self.max_timeout_us = self.max_timeout_us.max(timeout_us);
+                if now_us < peer.last_live_us + timeout_us {
+                    deadline_us = deadline_us.min(peer.last_live_us + timeout_us);
                 } else {
                     peer.suspected_since_us = Some(now_us);
                     self.changed_peers.push(peer.member.id);
                     if is_monitored {
-                        tracing::warn!(peer = %peer.member.id.node_id, timeout_ms = peer.timeout_us / 1000, "suspecting a silent peer");
+                        tracing::warn!(peer = %peer.member.id.node_id, timeout_ms = timeout_us / 1000, "suspecting a silent peer");
                         counters.suspicion_total += 1;
                     }
                 }

@@ -18,6 +18,7 @@ mod peer_transport;
 mod reachability;
 mod repair_message;
 mod room_table;
+mod suspicion_timeout;
 mod tick_phases;
 mod token_bucket;
 mod unconfirmed_messages;

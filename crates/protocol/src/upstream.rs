@@ -96,6 +96,12 @@ impl<'a> Upstream<'a> {
     /// An upper limit on the encoded size without `gaps` and the bytes of `checksums` and `inputs`.
     pub const MAX_FIXED_BYTES: usize = 72;
 
+    /// Returns whether this is a copy for the leader's successor, which gets no answer, and entries only after a takeover.
+    #[inline]
+    pub fn is_standby_copy(&self) -> bool {
+        self.inputs.is_some() && !self.wants_entries
+    }
+
     #[inline]
     pub fn encode(&self, writer: &mut impl Writer) {
         let flags = [

@@ -44,7 +44,10 @@ pub trait Host: framelog_replication::Host {
     /// Returns whether one more datagram of `class` may be sent now, and counts it if so.
     fn take_datagram_budget(&mut self, class: TrafficClass) -> bool;
 
-    /// Returns whether one more player may be waited for beyond its budget, and counts it if so.
+    /// Returns how long a successor would take to replace this node after a crash.
+    fn estimate_failover_us(&self) -> u64;
+
+    /// Returns whether one more punctual player who falls silent may be waited for, and counts it if so.
     fn take_spike_budget(&mut self) -> bool;
 
     /// Returns the tick phase for a new schedule on a replica set, below [`TICK_PHASE_COUNT`](crate::TICK_PHASE_COUNT).

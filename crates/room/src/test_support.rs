@@ -100,6 +100,10 @@ impl crate::Host for TestHost {
         true
     }
 
+    fn estimate_failover_us(&self) -> u64 {
+        0
+    }
+
     fn take_spike_budget(&mut self) -> bool {
         false
     }

@@ -5,6 +5,7 @@
 //! that a successor has the inputs when it takes over. Hedging draws on a budget, because an overloaded leader is
 //! silent too, and all of its clients would double the load. A long silence reduces all traffic to probes.
 
+mod hedging;
 mod receive;
 
 use std::net::SocketAddr;
@@ -13,6 +14,7 @@ use framelog_protocol::{DatagramQueue, Hello, SessionId, Token, Upstream, Witnes
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+use self::hedging::{SilenceDetector, StandbyCopies};
 pub(crate) use self::receive::Received;
 use crate::Observer;
 use crate::link::Link;
@@ -40,8 +42,10 @@ pub(crate) struct Round {
     pub silence_timeout_us: u64,
     /// The chain hash at `Upstream::acknowledged_length`.
     pub log_hash: u64,
-    /// The acknowledged frames, for the observer.
+    /// The acknowledged frames.
     pub frame_count: u32,
+    /// The first frame that has no local input yet.
+    pub next_input_frame: u32,
     /// The server has reported entries that this client lacks.
     pub has_backlog: bool,
     /// The round is not part of the regular cadence; only replicas that wait for a reply get it.
@@ -69,6 +73,8 @@ pub(crate) struct Connections {
     expects_backlog: bool,
     /// When the hedging budget is full again.
     hedge_budget_full_us: u64,
+    silence_detector: SilenceDetector,
+    standby_copies: StandbyCopies,
     /// Probes go to all replicas at once, so that even a brief return reaches one that has a majority.
     next_probe_us: u64,
     mismatched_version: Option<u8>,
@@ -96,6 +102,8 @@ impl Connections {
             leader_answer_count: 0,
             expects_backlog: false,
             hedge_budget_full_us: 0,
+            silence_detector: SilenceDetector::default(),
+            standby_copies: StandbyCopies::default(),
             next_probe_us: 0,
             mismatched_version: None,
             round_count: 0,
@@ -189,8 +197,10 @@ impl Connections {
             self.add_links(&self.token.addresses.clone());
         }
         let primary = self.get_primary();
+        let measured_timeout_us =
+            self.silence_detector.update_timeout_us(now_us, self.primary_heard_us, round.silence_timeout_us);
         let is_primary_silent = primary.is_none()
-            || silence_us >= round.silence_timeout_us
+            || silence_us >= if round.has_backlog { round.silence_timeout_us } else { measured_timeout_us }
             || unreached_us >= round.silence_timeout_us + ECHO_TIMEOUT_EXTRA_US;
         let is_interrupted = self.is_interrupted(now_us);
         let is_probe_due = is_interrupted && !round.is_reply_only && now_us >= self.next_probe_us;
@@ -199,6 +209,22 @@ impl Connections {
         }
         self.expects_backlog = is_interrupted || round.has_backlog;
         let mut hedge_count = if primary.is_none() || unreached_us >= HEDGE_TO_ALL_US { MAX_LINK_COUNT } else { 1 };
+        let is_regular_round = !(is_primary_silent || round.is_reply_only || round.has_backlog || self.is_relayed());
+        if is_regular_round
+            && let Some(successor) = self.links.iter_mut().find(|link| Some(link.address) != primary)
+            && self.standby_copies.take_due_copy(round, message, &self.token.settings)
+        {
+            let copy = Upstream {
+                // An ordinary keepalive would end the subscription that the copies maintain.
+                wants_entries: successor.is_keepalive_due(now_us + PROBE_INTERVAL_US),
+                epoch: self.epoch,
+                replica_list_version: successor.replica_list_version,
+                path_response: successor.path_challenge,
+                checksums: None,
+                ..*message
+            };
+            successor.send(now_us, &copy, copy.path_response.is_some(), datagrams, observer);
+        }
 
         for link in &mut self.links {
             let create_hello = || Hello::new(&self.token, self.session_id, self.rng.random());

@@ -133,6 +133,7 @@ impl Session {
             silence_timeout_us: (2 * self.clock.get_tick_us()).clamp(min_silence_timeout_us, IDLE_SILENCE_TIMEOUT_US),
             log_hash: self.log.get_hash(),
             frame_count: self.log.get_frame_count(),
+            next_input_frame: self.local_inputs.get_next_frame(),
             has_backlog,
             is_reply_only: !is_round_due,
         };

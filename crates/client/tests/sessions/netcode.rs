@@ -100,3 +100,54 @@ fn hedging_is_bounded_while_the_leader_keeps_lagging() {
     let hedge_count = counts.iter().sum::<u32>() - counts[leader];
     assert!(hedge_count > 0 && hedge_count < counts[leader] / 4, "{counts:?}");
 }
+
+#[test]
+fn spike_within_max_wait_costs_no_input() {
+    for (max_wait_ms, expected_missed_counts) in [(200, 0..=0), (50, 7..=10)] {
+        let mut world = World::with_players(SETTINGS.with_max_wait_ms(max_wait_ms), SessionConfig::default());
+        world.run_for_ms(1500);
+        world.players[0].uplink.hold_until_us = world.now_us + 190_000;
+        world.measure_for_ms(1000);
+        assert!(expected_missed_counts.contains(&world.players[0].stats.missed_count), "{:?}", world.players[0].stats);
+        world.players[1].assert_plays_cleanly(60);
+    }
+}
+
+#[test]
+fn crash_at_any_moment_of_a_wait_costs_a_clean_link_nothing() {
+    for (rtt_ms, crash_delay_ms) in
+        [20, 150].into_iter().flat_map(|rtt_ms| (0..12).map(move |index| (rtt_ms, index * 39)))
+    {
+        let mut world = World::with_players(SETTINGS, SessionConfig::default());
+        world.players[1].set_rtt_ms(rtt_ms);
+        world.run_for_ms(2500);
+        world.players[0].execution = Execution::Stalled;
+        world.measure_for_ms(crash_delay_ms);
+        world.is_running[world.get_leader()] = false;
+        world.run_for_ms(1500 - crash_delay_ms);
+        let player = &world.players[1];
+        assert!(player.stats.max_receipt_gap_us <= 300_000, "crash after {crash_delay_ms} ms: {:?}", player.stats);
+        player.assert_plays_cleanly(90);
+    }
+}
+
+#[test]
+fn only_a_player_with_little_slack_copies_its_inputs_to_the_successor() {
+    for (prediction_window_frames, expected_copy_counts, max_stall_us) in
+        [(8, 300..=320, 55_000), (30, 0..=20, 110_000)]
+    {
+        let mut world = World::with_players(SETTINGS, SessionConfig { prediction_window_frames, ..Default::default() });
+        world.players.iter_mut().for_each(|player| player.set_rtt_ms(60));
+        world.run_for_ms(2000);
+        let leader = world.get_leader();
+        world.players[0].uplink.datagram_counts = [0; 3];
+        world.run_for_ms(10_000);
+        let counts = world.players[0].uplink.datagram_counts;
+        assert!(expected_copy_counts.contains(&(counts.iter().sum::<u32>() - counts[leader])), "{counts:?}");
+        world.measure_for_ms(100);
+        world.is_running[leader] = false;
+        world.run_for_ms(900);
+        assert!(world.players[0].stats.max_receipt_gap_us <= max_stall_us, "{:?}", world.players[0].stats);
+        world.players[0].assert_plays_cleanly(60);
+    }
+}

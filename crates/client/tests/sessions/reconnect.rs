@@ -200,12 +200,20 @@ fn frames_queued_in_a_pause_do_not_shorten_the_window_after_a_restart() {
 #[test]
 fn replica_that_learns_of_a_recovery_late_reports_the_true_age_of_a_return() {
     for node_index in 0..3 {
-        for (absence_ms, expected_state) in [(19_400, SessionState::Playing), (21_000, SEAT_EXPIRED)] {
+        let run_without_node = |delay_ms, duration_ms| {
             let mut world = run_return_before_restart(World::start_match(), 5000, 1000, node_index);
-            // The node has promised the epoch by then, and has not yet learned that the recovery is committed.
-            world.run_for_ms(100);
+            world.run_for_ms(delay_ms);
             world.is_running[node_index] = false;
-            world.measure_for_ms(10_000);
+            world.measure_for_ms(duration_ms);
+            world
+        };
+        // At the first moment at which the others can do without it, the node has promised the epoch, and has not yet
+        // learned that the recovery is committed.
+        let is_too_early =
+            |delay_ms: &u64| run_without_node(*delay_ms, 3000).players[1].stats.first_receipt_us.is_none();
+        let delay_ms = Vec::from_iter(0..255).partition_point(is_too_early) as u64;
+        for (absence_ms, expected_state) in [(19_400, SessionState::Playing), (21_000, SEAT_EXPIRED)] {
+            let mut world = run_without_node(delay_ms, 10_000);
             assert!(world.players[1].stats.first_receipt_us.is_some(), "no recovery without node {node_index}");
             world.is_running[node_index] = true;
             assert_eq!(reconnect_after(&mut world, absence_ms - 10_150), expected_state, "node {node_index}");

@@ -210,15 +210,13 @@ impl Connection {
             settings.map_or(0, |settings| settings.get_frame_time_us(1)),
         );
         let answer_interval_us = if self.is_spectator() { 2 * SPECTATOR_INTERVAL_US } else { ANSWER_INTERVAL_US };
-        // A copy of the inputs for the leader's successor expects no answer.
-        let is_standby_copy = upstream.inputs.is_some() && !upstream.wants_entries;
-        let is_answer_due = !is_standby_copy && now_us >= self.last_sent_us + answer_interval_us;
+        let is_answer_due = !upstream.is_standby_copy() && now_us >= self.last_sent_us + answer_interval_us;
         self.needs_answer |= is_new_path || !self.is_established || is_answer_due;
         self.is_established = true;
         self.last_received_us = now_us;
         self.wants_relay = upstream.wants_relay;
         self.replica_list_version = upstream.replica_list_version;
-        let streamed_settings = settings.filter(|_| upstream.wants_entries);
+        let streamed_settings = settings.filter(|_| upstream.wants_entries || upstream.is_standby_copy());
         self.silent_from_us = streamed_settings.map_or(0, |settings| now_us + get_presence_timeout_us(settings));
         if let Some((frame, _)) = upstream.checksums.and_then(|batch| batch.iter().last()) {
             self.checksum_acknowledgement = Some(frame.saturating_add(1));

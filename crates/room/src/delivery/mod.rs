@@ -154,7 +154,7 @@ impl Delivery {
     /// Makes every player hear from this replica, which has become the leader.
     pub fn notify_players(&mut self, now_us: u64) {
         self.connections.get_players().iter_mut().for_each(Connection::request_answer);
-        self.players_active_until_us = self.players_active_until_us.max(Some(now_us + 1));
+        self.players_active_until_us = self.players_active_until_us.max(Some(now_us + ACTIVITY_TIMEOUT_US));
     }
 
     /// Sends every spectator the replica list if it has a new address. A spectator hears from one follower only, which

@@ -151,6 +151,8 @@ impl Room {
             _ = self.replica.transfer_leadership(now_us, Some(target_id), host);
         }
         if self.schedule != old_schedule {
+            // A new schedule follows the frames that were queued in a pause, which shorten the windows in the log.
+            self.timers.set_earlier(Timer::ContactReport, now_us);
             self.timers.set_earlier(Timer::Progress, now_us);
         }
     }
@@ -199,7 +201,7 @@ impl Room {
             presence: &self.presence,
             schedule: self.schedule,
             serves_players: !matches!(self.role, Role::Follower(_)) || self.cold.relay.is_handing_over(now_us),
-            serves_spectators: !self.role.is_leader(),
+            serves_spectators: !self.role.is_leader() || self.is_taking_over(now_us),
             status_version: self.status_version,
             unavailable_s: self.leadership.get_unavailable_s(now_us),
         };

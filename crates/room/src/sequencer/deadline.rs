@@ -3,25 +3,23 @@
 //! Waiting saves one player's input and deepens every roommate's rollback. A wait counts from the frame's due time, and
 //! ends at the first of three limits: the room's `max_wait_ms`, the roommates' slack, and the late player's budget.
 
-use framelog_protocol::{History, MAX_WAIT_MS, RoomSettings, SeatSet};
+use framelog_protocol::{History, RoomSettings, SeatSet};
 
 use super::inputs::Inputs;
+use crate::Host;
 
-/// The longest gap between two frames that a new leader causes by waiting. A commit and a delivery fit the rest of 300 ms.
+/// The longest gap between two frames from a tick, a wait and a failover. Syncs and queues get the rest of 300 ms.
 const MAX_GAP_US: u64 = 270_000;
-/// The part of that gap which a leader leaves for its own crash to be detected and a successor to be elected.
-const FAILOVER_US: u64 = 53_000;
 /// The longest tick that counts toward the gap.
 const MAX_COUNTED_TICK_US: u64 = 100_000;
-const _: () = assert!(1_000_000 / 60 + MAX_WAIT_MS as u64 * 1000 + FAILOVER_US <= MAX_GAP_US);
 /// How long after a takeover or a stall resends are awaited, whatever the slack and the budgets.
 const TAKEOVER_GRACE_US: u64 = 200_000;
 const STALL_GRACE_US: u64 = 75_000;
 
 /// A player's budget grows by this much with each frame, so it bounds the mean delay that one player can cause.
-const MEAN_WAIT_US: u64 = 8000;
+const MEAN_WAIT_US: u64 = 12_000;
 /// The time in which an empty budget fills.
-const BUDGET_REFILL_US: u64 = 10_000_000;
+const BUDGET_REFILL_US: u64 = 6_000_000;
 
 /// Lateness beyond one lost datagram at 60 Hz is a spike or a disconnect.
 const SPIKE_THRESHOLD_US: u64 = 18_000;
@@ -58,22 +56,30 @@ impl PlayerWaits {
         capacity_us.saturating_sub(self.full_income_us.saturating_sub(get_income_us(tail)))
     }
 
+    /// A wait also delays the frames that fall due during it, so its cost grows with its square.
+    fn get_affordable_wait_us(&self, tail: &History) -> u64 {
+        let budget_us = self.get_budget_us(tail);
+        budget_us.min((2 * tail.get_settings().get_frame_time_us(1) * budget_us).isqrt())
+    }
+
     /// Returns how long the frame after `tail` may wait for this player, whose input was expected at `expected_us`.
     fn update_wait_us(
         &mut self,
         (now_us, expected_us): (u64, u64),
         tail: &History,
         inputs: &Inputs,
-        take_spike_budget: impl FnOnce() -> bool,
+        host: &mut impl Host,
     ) -> u64 {
         let expects_spikes = now_us < self.expects_spikes_until_us;
         let min_slack_us = if expects_spikes { MIN_SPIKE_SLACK_US } else { MIN_SLACK_US };
         let slack_us = inputs.get_roommate_tolerance_us(now_us, self.seats).unwrap_or(u64::MAX).max(min_slack_us);
-        let wait_us = get_max_wait_us(tail.get_settings()).min(slack_us).min(self.get_budget_us(tail));
+        let wait_us = get_max_wait_us(tail.get_settings(), host.estimate_failover_us())
+            .min(slack_us)
+            .min(self.get_affordable_wait_us(tail));
         // When many punctual players fall silent together, they have disconnected.
         let is_unexpected = !expects_spikes && wait_us > SPIKE_THRESHOLD_US;
         if is_unexpected && now_us >= expected_us + SPIKE_THRESHOLD_US {
-            self.has_spike_grant.get_or_insert_with(take_spike_budget);
+            self.has_spike_grant.get_or_insert_with(|| host.take_spike_budget());
         }
         match self.has_spike_grant {
             Some(false) => 0,
@@ -97,8 +103,10 @@ fn get_max_delay_us(settings: &RoomSettings) -> u64 {
     MAX_GAP_US - settings.get_frame_time_us(1).min(MAX_COUNTED_TICK_US)
 }
 
-fn get_max_wait_us(settings: &RoomSettings) -> u64 {
-    (u64::from(settings.max_wait_ms) * 1000).min(get_max_delay_us(settings) - FAILOVER_US)
+/// Leaves `failover_us` for a crash at the end of the wait, unless that leaves too little for ordinary jitter.
+fn get_max_wait_us(settings: &RoomSettings, failover_us: u64) -> u64 {
+    let limit_us = get_max_delay_us(settings).saturating_sub(failover_us).max(MIN_SPIKE_SLACK_US);
+    limit_us.min(u64::from(settings.max_wait_ms) * 1000)
 }
 
 #[derive(Debug)]
@@ -132,6 +140,11 @@ impl DeadlinePolicy {
         (self.stall_grace_end_us, self.charged_seats) = (now_us + STALL_GRACE_US, SeatSet::EMPTY);
     }
 
+    /// Gives the players the longest possible time from `end_us`, because they sample again only once they hear of it.
+    pub fn handle_pause_end(&mut self, end_us: u64, settings: &RoomSettings) {
+        (self.stall_grace_end_us, self.charged_seats) = (end_us + get_max_delay_us(settings), SeatSet::EMPTY);
+    }
+
     /// Notes that the player of `seats` was heard.
     #[inline]
     pub fn handle_message(&mut self, now_us: u64, seats: SeatSet) {
@@ -153,7 +166,7 @@ impl DeadlinePolicy {
         tail: &History,
         inputs: &Inputs,
         awaited: SeatSet,
-        mut take_spike_budget: impl FnMut() -> bool,
+        host: &mut impl Host,
     ) -> Option<u64> {
         if awaited.is_empty() && self.charged_seats.is_empty() {
             return None;
@@ -164,8 +177,7 @@ impl DeadlinePolicy {
         let mut deadline_us = None;
         for player in self.players.iter_mut().filter(|player| player.seats.is_subset(awaited)) {
             player.late_since_us.get_or_insert(due_us.max(grace_end_us));
-            let wait_us =
-                player.update_wait_us((now_us, due_us.max(grace_end_us)), tail, inputs, &mut take_spike_budget);
+            let wait_us = player.update_wait_us((now_us, due_us.max(grace_end_us)), tail, inputs, host);
             deadline_us = deadline_us.max(Some(grace_end_us.max(due_us + wait_us)));
         }
         let deadline_us = deadline_us.filter(|deadline_us| *deadline_us > now_us);
@@ -183,5 +195,20 @@ impl DeadlinePolicy {
             }
         }
         deadline_us
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn wait_leaves_time_for_a_tick_and_a_failover() {
+        for (tick_hz, max_wait_ms, failover_ms, expected_ms) in
+            [(60, 200, 53, 200), (60, 20, 500, 20), (60, 200, 153, 100), (10, 200, 33, 137), (1, 200, 500, 50)]
+        {
+            let settings = RoomSettings::new(2, tick_hz, 1).with_max_wait_ms(max_wait_ms);
+            assert_eq!(get_max_wait_us(&settings, failover_ms * 1000) / 1000, expected_ms);
+        }
     }
 }

@@ -14,8 +14,6 @@ use crate::Host;
 
 /// The time from the start entry until frame 0 is due, in which clients align their clocks.
 const START_LEAD_US: u64 = 400_000;
-/// The first frames after a pause wait this much longer, because clients sample them only once they hear of its end.
-const PAUSE_GRACE_US: u64 = 200_000;
 /// An inherited schedule is discarded if it puts the newest frame this far in the future.
 const MAX_SCHEDULE_LEAD_US: u64 = 100_000;
 /// A sequencer that runs this much later than it asked to was stalled, and may not have read all inputs yet.
@@ -114,12 +112,11 @@ impl FrameCloser {
         let deadline_us = match step {
             ResumptionStep::ApplyDeadline => {
                 let due_us = now_us - overdue_us;
-                self.deadline_policy
-                    .update_deadline((now_us, due_us), tail, context.inputs, awaited, || host.take_spike_budget())
+                self.deadline_policy.update_deadline((now_us, due_us), tail, context.inputs, awaited, host)
             }
             ResumptionStep::WaitUntil(deadline_us) => Some(deadline_us),
             ResumptionStep::Close => {
-                self.deadline_policy.resume(now_us + PAUSE_GRACE_US);
+                self.deadline_policy.handle_pause_end(now_us, tail.get_settings());
                 None
             }
             ResumptionStep::Rebase => return Some(self.rebase(context, tail, 0, host)),
@@ -133,7 +130,7 @@ impl FrameCloser {
         tracing::debug!(frame = tail.get_frame_count(), "rebasing the schedule");
         host.get_counters().rebase_total += 1;
         let due_us = replace_schedule(context, tail, lead_us, host);
-        self.deadline_policy.resume(due_us + PAUSE_GRACE_US);
+        self.deadline_policy.handle_pause_end(due_us, tail.get_settings());
         due_us
     }
 }

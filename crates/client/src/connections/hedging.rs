@@ -1,0 +1,61 @@
+//! When a client also sends to replicas other than its primary. See `journal/failover-levers.md`.
+
+use framelog_protocol::{RoomSettings, Upstream};
+
+use super::Round;
+
+/// The primary counts as silent this long after its longest recent silence.
+const SILENCE_MARGIN_US: u64 = 4000;
+/// The time constant with which that silence is forgotten.
+const SILENCE_DECAY_US: u64 = 16_000_000;
+/// The part of the slack that is kept for a failover and for jitter.
+const FAILOVER_RESERVE_US: u64 = 100_000;
+/// With any slack, the successor has an input before the longest wait for its frame ends.
+const MAX_COPY_DELAY_US: u64 = 170_000;
+
+/// The silences of the primary, as seen at the start of each round.
+#[derive(Debug, Default)]
+pub(super) struct SilenceDetector {
+    peak_us: Option<u64>,
+    updated_us: u64,
+    /// The timeout for the silence that began at this time.
+    heard_us: u64,
+    timeout_us: u64,
+}
+
+impl SilenceDetector {
+    /// Records the silence since `heard_us`, and returns its timeout, which is at most `max_timeout_us`.
+    pub fn update_timeout_us(&mut self, now_us: u64, heard_us: u64, max_timeout_us: u64) -> u64 {
+        let elapsed_us = now_us.saturating_sub(std::mem::replace(&mut self.updated_us, now_us));
+        let peak_us = self.peak_us.unwrap_or(max_timeout_us);
+        let peak_us = peak_us - peak_us * elapsed_us.min(SILENCE_DECAY_US) / SILENCE_DECAY_US;
+        if std::mem::replace(&mut self.heard_us, heard_us) != heard_us || self.peak_us.is_none() {
+            self.timeout_us = peak_us + SILENCE_MARGIN_US;
+        }
+        self.peak_us = Some(peak_us.max(now_us.saturating_sub(heard_us)).min(max_timeout_us));
+        self.timeout_us.min(max_timeout_us)
+    }
+}
+
+/// Copies of a player's inputs for the successor, sent while the leader is alive. A hedge arrives a round trip after a
+/// crash, which is too late for a player with little slack, or for a frame that was already waiting.
+#[derive(Debug, Default)]
+pub(super) struct StandbyCopies {
+    /// The first frame whose input has not been copied.
+    next_frame: u32,
+}
+
+impl StandbyCopies {
+    /// Returns whether `message` is to be copied, because an input has been neither confirmed nor copied for longer than
+    /// the slack allows. It then counts all inputs as copied.
+    pub fn take_due_copy(&mut self, round: &Round, message: &Upstream<'_>, settings: &RoomSettings) -> bool {
+        let uncopied_count = round.next_input_frame.saturating_sub(self.next_frame.max(round.frame_count));
+        let slack_us = u64::from(message.wait_tolerance_2ms) * 2000;
+        let delay_us = slack_us.saturating_sub(FAILOVER_RESERVE_US).min(MAX_COPY_DELAY_US);
+        let is_due = message.inputs.is_some() && uncopied_count > settings.count_frames(delay_us).max(1);
+        if is_due {
+            self.next_frame = round.next_input_frame;
+        }
+        is_due
+    }
+}
