@@ -183,7 +183,7 @@ impl SendWindow {
     /// Returns the index of the next entry to send, if that must first be read from the history file.
     #[inline]
     pub fn find_unloaded_index(&self, log: &Log, visible_length: u32) -> Option<u32> {
-        let repair_index = self.repairs.find_due_indices(visible_length).map(|indices| indices.start);
+        let repair_index = self.find_due_repair(log, visible_length).map(|indices| indices.start);
         repair_index
             .into_iter()
             .chain([self.sent_length])
@@ -205,8 +205,7 @@ impl SendWindow {
             let repeated = self.select_with_repeats(now_us, log, visible_length, capacity_bytes);
             return repeated.or(Some(Selection { kind: SpanKind::Live, ..span }));
         }
-        let repair = self.repairs.find_due_indices(self.get_repair_limit(log).min(visible_length));
-        repair
+        self.find_due_repair(log, visible_length)
             .and_then(|indices| Selection::new(log, indices, capacity_bytes, SpanKind::Repair))
             .or_else(|| Selection::new(log, self.get_due_overflow(visible_length), capacity_bytes, SpanKind::Overflow))
             .or(unsent)
@@ -222,10 +221,15 @@ impl SendWindow {
                 || fits(self.acknowledged_length, MAX_UNACKNOWLEDGED_BYTES))
     }
 
-    /// Returns the length up to which gaps are repaired, which keeps a long gap from being sent in one burst.
-    fn get_repair_limit(&self, log: &Log) -> u32 {
+    /// Returns the gap to repair next, within a window that keeps a long gap from being sent in one burst.
+    #[inline]
+    fn find_due_repair(&self, log: &Log, visible_length: u32) -> Option<Range<u32>> {
+        if self.repairs.is_empty() {
+            return None;
+        }
         let window_end = find_window_end(log, self.acknowledged_length..self.reached_length, 2 * self.window_bytes);
-        window_end.max(self.acknowledged_length.saturating_add(MIN_WINDOW_ENTRY_COUNT))
+        let window_end = window_end.max(self.acknowledged_length.saturating_add(MIN_WINDOW_ENTRY_COUNT));
+        self.repairs.find_due_indices(window_end.min(visible_length))
     }
 
     /// Returns the unsent entries together with as many of the due repeats as fit, unless none does.
