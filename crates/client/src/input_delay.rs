@@ -72,6 +72,14 @@ impl InputDelay {
         self.frames
     }
 
+    /// Returns the latency that the session offers to the server's waits for roommates. An automatic delay adds only to
+    /// the budget: longer waits would exceed the budget, and so raise the delay again.
+    pub fn get_latency_limit_frames(&self, window_frames: u32) -> u32 {
+        let depth_frames =
+            self.controller.as_ref().map_or(window_frames, |controller| controller.rollback_budget_frames);
+        window_frames.max(depth_frames + self.frames)
+    }
+
     pub fn set_fixed(&mut self, frames: u32) {
         (self.target_frames, self.controller) = (frames, None);
     }

@@ -52,6 +52,6 @@ impl Session {
         if self.rollback.get_frame() == 0 {
             self.input_delay.skip_transition();
         }
-        self.clock.set_latency_limit(self.config.prediction_window_frames + self.input_delay.get_frames());
+        self.clock.set_latency_limit(self.input_delay.get_latency_limit_frames(self.config.prediction_window_frames));
     }
 }
