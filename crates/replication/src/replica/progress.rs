@@ -13,8 +13,10 @@ use crate::segment::Segment;
 use crate::timeouts::{Timeouts, apply_backoff};
 use crate::{Ballot, FragmentedValue, Host, Log, MAX_MESSAGE_BYTES, PrefixStatus, Receipt};
 
+/// This many timeouts of a live peer are taken for loss and cause no backoff, because commits may be waiting for it.
+const LOSS_TIMEOUT_COUNT: u8 = 3;
 /// Limits the backoff, because a node that has restarted with an empty disk cannot ask for an append.
-const MAX_TIMEOUT_COUNT: u8 = 3;
+const MAX_BACKOFF_COUNT: u8 = 3;
 /// While entries flow no timer fires, so the timeouts also follow the measurements once in this many entries.
 const TIMEOUT_UPDATE_ENTRY_COUNT: u32 = 256;
 const BUDGET_RETRY_US: u64 = 5_000;
@@ -91,7 +93,8 @@ impl Progress {
 
     #[inline]
     fn get_retransmit_timeout_us(&self) -> u64 {
-        apply_backoff(self.timeouts.get_reply_timeout_us(), self.timeout_count.into())
+        let backoff_count = self.timeout_count.saturating_sub(if self.is_suspected { 0 } else { LOSS_TIMEOUT_COUNT });
+        apply_backoff(self.timeouts.get_reply_timeout_us(), backoff_count.min(MAX_BACKOFF_COUNT).into())
     }
 
     /// Returns whether the peer is live and lacks no more of the first `length` entries than can be in flight.
@@ -161,7 +164,7 @@ impl Progress {
         if self.deadline.is_due(now_us) {
             self.deadline = Deadline::NEVER;
             if !std::mem::take(&mut self.is_throttled) && !is_current {
-                self.timeout_count = (self.timeout_count + 1).min(MAX_TIMEOUT_COUNT);
+                self.timeout_count = (self.timeout_count + 1).min(LOSS_TIMEOUT_COUNT + MAX_BACKOFF_COUNT);
                 self.probe_from(self.base_length);
             }
         }

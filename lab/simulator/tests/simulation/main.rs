@@ -10,6 +10,7 @@ mod recovery;
 mod redundancy;
 mod seeds;
 mod spectators;
+mod stalls;
 
 use framelog_scenario::Scenario;
 use framelog_simulator::{RunOptions, RunOutcome, run_scenario};

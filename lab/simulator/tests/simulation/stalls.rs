@@ -1,0 +1,13 @@
+//! P9 in the corners that the seeds reach: slow ticks, loss between servers and long round trips.
+
+use crate::{assert_metric_at_most, create_scenario, simulate_scenario};
+
+#[test]
+fn lost_appends_to_the_only_follower_are_repeated_within_the_stall_limit() {
+    let mut scenario =
+        create_scenario(3, 120, r#"{ at_s = 1, target = "zone:1", expect = "failover", kind = "power_loss" }"#);
+    scenario.infrastructure.server_loss_probability = 0.03;
+    let class = &mut scenario.room_classes[0];
+    (class.tick_hz, class.input_bytes, class.input_changes_per_s) = (10.0.into(), 128.0.into(), 120.0.into());
+    assert_metric_at_most(&simulate_scenario(&scenario), "stall_max_ms", 300.0);
+}
