@@ -33,9 +33,15 @@ the minimum cost and hold 300 replicas (simulated, `check_returning_zone`):
 |---|---|---|---|---|---|
 | 12 | 670 | 271 | 85% | 763 of 763 | |
 | 60 | 3,400 | 285 | 89% | 3,982 of 3,982 | 42, 55 |
+| 300 | 16,900 | 288 | **108%** | 21,560 of 21,560 | 109, 182 |
+| 300, with the change below | 16,900 | 286 | 88% | 21,560 of 21,560 | 109, 179 |
+
+The 108% looked like an uneven failover, but was far more than chance explains. Each leader balanced up to 50 rooms a second, and over
+a hundred of them shared one empty follower, so they could overfill it before its next heartbeat. Balancing now considers each room
+once a second, which bounds a node's inflow by its own replica count.
 
 The peers are a cost that remains: each server that returns gets replicas from all leaders at once, and each pair then exchanges
-heartbeats until those matches end.
+heartbeats until those matches end. With 300 servers that is 18,000 peer datagrams a second for each, on average.
 
 With a capacity of only 20 rooms, one of 15 servers reached 104%. Successors are random, so a failover is uneven, the more so the
 fewer rooms there are. A failover is never refused for capacity.
