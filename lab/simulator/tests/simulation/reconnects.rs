@@ -25,8 +25,6 @@ fn a_return_in_time_is_accepted_under_any_fault() {
     ] {
         let mut scenario = create_scenario(3, 27, &format!("{{ {fields} }}"));
         scenario.profiles.get_mut("probe").unwrap().base_rtt_ms = 300.0.into();
-        // A known violation of P9: a successor sends no frame until the player asks, which takes this round trip.
-        scenario.pass.gate.insert("stall_max_ms".into(), 400.0);
         add_outage(&mut scenario, 0.6, (19.0, 19.4));
         simulate_scenario(&scenario);
     }
