@@ -136,6 +136,9 @@ impl Node {
         let quiet_us = if has_replicas { MOVE_TIMEOUT_US } else { ANNOUNCEMENT_DURATION_US };
         self.cluster.set_moving_live_rooms(has_replicas && now_us < self.repair.last_move_us + MOVE_TIMEOUT_US);
         let Some(drain) = &mut self.drain else { return };
+        if remainder != drain.remainder {
+            tracing::debug!(?remainder, "the drain's remainder changed");
+        }
         // Rooms that go on ending add replays, so their acknowledgements are no progress while live rooms are stuck.
         let has_progressed = uploaded_byte_total > drain.uploaded_byte_total
             || !remainder.has_live_rooms && remainder.count_items() < drain.remainder.count_items();
