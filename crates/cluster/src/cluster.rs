@@ -223,6 +223,21 @@ impl Cluster {
         self.state.archive.count_records_to_hand_over(self.state.membership.get_view())
     }
 
+    /// Returns the publications that a drain waits for, or `None` while the records are still being enumerated.
+    pub fn count_pending_publications(&self) -> Option<usize> {
+        let records = self.state.publisher.iter_pending_records(self.state.local.id.node_id.server_id);
+        (!self.state.has_unqueued_records()).then(|| records.count())
+    }
+
+    /// Iterates over the nodes that are neither down nor draining.
+    pub fn iter_staying_members(&self) -> impl Iterator<Item = &Member> {
+        self.state.membership.get_view().iter_alive()
+    }
+
+    pub fn has_bootstrap_address(&self) -> bool {
+        self.state.config.bootstrap_address.is_some()
+    }
+
     /// Returns whether no results or replays are left to hand over.
     pub fn is_archive_handed_over(&self) -> bool {
         self.count_replays_to_hand_over() == 0

@@ -169,6 +169,7 @@ impl State {
             Message::Archive(message) => {
                 self.archive.handle_message(context.now_us, context, self.membership.get_view(), sender, message)
             }
+            Message::RecoverResult(room_id) => context.host.recover_result(room_id),
             Message::Request(call_id, request) => {
                 let caller = Caller { destination: sender.into(), call_id };
                 if let Some(reply) = self.serve_request(context, caller, request) {

@@ -10,6 +10,7 @@ mod locations;
 mod maintenance;
 mod peer_input;
 mod readiness;
+mod redirects;
 mod redundancy;
 mod repair;
 mod replacements;
@@ -31,6 +32,7 @@ use self::locations::RoomLocations;
 use self::maintenance::Maintenance;
 use self::readiness::Readiness;
 pub use self::readiness::ReadinessError;
+use self::redirects::Redirects;
 pub(crate) use self::redundancy::LengthSamples;
 use self::redundancy::PeerReports;
 use self::repair::Repair;
@@ -73,6 +75,7 @@ pub struct Node {
     locations: RoomLocations,
     repair: Repair,
     drain: Option<Drain>,
+    redirects: Redirects,
     replacements: Replacements,
     peer_reports: PeerReports,
     readiness: Readiness,
@@ -96,6 +99,7 @@ impl Node {
             locations: RoomLocations::default(),
             repair: Repair::default(),
             drain: None,
+            redirects: Redirects::default(),
             replacements: Replacements::default(),
             peer_reports: PeerReports::default(),
             readiness: Readiness::default(),
@@ -241,6 +245,9 @@ impl Node {
             slot.reported_status_version = status_version;
             self.cluster.mark_room_changed(slot.room_id);
             monitor_contacts(&mut self.context, slot.room.get_replica());
+            let members = slot.room.get_replica().get_members().filter(|_| !slot.room.get_replica().is_removed());
+            let addresses = members.map(|member| member.client_address).collect();
+            self.redirects.update_room(self.context.now_us, index, slot.room_id, addresses);
             if slot.is_live_and_led() {
                 self.repair.add_led_room(slot.room_id);
             }

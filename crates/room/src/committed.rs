@@ -160,6 +160,10 @@ impl CommittedLog {
                 && replica
                     .get_last_recovery()
                     .is_some_and(|recovery| (old_length + 1..=length).contains(&recovery.length));
+            // A follower that restarts before it knows of this commit needs witnesses, who leave once they have the end.
+            if self.ending.is_some_and(|ending| ending.length > old_length) {
+                replica.announce_lengths();
+            }
             if self.is_stable_without_acknowledgement {
                 replica.mark_stable(self.get_length());
             }

@@ -19,6 +19,7 @@
 
 mod committed;
 mod delivery;
+mod final_delivery;
 mod host;
 mod message;
 mod presence;

@@ -9,6 +9,7 @@ use framelog_replication::Replica;
 use crate::Host;
 use crate::committed::CommittedLog;
 use crate::delivery::Delivery;
+use crate::final_delivery::FinalDelivery;
 use crate::presence::Presence;
 use crate::recovery::Recovery;
 use crate::relay::Relay;
@@ -40,6 +41,7 @@ pub struct Room {
 struct ColdComponents {
     relay: Relay,
     recovery: Recovery,
+    final_delivery: FinalDelivery,
 }
 
 impl Room {

@@ -3,6 +3,7 @@
 mod checksums;
 mod features;
 mod history_files;
+mod match_end;
 mod netcode;
 mod offline;
 mod player;

@@ -137,6 +137,10 @@ impl World {
         }
     }
 
+    pub fn get_node(&mut self, index: usize) -> &mut Node {
+        &mut self.nodes[index]
+    }
+
     pub fn get_room(&self) -> &CreatedRoom {
         self.room.as_ref().unwrap()
     }

@@ -7,7 +7,7 @@ use framelog_protocol::{Grant, Member, MemberId, RoomId};
 
 use super::{Operation, Outcome, Round, SILENCE_TIMEOUT_US, STRAGGLER_TIMEOUT_US};
 use crate::host::list_client_addresses;
-use crate::message::{Context, REPLAY_PIECE_BYTES, Reply, Request};
+use crate::message::{Context, Message, REPLAY_PIECE_BYTES, Reply, Request};
 use crate::view::{Shard, View};
 use crate::{ApiError, ApiResponse, NodeState, RoomLocation, UnavailableReason};
 
@@ -135,6 +135,9 @@ impl RoomQuery {
                 return None;
             }
             if !is_current && !matches!(self.kind, QueryKind::Locate | QueryKind::SpectatorToken { .. }) {
+                if self.failed_holders.is_empty() && round.is_complete() {
+                    context.send_message(&holder, Message::RecoverResult(self.room_id));
+                }
                 return self.retry_later(round, context);
             }
         }

@@ -4,8 +4,10 @@
 use std::fmt;
 
 use framelog_room::Room;
+use rustc_hash::FxHashSet;
 
 use super::Node;
+use crate::failure_detector::Peer;
 
 /// A room that was placed here just before the drain began may be on its way for this long. By then the node has
 /// also heard of the drains that began with its own.
@@ -13,6 +15,9 @@ const ANNOUNCEMENT_DURATION_US: u64 = 100_000;
 /// A draining node from which nothing has moved for this long has nowhere to move the rest. It exceeds the handover,
 /// for which a new leader keeps its predecessor.
 const MOVE_TIMEOUT_US: u64 = 1_000_000;
+
+/// A recovery that needs no client takes less than this.
+const MAX_AWAITED_RECOVERY_US: u64 = 5_000_000;
 
 /// What a draining node still holds alone.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -22,6 +27,8 @@ struct Remainder {
     undelivered_room_count: usize,
     replay_count: usize,
     has_directory_records: bool,
+    /// An absent client of a room that has moved may know no server that stays.
+    has_redirects: bool,
 }
 
 impl Remainder {
@@ -53,12 +60,14 @@ impl fmt::Display for DrainError {
             FailureCause::NoServerStays => "all other servers are draining or have left".to_owned(),
             FailureCause::Interrupted => "the server was told to stop".to_owned(),
         };
-        let Remainder { has_live_rooms, undelivered_room_count, replay_count, has_directory_records } = self.remainder;
+        let Remainder { has_live_rooms, undelivered_room_count, replay_count, has_directory_records, has_redirects } =
+            self.remainder;
         let items = [
             has_live_rooms.then(|| "live rooms".to_owned()),
             (undelivered_room_count > 0).then(|| format!("the last frames of {undelivered_room_count} ended rooms")),
             (replay_count > 0).then(|| format!("{replay_count} results and replays")),
             has_directory_records.then(|| "directory records".to_owned()),
+            has_redirects.then(|| "redirects for absent players".to_owned()),
         ];
         let items = Vec::from_iter(items.into_iter().flatten()).join(", ");
         write!(
@@ -78,6 +87,7 @@ pub(super) struct Drain {
     remainder: Remainder,
     is_complete: bool,
     uploaded_byte_total: u64,
+    pending_publication_count: Option<usize>,
 }
 
 impl Node {
@@ -88,7 +98,13 @@ impl Node {
             (self.context.transport.condition.is_draining, self.repair.last_move_us) = (true, now_us);
             self.cluster.begin_drain();
             let remainder = self.measure_remainder();
-            self.drain = Some(Drain { progress_us: now_us, remainder, is_complete: false, uploaded_byte_total: 0 });
+            self.drain = Some(Drain {
+                progress_us: now_us,
+                remainder,
+                is_complete: false,
+                uploaded_byte_total: 0,
+                pending_publication_count: None,
+            });
         }
     }
 
@@ -135,27 +151,37 @@ impl Node {
         let has_replicas = self.iter_live_rooms().next().is_some();
         let quiet_us = if has_replicas { MOVE_TIMEOUT_US } else { ANNOUNCEMENT_DURATION_US };
         self.cluster.set_moving_live_rooms(has_replicas && now_us < self.repair.last_move_us + MOVE_TIMEOUT_US);
+        let pending_publication_count = self.cluster.count_pending_publications();
         let Some(drain) = &mut self.drain else { return };
         if remainder != drain.remainder {
             tracing::debug!(?remainder, "the drain's remainder changed");
         }
         // Rooms that go on ending add replays, so their acknowledgements are no progress while live rooms are stuck.
+        let has_published = pending_publication_count
+            .is_none_or(|count| drain.pending_publication_count.is_none_or(|previous_count| count < previous_count));
+        // These waits end by themselves, one reconnect window after a move or after a client's last progress.
+        let is_awaiting_clients = remainder.has_redirects || remainder.undelivered_room_count > 0;
         let has_progressed = uploaded_byte_total > drain.uploaded_byte_total
-            || !remainder.has_live_rooms && remainder.count_items() < drain.remainder.count_items();
+            || !remainder.has_live_rooms
+                && (remainder.count_items() < drain.remainder.count_items()
+                    || remainder.has_directory_records && has_published
+                    || is_awaiting_clients);
         *drain = Drain {
             progress_us: if has_progressed { now_us } else { drain.progress_us.max(self.repair.last_move_us) },
             remainder,
             is_complete: remainder == Remainder::default() && now_us >= self.repair.last_move_us + quiet_us,
             uploaded_byte_total,
+            pending_publication_count,
         };
     }
 
     fn measure_remainder(&self) -> Remainder {
         let mut remainder = Remainder {
-            has_live_rooms: !self.are_live_rooms_handed_over(),
+            has_live_rooms: self.iter_live_rooms().any(|slot| self.is_replica_needed(&slot.room)),
             undelivered_room_count: 0,
             replay_count: self.cluster.count_replays_to_hand_over(),
             has_directory_records: !self.cluster.is_directory_handed_over(),
+            has_redirects: self.is_needed_for_redirects(),
         };
         let now_us = self.context.now_us;
         for (room_id, room) in self.get_rooms() {
@@ -166,6 +192,28 @@ impl Node {
                 usize::from(room.has_undelivered_frames(now_us) && !self.has_staying_replica(room));
         }
         remainder
+    }
+
+    /// A recovery needs the log of a restarted node too, although that node has no vote. A replica that has found no
+    /// leader, and that no client asks for, is left over from an interrupted creation or an old disk.
+    fn is_replica_needed(&self, room: &Room) -> bool {
+        let replica = room.get_replica();
+        let Some(since_us) = room.get_leaderless_since_us() else { return !self.is_replica_handed_over(replica) };
+        replica.get_log().get_length() > 0
+            && (replica.has_client_contact() || self.context.now_us <= since_us + MAX_AWAITED_RECOVERY_US)
+    }
+
+    fn is_needed_for_redirects(&self) -> bool {
+        let is_leaving = |peer: &Peer| peer.suspected_since_us.is_some() || peer.condition.is_draining;
+        let members = self.cluster.iter_staying_members();
+        let members = members.filter(|member| !self.context.detector.get_peer(member.id).is_some_and(is_leaving));
+        let addresses = FxHashSet::from_iter(members.map(|member| member.client_address));
+        let local_address = self.context.get_local().client_address;
+        !self.cluster.has_bootstrap_address()
+            && !addresses.is_empty()
+            && self.redirects.is_last_known_address(local_address, |address| {
+                *address != local_address && addresses.contains(address)
+            })
     }
 
     /// The replicas of an ended room do not move.

@@ -131,6 +131,7 @@ impl Node {
             !is_expired
         });
         context.transport.release_unused_memory(context.now_us);
+        self.redirects.remove_expired(context.now_us);
         self.locations.finish_cycle(context.now_us);
         self.reachability.finish_cycle(context.now_us);
         let (load, server_id) =

@@ -125,14 +125,11 @@ impl Node {
             && replica.get_members().all(|voter| voter.id == leaving_id || is_staying(voter))
     }
 
-    /// Returns whether each live room in which this draining node still votes has another leader, which has confirmed
-    /// that the other two copies count.
-    pub(super) fn are_live_rooms_handed_over(&self) -> bool {
+    /// Returns whether this draining node has no vote, or another leader has confirmed that the other two copies count.
+    pub(super) fn is_replica_handed_over(&self, replica: &Replica) -> bool {
         let is_confirmed = |leader: &Member| self.peer_reports.drain_confirmations.contains_key(&leader.id);
-        self.iter_live_rooms().map(|slot| slot.room.get_replica()).all(|replica| {
-            !replica.is_voter(self.context.get_local().id)
-                || !replica.is_changing_membership() && replica.get_leader().is_some_and(is_confirmed)
-        })
+        !replica.is_voter(self.context.get_local().id)
+            || !replica.is_changing_membership() && replica.get_leader().is_some_and(is_confirmed)
     }
 
     pub(super) fn iter_live_rooms(&self) -> impl Iterator<Item = &Slot> {

@@ -32,6 +32,13 @@ impl Replica {
         self.stable_length > old_length
     }
 
+    /// Has a leader send its commit and stable lengths at once. Otherwise they wait for an entry or a retransmission.
+    pub fn announce_lengths(&mut self) {
+        let RoleState::Leader(leader) = &mut self.role else { return };
+        let peers = leader.peers.iter_mut().filter(|peer| peer.matched_length == self.log.get_length());
+        peers.for_each(|peer| peer.request_append());
+    }
+
     /// Has the stable length, and so the commit of those entries, survive a restart.
     pub fn write_stable_length(&self, host: &mut impl Host) {
         write_stable_length(self.log.get_position(self.stable_length), host);

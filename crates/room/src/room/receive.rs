@@ -26,6 +26,7 @@ impl Room {
         host: &mut impl Host,
     ) -> bool {
         self.replica.note_client_contact();
+        self.cold.final_delivery.handle_grant(hello.grant);
         let claim_count =
             self.get_newest_history().map_or(0, |history| history.get_claim_count(hello.grant.get_seats()));
         if !hello.is_contact_only {
@@ -53,6 +54,10 @@ impl Room {
             &mut self.timers,
             host,
         )?;
+        if let Some(end_length) = self.get_end_length() {
+            let length = upstream.acknowledged_length.min(end_length);
+            self.cold.final_delivery.handle_acknowledgement(now_us, connection_id, length);
+        }
         if sender.seats.is_empty() {
             return Ok(true);
         }

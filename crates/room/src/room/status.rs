@@ -73,8 +73,18 @@ impl Room {
     }
 
     /// Returns whether the match has ended, and a spectator or a player who may still return lacks its last frames.
+    /// Clients that keep sending and get no further count only for one reconnect window.
     pub fn has_undelivered_frames(&self, now_us: u64) -> bool {
-        self.committed.has_ended() && (self.has_active_spectators() || self.has_unfinished_players(now_us))
+        self.committed
+            .get_ended_us()
+            .is_some_and(|ended_us| now_us < self.cold.final_delivery.get_deadline_us(ended_us))
+            && (self.has_active_spectators() || self.has_unfinished_players(now_us))
+    }
+
+    /// Returns whether the log has an end that is not known to be committed.
+    pub fn has_uncommitted_end(&self) -> bool {
+        !self.committed.has_ended()
+            && self.committed.decode_log(self.replica.get_log()).is_ok_and(|history| history.has_ended())
     }
 
     /// Returns the log length that includes the end of the room, once that is committed.

@@ -1,0 +1,103 @@
+//! The end of a match through restarts and drains.
+
+use framelog_client::SessionState;
+use framelog_cluster::{ApiRequest, ApiResponse};
+
+use crate::world::{SETTINGS, World};
+
+const DRAIN_TIMEOUT_US: u64 = 3_000_000;
+
+fn end_room(world: &mut World) -> ApiResponse {
+    world.call_api(ApiRequest::EndRoom { room_id: world.get_room().room_id })
+}
+
+/// Has the leader end the room, and returns its index as soon as it has committed the end.
+fn commit_end(world: &mut World) -> usize {
+    let (room_id, now_us) = (world.get_room().room_id, world.now_us);
+    let leader = (0..3).find(|&index| world.get_node(index).get_room(room_id).unwrap().get_replica().is_leader());
+    let leader = leader.unwrap();
+    world.get_node(leader).handle_api_request(now_us, 0, ApiRequest::EndRoom { room_id });
+    while world.get_node(leader).get_room(room_id).unwrap().get_end_length().is_none() {
+        world.run_for_ms(1);
+    }
+    leader
+}
+
+fn begin_drain(world: &mut World, index: usize) {
+    let now_us = world.now_us;
+    world.get_node(index).begin_drain(now_us);
+}
+
+fn describe_remainder(world: &mut World, index: usize) -> String {
+    world.get_node(index).get_drain_interruption().map(|error| error.to_string()).unwrap_or_default()
+}
+
+#[test]
+fn followers_learn_of_the_committed_end_within_one_hop() {
+    let mut world = World::with_room(SETTINGS, Vec::new());
+    let leader = commit_end(&mut world);
+    world.is_running[leader] = false;
+    world.run_for_ms(2);
+    [1, 2].into_iter().for_each(|offset| world.restart_node((leader + offset) % 3));
+    world.run_for_ms(3000);
+    assert!(matches!(end_room(&mut world), ApiResponse::Room(info) if info.has_ended()));
+}
+
+#[test]
+fn a_request_recovers_the_only_log_of_a_room_if_that_has_an_end() {
+    for has_end in [true, false] {
+        let mut world = World::with_room(SETTINGS, Vec::new());
+        let survivor = if has_end { commit_end(&mut world) } else { 0 };
+        // The first batch holds the boot id, so these two disks look as if the room never reached them.
+        [1, 2].into_iter().for_each(|offset| world.restart_node_with_old_disk((survivor + offset) % 3, 1));
+        world.restart_node(survivor);
+        world.run_for_ms(3000);
+        assert_eq!(matches!(end_room(&mut world), ApiResponse::Room(_)), has_end);
+    }
+}
+
+#[test]
+fn the_last_replica_waits_one_window_for_a_player_that_lacks_the_end() {
+    for does_downlink_recover in [true, false] {
+        let mut world = World::start_match();
+        let leader = world.get_leader();
+        world.players[0].downlink.is_blocked = [true; 3];
+        end_room(&mut world);
+        (0..3).for_each(|index| begin_drain(&mut world, index));
+        world.run_for_ms(17_000);
+        assert!(describe_remainder(&mut world, leader).contains("the last frames of 1 ended rooms"));
+        assert_eq!(world.get_node(leader).find_drain_failure(DRAIN_TIMEOUT_US), None);
+        world.players[0].downlink.is_blocked = [!does_downlink_recover; 3];
+        world.run_for_ms(if does_downlink_recover { 2000 } else { 6000 });
+        assert_eq!(world.players[0].session.get_state() == SessionState::Ended, does_downlink_recover);
+        assert!(!describe_remainder(&mut world, leader).contains("last frames"));
+    }
+}
+
+#[test]
+fn a_drain_times_out_while_a_paused_match_needs_the_log_even_after_a_restart() {
+    for is_restarted in [false, true] {
+        let mut world = World::start_match();
+        world.is_running = [true, false, false];
+        if is_restarted {
+            world.restart_node(0);
+        }
+        world.run_for_ms(4000);
+        begin_drain(&mut world, 0);
+        world.run_for_ms(2500);
+        assert_eq!(world.get_node(0).find_drain_failure(DRAIN_TIMEOUT_US), None);
+        world.run_for_ms(1000);
+        let message = world.get_node(0).find_drain_failure(DRAIN_TIMEOUT_US).unwrap().to_string();
+        assert!(message.contains("no progress for 3 s") && message.contains("live rooms"), "{message}");
+    }
+}
+
+#[test]
+fn a_leftover_replica_without_leader_or_client_does_not_block_a_drain() {
+    let mut world = World::with_room(SETTINGS, Vec::new());
+    [1, 2].into_iter().for_each(|index| world.wipe_node(index));
+    world.run_for_ms(3000);
+    begin_drain(&mut world, 0);
+    world.run_for_ms(4000);
+    assert!(world.get_node(0).is_drained(), "{}", describe_remainder(&mut world, 0));
+}

@@ -1,0 +1,74 @@
+//! A client that is away while its room moves knows only the room's former replicas. One of those must keep running
+//! until the reconnect window has passed, to redirect it. See journal/drains.md.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use framelog_protocol::{RECONNECT_WINDOW_MS, RoomId};
+
+use crate::room_table::SlotIndex;
+
+/// The reconnect window, and the time for the search that precedes a redirect.
+const REDIRECT_DURATION_US: u64 = RECONNECT_WINDOW_MS as u64 * 1000 + 1_000_000;
+
+/// The client addresses of a room's replicas, sorted.
+type ReplicaAddresses = Box<[SocketAddr]>;
+
+#[derive(Debug, Default)]
+pub(super) struct Redirects {
+    /// By slot index.
+    current_sets: Vec<Option<(RoomId, ReplicaAddresses)>>,
+    /// The sets that rooms have left, each with the time until which a client may know no other address.
+    former_sets: BTreeMap<ReplicaAddresses, u64>,
+}
+
+impl Redirects {
+    /// Notes the addresses of a room's replicas. There are none once the local replica is removed.
+    pub fn update_room(&mut self, now_us: u64, index: SlotIndex, room_id: RoomId, mut addresses: Vec<SocketAddr>) {
+        addresses.sort_unstable();
+        addresses.dedup();
+        let index = index as usize;
+        self.current_sets.resize(self.current_sets.len().max(index + 1), None);
+        if let Some((former_room_id, former_set)) = self.current_sets[index].take()
+            && former_room_id == room_id
+            && !former_set.is_empty()
+            && *former_set != *addresses
+        {
+            self.former_sets.insert(former_set, now_us + REDIRECT_DURATION_US);
+        }
+        self.current_sets[index] = Some((room_id, addresses.into()));
+    }
+
+    pub fn remove_expired(&mut self, now_us: u64) {
+        self.former_sets.retain(|_, expiry_us| now_us < *expiry_us);
+    }
+
+    /// Returns whether a client may know `local_address` and no address for which `is_staying` holds.
+    pub fn is_last_known_address(&self, local_address: SocketAddr, is_staying: impl Fn(&SocketAddr) -> bool) -> bool {
+        self.former_sets.keys().any(|set| set.contains(&local_address) && !set.iter().any(&is_staying))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_last_address_of_a_former_set_is_needed_until_the_window_has_passed() {
+        let get_address = |port: u16| SocketAddr::from(([10, 0, 0, 1], port));
+        let is_needed = |redirects: &Redirects, first_staying_port: u16| {
+            redirects.is_last_known_address(get_address(1), |address| address.port() >= first_staying_port)
+        };
+        let mut redirects = Redirects::default();
+        // Another room in the same slot, and another order, are no moves.
+        for (room_id, ports) in [(7, [1, 2, 0]), (8, [1, 2, 3]), (8, [3, 2, 1])] {
+            redirects.update_room(0, 5, RoomId(room_id), ports.map(get_address).into());
+        }
+        assert!(!is_needed(&redirects, 4));
+        redirects.update_room(0, 5, RoomId(8), [1, 2, 4].map(get_address).into());
+        redirects.remove_expired(REDIRECT_DURATION_US - 1);
+        assert!(is_needed(&redirects, 4) && !is_needed(&redirects, 3));
+        redirects.remove_expired(REDIRECT_DURATION_US);
+        assert!(!is_needed(&redirects, 4));
+    }
+}
