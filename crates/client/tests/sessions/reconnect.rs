@@ -270,10 +270,10 @@ fn clock_jump_after_a_return_in_a_pause_does_not_shorten_the_window() {
 #[test]
 fn frames_that_a_roommate_queued_in_a_power_loss_do_not_shorten_the_window() {
     // The nodes that restart again once the queued frames are confirmed, counted from the leader.
-    for second_restart_count in [0, 1, 3] {
+    for (tick_hz, second_restart_count) in [(10, 0), (10, 3), (2, 1), (2, 3)] {
         for (absence_ms, is_seated) in [(19_000, true), (24_000, false)] {
-            let config = SessionConfig { prediction_window_frames: 100, ..SessionConfig::default() };
-            let mut world = World::with_players(SETTINGS.with_tick_hz(10), config);
+            let config = SessionConfig { prediction_window_frames: 10 * tick_hz, ..SessionConfig::default() };
+            let mut world = World::with_players(SETTINGS.with_tick_hz(tick_hz).with_frame_limit(10_000), config);
             world.run_for_ms(3000);
             pause_majority_for_10_s(&mut world);
             world.players[0].set_link_up(false);
@@ -282,7 +282,11 @@ fn frames_that_a_roommate_queued_in_a_power_loss_do_not_shorten_the_window() {
             let leader = world.get_leader();
             (0..second_restart_count).for_each(|offset| world.restart_node((leader + offset) % 3));
             let state = reconnect_after(&mut world, absence_ms - 4000);
-            assert_eq!(state != SEAT_EXPIRED, is_seated, "{second_restart_count} restarts, {absence_ms} ms");
+            assert_eq!(
+                state != SEAT_EXPIRED,
+                is_seated,
+                "{tick_hz} Hz, {second_restart_count} restarts, {absence_ms} ms"
+            );
         }
     }
 }
