@@ -104,6 +104,7 @@ impl Simulation {
             }
             Episode::ScaleIn => {
                 let removed_count = 1 + random.draw_index(servers.len() - MIN_SERVER_COUNT);
+                servers.retain(|&server| !self.servers[server].is_bootstrap_server());
                 self.run_scale_in(&servers[..removed_count], random)
             }
             Episode::ScaleOut => self.run_scale_out(&servers, random),

@@ -108,6 +108,8 @@ impl Variation {
         if self.episodes.contains(&Episode::ScaleIn) {
             // A server with an empty disk needs a seed address that the scale-in has not removed.
             shape.settings.seed_server_count = size.servers + size.spare_servers;
+            // A client whose token names only removed servers needs a bootstrap address.
+            shape.settings.bootstrap_server = Some(random.draw_index(size.servers));
         }
         shape.thread_counts.resize(size.servers + size.spare_servers, 1);
     }

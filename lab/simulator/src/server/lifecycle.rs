@@ -191,6 +191,10 @@ impl Server {
         let cluster = ClusterConfig {
             seed_addresses: seed_servers.map(|server| get_node_address(server, 0, SocketKind::Peer).into()).collect(),
             room_capacity: self.settings.room_capacity,
+            bootstrap_address: self
+                .settings
+                .bootstrap_server
+                .map(|server| get_node_address(server, 0, SocketKind::Client).into()),
             ..ClusterConfig::default()
         };
         let key_ring = self.settings.key_rings[self.start_count.min(self.settings.key_rings.len()) - 1].clone();
@@ -204,6 +208,10 @@ impl Server {
             random_seed: self.link.stream.random(),
             cluster,
         }
+    }
+
+    pub fn is_bootstrap_server(&self) -> bool {
+        self.settings.bootstrap_server == Some(self.index)
     }
 
     fn begin_drain(&mut self, now_us: u64) {

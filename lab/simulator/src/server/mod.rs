@@ -31,6 +31,8 @@ pub(crate) struct ServerSettings {
     /// A server uses one for each of its starts, and the last one from then on.
     pub key_rings: Vec<KeyRing>,
     pub seed_server_count: usize,
+    /// The server whose client address is the bootstrap address. No scale-in of a seed removes it.
+    pub bootstrap_server: Option<usize>,
     pub room_capacity: u32,
     pub segment_bytes: usize,
     pub flush_threshold_bytes: usize,
@@ -49,6 +51,7 @@ impl ServerSettings {
         Self {
             key_rings: vec![KeyRing::new(["the secret of a simulated cluster"]).expect("the secret is long enough")],
             seed_server_count: server_count.min(3),
+            bootstrap_server: None,
             room_capacity: ClusterConfig::default().room_capacity,
             segment_bytes: DEFAULT_SEGMENT_BYTES,
             flush_threshold_bytes: HistoryConfig::DEFAULT_FLUSH_THRESHOLD_BYTES,
