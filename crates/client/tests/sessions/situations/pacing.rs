@@ -76,18 +76,24 @@ pub fn start_slow_device_match(roommate_change_probability: f64) -> World {
 
 #[test]
 fn rollbacks_of_a_slow_device_do_not_deepen_each_other() {
-    let results = [0.15, 0.4, 1.0].map(|change_probability| {
-        let mut world = start_slow_device_match(change_probability);
-        world.run_for_ms(5000);
-        world.measure_for_ms(20_000);
-        world.assert_histories_agree();
-        world.players[1].assert_plays_cleanly(1200);
-        let stats = &world.players[0].stats;
-        let result = (stats.step_frames.len() / 20, stats.max_rollback_frames, stats.missed_count);
-        println!("change probability {change_probability}: (fps, deepest rollback, missed inputs) = {result:?}");
-        result
-    });
-    for (frames_per_s, max_rollback_frames, missed_count) in results {
-        assert!(frames_per_s >= 12 && max_rollback_frames <= 7 && missed_count == 0, "{results:?}");
+    for (change_probability, min_frames_per_s, max_rollback_frames) in [(0.15, 38, 7), (0.4, 20, 8), (1.0, 15, 6)] {
+        // The split of the round trip shifts the ticks against the rendered frames.
+        for shift_us in [0, 3000, 6000, 9000, 12_000, 15_000] {
+            let mut world = start_slow_device_match(change_probability);
+            world.players[0].uplink.delay_us += shift_us;
+            world.players[0].downlink.delay_us -= shift_us;
+            world.run_for_ms(5000);
+            world.measure_for_ms(20_000);
+            world.assert_histories_agree();
+            world.players[1].assert_plays_cleanly(1200);
+            let stats = &world.players[0].stats;
+            let frames_per_s = stats.step_frames.len() / 20;
+            println!(
+                "change probability {change_probability}: {frames_per_s} fps, depth {}",
+                stats.max_rollback_frames
+            );
+            assert!(frames_per_s >= min_frames_per_s && stats.max_rollback_frames <= max_rollback_frames);
+            assert_eq!(stats.missed_count, 0);
+        }
     }
 }
