@@ -103,6 +103,8 @@ pub(crate) struct RoomSummary {
     pub leader_changes: Vec<(SocketAddr, u64)>,
     /// Long intervals in which a player was connected and no client received a new frame.
     pub stalls: Vec<Interval>,
+    /// Like `stalls`, but two are one if no input sent after the first was confirmed before the second.
+    pub pauses: Vec<Interval>,
     pub clients: Vec<ClientSummary>,
 }
 

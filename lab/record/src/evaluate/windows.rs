@@ -102,7 +102,7 @@ fn locate_fault<'a>(timeline: &Timeline, record: &'a FaultRecord, room: &RoomSum
             true => resumed_us.max(stall.end_us),
             false => resumed_us,
         };
-        room.stalls.iter().fold(heal_us, extend)
+        room.pauses.iter().fold(heal_us, extend)
     });
     let end_us = match record.expect {
         Expectation::None => record.start_us,

@@ -94,6 +94,24 @@ fn a_permitted_pause_must_end_after_its_heal() {
 }
 
 #[test]
+fn a_pause_lasts_until_an_input_sent_after_it_is_confirmed() {
+    let mut run = Run::from_script(Script { stall_us: 10 * SECOND_US..13 * SECOND_US, ..Script::default() });
+    let first_queued_frame = 539;
+    for step in &mut run.rooms[0].steps {
+        if let ClientEvent::FrameReceived { frame, .. } = step.event
+            && let Some(index @ 0..5) = frame.checked_sub(first_queued_frame)
+        {
+            step.time_us = 12 * SECOND_US + u64::from(index) * 40_000;
+        }
+    }
+    run.add_fault(Expectation::Pause, 9 * SECOND_US..9_800_000);
+    assert_missed_gates(&run, &["stall_max_ms"]);
+    run.add_fault(Expectation::Pause, 10 * SECOND_US..12 * SECOND_US);
+    assert_missed_gates(&run, &[]);
+    assert_eq!(run.check().metrics.get("resume_max_ms"), Some(1000.0));
+}
+
+#[test]
 fn creations_that_time_out_in_the_warm_up_fail_the_run() {
     let mut run = Run::from_script(Script::default());
     run.scenario.warmup_s = 5.0;

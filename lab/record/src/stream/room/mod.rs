@@ -21,6 +21,8 @@ const CATCH_UP_SLACK_US: u64 = 200_000;
 const RECENT_FRAME_COUNT: usize = 32;
 /// Shorter stalls of a whole room are not kept, nor those under three ticks.
 const MIN_STALL_US: u64 = 50_000;
+/// A gap that exceeds a tick by this much violates P9 at 10 Hz or less, so it is a pause even if under three ticks.
+const MIN_SLOW_TICK_PAUSE_US: u64 = 200_000;
 
 /// What all rooms of a shard share.
 pub(crate) struct StreamContext {
@@ -60,6 +62,8 @@ pub(crate) struct RoomChecker {
     /// The leader that a client has learned of most recently.
     leader: Option<SocketAddr>,
     min_stall_us: u64,
+    /// When the newest confirmed input was sent. A frame without inputs counts with the time of its receipt.
+    newest_input_sent_us: u64,
     /// The start of the current wait for a new frame. `None` while no player is connected, and outside the match.
     waiting_since_us: Option<u64>,
     /// The time in which the match ran with no player connected, less the frames received since. The room may have
@@ -82,6 +86,7 @@ impl RoomChecker {
             source_runs: Vec::new(),
             leader_changes: Vec::new(),
             stalls: Vec::new(),
+            pauses: Vec::new(),
             clients: Vec::new(),
         };
         Self {
@@ -94,6 +99,7 @@ impl RoomChecker {
             recent_change_masks: [0; RECENT_FRAME_COUNT],
             leader: None,
             min_stall_us: MIN_STALL_US.max(3 * summary.get_period_us()),
+            newest_input_sent_us: 0,
             waiting_since_us: None,
             unobserved_us: 0,
             unobserved_since_us: None,
@@ -307,6 +313,12 @@ impl RoomChecker {
         if wait.get_duration_us() > self.min_stall_us {
             self.summary.stalls.push(wait);
         }
+        if wait.get_duration_us() > self.min_stall_us.min(self.summary.get_period_us() + MIN_SLOW_TICK_PAUSE_US) {
+            match self.summary.pauses.last_mut() {
+                Some(pause) if self.newest_input_sent_us < pause.end_us => pause.end_us = now_us,
+                _ => self.summary.pauses.push(wait),
+            }
+        }
     }
 
     #[inline]
@@ -373,6 +385,7 @@ impl RoomChecker {
         self.summary.play_time.get_or_insert(Interval::new(now_us, now_us)).end_us = now_us;
         context.totals.confirmed_frame_count += u64::from(context.measured_time.contains(now_us));
         self.end_waiting(now_us);
+        self.newest_input_sent_us = self.newest_input_sent_us.max(sent_us.unwrap_or(now_us));
         self.update_waiting(now_us);
         self.unobserved_us = self.unobserved_us.saturating_sub(self.summary.get_period_us());
     }
