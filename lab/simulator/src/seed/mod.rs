@@ -23,7 +23,7 @@ use framelog_scenario::{Scenario, SizeName, convert_ms_to_us};
 pub(crate) use self::backend::Backend;
 use self::faults::FaultGenerator;
 use self::shape::Shape;
-use self::stalls::{Phases, StallKind};
+use self::stalls::{Conditions, Phases, StallKind};
 pub use self::summary::{SeedSummary, run_seeds};
 pub use self::variation::FIRST_VARIED_SEED;
 use self::variation::Variation;
@@ -99,6 +99,7 @@ fn check_seed(outcome: &mut SeedOutcome) -> Result<(), String> {
            "seed {}",
            outcome.seed
        );
+    let conditions = Conditions::new(&scenario, &variation, has_reliable_players);
     let size = scenario.get_size(SizeName::SingleMachine);
     let mut simulation =
         Simulation::new(Arc::new(scenario), size, &thread_counts, settings, None).map_err(|error| error.to_string())?;
@@ -112,7 +113,7 @@ fn check_seed(outcome: &mut SeedOutcome) -> Result<(), String> {
         .add_count("client.checked_frame_receipts", report.metrics.get("checked_frame_receipts").unwrap_or(0.0) as u64);
     outcome.stall_us = report.metrics.get("stall_max_ms").map(convert_ms_to_us);
     tracing::info!("longest stalls: {:?}", report.longest_stalls);
-    outcome.excessive_stalls_us = phases.classify_stalls(&report.stalls, variation.has_distant_zones);
+    outcome.excessive_stalls_us = phases.classify_stalls(&report.stalls, &conditions);
     // A run that stops after the wipe leaves clients waiting, which excuses nothing else.
     let is_excused = |kind: &ViolationKind, message: &str| {
         let is_waiting = *kind == ViolationKind::UnexplainedRoomLosses

@@ -4,21 +4,57 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use framelog_record::{LongStall, MAX_STALL_US};
+use framelog_scenario::{Scenario, convert_ms_to_us};
+
+use super::variation::Variation;
+
+/// The round trips between servers that a failover adds: a poll, a vote and a first commit, and one more for a voter
+/// that lacks entries of the successor.
+const FAILOVER_ROUND_TRIP_COUNT: u64 = 4;
+/// With this much loss between servers, a failover often includes a retransmission.
+const MIN_HIGH_LOSS_PROBABILITY: f64 = 0.01;
+
+/// What a seed's shape means for its stalls.
+pub(super) struct Conditions {
+    max_stall_us: u64,
+    has_distant_zones: bool,
+    has_server_loss: bool,
+    has_absences: bool,
+}
+
+impl Conditions {
+    pub fn new(scenario: &Scenario, variation: &Variation, has_reliable_players: bool) -> Self {
+        let (infrastructure, has_distant_zones) = (&scenario.infrastructure, variation.has_distant_zones);
+        let round_trip_us =
+            if has_distant_zones { convert_ms_to_us(infrastructure.inter_zone_rtt_ms.get_bounds().1) } else { 0 };
+        Self {
+            max_stall_us: MAX_STALL_US + FAILOVER_ROUND_TRIP_COUNT * round_trip_us,
+            has_distant_zones,
+            has_server_loss: infrastructure.server_loss_probability >= MIN_HIGH_LOSS_PROBABILITY,
+            has_absences: !has_reliable_players,
+        }
+    }
+}
 
 /// The circumstances of a stall.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct StallKind {
     pub has_distant_zones: bool,
+    pub is_spectator: bool,
+    /// The client is a spectator, and players may be absent. While a replica lags, it waits for their acknowledgements.
+    pub may_lack_witnesses: bool,
+    pub has_server_loss: bool,
     /// The phase or episode in which the stall exceeded the limit.
     pub phase: &'static str,
-    pub is_spectator: bool,
 }
 
 impl fmt::Display for StallKind {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let role = if self.is_spectator { "spectator" } else { "player" };
         let zones = if self.has_distant_zones { ", distant zones" } else { "" };
-        formatter.pad(&format!("{}, {role}{zones}", self.phase))
+        let absences = if self.may_lack_witnesses { ", absences" } else { "" };
+        let loss = if self.has_server_loss { ", loss" } else { "" };
+        formatter.pad(&format!("{}, {role}{absences}{loss}{zones}", self.phase))
     }
 }
 
@@ -36,11 +72,18 @@ impl Phases {
     }
 
     /// Returns the duration of the longest of `stalls` of each kind that exceeds the limit.
-    pub fn classify_stalls(&self, stalls: &[LongStall], has_distant_zones: bool) -> BTreeMap<StallKind, u64> {
+    pub fn classify_stalls(&self, stalls: &[LongStall], conditions: &Conditions) -> BTreeMap<StallKind, u64> {
+        let Conditions { max_stall_us, has_distant_zones, has_server_loss, has_absences } = *conditions;
         let mut durations_us = BTreeMap::new();
-        for stall in stalls.iter().filter(|stall| stall.duration_us > MAX_STALL_US) {
-            let phase = self.find_phase(stall.end_us - (stall.duration_us - MAX_STALL_US));
-            let kind = StallKind { has_distant_zones, phase, is_spectator: stall.is_spectator };
+        for stall in stalls.iter().filter(|stall| stall.duration_us > max_stall_us) {
+            let phase = self.find_phase(stall.end_us - (stall.duration_us - max_stall_us));
+            let kind = StallKind {
+                has_distant_zones,
+                has_server_loss,
+                phase,
+                is_spectator: stall.is_spectator,
+                may_lack_witnesses: stall.is_spectator && has_absences,
+            };
             tracing::info!("STALL ({kind}) {}", stall.description);
             let duration_us = durations_us.entry(kind).or_default();
             *duration_us = stall.duration_us.max(*duration_us);

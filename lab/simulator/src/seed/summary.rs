@@ -99,7 +99,7 @@ impl fmt::Display for SeedSummary {
         }
         writeln!(
             formatter,
-            "{:<60}{:>8}{:>8}{:>8}  slowest seeds",
+            "{:<80}{:>8}{:>8}{:>8}  slowest seeds",
             "Stalls over the limit, ms", "seeds", "p50", "max"
         )?;
         for (kind, samples) in &self.excessive_stalls_us {
@@ -107,7 +107,7 @@ impl fmt::Display for SeedSummary {
             samples.sort_unstable_by(|left, right| right.cmp(left));
             let (count, median_ms, max_ms) = (samples.len(), samples[samples.len() / 2].0 / 1000, samples[0].0 / 1000);
             let seeds = Vec::from_iter(samples.iter().take(4).map(|(_, seed)| seed));
-            writeln!(formatter, "  {kind:<58}{count:>8}{median_ms:>8}{max_ms:>8}  {seeds:?}")?;
+            writeln!(formatter, "  {kind:<78}{count:>8}{median_ms:>8}{max_ms:>8}  {seeds:?}")?;
         }
         let (seed_count, failure_count) = (self.seed_count, self.failures.len());
         writeln!(
