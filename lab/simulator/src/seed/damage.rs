@@ -26,8 +26,11 @@ impl DamageTracker {
         let rooms = &simulation.get_invariants().rooms;
         let is_allowed = self.0.iter().filter(|(other, _)| **other != server).all(|(other, repairs)| {
             let both_servers = 1 << server | 1 << other;
-            let mut shared_rooms = rooms.iter().filter(|(_, room)| {
-                room.involved_servers & both_servers == both_servers && !room.get_committed_hashes().is_empty()
+            let mut shared_rooms = rooms.iter().filter(|(room_id, room)| {
+                // An acknowledgement in flight can still commit entry 0.
+                let may_exist = !room.get_committed_hashes().is_empty()
+                    || simulation.get_replicas(**room_id).any(|(_, replica)| replica.is_leader());
+                room.involved_servers & both_servers == both_servers && may_exist
             });
             shared_rooms.all(|(room_id, _)| repairs.get(room_id) == Some(&Repair::Done))
         });

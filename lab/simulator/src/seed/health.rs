@@ -35,7 +35,7 @@ impl Simulation {
         open_rooms.map(|(room_id, _)| *room_id).chain(self.get_sessions().map(Session::get_room_id))
     }
 
-    fn get_replicas(&self, room_id: RoomId) -> impl Iterator<Item = (MemberId, &Replica)> {
+    pub(super) fn get_replicas(&self, room_id: RoomId) -> impl Iterator<Item = (MemberId, &Replica)> {
         let threads = self.servers.iter().flat_map(|server| &server.threads);
         threads.filter_map(move |thread| Some((thread.member.id, thread.node.get_room(room_id)?.get_replica())))
     }
