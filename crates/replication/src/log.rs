@@ -277,7 +277,7 @@ impl Log {
         self.controls.push((self.get_length(), control));
     }
 
-    fn truncate(&mut self, length: u32) {
+    pub(crate) fn truncate(&mut self, length: u32) {
         self.tail.truncate(length);
         self.controls.retain(|(index, _)| *index < length);
         (self.last_control_index, self.last_ballot) =
