@@ -126,7 +126,7 @@ export class Session {
 
   /**
    * Lets the session choose the least input delay, up to `maxDelayFrames`, at which about 99% of confirmations roll
-   * back at most `rollbackBudgetFrames`.
+   * back at most `rollbackBudgetFrames`. Each tick after the first of one `advance` uses a frame of that budget.
    */
   setAutomaticInputDelay(
     rollbackBudgetFrames: number,

@@ -297,7 +297,7 @@ FramelogStatus framelog_session_set_press_mask(struct FramelogSession *session, 
 FramelogStatus framelog_session_set_input_delay(struct FramelogSession *session, uint32_t delay_frames);
 
 // Lets a live session choose the least input delay, up to `max_delay_frames`, at which about 99% of confirmations
-// roll back at most `rollback_budget_frames`.
+// roll back at most `rollback_budget_frames`. Each tick after the first of one advance uses a frame of that budget.
 FramelogStatus framelog_session_set_automatic_input_delay(struct FramelogSession *session,
                                                           uint32_t rollback_budget_frames,
                                                           uint32_t max_delay_frames);

@@ -209,7 +209,7 @@ pub unsafe extern "C" fn framelog_session_set_input_delay(
 }
 
 /// Lets a live session choose the least input delay, up to `max_delay_frames`, at which about 99% of confirmations
-/// roll back at most `rollback_budget_frames`.
+/// roll back at most `rollback_budget_frames`. Each tick after the first of one advance uses a frame of that budget.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn framelog_session_set_automatic_input_delay(
     session: *mut FramelogSession,
