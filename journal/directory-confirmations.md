@@ -64,6 +64,9 @@ Real processes on a busy machine, one run each: 400 requests in 20 s to healthy 
   A losing coordinator's phase 2 was refused by the owners and accepted by the other nodes. The owners then restarted and
   forgot the winner, and a search took the highest proposal that was left. With several rooms, a proposal now counts only
   if the nodes that have restarted or gone silent since cannot be a quorum. 1,000 seeds then passed.
+- **Equal lists of running nodes were not enough.** I had dropped the old comparison of list lengths as redundant. A server
+  with an empty disk never hears of nodes that are already down, so it was established 7 s after a partition had hidden a
+  room's two servers, and seed 168 made a second room. Holders now name the recently failed nodes.
 - Asking nodes that are listed as down made phase 2 start over before the wait for them had ended, without end.
 - An owner in a crash loop has a new boot id each time, so a request took it for an untried owner again and again.
 - A retry of a key that was long decided needed a search once two owners had changed, and failed beside a sick server in 3
@@ -77,6 +80,9 @@ Real processes on a busy machine, one run each: 400 requests in 20 s to healthy 
 | 404: a first leader published a room and lost it with its disk, before its followers knew that it was committed. | 5 | A listed holder that does not know the room is no denial. Only a withdrawal or an expiry is. |
 | 404, and elsewhere a second room: a drain removed the only replica of a room that could not recover. | 3 | A draining node tells the owners of its leaderless rooms, and they forward that like a key. |
 | A coordinator that reached only its caller kept the caller waiting, and then preempted its successor. | 4 | It is silent until a quorum answers, and repeats its ballot. |
+
+The next 40,000 seeds found that a key can have two such leaderless rooms, of which one overwrote the other. They also
+found an owner that suggested the same silent leader again and again; a coordinator now lets one of its followers lead.
 
 Two of the simulator's checks demanded what no system can give, and were narrowed.
 
@@ -98,6 +104,8 @@ key has a room, and in B it is new. B must get a room, because dead servers must
 | Two of them lost their disks | Entry 0 was on those two only, and the owners' memory is gone too. | The same servers lost their disks just before the first request. |
 | Three servers with empty disks know only each other | The rest of their cluster holds the room, out of reach. | They are a new cluster. |
 | A partition has lasted 10 minutes, or its minority was given new servers | The other side runs, and has bound the key. | The other side was destroyed, and an operator is rebuilding. |
+
+Seed 333 of `random_faults.rs`, beyond its default 64, reaches the third case: two new servers meet only a wiped one.
 
 The times (10 s, 60 s and 10 minutes) only choose how long B waits. A 404 has the first three pairs too, but no promise
 needs it promptly, so after a mass failure it waits for the whole retention.

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use framelog_protocol::{Member, MemberId};
+use framelog_protocol::{Member, MemberId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::NodeState;
@@ -15,6 +15,8 @@ use crate::view::{Shard, View, ViewEntry, is_one_server};
 
 /// The most shards that a confirmation can exclude.
 pub(crate) const MAX_PENDING_SHARD_COUNT: usize = 128;
+/// The most failed nodes that a reply names.
+pub(crate) const MAX_FAILED_NODE_COUNT: usize = 48;
 /// After this long a round goes without one server, or one silent zone, whose rooms the other copies have covered. It
 /// exceeds the time for which a failed node is awaited, so it matters only for nodes that gossip lists as running.
 const SINGLE_FAULT_TIMEOUT_US: u64 = 15_000_000;
@@ -28,8 +30,9 @@ const MAX_REPETITION_DELAY_US: u64 = 16_000_000;
 pub(crate) enum CompletenessMessage {
     /// A holder confirms only if its own [`View::running_fingerprint`] is the same, so that both mean the same owners.
     Request { round_id: u64, running_fingerprint: u64 },
-    /// Everything outside `pending_shards` is published. `None` confirms nothing yet.
-    Reply { round_id: u64, pending_shards: Option<Vec<Shard>> },
+    /// Everything outside `pending_shards` is published. `None` confirms nothing yet. `failed_node_ids` have failed
+    /// recently, which a node that started later does not learn from gossip.
+    Reply { round_id: u64, pending_shards: Option<Vec<Shard>>, failed_node_ids: Vec<NodeId> },
 }
 
 /// What the confirmations of one round do not cover.
@@ -47,6 +50,8 @@ struct ConfirmationRound {
     confirmed_members: BTreeSet<MemberId>,
     /// The nodes that have replied without confirming.
     busy_members: BTreeSet<MemberId>,
+    /// Whether a holder has named a failed node that the local list lacks.
+    has_unknown_failures: bool,
     last_asked_id: Option<MemberId>,
     exclusions: Exclusions,
 }
@@ -83,7 +88,8 @@ impl Completeness {
 
     /// Returns whether the first round since the start still needs a running node's confirmation.
     pub fn is_awaiting_running_nodes(&self, view: &View) -> bool {
-        let is_confirmed = |entry| self.round.as_ref().is_some_and(|round| round.is_confirmed(entry));
+        let is_confirmed =
+            |entry| self.round.as_ref().is_some_and(|round| round.has_unknown_failures || round.is_confirmed(entry));
         self.never_confirmed_shards.is_none()
             && view.has_majority
             && !view.get_entries().iter().filter(|entry| entry.state != NodeState::Down).all(is_confirmed)
@@ -94,9 +100,16 @@ impl Completeness {
         !self.lost_members.is_empty() && now_us < self.last_mass_failure_us + lifetime_us
     }
 
-    pub fn handle_reply(&mut self, sender_id: MemberId, round_id: u64, pending_shards: Option<Vec<Shard>>) {
+    pub fn handle_reply(
+        &mut self,
+        sender_id: MemberId,
+        round_id: u64,
+        pending_shards: Option<Vec<Shard>>,
+        has_unknown_failures: bool,
+    ) {
         let Some(round) = self.round.as_mut().filter(|round| round.started_us == round_id) else { return };
-        let Some(pending_shards) = pending_shards else {
+        round.has_unknown_failures |= has_unknown_failures;
+        let Some(pending_shards) = pending_shards.filter(|_| !has_unknown_failures) else {
             round.busy_members.insert(sender_id);
             return;
         };

@@ -22,6 +22,8 @@ pub(crate) const PUBLICATION_LIFETIME_S: u32 = 600;
 const PROMISE_LIFETIME_S: u32 = 10;
 /// How long a node that only took part in a search keeps the result. Owners and holders keep it for the room's life.
 const SEARCHED_BINDING_LIFETIME_S: u32 = 20;
+/// For one key. Each is an attempt that was interrupted.
+const MAX_STALLED_ROOM_COUNT: usize = 32;
 const SWEEP_INTERVAL_S: u32 = 5;
 /// These bits are 0 in the hash of a request without a key. It cannot be repeated, so it needs no search or majority.
 pub(crate) const KEYLESS_HASH_MASK: u128 = (1 << 56) - 1;
@@ -98,8 +100,8 @@ struct KeyRecord {
     promised: Ballot,
     accepted: Option<(Ballot, Box<KeyBinding>)>,
     accepted_us: u64,
-    /// A room that may have tokens, and whose last replica may have left with a draining node.
-    stalled_room_id: Option<RoomId>,
+    /// Rooms that may have tokens, and whose last replica may have left with a draining node.
+    stalled_room_ids: Vec<RoomId>,
     has_full_history: bool,
     expiry_s: u32,
     /// The hash of the owners that have been sent the binding.
@@ -144,7 +146,7 @@ impl Directory {
     pub fn is_unpublished(&self, room_id: RoomId) -> bool {
         let mut records = self.keys.range(Shard::from_room_id(room_id).get_hash_range());
         self.unpublished_rooms.contains_key(&room_id)
-            || records.any(|(_, record)| record.stalled_room_id == Some(room_id))
+            || records.any(|(_, record)| record.stalled_room_ids.contains(&room_id))
     }
 
     pub fn restart_owner_scan(&mut self) {
@@ -181,22 +183,22 @@ impl Directory {
         let (record, lifetime_s) = self.find_lasting_record(now_us, idempotency_hash)?;
         let binding =
             record.accepted.as_ref().filter(|_| has_key(idempotency_hash)).map(|(_, binding)| binding.clone());
-        let (is_chosen, stalled_room_id) =
-            (matches!(record.accepted, Some((Ballot::CHOSEN, _))), record.stalled_room_id);
-        (binding.is_some() || stalled_room_id.is_some()).then_some(Publication::Key {
+        let (is_chosen, stalled_room_ids) =
+            (matches!(record.accepted, Some((Ballot::CHOSEN, _))), record.stalled_room_ids.clone());
+        (binding.is_some() || !stalled_room_ids.is_empty()).then_some(Publication::Key {
             idempotency_hash,
             lifetime_s,
             binding,
             is_chosen,
-            stalled_room_id,
+            stalled_room_ids,
         })
     }
 
-    pub fn find_stalled_room(&self, idempotency_hash: u128) -> Option<RoomId> {
-        self.keys.get(&idempotency_hash)?.stalled_room_id
+    pub fn find_stalled_rooms(&self, idempotency_hash: u128) -> &[RoomId] {
+        self.keys.get(&idempotency_hash).map_or(&[], |record| &record.stalled_room_ids)
     }
 
-    /// Returns whether the key had no stalled room before.
+    /// Returns whether the room was added.
     pub fn insert_stalled_room(
         &mut self,
         now_us: u64,
@@ -205,7 +207,10 @@ impl Directory {
         lifetime_s: u32,
     ) -> bool {
         let record = self.renew_key(now_us, idempotency_hash, lifetime_s.min(PUBLICATION_LIFETIME_S));
-        record.stalled_room_id.replace(room_id).is_none()
+        let room_ids = &mut record.stalled_room_ids;
+        let is_added = room_ids.len() < MAX_STALLED_ROOM_COUNT && !room_ids.contains(&room_id);
+        room_ids.extend(is_added.then_some(room_id));
+        is_added
     }
 
     pub fn find_holders(&self, now_us: u64, room_id: RoomId) -> ArrayVec<NodeId, MAX_HOLDER_COUNT> {

@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 
 use framelog_protocol::{Member, RoomId};
 
-use crate::completeness::{CompletenessMessage, MAX_PENDING_SHARD_COUNT};
+use crate::NodeState;
+use crate::completeness::{CompletenessMessage, MAX_FAILED_NODE_COUNT, MAX_PENDING_SHARD_COUNT};
 use crate::directory::{KeyBinding, PUBLICATION_LIFETIME_S};
 use crate::message::{Context, Message};
 use crate::publisher::{Publication, PublicationMessage, RecordId};
@@ -112,8 +113,8 @@ impl State {
                 self.directory.publish_holder(self.now_us, room_id, sender.id.node_id, lifetime_s);
                 binding.into_iter().for_each(|binding| self.store_binding(binding, PUBLICATION_LIFETIME_S));
             }
-            Publication::Key { idempotency_hash, lifetime_s, binding, is_chosen, stalled_room_id } => {
-                if let Some(room_id) = stalled_room_id {
+            Publication::Key { idempotency_hash, lifetime_s, binding, is_chosen, stalled_room_ids } => {
+                for room_id in stalled_room_ids {
                     self.store_stalled_room(idempotency_hash, room_id, lifetime_s);
                 }
                 if let Some(binding) = binding {
@@ -161,11 +162,17 @@ impl State {
                     self.membership.request_sync(sender);
                 }
                 let pending_shards = self.list_pending_shards(context, sender, running_fingerprint);
-                let reply = CompletenessMessage::Reply { round_id, pending_shards };
+                let entries = self.membership.get_view().get_entries().iter();
+                let failed =
+                    entries.filter(|entry| entry.state == NodeState::Down && entry.may_have_unpublished_rooms());
+                let failed_node_ids = failed.map(|entry| entry.member.id.node_id).take(MAX_FAILED_NODE_COUNT).collect();
+                let reply = CompletenessMessage::Reply { round_id, pending_shards, failed_node_ids };
                 context.send_message(sender, Message::Completeness(reply));
             }
-            CompletenessMessage::Reply { round_id, pending_shards } => {
-                self.completeness.handle_reply(sender.id, round_id, pending_shards);
+            CompletenessMessage::Reply { round_id, pending_shards, failed_node_ids } => {
+                let has_unknown_failures =
+                    failed_node_ids.iter().any(|node_id| self.membership.get_view().get_entry(*node_id).is_none());
+                self.completeness.handle_reply(sender.id, round_id, pending_shards, has_unknown_failures);
             }
         }
     }

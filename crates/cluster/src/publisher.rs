@@ -44,7 +44,7 @@ pub(crate) enum Publication {
         lifetime_s: u32,
         binding: Option<Box<KeyBinding>>,
         is_chosen: bool,
-        stalled_room_id: Option<RoomId>,
+        stalled_room_ids: Vec<RoomId>,
     },
 }
 

@@ -140,7 +140,7 @@ impl State {
     fn describe_ownership(&mut self, idempotency_hash: u128) -> OwnerDetails {
         let shard = Shard::from_idempotency_hash(idempotency_hash);
         let is_established =
-            self.has_all_records(shard) && self.directory.find_stalled_room(idempotency_hash).is_none();
+            self.has_all_records(shard) && self.directory.find_stalled_rooms(idempotency_hash).is_empty();
         let owners = self.membership.get_view().get_owners(shard);
         OwnerDetails {
             established_owners: owners.iter().filter(|_| is_established).map(|owner| owner.id.node_id).collect(),
@@ -164,7 +164,7 @@ impl State {
         let mut room_ids = BTreeSet::from_iter(host.find_rooms(idempotency_hash));
         let evidence = room_ids.iter().map(describe_replica).chain(recorded.clone()).max_by_key(KeyEvidence::get_rank);
         room_ids.extend(recorded_binding.map(|binding| binding.room_id));
-        room_ids.extend(self.directory.find_stalled_room(idempotency_hash));
+        room_ids.extend(self.directory.find_stalled_rooms(idempotency_hash));
         let view = self.membership.get_view();
         let details = SearchDetails {
             room_ids: room_ids.into_iter().take(2).collect(),

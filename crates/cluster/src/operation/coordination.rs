@@ -6,7 +6,7 @@
 //! Owners keep their state in memory, and a new owner starts with none. Unless two owners confirm each other as
 //! established, every node therefore takes part in both phases, and searches its replicas in the first.
 
-use framelog_protocol::{Creation, Member};
+use framelog_protocol::{Creation, Member, MemberId};
 
 use super::search::SearchResult;
 use super::{
@@ -57,6 +57,8 @@ pub(crate) struct Coordination {
     unbound_fingerprint: Option<u64>,
     /// The untried suggestions, best last.
     placements: Vec<Placement>,
+    /// The first leaders that did not answer. An owner that still hears one suggests it again.
+    silent_leaders: Vec<MemberId>,
     /// Why the latest placement failed.
     refusal: UnavailableReason,
     /// The room that this coordinator created, and its first leader.
@@ -77,6 +79,7 @@ impl Coordination {
             quorum: Quorum::Owners(Vec::new()),
             unbound_fingerprint: None,
             placements: Vec::new(),
+            silent_leaders: Vec::new(),
             refusal: UnavailableReason::TooFewServers,
             created_room: None,
         }
@@ -234,9 +237,12 @@ impl Coordination {
             }
         };
         let is_awaited = |voter: &Member| round.iter_replies().all(|(sender, _)| sender != voter);
-        if !has_quorum && matches!(&self.quorum, Quorum::Owners(voters) if !voters.iter().any(is_awaited)) {
-            self.start_over(round, context);
-            return None;
+        if !has_quorum
+            && matches!(&self.quorum, Quorum::Owners(voters) if !voters.iter().any(is_awaited))
+            && find_preempting_round(round).is_none()
+        {
+            self.ballot.round = self.ballot.round.saturating_add(1);
+            return self.begin_search(round, context, view);
         }
         if !self.check_quorum(round, context, view, has_quorum) {
             return None;
@@ -283,7 +289,7 @@ impl Coordination {
         }
         for call in round.calls.iter().filter(|call| call.reply.is_none()) {
             self.refusal = UnavailableReason::Timeout;
-            self.placements.retain(|placement| placement.members[0].id != call.target.id);
+            self.silent_leaders.push(call.target.id);
         }
         if has_failed {
             return self.begin_create(round, context);
@@ -293,7 +299,10 @@ impl Coordination {
     }
 
     fn send_next_placement(&mut self, round: &mut Round, context: &mut Context) {
-        if let Some(Placement { members, .. }) = self.placements.pop() {
+        if let Some(Placement { mut members, .. }) = self.placements.pop() {
+            if self.silent_leaders.contains(&members[0].id) {
+                members.rotate_left(1);
+            }
             let request = Request::CreateRoom { creation: self.creation.clone(), members: Box::new(members) };
             round.send_request(context, members[0], request);
         }
