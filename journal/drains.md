@@ -18,8 +18,8 @@ A rolling restart costs one offer and one answer for 96 records, and no copying.
 
 - **Order.** While live rooms move, a node sends one batch at a time. Records with no other copy come before second copies.
   Simulated, with 3,000 replays of 20 KB and six of nine servers leaving, all were safe after 290 ms of an 810 ms drain.
-- **The timeout counts from the last progress.** A fixed 20 s would have cut a healthy drain of 38 s short. It is 25 s, because
-  the last replica of an ended room waits out the 20 s in which an absent player may return for the last frames.
+- **The timeout counts from the last progress.** A fixed 20 s would have cut a healthy drain of 38 s short. Moves, copies
+  and acknowledged directory records are progress, and so is a wait for clients, which ends by itself.
 - **No server stays.** When the whole cluster is stopped, nothing can be handed over. Status 0 would say that the disks may
   be discarded, so each server exits with status 2 after a second, and names what is only on its disk.
 
@@ -32,5 +32,26 @@ and every replay was served afterwards.
 | 40,000, without frames | 0, 1, 2 | 11.9 s |
 | 40,000, without frames | 0, 3, 6 | 23.4 s |
 
-**Not done.** The last two are far slower than their bytes explain, and were not profiled. The handover of directory records
-is part of a drain, but does not count as progress.
+The last two are far slower than their bytes explain, and were not profiled.
+
+## Players who know only the old servers
+
+**Problem.** A player was absent for 19 s while all three replicas of its room drained. They exited with status 0, and the player
+returned to silence (real processes, default options).
+
+| Option (on paper) | Why not |
+|---|---|
+| Require a bootstrap address | The default must be right. |
+| Stay while any seat is absent | A busy server always has one, so every rolling restart would take 20 s for each server. |
+| Stay until each seat has acknowledged a new replica list | A removed replica hears no acknowledgements, so the new leader would have to report them. It misses spectators and tokens that are still unused. |
+| **Stay while a replica set of the last 21 s has no address that stays** | Chosen. It needs no message. A drain of one server or zone does not wait, unless that held all of a room's replicas. |
+
+The price is that a scale-in that takes all three replicas of a room lasts 21 s, even if every player has followed. A token that is
+first used after that still needs a bootstrap address.
+
+## Rooms without a leader
+
+A drain waited for the rooms in which the node had a vote. That was wrong in both directions. A restarted node has no vote, so it
+reported a complete drain while a paused match needed its log; reading the code found that. And the leftover of an interrupted
+creation blocked a drain for 15 minutes (seed 2107712). Now a log without a leader blocks the drain if a client has asked for the room, and otherwise for
+the 5 s in which a possible recovery succeeds. So status 0 does not cover a paused room that no client has asked for since the server started.

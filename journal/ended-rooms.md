@@ -16,3 +16,26 @@ lacks frames. After a restart the log may not show that the end is committed, so
 
 **Measured on real processes**, on a machine with other load, one run: the longest gap in a live match fell from 18.0 s to
 90 ms. The same build has the rebuilt archive, elections and directory, so the budget's own share is not known.
+
+## Ends that nobody knew to be committed
+
+**Problem.** In 45 of 20,000 seeds a result was never served. A disk learns of a commit only from a later record, and an idle
+leader told its followers after 40 ms. If the replicas restarted in that time, the end looked uncommitted, and the players who
+could confirm it had left.
+
+- **The leader announces the end's commit at once**, which leaves one hop and one sync.
+- **One log was left**, in over a third of those seeds. Its node waits for a client to show that the room is recent, and none comes. An API request now
+  does that, if the log has an end and no holder has a result. Without the first condition a request would revive an old copy of a
+  match. Without the second a returning server could contradict a result that is still retained.
+- **Two logs were left, and the third server was dead.** The room stays paused until it returns.
+
+**A wrong guess: two logs that both have the end need no witnesses.** It fails with one old disk (on paper). Leader A is paused,
+and B and C finish the match and serve its result. B returns with an old disk. A wakes, appends an end that cannot commit, and copies
+it to B as a learner. C dies. A and B then look like the seeds, and the players have left in both cases, so no timeout tells them apart.
+
+## Clients that never finish
+
+Each datagram extends a player's window, so a faulty client that kept sending and never finished blocked readiness and the last
+replica's drain for the hour that an ended room may live. Dropping such a client would break the reconnect promise for a player whose
+downlink is down. So the room still serves it, but drains and deploys wait only for 22 s after the end or after a client's latest new
+acknowledgement. A slow download extends that for as long as it progresses.

@@ -8,6 +8,7 @@ mod cleanup;
 mod commands;
 mod directory;
 mod disk_faults;
+mod drains;
 mod faults;
 mod history;
 mod host_faults;

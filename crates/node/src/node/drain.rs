@@ -3,6 +3,7 @@
 
 use std::fmt;
 
+use framelog_protocol::RoomId;
 use framelog_room::Room;
 use rustc_hash::FxHashSet;
 
@@ -177,7 +178,7 @@ impl Node {
 
     fn measure_remainder(&self) -> Remainder {
         let mut remainder = Remainder {
-            has_live_rooms: self.iter_live_rooms().any(|slot| self.is_replica_needed(&slot.room)),
+            has_live_rooms: self.iter_live_rooms().any(|slot| self.is_replica_needed(slot.room_id, &slot.room)),
             undelivered_room_count: 0,
             replay_count: self.cluster.count_replays_to_hand_over(),
             has_directory_records: !self.cluster.is_directory_handed_over(),
@@ -196,10 +197,11 @@ impl Node {
 
     /// A recovery needs the log of a restarted node too, although that node has no vote. A replica that has found no
     /// leader, and that no client asks for, is left over from an interrupted creation or an old disk.
-    fn is_replica_needed(&self, room: &Room) -> bool {
+    fn is_replica_needed(&self, room_id: RoomId, room: &Room) -> bool {
         let replica = room.get_replica();
         let Some(since_us) = room.get_leaderless_since_us() else { return !self.is_replica_handed_over(replica) };
         replica.get_log().get_length() > 0
+            && !self.cluster.has_result(room_id)
             && (replica.has_client_contact() || self.context.now_us <= since_us + MAX_AWAITED_RECOVERY_US)
     }
 
