@@ -4,20 +4,32 @@
 pub const MAX_LOSS_RUN_LENGTH: u8 = 7;
 /// The estimate falls by one after this many datagrams without a run of its length.
 const DECAY_DATAGRAM_COUNT: u16 = 512;
+/// The loss frequency is an average over about this many datagrams.
+const FREQUENCY_DATAGRAM_COUNT: u16 = 256;
+/// Loss is frequent if it precedes more than 3% of the datagrams that arrive.
+const FREQUENT_LOSS_THRESHOLD: u16 = u16::MAX / 33;
 
 /// A round trip this far above the shortest one shows a queue.
 const QUEUE_DELAY_THRESHOLD_US: u32 = 100_000;
+/// A smaller excess shows a queue if it lasts for several round trips, which jitter does not.
+const STANDING_DELAY_THRESHOLD_US: u32 = 40_000;
+const STANDING_DELAY_SAMPLE_COUNT: u8 = 3;
+/// Each round trip without a queue raises the allowance by this fraction. It is small, because every excess over the
+/// link's bandwidth costs latency.
+const ALLOWANCE_GROWTH_DIVISOR: i32 = 128;
 const MIN_ALLOWANCE_BYTES: i32 = 32;
 /// Four full datagrams of repeats for each datagram of new data.
 const MAX_ALLOWANCE_BYTES: i32 = 4_400;
 /// Unused credit is kept up to this amount, for the long repeat that follows a burst of loss.
 const MAX_SAVED_CREDIT_BYTES: i32 = 1_024;
 
-/// Estimates the longest run of consecutive datagrams that a link has lost recently.
+/// Estimates how often a link has lost datagrams recently, and the longest run of consecutive ones.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LossRunEstimator {
     run_length: u8,
     datagram_count: u16,
+    /// The share of arrivals that follow a loss, where `u16::MAX` is all.
+    frequency: u16,
 }
 
 impl LossRunEstimator {
@@ -26,14 +38,28 @@ impl LossRunEstimator {
         self.run_length
     }
 
+    #[inline]
+    pub fn is_loss_frequent(self) -> bool {
+        self.frequency > FREQUENT_LOSS_THRESHOLD
+    }
+
     /// Counts a datagram that arrived directly after `lost_count` lost ones.
     #[inline]
     pub fn handle_arrival(&mut self, lost_count: u32) {
+        self.frequency -= self.frequency / FREQUENCY_DATAGRAM_COUNT;
+        self.frequency += if lost_count > 0 { u16::MAX / FREQUENCY_DATAGRAM_COUNT } else { 0 };
         self.datagram_count += 1;
+        self.handle_run(lost_count);
+        if self.datagram_count == DECAY_DATAGRAM_COUNT {
+            (self.run_length, self.datagram_count) = (self.run_length - 1, 0);
+        }
+    }
+
+    /// Notes that `lost_count` consecutive datagrams were lost. The same run may be noted more than once.
+    #[inline]
+    pub fn handle_run(&mut self, lost_count: u32) {
         if lost_count >= u32::from(self.run_length) {
-            *self = Self { run_length: lost_count.min(MAX_LOSS_RUN_LENGTH.into()) as u8, datagram_count: 0 };
-        } else if self.datagram_count == DECAY_DATAGRAM_COUNT {
-            *self = Self { run_length: self.run_length - 1, datagram_count: 0 };
+            (self.run_length, self.datagram_count) = (lost_count.min(MAX_LOSS_RUN_LENGTH.into()) as u8, 0);
         }
     }
 }
@@ -45,9 +71,13 @@ pub struct RepeatCredit {
     credit_bytes: i32,
     /// The credit that each datagram of new data earns.
     allowance_bytes: i32,
-    latest_repeat_bytes: i32,
+    /// A moving average of the repeated bytes for each datagram of new data.
+    mean_repeat_bytes: i32,
     min_round_trip_us: u32,
-    has_queue: bool,
+    /// The latest round trip less the shortest one.
+    queue_delay_us: u32,
+    /// The number of consecutive round trips above `STANDING_DELAY_THRESHOLD_US`.
+    delayed_sample_count: u8,
 }
 
 impl Default for RepeatCredit {
@@ -55,14 +85,18 @@ impl Default for RepeatCredit {
         Self {
             credit_bytes: MAX_ALLOWANCE_BYTES,
             allowance_bytes: MAX_ALLOWANCE_BYTES,
-            latest_repeat_bytes: 0,
+            mean_repeat_bytes: 0,
             min_round_trip_us: u32::MAX,
-            has_queue: false,
+            queue_delay_us: 0,
+            delayed_sample_count: 0,
         }
     }
 }
 
 impl RepeatCredit {
+    /// What a repeat in a datagram of its own costs beside its content, with IP and UDP headers.
+    pub const DATAGRAM_OVERHEAD_BYTES: usize = 64;
+
     #[inline]
     pub fn is_available(&self) -> bool {
         self.credit_bytes > 0
@@ -71,7 +105,7 @@ impl RepeatCredit {
     /// Returns whether the latest round trip showed a queue.
     #[inline]
     pub fn has_queue(&self) -> bool {
-        self.has_queue
+        self.queue_delay_us > QUEUE_DELAY_THRESHOLD_US
     }
 
     /// Returns the shortest recent round trip, or over an hour before the first one.
@@ -85,30 +119,37 @@ impl RepeatCredit {
         let round_trip_us = u32::try_from(round_trip_us).unwrap_or(u32::MAX);
         // The minimum rises slowly, so that it follows a longer route.
         self.min_round_trip_us = self.min_round_trip_us.saturating_add(self.min_round_trip_us / 256).min(round_trip_us);
-        let has_queue = round_trip_us - self.min_round_trip_us > QUEUE_DELAY_THRESHOLD_US;
-        match (std::mem::replace(&mut self.has_queue, has_queue), has_queue) {
-            (true, true) => {
-                self.allowance_bytes =
-                    (self.allowance_bytes.min(self.latest_repeat_bytes) / 2).max(MIN_ALLOWANCE_BYTES);
-                self.credit_bytes = self.credit_bytes.min(0);
-            }
-            (false, true) => {}
-            (_, false) => self.allowance_bytes = (self.allowance_bytes * 17 / 16).min(MAX_ALLOWANCE_BYTES),
+        self.queue_delay_us = round_trip_us - self.min_round_trip_us;
+        if self.queue_delay_us <= STANDING_DELAY_THRESHOLD_US {
+            let allowance_bytes = self.allowance_bytes + (self.allowance_bytes / ALLOWANCE_GROWTH_DIVISOR).max(1);
+            (self.allowance_bytes, self.delayed_sample_count) = (allowance_bytes.min(MAX_ALLOWANCE_BYTES), 0);
+            return;
         }
+        self.delayed_sample_count = self.delayed_sample_count.saturating_add(1);
+        if self.delayed_sample_count == STANDING_DELAY_SAMPLE_COUNT {
+            self.allowance_bytes = (self.allowance_bytes.min(self.mean_repeat_bytes) / 2).max(MIN_ALLOWANCE_BYTES);
+        }
+    }
+
+    #[inline]
+    fn is_draining(&self) -> bool {
+        self.has_queue() || self.delayed_sample_count >= STANDING_DELAY_SAMPLE_COUNT
     }
 
     /// Adds the credit for one datagram of new data.
     #[inline]
     pub fn add_allowance(&mut self) {
-        self.credit_bytes = self.credit_bytes.min(MAX_SAVED_CREDIT_BYTES) + self.allowance_bytes;
+        let allowance_bytes = if self.is_draining() { MIN_ALLOWANCE_BYTES } else { self.allowance_bytes };
+        self.credit_bytes = self.credit_bytes.min(MAX_SAVED_CREDIT_BYTES) + allowance_bytes;
     }
 
     /// Subtracts all bytes that are repeated with one datagram of new data.
     #[inline]
     pub fn charge_bytes(&mut self, repeat_bytes: usize) {
-        if repeat_bytes > 0 {
-            self.latest_repeat_bytes = repeat_bytes.min(MAX_ALLOWANCE_BYTES as usize) as i32;
-            self.credit_bytes = (self.credit_bytes - self.latest_repeat_bytes).max(-MAX_ALLOWANCE_BYTES);
+        let repeat_bytes = repeat_bytes.min(MAX_ALLOWANCE_BYTES as usize) as i32;
+        self.credit_bytes = (self.credit_bytes - repeat_bytes).max(-MAX_ALLOWANCE_BYTES);
+        if !self.is_draining() {
+            self.mean_repeat_bytes += (repeat_bytes - self.mean_repeat_bytes) / 16;
         }
     }
 }
@@ -128,20 +169,30 @@ mod tests {
     }
 
     #[test]
+    fn rare_bursts_are_not_frequent_loss() {
+        for (interval, lost_count, expected) in [(20, 1, true), (100, 30, false)] {
+            let mut estimator = LossRunEstimator::default();
+            (0..=2000).for_each(|index| estimator.handle_arrival(if index % interval == 0 { lost_count } else { 0 }));
+            assert_eq!(estimator.is_loss_frequent(), expected);
+        }
+    }
+
+    #[test]
     fn only_a_standing_queue_reduces_repeats() {
-        for (round_trips_ms, expected_count) in [([50, 400, 50, 400], 100), ([50, 400, 400, 400], 25)] {
+        for (round_trips_ms, expected_count) in [([50, 400, 50, 400, 50], 10), ([50, 100, 100, 100, 50], 5)] {
+            let count_repeats = |credit: &mut RepeatCredit| {
+                let send_datagram = |_: &u32| {
+                    let is_repeated = credit.is_available();
+                    credit.charge_bytes(if is_repeated { 1000 } else { 0 });
+                    credit.add_allowance();
+                    is_repeated
+                };
+                (0..1000).filter(send_datagram).count()
+            };
             let mut credit = RepeatCredit::default();
-            credit.charge_bytes(1000);
+            assert_eq!(count_repeats(&mut credit), 1000);
             round_trips_ms.into_iter().for_each(|round_trip_ms| credit.handle_round_trip(round_trip_ms * 1000));
-            let mut repeat_count = 0;
-            for _ in 0..100 {
-                credit.add_allowance();
-                if credit.is_available() {
-                    credit.charge_bytes(1000);
-                    repeat_count += 1;
-                }
-            }
-            assert_eq!(repeat_count, expected_count);
+            assert_eq!((count_repeats(&mut credit) + 50) / 100, expected_count);
         }
     }
 }
