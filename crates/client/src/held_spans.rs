@@ -20,14 +20,7 @@ pub(crate) struct HeldSpan {
 
 impl HeldSpan {
     pub fn as_span(&self) -> EntrySpan<'_> {
-        EntrySpan {
-            parity_count: 0,
-            parity: &[],
-            first_index: self.first_index,
-            backlog_count: 0,
-            end_hash: self.end_hash,
-            stream: &self.stream,
-        }
+        EntrySpan { first_index: self.first_index, backlog_count: 0, end_hash: self.end_hash, stream: &self.stream }
     }
 }
 
@@ -91,8 +84,7 @@ mod tests {
     fn gaps_exclude_overlapping_spans_and_end_at_an_empty_one() {
         let mut held_spans = HeldSpans::default();
         for (first_index, end_index) in [(12, 18), (12, 13), (14, 16), (20, 21), (25, 25)] {
-            let span =
-                EntrySpan { parity_count: 0, parity: &[], first_index, backlog_count: 0, end_hash: 0, stream: &[] };
+            let span = EntrySpan { first_index, backlog_count: 0, end_hash: 0, stream: &[] };
             held_spans.insert_span(SocketAddr::from(([192, 0, 2, 1], 1)), &span, end_index);
         }
         assert!(held_spans.iter_gaps(10).eq([10..12, 18..20, 21..25]));

@@ -3,8 +3,6 @@
 //! Entries are decoded twice: on receipt, to check and acknowledge them, and when the game is ready for them. In
 //! between they stay delta-coded, so a backlog of minutes takes a few bytes per frame.
 
-mod parity_decoder;
-
 use std::net::SocketAddr;
 
 use framelog_protocol::{
@@ -76,7 +74,6 @@ pub(crate) struct ReceivedLog {
     /// The number of entries that the server had beyond the ones received, when it sent its latest span.
     backlog_count: u32,
     held_spans: HeldSpans,
-    parity_decoder: parity_decoder::ParityDecoder,
     pub queue: FrameQueue,
 }
 
@@ -87,7 +84,6 @@ impl ReceivedLog {
             history,
             backlog_count: 0,
             held_spans: HeldSpans::default(),
-            parity_decoder: Default::default(),
         }
     }
 
@@ -150,8 +146,6 @@ impl ReceivedLog {
         self.held_spans.set_epoch(epoch);
         let entry_count = split_entries(span.stream).take_while(Result::is_ok).count() as u32;
         let end_index = span.first_index.saturating_add(entry_count);
-        let recovered = self.parity_decoder.recover_stream(old_length, span, end_index).filter(|_| entry_count > 0);
-        let span = &recovered.as_deref().map_or(*span, |stream| EntrySpan { first_index: old_length, stream, ..*span });
         if span.first_index <= old_length {
             self.append_span(source, span, settings, observer);
             while let Some(held) = self.held_spans.pop_connected_span(self.get_length()) {

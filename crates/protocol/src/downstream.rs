@@ -91,9 +91,6 @@ pub struct EntrySpan<'a> {
     pub backlog_count: u32,
     /// The low 32 bits of the chain hash after the span's last entry.
     pub end_hash: u32,
-    /// `parity` is the XOR of this many length-prefixed entries before `first_index`.
-    pub parity_count: u8,
-    pub parity: &'a [u8],
     /// Length-prefixed payloads; see [`split_entries`](crate::split_entries).
     pub stream: &'a [u8],
 }
@@ -193,8 +190,6 @@ impl<'a> Downstream<'a> {
             writer.write_varint(span.first_index);
             writer.write_varint(span.backlog_count);
             writer.write_u32(span.end_hash);
-            writer.write_u8(span.parity_count);
-            writer.write_prefixed(span.parity);
             writer.write_bytes(span.stream);
         }
     }
@@ -240,8 +235,6 @@ impl<'a> Downstream<'a> {
                     first_index: reader.read_varint()?,
                     backlog_count: reader.read_varint()?,
                     end_hash: reader.read_u32()?,
-                    parity_count: reader.read_u8()?,
-                    parity: reader.read_prefixed()?,
                     stream: reader.read_remaining(),
                 })
             })?,

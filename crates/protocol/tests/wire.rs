@@ -154,14 +154,8 @@ fn a_full_downstream_message_fits_one_datagram() {
             ..Downstream::default()
         };
         let stream = vec![0; downstream.get_stream_capacity()];
-        downstream.entries = Some(EntrySpan {
-            parity_count: 0,
-            parity: &[],
-            first_index: u32::MAX,
-            backlog_count: u32::MAX,
-            end_hash: 5,
-            stream: &stream,
-        });
+        downstream.entries =
+            Some(EntrySpan { first_index: u32::MAX, backlog_count: u32::MAX, end_hash: 5, stream: &stream });
         let message = collect_bytes(|buffer| downstream.encode(buffer));
         assert!(message.len() <= MAX_MESSAGE_BYTES, "the message has {} bytes", message.len());
         assert!(downstream.replicas.is_some() || stream.len() > MAX_FRAME_INPUT_BYTES + 16);

@@ -262,24 +262,18 @@ impl Connection {
         if !std::mem::take(&mut self.needs_answer) && selection.is_none() {
             return retry_us;
         }
-        let (parity_count, parity) =
-            selection.and_then(|span| self.window.build_parity(log, &span, capacity_bytes)).unwrap_or_default();
         let entries = match selection {
             Some(span) => log.get_hash(span.end).map(|hash| EntrySpan {
                 first_index: span.start,
                 backlog_count: visible_length - span.end,
                 end_hash: hash as u32,
                 stream: span.stream,
-                parity_count,
-                parity: &parity,
             }),
             None => self.window.get_noticed_length(visible_length).map(|length| EntrySpan {
                 first_index: length,
                 backlog_count: visible_length - length,
                 end_hash: 0,
                 stream: &[],
-                parity_count: 0,
-                parity: &[],
             }),
         };
         let message = Downstream {

@@ -253,18 +253,7 @@ impl SendWindow {
         {
             return Some(span);
         }
-        None
-    }
-
-    /// Returns the number and the XOR of the entries that `live` would otherwise repeat, if it fits beside them.
-    pub fn build_parity(&self, log: &Log, live: &Selection, capacity_bytes: usize) -> Option<(u8, Vec<u8>)> {
-        let (indices, mut parity) = (self.get_repeat_start()..live.start, Vec::new());
-        for entry in indices.clone().map(|index| log.get_span(index, index + 1, usize::MAX).1) {
-            parity.resize(parity.len().max(entry.len()), 0);
-            parity.iter_mut().zip(entry).for_each(|(sum, byte)| *sum ^= byte);
-        }
-        let is_sent = live.kind == SpanKind::Live && live.stream.len() + parity.len() <= capacity_bytes;
-        is_sent.then_some((indices.len() as u8, parity))
+        (self.get_repeat_start()..self.sent_length).find_map(|start| select_from(start, capacity_bytes))
     }
 
     /// Returns the first entry that the next live datagram should repeat.
@@ -311,8 +300,7 @@ impl SendWindow {
     #[inline]
     fn schedule_overflow(&mut self, log: &Log, live_start: u32) -> usize {
         self.overflow_indices = 0..0;
-        let has_parity = log.get_span(live_start, live_start + 1, MAX_DATAGRAM_BYTES / 2).0 > live_start;
-        if has_parity || self.loss_run_length == 0 || !self.credit.is_available() {
+        if self.loss_run_length == 0 || !self.credit.is_available() {
             return 0;
         }
         let max_bytes = MAX_DATAGRAM_BYTES * if self.has_slack { 1 } else { 3 };
