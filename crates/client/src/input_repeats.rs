@@ -32,6 +32,15 @@ impl InputRepeats {
         usize::from(self.loss.get_run_length()) + EXTRA_REPEAT_COUNT
     }
 
+    /// Returns whether the uplink loses datagrams often, and has the bandwidth for a second copy of each.
+    pub fn can_use_duplicates(&self) -> bool {
+        self.loss.is_loss_frequent() && self.credit.is_available()
+    }
+
+    pub fn has_credit(&self) -> bool {
+        self.credit.is_available()
+    }
+
     /// Notes that new entries have arrived, in a room with the frame period `tick_us`.
     pub fn handle_progress(&mut self, now_us: u64, tick_us: u64) {
         self.progress_deadline_us = now_us + tick_us * 5 / 4;
@@ -49,7 +58,9 @@ impl InputRepeats {
         if run_length > self.get_repeat_count() {
             self.start_repair();
         }
-        self.loss.handle_arrival(run_length as u32);
+        // Several reports show the same loss, so only the newest datagram of each is a sample of its frequency.
+        self.loss.handle_arrival((loss_mask & 1).into());
+        self.loss.handle_run(run_length as u32);
         if sent_us >= self.next_sample_us {
             self.next_sample_us = now_us;
             self.credit.handle_round_trip(now_us - sent_us);

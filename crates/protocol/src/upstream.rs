@@ -20,6 +20,7 @@ const HAS_EPOCH: u32 = 1 << 11;
 const WANTS_RELAY: u32 = 1 << 12;
 const HAS_GAPS: u32 = 1 << 13;
 const HAS_PATH_RESPONSE: u32 = 1 << 14;
+const WANTS_DUPLICATES: u32 = 1 << 15;
 
 /// State checksums of confirmed frames: the state after simulating each.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -68,6 +69,8 @@ pub struct Upstream<'a> {
     pub is_playing: bool,
     /// The client cannot reach the leader, and asks this follower to forward its messages and serve its entries.
     pub wants_relay: bool,
+    /// The downlink loses datagrams often and the client cannot wait for the next tick, so each live span is sent twice.
+    pub wants_duplicates: bool,
     /// The player gives up the seats. Repeated until `Refusal::SeatLeft` arrives.
     pub is_leaving: bool,
     /// The game has been handed the last frame, so no relaunch needs the token any more.
@@ -113,6 +116,7 @@ impl<'a> Upstream<'a> {
             (self.epoch != 0, HAS_EPOCH),
             (self.path_response.is_some(), HAS_PATH_RESPONSE),
             (self.wants_relay, WANTS_RELAY),
+            (self.wants_duplicates, WANTS_DUPLICATES),
             (self.is_leaving, IS_LEAVING),
             (self.has_finished, HAS_FINISHED),
             (self.witness.is_some(), HAS_WITNESS),
@@ -158,6 +162,7 @@ impl<'a> Upstream<'a> {
             wants_entries: has_flag(WANTS_ENTRIES),
             is_playing: has_flag(IS_PLAYING),
             wants_relay: has_flag(WANTS_RELAY),
+            wants_duplicates: has_flag(WANTS_DUPLICATES),
             is_leaving: has_flag(IS_LEAVING),
             has_finished: has_flag(HAS_FINISHED),
             acknowledged_length,

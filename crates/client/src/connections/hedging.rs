@@ -46,13 +46,18 @@ pub(super) struct StandbyCopies {
 }
 
 impl StandbyCopies {
-    /// Returns whether `message` is to be copied, because an input has been neither confirmed nor copied for longer than
-    /// the slack allows. It then counts all inputs as copied.
-    pub fn take_due_copy(&mut self, round: &Round, message: &Upstream<'_>, settings: &RoomSettings) -> bool {
-        let uncopied_count = round.next_input_frame.saturating_sub(self.next_frame.max(round.frame_count));
+    /// Returns the first frame whose input is neither confirmed nor copied, if it is older than the slack allows.
+    pub fn find_due_frame(&self, round: &Round, message: &Upstream<'_>, settings: &RoomSettings) -> Option<u32> {
+        let first_frame = self.next_frame.max(round.frame_count);
         let slack_us = u64::from(message.wait_tolerance_2ms) * 2000;
         let delay_us = slack_us.saturating_sub(FAILOVER_RESERVE_US).min(MAX_COPY_DELAY_US);
-        let is_due = message.inputs.is_some() && uncopied_count > settings.count_frames(delay_us).max(1);
+        (round.next_input_frame.saturating_sub(first_frame) > settings.count_frames(delay_us).max(1))
+            .then_some(first_frame)
+    }
+
+    /// Returns whether `message` is to be copied, because a frame is due. It then counts all inputs as copied.
+    pub fn take_due_copy(&mut self, round: &Round, message: &Upstream<'_>, settings: &RoomSettings) -> bool {
+        let is_due = message.inputs.is_some() && self.find_due_frame(round, message, settings).is_some();
         if is_due {
             self.next_frame = round.next_input_frame;
         }

@@ -157,6 +157,11 @@ impl Connections {
         self.serving_follower.or(self.leader.filter(|_| !self.is_spectator))
     }
 
+    /// Returns the first frame that the successor lacks, if `round` is due to be copied to it.
+    pub fn find_standby_frame(&self, round: &Round, message: &Upstream<'_>) -> Option<u32> {
+        self.standby_copies.find_due_frame(round, message, &self.token.settings)
+    }
+
     /// Makes the next round go to every replica.
     pub fn broadcast_next_round(&mut self) {
         self.links.iter_mut().for_each(|link| link.is_reply_due = true);

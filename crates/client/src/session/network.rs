@@ -3,7 +3,8 @@
 use std::net::SocketAddr;
 
 use framelog_protocol::{
-    DatagramQueue, Downstream, GapRanges, GapReport, MAX_MESSAGE_BYTES, Phase, Refusal, ReplicaRole, Upstream,
+    DatagramQueue, Downstream, GapRanges, GapReport, MAX_MESSAGE_BYTES, Phase, Refusal, RepeatCredit, ReplicaRole,
+    Upstream,
 };
 
 use super::{Lifecycle, Session};
@@ -23,6 +24,8 @@ const SPECTATOR_SILENCE_TIMEOUT_US: u64 = 110_000;
 const IDLE_SILENCE_TIMEOUT_US: u64 = 300_000;
 /// The most messages that one round of a long input queue takes.
 const MAX_MESSAGES_PER_ROUND: usize = 16;
+/// A player with less slack than this is frozen by a few lost datagrams, even though the next tick repeats them.
+const MIN_SLACK_TICK_COUNT: u64 = 7;
 pub(super) const MAX_LEAVE_RETRY_COUNT: u32 = 20;
 
 impl Session {
@@ -101,6 +104,11 @@ impl Session {
         self.log.get_backlog_count() > self.config.prediction_window_frames
     }
 
+    /// Returns whether this player needs each datagram sent twice if loss is frequent.
+    fn lacks_slack(&self) -> bool {
+        !self.is_spectator() && self.clock.get_wait_tolerance_us() < MIN_SLACK_TICK_COUNT * self.clock.get_tick_us()
+    }
+
     fn handle_refusal(&mut self, refusal: Refusal) {
         match self.lifecycle {
             Lifecycle::Leaving { .. } => self.lifecycle = Lifecycle::Left,
@@ -166,6 +174,7 @@ impl Session {
             is_playing: is_active && self.is_seated && !self.is_spectator() && next_input_frame >= round.frame_count,
             is_leaving: matches!(self.lifecycle, Lifecycle::Leaving { .. }),
             has_finished: self.lifecycle == Lifecycle::Ending,
+            wants_duplicates: self.downlink_loss.is_loss_frequent() && self.lacks_slack(),
             acknowledged_length: self.log.get_length(),
             gaps: self.log.build_gap_report(&mut gap_ranges),
             loss_run_length: self.downlink_loss.get_run_length(),
@@ -188,6 +197,7 @@ impl Session {
         datagrams: &mut DatagramQueue,
         observer: &mut impl Observer,
     ) {
+        let is_duplicated = !round.is_reply_only && self.input_repeats.can_use_duplicates() && self.lacks_slack();
         let (local_inputs, writer, repeats) = (&self.local_inputs, &mut self.runs_writer, &mut self.input_repeats);
         let max_bytes = MAX_MESSAGE_BYTES
             - Upstream::MAX_FIXED_BYTES
@@ -197,8 +207,11 @@ impl Session {
         local_inputs.encode_runs(repeats.get_unsent_frame().max(oldest_frame), usize::MAX, writer);
         let (new_bytes, mut sent_bytes) = (writer.get_runs().map_or(0, |runs| runs.bytes.len()), 0);
         let is_small = || local_inputs.encode_runs(oldest_frame, MAX_FULL_REPEAT_BYTES, writer).is_none();
-        let is_full_repeat = repeats.is_full_repeat_due(round.now_us, oldest_frame, is_small);
-        let mut start_frame = if is_full_repeat { oldest_frame } else { recent_frame };
+        let mut start_frame = match self.connections.find_standby_frame(round, &base_message) {
+            _ if repeats.is_full_repeat_due(round.now_us, oldest_frame, is_small) => oldest_frame,
+            Some(frame) if repeats.has_credit() => frame.clamp(oldest_frame, recent_frame),
+            _ => recent_frame,
+        };
         for _ in 0..MAX_MESSAGES_PER_ROUND {
             let omitted_frame = local_inputs.encode_runs(start_frame, max_bytes, writer);
             let inputs = writer.get_runs().filter(|_| self.lifecycle == Lifecycle::Active);
@@ -209,6 +222,10 @@ impl Session {
             };
             self.connections.send(round, &Upstream { inputs, checksums, ..base_message }, datagrams, observer);
             sent_bytes += input_bytes;
+            if is_duplicated && omitted_frame.is_none() && inputs.is_some() {
+                self.connections.send(round, &Upstream { inputs, ..base_message }, datagrams, observer);
+                sent_bytes += RepeatCredit::DATAGRAM_OVERHEAD_BYTES + input_bytes;
+            }
             let Some(frame) = omitted_frame else { break };
             start_frame = frame.max(recent_frame);
         }

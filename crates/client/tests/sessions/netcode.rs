@@ -1,6 +1,6 @@
 //! Time sync, the adaptive deadline and traffic volume.
 
-use framelog_client::SessionConfig;
+use framelog_client::{RoomSettings, SessionConfig, SessionError, SessionState};
 
 use crate::player::Execution;
 use crate::world::{SETTINGS, World};
@@ -149,5 +149,26 @@ fn only_a_player_with_little_slack_copies_its_inputs_to_the_successor() {
         world.run_for_ms(900);
         assert!(world.players[0].stats.max_receipt_gap_us <= max_stall_us, "{:?}", world.players[0].stats);
         world.players[0].assert_plays_cleanly(60);
+    }
+}
+
+#[test]
+fn player_fails_within_20_s_only_if_its_downlink_cannot_carry_the_room() {
+    // The entries alone take 124 kbit/s.
+    for (kbps, is_too_slow) in [(16, true), (64, true), (120, true), (170, false)] {
+        let mut world = World::with_players(RoomSettings::new(2, 60, 128), SessionConfig::default());
+        world.players.iter_mut().for_each(|player| player.change_probability = 1.0);
+        world.run_for_ms(2000);
+        world.players[0].downlink.kbps = Some(kbps);
+        world.measure_for_ms(20_000);
+        let state = world.players[0].session.get_state();
+        match is_too_slow {
+            true => assert!(
+                matches!(state, SessionState::Failed(SessionError::DownlinkTooSlow { .. })),
+                "{kbps} kbit/s: {state:?}"
+            ),
+            false => assert_eq!(state, SessionState::Playing),
+        }
+        assert_eq!(world.players[1].stats.frozen_count, 0);
     }
 }

@@ -25,7 +25,7 @@ const LIVE_WINDOW_ENTRY_COUNT: u32 = 128;
 /// Fewer repaired bytes in a round trip are too small a sample to show congestion.
 const MIN_CONGESTION_LOSS_BYTES: u32 = 6 * MAX_DATAGRAM_BYTES as u32;
 
-/// All unacknowledged entries are repeated, up to this size, if loss is suspected or the client has no slack.
+/// All unacknowledged entries are repeated up to this size if loss is suspected, and up to half of it without slack.
 const MAX_FULL_REPEAT_BYTES: usize = 256;
 /// A datagram with more new entries is part of a backlog, and is not repeated.
 const MAX_REPEATED_ENTRY_COUNT: u32 = 16;
@@ -42,7 +42,7 @@ pub(super) enum SpanKind {
     Backlog,
     /// Entries that the client has reported as missing.
     Repair,
-    /// Repeats that did not fit the latest live datagram.
+    /// Repeats that did not fit the latest live datagram, and its duplicate.
     Overflow,
 }
 
@@ -88,6 +88,7 @@ pub(super) struct SendWindow {
     loss_run_length: u8,
     /// Whether the client can wait for a repair without freezing.
     has_slack: bool,
+    wants_duplicates: bool,
     credit: RepeatCredit,
     overflow_indices: Range<u32>,
     repairs: GapRepairs,
@@ -114,6 +115,7 @@ impl SendWindow {
             recent_entry_counts: [0; _],
             loss_run_length: 0,
             has_slack: false,
+            wants_duplicates: false,
             credit: RepeatCredit::default(),
             overflow_indices: 0..0,
             repairs: GapRepairs::default(),
@@ -138,12 +140,12 @@ impl SendWindow {
         }
         (self.acknowledged_length, self.reached_length) = (length, reached_length);
         self.sent_length = self.sent_length.max(reached_length);
-        self.loss_run_length = upstream.loss_run_length;
+        (self.loss_run_length, self.wants_duplicates) = (upstream.loss_run_length, upstream.wants_duplicates);
         if let Some(round_trip) = self.round_trip.take_if(|round_trip| reached_length >= round_trip.length) {
             self.finish_round_trip(now_us, round_trip);
         }
-        // One tick passes until the next datagram shows the gap, and one until the client reports it.
-        let repair_time_us = self.credit.get_min_round_trip_us() + 2 * tick_us;
+        // A gap is a longer run than the repeats cover. The next datagram shows it, and the client reports it a tick later.
+        let repair_time_us = self.credit.get_min_round_trip_us() + (u64::from(self.loss_run_length) + 2) * tick_us;
         self.has_slack = repair_time_us <= (u64::from(upstream.wait_tolerance_2ms) * 2000).min(MAX_REPAIR_TIME_US);
         match upstream.gaps {
             Some(report) => self.repairs.handle_report(length, report, self.get_repair_copy_count()),
@@ -248,8 +250,10 @@ impl SendWindow {
         if !self.credit.is_available() {
             return None;
         }
-        if (!self.has_slack || !self.repairs.is_empty() || now_us >= self.progress_deadline_us)
-            && let Some(span) = select_from(self.acknowledged_length, capacity_bytes.min(MAX_FULL_REPEAT_BYTES))
+        let is_loss_suspected = !self.repairs.is_empty() || now_us >= self.progress_deadline_us;
+        let max_bytes = MAX_FULL_REPEAT_BYTES / if is_loss_suspected { 1 } else { 2 };
+        if (is_loss_suspected || !self.has_slack)
+            && let Some(span) = select_from(self.acknowledged_length, capacity_bytes.min(max_bytes))
         {
             return Some(span);
         }
@@ -259,7 +263,11 @@ impl SendWindow {
     /// Returns the first entry that the next live datagram should repeat.
     #[inline]
     fn get_repeat_start(&self) -> u32 {
-        let datagram_count = usize::from(self.loss_run_length) + usize::from(!self.has_slack);
+        // Without slack, a run that is longer than any seen so far must be covered too.
+        let extra_count =
+            if self.has_slack { 0 } else { 1 + u8::from(self.loss_run_length > 0 && !self.wants_duplicates) };
+        let run_length = self.loss_run_length.div_ceil(1 + u8::from(self.wants_duplicates));
+        let datagram_count = usize::from(run_length + extra_count);
         let entry_count: u32 = self.recent_entry_counts.iter().take(datagram_count).copied().map(u32::from).sum();
         self.sent_length.saturating_sub(entry_count).max(self.reached_length)
     }
@@ -287,7 +295,7 @@ impl SendWindow {
             SpanKind::Backlog => self.handle_new_entries(now_us, selection.end, byte_count),
             SpanKind::Live => {
                 let repeat_bytes = log.get_span(selection.start, self.sent_length, usize::MAX).1.len();
-                let overflow_bytes = self.schedule_overflow(log, selection.start);
+                let overflow_bytes = self.schedule_overflow(log, selection);
                 self.credit.charge_bytes(repeat_bytes + overflow_bytes);
                 self.credit.add_allowance();
                 self.handle_new_entries(now_us, selection.end, byte_count - repeat_bytes as u32);
@@ -295,19 +303,21 @@ impl SendWindow {
         }
     }
 
-    /// Schedules the due repeats below `live_start` for datagrams of their own, and returns their size. With slack, a
+    /// Schedules the due repeats that `live` lacks for datagrams of their own, and returns their size. With slack, a
     /// repair is cheaper than more than one such datagram for each frame.
     #[inline]
-    fn schedule_overflow(&mut self, log: &Log, live_start: u32) -> usize {
+    fn schedule_overflow(&mut self, log: &Log, live: &Selection) -> usize {
         self.overflow_indices = 0..0;
         if self.loss_run_length == 0 || !self.credit.is_available() {
             return 0;
         }
         let max_bytes = MAX_DATAGRAM_BYTES * if self.has_slack { 1 } else { 3 };
-        let span = (self.get_repeat_start()..live_start).find_map(|start| {
-            Selection::new(log, start..live_start, max_bytes, SpanKind::Overflow).filter(|span| span.end == live_start)
+        let end = if self.wants_duplicates { live.end } else { live.start };
+        let span = (self.get_repeat_start()..end).find_map(|start| {
+            Selection::new(log, start..end, max_bytes, SpanKind::Overflow).filter(|span| span.end == end)
         });
-        span.inspect(|span| self.overflow_indices = span.start..span.end).map_or(0, |span| span.stream.len())
+        span.inspect(|span| self.overflow_indices = span.start..span.end)
+            .map_or(0, |span| RepeatCredit::DATAGRAM_OVERHEAD_BYTES + span.stream.len())
     }
 
     #[inline]

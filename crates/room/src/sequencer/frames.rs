@@ -185,6 +185,7 @@ fn close_frame(context: &mut SequencerContext, tail: &mut Tail, host: &mut impl 
         }
     }
     let changed_kinds = (kinds != tail.get_slot_kinds()).then_some(kinds);
+    tail.compress_inputs(changed_seats, &mut changed_inputs);
     let delta = FrameDelta { kinds: changed_kinds, changed_seats, changed_inputs: &changed_inputs };
     let is_appended = tail.propose(context.replica, Entry::Frame(delta), host);
     host.get_counters().sequenced_frame_total += u64::from(is_appended);

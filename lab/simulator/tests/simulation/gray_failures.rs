@@ -126,9 +126,7 @@ fn players_keep_up_with_the_largest_frames_on_a_lossy_link() {
     profile.base_rtt_ms = 150.0.into();
     profile.gilbert_elliott =
         Some(GilbertElliott { mean_good_ms: 1e6, mean_bad_ms: 1.0, loss_good: 0.03, loss_bad: 0.03 });
-    // A known violation of P9: one lost datagram delays all later frames until its retransmission.
-    scenario.pass.gate.insert("stall_max_ms".into(), 2000.0);
-    assert_metric_at_most(&simulate_scenario(&scenario), "probe_latency_p99_ms", 2000.0);
+    assert_metric_at_most(&simulate_scenario(&scenario), "probe_latency_p99_ms", 300.0);
 }
 
 /// Every server has just too little CPU for its rooms. See journal/overload-everywhere.md.

@@ -1,0 +1,58 @@
+//! Inputs that change on every frame, on links with random loss.
+
+use framelog_scenario::{GilbertElliott, InputModel, Scenario};
+use framelog_simulator::{RunOptions, RunOutcome, run_scenario};
+
+use crate::{assert_metric_at_most, get_metric};
+
+const ANALOG_INPUTS: &str = include_str!("../../../../scenarios/analog-inputs.toml");
+const LOSSY_CATCH_UP: &str = include_str!("../../../../scenarios/lossy-catch-up.toml");
+
+fn assert_gates_hold(scenario: &Scenario) -> RunOutcome {
+    let outcome = run_scenario(scenario, &RunOptions { thread_count: Some(1), ..RunOptions::default() }, |_, _| {}).unwrap();
+    assert!(outcome.report.passed, "{}\n{}", scenario.to_toml(), outcome.report);
+    outcome
+}
+
+/// Returns `analog-inputs`, whose gates include `freeze_vs_reference_max`, with other parameters.
+fn vary_analog_inputs(input_bytes: f64, loss: f64, rtt_ms: f64, window_frames: u32) -> Scenario {
+    let mut scenario = Scenario::parse(ANALOG_INPUTS).unwrap();
+    scenario.room_classes[0].input_bytes = input_bytes.into();
+    scenario.client.prediction_window_frames = window_frames;
+    let profile = scenario.profiles.get_mut("lossy").unwrap();
+    profile.base_rtt_ms = rtt_ms.into();
+    profile.gilbert_elliott = profile.gilbert_elliott.map(|model| GilbertElliott { loss_good: loss, loss_bad: loss, ..model });
+    scenario
+}
+
+#[test]
+fn random_loss_freezes_no_more_than_the_reference() {
+    assert_gates_hold(&Scenario::parse(ANALOG_INPUTS).unwrap());
+    for (input_bytes, loss, rtt_ms, window_frames) in [
+        (8.0, 0.1, 150.0, 30),
+        (64.0, 0.02, 150.0, 30),
+        (64.0, 0.1, 150.0, 30),
+        (64.0, 0.1, 150.0, 12),
+        (64.0, 0.1, 20.0, 8),
+    ] {
+        assert_gates_hold(&vary_analog_inputs(input_bytes, loss, rtt_ms, window_frames));
+    }
+}
+
+#[test]
+fn random_loss_does_not_slow_a_catch_up() {
+    let mut scenario = Scenario::parse(LOSSY_CATCH_UP).unwrap();
+    scenario.duration_s = 25.0;
+    assert_metric_at_most(&assert_gates_hold(&scenario), "catch_up_p99_ms", 1500.0);
+}
+
+#[test]
+fn a_clean_link_gets_no_repeats_and_a_stick_costs_only_its_changed_bytes() {
+    for (input_model, expected_frame_bytes) in [(InputModel::Random, 260.0), (InputModel::AnalogStick, 50.0)] {
+        let mut scenario = vary_analog_inputs(64.0, 0.0, 100.0, 30);
+        let class = &mut scenario.room_classes[0];
+        (scenario.duration_s, class.input_model) = (5.0, input_model);
+        let datagram_bytes = get_metric(&assert_gates_hold(&scenario), "downlink_bytes_per_player_s") / 60.0;
+        assert!(datagram_bytes < expected_frame_bytes + 70.0, "{input_model:?}: {datagram_bytes} bytes a frame");
+    }
+}
