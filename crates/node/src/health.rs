@@ -46,6 +46,7 @@ pub(crate) struct Health {
     sync_start_us: Option<u64>,
     /// The windows that have ended during that sync. A pause of the whole process adds only one.
     sync_window_count: u32,
+    bad_links_since_us: Option<u64>,
     stalls: Symptom,
     slow_io: Symptom,
 }
@@ -70,6 +71,7 @@ impl Health {
     }
 
     pub fn advance(&mut self, now_us: u64, detector: &FailureDetector, transport: &mut PeerTransport) {
+        self.check_links(now_us, detector, transport);
         if now_us < self.window_end_us {
             return;
         }
@@ -77,6 +79,11 @@ impl Health {
         let is_sync_stuck = self.sync_start_us.is_some_and(|start_us| now_us > start_us + BAD_DURATION_US);
         self.sync_window_count += u32::from(is_sync_stuck);
         let has_slow_disk = std::mem::take(&mut self.slow_sync_us) > BAD_DURATION_US || is_sync_stuck;
+        self.slow_io.add_window(now_us, has_slow_disk || self.bad_links_since_us.is_some());
+        self.stalls.add_window(now_us, std::mem::take(&mut self.stalled_us) > BAD_DURATION_US);
+    }
+
+    fn check_links(&mut self, now_us: u64, detector: &FailureDetector, transport: &mut PeerTransport) {
         // One bad link may be the peer's fault. All of them are this node's, unless the peers have no good link either.
         let is_bad =
             |peer: &Peer| peer.round_trip_us > SLOW_ROUND_TRIP_US || transport.is_lossy(peer.member.peer_address);
@@ -87,8 +94,13 @@ impl Health {
         let has_good_link = !live_peers.clone().filter(|peer| is_remote(peer) == has_remote_peer).all(is_bad);
         let has_bad_links = !has_good_link && live_peers.any(|peer| peer.has_good_link);
         transport.has_good_link = has_good_link;
-        self.slow_io.add_window(now_us, has_slow_disk || has_bad_links);
-        self.stalls.add_window(now_us, std::mem::take(&mut self.stalled_us) > BAD_DURATION_US);
+        self.bad_links_since_us = has_bad_links.then_some(self.bad_links_since_us.unwrap_or(now_us));
+    }
+
+    /// Returns whether the node hands over its leadership before it is unhealthy. Unlike a slow disk, bad links delay
+    /// each of a leader's commits.
+    pub fn has_bad_links(&self, now_us: u64) -> bool {
+        self.bad_links_since_us.is_some_and(|since_us| now_us >= since_us + BAD_DURATION_US)
     }
 
     /// Returns whether the sync in progress has taken over a second.

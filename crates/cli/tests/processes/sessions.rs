@@ -1,6 +1,7 @@
 //! The client's features over real sockets: couch play, a spectator, a relaunch and desync detection, in one match.
 
 mod checksums;
+mod max_wait;
 mod reconnect_window;
 
 use std::time::Duration;

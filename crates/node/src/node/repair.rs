@@ -69,7 +69,9 @@ fn find_transfer_target(detector: &FailureDetector, replica: &Replica) -> Option
 impl Node {
     pub(super) fn repair_rooms(&mut self) {
         let (now_us, condition) = (self.context.now_us, self.context.transport.condition);
-        let needs_repair = !condition.is_fit() || !self.context.detector.get_peers().all(Peer::is_available);
+        let has_bad_links = self.context.health.has_bad_links(now_us);
+        let needs_repair =
+            has_bad_links || !condition.is_fit() || !self.context.detector.get_peers().all(Peer::is_available);
         if !needs_repair && now_us < self.repair.next_pass_us {
             return;
         }
@@ -81,6 +83,7 @@ impl Node {
             {
                 0
             }
+            _ if has_bad_links => DRAIN_TRANSFERS_PER_STEP,
             _ if condition.is_unhealthy => UNHEALTHY_TRANSFERS_PER_STEP,
             _ => 0,
         };

@@ -2,6 +2,7 @@
 
 mod client_scripts;
 mod determinism;
+mod failover;
 mod gray_failures;
 mod history;
 mod operations;

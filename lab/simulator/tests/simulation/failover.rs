@@ -1,0 +1,24 @@
+//! What players notice of a change of the leader.
+
+use crate::{assert_metric_at_most, create_scenario, simulate_faults, simulate_scenario};
+
+#[test]
+fn crash_stalls_a_game_with_a_window_of_8_for_at_most_55_ms() {
+    for rtt_ms in [20.0, 60.0] {
+        let mut scenario =
+            create_scenario(3, 5, r#"{ at_s = 3, kind = "power_loss", target = "busiest", expect = "failover" }"#);
+        scenario.client.prediction_window_frames = 8;
+        scenario.profiles.get_mut("probe").unwrap().base_rtt_ms = rtt_ms.into();
+        let outcome = simulate_scenario(&scenario);
+        assert_metric_at_most(&outcome, "failover_stall_max_ms", 55.0);
+        assert_metric_at_most(&outcome, "failover_freeze_count", 0.0);
+        assert_metric_at_most(&outcome, "failover_missed_count", 0.0);
+    }
+}
+
+#[test]
+fn latency_is_normal_within_500_ms_after_the_links_of_a_leader_become_lossy() {
+    let fault =
+        r#"{ at_s = 1, kind = "packet_loss", loss_probability = 0.3, target = "busiest", expect = "degraded" }"#;
+    assert_metric_at_most(&simulate_faults(4, 4, fault), "failover_recovery_max_ms", 500.0);
+}
