@@ -113,3 +113,7 @@ needs it promptly, so after a mass failure it waits for the whole retention.
 **Left open.** A key whose earlier attempt was interrupted can give 503 for minutes: if it left two rooms and the nodes that
 knew the winner have restarted, or one replica that cannot learn whether it committed. A log entry that marks the winner
 would decide the first, for one more commit in every creation.
+
+Two of 96,000 seeds (2365711 and 2330692) still gave 404 for a room with running replicas, both during partitions, and
+neither was traced. The first is a room 16 ms old while member lists differed. One gap fits it: a request without a key
+needs no established owner, so it can be bound by other owners than those that a differing member list asks.
