@@ -233,7 +233,7 @@ impl Node {
     fn notify_liveness_change(&mut self, index: SlotIndex) {
         let Some(slot) = self.rooms.get_slot(index) else { return };
         let (now_us, host) = (self.context.now_us, &mut self.context.get_host(slot.room_id));
-        slot.room.update_replica(now_us, host, |replica, host| replica.handle_liveness_change(now_us, host));
+        slot.room.handle_liveness_change(now_us, host);
         self.rooms.mark_pending(index);
     }
 

@@ -142,6 +142,14 @@ impl Connection {
         self.needs_answer |= self.is_established;
     }
 
+    /// Streams the entries from `start_index` on until `end_us`, although the client has not asked for them.
+    pub fn start_stream(&mut self, now_us: u64, end_us: u64, start_index: u32) {
+        self.silent_from_us = end_us;
+        self.window.restart();
+        let upstream = Upstream { acknowledged_length: start_index, ..Upstream::default() };
+        self.window.handle_acknowledgement(now_us, &upstream, 0);
+    }
+
     #[inline]
     pub fn is_spectator(&self) -> bool {
         matches!(self.grant, Grant::Spectator { .. })

@@ -19,6 +19,7 @@ use framelog_replication::{Replica, Role};
 use self::connection::{Connection, Offer};
 pub use self::connection_table::CONNECTION_SERIAL_BITS;
 use self::connection_table::ConnectionTable;
+use self::spectators::SpectatorTakeover;
 use crate::Host;
 use crate::committed::CommittedLog;
 use crate::message::Sender;
@@ -88,6 +89,7 @@ pub(crate) struct Delivery {
     players_active_until_us: Option<u64>,
     /// The members' client addresses at the latest [`Self::announce_members`].
     announced_addresses: Box<[SocketAddr]>,
+    spectator_takeover: SpectatorTakeover,
 }
 
 impl Delivery {
@@ -163,10 +165,16 @@ impl Delivery {
         let addresses = || replica.get_members().map(|member| member.client_address);
         if addresses().any(|address| !self.announced_addresses.contains(&address)) {
             self.announced_addresses = addresses().collect();
-            for connection in self.connections.get_spectators() {
-                connection.request_answer();
-                timers.set_earlier(Timer::SpectatorDelivery, now_us);
-            }
+            self.connections.get_spectators().for_each(Connection::request_answer);
+            self.take_over_spectators(now_us, timers);
+        }
+    }
+
+    /// Streams to all spectators for a while, because the replica that serves them may have failed or be leaving.
+    pub fn take_over_spectators(&mut self, now_us: u64, timers: &mut Timers) {
+        if self.connections.get_spectators().next().is_some() {
+            self.spectator_takeover = SpectatorTakeover::new(now_us);
+            timers.set_earlier(Timer::SpectatorDelivery, now_us);
         }
     }
 
@@ -228,13 +236,14 @@ impl Delivery {
         let mut deadline_us = None;
         for connection in self.connections.get_spectators() {
             let Grant::Spectator { delay_ms } = connection.get_grant() else { continue };
+            let get_visible_length =
+                || spectators::get_visible_length(now_us, feed.committed, feed.replica.get_stable_length(), delay_ms);
+            if feed.serves_spectators && self.spectator_takeover.is_stream_due(now_us, connection) {
+                self.spectator_takeover.start_stream(now_us, connection, feed.committed, get_visible_length());
+            }
             let next_round_us = connection.wants_entries(now_us).then_some(now_us + SPECTATOR_ROUND_US);
             let is_streaming = next_round_us.is_some() && feed.serves_spectators;
-            let visible_length = if is_streaming {
-                spectators::get_visible_length(now_us, feed.committed, feed.replica.get_stable_length(), delay_ms)
-            } else {
-                0
-            };
+            let visible_length = if is_streaming { get_visible_length() } else { 0 };
             let mut retry_us = None;
             if connection.has_work(visible_length) {
                 retry_us = connection.send(now_us, feed.build_offer(connection, Access::Seated, visible_length), host);

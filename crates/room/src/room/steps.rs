@@ -14,7 +14,7 @@ use crate::sequencer::{Sequencer, SequencerContext};
 use crate::timers::Timer;
 
 impl Room {
-    /// Gives the log a message, a liveness change or a membership change. Call [`Room::advance`] afterwards.
+    /// Gives the log a message or a membership change. Call [`Room::advance`] afterwards.
     #[inline]
     pub fn update_replica<H: Host, T>(
         &mut self,
@@ -25,6 +25,14 @@ impl Room {
         let result = update(&mut self.replica, host);
         self.follow_log(now_us, host);
         result
+    }
+
+    /// Takes in that a member has become suspected or live. Call [`Room::advance`] afterwards.
+    pub fn handle_liveness_change(&mut self, now_us: u64, host: &mut impl Host) {
+        self.update_replica(now_us, host, |replica, host| replica.handle_liveness_change(now_us, host));
+        if self.replica.get_members().any(|member| host.is_suspected(member.id)) {
+            self.delivery.take_over_spectators(now_us, &mut self.timers);
+        }
     }
 
     /// Starts to end the match, if this replica leads. Call [`Room::advance`] afterwards.

@@ -11,3 +11,14 @@ fn lost_appends_to_the_only_follower_are_repeated_within_the_stall_limit() {
     (class.tick_hz, class.input_bytes, class.input_changes_per_s) = (10.0.into(), 128.0.into(), 120.0.into());
     assert_metric_at_most(&simulate_scenario(&scenario), "stall_max_ms", 300.0);
 }
+
+#[test]
+fn distant_spectators_get_frames_before_they_notice_the_loss_of_their_server() {
+    for fields in [r#"kind = "power_loss""#, r#"kind = "remove_servers""#] {
+        let mut scenario =
+            create_scenario(4, 4, &format!(r#"{{ at_s = 2, target = "zone:1", expect = "failover", {fields} }}"#));
+        (scenario.room_classes[0].spectators, scenario.size.single_machine.spectators_per_room) = (true, 8);
+        scenario.profiles.get_mut("probe").unwrap().base_rtt_ms = 180.0.into();
+        assert_metric_at_most(&simulate_scenario(&scenario), "spectator_stall_max_ms", 300.0);
+    }
+}
