@@ -10,6 +10,7 @@ const CLUSTER: u8 = 4;
 const PADDING: u8 = 5;
 const REPAIR: u8 = 6;
 const HISTORY: u8 = 8;
+const HELLO: u8 = 9;
 const RECEIVER: u8 = 15;
 
 /// What a node says about its own fitness to hold rooms.
@@ -68,6 +69,8 @@ pub(crate) enum PeerMessage<'a> {
     History(RoomId, &'a [u8]),
     Cluster(&'a [u8]),
     Repair(&'a [u8]),
+    /// A player's hello datagram that reached a node without the room.
+    Hello(&'a [u8]),
     /// The rest of the datagram is ignored.
     Padding,
 }
@@ -125,6 +128,10 @@ impl<'a> PeerMessage<'a> {
                 writer.write_u64(room_id.0);
                 writer.write_prefixed(bytes);
             }
+            Self::Hello(datagram) => {
+                writer.write_u8(HELLO);
+                writer.write_prefixed(datagram);
+            }
             Self::Padding => writer.write_u8(PADDING),
             Self::Cluster(bytes) | Self::Repair(bytes) => {
                 writer.write_u8(if matches!(self, Self::Cluster(_)) { CLUSTER } else { REPAIR });
@@ -164,6 +171,7 @@ impl<'a> PeerMessage<'a> {
             HISTORY => Self::History(RoomId(reader.read_u64()?), reader.read_prefixed()?),
             CLUSTER => Self::Cluster(reader.read_prefixed()?),
             REPAIR => Self::Repair(reader.read_prefixed()?),
+            HELLO => Self::Hello(reader.read_prefixed()?),
             PADDING => {
                 reader.read_remaining();
                 Self::Padding

@@ -72,6 +72,17 @@ impl Node {
         Ok(())
     }
 
+    /// Returns false if this node has no replica of the room.
+    pub(super) fn deliver_hello(&mut self, now_us: u64, source: SocketAddr, hello: &Hello) -> bool {
+        let Some(index) = self.rooms.find_index(hello.room_id) else { return false };
+        let Some(slot) = self.rooms.get_slot(index) else { return false };
+        let id_prefix = index << CONNECTION_SERIAL_BITS;
+        if slot.room.handle_hello(now_us, source, hello, id_prefix, &mut self.context.get_host(hello.room_id)) {
+            self.rooms.mark_pending(index);
+        }
+        true
+    }
+
     fn handle_hello(&mut self, now_us: u64, source: SocketAddr, datagram: &[u8]) -> Result<(), OpenError> {
         let hello = Hello::open(&self.context.key_ring, datagram).inspect_err(|error| {
             if matches!(error, OpenError::Malformed(DecodeError::UnsupportedVersion { .. })) {
@@ -79,18 +90,18 @@ impl Node {
             }
         })?;
         let room_id = hello.room_id;
-        if let Some(index) = self.rooms.find_index(room_id)
-            && let Some(slot) = self.rooms.get_slot(index)
-        {
-            let id_prefix = index << CONNECTION_SERIAL_BITS;
-            if slot.room.handle_hello(now_us, source, &hello, id_prefix, &mut self.context.get_host(room_id)) {
-                self.rooms.mark_pending(index);
-            }
+        if self.deliver_hello(now_us, source, &hello) {
             return Ok(());
         }
         let reply = if self.rooms.tombstones.get(&room_id).is_some_and(|slot| slot.tombstone.is_ended()) {
             HelloReply::Refused(Refusal::RoomEnded)
         } else {
+            self.locations.pending_hellos.insert(
+                now_us,
+                &hello,
+                datagram,
+                self.context.client_queue.get_delay_us(now_us),
+            );
             self.locations.reply_or_start_search(now_us, room_id, &mut self.cluster)
         };
         let server_nonce = self.context.random.random();

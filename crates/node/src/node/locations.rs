@@ -1,8 +1,12 @@
 //! What to tell clients that ask for a room of which this node has no replica.
 
+mod forwarding;
+
 use framelog_cluster::{Cluster, RoomLocation};
 use framelog_protocol::{AddressList, HelloReply, Refusal, RoomId};
 use rustc_hash::FxHashMap;
+
+use self::forwarding::PendingHellos;
 
 const LOCATION_LIFETIME_US: u64 = 2_000_000;
 /// How long an unsuccessful search is remembered after the latest hello. It bridges the relaunch of an app.
@@ -22,6 +26,7 @@ pub(super) struct RoomLocations {
     /// The reply for each located room, with its expiry. A client's retry finds it here.
     replies: FxHashMap<RoomId, (HelloReply, u64)>,
     searches: FxHashMap<RoomId, Search>,
+    pub pending_hellos: PendingHellos,
 }
 
 impl RoomLocations {

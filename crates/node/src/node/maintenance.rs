@@ -82,6 +82,7 @@ impl Node {
         self.repair_rooms();
         self.advance_replacements();
         self.exchange_reports();
+        self.forward_hellos();
         self.advance_readiness();
         self.balance_leadership();
         self.wake_background_rooms();

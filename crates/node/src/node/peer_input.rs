@@ -70,6 +70,7 @@ impl Node {
                 (PeerMessage::Repair(bytes), Some(sender), Some(target)) if target == local.id => {
                     self.handle_repair_message(sender, bytes)?
                 }
+                (PeerMessage::Hello(datagram), Some(sender), _) => self.handle_forwarded_hello(sender, datagram),
                 (PeerMessage::Cluster(bytes), Some(sender), _) => {
                     let (cluster, mut host) = self.split_cluster();
                     cluster.handle_message(now_us, &mut host, sender, bytes);

@@ -57,3 +57,17 @@ fn frames_that_were_confirmed_while_all_players_were_away_need_no_input() {
     add_outage(&mut scenario, 1.0, (18.0, 18.1));
     simulate_scenario(&scenario);
 }
+
+#[test]
+fn a_player_who_reaches_only_former_members_keeps_its_seat() {
+    let faults = [0, 1, 2].map(|zone| {
+        let (at_s, restart_after_s) = (3 + 5 * zone, 15 - 5 * zone);
+        format!("{{ at_s = {at_s}, kind = 'kill', target = 'zone:{zone}', expect = 'failover', restart_after_s = {restart_after_s} }}")
+    });
+    let scale_out = "{ at_s = 1, kind = 'add_servers', target = 'spares', expect = 'none' }";
+    let mut scenario = create_scenario(3, 42, &format!("{scale_out}, {}", faults.join(",")));
+    (scenario.size.single_machine.spare_servers, scenario.infrastructure.zones) = (3, 6);
+    let event = "at_s = 2\nkind = 'downlink_outage'\nselect = 'seats:0'\nfraction = 1\nabsence_s = 38";
+    scenario.client_events.push(toml::from_str(event).unwrap());
+    assert_eq!(simulate_scenario(&scenario).coverage.get_count("room.expired_seats"), 0);
+}
