@@ -79,5 +79,3 @@ With the flush threshold at 0, every room of a seed has history files. Three of 
   those entries loses its disk in that time, the match goes on, but its replay and catch-up from before the gap are lost.
   A follower within eight tails of the leader therefore gets ordinary appends.
 - Files are verified at a start and when they are read. Nothing scrubs them in between.
-- Appends still have a window of 16 KiB, and repeat everything after a loss. In one seed with the largest room, 2% loss
-  between servers and 8 ms syncs, a learner stayed unpromoted for 15 s, at the end 86 entries behind.

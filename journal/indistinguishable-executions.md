@@ -31,6 +31,5 @@ Only 1719293 fails at `402d2b3`. The other two were traced at the commits where 
 - **1719293: the pause is right.** Entry 0 reached all three servers. Within 9 ms one disk was wiped, and another cut short by corruption to before the record of its
   boot. The survivor sees one log and two empty disks. It sees the same if the other two elected a leader while it was paused, played the match and were then wiped.
   Going on from one log would fork in that execution. The generator had exceeded its own limit of one damaged disk.
-- **554461: no history is at stake.** A player's only hello in 23 s reached a server that the room had left, and the seat expired. No replica can tell that from a hello
-  that was lost. The former member cannot tell it from a replay, because the hello sequences went with its replica. It could forward the hello, so this one is a
-  choice: the promise covers attempts that reach a replica (reconnect-window.md).
+- **554461: closed.** A player's only hello in 23 s reached a server that the room had left, and the seat expired. That server cannot tell the hello from a replay,
+  but the replicas can, so it now forwards the hello to them (replication-review.md).

@@ -114,13 +114,12 @@ Each case is two executions that look the same to every server that can act, and
 
 | Case | One execution | The other | Choice |
 |---|---|---|---|
-| A return reaches only servers that the room has left | The player sent a probe on a connection whose key went with the replica | An outsider sent the same bytes, recorded earlier or made up | It does not count |
 | A return within a pause, whose witnesses lose their disks or stay unreachable | The player reached only replica A, whose reports were lost. B and C resume. | The player never returned, and A fails alike | B and C expire the seat. Waiting for A would never refuse anyone after a death. |
 | The servers did not hear that a game had the last frame | The game had it, and its last datagrams were lost | The app died just before, and its relaunch needs the frames | The token may read for the rest of its window |
 | A replica of an ended room restarts, or its clock steps | It was down or stopped for 20 s | It was down for an instant, or the clock jumped | That time does not count |
 
-The first row is weaker than the others. A former member can authenticate a hello, and could forward it once it has located the room. That
-was not built: the promise is about attempts that reach a replica, and the client gets there by the redirect that the same search yields.
+A return that reaches only servers that the room has left was once in this table, because they cannot tell a probe from a replay. That argument was
+wrong: an interrupted player also sends hellos, which any server can authenticate and a replica can tell from replays. They are now forwarded.
 
 ## Real processes under overload
 
