@@ -44,9 +44,10 @@ returned to silence (real processes, default options).
 | Require a bootstrap address | The default must be right. |
 | Stay while any seat is absent | A busy server always has one, so every rolling restart would take 20 s for each server. |
 | Stay until each seat has acknowledged a new replica list | A removed replica hears no acknowledgements, so the new leader would have to report them. It misses spectators and tokens that are still unused. |
-| **Stay while a replica set of the last 21 s has no address that stays** | Chosen. It needs no message. A drain of one server or zone does not wait, unless that held all of a room's replicas. |
+| **Stay while a replica set of the last 21 s has fewer than two addresses that stay** | Chosen. It needs no message. A drain of one server or zone does not wait, unless that held two of a room's replicas. |
 
-The price is that a scale-in that takes all three replicas of a room lasts 21 s, even if every player has followed. A token that is
+One address was the first guess. In seed 2374507 two replicas drained and the third died 120 ms after the moves, before a player on a
+lossy link had the new list. The price is that a scale-in that takes two replicas of a room lasts 21 s, even if every player has followed. A token that is
 first used after that still needs a bootstrap address.
 
 ## Rooms without a leader

@@ -28,7 +28,7 @@ struct Remainder {
     undelivered_room_count: usize,
     replay_count: usize,
     has_directory_records: bool,
-    /// An absent client of a room that has moved may know no server that stays.
+    /// An absent client of a room that has moved may know fewer than two servers that stay.
     has_redirects: bool,
 }
 
@@ -213,9 +213,9 @@ impl Node {
         let local_address = self.context.get_local().client_address;
         !self.cluster.has_bootstrap_address()
             && !addresses.is_empty()
-            && self.redirects.is_last_known_address(local_address, |address| {
-                *address != local_address && addresses.contains(address)
-            })
+            && self
+                .redirects
+                .is_address_needed(local_address, |address| *address != local_address && addresses.contains(address))
     }
 
     /// The replicas of an ended room do not move.

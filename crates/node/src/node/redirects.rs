@@ -1,5 +1,5 @@
-//! A client that is away while its room moves knows only the room's former replicas. One of those must keep running
-//! until the reconnect window has passed, to redirect it. See journal/drains.md.
+//! A client that is away while its room moves knows only the room's former replicas. Two of those must keep running
+//! until the reconnect window has passed, so that one redirects it even after a death. See journal/drains.md.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -43,9 +43,11 @@ impl Redirects {
         self.former_sets.retain(|_, expiry_us| now_us < *expiry_us);
     }
 
-    /// Returns whether a client may know `local_address` and no address for which `is_staying` holds.
-    pub fn is_last_known_address(&self, local_address: SocketAddr, is_staying: impl Fn(&SocketAddr) -> bool) -> bool {
-        self.former_sets.keys().any(|set| set.contains(&local_address) && !set.iter().any(&is_staying))
+    /// Returns whether a client may know `local_address` and fewer than two addresses for which `is_staying` holds.
+    pub fn is_address_needed(&self, local_address: SocketAddr, is_staying: impl Fn(&SocketAddr) -> bool) -> bool {
+        self.former_sets
+            .keys()
+            .any(|set| set.contains(&local_address) && set.iter().filter(|address| is_staying(address)).count() < 2)
     }
 }
 
@@ -54,10 +56,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_last_address_of_a_former_set_is_needed_until_the_window_has_passed() {
+    fn a_former_set_needs_two_staying_addresses_until_the_window_has_passed() {
         let get_address = |port: u16| SocketAddr::from(([10, 0, 0, 1], port));
         let is_needed = |redirects: &Redirects, first_staying_port: u16| {
-            redirects.is_last_known_address(get_address(1), |address| address.port() >= first_staying_port)
+            redirects.is_address_needed(get_address(1), |address| address.port() >= first_staying_port)
         };
         let mut redirects = Redirects::default();
         // Another room in the same slot, and another order, are no moves.
@@ -67,7 +69,7 @@ mod tests {
         assert!(!is_needed(&redirects, 4));
         redirects.update_room(0, 5, RoomId(8), [1, 2, 4].map(get_address).into());
         redirects.remove_expired(REDIRECT_DURATION_US - 1);
-        assert!(is_needed(&redirects, 4) && !is_needed(&redirects, 3));
+        assert!(is_needed(&redirects, 3) && !is_needed(&redirects, 2));
         redirects.remove_expired(REDIRECT_DURATION_US);
         assert!(!is_needed(&redirects, 4));
     }
