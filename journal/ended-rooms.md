@@ -39,3 +39,6 @@ Each datagram extends a player's window, so a faulty client that kept sending an
 replica's drain for the hour that an ended room may live. Dropping such a client would break the reconnect promise for a player whose
 downlink is down. So the room still serves it, but drains and deploys wait only for 22 s after the end or after a client's latest new
 acknowledgement. A slow download extends that for as long as it progresses.
+
+**Measured on real processes**, one run each: a player with a downlink of 60 KB/s is behind in a match of 8 seats, 120 Hz and 128 bytes when it
+ends and a deploy with empty disks begins. It got all 3,600 frames. With these waits removed it timed out at frame 1,382.
