@@ -61,9 +61,13 @@ impl Repair {
     }
 }
 
-fn find_transfer_target(detector: &FailureDetector, replica: &Replica) -> Option<MemberId> {
-    let candidates = replica.get_members().filter_map(|member| detector.get_peer(member.id));
-    candidates.filter(|peer| peer.is_available()).min_by_key(|peer| peer.utilization).map(|peer| peer.member.id)
+/// Returns the followers that may take over, best first. For a node that must exit, an unhealthy one will do.
+fn list_transfer_targets(detector: &FailureDetector, replica: &Replica, is_draining: bool) -> Vec<MemberId> {
+    let is_staying = |peer: &Peer| peer.suspected_since_us.is_none() && !peer.condition.is_draining;
+    let followers = replica.get_members().filter_map(|member| detector.get_peer(member.id));
+    let mut targets = Vec::from_iter(followers.filter(|peer| peer.is_available() || is_draining && is_staying(peer)));
+    targets.sort_by_key(|peer| (!peer.is_available(), peer.utilization));
+    targets.iter().map(|peer| peer.member.id).collect()
 }
 
 impl Node {
@@ -105,9 +109,10 @@ impl Node {
     }
 
     fn transfer_leadership(&mut self, index: SlotIndex) -> bool {
-        let replica = self.rooms.get_slot(index).map(|slot| slot.room.get_replica());
-        let target = replica.and_then(|replica| find_transfer_target(&self.context.detector, replica));
-        target.is_some_and(|target| self.transfer_room(index, target))
+        let Some(room) = self.rooms.get_room(index) else { return false };
+        let is_draining = self.context.transport.condition.is_draining;
+        let targets = list_transfer_targets(&self.context.detector, room.get_replica(), is_draining);
+        targets.into_iter().any(|target| self.transfer_room(index, target))
     }
 
     pub(super) fn transfer_room(&mut self, index: SlotIndex, target: MemberId) -> bool {

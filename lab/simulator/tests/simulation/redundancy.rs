@@ -99,3 +99,12 @@ fn leadership_settles_when_one_room_is_a_large_part_of_the_capacity() {
     assert!(outcome.servers.0.iter().any(|server| server.peak_utilization > 0.5), "{}", outcome.servers);
     assert!(outcome.coverage.get_count("node.leadership_transfers") <= 2, "{:?}", outcome.coverage);
 }
+
+#[test]
+fn a_draining_server_hands_its_rooms_to_slow_followers() {
+    let faults = r#"
+        { at_s = 0, kind = "slow_disk", fsync_ms = 50, target = "zone:1,2", expect = "degraded" },
+        { at_s = 3, kind = "remove_servers", target = "zone:0", expect = "failover", grace_s = 20 }"#;
+    let outcome = run_scenario(&create_scenario(3, 7, faults), &RunOptions::default(), |_, _| {}).unwrap();
+    assert!(outcome.servers.0[0].drain_s.is_some_and(|drain_s| drain_s < 3.0), "{}", outcome.servers);
+}
