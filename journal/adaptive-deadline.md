@@ -1,5 +1,7 @@
 # The adaptive deadline
 
+[Longer waits](longer-waits.md) replaced the limit and the budget of this entry.
+
 **Problem.** A frame that waits saves a late input and deepens everyone else's rollback. No fixed wait suits both a short
 window and a spiky link, or both a spike and a disconnect.
 

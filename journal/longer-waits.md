@@ -1,0 +1,62 @@
+# Longer waits
+
+**Problem.** On mixed networks 0.5 to 0.6% of inputs were missed at the default window. [The first deadline](adaptive-deadline.md)
+stopped at 75 ms, so that no gap between frames exceeded 100 ms, although that window hides 500 ms. Its budget had grown
+to a peak estimator, free waits, priced overruns and a special wait for longer routes.
+
+All figures are simulated, in percent of player-frames.
+
+## Rejected before the rewrite
+
+An idealized model gave 0.615% missed with 75 ms and 0.086% with 200 ms. **Wrong guess:** that committing each seat separately
+would make rollbacks much shallower. The model's mean fell by only 4 to 8%, because a player's own round trip sets it, and a late
+player would see the others' inputs before choosing its own.
+
+Raising only the constants showed three things that the model lacked. With the presence timeout left at 250 ms, a wait of
+200 ms missed 0.17 to 0.20%, against 0.09 to 0.13% with 400 ms. A wait and a failover added up, to 357 ms. And without a budget,
+`reconnect-storm.toml` failed its bystander gate.
+
+## The rules
+
+A wait counts from the frame's due time and ends at the room's limit, the roommates' slack or the player's budget
+([netcode.md](../docs/netcode.md#the-deadline)). The limit shrinks by the node's estimate of its own failover, so a raised suspicion
+timeout or distant zones shorten the wait instead of adding to it. A successor waits for resends, but only until the gap is 270 ms.
+
+The budget is one token bucket. Its income per frame is the mean delay that one player can impose, which is what the lag
+switch's test limits: a roommate's mean latency must stay under 40 ms. Seed 11, 120 rooms:
+
+| Budget: income per frame, time to fill | Missed, mixed | Missed, other | Lag switch's roommate |
+|---|---|---|---|
+| The first deadline | 0.557 | 0.638 | passes |
+| 8 ms, 10 s, charging only the awaited frame | 0.082 | 0.204 | **82 ms** |
+| 8 ms, 10 s, charging every delayed frame | 0.133 | 0.538 | passes |
+| 7 ms, 30 s | 0.104 | 0.546 | not run |
+| 6 ms, 10 s, the first 12 ms free | 0.127 | 0.493 | not run |
+| 3 ms, 25 s, the first 18 ms free | 0.194 | 0.629 | not run |
+| 12 ms, 6 s | 0.092 | 0.381 | **45 ms** |
+| **12 ms, 6 s, waiting only as long as the budget pays for in full** | **0.107** | **0.505** | passes |
+
+The second row was a bug: the frames that fall due during a wait close in a burst without being awaited, and were free. It is
+also the only row that meets the target of 0.25% on `other-networks.toml`. So the budget, not the limit, decides that figure:
+an honest link that is late most of the time costs its roommates what a lag switch does. We kept the protection and miss the target.
+
+A wait of *w* delays about *w* / tick frames, and costs *w*² / (2 tick). Allowing a wait as long as the remaining budget overdrew
+it in every cycle of the lag switch, which is the difference between the last two rows.
+
+## Fresh seeds
+
+`mixed-networks.toml`, 300 rooms, before and after. The later build also has selective loss repair and the new pacing.
+
+| Seed | Missed | Frozen | Mean rollback depth | Its p99 |
+|---|---|---|---|---|
+| 7301 | 0.517, 0.082 | 0.0157, 0.0196 | 4.62, 4.57 | 14, 14 |
+| 7302 | 0.527, 0.101 | 0.0176, 0.0195 | 4.62, 4.57 | 13, 14 |
+| 7303 | 0.539, 0.106 | 0.0206, 0.0198 | 4.66, 4.60 | 13, 14 |
+| 7304 | 0.566, 0.119 | 0.0180, **0.0246** | 4.75, 4.71 | 14, 15 |
+
+The last seed exceeds the allowed rise of 0.006 points. Its `weak_cellular` players went from 0.33% frozen to 0.47%.
+
+## The encoding
+
+`max_wait_ms` is encoded only if it is not 200, behind a flag in the seat count. Stored logs and tokens therefore decode
+unchanged, and a creation that is repeated across an upgrade still has equal settings. Rooms of 0.1.0 report 200, although they waited 75 ms.
