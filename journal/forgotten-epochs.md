@@ -19,5 +19,13 @@ The model check has too few faults in its budgets for this.
 | **Drop it on learning that a lower epoch, which the log lacks, has committed** | Chosen |
 
 Had the lower epoch committed first, one of the two running voters would have held its entry, and the better log would have carried
-it along. So it came later, and its witnesses had received nothing of the higher one. Every status already names the newest committed
-configuration, so no message changed. The truncation is not written: after a restart the same evidence causes it again.
+it along. So it came later, and its witnesses had received nothing of the higher one. The truncation is not written: after a restart the same evidence causes it again.
+
+**That was not enough.** A review found that only a candidate drew the conclusion. A paused leader of the hidden epoch overwrote the others with
+its first append; on paper, so does a node that was paused just before its vote request. So the holders of the later epoch now refuse too: statuses and
+vote requests name the log's newest recovery by rule 2 or 3, and a replica that has committed a newer one neither votes for that log nor follows it.
+Appends are unchanged. Such a replica polls the leader of an epoch that it has not promised before it follows, which costs it one round trip.
+
+**What remains.** If both B and C restart before either disk records the commit of their epoch, about one tick after its first frame, nobody has the
+evidence. Nor has a follower that the paused leader reaches in that tick. The players' objections then end the match; if they stay silent, it goes on without that tick's frames. Closing this needs the commit on disk
+before the first delivery, which was not built.

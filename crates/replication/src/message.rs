@@ -84,6 +84,7 @@ pub(crate) enum Message<'a> {
     RequestVote {
         ballot: Ballot,
         position: Position,
+        restart_epoch: u64,
         is_transfer: bool,
     },
     /// The leader, whose log ends at `position`, tells the recipient to start an election now.
@@ -153,10 +154,11 @@ impl<'a> Message<'a> {
                 writer.write_u8(STATUS);
                 status.encode(writer);
             }
-            Self::RequestVote { ballot, position, is_transfer } => {
+            Self::RequestVote { ballot, position, restart_epoch, is_transfer } => {
                 writer.write_u8(REQUEST_VOTE);
                 ballot.encode(writer);
                 position.encode(writer);
+                writer.write_varint(*restart_epoch);
                 writer.write_bool(*is_transfer);
             }
             Self::Transfer { position } => {
@@ -220,6 +222,7 @@ impl<'a> Message<'a> {
             REQUEST_VOTE => Self::RequestVote {
                 ballot: Ballot::decode(reader)?,
                 position: Position::decode(reader)?,
+                restart_epoch: reader.read_varint()?,
                 is_transfer: reader.read_bool()?,
             },
             TRANSFER => Self::Transfer { position: Position::decode(reader)? },

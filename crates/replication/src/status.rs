@@ -35,6 +35,9 @@ pub(crate) struct Status {
     pub ballot: Ballot,
     /// The end of the log, or the floor if that is greater.
     pub position: Position,
+    /// The epoch of the newest recovery by rule 2 or 3 in the log, and in its committed entries, or 0.
+    pub restart_epoch: u64,
+    pub committed_restart_epoch: u64,
     pub has_joined: bool,
     /// The low 32 bits of the boot ids that have used the sender's disk, unless it has joined.
     pub disk_boots: Vec<u32>,
@@ -49,6 +52,8 @@ impl Status {
         Self {
             ballot: state.ballot,
             position: state.floor,
+            restart_epoch: 0,
+            committed_restart_epoch: 0,
             has_joined: state.has_joined,
             disk_boots: if state.has_joined {
                 Vec::new()
@@ -76,6 +81,8 @@ impl Status {
     pub fn encode(&self, writer: &mut impl Writer) {
         self.ballot.encode(writer);
         self.position.encode(writer);
+        writer.write_varint(self.restart_epoch);
+        writer.write_varint(self.committed_restart_epoch);
         writer.write_bool(self.has_joined);
         writer.write_u8(self.disk_boots.len() as u8);
         self.disk_boots.iter().for_each(|boot_id| writer.write_u32(*boot_id));
@@ -89,6 +96,8 @@ impl Status {
         Ok(Self {
             ballot: Ballot::decode(reader)?,
             position: Position::decode(reader)?,
+            restart_epoch: reader.read_varint()?,
+            committed_restart_epoch: reader.read_varint()?,
             has_joined: reader.read_bool()?,
             disk_boots: read_disk_boots(reader)?,
             activity: read_variant(reader, &[Leading, Following, Electable, Waiting, Empty, Ended], "activity")?,

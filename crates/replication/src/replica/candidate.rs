@@ -132,10 +132,6 @@ impl Replica {
     }
 
     pub(super) fn advance_candidate(&mut self, now_us: u64, host: &mut impl Host) {
-        let committed_nodes = self.get_answers().iter().filter_map(|answer| answer.status.committed_nodes.as_ref());
-        if let Some(epoch) = committed_nodes.map(|nodes| nodes.position.ballot.epoch).max() {
-            self.discard_forgotten_epochs(now_us, epoch, host);
-        }
         let RoleState::Candidate(candidate) = &mut self.role else { return };
         candidate.answers.retain(|answer| !host.is_suspected(answer.member.id));
         if matches!(candidate.deferral, Deferral::Until(deadline) if deadline.is_due(now_us)) {
@@ -280,8 +276,9 @@ impl Replica {
 
     fn request_votes(&self, is_transfer: bool, host: &mut impl Host) {
         let (ballot, position) = (self.state.ballot, self.log.get_last_position());
+        let restart_epoch = self.get_restart_epoch(position.length);
         for recipient in self.get_recipients(host) {
-            Message::RequestVote { ballot, position, is_transfer }.send(&recipient, host);
+            Message::RequestVote { ballot, position, restart_epoch, is_transfer }.send(&recipient, host);
         }
     }
 

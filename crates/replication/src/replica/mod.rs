@@ -4,6 +4,7 @@ mod candidate;
 mod checkpoint;
 mod election;
 mod follower;
+mod forgotten_epochs;
 mod held_appends;
 mod leader;
 mod membership;
@@ -83,6 +84,8 @@ pub struct Replica {
     voted_for: Option<MemberId>,
     /// The highest ballot that another node or a witness has reported. This replica's next campaign exceeds it.
     highest_reported_ballot: Ballot,
+    /// The epoch of the latest leader whose status has shown that its log is not obsolete.
+    verified_epoch: u64,
     has_client_contact: bool,
     former_members: Option<Box<FormerMembers>>,
     /// See [`Self::set_note`].
@@ -143,6 +146,7 @@ impl Replica {
             state,
             voted_for: None,
             highest_reported_ballot: Ballot::default(),
+            verified_epoch: 0,
             has_client_contact: false,
             former_members: None,
             notes,
@@ -162,6 +166,9 @@ impl Replica {
         let Some(message) = Message::open(&envelope).filter(|_| !self.is_removed()) else { return };
         let sender = envelope.sender;
         match message {
+            Message::Append { ballot, .. } | Message::Checkpoint { ballot, .. } if self.needs_leader_status(ballot) => {
+                self.send_poll(sender, host);
+            }
             Message::Append { ballot, previous_ballot, segment, unstable_count } => {
                 if envelope.is_for_this_boot && ballot >= self.state.ballot {
                     if self.follow_leader(now_us, sender, ballot, host) {
@@ -182,7 +189,10 @@ impl Replica {
             Message::Reject { ballot, start, hint } => self.handle_rejection(sender.id, ballot, start, hint),
             Message::Poll(status) => self.handle_poll(now_us, sender, status, host),
             Message::Status(status) => self.handle_status(now_us, sender, status, host),
-            Message::RequestVote { ballot, position, is_transfer } => {
+            Message::RequestVote { restart_epoch, .. } if self.is_obsolete_log(restart_epoch) => {
+                self.send_status(sender, host);
+            }
+            Message::RequestVote { ballot, position, is_transfer, .. } => {
                 self.handle_vote_request(now_us, sender, ballot, position, is_transfer, host);
             }
             Message::Transfer { position } => self.handle_transfer(now_us, position, host),

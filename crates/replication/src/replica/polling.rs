@@ -41,6 +41,8 @@ impl Replica {
         let is_peer = self.get_peer_lag(recipient_id).is_some();
         Status {
             position: self.get_effective_position(),
+            restart_epoch: self.get_restart_epoch(self.log.get_length()),
+            committed_restart_epoch: self.get_restart_epoch(self.commit_length),
             vote,
             committed_nodes: if is_peer { None } else { self.get_committed_nodes() },
             ..Status::from_state(&self.state, self.get_activity(host), host)
@@ -78,6 +80,7 @@ impl Replica {
 
     pub(super) fn handle_status(&mut self, now_us: u64, sender: &Member, status: Status, host: &mut impl Host) {
         self.check_leader_liveness(now_us, host);
+        self.compare_epochs(now_us, &status, host);
         if self.check_removal(sender.id, &status, host) {
             return;
         }

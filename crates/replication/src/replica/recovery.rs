@@ -94,28 +94,6 @@ impl Replica {
         self.get_answers().iter().any(|answer| answer.status.has_leader(position) || answer.status.position > position)
     }
 
-    /// Drops the epochs of this log that precede `committed_epoch` in time, although their numbers are higher.
-    ///
-    /// Two running voters start an epoch without the third node or a player, so one old disk can hide it from the next
-    /// recovery. Had that recovery committed first, one of the two voters would have brought its entry into this log.
-    /// Its witnesses show that no player has received the dropped entries. See `journal/forgotten-epochs.md`.
-    pub(super) fn discard_forgotten_epochs(&mut self, now_us: u64, committed_epoch: u64, host: &mut impl Host) {
-        let recoveries = || self.get_recoveries().take_while(|recovery| recovery.epoch >= committed_epoch);
-        let is_forgotten = |recovery: Recovery| {
-            recovery.rule == RecoveryRule::Majority
-                && recovery.epoch > committed_epoch
-                && recovery.length > self.get_stable_length().max(self.log.get_tail_start())
-        };
-        let Some(first) = recoveries().last().filter(|_| recoveries().all(is_forgotten)) else {
-            return;
-        };
-        if self.log.get_ballot(first.length - 1).epoch < committed_epoch {
-            self.log.truncate(first.length - 1);
-            self.handle_truncation(first.length - 1);
-            self.back_off(now_us, host);
-        }
-    }
-
     pub(super) fn can_start_recovery(&self, now_us: u64, host: &impl Host) -> bool {
         !self.is_recovery_vetoed() && !self.has_promised_better_log(now_us, self.log.get_last_position(), host)
     }

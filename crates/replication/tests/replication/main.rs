@@ -5,6 +5,7 @@ mod checkpoints;
 mod distant_zones;
 mod election;
 mod flushed_runs;
+mod forgotten_epochs;
 mod hostile_input;
 mod log;
 mod lossy_links;

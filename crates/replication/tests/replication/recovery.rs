@@ -260,33 +260,6 @@ fn two_running_voters_resume_without_witnesses_after_an_unfinished_recovery() {
 }
 
 #[test]
-fn an_epoch_that_an_old_disk_forgot_does_not_replace_a_later_one_with_a_lower_number() {
-    let mut simulation = Simulation::start(3);
-    let record_count = simulation.get_record_count(2);
-    simulation.is_player_connected = false;
-    simulation.isolate(1);
-    simulation.run_for(300);
-    let is_started = simulation.world.call(0, |replica, now_us, host| replica.exceed_epoch(now_us, 7 << 32, host));
-    assert_eq!(is_started, Some(true));
-    simulation.wait_until(|simulation| get_rule(simulation, 0) == Some(RecoveryRule::Majority));
-    simulation.isolate(0);
-    simulation.run_for(10);
-    simulation.restart(2, record_count);
-    simulation.set_link_down(1, 2, false);
-    simulation.cut_power(0);
-    simulation.is_player_connected = true;
-    simulation.wait_until(|simulation| simulation.world.checker.player.length == 12);
-    simulation.play_frames(5);
-    assert!(simulation.get_replica(1).get_ballot().epoch < simulation.get_replica(0).get_ballot().epoch);
-
-    simulation.is_player_connected = false;
-    simulation.reconnect(0);
-    simulation.run_for(1000);
-    let leader = simulation.wait_until_settled();
-    assert!(simulation.get_replica(leader).get_commit_length() > 17);
-}
-
-#[test]
 fn rule_4_one_log_is_not_enough() {
     let mut simulation = Simulation::start(3);
     simulation.restart(0, 0);

@@ -1,0 +1,59 @@
+//! An epoch of two running voters that one old disk has hidden from a later recovery with a lower number.
+
+use framelog_replication::RecoveryRule;
+
+use crate::simulation::Simulation;
+
+/// Nodes 0 and 2 start an epoch. Node 0 is then cut off and gets `stop_node`, and node 2 recovers with node 1 from an
+/// old disk. The player receives five more frames, and leaves.
+fn hide_epoch(stop_node: fn(&mut Simulation)) -> Simulation {
+    let mut simulation = Simulation::start(3);
+    let record_count = simulation.get_record_count(2);
+    simulation.is_player_connected = false;
+    simulation.isolate(1);
+    simulation.run_for(300);
+    let is_started = simulation.world.call(0, |replica, now_us, host| replica.exceed_epoch(now_us, 7 << 32, host));
+    assert_eq!(is_started, Some(true));
+    simulation.wait_until(|simulation| {
+        simulation.get_replica(0).get_last_recovery().is_some_and(|recovery| recovery.rule == RecoveryRule::Majority)
+    });
+    simulation.isolate(0);
+    simulation.run_for(10);
+    simulation.restart(2, record_count);
+    simulation.set_link_down(1, 2, false);
+    stop_node(&mut simulation);
+    simulation.is_player_connected = true;
+    simulation.wait_until(|simulation| simulation.world.checker.player.length == 12);
+    simulation.play_frames(5);
+    assert!(simulation.get_replica(1).get_ballot().epoch < simulation.get_replica(0).get_ballot().epoch);
+    simulation.is_player_connected = false;
+    simulation
+}
+
+/// Node 0 returns to both other nodes, or first to only one.
+fn assert_frames_are_kept(stop_node: fn(&mut Simulation)) {
+    for first_peers in [1..3, 1..2, 2..3] {
+        let mut simulation = hide_epoch(stop_node);
+        simulation.is_paused[0] = false;
+        first_peers.for_each(|peer| simulation.set_link_down(0, peer, false));
+        simulation.run_for(1000);
+        simulation.reconnect(0);
+        let leader = simulation.wait_until_settled();
+        assert!(simulation.get_replica(leader).get_commit_length() > 17);
+    }
+}
+
+#[test]
+fn a_restarted_node_does_not_replace_a_later_epoch_with_a_lower_number() {
+    assert_frames_are_kept(|simulation| simulation.cut_power(0));
+}
+
+#[test]
+fn a_running_voter_does_not_replace_a_later_epoch_with_a_lower_number() {
+    assert_frames_are_kept(|_| {});
+}
+
+#[test]
+fn a_paused_leader_does_not_replace_a_later_epoch_with_a_lower_number() {
+    assert_frames_are_kept(|simulation| simulation.is_paused[0] = true);
+}
