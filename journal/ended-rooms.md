@@ -24,9 +24,11 @@ leader told its followers after 40 ms. If the replicas restarted in that time, t
 could confirm it had left.
 
 - **The leader announces the end's commit at once**, which leaves one hop and one sync.
-- **One log was left**, in over a third of those seeds. Its node waits for a client to show that the room is recent, and none comes. An API request now
-  does that, if the log has an end and no holder has a result. Without the first condition a request would revive an old copy of a
-  match. Without the second a returning server could contradict a result that is still retained.
+- **One log was left**, in over a third of those seeds. Its node waits for a client to show that the room is recent, and none comes. A directory search now
+  does that, if the log has an end and no holder has a result. Without the first condition it would revive an old copy of a
+  match. Without the second a returning server could contradict a result that is still retained. At first only an API request started
+  the search, and in seeds 2321380 and 2324159 the log was gone before any came. The node now searches by itself. One risk remains: a server that
+  returns after the retention with an end that never committed serves that end in place of a 404.
 - **Two logs were left, and the third server was dead.** The room stays paused until it returns.
 
 **A wrong guess: two logs that both have the end need no witnesses.** It fails with one old disk (on paper). Leader A is paused,

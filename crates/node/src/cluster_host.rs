@@ -94,7 +94,7 @@ impl framelog_cluster::Host for ClusterHost<'_> {
         }
     }
 
-    /// The players of an ended match have left, so the request takes the role of their contact. A log without an end
+    /// The players of an ended match have left, so the search takes the role of their contact. A log without an end
     /// still needs a client: it may be an old copy of a match that went on.
     fn recover_result(&mut self, room_id: RoomId) {
         if let Some(index) = self.rooms.find_index(room_id)

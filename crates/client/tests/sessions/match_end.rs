@@ -44,14 +44,16 @@ fn followers_learn_of_the_committed_end_within_one_hop() {
 }
 
 #[test]
-fn a_request_recovers_the_only_log_of_a_room_if_that_has_an_end() {
+fn the_only_log_of_a_room_recovers_without_a_client_if_it_has_an_end() {
     for has_end in [true, false] {
         let mut world = World::with_room(SETTINGS, Vec::new());
         let survivor = if has_end { commit_end(&mut world) } else { 0 };
         // The first batch holds the boot id, so these two disks look as if the room never reached them.
         [1, 2].into_iter().for_each(|offset| world.restart_node_with_old_disk((survivor + offset) % 3, 1));
         world.restart_node(survivor);
-        world.run_for_ms(3000);
+        world.run_for_ms(4000);
+        let room_id = world.get_room().room_id;
+        assert_eq!([0, 1, 2].map(|index| world.get_node(index).get_cluster().has_result(room_id)), [has_end; 3]);
         assert_eq!(matches!(end_room(&mut world), ApiResponse::Room(_)), has_end);
     }
 }

@@ -103,7 +103,13 @@ impl RoomQuery {
         None
     }
 
-    fn poll_descriptions(&mut self, round: &mut Round, context: &mut Context, is_exhaustive: bool) -> Option<Outcome> {
+    fn poll_descriptions(
+        &mut self,
+        round: &mut Round,
+        context: &mut Context,
+        view: &View,
+        is_exhaustive: bool,
+    ) -> Option<Outcome> {
         let get_descriptions = || {
             round.iter_replies().filter_map(|(holder, reply)| match reply {
                 Reply::Room { info, replay_size, is_current } if !self.failed_holders.contains(&holder.id) => {
@@ -134,10 +140,16 @@ impl RoomQuery {
             if !round.is_settled(context, if is_current { STRAGGLER_TIMEOUT_US } else { SILENCE_TIMEOUT_US }) {
                 return None;
             }
+            // A node that has just started or is cut off may have asked only itself.
+            if !is_current
+                && view.is_settled
+                && view.has_majority
+                && self.failed_holders.is_empty()
+                && round.is_complete()
+            {
+                context.send_message(&holder, Message::RecoverResult(self.room_id));
+            }
             if !is_current && !matches!(self.kind, QueryKind::Locate | QueryKind::SpectatorToken { .. }) {
-                if self.failed_holders.is_empty() && round.is_complete() {
-                    context.send_message(&holder, Message::RecoverResult(self.room_id));
-                }
                 return self.retry_later(round, context);
             }
         }
@@ -235,7 +247,7 @@ impl Operation for RoomQuery {
                 None
             }
             Step::FindHolders => self.poll_holders(round, context, view),
-            Step::Describe { is_exhaustive } => self.poll_descriptions(round, context, is_exhaustive),
+            Step::Describe { is_exhaustive } => self.poll_descriptions(round, context, view, is_exhaustive),
             Step::ReadReplay { chunk_bytes, total_bytes } => self.poll_pieces(round, context, chunk_bytes, total_bytes),
         }
     }

@@ -200,9 +200,8 @@ impl Node {
     fn is_replica_needed(&self, room_id: RoomId, room: &Room) -> bool {
         let replica = room.get_replica();
         let Some(since_us) = room.get_leaderless_since_us() else { return !self.is_replica_handed_over(replica) };
-        replica.get_log().get_length() > 0
-            && !self.cluster.has_result(room_id)
-            && (replica.has_client_contact() || self.context.now_us <= since_us + MAX_AWAITED_RECOVERY_US)
+        let is_requested = replica.get_log().get_length() > 0 && replica.has_client_contact();
+        !self.cluster.has_result(room_id) && (is_requested || self.context.now_us <= since_us + MAX_AWAITED_RECOVERY_US)
     }
 
     fn is_needed_for_redirects(&self) -> bool {

@@ -57,6 +57,7 @@ impl Node {
             self.maintain_room(index);
             self.history.inspect_room(index, &mut self.context, &mut self.rooms);
             self.update_room_priority(index);
+            self.search_for_missing_result(index);
             self.improve_placement(index);
             self.contact_restarted_nodes(index);
         }
