@@ -49,12 +49,26 @@ it in every cycle of the lag switch, which is the difference between the last tw
 
 | Seed | Missed | Frozen | Mean rollback depth | Its p99 |
 |---|---|---|---|---|
-| 7301 | 0.517, 0.082 | 0.0157, 0.0196 | 4.62, 4.57 | 14, 14 |
-| 7302 | 0.527, 0.101 | 0.0176, 0.0195 | 4.62, 4.57 | 13, 14 |
-| 7303 | 0.539, 0.106 | 0.0206, 0.0198 | 4.66, 4.60 | 13, 14 |
-| 7304 | 0.566, 0.119 | 0.0180, **0.0246** | 4.75, 4.71 | 14, 15 |
+| 7301 | 0.517, 0.089 | 0.0157, 0.0183 | 4.62, 4.57 | 14, 14 |
+| 7302 | 0.527, 0.096 | 0.0176, 0.0196 | 4.62, 4.57 | 13, 14 |
+| 7303 | 0.539, 0.104 | 0.0206, 0.0213 | 4.66, 4.60 | 13, 14 |
+| 7304 | 0.566, 0.116 | 0.0180, 0.0233 | 4.75, 4.69 | 14, 15 |
 
-The last seed exceeds the allowed rise of 0.006 points. Its `weak_cellular` players went from 0.33% frozen to 0.47%.
+The allowed rise in freezes is 0.006 points, and the last seed is close to it: a slightly earlier build with the same deadline
+gave **0.0246**. The later build with `max_wait_ms = 75` gives 0.0217, so the longer limit is the smaller part of that rise.
+
+## Waiting for only a share of the slack
+
+At a window of 12 the slack binds, and no rule tried improves both figures. Seed 11, 120 rooms:
+
+| Wait | Missed | Frozen |
+|---|---|---|
+| **All of the slack** | 0.559 | 1.267 |
+| The same, at most 75 ms | 0.695 | 1.212 |
+| Two thirds | 0.794 | 1.174 |
+| Half | 0.915 | 1.147 |
+
+Each avoided frozen frame costs two to three missed inputs. At the default window, half gave 0.126 and 0.0225 on seed 7304.
 
 ## The encoding
 
