@@ -149,7 +149,8 @@ impl RoomChecker {
         if let Some(seat) = role.get_seat() {
             self.seat_sessions[seat].push(self.clients.len());
         }
-        let player = PlayerTracker::new(now_us, info, &room.info, room.get_period_us(), room.lifetime.start_us);
+        let mut player = PlayerTracker::new(now_us, info, &room.info, room.get_period_us(), room.lifetime.start_us);
+        room.end_requested_us.inspect(|requested_us| player.handle_end_request(*requested_us));
         let sent_inputs = SentInputs::default();
         self.clients.push(Client {
             role,
@@ -313,9 +314,14 @@ impl RoomChecker {
         if wait.get_duration_us() > self.min_stall_us {
             self.summary.stalls.push(wait);
         }
+        self.record_pause(wait);
+    }
+
+    #[inline]
+    fn record_pause(&mut self, wait: Interval) {
         if wait.get_duration_us() > self.min_stall_us.min(self.summary.get_period_us() + MIN_SLOW_TICK_PAUSE_US) {
             match self.summary.pauses.last_mut() {
-                Some(pause) if self.newest_input_sent_us < pause.end_us => pause.end_us = now_us,
+                Some(pause) if self.newest_input_sent_us < pause.end_us => pause.end_us = wait.end_us,
                 _ => self.summary.pauses.push(wait),
             }
         }
@@ -384,6 +390,9 @@ impl RoomChecker {
         self.summary.frame_count = frame + 1;
         self.summary.play_time.get_or_insert(Interval::new(now_us, now_us)).end_us = now_us;
         context.totals.confirmed_frame_count += u64::from(context.measured_time.contains(now_us));
+        if let Some(sent_us) = sent_us.filter(|_| frame == 0) {
+            self.record_pause(Interval::new(sent_us, now_us));
+        }
         self.end_waiting(now_us);
         self.newest_input_sent_us = self.newest_input_sent_us.max(sent_us.unwrap_or(now_us));
         self.update_waiting(now_us);
