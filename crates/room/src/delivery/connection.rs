@@ -161,6 +161,12 @@ impl Connection {
         now_us < self.silent_from_us + extra_us
     }
 
+    /// Returns whether an answer is due to a client that asks for entries, and has been sent at least `min_length`.
+    #[inline]
+    pub fn is_hedging(&self, now_us: u64, min_length: u32) -> bool {
+        self.needs_answer && now_us < self.silent_from_us && !self.window.has_due_entries(min_length)
+    }
+
     /// Returns whether [`Self::send`] would have anything to say.
     #[inline]
     pub fn has_work(&self, visible_length: u32) -> bool {

@@ -32,6 +32,8 @@ use crate::timers::{Timer, Timers};
 const SPECTATOR_ROUND_US: u64 = 5_000;
 /// No stream outlasts its latest request by this long, at any tick rate.
 const ACTIVITY_TIMEOUT_US: u64 = 2_500_000;
+/// A player that lacks more entries is catching up, and a second stream would only congest its link.
+const MAX_HEDGE_LAG_COUNT: u32 = 48;
 
 /// What the room has for its clients.
 pub(crate) struct Feed<'a> {
@@ -209,7 +211,11 @@ impl Delivery {
         let deliverable_length = feed.committed.get_deliverable_length();
         let mut deadline_us = None;
         for connection in self.connections.get_players() {
-            let is_streaming = connection.wants_entries(now_us) && (feed.serves_players || connection.wants_relay());
+            // A follower's answer to a hedge carries the newest entries, so frames flow before a relay is set up.
+            let is_streaming = connection.wants_entries(now_us)
+                && (feed.serves_players
+                    || connection.wants_relay()
+                    || connection.is_hedging(now_us, deliverable_length.saturating_sub(MAX_HEDGE_LAG_COUNT).max(1)));
             let streamed_length = if is_streaming { deliverable_length } else { 0 };
             if !connection.has_work(streamed_length) {
                 continue;

@@ -22,3 +22,12 @@ fn distant_spectators_get_frames_before_they_notice_the_loss_of_their_server() {
         assert_metric_at_most(&simulate_scenario(&scenario), "spectator_stall_max_ms", 300.0);
     }
 }
+
+#[test]
+fn distant_players_cut_off_from_the_leader_get_frames_in_answer_to_their_hedges() {
+    let fault = r#"{ at_s = 2, target = "zone:1", expect = "failover", kind = "partition", peer = "clients", direction = "both", duration_s = 2 }"#;
+    let mut scenario = create_scenario(3, 5, fault);
+    scenario.room_classes[0].tick_hz = 20.0.into();
+    scenario.profiles.get_mut("probe").unwrap().base_rtt_ms = 120.0.into();
+    assert_metric_at_most(&simulate_scenario(&scenario), "stall_max_ms", 300.0);
+}
