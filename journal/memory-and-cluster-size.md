@@ -50,7 +50,7 @@ The closed links' last figure is computed from the totals; the last profile was 
   the view would then decode zones and addresses, and no caller could borrow a `Member`. A server process takes over 14 MiB.
 
 What stops it is the member list, which rendezvous hashing needs whole: 200 of the 260 bytes that a node costs.
-`crates/simulator/tests/memory.rs` measures that slope between 60 and 240 servers: 529 bytes before, 266 after, limit 300.
+`lab/simulator/tests/memory.rs` measures that slope between 60 and 240 servers: 529 bytes before, 266 after, limit 300.
 
 ## The busiest server
 

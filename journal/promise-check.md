@@ -68,7 +68,7 @@ That limit now applies to at least 60 inputs, and the 1% limit was added.
 
 ## The second check
 
-The first check's scripts were lost, so this checker was written anew, again from the promises and not from `crates/record`.
+The first check's scripts were lost, so this checker was written anew, again from the promises and not from `lab/record`.
 
 ### Method
 
