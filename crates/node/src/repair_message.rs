@@ -39,8 +39,10 @@ pub(crate) enum RepairMessage {
     },
     /// Nothing that the sender holds lacks the copy that the recipient's node had.
     ReadinessConfirmation,
-    /// Every room that the sender leads has two copies that count besides the recipient's.
-    DrainConfirmation,
+    /// The sender leads `room_count` of the recipient's rooms, and each has two other copies that count.
+    DrainConfirmation {
+        room_count: usize,
+    },
 }
 
 impl RepairMessage {
@@ -67,7 +69,10 @@ impl RepairMessage {
                 writer.write_u32(running_node_count);
             }
             Self::ReadinessConfirmation => writer.write_u8(READINESS_CONFIRMATION),
-            Self::DrainConfirmation => writer.write_u8(DRAIN_CONFIRMATION),
+            Self::DrainConfirmation { room_count } => {
+                writer.write_u8(DRAIN_CONFIRMATION);
+                writer.write_varint(room_count as u64);
+            }
         }
     }
 
@@ -85,7 +90,7 @@ impl RepairMessage {
             }
             READINESS_REQUEST => Self::ReadinessRequest { running_node_count: reader.read_u32()? },
             READINESS_CONFIRMATION => Self::ReadinessConfirmation,
-            DRAIN_CONFIRMATION => Self::DrainConfirmation,
+            DRAIN_CONFIRMATION => Self::DrainConfirmation { room_count: reader.read_varint()? },
             _ => return Err(DecodeError::Invalid("repair message kind")),
         })
     }

@@ -199,7 +199,9 @@ impl Node {
     /// leader, and that no client asks for, is left over from an interrupted creation or an old disk.
     fn is_replica_needed(&self, room_id: RoomId, room: &Room) -> bool {
         let replica = room.get_replica();
-        let Some(since_us) = room.get_leaderless_since_us() else { return !self.is_replica_handed_over(replica) };
+        let Some(since_us) = room.get_leaderless_since_us() else {
+            return !self.is_replica_handed_over(room_id, replica);
+        };
         let is_requested = replica.get_log().get_length() > 0 && replica.has_client_contact();
         !self.cluster.has_result(room_id) && (is_requested || self.context.now_us <= since_us + MAX_AWAITED_RECOVERY_US)
     }

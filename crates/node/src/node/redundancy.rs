@@ -60,7 +60,8 @@ impl LengthSamples {
 pub(super) struct PeerReports {
     /// Keyed by the reporter and the member that it suspects.
     suspicions: FxHashMap<(MemberId, MemberId), u64>,
-    drain_confirmations: FxHashMap<MemberId, u64>,
+    /// Keyed by the leader and a room that it led when it confirmed.
+    drain_confirmations: FxHashMap<(MemberId, RoomId), u64>,
     /// When this node last sent its own reports.
     sent_us: u64,
 }
@@ -126,8 +127,8 @@ impl Node {
     }
 
     /// Returns whether this draining node has no vote, or another leader has confirmed that the other two copies count.
-    pub(super) fn is_replica_handed_over(&self, replica: &Replica) -> bool {
-        let is_confirmed = |leader: &Member| self.peer_reports.drain_confirmations.contains_key(&leader.id);
+    pub(super) fn is_replica_handed_over(&self, room_id: RoomId, replica: &Replica) -> bool {
+        let is_confirmed = |leader: &Member| self.peer_reports.drain_confirmations.contains_key(&(leader.id, room_id));
         !replica.is_voter(self.context.get_local().id)
             || !replica.is_changing_membership() && replica.get_leader().is_some_and(is_confirmed)
     }
@@ -159,7 +160,8 @@ impl Node {
             if peer.condition.is_draining
                 && self.rooms.iter().filter(is_voter).all(|slot| self.is_dispensable(slot, peer.member.id))
             {
-                messages.push((peer.member, RepairMessage::DrainConfirmation));
+                let room_count = self.rooms.iter().filter(is_voter).count();
+                messages.push((peer.member, RepairMessage::DrainConfirmation { room_count }));
             }
         }
         // If most servers are silent, the fault is probably this node's. One crash loop leaves many silent boots.
@@ -175,11 +177,26 @@ impl Node {
         messages.into_iter().for_each(|(recipient, message)| self.context.send_repair_message(&recipient, message));
     }
 
+    /// A confirmation says nothing about rooms that its sender has taken over since.
+    fn handle_drain_confirmation(&mut self, leader_id: MemberId, room_count: usize, expiry_us: u64) {
+        let followed_rooms = self.iter_live_rooms().filter(|slot| {
+            let replica = slot.room.get_replica();
+            replica.is_voter(self.context.get_local().id)
+                && replica.get_leader().is_some_and(|leader| leader.id == leader_id)
+        });
+        let confirmations = Vec::from_iter(followed_rooms.map(|slot| ((leader_id, slot.room_id), expiry_us)));
+        if confirmations.len() <= room_count {
+            self.peer_reports.drain_confirmations.extend(confirmations);
+        }
+    }
+
     pub(super) fn handle_repair_message(&mut self, sender: &Member, bytes: &[u8]) -> Result<(), DecodeError> {
         let (reports, expiry_us) = (&mut self.peer_reports, self.context.now_us + REPORT_LIFETIME_US);
         match RepairMessage::decode(&mut Reader::new(bytes))? {
             RepairMessage::Suspicion(suspect_id) => _ = reports.suspicions.insert((sender.id, suspect_id), expiry_us),
-            RepairMessage::DrainConfirmation => _ = reports.drain_confirmations.insert(sender.id, expiry_us),
+            RepairMessage::DrainConfirmation { room_count } => {
+                self.handle_drain_confirmation(sender.id, room_count, expiry_us)
+            }
             RepairMessage::ReservationRequest(request) => self.handle_reservation_request(sender, &request),
             RepairMessage::ReservationReply { room_id, is_granted } => {
                 self.handle_reservation_reply(sender, room_id, is_granted)

@@ -43,6 +43,20 @@ fn an_added_server_takes_the_replicas_of_a_removed_one() {
 }
 
 #[test]
+fn two_distant_replicas_that_drain_together_wait_for_their_new_leader() {
+    for offset_ms in [0, 25, 50, 75] {
+        let faults = [0, 1, 2, 3].map(|zone| {
+            let at_s = 4.0 + f64::from(offset_ms + 10 * zone) / 1e3;
+            format!(r#"{{ at_s = {at_s}, kind = "remove_servers", target = "zone:{zone}", expect = "degraded" }}"#)
+        });
+        let mut scenario = create_scenario(8, 14, &faults.join(","));
+        scenario.size.single_machine.cores_per_server = Some(3);
+        scenario.infrastructure.inter_zone_rtt_ms = 250.0.into();
+        assert_eq!(get_metric(&simulate_scenario(&scenario), "completed_matches"), ROOM_COUNT as f64);
+    }
+}
+
+#[test]
 fn an_ended_room_is_under_replicated_only_while_a_player_lacks_its_last_frames() {
     let count_under_replicated_rooms = |faults: &str| {
         let crash = r#"{ at_s = 3, kind = "power_loss", target = "zone:0", expect = "failover" }"#;
