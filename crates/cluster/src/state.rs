@@ -171,12 +171,14 @@ impl State {
             }
             Message::RecoverResult(room_id) => context.host.recover_result(room_id),
             Message::Request(call_id, request) => {
+                tracing::trace!(sender = %sender.id.node_id, call_id.operation_id, ?request, "received a request");
                 let caller = Caller { destination: sender.into(), call_id };
                 if let Some(reply) = self.serve_request(context, caller, request) {
                     context.send_reply(caller, reply);
                 }
             }
             Message::Reply(call_id, reply) => {
+                tracing::trace!(sender = %sender.id.node_id, call_id.operation_id, ?reply, "received a reply");
                 if let Some((round, _)) = self.operations.get_mut(&call_id.operation_id) {
                     round.handle_reply(context.now_us, sender, call_id.call_index, reply);
                     self.poll_operation(context, call_id.operation_id);
