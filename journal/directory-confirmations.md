@@ -114,6 +114,17 @@ needs it promptly, so after a mass failure it waits for the whole retention.
 knew the winner have restarted, or one replica that cannot learn whether it committed. A log entry that marks the winner
 would decide the first, for one more commit in every creation.
 
-Two of 96,000 seeds (2365711 and 2330692) still gave 404 for a room with running replicas, both during partitions, and
-neither was traced. The first is a room 16 ms old while member lists differed. One gap fits it: a request without a key
-needs no established owner, so it can be bound by other owners than those that a differing member list asks.
+## Denials during a partition
+
+Two of 96,000 simulated seeds gave 404 for a room with running replicas. I guessed at member lists that differed for a
+moment. A trace of every request and reply (`--trace=debug,framelog_cluster=trace`) showed a stable partition in 2365711:
+two of five servers made a room without a key, which needs no majority, and two owners in the majority had never stopped
+being established. The missing invariant: **every quorum that can bind a room overlaps every quorum that can deny it.**
+
+| Option (on paper) | Cost |
+|---|---|
+| A request without a key needs a majority too | The loss of most servers stops all creation for 10 minutes. |
+| **No denial while two servers are suspected, or have failed within 60 s** | An expired room gives 503 for a minute after a zone's loss. |
+
+Suspects count because the minority can list the majority as down first, by 0.25 s in that seed. After 60 s the minority
+cannot be told from dead servers, which is the first pair above.

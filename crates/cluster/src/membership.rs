@@ -17,7 +17,7 @@ use crate::cluster_identity::{ClusterIdentity, IdentityGossip};
 use crate::identity::{BUCKET_COUNT, Identity, Phase, Record, get_bucket, is_down};
 use crate::message::{Context, Destination, Message};
 use crate::round_trip::RoundTripEstimator;
-use crate::view::{View, ViewEntry, get_server_address, hash_member_id, mix_bits};
+use crate::view::{View, ViewEntry, get_server_address, hash_member_id, is_one_server, mix_bits};
 use crate::{MAX_MESSAGE_BYTES, NodeState};
 
 const MAX_PAYLOAD_BYTES: usize = MAX_MESSAGE_BYTES - 8;
@@ -141,6 +141,15 @@ impl Membership {
     /// Returns the membership as of the last [`Self::advance`].
     pub fn get_view(&self) -> &View {
         &self.view
+    }
+
+    /// Returns whether two servers are suspected or have failed recently. Those can create rooms without a key on their
+    /// own, of which no owner on the local side of a partition hears.
+    pub fn may_be_partitioned(&self) -> bool {
+        let failed = self.view.get_entries().iter().filter(|entry| entry.has_failed && entry.is_voter);
+        let suspects = self.foca.iter_members().filter(|record| record.state() == State::Suspect);
+        let members = failed.map(|entry| &*entry.member).chain(suspects.map(|record| &*record.id().member));
+        !is_one_server(&Vec::from_iter(members))
     }
 
     pub fn take_departed_members(&mut self) -> Vec<Member> {

@@ -157,3 +157,18 @@ fn an_owner_with_an_empty_disk_waits_for_failed_servers_that_it_has_never_known(
         assert!(matches!(response, ApiResponse::Error(ApiError::Unavailable { .. })), "{response:?}");
     }
 }
+
+#[test]
+fn a_majority_does_not_deny_the_rooms_that_a_minority_creates() {
+    let mut network = Network::new(57).with_servers(7);
+    (0..2).for_each(|index| network.nodes[index].side = 1);
+    let end_us = network.now_us + 50_000_000;
+    network.run_for_ms(8000);
+    while network.now_us < end_us {
+        let room_id = network.create_room(0, None).unwrap().room_id;
+        assert_ne!(network.call_api(4, ApiRequest::InspectRoom { room_id }), NOT_FOUND);
+    }
+    (0..2).for_each(|index| network.nodes[index].side = 0);
+    network.run_for_ms(8000);
+    assert_eq!(network.call_api(4, ApiRequest::InspectRoom { room_id: RoomId(1) }), NOT_FOUND);
+}
