@@ -1,5 +1,7 @@
 //! What one room contributes to the metrics of each fault and client event.
 
+use framelog_scenario::PROBE_PROFILE;
+
 use super::result::{DisturbanceResult, LongStall, LongestStalls, StallResult};
 use super::windows::{BYSTANDER_WINDOW_US, RoomFault, RoomWindows};
 use super::{count_ticks, record_latencies};
@@ -37,7 +39,9 @@ impl DisturbanceMeter<'_> {
                 let (start, end, duration) = (Seconds(gap.start_us), Seconds(gap.end_us), Seconds(duration_us));
                 let description = format!("{label}, profile {profile}: {duration} between {start} and {end}");
                 let is_spectator = client.info.role == Role::Spectator;
-                let stall = LongStall { duration_us, end_us: gap.end_us, is_spectator, description };
+                let has_clean_link = profile == PROBE_PROFILE;
+                let stall =
+                    LongStall { duration_us, start_us: gap.start_us, is_spectator, has_clean_link, description };
                 result.longest.merge_from(LongestStalls(vec![stall]));
             }
         }

@@ -79,8 +79,10 @@ merge_fields!(StallResult { player_stall_us, spectator_stall_us, longest });
 pub struct LongStall {
     /// The part of the gap that the service caused.
     pub duration_us: u64,
-    pub end_us: u64,
+    pub start_us: u64,
     pub is_spectator: bool,
+    /// The client has the `probe` profile.
+    pub has_clean_link: bool,
     pub description: String,
 }
 

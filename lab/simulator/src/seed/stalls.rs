@@ -39,22 +39,24 @@ impl Conditions {
 /// The circumstances of a stall.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct StallKind {
+    pub has_clean_link: bool,
     pub has_distant_zones: bool,
     pub is_spectator: bool,
-    /// The client is a spectator, and players may be absent. While a replica lags, it waits for their acknowledgements.
-    pub may_lack_witnesses: bool,
+    /// Players may be absent. While a replica lags, spectators and new sessions wait for their acknowledgements.
+    pub has_absences: bool,
     pub has_server_loss: bool,
-    /// The phase or episode in which the stall exceeded the limit.
+    /// The phase or episode in which the stall began.
     pub phase: &'static str,
 }
 
 impl fmt::Display for StallKind {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let role = if self.is_spectator { "spectator" } else { "player" };
+        let link = if self.has_clean_link { ", clean link" } else { "" };
         let zones = if self.has_distant_zones { ", distant zones" } else { "" };
-        let absences = if self.may_lack_witnesses { ", absences" } else { "" };
+        let absences = if self.has_absences { ", absences" } else { "" };
         let loss = if self.has_server_loss { ", loss" } else { "" };
-        formatter.pad(&format!("{}, {role}{absences}{loss}{zones}", self.phase))
+        formatter.pad(&format!("{}, {role}{link}{absences}{loss}{zones}", self.phase))
     }
 }
 
@@ -76,13 +78,14 @@ impl Phases {
         let Conditions { max_stall_us, has_distant_zones, has_server_loss, has_absences } = *conditions;
         let mut durations_us = BTreeMap::new();
         for stall in stalls.iter().filter(|stall| stall.duration_us > max_stall_us) {
-            let phase = self.find_phase(stall.end_us - (stall.duration_us - max_stall_us));
+            let phase = self.find_phase(stall.start_us);
             let kind = StallKind {
                 has_distant_zones,
                 has_server_loss,
                 phase,
+                has_clean_link: stall.has_clean_link,
                 is_spectator: stall.is_spectator,
-                may_lack_witnesses: stall.is_spectator && has_absences,
+                has_absences,
             };
             tracing::info!("STALL ({kind}) {}", stall.description);
             let duration_us = durations_us.entry(kind).or_default();
