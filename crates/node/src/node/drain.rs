@@ -195,15 +195,17 @@ impl Node {
         remainder
     }
 
-    /// A recovery needs the log of a restarted node too, although that node has no vote. A replica that has found no
-    /// leader, and that no client asks for, is left over from an interrupted creation or an old disk.
+    /// A recovery needs the log of a restarted node too, although that node has no vote. A leaderless log with no
+    /// committed entry, and for which no client asks, is left over from an interrupted creation.
     fn is_replica_needed(&self, room_id: RoomId, room: &Room) -> bool {
         let replica = room.get_replica();
         let Some(since_us) = room.get_leaderless_since_us() else {
             return !self.is_replica_handed_over(room_id, replica);
         };
-        let is_requested = replica.get_log().get_length() > 0 && replica.has_client_contact();
-        !self.cluster.has_result(room_id) && (is_requested || self.context.now_us <= since_us + MAX_AWAITED_RECOVERY_US)
+        let node_id = self.context.get_local().id.node_id;
+        let is_in_use = replica.get_members().any(|member| member.id.node_id == node_id)
+            && (replica.get_commit_length() > 0 || replica.has_client_contact());
+        !self.cluster.has_result(room_id) && (is_in_use || self.context.now_us <= since_us + MAX_AWAITED_RECOVERY_US)
     }
 
     fn is_needed_for_redirects(&self) -> bool {
