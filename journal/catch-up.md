@@ -22,7 +22,7 @@ recovery. The limit saved only 1% of the bytes.
 With those fixed and a first window of 3 KB instead of 9 KB, catch-up after 18 s takes under 0.8 s at 256 kbit/s, 2 s at
 96 kbit/s and 6 s at 64 kbit/s. The test had passed once before by luck of phase, and now runs five phases at each rate.
 
-**A silent player still gets frames.** The design said that a client silent for 250 ms gets only probes. But a link that
+**A silent player still gets frames.** The first design said that a client silent for 250 ms gets only probes. But a link that
 holds packets through a spike then releases nothing recent, and the player waits another round trip. Sending every third frame's
 datagram for 1.5 s more cut weak-cellular freezes from 0.70% to 0.62%.
 

@@ -1,6 +1,6 @@
 # Recovery is an election with another quorum
 
-**Problem.** The design had Raft, and beside it a recovery protocol with its own nonces, answers and log transfer. Two
+**Problem.** The first design had Raft, and beside it a recovery protocol with its own nonces, answers and log transfer. Two
 protocols that can both choose a leader must also agree on which one runs.
 
 | Option | Result |
