@@ -33,8 +33,8 @@ impl InputRepeats {
     }
 
     /// Returns whether the uplink loses datagrams often, and has the bandwidth for a second copy of each.
-    pub fn can_use_duplicates(&self) -> bool {
-        self.loss.is_loss_frequent() && self.credit.is_available()
+    pub fn can_use_duplicates(&self, slack_tick_count: u64) -> bool {
+        self.loss.needs_duplicates(slack_tick_count) && self.credit.is_available()
     }
 
     pub fn has_credit(&self) -> bool {

@@ -6,8 +6,9 @@ pub const MAX_LOSS_RUN_LENGTH: u8 = 7;
 const DECAY_DATAGRAM_COUNT: u16 = 512;
 /// The loss frequency is an average over about this many datagrams.
 const FREQUENCY_DATAGRAM_COUNT: u16 = 256;
-/// Loss is frequent if it precedes more than 3% of the datagrams that arrive.
-const FREQUENT_LOSS_THRESHOLD: u16 = u16::MAX / 33;
+/// Duplicates are needed above 1% loss without slack, and half a point more for each tick of slack below this count.
+const MIN_SLACK_TICK_COUNT: u64 = 7;
+const HALF_PERCENT_FREQUENCY: u64 = u16::MAX as u64 / 200;
 
 /// A round trip this far above the shortest one shows a queue.
 const QUEUE_DELAY_THRESHOLD_US: u32 = 100_000;
@@ -38,15 +39,18 @@ impl LossRunEstimator {
         self.run_length
     }
 
+    /// Returns whether each datagram must be sent twice, because loss is too frequent for a player who can wait only
+    /// `slack_tick_count` ticks for a repeat.
     #[inline]
-    pub fn is_loss_frequent(self) -> bool {
-        self.frequency > FREQUENT_LOSS_THRESHOLD
+    pub fn needs_duplicates(self, slack_tick_count: u64) -> bool {
+        slack_tick_count < MIN_SLACK_TICK_COUNT
+            && u64::from(self.frequency) > (2 + slack_tick_count) * HALF_PERCENT_FREQUENCY
     }
 
     /// Counts a datagram that arrived directly after `lost_count` lost ones.
     #[inline]
     pub fn handle_arrival(&mut self, lost_count: u32) {
-        self.frequency -= self.frequency / FREQUENCY_DATAGRAM_COUNT;
+        self.frequency -= self.frequency.div_ceil(FREQUENCY_DATAGRAM_COUNT);
         self.frequency += if lost_count > 0 { u16::MAX / FREQUENCY_DATAGRAM_COUNT } else { 0 };
         self.datagram_count += 1;
         self.handle_run(lost_count);
@@ -169,11 +173,11 @@ mod tests {
     }
 
     #[test]
-    fn rare_bursts_are_not_frequent_loss() {
-        for (interval, lost_count, expected) in [(20, 1, true), (100, 30, false)] {
+    fn only_frequent_loss_with_little_slack_needs_duplicates() {
+        for (interval, lost_count, expected) in [(20, 1, true), (400, 30, false)] {
             let mut estimator = LossRunEstimator::default();
             (0..=2000).for_each(|index| estimator.handle_arrival(if index % interval == 0 { lost_count } else { 0 }));
-            assert_eq!(estimator.is_loss_frequent(), expected);
+            assert_eq!([0, 7].map(|slack_tick_count| estimator.needs_duplicates(slack_tick_count)), [expected, false]);
         }
     }
 

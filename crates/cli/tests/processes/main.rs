@@ -20,5 +20,6 @@ mod redundancy;
 mod render_loop;
 mod scheduling;
 mod sessions;
+mod slow_downlink;
 mod support;
 mod xdp;

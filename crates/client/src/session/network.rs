@@ -24,8 +24,6 @@ const SPECTATOR_SILENCE_TIMEOUT_US: u64 = 110_000;
 const IDLE_SILENCE_TIMEOUT_US: u64 = 300_000;
 /// The most messages that one round of a long input queue takes.
 const MAX_MESSAGES_PER_ROUND: usize = 16;
-/// A player with less slack than this is frozen by a few lost datagrams, even though the next tick repeats them.
-const MIN_SLACK_TICK_COUNT: u64 = 7;
 pub(super) const MAX_LEAVE_RETRY_COUNT: u32 = 20;
 
 impl Session {
@@ -104,9 +102,9 @@ impl Session {
         self.log.get_backlog_count() > self.config.prediction_window_frames
     }
 
-    /// Returns whether this player needs each datagram sent twice if loss is frequent.
-    fn lacks_slack(&self) -> bool {
-        !self.is_spectator() && self.clock.get_wait_tolerance_us() < MIN_SLACK_TICK_COUNT * self.clock.get_tick_us()
+    /// Returns for how many ticks a frame may be late without freezing this client.
+    fn count_slack_ticks(&self) -> u64 {
+        if self.is_spectator() { u64::MAX } else { self.clock.get_wait_tolerance_us() / self.clock.get_tick_us() }
     }
 
     fn handle_refusal(&mut self, refusal: Refusal) {
@@ -174,7 +172,7 @@ impl Session {
             is_playing: is_active && self.is_seated && !self.is_spectator() && next_input_frame >= round.frame_count,
             is_leaving: matches!(self.lifecycle, Lifecycle::Leaving { .. }),
             has_finished: self.lifecycle == Lifecycle::Ending,
-            wants_duplicates: self.downlink_loss.is_loss_frequent() && self.lacks_slack(),
+            wants_duplicates: self.downlink_loss.needs_duplicates(self.count_slack_ticks()),
             acknowledged_length: self.log.get_length(),
             gaps: self.log.build_gap_report(&mut gap_ranges),
             loss_run_length: self.downlink_loss.get_run_length(),
@@ -197,7 +195,7 @@ impl Session {
         datagrams: &mut DatagramQueue,
         observer: &mut impl Observer,
     ) {
-        let is_duplicated = !round.is_reply_only && self.input_repeats.can_use_duplicates() && self.lacks_slack();
+        let is_duplicated = !round.is_reply_only && self.input_repeats.can_use_duplicates(self.count_slack_ticks());
         let (local_inputs, writer, repeats) = (&self.local_inputs, &mut self.runs_writer, &mut self.input_repeats);
         let max_bytes = MAX_MESSAGE_BYTES
             - Upstream::MAX_FIXED_BYTES

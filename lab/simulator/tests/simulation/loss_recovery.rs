@@ -9,7 +9,8 @@ const ANALOG_INPUTS: &str = include_str!("../../../../scenarios/analog-inputs.to
 const LOSSY_CATCH_UP: &str = include_str!("../../../../scenarios/lossy-catch-up.toml");
 
 fn assert_gates_hold(scenario: &Scenario) -> RunOutcome {
-    let outcome = run_scenario(scenario, &RunOptions { thread_count: Some(1), ..RunOptions::default() }, |_, _| {}).unwrap();
+    let outcome =
+        run_scenario(scenario, &RunOptions { thread_count: Some(1), ..RunOptions::default() }, |_, _| {}).unwrap();
     assert!(outcome.report.passed, "{}\n{}", scenario.to_toml(), outcome.report);
     outcome
 }
@@ -21,7 +22,8 @@ fn vary_analog_inputs(input_bytes: f64, loss: f64, rtt_ms: f64, window_frames: u
     scenario.client.prediction_window_frames = window_frames;
     let profile = scenario.profiles.get_mut("lossy").unwrap();
     profile.base_rtt_ms = rtt_ms.into();
-    profile.gilbert_elliott = profile.gilbert_elliott.map(|model| GilbertElliott { loss_good: loss, loss_bad: loss, ..model });
+    profile.gilbert_elliott =
+        profile.gilbert_elliott.map(|model| GilbertElliott { loss_good: loss, loss_bad: loss, ..model });
     scenario
 }
 
