@@ -19,6 +19,8 @@ const STANDING_DELAY_SAMPLE_COUNT: u8 = 3;
 /// link's bandwidth costs latency.
 const ALLOWANCE_GROWTH_DIVISOR: i32 = 128;
 const MIN_ALLOWANCE_BYTES: i32 = 32;
+/// Fewer repeated bytes per datagram, as before a match starts, say nothing about how many the link carries.
+const MIN_REDUCED_REPEAT_BYTES: i32 = 128;
 /// Four full datagrams of repeats for each datagram of new data.
 const MAX_ALLOWANCE_BYTES: i32 = 4_400;
 /// Unused credit is kept up to this amount, for the long repeat that follows a burst of loss.
@@ -130,8 +132,10 @@ impl RepeatCredit {
             return;
         }
         self.delayed_sample_count = self.delayed_sample_count.saturating_add(1);
-        if self.delayed_sample_count == STANDING_DELAY_SAMPLE_COUNT {
-            self.allowance_bytes = (self.allowance_bytes.min(self.mean_repeat_bytes) / 2).max(MIN_ALLOWANCE_BYTES);
+        if self.delayed_sample_count == STANDING_DELAY_SAMPLE_COUNT
+            && self.mean_repeat_bytes >= MIN_REDUCED_REPEAT_BYTES
+        {
+            self.allowance_bytes = self.allowance_bytes.min(self.mean_repeat_bytes / 2);
         }
     }
 
@@ -179,6 +183,13 @@ mod tests {
             (0..=2000).for_each(|index| estimator.handle_arrival(if index % interval == 0 { lost_count } else { 0 }));
             assert_eq!([0, 7].map(|slack_tick_count| estimator.needs_duplicates(slack_tick_count)), [expected, false]);
         }
+    }
+
+    #[test]
+    fn delay_without_repeats_leaves_the_allowance() {
+        let mut credit = RepeatCredit::default();
+        [50, 100, 100, 100, 50].into_iter().for_each(|round_trip_ms| credit.handle_round_trip(round_trip_ms * 1000));
+        assert_eq!(credit.allowance_bytes, MAX_ALLOWANCE_BYTES);
     }
 
     #[test]
