@@ -29,8 +29,8 @@ const MIN_CONGESTION_LOSS_BYTES: u32 = 6 * MAX_DATAGRAM_BYTES as u32;
 const MAX_FULL_REPEAT_BYTES: usize = 256;
 /// A datagram with more new entries is part of a backlog, and is not repeated.
 const MAX_REPEATED_ENTRY_COUNT: u32 = 16;
-/// A repair that takes longer comes too near the 300 ms limit on stalls, whatever the client's prediction window.
-const MAX_REPAIR_TIME_US: u64 = 200_000;
+/// Two repairs in a row must stay within the 300 ms limit on stalls, whatever the client's prediction window.
+const MAX_REPAIR_TIME_US: u64 = 150_000;
 const MAX_REPAIR_COPY_COUNT: u8 = 3;
 
 const MIN_NOTICED_BACKLOG_COUNT: u32 = 16;
@@ -83,6 +83,9 @@ pub(super) struct SendWindow {
     /// Loss is suspected if the acknowledgement has not advanced by this time.
     progress_deadline_us: u64,
     round_trip: Option<RoundTrip>,
+    /// Present from a restart until a round trip has ended beyond this length. Until then an acknowledgement may answer
+    /// an earlier copy, or another replica's, and so show too short a round trip.
+    ambiguous_length: Option<u32>,
     /// The numbers of new entries in the latest datagrams, the newest first.
     recent_entry_counts: [u8; 8],
     loss_run_length: u8,
@@ -112,6 +115,7 @@ impl SendWindow {
             window_bytes: INITIAL_WINDOW_BYTES,
             progress_deadline_us: 0,
             round_trip: None,
+            ambiguous_length: Some(0),
             recent_entry_counts: [0; _],
             loss_run_length: 0,
             has_slack: false,
@@ -124,7 +128,11 @@ impl SendWindow {
 
     /// Counts nothing as in flight, after a silence or on a new path. The next acknowledgement sets the position.
     pub fn restart(&mut self) {
-        *self = Self { credit: self.credit, ..Self::new() };
+        *self = Self {
+            credit: self.credit,
+            ambiguous_length: self.ambiguous_length.max(Some(self.sent_length)),
+            ..Self::new()
+        };
     }
 
     /// Takes in the acknowledgement of the client's newest message. `tick_us` is the room's frame period.
@@ -161,7 +169,10 @@ impl SendWindow {
         // A link that drops its excess without queueing it shows congestion by loss alone.
         let lost_bytes = round_trip.repaired_bytes / u32::from(self.get_repair_copy_count());
         let has_heavy_loss = lost_bytes > (self.window_bytes / 2).max(MIN_CONGESTION_LOSS_BYTES);
-        self.credit.handle_round_trip(now_us - round_trip.start_us);
+        if self.ambiguous_length.is_none() {
+            self.credit.handle_round_trip(now_us - round_trip.start_us);
+        }
+        self.ambiguous_length.take_if(|length| round_trip.length > *length);
         let window_bytes = match self.credit.has_queue() || has_heavy_loss {
             true => self.window_bytes / 2,
             false => self.window_bytes.max(round_trip.sent_bytes.saturating_mul(2)),
