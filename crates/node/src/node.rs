@@ -84,6 +84,8 @@ pub struct Node {
     maintenance: Maintenance,
     /// The deadline that the previous `advance` left, against which stalls are measured.
     expected_advance_us: u64,
+    /// The same, or the end of a later stall that the rooms have discounted.
+    stall_start_us: u64,
 }
 
 impl Node {
@@ -106,6 +108,7 @@ impl Node {
             balance: Balance::default(),
             maintenance: Maintenance::default(),
             expected_advance_us: u64::MAX,
+            stall_start_us: u64::MAX,
         }
     }
 
@@ -127,6 +130,16 @@ impl Node {
         if !self.context.wal.has_started() {
             self.finish_restore();
         }
+        if now_us.saturating_sub(self.stall_start_us) > MAX_UNDISCOUNTED_STALL_US {
+            self.discount_stall(now_us);
+        }
+    }
+
+    /// It precedes the first input after the stall, which may start timeouts that the stall must not prolong.
+    #[cold]
+    fn discount_stall(&mut self, now_us: u64) {
+        let stall_us = now_us - std::mem::replace(&mut self.stall_start_us, now_us);
+        self.rooms.iter_mut().for_each(|slot| slot.room.discount_stall(now_us, stall_us));
     }
 
     #[cold]
@@ -171,9 +184,6 @@ impl Node {
         if stall_us > 0 {
             context.detector.handle_local_stall(now_us, stall_us);
         }
-        if stall_us > MAX_UNDISCOUNTED_STALL_US {
-            self.rooms.iter_mut().for_each(|slot| slot.room.discount_stall(now_us, stall_us));
-        }
         context.detector.advance(now_us, &mut context.transport, &mut context.counters);
         self.notify_liveness_changes();
         self.rooms.fire_timers(now_us);
@@ -196,6 +206,7 @@ impl Node {
         context.detector.advance(now_us, &mut context.transport, &mut context.counters);
         context.transport.flush();
         self.expected_advance_us = self.get_next_deadline_us();
+        self.stall_start_us = self.expected_advance_us;
     }
 
     /// Returns when [`Node::advance`] must run next if nothing arrives. It is later than the latest call.

@@ -529,3 +529,18 @@ fn stall_of_a_server_does_not_count_as_a_reported_pause() {
         assert_eq!(world.players[index].session.get_state(), SessionState::Joining, "{wiped_count} disks");
     }
 }
+
+#[test]
+fn a_stall_does_not_prolong_a_join_timeout_that_starts_after_it() {
+    // In some of these the vote that makes the new leader is in flight during the stall.
+    for delay_ms in 20..80 {
+        let mut world = World::with_room(SETTINGS.with_join_timeout_ms(500), Vec::new());
+        world.add_player(&world.get_token(0), SessionConfig::default());
+        world.run_for_ms(100);
+        stop_leader(&mut world);
+        world.run_for_ms(delay_ms);
+        world.now_us += 10_000_000;
+        world.run_for_ms(3000);
+        assert!(world.players[0].get_confirmed_frame_count() > 0, "a stall after {delay_ms} ms");
+    }
+}
