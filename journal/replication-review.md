@@ -9,11 +9,14 @@ wrote each as a test before its fix. All figures are on virtual time; none of th
 | Severity | Execution | Fix | Test |
 |---|---|---|---|
 | Fork | A and C commit frames and an end that no player gets. A is restored, and recovers with B while C is cut off. A relaunched app reaches C, which serves any session of an ended room. A checkpoint has no epoch, so C takes its length for an acknowledgement, and gives the discarded frames to a spectator | Only a seat's holder makes entries stable | `a_checkpoint_of_a_later_epoch_does_not_make_discarded_entries_stable` |
+| Lost frames | A paused leader of an epoch that an old disk has hidden wakes after a later recovery | See forgotten-epochs.md | `a_paused_leader_does_not_replace_a_later_epoch_with_a_lower_number` |
 | Blocked room | All servers restart, and one report, true or not, ends in the prefix. The history check's timeout began only once that part was verified or fetched, which can take minutes or fail | Such a report is silence until it can be judged | `a_report_that_ends_in_unread_entries_does_not_block_a_recovery_by_all_nodes` |
 | Lost copy | A flush's sync fails during a repair. That discards the repair's unsynced runs, its own sync then succeeds, and a file with holes counts as complete | A failed flush restarts the verification | `a_repair_writes_again_what_the_failed_sync_of_a_flush_has_discarded` |
 | Lost seat | After a power loss a roommate's queued frames, 15 s of them at 2 Hz, are confirmed at once, and count as absence (seed 2108539) | The leader of a recovery gives each window a local time, and reports and stores what outlasts the log's | `frames_that_a_roommate_queued_in_a_power_loss_do_not_shorten_the_window` |
 | Lost seat | A deploy moves all three replicas while a player's downlink is down, so its uplink reaches only former members (seed 2347938) | They forward its hellos | `a_player_who_reaches_only_former_members_keeps_its_seat` |
 | Stuck player | A read of the history file was requested for another gap than the one to be repaired next (seed 2228478) | One function chooses the gap | That seed |
+| Lost seat | The servers' clocks jump by 20 s, and the players of a 1 Hz room follow the schedule, so both clocks pass the window (seed 2437075) | For expiry, room time runs no faster than local time since the leader's takeover or latest stall | `frames_that_follow_a_clock_jump_do_not_shorten_the_window` |
+| Late start | A stall was added to the timeouts after the turn's messages, so also to those that began after it: a join timeout grew by 26 s (seed 2372891) | It is added before the first message | `a_stall_does_not_prolong_a_join_timeout_that_starts_after_it` |
 | Slow repair | A follower dropped every append after a gap | It keeps them; see below | `a_follower_of_the_largest_room_catches_up_despite_loss_and_reordering` |
 
 The model check could not find the fork: its sessions never resume from a checkpoint, and it has no rule for access to an ended room. The seeds
@@ -50,6 +53,8 @@ no rule changes, and the leader is as it was. The time for a follower of the lar
   their files when they return. One lost disk then loses the replay. Demanding two copies would pause the match at the next death instead.
   Former members could keep and serve their files, which was not built.
 - A replica that a recovery left behind, with an end that never became stable, refuses a relaunched app as `RoomEnded` once its own window has passed.
+- A room that only one of three running servers knows waits for a client's contact, as designed. If all its players are absent for over 5 s of that
+  wait, the checker reports a hung match (seed 2369156).
 - A server whose WAL is damaged and whose disk is full does not start until there is space for the quarantine's copy.
 
 ## Changed fault tests

@@ -98,12 +98,17 @@ impl Window {
 
 /// One moment on both clocks.
 #[derive(Clone, Copy, Debug)]
-struct ClockReading {
+pub(crate) struct ClockReading {
     room_time_us: u64,
     time_us: u64,
 }
 
 impl ClockReading {
+    /// Returns the latest room time that it can be at `time_us`, before the frame after `tail` closes.
+    pub fn before_next_frame(time_us: u64, tail: &History) -> Self {
+        Self { room_time_us: tail.get_settings().get_frame_time_us(tail.get_frame_count() + 1), time_us }
+    }
+
     /// Returns the local end of the window that ends at `end_room_time_us`, and started no later than this reading.
     fn convert_window_end(self, end_room_time_us: u64) -> u64 {
         self.time_us + end_room_time_us.saturating_sub(self.room_time_us).min(WINDOW_US)
@@ -205,6 +210,12 @@ impl Presence {
         let window = player.get_window().merge(logged);
         let room_time_end_us = (frame_us + window.end_room_time_us).saturating_sub(get_room_time_us(tail));
         (window.end_us.max(room_time_end_us) + queue_delay_us).saturating_sub(now_us)
+    }
+
+    /// Returns when the window of `seats` ends if room time has run no faster than local time since `reading`.
+    pub fn get_end_since_us(&self, reading: ClockReading, tail: &History, seats: SeatSet) -> u64 {
+        let window = self.find_player(seats).map(Player::get_window).unwrap_or_default();
+        reading.convert_window_end(window.merge(Window::from_log(tail, seats, 0)).end_room_time_us)
     }
 
     fn is_unfinished(&self, seats: SeatSet, history: &History) -> bool {

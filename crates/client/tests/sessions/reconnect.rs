@@ -544,3 +544,15 @@ fn a_stall_does_not_prolong_a_join_timeout_that_starts_after_it() {
         assert!(world.players[0].get_confirmed_frame_count() > 0, "a stall after {delay_ms} ms");
     }
 }
+
+#[test]
+fn frames_that_follow_a_clock_jump_do_not_shorten_the_window() {
+    for (absence_ms, is_seated) in [(19_000, true), (21_000, false)] {
+        let config = SessionConfig { prediction_window_frames: 60, ..SessionConfig::default() };
+        let mut world = World::with_players(SETTINGS.with_tick_hz(2).with_frame_limit(10_000), config);
+        world.run_for_ms(3000);
+        world.players[0].set_link_up(false);
+        world.now_us += 30_000_000;
+        assert_eq!(reconnect_after(&mut world, absence_ms) != SEAT_EXPIRED, is_seated, "{absence_ms} ms");
+    }
+}

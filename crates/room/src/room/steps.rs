@@ -62,7 +62,7 @@ impl Room {
         self.release.discount_stall(stall_us);
         self.cold.recovery.discount_stall(stall_us);
         if let Role::Leader(leader) = &mut self.role {
-            leader.sequencer.discount_stall(stall_us);
+            leader.sequencer.discount_stall(now_us, stall_us);
         }
     }
 

@@ -27,7 +27,7 @@ pub use self::schedule::TICK_PHASE_COUNT;
 use self::tail::Tail;
 use crate::Host;
 use crate::message::Sender;
-use crate::presence::Presence;
+use crate::presence::{ClockReading, Presence};
 
 /// The sequencer stops when this much of the match is uncommitted, because a majority is then missing.
 const MAX_UNCOMMITTED_US: u64 = 300_000;
@@ -62,6 +62,9 @@ pub(crate) struct Sequencer {
     checksums: Option<Box<ChecksumComparer>>,
     join_deadline_us: u64,
     checksum_deadline_us: Option<u64>,
+    /// The takeover, or the end of the latest stall. After a clock jump the players follow the schedule, so the frames
+    /// from then on can advance room time faster than real time.
+    resumed_at: ClockReading,
 }
 
 impl Sequencer {
@@ -71,6 +74,7 @@ impl Sequencer {
         let earliest_start_us = context.now_us + join_timeout_us.min(TAKEOVER_JOIN_GRACE_US);
         Self {
             frames: FrameCloser::new(context, &tail),
+            resumed_at: ClockReading::before_next_frame(context.now_us, &tail),
             tail: Tail::new(tail),
             expiry_check: None,
             checksums: None,
@@ -86,7 +90,8 @@ impl Sequencer {
     }
 
     /// Postpones the timeouts for claims and checksums by `stall_us`, in which this node could not hear players.
-    pub fn discount_stall(&mut self, stall_us: u64) {
+    pub fn discount_stall(&mut self, now_us: u64, stall_us: u64) {
+        self.resumed_at = ClockReading::before_next_frame(now_us, &self.tail);
         self.join_deadline_us += stall_us;
         self.checksum_deadline_us.iter_mut().for_each(|deadline_us| *deadline_us += stall_us);
     }
@@ -188,7 +193,10 @@ impl Sequencer {
             if self.tail.has_all_frames() || !self.tail.get_group_state(seats).is_some_and(is_absent) {
                 continue;
             }
-            match context.presence.get_time_to_expiry_us(due_us, queue_delay_us, &self.tail, frame_us, seats) {
+            let (presence, tail) = (&*context.presence, &self.tail);
+            let earliest_us = presence.get_end_since_us(self.resumed_at, tail, seats);
+            let remaining_us = presence.get_time_to_expiry_us(due_us, queue_delay_us, tail, frame_us, seats);
+            match remaining_us.max(earliest_us.saturating_sub(due_us)) {
                 0 => {
                     let is_appended = self.tail.propose(context.replica, Entry::Expired { seats }, host);
                     host.get_counters().expired_seat_total += u64::from(is_appended);
