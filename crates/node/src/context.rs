@@ -165,6 +165,10 @@ impl framelog_replication::Host for RoomHost<'_> {
         self.context.entry_requests.push((self.room_id, index));
     }
 
+    fn handle_append_timeout(&mut self, peer: &Member) {
+        self.context.transport.request_path_probe(self.context.now_us, peer.peer_address);
+    }
+
     fn get_random(&mut self) -> u64 {
         self.context.random.random()
     }

@@ -23,6 +23,7 @@ const ECHO_LIFETIME_US: u64 = 50_000;
 /// This often, enough datagrams are padded to the full size for their loss to mark the link as lossy. A lightly loaded
 /// link would otherwise hide a size limit until a catch-up needs it.
 const PATH_PROBE_INTERVAL_US: u64 = 2_000_000;
+const MIN_PATH_PROBE_INTERVAL_US: u64 = 100_000;
 const PATH_PROBE_DATAGRAM_COUNT: u8 = 4;
 /// Gossip and the directory reach random nodes, and each link holds a cipher, so a long timeout would make memory grow
 /// with the cluster. It exceeds the interval of load reports, which would otherwise each leave a closed link behind.
@@ -371,6 +372,15 @@ impl PeerTransport {
     #[inline]
     pub fn is_rolled_back(&self) -> bool {
         self.is_rolled_back
+    }
+
+    /// Starts the next path probe now, unless one is recent. Heartbeats that pass while appends do not suggest a size limit.
+    pub fn request_path_probe(&mut self, now_us: u64, address: SocketAddr) {
+        if let Some(link) = self.outbound.get_mut(&address)
+            && link.next_probe_us + MIN_PATH_PROBE_INTERVAL_US <= now_us + PATH_PROBE_INTERVAL_US
+        {
+            link.next_probe_us = now_us;
+        }
     }
 
     /// Returns whether the link with `address` loses many datagrams in either direction.

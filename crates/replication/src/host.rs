@@ -37,6 +37,9 @@ pub trait Host {
     /// may be dropped, so the caller repeats it.
     fn request_entries(&mut self, index: u32);
 
+    /// Notes that `peer`, which is not suspected, has not acknowledged entries in time.
+    fn handle_append_timeout(&mut self, _peer: &Member) {}
+
     /// Returns uniformly random bits.
     fn get_random(&mut self) -> u64;
 }

@@ -165,6 +165,9 @@ impl Progress {
             self.deadline = Deadline::NEVER;
             if !std::mem::take(&mut self.is_throttled) && !is_current {
                 self.timeout_count = (self.timeout_count + 1).min(LOSS_TIMEOUT_COUNT + MAX_BACKOFF_COUNT);
+                if self.matched_length < self.sent_length && !self.is_suspected {
+                    host.handle_append_timeout(&self.member);
+                }
                 self.probe_from(self.base_length);
             }
         }

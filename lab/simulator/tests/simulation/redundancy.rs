@@ -108,3 +108,19 @@ fn a_draining_server_hands_its_rooms_to_slow_followers() {
     let outcome = run_scenario(&create_scenario(3, 7, faults), &RunOptions::default(), |_, _| {}).unwrap();
     assert!(outcome.servers.0[0].drain_s.is_some_and(|drain_s| drain_s < 3.0), "{}", outcome.servers);
 }
+
+#[test]
+fn a_size_limit_that_only_the_largest_frames_exceed_stalls_no_room() {
+    for at_s in [1.0, 1.5, 2.0, 2.5] {
+        let faults = format!(
+            r#"{{ at_s = {at_s}, target = "busiest", expect = "failover", kind = "mtu_blackhole", mtu_bytes = 1000 }}"#
+        );
+        let mut scenario = create_scenario(4, 5, &faults);
+        scenario.size.single_machine.rooms = 1;
+        let class = &mut scenario.room_classes[0];
+        (class.players, class.tick_hz) = (8.0.into(), 10.0.into());
+        (class.input_bytes, class.input_changes_per_s) = (128.0.into(), 600.0.into());
+        let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
+        assert!(get_metric(&outcome, "stall_max_ms") <= 300.0, "{}", outcome.report);
+    }
+}
