@@ -31,16 +31,15 @@ impl GapRepairs {
     pub fn handle_report(&mut self, acknowledged_length: u32, report: GapReport, max_copy_count: u8) {
         let update_gap = |indices: Range<u32>| {
             let previous = self.gaps.iter().find(|gap| gap.indices.contains(&indices.start));
+            let is_in_flight = |gap: &Gap| gap.sent_sequence.wrapping_sub(report.echoed_sequence).cast_signed() > 0;
             let (next_index, copy_count) = match previous {
-                Some(gap) if gap.next_index < gap.indices.end.min(indices.end) => {
+                Some(gap) if is_in_flight(gap) && gap.next_index < gap.indices.end.min(indices.end) => {
                     (gap.next_index.max(indices.start), gap.copy_count)
                 }
-                Some(gap) if gap.sent_sequence.wrapping_sub(report.echoed_sequence).cast_signed() > 0 => {
-                    match gap.copy_count < max_copy_count {
-                        true => (indices.start, gap.copy_count + 1),
-                        false => (gap.next_index.min(indices.end), gap.copy_count),
-                    }
-                }
+                Some(gap) if is_in_flight(gap) => match gap.copy_count < max_copy_count {
+                    true => (indices.start, gap.copy_count + 1),
+                    false => (gap.next_index.min(indices.end), gap.copy_count),
+                },
                 _ => (indices.start, 1),
             };
             let sent_sequence = previous.map_or(report.echoed_sequence, |gap| gap.sent_sequence);
@@ -67,6 +66,18 @@ impl GapRepairs {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn gap_longer_than_the_window_starts_again_when_its_first_part_is_lost() {
+        let (mut repairs, ranges) = (GapRepairs::default(), GapReport::encode_ranges(10, std::iter::once(10..52)));
+        let create_report = |echoed_sequence| GapReport { echoed_sequence, reached_count: 50, ranges: &ranges };
+        repairs.handle_report(10, create_report(0), 1);
+        repairs.handle_sent(10..42, 1);
+        repairs.handle_report(10, create_report(0), 1);
+        assert_eq!(repairs.find_due_indices(42), None);
+        repairs.handle_report(10, create_report(2), 1);
+        assert_eq!(repairs.find_due_indices(42), Some(10..42));
+    }
 
     #[test]
     fn gap_is_sent_again_only_once_its_copies_are_known_to_be_lost() {
