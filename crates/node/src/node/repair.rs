@@ -190,10 +190,10 @@ impl Node {
     }
 
     fn can_start_move(&self, slot: &Slot, max_move_count: usize) -> bool {
-        self.replacements.get_count() < max_move_count
-            && !self.replacements.contains_room(slot.room_id)
+        (self.replacements.get_count() < max_move_count || self.replacements.contains_room(slot.room_id))
+            && !self.replacements.has_request(slot.room_id)
             && slot.room.get_replica().can_propose()
-            && !slot.room.get_replica().is_changing_membership()
+            && self.can_add_learner(slot.room.get_replica())
     }
 
     /// Looks for a node for the replica of `departure`, or else for a better placement. Returns `None` if there is none.
@@ -206,6 +206,7 @@ impl Node {
             return Some(());
         }
         let members = &Vec::from_iter(room.get_replica().get_members().copied());
+        let has_learner = room.get_replica().get_replacement().is_some();
         let cost = get_room_cost(room.get_history()?.get_settings());
         let priority = if departure.is_some() { ReplicaPriority::Repair } else { ReplicaPriority::Rebalancing };
         let is_excluded = &|candidate_id| replacements.is_excluded(candidate_id, members, priority);
@@ -219,6 +220,9 @@ impl Node {
             }
             None => cluster.choose_better_member(&host, &request)?,
         };
+        if has_learner && cluster.is_unstable(candidate.id.node_id) {
+            return None;
+        }
         let follower = *members.iter().find(|member| ![local_id, leaving.id].contains(&member.id))?;
         self.begin_replacement(ReservationRequest { room_id, cost, priority, follower }, leaving.id, candidate);
         Some(())

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use framelog_cluster::ReplicaPriority;
 use framelog_protocol::{MAX_TICK_HZ, Member, MemberId, RoomId};
+use framelog_replication::Replica;
 use rustc_hash::FxHashMap;
 
 use super::{Node, monitor_contacts};
@@ -75,6 +76,10 @@ impl Replacements {
         self.requests.len() + self.learners.len()
     }
 
+    pub fn has_request(&self, room_id: RoomId) -> bool {
+        self.requests.contains_key(&room_id)
+    }
+
     pub fn contains_room(&self, room_id: RoomId) -> bool {
         self.requests.contains_key(&room_id) || self.learners.contains_key(&room_id)
     }
@@ -91,6 +96,12 @@ impl Replacements {
 }
 
 impl Node {
+    /// An unstable learner may be displaced. Each of its runs rejoins by itself, and could otherwise hold that role for good.
+    pub(super) fn can_add_learner(&self, replica: &Replica) -> bool {
+        !replica.is_changing_membership()
+            || replica.get_replacement().is_some_and(|(_, learner)| self.cluster.is_unstable(learner.id.node_id))
+    }
+
     /// Asks `candidate` to take the replica of `leaving_id`.
     pub(super) fn begin_replacement(&mut self, request: ReservationRequest, leaving_id: MemberId, candidate: Member) {
         let expiry_us = self.context.now_us + REPLY_TIMEOUT_US;
@@ -155,7 +166,7 @@ impl Node {
             let ReservationRequest { follower, priority, .. } = pending.request;
             let scope = ExclusionScope::Like { follower_id: follower.id, priority };
             self.replacements.exclusions.insert((sender.id, scope), self.context.now_us + EXCLUSION_DURATION_US);
-        } else if self.find_led_room(room_id).is_some_and(|slot| !slot.room.get_replica().is_changing_membership())
+        } else if self.find_led_room(room_id).is_some_and(|slot| self.can_add_learner(slot.room.get_replica()))
             && let Some(index) = self.rooms.find_index(room_id)
         {
             self.add_learner(index, pending.leaving_id, pending.candidate);
