@@ -271,14 +271,14 @@ impl Cluster {
             || self.state.is_directory_handed_over()
     }
 
-    /// Announces that this node is about to exit.
-    pub fn leave(&mut self, now_us: u64, host: &mut dyn Host) {
+    /// Announces that this node is about to exit. `is_drained` says that no room needs a replica that is still here.
+    pub fn leave(&mut self, now_us: u64, host: &mut dyn Host, is_drained: bool) {
         self.begin_drain();
         let view = self.state.membership.get_view();
         let has_successors = view.has_majority && view.alive_server_count >= 2;
         // A drain that is cut short leaves too, with its live rooms.
         let load = self.state.local_rooms.load;
-        let has_live_rooms = load.led_room_count + load.followed_room_count > 0;
+        let has_live_rooms = !is_drained && load.led_room_count + load.followed_room_count > 0;
         let has_handed_over =
             !has_live_rooms && has_successors && self.is_archive_handed_over() && self.is_directory_handed_over();
         if !self.has_duplicate_id() {

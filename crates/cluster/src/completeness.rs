@@ -4,7 +4,7 @@
 //! then runs a round in which every holder confirms that the owners have acknowledged its publications. A node that
 //! joins only takes shards away from the others, so they need no round.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use framelog_protocol::{Member, MemberId, NodeId};
 use serde::{Deserialize, Serialize};
@@ -62,6 +62,9 @@ pub(crate) struct Completeness {
     exclusions: Option<Exclusions>,
     /// The shards that every round since the start has excluded; `None` before the first has finished.
     never_confirmed_shards: Option<BTreeSet<Shard>>,
+    /// What each node's latest confirmation excluded, if anything. No other copy stands for those rooms, so a round
+    /// that goes on without the node excludes them too.
+    reported_shards: BTreeMap<NodeId, Vec<Shard>>,
     round: Option<ConfirmationRound>,
     next_repetition_us: u64,
     repetition_delay_us: u64,
@@ -114,7 +117,11 @@ impl Completeness {
             return;
         };
         if round.confirmed_members.insert(sender_id) {
-            round.exclusions.pending_shards.extend(pending_shards);
+            round.exclusions.pending_shards.extend(&pending_shards);
+            match pending_shards.is_empty() {
+                true => self.reported_shards.remove(&sender_id.node_id),
+                false => self.reported_shards.insert(sender_id.node_id, pending_shards),
+            };
         }
     }
 
@@ -166,6 +173,8 @@ impl Completeness {
             self.lost_members.clear();
         }
         let mut exclusions = round.exclusions;
+        self.reported_shards.retain(|node_id, _| view.get_entry(*node_id).is_some_and(|entry| entry.is_voter));
+        exclusions.pending_shards.extend(self.reported_shards.values().flatten());
         let never_confirmed = exclusions.pending_shards.iter().copied().filter(|shard| !self.has_caught_up(*shard));
         self.never_confirmed_shards = Some(never_confirmed.collect());
         let is_repetition = self.exclusions.as_ref().is_some_and(|earlier| earlier.departed_members.is_empty());

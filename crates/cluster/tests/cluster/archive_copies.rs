@@ -87,7 +87,7 @@ fn servers_that_drain_together_hand_over_their_replays() {
             assert!(network.now_us < 20_000_000, "node {index} has not handed over its replays");
             network.run_for_ms(10);
         }
-        network.call_node(index, |cluster, now_us, host| cluster.leave(now_us, host));
+        network.call_node(index, |cluster, now_us, host| cluster.leave(now_us, host, false));
         network.stop_node(index);
     }
     assert!(room_ids.iter().all(|room_id| count_copies(&network, *room_id) >= 2));

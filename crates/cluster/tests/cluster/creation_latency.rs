@@ -54,7 +54,7 @@ fn an_announced_scale_in_across_zones_delays_no_creation_by_a_second() {
         assert_creation_within(&mut network, 1000, |network, step| match step {
             10 => (3..9).for_each(|index| network.call_node(index, |cluster, _, _| cluster.begin_drain())),
             23..29 => {
-                network.call_node(step - 20, |cluster, now_us, host| cluster.leave(now_us, host));
+                network.call_node(step - 20, |cluster, now_us, host| cluster.leave(now_us, host, false));
                 network.stop_node(step - 20);
             }
             _ => {}
@@ -70,4 +70,20 @@ fn with_250_ms_between_servers_each_request_makes_one_room_within_two_seconds() 
     assert_creation_within(&mut network, 2000, |_, _| {});
     assert_eq!(network.world.rooms.len(), REQUEST_COUNT);
     assert!(network.get_metrics().iter().all(|metrics| metrics.alive_node_count == 9 && metrics.copyset_count >= 3));
+}
+
+#[test]
+fn a_drained_server_that_exits_with_replicas_does_not_count_as_a_second_fault() {
+    let mut network = Network::new(61).with_servers(9);
+    network.create_rooms(0, 30, 100);
+    network.nodes[3].is_paused = true;
+    for index in [4, 5] {
+        network.call_node(index, |cluster, _, _| cluster.begin_drain());
+        network.run_for_ms(500);
+    }
+    for index in [4, 5] {
+        network.call_node(index, |cluster, now_us, host| cluster.leave(now_us, host, true));
+        network.stop_node(index);
+    }
+    assert_creation_within(&mut network, 1000, |_, _| {});
 }

@@ -126,7 +126,7 @@ fn a_stalled_room_keeps_its_key_after_its_last_replica_has_drained() {
     network.run_for_ms(3000);
     network.call_node(last_holder, |cluster, _, _| cluster.begin_drain());
     network.run_for_ms(500);
-    network.call_node(last_holder, |cluster, now_us, host| cluster.leave(now_us, host));
+    network.call_node(last_holder, |cluster, now_us, host| cluster.leave(now_us, host, false));
     for index in (0..6).map(|offset| (last_holder + offset) % 6) {
         network.start_node_with_empty_disk(index);
         network.run_for_ms(20_000);
@@ -171,4 +171,16 @@ fn a_majority_does_not_deny_the_rooms_that_a_minority_creates() {
     (0..2).for_each(|index| network.nodes[index].side = 0);
     network.run_for_ms(8000);
     assert_eq!(network.call_api(4, ApiRequest::InspectRoom { room_id: RoomId(1) }), NOT_FOUND);
+}
+
+#[test]
+fn a_round_without_one_server_keeps_the_shards_that_it_has_excluded() {
+    let mut network = Network::new(58).with_servers(6);
+    let room_ids = create_keyed_rooms(&mut network, 1);
+    let last_holder = keep_one_uncommitted_replica(&mut network, room_ids[0]);
+    (0..6).filter(|index| *index != last_holder).for_each(|index| network.start_node(index));
+    network.run_for_ms(3000);
+    network.nodes[last_holder].is_paused = true;
+    network.run_for_ms(35_000);
+    assert_ne!(network.call_api((last_holder + 1) % 6, ApiRequest::InspectRoom { room_id: room_ids[0] }), NOT_FOUND);
 }

@@ -63,7 +63,7 @@ fn status_reports_each_nodes_state_and_load() {
     assert_eq!(network.create_rooms(0, 100, 500), 100);
     network.stop_node(5);
     network.call_node(6, |cluster, _, _| cluster.begin_drain());
-    network.call_node(7, |cluster, now_us, host| cluster.leave(now_us, host));
+    network.call_node(7, |cluster, now_us, host| cluster.leave(now_us, host, false));
     network.stop_node(7);
     network.run_for_ms(8000);
     let ApiResponse::Status(status) = network.call_api(9, ApiRequest::GetStatus) else { panic!("expected a status") };

@@ -140,8 +140,9 @@ impl Node {
     /// Announces the node's exit. The driver then sends the peer datagrams.
     pub fn leave(&mut self, now_us: u64) {
         self.begin_call(now_us);
+        let is_drained = self.is_drained();
         let (cluster, mut host) = self.split_cluster();
-        cluster.leave(now_us, &mut host);
+        cluster.leave(now_us, &mut host, is_drained);
         self.context.transport.flush();
     }
 
