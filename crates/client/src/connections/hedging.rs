@@ -12,6 +12,30 @@ const SILENCE_DECAY_US: u64 = 16_000_000;
 const FAILOVER_RESERVE_US: u64 = 100_000;
 /// With any slack, the successor has an input before the longest wait for its frame ends.
 const MAX_COPY_DELAY_US: u64 = 170_000;
+/// A spectator's next frame is overdue this long after a tick, which exceeds the server's batch interval.
+const FRAME_MARGIN_US: u64 = 60_000;
+
+/// Detects that a spectator's follower answers but has no new frames, for example because its disk hangs.
+#[derive(Debug, Default)]
+pub(super) struct FrameMonitor {
+    frame_count: u32,
+    deadline_us: u64,
+    is_overdue: bool,
+}
+
+impl FrameMonitor {
+    /// Records the `frame_count` at the start of a round.
+    pub fn handle_round(&mut self, now_us: u64, frame_count: u32, tick_us: u64) {
+        if std::mem::replace(&mut self.frame_count, frame_count) != frame_count {
+            self.deadline_us = now_us + tick_us + FRAME_MARGIN_US;
+        }
+        self.is_overdue = frame_count > 0 && now_us >= self.deadline_us;
+    }
+
+    pub fn is_overdue(&self) -> bool {
+        self.is_overdue
+    }
+}
 
 /// The silences of the primary, as seen at the start of each round.
 #[derive(Debug, Default)]

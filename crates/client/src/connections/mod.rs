@@ -14,7 +14,7 @@ use framelog_protocol::{DatagramQueue, Hello, SessionId, Token, Upstream, Witnes
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use self::hedging::{SilenceDetector, StandbyCopies};
+use self::hedging::{FrameMonitor, SilenceDetector, StandbyCopies};
 pub(crate) use self::receive::Received;
 use crate::Observer;
 use crate::link::Link;
@@ -74,6 +74,7 @@ pub(crate) struct Connections {
     /// When the hedging budget is full again.
     hedge_budget_full_us: u64,
     silence_detector: SilenceDetector,
+    frame_monitor: FrameMonitor,
     standby_copies: StandbyCopies,
     /// Probes go to all replicas at once, so that even a brief return reaches one that has a majority.
     next_probe_us: u64,
@@ -103,6 +104,7 @@ impl Connections {
             expects_backlog: false,
             hedge_budget_full_us: 0,
             silence_detector: SilenceDetector::default(),
+            frame_monitor: FrameMonitor::default(),
             standby_copies: StandbyCopies::default(),
             next_probe_us: 0,
             mismatched_version: None,
@@ -204,7 +206,11 @@ impl Connections {
         let primary = self.get_primary();
         let measured_timeout_us =
             self.silence_detector.update_timeout_us(now_us, self.primary_heard_us, round.silence_timeout_us);
+        if self.is_spectator {
+            self.frame_monitor.handle_round(now_us, round.frame_count, self.token.settings.get_frame_time_us(1));
+        }
         let is_primary_silent = primary.is_none()
+            || (self.frame_monitor.is_overdue() && !round.has_backlog)
             || silence_us >= if round.has_backlog { round.silence_timeout_us } else { measured_timeout_us }
             || unreached_us >= round.silence_timeout_us + ECHO_TIMEOUT_EXTRA_US;
         let is_interrupted = self.is_interrupted(now_us);
@@ -213,7 +219,12 @@ impl Connections {
             self.next_probe_us = now_us + PROBE_INTERVAL_US;
         }
         self.expects_backlog = is_interrupted || round.has_backlog;
-        let mut hedge_count = if primary.is_none() || unreached_us >= HEDGE_TO_ALL_US { MAX_LINK_COUNT } else { 1 };
+        let mut hedge_count = if primary.is_none() || self.frame_monitor.is_overdue() || unreached_us >= HEDGE_TO_ALL_US
+        {
+            MAX_LINK_COUNT
+        } else {
+            1
+        };
         let is_regular_round = !(is_primary_silent || round.is_reply_only || round.has_backlog || self.is_relayed());
         if is_regular_round
             && let Some(successor) = self.links.iter_mut().find(|link| Some(link.address) != primary)

@@ -130,7 +130,7 @@ impl Connections {
             return None;
         }
         self.update_leader(now_us, source, message);
-        self.update_serving_follower(now_us, source, message.role, is_reached);
+        self.update_serving_follower(now_us, source, message, is_reached);
         if Some(source) != self.get_primary() || message.role == ReplicaRole::Leaderless {
             return None;
         }
@@ -189,9 +189,9 @@ impl Connections {
         }
     }
 
-    fn update_serving_follower(&mut self, now_us: u64, source: SocketAddr, role: ReplicaRole, is_reached: bool) {
+    fn update_serving_follower(&mut self, now_us: u64, source: SocketAddr, message: &Downstream<'_>, is_reached: bool) {
         let is_primary = Some(source) == self.get_primary();
-        match role {
+        match message.role {
             ReplicaRole::Leaderless if is_primary => self.serving_follower = None,
             ReplicaRole::Leader if self.serving_follower.is_some() => {
                 self.leader_answer_count = self.leader_answer_count.saturating_add(is_reached.into());
@@ -212,7 +212,9 @@ impl Connections {
                 let is_primary_lost = now_us >= reports.first_us + delay_us
                     && reports.count >= MIN_REPORT_COUNT
                     && (!self.is_spectator || now_us >= self.primary_heard_us + INTERRUPTION_TIMEOUT_US / 2);
-                if is_primary_lost || (self.is_spectator && self.serving_follower.is_none()) {
+                let has_overdue_frames = self.frame_monitor.is_overdue()
+                    && message.entries.as_ref().is_some_and(|span| !span.stream.is_empty());
+                if is_primary_lost || has_overdue_frames || (self.is_spectator && self.serving_follower.is_none()) {
                     self.serving_follower = Some(source);
                     self.leader_answer_count = 0;
                     self.request_replica_list(source);

@@ -244,7 +244,7 @@ impl Delivery {
             let Grant::Spectator { delay_ms } = connection.get_grant() else { continue };
             let get_visible_length =
                 || spectators::get_visible_length(now_us, feed.committed, feed.replica.get_stable_length(), delay_ms);
-            if feed.serves_spectators && self.spectator_takeover.is_stream_due(now_us, connection) {
+            if !feed.replica.is_leader() && self.spectator_takeover.is_stream_due(now_us, connection) {
                 self.spectator_takeover.start_stream(now_us, connection, feed.committed, get_visible_length());
             }
             let next_round_us = connection.wants_entries(now_us).then_some(now_us + SPECTATOR_ROUND_US);

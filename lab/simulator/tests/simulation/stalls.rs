@@ -31,3 +31,14 @@ fn distant_players_cut_off_from_the_leader_get_frames_in_answer_to_their_hedges(
     scenario.profiles.get_mut("probe").unwrap().base_rtt_ms = 120.0.into();
     assert_metric_at_most(&simulate_scenario(&scenario), "stall_max_ms", 300.0);
 }
+
+#[test]
+fn spectators_leave_a_follower_that_answers_but_gets_no_frames() {
+    let fault =
+        r#"{ at_s = 1, target = "zone:1", expect = "failover", kind = "slow_disk", fsync_ms = 5000, duration_s = 4 }"#;
+    let mut scenario = create_scenario(3, 5, fault);
+    let class = &mut scenario.room_classes[0];
+    (class.spectators, class.input_bytes, class.input_changes_per_s) = (true, 128.0.into(), 120.0.into());
+    scenario.size.single_machine.spectators_per_room = 8;
+    assert_metric_at_most(&simulate_scenario(&scenario), "spectator_stall_max_ms", 300.0);
+}
