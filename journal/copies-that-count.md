@@ -52,8 +52,13 @@ slow refused creations "at capacity". An unstable node got no replicas, so when 
 never replaced. And with two unstable servers of four the rule switched itself off for both, although one had long recovered.
 Slow, unstable and unreachable nodes are now one class, used when no other node can be, and the servers that failed last are barred.
 
-## Two oscillations that the seeds found
+Later seeds added that a draining leader must accept a slow successor, and that a crash loop can hold the learner's role for good,
+because each run rejoins by itself. A stable node may now displace it.
 
+## Oscillations that the seeds found
+
+- An unhealthy node handed a room away, and the room handed itself back because its players reached only that node, every 30 ms
+  (seed 2481536). The node now keeps a room for 0.5 s after a takeover. The two rules still disagree, but frames close in between.
 - Balancing moved a room whenever the target carried 10% less. If one room is more than that, the move inverts the imbalance,
   and rooms changed their leader several times a second without confirming a frame (seeds 2001300, 2003021). A move must now
   leave the two nodes closer, and moves are paced by their cost.

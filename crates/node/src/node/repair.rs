@@ -111,6 +111,10 @@ impl Node {
     fn transfer_leadership(&mut self, index: SlotIndex) -> bool {
         let Some(room) = self.rooms.get_room(index) else { return false };
         let is_draining = self.context.transport.condition.is_draining;
+        // A room hands itself to the replica that its players reach. Handing it back at once would let no frame close.
+        if !is_draining && room.is_taking_over(self.context.now_us) {
+            return false;
+        }
         let targets = list_transfer_targets(&self.context.detector, room.get_replica(), is_draining);
         targets.into_iter().any(|target| self.transfer_room(index, target))
     }
