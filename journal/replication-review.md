@@ -17,6 +17,7 @@ wrote each as a test before its fix. All figures are on virtual time; none of th
 | Stuck player | A read of the history file was requested for another gap than the one to be repaired next (seed 2228478) | One function chooses the gap | That seed |
 | Lost seat | The servers' clocks jump by 20 s, and the players of a 1 Hz room follow the schedule, so both clocks pass the window (seed 2437075) | For expiry, room time runs no faster than local time since the leader's takeover or latest stall | `frames_that_follow_a_clock_jump_do_not_shorten_the_window` |
 | Late start | A stall was added to the timeouts after the turn's messages, so also to those that began after it: a join timeout grew by 26 s (seed 2372891) | It is added before the first message | `a_stall_does_not_prolong_a_join_timeout_that_starts_after_it` |
+| Slow match | A new peer's round trip of 0 counted as a good link. Between distant zones its other peers then took their own links for bad, and passed leadership around (seed 2449410: 78 transfers, now 8). Comparing only remote peers, my first guess, did not help | Only measured links count | `an_unmeasured_link_to_a_restarted_server_moves_no_leader_between_distant_zones` |
 | Slow repair | A follower dropped every append after a gap | It keeps them; see below | `a_follower_of_the_largest_room_catches_up_despite_loss_and_reordering` |
 
 The model check could not find the fork: its sessions never resume from a checkpoint, and it has no rule for access to an ended room. The seeds

@@ -87,7 +87,7 @@ impl Health {
         // One bad link may be the peer's fault. All of them are this node's, unless the peers have no good link either.
         let is_bad =
             |peer: &Peer| peer.round_trip_us > SLOW_ROUND_TRIP_US || transport.is_lossy(peer.member.peer_address);
-        let mut live_peers = detector.get_peers().filter(|peer| peer.suspected_since_us.is_none());
+        let mut live_peers = detector.get_peers().filter(|peer| peer.has_echoed && peer.suspected_since_us.is_none());
         // A link inside a zone says nothing about how far the zones are apart.
         let is_remote = |peer: &&Peer| peer.member.zone != transport.local.zone;
         let has_remote_peer = live_peers.clone().any(|peer| is_remote(&peer));

@@ -156,3 +156,13 @@ fn overloaded_servers_combine_frames_and_miss_no_input() {
     assert_metric_at_most(&outcome, "probe_latency_p99_ms", 80.0);
     assert!(outcome.coverage.get_count("node.deferred_deliveries") > 0);
 }
+
+#[test]
+fn an_unmeasured_link_to_a_restarted_server_moves_no_leader_between_distant_zones() {
+    let fault = r#"{ at_s = 2, kind = "kill", target = "successor", expect = "pause", restart_after_s = 0.5 }"#;
+    let mut scenario = create_scenario(5, 5, fault);
+    scenario.infrastructure.inter_zone_rtt_ms = 200.0.into();
+    let outcome = framelog_simulator::run_scenario(&scenario, &Default::default(), |_, _| {}).unwrap();
+    assert!(outcome.coverage.get_count("room.frames") > 1000);
+    assert_eq!(outcome.coverage.get_count("node.leadership_transfers"), 0);
+}
