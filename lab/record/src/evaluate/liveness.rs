@@ -253,7 +253,8 @@ impl LivenessChecker<'_> {
         };
         let Some(input_times) = client.confirmed_input_times else { return };
         let frame_count = self.room.frame_count.saturating_sub(absence.restored_frame_count);
-        let play_us = self.room.play_time.map_or(0, |play_time| play_time.end_us.saturating_sub(restored_us));
+        let play_time = self.room.play_time.map(|time| Interval::new(restored_us, time.end_us));
+        let play_us = play_time.map_or(0, |time| time.get_uncovered_us(self.iter_excused_times()));
         let is_overdue = play_us.min(u64::from(frame_count) * self.room.get_period_us()) >= ANSWER_TIMEOUT_US;
         if input_times.end_us < restored_us
             && is_overdue
