@@ -122,8 +122,11 @@ fn check_seed(outcome: &mut SeedOutcome) -> Result<(), String> {
     };
     let mut violations =
         report.violations.iter().flat_map(|(kind, list)| list.messages.iter().map(move |message| (kind, message)));
-    match violations.find(|(kind, message)| !is_excused(kind, message)) {
-        Some((kind, message)) => Err(format!("{kind:?}: {message}")),
+    if let Some((kind, message)) = violations.find(|(kind, message)| !is_excused(kind, message)) {
+        return Err(format!("{kind:?}: {message}"));
+    }
+    match outcome.excessive_stalls_us.iter().find(|(kind, _)| kind.is_gated()) {
+        Some((kind, duration_us)) => Err(format!("a stall of {} ms exceeds the limit: {kind}", duration_us / 1000)),
         None => Ok(()),
     }
 }

@@ -49,6 +49,16 @@ pub struct StallKind {
     pub phase: &'static str,
 }
 
+impl StallKind {
+    /// Returns whether such a stall fails its seed. The other kinds still occur, and are counted.
+    pub(super) fn is_gated(&self) -> bool {
+        self.has_clean_link
+            && !(self.is_spectator || self.has_absences || self.has_server_loss || self.has_distant_zones)
+            && self.phase.starts_with("episode.")
+            && self.phase != "episode.empty_disk_deploy"
+    }
+}
+
 impl fmt::Display for StallKind {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let role = if self.is_spectator { "spectator" } else { "player" };
