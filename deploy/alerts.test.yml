@@ -34,6 +34,16 @@ tests:
       - { series: 'framelog_lost_rooms_total{instance="healthy"}', values: 0x20 }
       - { series: 'framelog_under_replicated_replays{instance="failing"}', values: 3x140 }
       - { series: 'framelog_under_replicated_replays{instance="healthy"}', values: 0x100 3x40 }
+      - { series: 'framelog_disk_size_bytes{instance="failing"}', values: 100e9x20 }
+      - { series: 'framelog_disk_size_bytes{instance="healthy"}', values: 100e9x20 }
+      - { series: 'framelog_disk_size_bytes{instance="failing-small"}', values: 8e9x20 }
+      - { series: 'framelog_disk_size_bytes{instance="healthy-small"}', values: 2e9x20 }
+      - { series: 'framelog_disk_available_bytes{instance="failing"}', values: 9e9x20 }
+      - { series: 'framelog_disk_available_bytes{instance="healthy"}', values: 11e9x20 }
+      - { series: 'framelog_disk_available_bytes{instance="failing-small"}', values: 1e9x20 }
+      - { series: 'framelog_disk_available_bytes{instance="healthy-small"}', values: 1e9x20 }
+      - { series: 'framelog_wal_quarantined_bytes{instance="failing"}', values: 4096x20 }
+      - { series: 'framelog_wal_quarantined_bytes{instance="healthy"}', values: 0x17 4096x2 }
       # Under 1% of the creations are refused for 5 minutes, and then 5%.
       - { series: framelog_created_rooms_total, values: 0+1000x60 }
       - { series: framelog_refused_rooms_total, values: 0+5x20 150+50x39 }
@@ -98,6 +108,18 @@ tests:
         exp_alerts:
           - exp_labels: { instance: failing, severity: warning }
             exp_annotations: { summary: "3 replays on failing have fewer than three copies." }
+      - alertname: FramelogDiskAlmostFull
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { instance: failing, severity: warning }
+            exp_annotations: { summary: "The disk of failing is almost full." }
+          - exp_labels: { instance: failing-small, severity: warning }
+            exp_annotations: { summary: "The disk of failing-small is almost full." }
+      - alertname: FramelogWalQuarantined
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { instance: failing, severity: warning }
+            exp_annotations: { summary: "failing has a damaged WAL whose rooms are not all repaired." }
       - { alertname: FramelogRefusingRooms, eval_time: 5m, exp_alerts: [] }
       - alertname: FramelogRefusingRooms
         eval_time: 10m

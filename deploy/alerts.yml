@@ -35,6 +35,19 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} has too little CPU left to absorb the loss of a zone." }
+      - alert: FramelogDiskAlmostFull
+        # The limits of the server's own warning: 10% of the disk, or the lesser of 30% and 1.5 GiB.
+        expr: >-
+          framelog_disk_available_bytes < 0.1 * framelog_disk_size_bytes
+          or framelog_disk_available_bytes < clamp_max(0.3 * framelog_disk_size_bytes, 1.5 * 2^30)
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "The disk of {{ $labels.instance }} is almost full." }
+      - alert: FramelogWalQuarantined
+        expr: framelog_wal_quarantined_bytes > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} has a damaged WAL whose rooms are not all repaired." }
       - alert: FramelogSlowDisk
         expr: histogram_quantile(0.99, rate(framelog_wal_sync_duration_seconds_bucket[5m])) > 0.008
         for: 10m

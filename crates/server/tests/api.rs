@@ -132,6 +132,9 @@ fn every_metric_in_the_alert_rules_exists() {
     let names: Vec<_> = words.filter(|word| word.starts_with("framelog_")).collect();
     assert!(names.len() > 5);
     for name in names {
-        assert!(metrics.contains(&format!("\n{name}{{")), "{name} is not in\n{metrics}");
+        assert!(
+            ['{', ' '].iter().any(|delimiter| metrics.contains(&format!("\n{name}{delimiter}"))),
+            "{name} is not in\n{metrics}"
+        );
     }
 }
