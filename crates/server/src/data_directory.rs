@@ -20,7 +20,8 @@ use framelog_fs::{DiskSpace, FileSystem, create_directories, get_parent_director
 use framelog_protocol::ServerId;
 use serde::{Deserialize, Serialize};
 
-const LAYOUT_VERSION: u32 = 1;
+/// Version 1 has no history files, checkpoints in the WAL or archive packs. Its files open as they are.
+const LAYOUT_VERSION: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 struct Identity {
@@ -52,22 +53,25 @@ impl DataDirectory {
             result => result?,
         }
         let identity_path = path.join("identity.toml");
-        match read_file(&*file_system, &identity_path) {
+        let found_version = match read_file(&*file_system, &identity_path) {
             Ok(bytes) => {
                 let Identity { layout_version, server_id: owner_id } =
                     toml::from_slice(&bytes).context("identity.toml is invalid")?;
                 ensure!(
-                    layout_version == LAYOUT_VERSION,
-                    "it has layout version {layout_version}, but this build reads version {LAYOUT_VERSION}"
+                    (1..=LAYOUT_VERSION).contains(&layout_version),
+                    "it has layout version {layout_version}, but this build reads versions 1 to {LAYOUT_VERSION}"
                 );
                 ensure!(owner_id == server_id.0, "it belongs to server {owner_id}, but --id is {}", server_id.0);
+                Some(layout_version)
             }
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                let identity = Identity { layout_version: LAYOUT_VERSION, server_id: server_id.0 };
-                file_system.sync_directory(get_parent_directory(&path))?;
-                write_file_atomically(&*file_system, &identity_path, toml::to_string(&identity)?.as_bytes())?;
-            }
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
             Err(error) => return Err(error).context("cannot read identity.toml"),
+        };
+        // Before any other write, so that an earlier release refuses the directory instead of misreading it.
+        if found_version != Some(LAYOUT_VERSION) {
+            let identity = Identity { layout_version: LAYOUT_VERSION, server_id: server_id.0 };
+            file_system.sync_directory(get_parent_directory(&path))?;
+            write_file_atomically(&*file_system, &identity_path, toml::to_string(&identity)?.as_bytes())?;
         }
         Ok(Self { file_system, path, lock })
     }
@@ -108,5 +112,26 @@ impl DataDirectory {
     pub fn move_replays(&self, thread_index: u16, successor_index: u16) -> io::Result<()> {
         let open_files = |index| ArchiveFiles::open(&*self.file_system, &self.get_replay_path(index));
         open_files(successor_index)?.adopt_records(&*self.file_system, open_files(thread_index)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use framelog_fs::RealFileSystem;
+
+    use super::*;
+
+    #[test]
+    fn an_earlier_layout_version_is_raised_and_a_later_one_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        let identity_path = directory.path().join("identity.toml");
+        let open_version = |version: u32| {
+            std::fs::write(&identity_path, format!("layout_version = {version}\nserver_id = 7\n")).unwrap();
+            DataDirectory::open(Arc::new(RealFileSystem), directory.path(), ServerId(7))
+        };
+        open_version(1).unwrap();
+        assert_eq!(std::fs::read_to_string(&identity_path).unwrap(), "layout_version = 2\nserver_id = 7\n");
+        let message = format!("{:#}", open_version(3).unwrap_err());
+        assert!(message.ends_with("it has layout version 3, but this build reads versions 1 to 2"), "{message}");
     }
 }
