@@ -6,10 +6,10 @@ use framelog_protocol::{BootId, Member, MemberId, NodeId, RoomId};
 
 use crate::copies::{Body, Downloads, Evidence, Holders, Offer, Tracker, Uploads};
 use crate::files::Header;
-use crate::intake::Intake;
 use crate::reader::{Reader, open_unstored_replay};
 use crate::scrubber::Scrubber;
 use crate::store::Store;
+use crate::write_queue::WriteQueue;
 use crate::{ArchiveFiles, Host, Membership, Message, ReadError};
 
 const MAINTENANCE_INTERVAL_US: u64 = 50_000;
@@ -49,10 +49,10 @@ impl Context<'_> {
 pub struct Archive {
     local_id: NodeId,
     store: Store,
-    intake: Intake,
+    write_queue: WriteQueue,
     reader: Reader,
     scrubber: Scrubber,
-    /// It has every room of `store` and `intake`.
+    /// It has every room of `store` and `write_queue`.
     tracker: Tracker,
     uploads: Uploads,
     downloads: Downloads,
@@ -71,7 +71,7 @@ impl Archive {
         Self {
             local_id: local.id.node_id,
             store,
-            intake: Intake::default(),
+            write_queue: WriteQueue::default(),
             reader: Reader::default(),
             scrubber: Scrubber::default(),
             tracker,
@@ -95,12 +95,12 @@ impl Archive {
         let holders = Holders::from_member_ids(placement_key, other_ids);
         let (result, end_ms, holder_ids) =
             (result.into(), self.store.get_clock_ms(), holders.iter_node_ids().collect());
-        self.intake.insert_room(Header { room_id, result, replay_bytes: 0, end_ms, placement_key, holder_ids });
+        self.write_queue.insert_room(Header { room_id, result, replay_bytes: 0, end_ms, placement_key, holder_ids });
         self.tracker.set_holders(room_id, holders);
     }
 
     pub fn needs_entries(&self, room_id: RoomId) -> bool {
-        self.intake.get_header(room_id).is_some()
+        self.write_queue.get_header(room_id).is_some()
     }
 
     pub fn contains_room(&self, room_id: RoomId) -> bool {
@@ -119,12 +119,12 @@ impl Archive {
 
     /// Returns what [`Self::insert_room`] was given, or the header of a file of release 0.1.0 without its checksum.
     pub fn get_result(&self, room_id: RoomId) -> Option<&[u8]> {
-        Some(&find_header(&self.store, &self.intake, room_id)?.result)
+        Some(&find_header(&self.store, &self.write_queue, room_id)?.result)
     }
 
     /// Returns the rest of the room's retention, as of the latest call that was given the time.
     pub fn get_lifetime_us(&self, room_id: RoomId) -> Option<u64> {
-        Some(self.store.get_lifetime_us(find_header(&self.store, &self.intake, room_id)?.end_ms))
+        Some(self.store.get_lifetime_us(find_header(&self.store, &self.write_queue, room_id)?.end_ms))
     }
 
     /// Returns `None` unless [`Self::read_replay`] is expected to succeed.
@@ -198,7 +198,7 @@ impl Archive {
                 record_offering_holder(&mut self.tracker, membership, sender.id, &offer);
                 let stored = offer.select_rooms(|_, room_id| context.store.get_intact_record(room_id).is_some());
                 let missing = offer.select_rooms(|index, room_id| {
-                    offer.stored.contains(index) && !stored.contains(index) && !self.intake.is_scheduled(room_id)
+                    offer.stored.contains(index) && !stored.contains(index) && !self.write_queue.is_scheduled(room_id)
                 });
                 let requested = self.downloads.accept_offer(context, sender, transfer_id, offer, missing);
                 let answer = requested.map_or(Body::Wait, |requested| Body::Answer { stored, requested });
@@ -216,7 +216,10 @@ impl Archive {
     /// Returns when [`Self::advance`] must run, unless it does at least every 50 ms and after each file job anyway.
     pub fn get_next_deadline_us(&self) -> Option<u64> {
         let tick_us = self.is_transferring().then_some(self.advanced_us + TICK_INTERVAL_US);
-        [tick_us, self.intake.get_next_deadline_us(), self.downloads.get_next_fetch_us()].into_iter().flatten().min()
+        [tick_us, self.write_queue.get_next_deadline_us(), self.downloads.get_next_fetch_us()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Returns whether [`Self::advance`] may have anything to do.
@@ -224,9 +227,9 @@ impl Archive {
     pub fn needs_advance(&self, now_us: u64) -> bool {
         now_us >= self.next_maintenance_us
             || self.is_transferring()
-            || self.intake.is_writing()
+            || self.write_queue.is_writing()
             || self.reader.is_loading()
-            || self.intake.get_next_deadline_us().is_some_and(|deadline_us| now_us >= deadline_us)
+            || self.write_queue.get_next_deadline_us().is_some_and(|deadline_us| now_us >= deadline_us)
     }
 
     /// Takes the results of file jobs, and runs due timers.
@@ -236,27 +239,27 @@ impl Archive {
         if now_us >= self.next_maintenance_us {
             self.run_maintenance(now_us, host, membership);
         }
-        let Self { store, intake, tracker, .. } = self;
-        intake.advance(now_us, host, store);
+        let Self { store, write_queue, tracker, .. } = self;
+        write_queue.advance(now_us, host, store);
         self.reader.advance(now_us, store);
         let context = &mut Context { now_us, local_id: self.local_id, host, membership, store };
         self.downloads.advance(context, &mut |context, room_id, holder_ids| {
             let record = context.store.get_record(room_id).expect("the record has just been stored");
             let holders = Holders::from_member_ids(record.header.placement_key, holder_ids.iter().copied());
             tracker.set_holders(room_id, holders);
-            intake.remove_room(room_id);
+            write_queue.remove_room(room_id);
             self.copied_room_ids.push_back(room_id);
         });
         self.uploads.advance(context, tracker);
         let latest_end_ms = context.store.get_clock_ms() - if tracker.is_draining() { 0 } else { FIRST_OFFER_DELAY_MS };
         self.uploads.start_uploads(context, tracker, |context, room_id| {
-            find_header(context.store, intake, room_id).is_some_and(|header| header.end_ms <= latest_end_ms)
+            find_header(context.store, write_queue, room_id).is_some_and(|header| header.end_ms <= latest_end_ms)
         });
     }
 
     fn run_maintenance(&mut self, now_us: u64, host: &mut dyn Host, membership: &dyn Membership) {
         self.next_maintenance_us = (now_us + 1).next_multiple_of(MAINTENANCE_INTERVAL_US);
-        let mut expired_room_ids = self.intake.retry_failed_rooms(now_us, &self.store);
+        let mut expired_room_ids = self.write_queue.retry_failed_rooms(now_us, &self.store);
         let expired_records = std::iter::from_fn(|| self.store.remove_expired_record());
         expired_room_ids.extend(expired_records.take(MAX_EXPIRIES_PER_MAINTENANCE));
         expired_room_ids.into_iter().for_each(|room_id| self.tracker.remove_room(room_id));
@@ -271,8 +274,8 @@ impl Archive {
     }
 }
 
-fn find_header<'a>(store: &'a Store, intake: &'a Intake, room_id: RoomId) -> Option<&'a Header> {
-    store.get_record(room_id).map(|record| &record.header).or_else(|| intake.get_header(room_id))
+fn find_header<'a>(store: &'a Store, write_queue: &'a WriteQueue, room_id: RoomId) -> Option<&'a Header> {
+    store.get_record(room_id).map(|record| &record.header).or_else(|| write_queue.get_header(room_id))
 }
 
 /// An offer shows which records its sender holds, and of which it needs a copy.

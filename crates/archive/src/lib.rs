@@ -8,10 +8,10 @@ mod archive;
 mod copies;
 mod files;
 mod host;
-mod intake;
 mod reader;
 mod scrubber;
 mod store;
+mod write_queue;
 
 pub use archive::{Archive, ArchiveMetrics};
 pub use copies::Message;

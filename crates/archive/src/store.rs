@@ -16,12 +16,12 @@ use crate::files::{ArchiveFiles, ClockFile, PackWriter, Record, remove_pack};
 
 /// How often the clock is stored and unused packs are removed. That job also shows whether the disk works.
 const UPKEEP_INTERVAL_MS: i64 = 1000;
-/// The disk counts as failing this long after an error, and once an upkeep job has taken this long.
+/// The disk counts as failing this long after an error, and once an maintenance job has taken this long.
 const FAILURE_DURATION_MS: i64 = 2 * UPKEEP_INTERVAL_MS;
 /// How many times in one retention period the open packs are closed. A pack is removed when its last record expires.
 const ROTATIONS_PER_RETENTION: i64 = 32;
 
-enum Upkeep {
+enum Maintenance {
     Idle(ClockFile),
     Running(FileTask<(ClockFile, io::Result<()>)>),
 }
@@ -48,8 +48,8 @@ pub(crate) struct Store {
     first_open_pack_id: u64,
     rotation_ms: i64,
     /// It is `None` only inside [`Self::advance`].
-    upkeep: Option<Upkeep>,
-    upkeep_start_ms: i64,
+    maintenance: Option<Maintenance>,
+    maintenance_start_ms: i64,
     error_ms: Option<i64>,
     error_total: u64,
 }
@@ -72,8 +72,8 @@ impl Store {
             next_pack_id: files.next_pack_id,
             first_open_pack_id: files.next_pack_id,
             rotation_ms: files.clock_ms,
-            upkeep: Some(Upkeep::Idle(files.clock_file)),
-            upkeep_start_ms: files.clock_ms,
+            maintenance: Some(Maintenance::Idle(files.clock_file)),
+            maintenance_start_ms: files.clock_ms,
             error_ms: None,
             error_total: 0,
         };
@@ -124,7 +124,7 @@ impl Store {
     pub fn is_failing(&self) -> bool {
         let is_recent = |time_ms: i64| self.clock_ms < time_ms + FAILURE_DURATION_MS;
         self.error_ms.is_some_and(is_recent)
-            || matches!(self.upkeep, Some(Upkeep::Running(_))) && !is_recent(self.upkeep_start_ms)
+            || matches!(self.maintenance, Some(Maintenance::Running(_))) && !is_recent(self.maintenance_start_ms)
     }
 
     /// Returns a number that increases with each stored record.
@@ -190,25 +190,25 @@ impl Store {
             self.rotate_packs();
         }
         let has_packs = !self.reference_counts.is_empty() || !self.unreferenced_pack_ids.is_empty();
-        let is_due = has_packs && self.clock_ms >= self.upkeep_start_ms + UPKEEP_INTERVAL_MS;
-        self.upkeep = self.upkeep.take().map(|upkeep| match upkeep {
-            Upkeep::Idle(clock_file) if is_due => self.start_upkeep(file_queue, clock_file),
-            Upkeep::Idle(_) => upkeep,
-            Upkeep::Running(mut task) => match task.take_result() {
+        let is_due = has_packs && self.clock_ms >= self.maintenance_start_ms + UPKEEP_INTERVAL_MS;
+        self.maintenance = self.maintenance.take().map(|maintenance| match maintenance {
+            Maintenance::Idle(clock_file) if is_due => self.start_maintenance(file_queue, clock_file),
+            Maintenance::Idle(_) => maintenance,
+            Maintenance::Running(mut task) => match task.take_result() {
                 Some((clock_file, result)) => {
                     result.unwrap_or_else(|error| self.record_error(&error));
-                    Upkeep::Idle(clock_file)
+                    Maintenance::Idle(clock_file)
                 }
-                None => Upkeep::Running(task),
+                None => Maintenance::Running(task),
             },
         });
     }
 
-    fn start_upkeep(&mut self, file_queue: &mut FileQueue, mut clock_file: ClockFile) -> Upkeep {
-        self.upkeep_start_ms = self.clock_ms;
+    fn start_maintenance(&mut self, file_queue: &mut FileQueue, mut clock_file: ClockFile) -> Maintenance {
+        self.maintenance_start_ms = self.clock_ms;
         let (directory, clock_ms) = (self.directory.clone(), self.clock_ms);
         let pack_ids = std::mem::take(&mut self.unreferenced_pack_ids);
-        Upkeep::Running(file_queue.submit(Priority::Flush, Cost::default(), move |file_system| {
+        Maintenance::Running(file_queue.submit(Priority::Flush, Cost::default(), move |file_system| {
             // A pack that is not removed now is removed after the next start.
             let removal = pack_ids.into_iter().try_for_each(|pack_id| remove_pack(file_system, &directory, pack_id));
             let result = clock_file.write_reading(file_system, clock_ms).and(removal);

@@ -120,7 +120,7 @@ fn start_emulated_cluster(server_count: usize, inter_zone_rtt_ms: f64) -> LocalC
     cluster.unwrap()
 }
 
-fn check_creation_with_sick_server(direction: FaultDirection, effect: PacketEffect) {
+fn check_creation_with_faulty_server(direction: FaultDirection, effect: PacketEffect) {
     let (mut cluster, remotes) = (start_emulated_cluster(6, 1.0), RemoteSet::Servers(Vec::from_iter(0..5)));
     cluster.set_impairments(5, Impairments(vec![Impairment::Network { remotes, direction, effect }]));
     check_creation(&cluster, Duration::from_secs(1));
@@ -129,13 +129,13 @@ fn check_creation_with_sick_server(direction: FaultDirection, effect: PacketEffe
 #[test]
 #[ignore = "asserts real time for 20 s"]
 fn creation_goes_on_beside_a_server_that_cannot_receive() {
-    check_creation_with_sick_server(FaultDirection::Inbound, PacketEffect::Drop { probability: 1.0 });
+    check_creation_with_faulty_server(FaultDirection::Inbound, PacketEffect::Drop { probability: 1.0 });
 }
 
 #[test]
 #[ignore = "asserts real time for 20 s"]
 fn creation_goes_on_beside_a_server_that_loses_large_packets() {
-    check_creation_with_sick_server(FaultDirection::Both, PacketEffect::DropAbove { mtu_bytes: 1000 });
+    check_creation_with_faulty_server(FaultDirection::Both, PacketEffect::DropAbove { mtu_bytes: 1000 });
 }
 
 #[test]

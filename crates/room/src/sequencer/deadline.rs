@@ -34,8 +34,8 @@ const MIN_SLACK_US: u64 = 10_000;
 #[derive(Clone, Copy, Debug, Default)]
 struct PlayerWaits {
     seats: SeatSet,
-    /// The value of [`get_income_us`] at which the budget is full again.
-    full_income_us: u64,
+    /// The value of [`get_accrued_budget_us`] at which the budget is full again.
+    full_accrued_us: u64,
     /// The due time of the first frame that was awaited since the player's latest message.
     late_since_us: Option<u64>,
     expects_spikes_until_us: u64,
@@ -53,7 +53,7 @@ impl PlayerWaits {
 
     fn get_budget_us(&self, tail: &History) -> u64 {
         let capacity_us = u64::from(tail.get_settings().count_frames(BUDGET_REFILL_US)) * MEAN_WAIT_US;
-        capacity_us.saturating_sub(self.full_income_us.saturating_sub(get_income_us(tail)))
+        capacity_us.saturating_sub(self.full_accrued_us.saturating_sub(get_accrued_budget_us(tail)))
     }
 
     /// A wait also delays the frames that fall due during it, so its cost grows with its square.
@@ -89,12 +89,13 @@ impl PlayerWaits {
     }
 
     fn charge_wait(&mut self, wait_us: u64, tail: &History) {
-        self.full_income_us = self.full_income_us.max(get_income_us(tail)) + wait_us.min(self.get_budget_us(tail));
+        self.full_accrued_us =
+            self.full_accrued_us.max(get_accrued_budget_us(tail)) + wait_us.min(self.get_budget_us(tail));
     }
 }
 
 /// Returns the budget that the frames of `tail` have given each player.
-fn get_income_us(tail: &History) -> u64 {
+fn get_accrued_budget_us(tail: &History) -> u64 {
     u64::from(tail.get_frame_count()) * MEAN_WAIT_US
 }
 

@@ -23,7 +23,7 @@ const MIN_SERVER_COUNT: usize = 3;
 pub(super) enum Episode {
     Death,
     /// One server is sick, and another dies once the repair timeout has passed.
-    SickServer(Sickness),
+    GrayFailure(GrayFailure),
     /// Several servers get SIGTERM, together or one after the other, and never return (P34).
     ScaleIn,
     ScaleOut,
@@ -32,7 +32,7 @@ pub(super) enum Episode {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Sickness {
+pub(super) enum GrayFailure {
     HungDisk,
     FullDisk,
     CrashLoop,
@@ -43,15 +43,15 @@ pub(super) enum Sickness {
     NoClientPath,
 }
 
-const SICKNESSES: [(Sickness, &str); 8] = [
-    (Sickness::HungDisk, "episode.hung_disk"),
-    (Sickness::FullDisk, "episode.full_disk"),
-    (Sickness::CrashLoop, "episode.crash_loop"),
-    (Sickness::LostPeerLink, "episode.lost_peer_link"),
-    (Sickness::NoInbound, "episode.no_inbound"),
-    (Sickness::NoOutbound, "episode.no_outbound"),
-    (Sickness::SmallMtu, "episode.small_mtu"),
-    (Sickness::NoClientPath, "episode.no_client_path"),
+const GRAY_FAILURES: [(GrayFailure, &str); 8] = [
+    (GrayFailure::HungDisk, "episode.hung_disk"),
+    (GrayFailure::FullDisk, "episode.full_disk"),
+    (GrayFailure::CrashLoop, "episode.crash_loop"),
+    (GrayFailure::LostPeerLink, "episode.lost_peer_link"),
+    (GrayFailure::NoInbound, "episode.no_inbound"),
+    (GrayFailure::NoOutbound, "episode.no_outbound"),
+    (GrayFailure::SmallMtu, "episode.small_mtu"),
+    (GrayFailure::NoClientPath, "episode.no_client_path"),
 ];
 
 impl Episode {
@@ -59,14 +59,14 @@ impl Episode {
     pub const MAX_DURATION_S: f64 = 300.0;
 
     pub fn draw(random: &mut RandomStream) -> Self {
-        let sick_server = Self::SickServer(random.choose(&SICKNESSES).0);
-        random.choose(&[Self::Death, Self::Death, sick_server, Self::ScaleIn, Self::ScaleOut, Self::EmptyDiskDeploy])
+        let faulty_server = Self::GrayFailure(random.choose(&GRAY_FAILURES).0);
+        random.choose(&[Self::Death, Self::Death, faulty_server, Self::ScaleIn, Self::ScaleOut, Self::EmptyDiskDeploy])
     }
 
     fn get_name(self) -> &'static str {
         match self {
             Self::Death => "episode.death",
-            Self::SickServer(sickness) => SICKNESSES[sickness as usize].1,
+            Self::GrayFailure(gray_failure) => GRAY_FAILURES[gray_failure as usize].1,
             Self::ScaleIn => "episode.scale_in",
             Self::ScaleOut => "episode.scale_out",
             Self::EmptyDiskDeploy => "episode.empty_disk_deploy",
@@ -97,7 +97,7 @@ impl Simulation {
             return Ok(());
         }
         random.shuffle(&mut servers);
-        if matches!(episode, Episode::SickServer(_) | Episode::ScaleIn) && servers.len() <= MIN_SERVER_COUNT {
+        if matches!(episode, Episode::GrayFailure(_) | Episode::ScaleIn) && servers.len() <= MIN_SERVER_COUNT {
             return Ok(());
         }
         tracing::info!("EPISODE {episode:?}, servers in the order {servers:?}");
@@ -105,8 +105,8 @@ impl Simulation {
         phases.begin_phase(self.now_us, episode.get_name());
         let result = match episode {
             Episode::Death => self.run_death(&servers, random, has_reliable_players),
-            Episode::SickServer(sickness) => {
-                self.run_sickness(sickness, &servers, random, has_reliable_players, phases)
+            Episode::GrayFailure(gray_failure) => {
+                self.run_gray_failure(gray_failure, &servers, random, has_reliable_players, phases)
             }
             Episode::ScaleIn => {
                 let removed_count = 1 + random.draw_index(servers.len() - MIN_SERVER_COUNT);
@@ -170,43 +170,43 @@ impl Simulation {
         self.run_checked(self.now_us.max(restart_us) + POLL_INTERVAL_US)
     }
 
-    fn run_sickness(
+    fn run_gray_failure(
         &mut self,
-        sickness: Sickness,
+        gray_failure: GrayFailure,
         servers: &[usize],
         random: &mut RandomStream,
         has_reliable_players: bool,
         phases: &mut Phases,
     ) -> Result<(), String> {
-        let (sick_server, start_us) = (servers[0], self.now_us);
+        let (faulty_server, start_us) = (servers[0], self.now_us);
         let partition = |peer, direction| FaultKind::Partition { peer, direction };
-        let kind = match sickness {
-            Sickness::HungDisk => FaultKind::SlowDisk { fsync_ms: (Episode::MAX_DURATION_S * 1e3).into() },
-            Sickness::FullDisk => FaultKind::DiskError {
+        let kind = match gray_failure {
+            GrayFailure::HungDisk => FaultKind::SlowDisk { fsync_ms: (Episode::MAX_DURATION_S * 1e3).into() },
+            GrayFailure::FullDisk => FaultKind::DiskError {
                 errno: Errno::Enospc,
                 restart_after_s: Some(1.0.into()),
                 disk: DiskState::Intact,
                 snapshot_age_s: None,
             },
-            Sickness::CrashLoop => create_power_loss(),
-            Sickness::LostPeerLink => partition(FaultPeer::OtherServers, FaultDirection::Both),
-            Sickness::NoInbound => partition(FaultPeer::OtherServers, FaultDirection::Inbound),
-            Sickness::NoOutbound => partition(FaultPeer::OtherServers, FaultDirection::Outbound),
-            Sickness::SmallMtu => FaultKind::MtuBlackhole {
+            GrayFailure::CrashLoop => create_power_loss(),
+            GrayFailure::LostPeerLink => partition(FaultPeer::OtherServers, FaultDirection::Both),
+            GrayFailure::NoInbound => partition(FaultPeer::OtherServers, FaultDirection::Inbound),
+            GrayFailure::NoOutbound => partition(FaultPeer::OtherServers, FaultDirection::Outbound),
+            GrayFailure::SmallMtu => FaultKind::MtuBlackhole {
                 peer: FaultPeer::OtherServers,
                 direction: FaultDirection::Both,
                 mtu_bytes: random.choose(&[576, 1000]),
             },
-            Sickness::NoClientPath => partition(FaultPeer::Clients { fraction: 1.0 }, FaultDirection::Both),
+            GrayFailure::NoClientPath => partition(FaultPeer::Clients { fraction: 1.0 }, FaultDirection::Both),
         };
-        let peer = (sickness == Sickness::LostPeerLink).then(|| servers[1]);
+        let peer = (gray_failure == GrayFailure::LostPeerLink).then(|| servers[1]);
         self.set_healthy_servers(servers[1 + usize::from(peer.is_some())..].to_vec());
-        if sickness == Sickness::CrashLoop {
-            self.run_crash_loop(sick_server, start_us + REPAIR_TIMEOUT_US, random)?;
+        if gray_failure == GrayFailure::CrashLoop {
+            self.run_crash_loop(faulty_server, start_us + REPAIR_TIMEOUT_US, random)?;
         }
         let death_us = self.now_us.max(start_us + REPAIR_TIMEOUT_US);
         let end_us = death_us + MAX_DEATH_DELAY_US + DEATH_DURATION_US;
-        self.inject_survivable_fault(kind, end_us - self.now_us, sick_server, peer);
+        self.inject_survivable_fault(kind, end_us - self.now_us, faulty_server, peer);
         self.run_checked(death_us)?;
         self.set_healthy_servers(Vec::new());
         phases.begin_phase(self.now_us, "episode.death_after_sickness");
@@ -214,9 +214,9 @@ impl Simulation {
         self.run_checked(self.now_us.max(end_us))?;
         phases.begin_phase(self.now_us, "episode.reboot_after_sickness");
         // The operator reboots the machine, which also ends a sync that is still hanging.
-        self.inject_survivable_fault(create_power_loss(), POLL_INTERVAL_US, sick_server, None);
+        self.inject_survivable_fault(create_power_loss(), POLL_INTERVAL_US, faulty_server, None);
         self.wait_until(READINESS_TIMEOUT_US, "the sick server does not restart", |simulation| {
-            simulation.servers[sick_server].is_serving()
+            simulation.servers[faulty_server].is_serving()
         })
     }
 

@@ -53,7 +53,7 @@ impl Variation {
         if variation.is_at_capacity {
             // Admission reserves capacity for one loss. These episodes take more away, and so need free servers.
             for episode in &mut variation.episodes {
-                if matches!(episode, Episode::ScaleIn | Episode::SickServer(_)) {
+                if matches!(episode, Episode::ScaleIn | Episode::GrayFailure(_)) {
                     *episode = Episode::Death;
                 }
             }
@@ -101,7 +101,7 @@ impl Variation {
             match episode {
                 Episode::ScaleIn => size.servers = size.servers.max(random.choose(&[4, 6, 9])),
                 Episode::ScaleOut => size.spare_servers += random.choose(&[1, 3, 6]),
-                Episode::SickServer(_) => size.servers = size.servers.max(4),
+                Episode::GrayFailure(_) => size.servers = size.servers.max(4),
                 Episode::Death | Episode::EmptyDiskDeploy => {}
             }
         }

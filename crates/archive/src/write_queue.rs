@@ -22,7 +22,7 @@ struct Write {
 }
 
 #[derive(Default)]
-pub(crate) struct Intake {
+pub(crate) struct WriteQueue {
     /// Each of these rooms is in `queue`, `write` or `failed_room_ids`.
     headers: BTreeMap<RoomId, Header>,
     queue: VecDeque<RoomId>,
@@ -32,7 +32,7 @@ pub(crate) struct Intake {
     next_retry_us: u64,
 }
 
-impl Intake {
+impl WriteQueue {
     pub fn insert_room(&mut self, header: Header) {
         self.queue.push_back(header.room_id);
         self.headers.insert(header.room_id, header);
