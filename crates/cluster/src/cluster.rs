@@ -259,6 +259,11 @@ impl Cluster {
         self.state.archive.contains_room(room_id)
     }
 
+    /// Returns whether the local part of the directory binds an idempotency key to the room.
+    pub fn has_binding(&self, room_id: RoomId) -> bool {
+        self.state.directory.has_binding(room_id)
+    }
+
     /// Returns whether an ended room must keep its entries, because its replay is not on the disk yet.
     pub fn needs_entries(&self, room_id: RoomId) -> bool {
         self.state.archive.needs_entries(room_id)

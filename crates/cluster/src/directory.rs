@@ -149,6 +149,11 @@ impl Directory {
             || records.any(|(_, record)| record.stalled_room_ids.contains(&room_id))
     }
 
+    pub fn has_binding(&self, room_id: RoomId) -> bool {
+        let mut records = self.keys.range(Shard::from_room_id(room_id).get_hash_range());
+        records.any(|(_, record)| record.accepted.as_ref().is_some_and(|(_, binding)| binding.room_id == room_id))
+    }
+
     pub fn restart_owner_scan(&mut self) {
         self.key_scan.restart();
     }

@@ -61,4 +61,9 @@ impl Cluster {
         let entries = self.state.membership.get_view().get_entries().iter();
         entries.filter(|entry| entry.state != NodeState::Down).map(|entry| &*entry.member)
     }
+
+    /// Iterates over the member list, including the nodes that are down.
+    pub fn iter_known_members(&self) -> impl Iterator<Item = &Member> {
+        self.state.membership.get_view().get_entries().iter().map(|entry| &*entry.member)
+    }
 }

@@ -59,6 +59,12 @@ pub(crate) struct Backend {
     /// The history hash of each served result, and when it was first served.
     results: BTreeMap<RoomId, (u64, u64)>,
     downloaded_rooms: BTreeSet<RoomId>,
+    /// The rooms of which no log or result was left when two disks were wiped together.
+    pub erased_rooms: BTreeSet<RoomId>,
+    /// The rooms of which no log or key binding was left then.
+    pub erased_bindings: BTreeSet<RoomId>,
+    /// The second rooms that unaware servers have made. Any server may return one after the two groups have met.
+    exempt_second_rooms: BTreeSet<RoomId>,
     /// While it is not empty, one server is sick, and creation must succeed on these (P35).
     healthy_servers: Vec<usize>,
     /// Whether a created room is left open, where it uses capacity.
@@ -81,6 +87,9 @@ impl Backend {
             created_rooms: BTreeSet::new(),
             results: BTreeMap::new(),
             downloaded_rooms: BTreeSet::new(),
+            erased_rooms: BTreeSet::new(),
+            erased_bindings: BTreeSet::new(),
+            exempt_second_rooms: BTreeSet::new(),
             healthy_servers: Vec::new(),
             keeps_rooms_open: false,
             was_refused_for_capacity: false,
@@ -226,15 +235,44 @@ impl Backend {
         let (Some(mut pending), Some(response)) = (self.pending_operations.remove(&request_id), response) else {
             return Ok(());
         };
-        // Servers with empty disks that know only each other cannot tell that they are not a new cluster.
-        if servers[pending.server].is_unaware_of_cluster && response == ApiResponse::Error(ApiError::RoomNotFound) {
-            invariants.coverage.add_count("api.denials_by_unaware_servers", 1);
+        if let Some(name) = self.find_exemption(&pending.operation, &response, &servers[pending.server]) {
+            invariants.coverage.add_count(name, 1);
             return Ok(());
         }
         let result = self.check_response(now_us, &mut pending, response, invariants);
         tracing::debug!("BACKEND response {request_id}: {result:?}");
         invariants.coverage.add_count(result.map_err(|problem| pending.describe_failure(request_id, &problem))?, 1);
         Ok(())
+    }
+
+    /// Returns the coverage name of a wrong answer that is outside the guarantees. Servers with empty disks that know
+    /// only each other cannot tell that they are not a new cluster, and no server can know what was erased everywhere.
+    fn find_exemption(
+        &mut self,
+        operation: &Operation,
+        response: &ApiResponse,
+        server: &Server,
+    ) -> Option<&'static str> {
+        match (operation, response) {
+            (_, ApiResponse::Error(ApiError::RoomNotFound)) if server.is_unaware_of_cluster => {
+                Some("api.denials_by_unaware_servers")
+            }
+            (
+                Operation::Inspect(room_id) | Operation::End(room_id) | Operation::Download(room_id, _),
+                ApiResponse::Error(ApiError::RoomNotFound),
+            ) => self.erased_rooms.contains(room_id).then_some("api.denials_of_erased_rooms"),
+            (Operation::Create { key_index, .. }, ApiResponse::Created(room)) => {
+                let first_room_id = self.keyed_rooms[(*key_index)?].filter(|room_id| *room_id != room.room_id)?;
+                if server.is_unaware_of_cluster {
+                    self.exempt_second_rooms.insert(room.room_id);
+                } else if self.erased_bindings.contains(&first_room_id) {
+                    self.keyed_rooms[(*key_index)?] = Some(room.room_id);
+                    return Some("api.second_rooms_of_erased_keys");
+                }
+                self.exempt_second_rooms.contains(&room.room_id).then_some("api.second_rooms_by_unaware_servers")
+            }
+            _ => None,
+        }
     }
 
     /// Returns the coverage name of a valid response.

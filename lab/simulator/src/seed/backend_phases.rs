@@ -33,10 +33,8 @@ impl Simulation {
         let were_unaware = Vec::from_iter(self.servers.iter().map(|server| server.is_unaware_of_cluster));
         for server in self.servers.iter_mut().filter(|server| server.is_unaware_of_cluster) {
             server.is_unaware_of_cluster = server.threads.iter_mut().all(|thread| {
-                let cluster = thread.node.get_cluster();
-                let mut members = cluster.iter_running_members();
-                cluster.get_metrics().down_node_count == 0
-                    && members.all(|member| were_unaware.get(member.id.node_id.server_id.0 as usize) == Some(&true))
+                let mut members = thread.node.get_cluster().iter_known_members();
+                members.all(|member| were_unaware.get(member.id.node_id.server_id.0 as usize) == Some(&true))
             });
         }
     }
@@ -60,6 +58,25 @@ impl Simulation {
 
     pub(super) fn set_healthy_servers(&mut self, servers: Vec<usize>) {
         self.get_backend().set_healthy_servers(servers);
+    }
+
+    /// Tells the backend which rooms and keys no server will know, once `wiped_servers` have lost their disks and
+    /// `restarted_servers` their memory.
+    pub(super) fn record_erased_rooms(&mut self, wiped_servers: &[usize], restarted_servers: &[usize]) {
+        let (Some(backend), Some(invariants)) = (&mut self.backend, &self.invariants) else { return };
+        for &room_id in invariants.rooms.keys() {
+            let (mut has_log, mut has_result, mut has_binding) = (false, false, false);
+            let servers = self.servers.iter_mut().enumerate();
+            for (index, server) in servers.filter(|(index, _)| !wiped_servers.contains(index)) {
+                for NodeThread { node, .. } in &mut server.threads {
+                    has_log |= node.get_room(room_id).is_some_and(|room| room.get_replica().get_log().get_length() > 0);
+                    has_result |= node.get_cluster().has_result(room_id);
+                    has_binding |= node.get_cluster().has_binding(room_id) && !restarted_servers.contains(&index);
+                }
+            }
+            backend.erased_rooms.extend((!has_log && !has_result).then_some(room_id));
+            backend.erased_bindings.extend((!has_log && !has_binding).then_some(room_id));
+        }
     }
 
     /// Has the backend create and end `room_count` rooms, which goes on into the faults.

@@ -130,14 +130,17 @@ impl Simulation {
         }
         servers.rotate_left(random.draw_index(3));
         self.get_invariants_mut().coverage.add_count("fault.wiped_majority", 1);
-        for (server, disk) in servers.into_iter().zip([DiskState::Empty, DiskState::Empty, DiskState::Intact]) {
+        let mut restarted_servers = Vec::new();
+        for (&server, disk) in servers.iter().zip([DiskState::Empty, DiskState::Empty, DiskState::Intact]) {
             if disk == DiskState::Empty || random.draw_bool(0.5) {
                 let kind = FaultKind::PowerLoss { restart_after_s: None, disk, snapshot_age_s: None };
                 let fault =
                     Fault { expect: Expectation::Abort, ..create_fault(kind, Some(random.draw_between(0.01, 0.3))) };
                 self.plan.inject_fault(self.now_us, &fault, vec![server], None);
+                restarted_servers.push(server);
             }
         }
+        self.record_erased_rooms(&servers[..2], &restarted_servers);
         self.run_checked(self.now_us + WIPE_OBSERVATION_US)
     }
 

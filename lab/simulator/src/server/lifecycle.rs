@@ -37,6 +37,7 @@ impl Server {
             threads: Vec::new(),
             files: vec![NodeFiles::default(); thread_count],
             exit: None,
+            has_had_empty_disk: false,
             is_unaware_of_cluster: false,
             usage: ServerUsage::default(),
             coverage: Coverage::default(),
@@ -147,7 +148,7 @@ impl Server {
             DiskState::TornTail => {
                 self.files.iter().for_each(|files| files.file_system.tear_unsynced_writes(&mut self.link.stream));
             }
-            DiskState::Empty => (self.files, self.is_unaware_of_cluster) = (empty_files, true),
+            DiskState::Empty => (self.files, self.has_had_empty_disk) = (empty_files, true),
             DiskState::Snapshot => self.files = self.snapshots.get(&disk.snapshot_id).cloned().unwrap_or(empty_files),
         }
     }
@@ -167,7 +168,7 @@ impl Server {
         // A monotonic clock has no defined origin, so no two runs may depend on each other's readings.
         let local_us = self.link.stream.draw_below(1_000_000);
         self.clock = Clock::new(now_us, local_us, self.drift_ppm);
-        self.is_unaware_of_cluster |= self.start_count == 0 && now_us > 0;
+        self.has_had_empty_disk |= self.start_count == 0 && now_us > 0;
         self.start_count += 1;
         for (thread_index, files) in std::mem::take(&mut self.files).into_iter().enumerate() {
             let config = self.create_node_config(network, thread_index);
@@ -176,6 +177,8 @@ impl Server {
             self.threads.push(NodeThread::start(config, files, self.settings.segment_bytes, local_us));
         }
         self.threads.iter().for_each(|thread| thread.file_system.set_write_errno(disk_errno));
+        let has_member_list = |thread: &mut NodeThread| thread.node.get_cluster().iter_known_members().count() > 1;
+        self.is_unaware_of_cluster |= self.has_had_empty_disk && !self.threads.iter_mut().any(has_member_list);
     }
 
     fn create_node_config(&mut self, network: &Network, thread_index: usize) -> NodeConfig {

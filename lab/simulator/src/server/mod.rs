@@ -83,7 +83,9 @@ pub(crate) struct Server {
     /// The files of each thread while the process is down.
     pub files: Vec<NodeFiles>,
     pub exit: Option<Exit>,
-    /// The server was added or given an empty disk, and has since listed only running servers of which the same holds.
+    /// The server was added to a running cluster, or given an empty disk.
+    has_had_empty_disk: bool,
+    /// It has had an empty disk, and since its last start without a member list has listed only servers like itself.
     pub is_unaware_of_cluster: bool,
     pub usage: ServerUsage,
     /// The counters of the processes that have ended.
