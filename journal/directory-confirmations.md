@@ -128,3 +128,20 @@ being established. The missing invariant: **every quorum that can bind a room ov
 
 Suspects count because the minority can list the majority as down first, by 0.25 s in that seed. After 60 s the minority
 cannot be told from dead servers, which is the first pair above.
+
+## The next sweeps
+
+| Finding | Seeds | Missing invariant |
+|---|---|---|
+| 404: the only replica of a room did not know its commit index. Its server became sick, and a round went on without it. | 2507156 | An exclusion stands until its holder withdraws it, or has been down for 60 s. |
+| A second room: a leaderless room was drained, and then all its owners restarted. | 2350250 | What no holder can publish again is on disk: in the `members` file, within about 250 ms. |
+| Keys took seconds beside a sick server. Each seed had a scale-in just before, and its searches awaited one node more than voted. | 2484850, 2436442 | A drain has one definition of complete. The exit had its own, which counted replicas that no room needed, so the node was a second fault for 10 s. |
+| A coordinator on the sick server reached the owners but could not finish a search, and preempted its successor. | 2400215 | A ballot rises only after a proposal or a preemption. A stalled coordinator that is preempted waits 0.5 s. |
+
+Most remaining wrong answers followed the phase that wipes two disks together. Exempting that whole phase would have hidden
+real faults. The simulator instead lists, at the wipe, the rooms of which no other running server has a log, a result or
+a binding. It also exempts a second room from the third pair, and counts a server as new again if it restarts without a
+member list (seed 2413629: it had run for 11 ms).
+
+**Left open.** A result in the archive does not lead back to its key, so a key is forgotten once its replicas are gone and all
+its owners restart, even if the replay is left.

@@ -333,9 +333,10 @@ impl Cluster {
 
     fn restore_members(&mut self, now_us: u64, bytes: &[u8]) {
         match decode_member_file(bytes) {
-            Some((members, identity)) => {
+            Some((members, identity, stalled_rooms)) => {
                 self.state.membership.cluster_identity.handle_gossip(now_us, (identity, u64::MAX));
                 self.state.membership.restore_members(now_us, members);
+                self.state.publish_stalled_rooms(stalled_rooms);
             }
             None => tracing::warn!("the member file has a wrong checksum or version, and is ignored"),
         }

@@ -1,8 +1,8 @@
 //! The local node's part of the directory: which nodes hold a room, and which room an idempotency key is bound to.
-//! All of it is soft state. When a shard's owners change, the holders publish their rooms again, and the owners
-//! forward its keys.
+//! When a shard's owners change, the holders publish their rooms again, and the owners forward its keys. Only stalled
+//! rooms, which may have no holder left, are also kept on disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use arrayvec::ArrayVec;
@@ -27,6 +27,9 @@ const MAX_STALLED_ROOM_COUNT: usize = 32;
 const SWEEP_INTERVAL_S: u32 = 5;
 /// These bits are 0 in the hash of a request without a key. It cannot be repeated, so it needs no search or majority.
 pub(crate) const KEYLESS_HASH_MASK: u128 = (1 << 56) - 1;
+
+/// Rooms that had no leader when a holder drained, each with its idempotency hash.
+pub(crate) type StalledRooms = Vec<(RoomId, u128)>;
 
 pub(crate) fn has_key(idempotency_hash: u128) -> bool {
     idempotency_hash & KEYLESS_HASH_MASK != 0
@@ -115,6 +118,8 @@ pub(crate) struct Directory {
     /// The rooms that a coordinator has bound and no holder has published yet, each with its expiry.
     unpublished_rooms: FxHashMap<RoomId, u32>,
     keys: BTreeMap<u128, KeyRecord>,
+    /// The members of `keys` that have stalled rooms.
+    stalled_keys: BTreeSet<u128>,
     key_scan: OwnerScan<u128>,
     next_sweep_s: u32,
 }
@@ -203,6 +208,11 @@ impl Directory {
         self.keys.get(&idempotency_hash).map_or(&[], |record| &record.stalled_room_ids)
     }
 
+    pub fn list_stalled_rooms(&self) -> StalledRooms {
+        let list_rooms = |&hash| self.find_stalled_rooms(hash).iter().map(move |room_id| (*room_id, hash));
+        self.stalled_keys.iter().flat_map(list_rooms).collect()
+    }
+
     /// Returns whether the room was added.
     pub fn insert_stalled_room(
         &mut self,
@@ -211,6 +221,7 @@ impl Directory {
         room_id: RoomId,
         lifetime_s: u32,
     ) -> bool {
+        self.stalled_keys.insert(idempotency_hash);
         let record = self.renew_key(now_us, idempotency_hash, lifetime_s.min(PUBLICATION_LIFETIME_S));
         let room_ids = &mut record.stalled_room_ids;
         let is_added = room_ids.len() < MAX_STALLED_ROOM_COUNT && !room_ids.contains(&room_id);
@@ -312,6 +323,7 @@ impl Directory {
         if now_s >= self.next_sweep_s {
             self.next_sweep_s = now_s + SWEEP_INTERVAL_S;
             self.keys.retain(|_, record| record.expiry_s >= now_s);
+            self.stalled_keys.retain(|idempotency_hash| self.keys.contains_key(idempotency_hash));
             self.holders.retain(|_, holders| {
                 holders.retain(|holder| holder.1 >= now_s);
                 !holders.is_empty()

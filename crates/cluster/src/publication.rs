@@ -7,7 +7,7 @@ use framelog_protocol::{Member, RoomId};
 
 use crate::NodeState;
 use crate::completeness::{CompletenessMessage, MAX_FAILED_NODE_COUNT, MAX_PENDING_SHARD_COUNT};
-use crate::directory::{KeyBinding, PUBLICATION_LIFETIME_S};
+use crate::directory::{KeyBinding, PUBLICATION_LIFETIME_S, StalledRooms};
 use crate::message::{Context, Message};
 use crate::publisher::{Publication, PublicationMessage, RecordId};
 use crate::state::State;
@@ -129,8 +129,8 @@ impl State {
 
     /// A room without a leader cannot be moved, and a draining node may have its last replica. The owners then go on
     /// answering "unavailable" for the room and its key.
-    pub fn publish_stalled_rooms(&mut self, context: &Context) {
-        for (room_id, idempotency_hash) in context.host.list_stalled_rooms() {
+    pub fn publish_stalled_rooms(&mut self, stalled_rooms: StalledRooms) {
+        for (room_id, idempotency_hash) in stalled_rooms {
             self.store_stalled_room(idempotency_hash, room_id, PUBLICATION_LIFETIME_S);
         }
     }

@@ -207,7 +207,7 @@ impl State {
         self.handle_view();
         let (view, identity) = (self.membership.get_view(), self.membership.cluster_identity.get_shared());
         self.completeness.advance(context, view);
-        self.member_file.advance(context.now_us, context.host.get_file_queue(), view, identity);
+        self.member_file.advance(context.now_us, context.host.get_file_queue(), view, identity, &self.directory);
     }
 
     pub fn get_next_operation_id(&self) -> u64 {
@@ -284,7 +284,7 @@ impl State {
 
     fn maintain_local_rooms(&mut self, context: &mut Context) {
         if self.is_draining() {
-            self.publish_stalled_rooms(context);
+            self.publish_stalled_rooms(context.host.list_stalled_rooms());
         }
         self.scan_owners();
         let mut expired_count = 0;

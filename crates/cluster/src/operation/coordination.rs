@@ -49,6 +49,8 @@ pub(crate) struct Coordination {
     step: Step,
     /// Whether a quorum has answered the latest phase 1.
     has_reached_owners: bool,
+    /// Whether the latest attempt failed without being preempted, which suggests that the local node is the sick one.
+    has_stalled: bool,
     /// The nodes that were asked to promise `ballot`.
     acceptors: Vec<Member>,
     quorum: Quorum,
@@ -75,6 +77,7 @@ impl Coordination {
             ballot: Ballot { round: 0, coordinator_id },
             step: Step::Wait { until_us: now_us },
             has_reached_owners: false,
+            has_stalled: false,
             acceptors: Vec::new(),
             quorum: Quorum::Owners(Vec::new()),
             unbound_fingerprint: None,
@@ -111,9 +114,20 @@ impl Coordination {
         let random_delay_us =
             mix_bits(self.ballot.coordinator_id ^ context.now_us) % (MAX_BACKOFF_US + 4 * context.round_trip_us);
         let is_first_attempt = self.ballot.round == 1 && self.created_room.is_none();
-        self.step = Step::Wait { until_us: context.now_us + if is_first_attempt { 0 } else { random_delay_us } };
+        let delay_us = match std::mem::take(&mut self.has_stalled) {
+            true => PHASE_TIMEOUT_US + 4 * context.round_trip_us,
+            false if is_first_attempt => 0,
+            false => random_delay_us,
+        };
+        self.step = Step::Wait { until_us: context.now_us + delay_us };
         self.ballot.round = self.ballot.round.max(find_preempting_round(round).unwrap_or(0));
         round.restart(context.now_us);
+    }
+
+    /// Ends an attempt that has proposed nothing. A higher ballot for the next would preempt healthy coordinators.
+    fn repeat_ballot(&mut self, until_us: u64) {
+        (self.has_stalled, self.step) = (true, Step::Wait { until_us });
+        self.ballot.round -= 1;
     }
 
     /// Returns whether the current phase `has_quorum` and no node vetoes it. Starts over if it cannot succeed.
@@ -129,9 +143,8 @@ impl Coordination {
         let has_quorum = round.iter_replies().count() >= QUORUM_SIZE;
         self.has_reached_owners |= has_quorum;
         if !has_quorum && find_preempting_round(round).is_none() && is_phase_over(round, context, view) {
-            // Nothing was proposed, so the ballot is used again. A higher one would preempt healthy coordinators.
-            (self.has_reached_owners, self.step) = (false, Step::Wait { until_us: context.now_us });
-            self.ballot.round -= 1;
+            self.has_reached_owners = false;
+            self.repeat_ballot(context.now_us);
             return None;
         }
         if !self.check_quorum(round, context, view, has_quorum) || !round.is_settled(context, STRAGGLER_TIMEOUT_US) {
@@ -162,7 +175,7 @@ impl Coordination {
         if voters.is_empty() {
             return self.begin_search(round, context, view);
         }
-        self.quorum = Quorum::Owners(voters);
+        (self.quorum, self.has_stalled) = (Quorum::Owners(voters), false);
         match newest.map(|(_, binding)| binding).or(self.get_created_binding()).cloned() {
             Some(binding) => self.begin_accept(round, context, binding),
             None => self.begin_create(round, context),
@@ -210,11 +223,11 @@ impl Coordination {
         let binding = binding.filter(|_| is_certain).cloned();
         if !is_exhaustive || (binding.is_none() && !is_unbound) {
             if is_phase_over(round, context, view) {
-                self.step = Step::Wait { until_us: context.now_us + STRAGGLER_TIMEOUT_US };
+                self.repeat_ballot(context.now_us + STRAGGLER_TIMEOUT_US);
             }
             return None;
         }
-        self.quorum = Quorum::AllNodes(Box::new(result));
+        (self.quorum, self.has_stalled) = (Quorum::AllNodes(Box::new(result)), false);
         match binding {
             Some(binding) => self.begin_accept(round, context, binding),
             None => self.begin_create(round, context),

@@ -87,3 +87,18 @@ fn a_drained_server_that_exits_with_replicas_does_not_count_as_a_second_fault() 
     }
     assert_creation_within(&mut network, 1000, |_, _| {});
 }
+
+#[test]
+fn a_coordinator_that_cannot_finish_a_search_does_not_preempt_its_successor() {
+    for seed in 0..3 {
+        let mut network = Network::new(seed).with_servers(7);
+        network.delay_us = 10_000;
+        // Rooms without a leader in over 128 shards keep node 6 from confirming, so every key needs a search.
+        network.create_rooms(0, 600, 1000);
+        (0..6).for_each(|index| network.start_node(index));
+        network.restore_node(6);
+        network.run_for_ms(1000);
+        network.blocked_links.extend([(3, 6), (6, 3)]);
+        assert_creation_within(&mut network, 800, |_, _| {});
+    }
+}

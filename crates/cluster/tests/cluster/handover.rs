@@ -117,16 +117,22 @@ fn a_room_is_not_missing_while_a_holder_that_has_lost_it_is_listed() {
     assert_ne!(network.call_api(0, ApiRequest::InspectRoom { room_id }), NOT_FOUND);
 }
 
-#[test]
-fn a_stalled_room_keeps_its_key_after_its_last_replica_has_drained() {
-    let mut network = Network::new(55).with_servers(6);
-    let room_ids = create_keyed_rooms(&mut network, 1);
-    let last_holder = keep_one_uncommitted_replica(&mut network, room_ids[0]);
+/// Leaves one uncommitted replica among six nodes, drains its node, and returns that node's index.
+fn drain_last_replica(network: &mut Network, room_id: RoomId) -> usize {
+    let last_holder = keep_one_uncommitted_replica(network, room_id);
     (0..6).filter(|index| *index != last_holder).for_each(|index| network.start_node(index));
     network.run_for_ms(3000);
     network.call_node(last_holder, |cluster, _, _| cluster.begin_drain());
     network.run_for_ms(500);
     network.call_node(last_holder, |cluster, now_us, host| cluster.leave(now_us, host, false));
+    last_holder
+}
+
+#[test]
+fn a_stalled_room_keeps_its_key_after_its_last_replica_has_drained() {
+    let mut network = Network::new(55).with_servers(6);
+    let room_ids = create_keyed_rooms(&mut network, 1);
+    let last_holder = drain_last_replica(&mut network, room_ids[0]);
     for index in (0..6).map(|offset| (last_holder + offset) % 6) {
         network.start_node_with_empty_disk(index);
         network.run_for_ms(20_000);
@@ -183,4 +189,19 @@ fn a_round_without_one_server_keeps_the_shards_that_it_has_excluded() {
     network.nodes[last_holder].is_paused = true;
     network.run_for_ms(35_000);
     assert_ne!(network.call_api((last_holder + 1) % 6, ApiRequest::InspectRoom { room_id: room_ids[0] }), NOT_FOUND);
+}
+
+#[test]
+fn a_stalled_room_keeps_its_key_when_all_servers_restart_after_its_last_replica_has_drained() {
+    let mut network = Network::new(59).with_servers(6);
+    let room_ids = create_keyed_rooms(&mut network, 1);
+    let last_holder = drain_last_replica(&mut network, room_ids[0]);
+    network.stop_node(last_holder);
+    network.run_for_ms(1000);
+    (0..6).filter(|index| *index != last_holder).for_each(|index| network.start_node(index));
+    network.run_for_ms(3000);
+    let server = (last_holder + 1) % 6;
+    assert_eq!(count_unavailable_answers(&mut network, server, &room_ids), 2);
+    network.run_for_ms(620_000);
+    assert_eq!(network.call_api(server, ApiRequest::InspectRoom { room_id: room_ids[0] }), NOT_FOUND);
 }
