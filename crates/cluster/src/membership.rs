@@ -143,13 +143,19 @@ impl Membership {
         &self.view
     }
 
-    /// Returns whether two servers are suspected or have failed recently. Those can create rooms without a key on their
-    /// own, of which no owner on the local side of a partition hears.
-    pub fn may_be_partitioned(&self) -> bool {
-        let failed = self.view.get_entries().iter().filter(|entry| entry.has_failed && entry.is_voter);
+    /// Returns whether suspected or recently failed servers may hold a room that no other does. Two of them can create
+    /// rooms without a key behind a partition. One can have the last copy if another server restarted around its failure.
+    pub fn may_have_unreachable_rooms(&self) -> bool {
+        let entries = self.view.get_entries();
+        let failed = entries.iter().filter(|entry| entry.has_failed && entry.is_voter);
+        let has_restart_since = |down_since_us: u64| {
+            let mut restarts = entries.iter().filter(|entry| !entry.has_failed).filter_map(|entry| entry.restarted_us);
+            restarts.any(|restarted_us| restarted_us + HANDOVER_DURATION_US >= down_since_us)
+        };
         let suspects = self.foca.iter_members().filter(|record| record.state() == State::Suspect);
-        let members = failed.map(|entry| &*entry.member).chain(suspects.map(|record| &*record.id().member));
+        let members = failed.clone().map(|entry| &*entry.member).chain(suspects.map(|record| &*record.id().member));
         !is_one_server(&Vec::from_iter(members))
+            || failed.filter_map(|entry| entry.down_since_us).min().is_some_and(has_restart_since)
     }
 
     pub fn take_departed_members(&mut self) -> Vec<Member> {

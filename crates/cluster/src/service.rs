@@ -114,11 +114,11 @@ impl State {
         let (view, lifetime_us) =
             (self.membership.get_view(), self.config.get_retention_us() + PAUSED_ROOM_LIFETIME_US);
         let node_ids = self.directory.find_holders(self.now_us, room_id);
-        let may_be_behind_partition = node_ids.is_empty() && self.membership.may_be_partitioned();
+        let may_be_unreachable = node_ids.is_empty() && self.membership.may_have_unreachable_rooms();
         Reply::Holders {
             node_ids,
             is_complete: self.has_all_records(Shard::from_room_id(room_id))
-                && !may_be_behind_partition
+                && !may_be_unreachable
                 && !self.directory.is_unpublished(room_id)
                 && !self.completeness.may_have_unreachable_rooms(self.now_us, lifetime_us),
             view_fingerprint: view.fingerprint,

@@ -205,3 +205,29 @@ fn a_stalled_room_keeps_its_key_when_all_servers_restart_after_its_last_replica_
     network.run_for_ms(620_000);
     assert_eq!(network.call_api(server, ApiRequest::InspectRoom { room_id: room_ids[0] }), NOT_FOUND);
 }
+
+#[test]
+fn a_room_is_not_missing_while_one_holder_is_down_and_the_others_have_lost_it() {
+    let mut network = Network::new(60).with_servers(3);
+    let room_id = create_keyed_rooms(&mut network, 1)[0];
+    network.stop_node(2);
+    (0..2).for_each(|index| network.start_node(index));
+    network.run_for_ms(40_000);
+    assert_ne!(network.call_api(0, ApiRequest::InspectRoom { room_id }), NOT_FOUND);
+}
+
+#[test]
+fn a_majority_does_not_deny_the_rooms_of_a_minority_while_their_partition_heals() {
+    for seed in 0..4 {
+        let mut network = Network::new(seed).with_servers(7);
+        (0..2).for_each(|index| network.nodes[index].side = 1);
+        network.run_for_ms(20_000);
+        let room_ids = Vec::from_iter((0..20).map(|_| network.create_room(0, None).unwrap().room_id));
+        (0..2).for_each(|index| network.nodes[index].side = 0);
+        for step in 0..2000 {
+            network.send_request(2 + step % 5, ApiRequest::InspectRoom { room_id: room_ids[step / 5 % 20] });
+            network.run_for_ms(2);
+        }
+        assert!(!network.responses.values().any(|response| *response == NOT_FOUND));
+    }
+}
