@@ -56,6 +56,9 @@ side on a busy machine. The gain is shared with the archive, which writes replay
 | Unprovoked failovers | 7 | 0 |
 | Largest resident memory | 464 MiB | 45 MiB |
 
+Two real one-hour runs of `long-match.toml` grew by 9.3% (an early build, peak 26.3 MiB) and by 1.2% (`5460b65`, peak 31.5 MiB)
+from minute 5 on. The difference was not investigated.
+
 Planted bugs: a flush without a sync fails 4 of the first 300 seeds with small thresholds, and a read that ignores the
 chain hash fails 13 of the first 1,000 and a unit test.
 
