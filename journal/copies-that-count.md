@@ -57,8 +57,10 @@ because each run rejoins by itself. A stable node may now displace it.
 
 ## Oscillations that the seeds found
 
-- An unhealthy node handed a room away, and the room handed itself back because its players reached only that node, every 30 ms
-  (seed 2481536). The node now keeps a room for 0.5 s after a takeover. The two rules still disagree, but frames close in between.
+- Two nodes passed a room back and forth every 30 ms, and no frame closed (seed 2481536). The first guess, that the room followed its
+  players back to an unhealthy node, was wrong: the trace had no such transfer. Both nodes had just found their links slow and shed
+  rooms at once, but reported themselves unhealthy only 1.5 s later. They now report it at once. The guard built for the wrong guess
+  stays: a node that is not draining keeps a room for 0.5 s after a takeover.
 - Balancing moved a room whenever the target carried 10% less. If one room is more than that, the move inverts the imbalance,
   and rooms changed their leader several times a second without confirming a frame (seeds 2001300, 2003021). A move must now
   leave the two nodes closer, and moves are paced by their cost.

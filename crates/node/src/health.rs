@@ -97,7 +97,7 @@ impl Health {
         self.bad_links_since_us = has_bad_links.then_some(self.bad_links_since_us.unwrap_or(now_us));
     }
 
-    /// Returns whether the node hands over its leadership before it is unhealthy. Unlike a slow disk, bad links delay
+    /// Returns whether the node hands over its leadership without waiting for bad windows. Unlike a slow disk, bad links delay
     /// each of a leader's commits.
     pub fn has_bad_links(&self, now_us: u64) -> bool {
         self.bad_links_since_us.is_some_and(|since_us| now_us >= since_us + BAD_DURATION_US)

@@ -157,7 +157,10 @@ impl Node {
         // If all nodes are slow, that is the norm.
         let has_better_peers = context.detector.get_peers().filter(|peer| peer.is_available()).count() >= 2;
         self.cluster.get_node_report().is_slow = context.health.is_unhealthy(context.now_us) && has_better_peers;
-        let is_unhealthy = context.health.is_unhealthy(context.now_us) || self.cluster.has_duplicate_id();
+        // A node that hands its rooms away must say so, or two such nodes pass them back and forth.
+        let is_unhealthy = context.health.is_unhealthy(context.now_us)
+            || context.health.has_bad_links(context.now_us)
+            || self.cluster.has_duplicate_id();
         if std::mem::replace(&mut context.transport.condition.is_unhealthy, is_unhealthy) != is_unhealthy {
             let is_overloaded = context.health.is_overloaded(context.now_us);
             tracing::warn!(is_unhealthy, is_overloaded, "this node's health changed");

@@ -111,7 +111,7 @@ impl Node {
     fn transfer_leadership(&mut self, index: SlotIndex) -> bool {
         let Some(room) = self.rooms.get_room(index) else { return false };
         let is_draining = self.context.transport.condition.is_draining;
-        // A room hands itself to the replica that its players reach. Handing it back at once would let no frame close.
+        // Whatever makes two nodes disagree on a room's leader, frames must close between their transfers.
         if !is_draining && room.is_taking_over(self.context.now_us) {
             return false;
         }
