@@ -70,3 +70,4 @@ no rule changes, and the leader is as it was. The time for a follower of the lar
 | `only_an_acknowledgement_of_this_log_releases_frames_to_spectators` | As strict |
 | The simulator's invariants | As strict: a flushed length is looked up through its checkpoint's hash |
 | Seeds at capacity have no scale-in or sick server, and a scale-in spares the bootstrap address | Narrower, to what is promised |
+| A permitted pause lasts until an input sent after it is confirmed | As strict: `resume_max_ms` bounds the merged pause |
