@@ -25,7 +25,7 @@ Reading the code for other timers that end in a denial found four more wrong ans
 
 A holder confirms once its member list equals the owner's, and names up to 128 shards that are still in flight. It ignores
 the one other server that is furthest behind, since two owners have each of those records. A round costs 2N messages on
-each node after a departure. An arrival only takes shards from the others, so only the new node runs one. Batches carry
+each node after a departure or an arrival. Batches carry
 about 55 results, live rooms first.
 
 Two timers remain, and neither is enough alone. A round goes on after 15 s without one server, or one silent zone, and a
@@ -136,6 +136,7 @@ cannot be told from dead servers, which is the first pair above.
 | 404: the only replica of a room did not know its commit index. Its server became sick, and a round went on without it. | 2507156 | An exclusion stands until its holder withdraws it, or has been down for 60 s. |
 | A second room: a leaderless room was drained, and then all its owners restarted. | 2350250 | What no holder can publish again is on disk: in the `members` file, within about 250 ms. |
 | 404: a room was on two of three servers. One died, and the other restarted with a damaged or empty disk. | 2636849, 2631249 | The other copy stands for a failed server's only if its server has not restarted. After 60 s it is the first pair. |
+| 404: a server returned, or new servers met their cluster, with replicas that were not published yet. I had assumed that an arrival only takes shards away. | 2631249, 2668275 | A denial needs the confirmation of every running node, so an arrival starts a round. Creation does not wait for it. |
 | Keys took seconds beside a sick server. Each seed had a scale-in just before, and its searches awaited one node more than voted. | 2484850, 2436442 | A drain has one definition of complete. The exit had its own, which counted replicas that no room needed, so the node was a second fault for 10 s. |
 | A coordinator on the sick server reached the owners but could not finish a search, and preempted its successor. | 2400215 | A ballot rises only after a proposal or a preemption. A stalled coordinator that is preempted waits 0.5 s. |
 

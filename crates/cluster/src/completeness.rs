@@ -2,7 +2,7 @@
 //!
 //! A node lacks records after it starts, after it was cut off, and when it inherits shards from a node that departs. It
 //! then runs a round in which every holder confirms that the owners have acknowledged its publications. A node that
-//! joins only takes shards away from the others, so they need no round.
+//! joins or returns may bring rooms on its disk, so the others run a round too, and deny no room meanwhile.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -65,6 +65,8 @@ pub(crate) struct Completeness {
     /// What each node's latest confirmation excluded, if anything. No other copy stands for those rooms, so a round
     /// that goes on without the node excludes them too.
     reported_shards: BTreeMap<NodeId, Vec<Shard>>,
+    /// The nodes that have joined or returned since the last round finished.
+    arrived_node_ids: BTreeSet<NodeId>,
     round: Option<ConfirmationRound>,
     next_repetition_us: u64,
     repetition_delay_us: u64,
@@ -101,6 +103,14 @@ impl Completeness {
     /// Returns whether a room, which lasts for `lifetime_us` without a running holder, may be on failed servers only.
     pub fn may_have_unreachable_rooms(&self, now_us: u64, lifetime_us: u64) -> bool {
         !self.lost_members.is_empty() && now_us < self.last_mass_failure_us + lifetime_us
+    }
+
+    pub fn add_arrivals(&mut self, node_ids: Vec<NodeId>) {
+        self.arrived_node_ids.extend(node_ids);
+    }
+
+    pub fn is_awaiting_arrivals(&self) -> bool {
+        !self.arrived_node_ids.is_empty()
     }
 
     pub fn handle_reply(
@@ -162,6 +172,7 @@ impl Completeness {
             |member: &Member| view.get_entry(member.id.node_id).is_some_and(|entry| entry.state != NodeState::Down);
         let has_pending_shards = !exclusions.pending_shards.is_empty() || !never_confirmed_shards.is_empty();
         !exclusions.departed_members.is_empty()
+            || self.is_awaiting_arrivals()
             || self.lost_members.iter().any(has_returned)
             || has_pending_shards && now_us >= self.next_repetition_us
     }
@@ -183,6 +194,9 @@ impl Completeness {
             _ => !self.has_all_records(view, &context.local, *shard),
         };
         exclusions.pending_shards.retain(is_still_pending);
+        for node_id in std::mem::take(&mut self.arrived_node_ids) {
+            exclusions.pending_shards.extend(self.reported_shards.get(&node_id).into_iter().flatten());
+        }
         self.exclusions = Some(exclusions);
         let delay_us = if is_repetition { 2 * self.repetition_delay_us } else { 0 };
         self.repetition_delay_us = delay_us.clamp(MIN_REPETITION_DELAY_US, MAX_REPETITION_DELAY_US);

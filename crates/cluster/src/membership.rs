@@ -79,6 +79,8 @@ pub(crate) struct Membership {
     is_view_stale: bool,
     /// The nodes that have stopped being alive in their zone since [`Self::take_departed_members`].
     departed_members: Vec<Member>,
+    /// The nodes that have joined, or returned after being down, since [`Self::take_arrived_node_ids`].
+    arrived_node_ids: Vec<NodeId>,
     /// When each node that changed recently was first seen in its current state.
     changed_members: BTreeMap<MemberId, u64>,
     /// When each failed node that is still a voter was first seen as failed.
@@ -123,6 +125,7 @@ impl Membership {
             view: View::default(),
             is_view_stale: true,
             departed_members: Vec::new(),
+            arrived_node_ids: Vec::new(),
             changed_members: BTreeMap::new(),
             failed_voters: BTreeMap::new(),
             usable_since_us: None,
@@ -160,6 +163,10 @@ impl Membership {
 
     pub fn take_departed_members(&mut self) -> Vec<Member> {
         std::mem::take(&mut self.departed_members)
+    }
+
+    pub fn take_arrived_node_ids(&mut self) -> Vec<NodeId> {
+        std::mem::take(&mut self.arrived_node_ids)
     }
 
     pub fn add_round_trip_sample(&mut self, round_trip_us: u64) {
@@ -474,6 +481,8 @@ impl Membership {
                 entry.is_none_or(|entry| entry.state != NodeState::Alive || entry.member.zone != old.zone)
             };
             self.departed_members.extend(self.view.iter_alive().filter(has_departed));
+            let was_absent = |id: &NodeId| self.view.get_entry(*id).is_none_or(|old| old.state == NodeState::Down);
+            self.arrived_node_ids.extend(view.iter_alive().map(|member| member.id.node_id).filter(was_absent));
         }
         (self.view, self.changed_members, self.failed_voters) = (view, changed_members, failed_voters);
     }

@@ -114,7 +114,8 @@ impl State {
         let (view, lifetime_us) =
             (self.membership.get_view(), self.config.get_retention_us() + PAUSED_ROOM_LIFETIME_US);
         let node_ids = self.directory.find_holders(self.now_us, room_id);
-        let may_be_unreachable = node_ids.is_empty() && self.membership.may_have_unreachable_rooms();
+        let may_be_unreachable = node_ids.is_empty()
+            && (self.membership.may_have_unreachable_rooms() || self.completeness.is_awaiting_arrivals());
         Reply::Holders {
             node_ids,
             is_complete: self.has_all_records(Shard::from_room_id(room_id))

@@ -190,6 +190,7 @@ impl State {
     /// Call it after anything that can change the view.
     pub fn handle_view(&mut self) {
         let departed_members = self.membership.take_departed_members();
+        self.completeness.add_arrivals(self.membership.take_arrived_node_ids());
         let (view, generation) = (self.membership.get_view(), self.membership.get_generation());
         self.completeness.handle_view(self.now_us, view, generation, &departed_members);
         if self.scanned_fingerprint != view.fingerprint {

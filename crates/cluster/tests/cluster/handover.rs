@@ -231,3 +231,16 @@ fn a_majority_does_not_deny_the_rooms_of_a_minority_while_their_partition_heals(
         assert!(!network.responses.values().any(|response| *response == NOT_FOUND));
     }
 }
+
+#[test]
+fn a_room_is_not_missing_once_its_last_holder_has_returned() {
+    let mut network = Network::new(61).with_servers(6);
+    let room_id = create_keyed_rooms(&mut network, 1)[0];
+    let last_holder = keep_one_uncommitted_replica(&mut network, room_id);
+    network.stop_node(last_holder);
+    (0..6).filter(|index| *index != last_holder).for_each(|index| network.start_node(index));
+    network.run_for_ms(80_000);
+    network.restore_node(last_holder);
+    network.wait_until_converged(3000);
+    assert_ne!(network.call_api((last_holder + 1) % 6, ApiRequest::InspectRoom { room_id }), NOT_FOUND);
+}
