@@ -229,13 +229,13 @@ impl Backend {
         now_us: u64,
         request_id: u64,
         response: Option<ApiResponse>,
-        servers: &[Server],
+        servers: &mut [Server],
         invariants: &mut Invariants,
     ) -> Result<(), String> {
         let (Some(mut pending), Some(response)) = (self.pending_operations.remove(&request_id), response) else {
             return Ok(());
         };
-        if let Some(name) = self.find_exemption(&pending.operation, &response, &servers[pending.server]) {
+        if let Some(name) = self.find_exemption(&pending.operation, &response, &mut servers[pending.server]) {
             invariants.coverage.add_count(name, 1);
             return Ok(());
         }
@@ -245,25 +245,28 @@ impl Backend {
         Ok(())
     }
 
-    /// Returns the coverage name of a wrong answer that is outside the guarantees. Servers with empty disks that know
-    /// only each other cannot tell that they are not a new cluster, and no server can know what was erased everywhere.
+    /// Returns the coverage name of a wrong answer that is outside the guarantees. Three servers with empty disks that
+    /// know only each other cannot tell that they are not a new cluster, and no server knows what was erased everywhere.
     fn find_exemption(
         &mut self,
         operation: &Operation,
         response: &ApiResponse,
-        server: &Server,
+        server: &mut Server,
     ) -> Option<&'static str> {
+        let is_unaware = server.is_unaware_of_cluster
+            && server.threads.iter_mut().any(|thread| {
+                let members = thread.node.get_cluster().iter_known_members();
+                BTreeSet::from_iter(members.map(|member| member.id.node_id.server_id)).len() >= 3
+            });
         match (operation, response) {
-            (_, ApiResponse::Error(ApiError::RoomNotFound)) if server.is_unaware_of_cluster => {
-                Some("api.denials_by_unaware_servers")
-            }
+            (_, ApiResponse::Error(ApiError::RoomNotFound)) if is_unaware => Some("api.denials_by_unaware_servers"),
             (
                 Operation::Inspect(room_id) | Operation::End(room_id) | Operation::Download(room_id, _),
                 ApiResponse::Error(ApiError::RoomNotFound),
             ) => self.erased_rooms.contains(room_id).then_some("api.denials_of_erased_rooms"),
             (Operation::Create { key_index, .. }, ApiResponse::Created(room)) => {
                 let first_room_id = self.keyed_rooms[(*key_index)?].filter(|room_id| *room_id != room.room_id)?;
-                if server.is_unaware_of_cluster {
+                if is_unaware {
                     self.exempt_second_rooms.insert(room.room_id);
                 } else if self.erased_bindings.contains(&first_room_id) {
                     self.keyed_rooms[(*key_index)?] = Some(room.room_id);

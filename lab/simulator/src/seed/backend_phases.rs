@@ -43,7 +43,7 @@ impl Simulation {
         let (Some(backend), Some(invariants)) = (&mut self.backend, &mut self.invariants) else { return Ok(()) };
         let shard = &mut self.shards[0];
         for (request_id, response) in shard.backend_responses.drain(..) {
-            backend.handle_response(self.now_us, request_id, response, &self.servers, invariants)?;
+            backend.handle_response(self.now_us, request_id, response, &mut self.servers, invariants)?;
         }
         backend.advance(self.now_us, invariants)?;
         while let Some((server, request_id, request)) = backend.poll_request(self.now_us, &self.api_servers) {
