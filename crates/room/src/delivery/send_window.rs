@@ -5,6 +5,9 @@
 //! how far the stream has been sent. A backlog is sent within a window of bytes in flight, which shrinks when the round
 //! trip shows a queue or half of it is lost, and not for lesser loss. See `journal/loss-recovery.md`.
 
+#[cfg(test)]
+mod tests;
+
 use std::ops::Range;
 
 use framelog_protocol::{MAX_DATAGRAM_BYTES, RepeatCredit, Upstream};
