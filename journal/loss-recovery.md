@@ -75,6 +75,7 @@ before. On `analog-sticks` the downlink fell from 12.1 to 6.8 KB/s, in a commit 
 
 The client decides, since a refusal could not get through: its backlog has grown in three periods of 4 s while entries arrived.
 The server marks its messages when its own budget or disk holds entries back, and those restart the count.
+A period counts only if the log grew in it. One entry in all 12 s used to suffice, which blamed the link for a stalled sender.
 
 ## Still outside 1.25 times the reference
 

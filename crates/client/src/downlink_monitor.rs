@@ -1,7 +1,7 @@
 //! Detects a downlink that is slower than the room's stream: entries keep arriving, and the backlog grows all the same.
 
 const PERIOD_US: u64 = 4_000_000;
-/// The downlink is too slow once the backlog has grown in this many consecutive periods.
+/// The downlink is too slow once the backlog has kept growing through this many periods in which entries arrived.
 const MAX_GROWTH_COUNT: u8 = 3;
 /// A longer time without a span is an outage, after which the backlog says nothing about the bandwidth.
 const MAX_SPAN_INTERVAL_US: u64 = 2_000_000;
@@ -12,9 +12,9 @@ const MIN_BACKLOG_COUNT: u32 = 16;
 struct Period {
     end_us: u64,
     start_backlog_count: u32,
-    /// The number of consecutive earlier periods in which the backlog grew, and the log's length before them.
+    start_length: u32,
+    /// The number of periods in which both the log and the backlog grew, since the last one without backlog growth.
     growth_count: u8,
-    first_length: u32,
 }
 
 #[derive(Debug, Default)]
@@ -39,16 +39,16 @@ impl DownlinkMonitor {
         let next = Period {
             end_us: now_us + PERIOD_US,
             start_backlog_count: backlog_count,
+            start_length: length,
             growth_count: 0,
-            first_length: length,
         };
         let period = self.period.get_or_insert(next);
         if now_us >= period.end_us {
-            let (growth_count, first_length) = (period.growth_count.saturating_add(1), period.first_length);
+            let growth_count = period.growth_count.saturating_add(u8::from(length > period.start_length));
             let has_grown = backlog_count > period.start_backlog_count;
-            *period = if has_grown { Period { growth_count, first_length, ..next } } else { next };
+            *period = if has_grown { Period { growth_count, ..next } } else { next };
         }
-        period.growth_count >= MAX_GROWTH_COUNT && length > period.first_length
+        period.growth_count >= MAX_GROWTH_COUNT
     }
 }
 
@@ -63,6 +63,15 @@ mod tests {
             let length = entries_per_s * time_s;
             monitor.handle_span(u64::from(time_s) * 1_000_000, length, 1000 + 60 * time_s - length)
         })
+    }
+
+    #[test]
+    fn stream_that_stalls_after_some_entries_is_not_a_slow_downlink() {
+        let mut monitor = DownlinkMonitor::default();
+        for time_s in 0..60 {
+            let length = 60 * time_s.min(2);
+            assert!(!monitor.handle_span(u64::from(time_s) * 1_000_000, length, 1000 + 60 * time_s - length));
+        }
     }
 
     #[test]
