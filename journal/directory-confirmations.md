@@ -147,3 +147,9 @@ member list (seed 2413629: it had run for 11 ms).
 
 **Left open.** A result in the archive does not lead back to its key, so a key is forgotten once its replicas are gone and all
 its owners restart, even if the replay is left.
+
+## A cluster id that was replaced
+
+The test of a duplicate server id timed out in 5 of 39 runs on real processes. I suspected its two threads, but the logs
+showed that its own cluster took it for another. Each founder draws a cluster id, and gossip takes seconds to agree on the
+lowest. The duplicate joined in that time, took a losing id, and left gossip. A node now also accepts the ids that it has had.

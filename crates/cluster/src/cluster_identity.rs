@@ -37,6 +37,7 @@ pub(crate) type IdentityGossip = (SharedIdentity, u64);
 pub(crate) struct Introduction {
     pub member: Member,
     identity: IdentityGossip,
+    former_cluster_ids: Vec<u64>,
     seed_list_hashes: Vec<u64>,
     /// The seed lists of other clusters that still name this node's address.
     foreign_hashes: Vec<u64>,
@@ -61,6 +62,8 @@ pub(crate) struct ClusterIdentity {
     local: Member,
     started_us: u64,
     shared: SharedIdentity,
+    /// The ids that a lower one has replaced in this run. A node that was out of gossip meanwhile still has one of them.
+    former_cluster_ids: Vec<u64>,
     /// The age of the cluster at a local time.
     age_at_us: (u64, u64),
     seed_addresses: BTreeSet<SocketAddr>,
@@ -84,6 +87,7 @@ impl ClusterIdentity {
             local,
             started_us: now_us,
             shared: SharedIdentity::default(),
+            former_cluster_ids: Vec::new(),
             age_at_us: (0, now_us),
             seed_addresses: BTreeSet::new(),
             seed_list_hashes: Vec::new(),
@@ -126,6 +130,9 @@ impl ClusterIdentity {
                 self.joinable_seeds.clear();
             }
         }
+        if self.former_cluster_ids.len() < MAX_HASH_COUNT {
+            self.former_cluster_ids.extend(self.shared.cluster_id.filter(|own_id| *own_id > other_id));
+        }
         self.shared.cluster_id = Some(self.shared.cluster_id.map_or(other_id, |own_id| own_id.min(other_id)));
         self.add_self_seeded_hashes(other.self_seeded_hashes);
     }
@@ -153,6 +160,7 @@ impl ClusterIdentity {
         Introduction {
             member: self.local,
             identity: self.get_gossip(now_us),
+            former_cluster_ids: self.former_cluster_ids.clone(),
             seed_list_hashes: self.seed_list_hashes.clone(),
             foreign_hashes: recent.map(|(hash, _)| *hash).collect(),
             clock_us: now_us,
@@ -162,7 +170,8 @@ impl ClusterIdentity {
     pub fn is_same_cluster(&self, other: &Introduction) -> bool {
         let (address, other_hashes) = (other.member.peer_address, &other.seed_list_hashes);
         let is_local_server = get_server_address(&other.member) == get_server_address(&self.local);
-        let has_same_id = self.shared.cluster_id.is_some() && self.shared.cluster_id == other.identity.0.cluster_id;
+        let is_own_id = |id: &u64| self.shared.cluster_id == Some(*id) || self.former_cluster_ids.contains(id);
+        let has_same_id = other.identity.0.cluster_id.iter().chain(&other.former_cluster_ids).any(is_own_id);
         let has_same_seeds = self.seed_list_hashes.iter().any(|hash| other_hashes.contains(hash));
         let is_returning_seed = self.seed_addresses.contains(&address)
             && other_hashes.first().is_some_and(|hash| self.shared.self_seeded_hashes.contains(hash));
@@ -220,6 +229,32 @@ impl ClusterIdentity {
                 "ignoring a server of another cluster that has the same cluster secret; if both belong to one \
                  cluster, give them the same --seeds"
             );
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use framelog_protocol::{MemberId, NodeId, ServerId, Zone};
+
+    use super::*;
+
+    fn create_identity(index: u8, cluster_id: u64) -> ClusterIdentity {
+        let node_id = NodeId { server_id: ServerId(index.into()), thread_index: 0 };
+        let (id, address) = (MemberId { node_id, boot_id: BootId(1) }, ([127, 0, 0, index], 7800).into());
+        let member = Member { id, zone: Zone::new(), peer_address: address, client_address: address };
+        let mut identity = ClusterIdentity::new(member, 0);
+        identity.handle_settled_view(0, cluster_id, |_| true);
+        identity
+    }
+
+    #[test]
+    fn a_node_that_has_missed_a_lower_cluster_id_stays_in_its_cluster() {
+        let (mut current, outdated, foreign) = (create_identity(1, 20), create_identity(2, 20), create_identity(3, 30));
+        current.handle_gossip(0, create_identity(4, 10).get_gossip(0));
+        for (other, expected) in [(outdated, true), (foreign, false)] {
+            assert_eq!(current.is_same_cluster(&other.build_introduction(0)), expected);
+            assert_eq!(other.is_same_cluster(&current.build_introduction(0)), expected);
         }
     }
 }
