@@ -1,0 +1,61 @@
+# Seeds that reach the limits, the API and operations
+
+**Problem.** 1.65 million seeds had found ten failures, yet a scale-in lost a quarter of all results and a hung disk went unrepaired.
+The generator drew small rooms and short faults, healed everything at once, and never asked the API for a result.
+
+**Choice.** Seeds from 2,000,000 on add variations, episodes after the heal, and a backend that judges every API answer
+([simulator](../docs/simulator.md#variations)). Lower seeds keep their shape, so they stayed usable as a regression check while the
+new ones still failed. Stretching the random phase to 30 s was rejected without a trial: overlapping faults permit any pause, so it
+could not have checked a repair. An episode is one fault that the service promises to survive.
+
+## Results
+
+Simulated. Each row is a new range of seeds. Product fixes and the corrections below both lower the rate, and were not separated.
+
+| Commit | Seeds | Failed | Most frequent failure |
+|---|---|---|---|
+| `d483a6d`, the released product | 3,400 | 112 | Creation beside a sick server |
+| `fc8776f` | 20,000 | 112 | An unserved result |
+| `c16d186` | 40,000 | 169 | The same |
+| `0347491` | 96,000 | 132 | The same |
+| `ffd731a` | 128,000 | 40 | Two rooms for one key |
+| `3ba31f3` | 108,000 | 23 | 404 for an existing room |
+| `f6659bb` | 250,000 | 25 | Creation refused for capacity beside a sick server |
+
+Three findings that no scripted test had:
+
+- **A hung disk's heartbeats were undecodable.** Their new flag was bit 7 of a varint that the decoder read as one byte. The
+  hung-disk scenarios passed anyway, because the node looked dead. Two of 20,000 seeds decoded the garbage to an IPv6 address. My first
+  guesses were a corrupt members file and the gossip codec; an assertion in `Member::decode` found it.
+- **Two replicas of one room drained together,** at 250 ms between zones. A leader confirmed "all my rooms can do without you" while it
+  led none, and the confirmation was still valid when it took the room over. It now covers only the rooms that it counted.
+- **One old disk lost received frames** ([forgotten epochs](forgotten-epochs.md)).
+
+## Checks that were wrong
+
+| First version | Correction |
+|---|---|
+| A server is lost for good while an ended room still recovers | The seed first requires two copies of each result |
+| A full cluster scales in, or has a sick server and a death | Those become a plain death: admission reserves one loss |
+| A scale-in removes every seed address and every address in a token | Such seeds list all servers as seeds and have a bootstrap address, so they no longer cover the redirect wait |
+| Any repeated key must succeed beside a sick server | Only keys first sent in that episode |
+| No 404 or second room, ever | Exempt: three empty-disk servers that know only each other, and a record whose last holder was wiped |
+| Episodes run while a room has one dormant log | They are skipped. The product's gap is in the [guarantees](../docs/guarantees.md#outside-the-guarantees) |
+| A room counts toward the limit of one damaged disk once committed | Also while its first acknowledgement is in flight |
+
+## Open failures
+
+At `f6659bb`. Causes are guesses from the failure text or a short trace.
+
+| Kind | Seeds | Likely cause |
+|---|---|---|
+| Two rooms for one key, in a deploy with empty disks | 4099129, 4140603 | The archive does not store keys |
+| A client gives up on a running match | 4026981, 4101703 | `DownlinkTooSlow` on a link without a bandwidth limit, where the send window is what is slow |
+| A player is refused after 19.1 s | 4056290 | |
+| A result or replay is never served | 4137466 | |
+| No frame after the heal | 4077160 | |
+| No frame after the death that follows a sick server | 4149910, 4171405, 4226214, 4227236 | Repair took over 30 s |
+| That death stalls a clean link for over 300 ms | 4051309, 4099601 | |
+| Creation is refused for capacity beside a sick server | 4052857, 4077330, 4108854, 4154626, 4154663, 4178718, 4216968 | A node still reports overload |
+| Creation is slow there | 4036550, 4115867 | |
+| A client is stuck, unanswered or behind | 4123782, 4201794, 4214259, 2691816 | In the last, a superseded session's servers all drain before it is refused |
