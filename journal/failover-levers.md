@@ -79,3 +79,17 @@ Simulated, the time until latency is normal after the busiest of four servers is
 - Leadership moves at 800 rooms a second, so a full thread cannot meet 500 ms.
 - At 150 ms RTT and window 30, latency is normal 529 ms after a crash, against 276 ms before. It was 260 ms in a build
   without selective loss repair and the copies' subscription. The cause was not established.
+
+## The cost on real processes
+
+`example.toml` at 640 rooms and window 12, three alternating runs of each. The host starved the machine of CPU in all three runs
+of `8b4c0d0` and in the second of `402d2b3`, so the CPU comparison is inconclusive. Before these levers, at `c3a2607`, an
+undisturbed comparison gave 330 to 368 rooms per core against 335 to 354.
+
+| | `402d2b3` | `8b4c0d0` |
+|---|---|---|
+| Failover stall p99, ms | 98, 106, 92 | 79, 84, 90 |
+| Missed, % | 0.265, 0.260, 0.260 | 0.223, 0.223, 0.221 |
+| Frozen, % | 0.234, 0.260, 0.228 | 0.255, 0.255, 0.278 |
+| Uplink, KB/s | 5.0 to 5.1 | 6.3 to 6.4 |
+| Rooms per core | 353, 292, 373 | 315, 292, 292 |

@@ -74,3 +74,19 @@ Each avoided frozen frame costs two to three missed inputs. At the default windo
 
 `max_wait_ms` is encoded only if it is not 200, behind a flag in the seat count. Stored logs and tokens therefore decode
 unchanged, and a creation that is repeated across an upgrade still has equal settings. Rooms of 0.1.0 report 200, although they waited 75 ms.
+
+## Reconnect storms on real processes
+
+`reconnect-storm.toml` on an idle machine, three alternating runs of each:
+
+| | `402d2b3` | `f6659bb` |
+|---|---|---|
+| Roommates' p99 increase, ms | 4.6, 11.9, 2.8 | **178**, 15.6, 13.1 |
+| Probe freezes, % (the gate is 0.01) | 0, 0, 0 | **0.015**, 0, 0 |
+| Catch-up p99, ms | 212, 214, 217 | 222, 215, 204 |
+| Rooms per core | 308, 304, 328 | 292, 345, 306 |
+
+On an overloaded machine, void runs of both storms missed their freeze and missed-input gates, with increases of 164 and 179 ms.
+This regression is open. The likely cause, not tested: one hiccup of over 10 ms marks most players as expecting spikes for a minute,
+and those bypass the thread's budget of long waits, so a mass outage then holds all their rooms for 200 ms. Why anyone freezes at a
+window of 30 is not known.
