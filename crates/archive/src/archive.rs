@@ -127,6 +127,12 @@ impl Archive {
         Some(self.store.get_lifetime_us(find_header(&self.store, &self.write_queue, room_id)?.end_ms))
     }
 
+    /// Returns the retention that has passed since the room ended, as of the same call.
+    pub fn get_age_us(&self, room_id: RoomId) -> Option<u64> {
+        let end_ms = find_header(&self.store, &self.write_queue, room_id)?.end_ms;
+        Some((self.store.get_clock_ms().saturating_sub(end_ms).max(0) as u64).saturating_mul(1000))
+    }
+
     /// Returns `None` unless [`Self::read_replay`] is expected to succeed.
     pub fn get_replay_size(&self, host: &dyn Host, room_id: RoomId) -> Option<u64> {
         match self.store.get_intact_record(room_id) {

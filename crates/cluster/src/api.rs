@@ -84,6 +84,8 @@ pub enum UnavailableReason {
     TooManyRequests,
     #[error("another running server has the id of this one")]
     DuplicateServerId,
+    #[error("no reachable server has the room, but a server that has failed or is unreachable may have it")]
+    UnreachableServer,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -7,15 +7,14 @@ use std::path::Path;
 use framelog_archive::{Archive, ArchiveFiles, ReadError};
 use framelog_file_queue::{ChunkStream, FileQueue};
 use framelog_fs::FileSystem;
-use framelog_protocol::{MAX_WAIT_MS, Member, NodeId, RoomId};
+use framelog_protocol::{Member, NodeId, RoomId};
 
+use crate::archived_result::{decode_result, encode_result};
 use crate::message::{Caller, Context, Message, REPLAY_PIECE_BYTES, Reply};
 use crate::state::State;
 use crate::view::View;
-use crate::{LocalRoom, NodeState, RoomInfo};
+use crate::{LocalRoom, NodeState};
 
-/// The first byte of a stored result. [`RoomInfo`] follows in postcard's encoding.
-const RESULT_VERSION: u8 = 2;
 /// A caller that does not fit gets its answer by retransmitting.
 const MAX_PENDING_READ_COUNT: usize = 4096;
 
@@ -50,20 +49,6 @@ impl framelog_archive::Host for Context<'_> {
     }
 }
 
-fn decode_result(bytes: &[u8]) -> Option<RoomInfo> {
-    match bytes.split_first()? {
-        (&RESULT_VERSION, fields) => postcard::from_bytes(fields).ok(),
-        (1, fields) => {
-            // Version 1 lacks `max_wait_ms`, which follows the room id and five other settings.
-            let (first_fields, other_fields) = postcard::take_from_bytes::<(RoomId, [u32; 5])>(fields).ok()?;
-            let mut fields = postcard::to_stdvec(&(first_fields, MAX_WAIT_MS)).ok()?;
-            fields.extend_from_slice(other_fields);
-            postcard::from_bytes(&fields).ok()
-        }
-        _ => None,
-    }
-}
-
 impl State {
     pub fn open_archive(&mut self, file_system: &dyn FileSystem, directory: &Path) -> io::Result<()> {
         let files = ArchiveFiles::open(file_system, directory)?;
@@ -77,15 +62,12 @@ impl State {
     /// Has the room published until its retention ends.
     fn index_archived_room(&mut self, room_id: RoomId) {
         let expiry_us = self.now_us + self.archive.get_lifetime_us(room_id).unwrap_or(0);
-        let binding = self.local_rooms.get_binding(room_id).cloned();
-        self.local_rooms.insert_ended_room(room_id, expiry_us, binding);
+        self.local_rooms.insert_ended_room(room_id, expiry_us);
     }
 
     pub fn archive_room(&mut self, room_id: RoomId, room: LocalRoom) {
         let replica_ids = Vec::from_iter(room.replicas.iter().map(|member| member.id));
-        let info = RoomInfo { leader: None, replicas: Vec::new(), ..RoomInfo::new(room_id, room) };
-        let result = postcard::to_stdvec(&(RESULT_VERSION, info)).expect("a result is serializable");
-        self.archive.insert_room(self.now_us, room_id, result, &replica_ids);
+        self.archive.insert_room(self.now_us, room_id, encode_result(room_id, room), &replica_ids);
     }
 
     pub fn advance_archive(&mut self, context: &mut Context) {

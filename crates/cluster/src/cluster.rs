@@ -11,7 +11,7 @@ use framelog_protocol::{BootId, Member, MemberId, NodeId, RoomId};
 use rand::RngExt;
 
 use crate::cluster_identity::Handshake;
-use crate::member_file::decode_member_file;
+use crate::member_file::{Annotations, decode_member_file};
 use crate::message::{Context, Message, Outbox};
 use crate::operation::{CreationRequest, QueryKind, RoomQuery, StatusQuery, validate_creation};
 use crate::state::{MAX_OPERATION_COUNT, State};
@@ -333,10 +333,12 @@ impl Cluster {
 
     fn restore_members(&mut self, now_us: u64, bytes: &[u8]) {
         match decode_member_file(bytes) {
-            Some((members, identity, stalled_rooms)) => {
+            Some((members, Annotations { identity, stalled_rooms, unconfirmed_nodes })) => {
                 self.state.membership.cluster_identity.handle_gossip(now_us, (identity, u64::MAX));
                 self.state.membership.restore_members(now_us, members);
                 self.state.publish_stalled_rooms(stalled_rooms);
+                let view = self.state.membership.get_view();
+                self.state.completeness.restore_unconfirmed_nodes(now_us, view, unconfirmed_nodes);
             }
             None => tracing::warn!("the member file has a wrong checksum or version, and is ignored"),
         }

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::NodeState;
 use crate::message::{Context, Message};
+use crate::unconfirmed_nodes::{NodeAges, Page, PageRequest, UnconfirmedNodes};
 use crate::view::{Shard, View, ViewEntry, is_one_server};
 
 /// The most shards that a confirmation can exclude.
@@ -29,10 +30,10 @@ const MAX_REPETITION_DELAY_US: u64 = 16_000_000;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum CompletenessMessage {
     /// A holder confirms only if its own [`View::running_fingerprint`] is the same, so that both mean the same owners.
-    Request { round_id: u64, running_fingerprint: u64 },
+    Request { round_id: u64, running_fingerprint: u64, page_request: PageRequest },
     /// Everything outside `pending_shards` is published. `None` confirms nothing yet. `failed_node_ids` have failed
-    /// recently, which a node that started later does not learn from gossip.
-    Reply { round_id: u64, pending_shards: Option<Vec<Shard>>, failed_node_ids: Vec<NodeId> },
+    /// recently, which a node that started later does not learn from gossip. A reply confirms only with the last `page`.
+    Reply { round_id: u64, pending_shards: Option<Vec<Shard>>, failed_node_ids: Vec<NodeId>, page: Page },
 }
 
 /// What the confirmations of one round do not cover.
@@ -53,10 +54,11 @@ struct ConfirmationRound {
     /// Whether a holder has named a failed node that the local list lacks.
     has_unknown_failures: bool,
     last_asked_id: Option<MemberId>,
+    /// The last of each node's unconfirmed nodes that it has sent so far.
+    page_cursors: BTreeMap<MemberId, NodeId>,
     exclusions: Exclusions,
 }
 
-#[derive(Default)]
 pub(crate) struct Completeness {
     /// Those of the last finished round; `None` if there is none, or if the node has been cut off since.
     exclusions: Option<Exclusions>,
@@ -72,12 +74,24 @@ pub(crate) struct Completeness {
     repetition_delay_us: u64,
     /// The local node's gossip generation, which rises when others have listed it as down.
     generation: u32,
-    /// The nodes of a mass failure that have not confirmed since. Their disks may hold every copy of a room.
-    lost_members: BTreeSet<Member>,
-    last_mass_failure_us: u64,
+    unconfirmed_nodes: UnconfirmedNodes,
 }
 
 impl Completeness {
+    pub fn new(retention_us: u64) -> Self {
+        Self {
+            exclusions: None,
+            never_confirmed_shards: None,
+            reported_shards: BTreeMap::new(),
+            arrived_node_ids: BTreeSet::new(),
+            round: None,
+            next_repetition_us: 0,
+            repetition_delay_us: 0,
+            generation: 0,
+            unconfirmed_nodes: UnconfirmedNodes::new(retention_us),
+        }
+    }
+
     /// Returns whether the node has owned `shard` since the running holders confirmed their publications.
     pub fn has_all_records(&self, view: &View, local: &Member, shard: Shard) -> bool {
         self.exclusions.as_ref().is_some_and(|exclusions| {
@@ -100,9 +114,23 @@ impl Completeness {
             && !view.get_entries().iter().filter(|entry| entry.state != NodeState::Down).all(is_confirmed)
     }
 
-    /// Returns whether a room, which lasts for `lifetime_us` without a running holder, may be on failed servers only.
-    pub fn may_have_unreachable_rooms(&self, now_us: u64, lifetime_us: u64) -> bool {
-        !self.lost_members.is_empty() && now_us < self.last_mass_failure_us + lifetime_us
+    pub fn get_unconfirmed_nodes(&self) -> &UnconfirmedNodes {
+        &self.unconfirmed_nodes
+    }
+
+    pub fn restore_unconfirmed_nodes(&mut self, now_us: u64, view: &View, ages: NodeAges) {
+        self.unconfirmed_nodes.insert_ages(now_us, view, ages);
+    }
+
+    /// Takes in a page of the unconfirmed nodes of `sender`, and requests the next one if there is any.
+    pub fn handle_page(&mut self, context: &mut Context, view: &View, sender: &Member, round_id: u64, page: Page) {
+        let Some(round) = self.round.as_mut().filter(|round| round.started_us == round_id) else { return };
+        let cursor = page.get_continuation().filter(|cursor| round.page_cursors.get(&sender.id) < Some(cursor));
+        self.unconfirmed_nodes.insert_ages(context.now_us, view, page.into_ages());
+        if let Some(cursor) = cursor {
+            round.page_cursors.insert(sender.id, cursor);
+            round.send_request(context, view, sender, self.unconfirmed_nodes.build_first_page_request(view));
+        }
     }
 
     pub fn add_arrivals(&mut self, node_ids: Vec<NodeId>) {
@@ -137,11 +165,7 @@ impl Completeness {
 
     /// Takes in a view, and the nodes that have stopped being owners since the previous call.
     pub fn handle_view(&mut self, now_us: u64, view: &View, generation: u32, departed_members: &[Member]) {
-        if view.has_mass_failure {
-            let failed = view.get_entries().iter().filter(|entry| entry.has_failed && entry.has_changed);
-            self.lost_members.extend(failed.map(|entry| *entry.member));
-            self.last_mass_failure_us = now_us;
-        }
+        self.unconfirmed_nodes.handle_view(now_us, view);
         if generation != self.generation || !view.is_settled || !view.has_majority {
             (self.generation, self.exclusions, self.round) = (generation, None, None);
         }
@@ -160,7 +184,7 @@ impl Completeness {
                 self.finish_round(context, view, round);
             }
         } else if let Some(round) = &mut self.round {
-            round.send_requests(context, view);
+            round.send_requests(context, view, self.unconfirmed_nodes.build_first_page_request(view));
         }
     }
 
@@ -168,20 +192,22 @@ impl Completeness {
         let (Some(exclusions), Some(never_confirmed_shards)) = (&self.exclusions, &self.never_confirmed_shards) else {
             return true;
         };
-        let has_returned =
-            |member: &Member| view.get_entry(member.id.node_id).is_some_and(|entry| entry.state != NodeState::Down);
         let has_pending_shards = !exclusions.pending_shards.is_empty() || !never_confirmed_shards.is_empty();
         !exclusions.departed_members.is_empty()
             || self.is_awaiting_arrivals()
-            || self.lost_members.iter().any(has_returned)
+            || self.unconfirmed_nodes.has_running_nodes(view)
             || has_pending_shards && now_us >= self.next_repetition_us
     }
 
     fn finish_round(&mut self, context: &Context, view: &View, round: ConfirmationRound) {
-        self.lost_members
-            .retain(|member| view.get_entry(member.id.node_id).is_some_and(|entry| !round.is_confirmed(entry)));
-        if view.is_one_failure_domain(&Vec::from_iter(&self.lost_members)) {
-            self.lost_members.clear();
+        for entry in view.get_entries().iter().filter(|entry| entry.state != NodeState::Down) {
+            let node_id = entry.member.id.node_id;
+            if round.is_confirmed(entry) {
+                let has_returned = self.unconfirmed_nodes.confirm_node(node_id, round.started_us);
+                self.arrived_node_ids.extend(has_returned.then_some(node_id));
+            } else {
+                self.unconfirmed_nodes.insert_node(node_id, context.now_us as i64);
+            }
         }
         let mut exclusions = round.exclusions;
         self.reported_shards.retain(|node_id, _| view.get_entry(*node_id).is_some_and(|entry| entry.is_voter));
@@ -224,16 +250,21 @@ impl ConfirmationRound {
                 && (is_one_server(&unconfirmed) || is_silent() && view.is_one_failure_domain(&unconfirmed))
     }
 
-    fn send_requests(&mut self, context: &mut Context, view: &View) {
+    fn send_request(&self, context: &mut Context, view: &View, receiver: &Member, mut page_request: PageRequest) {
+        page_request.previous_node_id = self.page_cursors.get(&receiver.id).copied();
+        let (round_id, running_fingerprint) = (self.started_us, view.running_fingerprint);
+        let request = CompletenessMessage::Request { round_id, running_fingerprint, page_request };
+        context.send_message(receiver, Message::Completeness(request));
+    }
+
+    fn send_requests(&mut self, context: &mut Context, view: &View, page_request: PageRequest) {
         let entries = view.get_entries();
         let is_awaited = |entry: &&ViewEntry| entry.state != NodeState::Down && !self.is_confirmed(entry);
         // Each node starts after itself, so that the requests of all nodes do not arrive at the same few together.
         let last_id = self.last_asked_id.unwrap_or(context.local.id);
         let (earlier, later) = entries.split_at(entries.partition_point(|entry| entry.member.id <= last_id));
-        let request =
-            CompletenessMessage::Request { round_id: self.started_us, running_fingerprint: view.running_fingerprint };
         for entry in Vec::from_iter(later.iter().chain(earlier).filter(is_awaited).take(BATCH_SIZE)) {
-            context.send_message(&*entry.member, Message::Completeness(request.clone()));
+            self.send_request(context, view, &entry.member, page_request);
             self.last_asked_id = Some(entry.member.id);
         }
     }

@@ -20,6 +20,13 @@ pub struct LocalRoom<'a> {
     pub is_current: bool,
 }
 
+impl LocalRoom<'_> {
+    /// Returns whether a seat has been claimed, which shows that the room's tokens were handed out.
+    pub(crate) fn has_players(&self) -> bool {
+        self.history.get_seats().iter().any(|seat| seat.claim_count > 0)
+    }
+}
+
 pub trait Host {
     /// Sends an encrypted, authenticated and replay-protected message. It may be lost or reordered. `boot_id` is
     /// that of the expected receiver, or `UNKNOWN`. If it is right, the first message on a link needs no handshake.

@@ -4,6 +4,7 @@
 mod admission;
 mod api;
 mod archive_link;
+mod archived_result;
 mod cluster;
 mod cluster_identity;
 mod completeness;
@@ -27,6 +28,7 @@ mod round_trip;
 mod service;
 mod stability;
 mod state;
+mod unconfirmed_nodes;
 mod verdict;
 mod view;
 mod zone_health;

@@ -2,12 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use framelog_protocol::{MemberId, RoomId};
+use framelog_archive::Archive;
+use framelog_protocol::{Member, MemberId, RoomId};
 
+use crate::archived_result::find_archived_evidence;
 use crate::directory::{KeyBinding, PUBLICATION_LIFETIME_S};
 use crate::load::get_room_cost;
 use crate::owner_scan::OwnerScan;
-use crate::publisher::{Publication, RecordId};
+use crate::publisher::RecordId;
+use crate::view::Shard;
 use crate::{LocalRoom, NodeLoad};
 
 const RENEWAL_INTERVAL_US: u64 = PUBLICATION_LIFETIME_S as u64 * 500_000;
@@ -29,8 +32,6 @@ struct LiveRoom {
 
 struct EndedRoom {
     expiry_us: u64,
-    /// Kept while the node still has the replica.
-    binding: Option<Box<KeyBinding>>,
     publication: PublicationState,
 }
 
@@ -55,9 +56,12 @@ impl LocalRoomIndex {
         self.live_rooms.contains_key(&room_id) || self.has_ended(room_id)
     }
 
-    pub fn get_binding(&self, room_id: RoomId) -> Option<&KeyBinding> {
-        let live_binding = self.live_rooms.get(&room_id).map(|room| &room.binding);
-        live_binding.or_else(|| self.ended_rooms.get(&room_id)?.binding.as_deref())
+    /// Returns the binding of a live room, or of an ended one whose key has not expired.
+    pub fn find_binding(&self, archive: &Archive, local: &Member, room_id: RoomId) -> Option<KeyBinding> {
+        match self.live_rooms.get(&room_id) {
+            Some(room) => Some(room.binding.clone()),
+            None => find_archived_evidence(archive, local, room_id)?.get_binding().cloned(),
+        }
     }
 
     pub fn has_ended(&self, room_id: RoomId) -> bool {
@@ -86,17 +90,13 @@ impl LocalRoomIndex {
         is_new
     }
 
-    /// Notes whether the node has a replica of an ended room. Returns whether that gives it a binding to publish.
-    pub fn update_ended_room(&mut self, room_id: RoomId, room: Option<&LocalRoom>) -> bool {
-        let Some(EndedRoom { binding, .. }) = self.ended_rooms.get_mut(&room_id) else { return false };
-        let is_new = room.is_some() && binding.is_none();
-        *binding = room.map(|room| binding.take().unwrap_or_else(|| Box::new(KeyBinding::new(room_id, room))));
-        is_new
+    pub fn iter_ended_rooms(&self, shard: Shard) -> impl Iterator<Item = RoomId> {
+        self.ended_rooms.range(shard.mint_room_id(0)..=shard.mint_room_id(u64::MAX)).map(|(room_id, _)| *room_id)
     }
 
-    pub fn insert_ended_room(&mut self, room_id: RoomId, expiry_us: u64, binding: Option<KeyBinding>) {
+    pub fn insert_ended_room(&mut self, room_id: RoomId, expiry_us: u64) {
         self.remove_room(room_id);
-        let room = EndedRoom { expiry_us, binding: binding.map(Box::new), publication: PublicationState::default() };
+        let room = EndedRoom { expiry_us, publication: PublicationState::default() };
         self.ended_rooms.insert(room_id, room);
         self.schedule.insert((0, room_id));
     }
@@ -124,13 +124,12 @@ impl LocalRoomIndex {
         record_id
     }
 
-    pub fn describe_room(&self, now_us: u64, room_id: RoomId) -> Publication {
-        let lifetime_s = match self.get_expiry_us(room_id) {
+    pub fn get_publication_lifetime_s(&self, now_us: u64, room_id: RoomId) -> u32 {
+        match self.get_expiry_us(room_id) {
             Some(expiry_us) => expiry_us.saturating_sub(now_us).div_ceil(1_000_000) as u32,
             None if self.live_rooms.contains_key(&room_id) => PUBLICATION_LIFETIME_S,
             None => 0,
-        };
-        Publication::Room { room_id, lifetime_s, binding: self.get_binding(room_id).cloned().map(Box::new) }
+        }
     }
 
     pub fn get_due_work(&self, now_us: u64) -> Option<DueWork> {

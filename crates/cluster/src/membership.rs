@@ -17,7 +17,7 @@ use crate::cluster_identity::{ClusterIdentity, IdentityGossip};
 use crate::identity::{BUCKET_COUNT, Identity, Phase, Record, get_bucket, is_down};
 use crate::message::{Context, Destination, Message};
 use crate::round_trip::RoundTripEstimator;
-use crate::view::{View, ViewEntry, get_server_address, hash_member_id, is_one_server, mix_bits};
+use crate::view::{View, ViewEntry, get_server_address, hash_member_id, mix_bits};
 use crate::{MAX_MESSAGE_BYTES, NodeState};
 
 const MAX_PAYLOAD_BYTES: usize = MAX_MESSAGE_BYTES - 8;
@@ -146,19 +146,9 @@ impl Membership {
         &self.view
     }
 
-    /// Returns whether suspected or recently failed servers may hold a room that no other does. Two of them can create
-    /// rooms without a key behind a partition. One can have the last copy if another server restarted around its failure.
-    pub fn may_have_unreachable_rooms(&self) -> bool {
-        let entries = self.view.get_entries();
-        let failed = entries.iter().filter(|entry| entry.has_failed && entry.is_voter);
-        let has_restart_since = |down_since_us: u64| {
-            let mut restarts = entries.iter().filter(|entry| !entry.has_failed).filter_map(|entry| entry.restarted_us);
-            restarts.any(|restarted_us| restarted_us + HANDOVER_DURATION_US >= down_since_us)
-        };
-        let suspects = self.foca.iter_members().filter(|record| record.state() == State::Suspect);
-        let members = failed.clone().map(|entry| &*entry.member).chain(suspects.map(|record| &*record.id().member));
-        !is_one_server(&Vec::from_iter(members))
-            || failed.filter_map(|entry| entry.down_since_us).min().is_some_and(has_restart_since)
+    /// Returns whether a node is about to be listed as down, unless it objects.
+    pub fn has_suspects(&self) -> bool {
+        self.foca.iter_members().any(|record| record.state() == State::Suspect)
     }
 
     pub fn take_departed_members(&mut self) -> Vec<Member> {

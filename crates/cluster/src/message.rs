@@ -155,6 +155,8 @@ pub(crate) enum Reply {
     Holders {
         node_ids: ArrayVec<NodeId, MAX_HOLDER_COUNT>,
         is_complete: bool,
+        /// A node that has failed or does not answer may hold rooms that no owner lists.
+        has_unconfirmed_nodes: bool,
         view_fingerprint: u64,
         alive_node_count: u32,
     },

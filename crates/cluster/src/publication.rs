@@ -7,7 +7,7 @@ use framelog_protocol::{Member, RoomId};
 
 use crate::NodeState;
 use crate::completeness::{CompletenessMessage, MAX_FAILED_NODE_COUNT, MAX_PENDING_SHARD_COUNT};
-use crate::directory::{KeyBinding, PUBLICATION_LIFETIME_S, StalledRooms};
+use crate::directory::{KeyBinding, PUBLICATION_LIFETIME_S, StalledRooms, has_key};
 use crate::message::{Context, Message};
 use crate::publisher::{Publication, PublicationMessage, RecordId};
 use crate::state::State;
@@ -80,7 +80,12 @@ impl State {
         let now_us = context.now_us;
         self.publisher.send_batches(context, |record_id| match record_id {
             RecordId::LiveRoom(room_id) | RecordId::EndedRoom(room_id) => {
-                Some(self.local_rooms.describe_room(now_us, room_id))
+                let binding = self.local_rooms.find_binding(&self.archive, &self.local, room_id);
+                let binding = binding.filter(|binding| {
+                    has_key(binding.creation.idempotency_hash) || !self.local_rooms.has_ended(room_id)
+                });
+                let lifetime_s = self.local_rooms.get_publication_lifetime_s(now_us, room_id);
+                Some(Publication::Room { room_id, lifetime_s, binding: binding.map(Box::new) })
             }
             RecordId::Key(idempotency_hash) => self.directory.describe_key(now_us, idempotency_hash),
         });
@@ -157,7 +162,7 @@ impl State {
         message: CompletenessMessage,
     ) {
         match message {
-            CompletenessMessage::Request { round_id, running_fingerprint } => {
+            CompletenessMessage::Request { round_id, running_fingerprint, page_request } => {
                 if running_fingerprint != self.membership.get_view().running_fingerprint {
                     self.membership.request_sync(sender);
                 }
@@ -166,10 +171,14 @@ impl State {
                 let failed =
                     entries.filter(|entry| entry.state == NodeState::Down && entry.may_have_unpublished_rooms());
                 let failed_node_ids = failed.map(|entry| entry.member.id.node_id).take(MAX_FAILED_NODE_COUNT).collect();
-                let reply = CompletenessMessage::Reply { round_id, pending_shards, failed_node_ids };
+                let unconfirmed_nodes = self.completeness.get_unconfirmed_nodes();
+                let page = unconfirmed_nodes.build_page(self.now_us, self.membership.get_view(), page_request);
+                let reply = CompletenessMessage::Reply { round_id, pending_shards, failed_node_ids, page };
                 context.send_message(sender, Message::Completeness(reply));
             }
-            CompletenessMessage::Reply { round_id, pending_shards, failed_node_ids } => {
+            CompletenessMessage::Reply { round_id, pending_shards, failed_node_ids, page } => {
+                let pending_shards = pending_shards.filter(|_| page.get_continuation().is_none());
+                self.completeness.handle_page(context, self.membership.get_view(), sender, round_id, page);
                 let has_unknown_failures =
                     failed_node_ids.iter().any(|node_id| self.membership.get_view().get_entry(*node_id).is_none());
                 self.completeness.handle_reply(sender.id, round_id, pending_shards, has_unknown_failures);

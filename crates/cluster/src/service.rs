@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use framelog_protocol::{Creation, Member, RoomId};
 use rand::Rng;
 
+use crate::archived_result::find_archived_evidence;
 use crate::directory::{Ballot, KeyBinding, KeyEvidence};
 use crate::load::get_room_cost;
 use crate::message::{Caller, Context, OwnerDetails, Reply, Request, SearchDetails};
@@ -13,8 +14,6 @@ use crate::state::{MAX_OPERATION_COUNT, State};
 use crate::view::Shard;
 use crate::{Host, RoomInfo, UnavailableReason};
 
-/// How long a room without a leader is kept before its retention would begin.
-const PAUSED_ROOM_LIFETIME_US: u64 = 900_000_000;
 /// How long a first leader maps repeated requests to the same room. It exceeds the life of any coordinator.
 const CREATION_LIFETIME_US: u64 = 5_000_000;
 const MAX_CALLER_COUNT: usize = 64;
@@ -111,17 +110,16 @@ impl State {
     }
 
     fn find_holders(&self, room_id: RoomId) -> Reply {
-        let (view, lifetime_us) =
-            (self.membership.get_view(), self.config.get_retention_us() + PAUSED_ROOM_LIFETIME_US);
+        let view = self.membership.get_view();
         let node_ids = self.directory.find_holders(self.now_us, room_id);
-        let may_be_unreachable = node_ids.is_empty()
-            && (self.membership.may_have_unreachable_rooms() || self.completeness.is_awaiting_arrivals());
+        let may_be_unreachable =
+            node_ids.is_empty() && (self.membership.has_suspects() || self.completeness.is_awaiting_arrivals());
         Reply::Holders {
             node_ids,
             is_complete: self.has_all_records(Shard::from_room_id(room_id))
                 && !may_be_unreachable
-                && !self.directory.is_unpublished(room_id)
-                && !self.completeness.may_have_unreachable_rooms(self.now_us, lifetime_us),
+                && !self.directory.is_unpublished(room_id),
+            has_unconfirmed_nodes: self.completeness.get_unconfirmed_nodes().may_hold_rooms(self.now_us),
             view_fingerprint: view.fingerprint,
             alive_node_count: view.iter_alive().len() as u32,
         }
@@ -158,15 +156,23 @@ impl State {
         let describe_replica = |&room_id| {
             let Some(room) = host.get_room(room_id) else { return KeyEvidence::Uncommitted };
             let binding = recorded_binding.filter(|binding| binding.room_id == room_id);
-            let binding = binding.or(self.local_rooms.get_binding(room_id));
+            let binding =
+                binding.cloned().or_else(|| self.local_rooms.find_binding(&self.archive, &self.local, room_id));
             KeyEvidence::Replica {
-                binding: binding.cloned().unwrap_or_else(|| KeyBinding::new(room_id, &room)),
-                has_players: room.history.get_seats().iter().any(|seat| seat.claim_count > 0),
+                binding: binding.unwrap_or_else(|| KeyBinding::new(room_id, &room)),
+                has_players: room.has_players(),
                 has_ended: room.history.has_ended(),
             }
         };
         let mut room_ids = BTreeSet::from_iter(host.find_rooms(idempotency_hash));
-        let evidence = room_ids.iter().map(describe_replica).chain(recorded.clone()).max_by_key(KeyEvidence::get_rank);
+        let ended_room_ids = self.local_rooms.iter_ended_rooms(Shard::from_idempotency_hash(idempotency_hash));
+        let has_same_hash = |binding: &KeyBinding| binding.creation.idempotency_hash == idempotency_hash;
+        let archived = ended_room_ids.filter_map(|room_id| find_archived_evidence(&self.archive, &self.local, room_id));
+        let archived = Vec::from_iter(archived.filter(|evidence| evidence.get_binding().is_some_and(has_same_hash)));
+        let all_evidence =
+            archived.iter().cloned().chain(room_ids.iter().map(describe_replica)).chain(recorded.clone());
+        let evidence = all_evidence.max_by_key(KeyEvidence::get_rank);
+        room_ids.extend(archived.iter().filter_map(KeyEvidence::get_binding).map(|binding| binding.room_id));
         room_ids.extend(recorded_binding.map(|binding| binding.room_id));
         room_ids.extend(self.directory.find_stalled_rooms(idempotency_hash));
         let view = self.membership.get_view();
@@ -202,9 +208,10 @@ impl State {
         members: [Member; 3],
     ) -> Option<Reply> {
         if let Some(recent) = self.recent_creations.creations.get_mut(&creation.idempotency_hash) {
-            return Some(match (&mut recent.uncommitted, self.local_rooms.get_binding(recent.room_id)) {
+            let binding = self.local_rooms.find_binding(&self.archive, &self.local, recent.room_id);
+            return Some(match (&mut recent.uncommitted, binding) {
                 (Some((_, callers)), _) => add_caller(callers, caller),
-                (None, Some(binding)) => Reply::Bound(binding.clone()),
+                (None, Some(binding)) => Reply::Bound(binding),
                 (None, None) => Reply::Refused(UnavailableReason::Timeout),
             });
         }

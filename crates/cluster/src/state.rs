@@ -11,10 +11,10 @@ use rustc_hash::FxHashMap;
 use crate::archive_link::PendingReads;
 use crate::completeness::Completeness;
 use crate::copysets::Copysets;
-use crate::directory::{Directory, KeyBinding};
+use crate::directory::Directory;
 use crate::duplicate_id::DuplicateIdGuard;
 use crate::local_room_index::{DueWork, LocalRoomIndex};
-use crate::member_file::MemberFile;
+use crate::member_file::{Annotations, MemberFile};
 use crate::membership::Membership;
 use crate::message::{Caller, Context, Message, Reply};
 use crate::operation::{Operation, Outcome, QueryKind, RoomQuery, Round};
@@ -84,6 +84,7 @@ impl State {
                 config.get_retention_us(),
                 ArchiveFiles::from_empty_directory("/".as_ref()),
             ),
+            completeness: Completeness::new(config.get_retention_us()),
             config,
             local,
             now_us,
@@ -93,7 +94,6 @@ impl State {
             rng,
             member_file: MemberFile::default(),
             duplicate_id_guard: DuplicateIdGuard::new(now_us),
-            completeness: Completeness::default(),
             scanned_fingerprint: 0,
             copysets: Copysets::default(),
             directory: Directory::default(),
@@ -208,7 +208,11 @@ impl State {
         self.handle_view();
         let (view, identity) = (self.membership.get_view(), self.membership.cluster_identity.get_shared());
         self.completeness.advance(context, view);
-        self.member_file.advance(context.now_us, context.host.get_file_queue(), view, identity, &self.directory);
+        let (file_queue, unconfirmed_nodes) =
+            (context.host.get_file_queue(), self.completeness.get_unconfirmed_nodes());
+        self.member_file.advance(context.now_us, file_queue, view, || {
+            Annotations::new(context.now_us, view, identity, &self.directory, unconfirmed_nodes)
+        });
     }
 
     pub fn get_next_operation_id(&self) -> u64 {
@@ -304,18 +308,16 @@ impl State {
     /// Brings the load, the archive and the directory up to date with a local replica.
     pub fn synchronize_room(&mut self, context: &mut Context, room_id: RoomId) {
         let needs_publication = match context.host.get_room(room_id) {
-            room if self.local_rooms.has_ended(room_id) => self.local_rooms.update_ended_room(room_id, room.as_ref()),
+            _ if self.local_rooms.has_ended(room_id) => false,
             Some(room) if room.history.has_ended() => {
-                let binding =
-                    self.local_rooms.get_binding(room_id).cloned().unwrap_or_else(|| KeyBinding::new(room_id, &room));
                 self.archive_room(room_id, room);
                 let expiry_us = context.now_us + self.config.get_retention_us();
-                self.local_rooms.insert_ended_room(room_id, expiry_us, Some(binding));
+                self.local_rooms.insert_ended_room(room_id, expiry_us);
                 true
             }
             Some(room) => self.local_rooms.update_live_room(room_id, &room, self.local.id),
             None => {
-                let was_held = self.local_rooms.get_binding(room_id).is_some();
+                let was_held = self.local_rooms.contains_room(room_id);
                 self.local_rooms.remove_room(room_id);
                 was_held
             }
@@ -323,8 +325,8 @@ impl State {
         if needs_publication {
             self.publish_room(room_id);
         }
-        if let Some(binding) = self.local_rooms.get_binding(room_id) {
-            self.recent_creations.complete_creation(context, binding);
+        if let Some(binding) = self.local_rooms.find_binding(&self.archive, &self.local, room_id) {
+            self.recent_creations.complete_creation(context, &binding);
         }
     }
 }

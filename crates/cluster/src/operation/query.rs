@@ -56,12 +56,22 @@ pub(crate) struct RoomQuery {
     step: Step,
     /// Holders from which reading the replay failed.
     failed_holders: Vec<MemberId>,
+    /// Whether an owner has reported unconfirmed nodes in the latest round.
+    has_unconfirmed_nodes: bool,
 }
 
 impl RoomQuery {
     pub fn new(now_us: u64, request_id: u64, room_id: RoomId, kind: QueryKind) -> Self {
         let step = Step::Wait { until_us: now_us };
-        Self { request_id, room_id, kind, started_us: now_us, step, failed_holders: Vec::new() }
+        Self {
+            request_id,
+            room_id,
+            kind,
+            started_us: now_us,
+            step,
+            failed_holders: Vec::new(),
+            has_unconfirmed_nodes: false,
+        }
     }
 
     fn respond(&self, result: Result<ApiResponse, ApiError>) -> Option<Outcome> {
@@ -82,7 +92,7 @@ impl RoomQuery {
         let mut node_ids = BTreeSet::new();
         let (mut complete_reply_count, mut is_view_outdated) = (0, false);
         for (_, reply) in round.iter_replies() {
-            if let Reply::Holders { node_ids: listed, is_complete, view_fingerprint, alive_node_count } = reply {
+            if let Reply::Holders { node_ids: listed, is_complete, view_fingerprint, alive_node_count, .. } = reply {
                 node_ids.extend(listed.iter().copied());
                 // An owner that has not heard of a new node may have been displaced by it.
                 complete_reply_count += usize::from(*is_complete && *view_fingerprint == view.fingerprint);
@@ -97,6 +107,8 @@ impl RoomQuery {
         let entries = node_ids.iter().filter_map(|&node_id| view.get_entry(node_id));
         let holders: Vec<Member> = entries.filter(|e| e.state != NodeState::Down).map(|entry| *entry.member).collect();
         let is_exhaustive = complete_reply_count >= 2 && !is_view_outdated && holders.len() == node_ids.len();
+        self.has_unconfirmed_nodes =
+            round.iter_replies().any(|(_, reply)| matches!(reply, Reply::Holders { has_unconfirmed_nodes: true, .. }));
         self.step = Step::Describe { is_exhaustive };
         let request = Request::DescribeRoom { room_id: self.room_id, should_end: self.kind == QueryKind::End };
         round.broadcast_request(context, &holders, request);
@@ -126,7 +138,10 @@ impl RoomQuery {
             // A listed holder that does not know the room has lost it, and the other replicas may not have published it.
             let is_late_enough = context.now_us >= self.started_us + NOT_FOUND_DELAY_US;
             if is_exhaustive && round.calls.is_empty() && is_late_enough {
-                return self.respond(Err(ApiError::RoomNotFound));
+                return self.respond(Err(match self.has_unconfirmed_nodes {
+                    true => UnavailableReason::UnreachableServer.into(),
+                    false => ApiError::RoomNotFound,
+                }));
             }
             return round.is_settled(context, READ_TIMEOUT_US).then(|| self.retry_later(round, context)).flatten();
         };

@@ -5,7 +5,7 @@ use framelog_protocol::RoomId;
 
 use crate::harness::{Network, build_create_request, get_node_index};
 
-const NOT_FOUND: ApiResponse = ApiResponse::Error(ApiError::RoomNotFound);
+pub const NOT_FOUND: ApiResponse = ApiResponse::Error(ApiError::RoomNotFound);
 
 fn create_keyed_rooms(network: &mut Network, room_count: usize) -> Vec<RoomId> {
     (0..room_count).map(|index| network.create_room(0, Some(&format!("key {index}"))).unwrap().room_id).collect()
@@ -98,7 +98,7 @@ fn a_room_on_three_failed_servers_is_not_missing_while_they_could_return_with_it
 }
 
 /// Returns the index of a follower that has the only replica of the room, and does not know that it is committed.
-fn keep_one_uncommitted_replica(network: &mut Network, room_id: RoomId) -> usize {
+pub fn keep_one_uncommitted_replica(network: &mut Network, room_id: RoomId) -> usize {
     let [leader, follower, absent] = network.world.rooms[&room_id].members.map(|member| get_node_index(&member));
     [leader, absent].into_iter().for_each(|index| network.start_node(index));
     network.restore_node(follower);

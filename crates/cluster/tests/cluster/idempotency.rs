@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 
 use framelog_cluster::{ApiError, ApiRequest, ApiResponse, CreatedRoom};
-use framelog_protocol::SeatSet;
+use framelog_protocol::{RoomId, SeatSet};
 use rand::RngExt;
 
 use crate::harness::{Network, SETTINGS, build_create_request, get_node_index, unwrap_creation};
@@ -271,4 +271,38 @@ fn no_key_is_refused_in_the_80_seconds_after_a_zone_loss_that_follows_a_restart(
     }
     let results = request_ids.into_iter().map(|id| unwrap_creation(network.wait_for_response(id))).enumerate();
     assert_eq!(Vec::from_iter(results.filter_map(|(index, result)| Some((index, result.err()?)))), []);
+}
+
+fn create_ended_room_with_key(network: &mut Network) -> CreatedRoom {
+    let room = network.create_room(0, Some("key")).unwrap();
+    network.call_api(0, ApiRequest::EndRoom { room_id: room.room_id });
+    network.run_for_ms(3000);
+    room
+}
+
+#[test]
+fn an_archived_room_keeps_its_key_for_five_minutes_through_a_deploy_and_a_power_loss() {
+    let mut network = Network::new(27).with_servers(6);
+    let room_id = create_ended_room_with_key(&mut network).room_id;
+    for index in 0..6 {
+        network.start_node_with_empty_disk(index);
+        network.run_for_ms(48_000);
+    }
+    (0..6).for_each(|index| network.start_node(index));
+    assert_eq!(network.create_room(1, Some("key")).map(|room| room.room_id), Ok(room_id));
+    network.run_for_ms(15_000);
+    (0..6).for_each(|index| network.start_node(index));
+    assert_ne!(network.create_room(1, Some("key")).unwrap().room_id, room_id, "the key has not expired");
+}
+
+#[test]
+fn the_room_of_an_interrupted_attempt_does_not_take_the_key_of_an_archived_room() {
+    let mut network = Network::new(28).with_servers(3);
+    let room = create_ended_room_with_key(&mut network);
+    (0..3).for_each(|index| network.start_node(index));
+    let creation = network.world.rooms[&room.room_id].history.get_creation().clone();
+    let members = [0, 1, 2].map(|index| network.nodes[index].member);
+    network.call_node(0, |_, _, host| host.create_room(RoomId(room.room_id.0 ^ 1), members, &creation));
+    network.run_for_ms(3000);
+    assert_no_second_room(&mut network, &[0, 1, 2], "key", &room);
 }

@@ -2,6 +2,7 @@
 
 mod archive_copies;
 mod creation_latency;
+mod denials;
 mod handover;
 mod harness;
 mod idempotency;

@@ -75,7 +75,7 @@ impl Simulation {
                 }
             }
             backend.erased_rooms.extend((!has_log && !has_result).then_some(room_id));
-            backend.erased_bindings.extend((!has_log && !has_binding).then_some(room_id));
+            backend.erased_bindings.extend((!has_log && !has_result && !has_binding).then_some(room_id));
         }
     }
 

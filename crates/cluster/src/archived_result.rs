@@ -1,0 +1,49 @@
+//! What the archive stores of an ended room besides its replay: its result, and the request that created it.
+
+use framelog_archive::Archive;
+use framelog_protocol::{Creation, MAX_WAIT_MS, Member, RoomId};
+use serde::{Deserialize, Serialize};
+
+use crate::directory::{KeyBinding, KeyEvidence};
+use crate::{LocalRoom, RoomInfo};
+
+/// The first byte of a stored result. [`RoomInfo`] and [`Origin`] follow in postcard's encoding.
+const RESULT_VERSION: u8 = 2;
+/// How long after a room's end its idempotency key must return it.
+const KEY_RETENTION_US: u64 = 300_000_000;
+
+#[derive(Serialize, Deserialize)]
+struct Origin {
+    creation: Creation,
+    has_players: bool,
+}
+
+pub(crate) fn encode_result(room_id: RoomId, room: LocalRoom) -> Vec<u8> {
+    let origin = Origin { creation: room.history.get_creation().clone(), has_players: room.has_players() };
+    let info = RoomInfo { leader: None, replicas: Vec::new(), ..RoomInfo::new(room_id, room) };
+    postcard::to_stdvec(&(RESULT_VERSION, info, origin)).expect("a result is serializable")
+}
+
+pub(crate) fn decode_result(bytes: &[u8]) -> Option<RoomInfo> {
+    match bytes.split_first()? {
+        (&RESULT_VERSION, fields) => postcard::from_bytes(fields).ok(),
+        (1, fields) => {
+            // Version 1 lacks `max_wait_ms`, which follows the room id and five other settings.
+            let (first_fields, other_fields) = postcard::take_from_bytes::<(RoomId, [u32; 5])>(fields).ok()?;
+            let mut fields = postcard::to_stdvec(&(first_fields, MAX_WAIT_MS)).ok()?;
+            fields.extend_from_slice(other_fields);
+            postcard::from_bytes(&fields).ok()
+        }
+        _ => None,
+    }
+}
+
+/// Returns `None` unless `archive` has a result of the current version for the room, and its key has not expired. The
+/// binding's tokens lead to `local`, which finds any replica that is left.
+pub(crate) fn find_archived_evidence(archive: &Archive, local: &Member, room_id: RoomId) -> Option<KeyEvidence> {
+    archive.get_age_us(room_id).filter(|age_us| *age_us < KEY_RETENTION_US)?;
+    let fields = archive.get_result(room_id)?.strip_prefix(&[RESULT_VERSION])?;
+    let (_, Origin { creation, has_players }) = postcard::from_bytes::<(RoomInfo, Origin)>(fields).ok()?;
+    let binding = KeyBinding { room_id, creation, client_addresses: vec![local.client_address] };
+    Some(KeyEvidence::Replica { binding, has_players, has_ended: true })
+}

@@ -1,0 +1,96 @@
+//! When the room API may answer that a room does not exist.
+
+use framelog_cluster::{ApiError, ApiRequest, ApiResponse, UnavailableReason};
+use framelog_protocol::RoomId;
+
+use crate::handover::{NOT_FOUND, keep_one_uncommitted_replica};
+use crate::harness::Network;
+
+const UNKNOWN_ROOM_ID: RoomId = RoomId(7);
+
+fn inspect_room(network: &mut Network, index: usize, room_id: RoomId) -> ApiResponse {
+    network.call_api(index, ApiRequest::InspectRoom { room_id })
+}
+
+#[track_caller]
+fn assert_unreachable(network: &mut Network, index: usize, room_id: RoomId) {
+    let expected = ApiResponse::Error(ApiError::from(UnavailableReason::UnreachableServer));
+    assert_eq!(inspect_room(network, index, room_id), expected);
+}
+
+/// Advances all clocks at once, and lets the nodes run their overdue timers.
+fn skip_minutes(network: &mut Network, minute_count: u64) {
+    network.now_us += minute_count * 60_000_000 - 10_000_000;
+    network.run_for_ms(10_000);
+}
+
+#[test]
+fn a_room_behind_a_partition_is_not_denied_for_the_longest_match_and_its_retention() {
+    let mut network = Network::new(70).with_servers(7);
+    (5..7).for_each(|index| network.nodes[index].side = 1);
+    network.run_for_ms(8000);
+    let room_id = network.create_room(6, None).unwrap().room_id;
+    for minute_count in [2, 20, 300] {
+        skip_minutes(&mut network, minute_count);
+        assert_unreachable(&mut network, 0, room_id);
+    }
+    (5..7).for_each(|index| network.nodes[index].side = 0);
+    network.run_for_ms(10_000);
+    assert!(matches!(inspect_room(&mut network, 0, room_id), ApiResponse::Room(_)));
+    assert_eq!(inspect_room(&mut network, 0, UNKNOWN_ROOM_ID), NOT_FOUND);
+}
+
+#[test]
+fn the_last_holder_is_awaited_through_restarts_and_a_deploy_until_its_rooms_have_expired() {
+    let mut network = Network::new(71).with_servers(6);
+    let room_id = network.create_room(0, None).unwrap().room_id;
+    let last_holder = keep_one_uncommitted_replica(&mut network, room_id);
+    let others = Vec::from_iter((0..6).filter(|index| *index != last_holder));
+    network.stop_node(last_holder);
+    network.run_for_ms(10_000);
+    skip_minutes(&mut network, 30);
+    others.iter().for_each(|index| network.start_node(*index));
+    assert_unreachable(&mut network, others[0], room_id);
+    for &index in &others {
+        network.start_node_with_empty_disk(index);
+        network.run_for_ms(3000);
+    }
+    skip_minutes(&mut network, 44);
+    assert_unreachable(&mut network, others[0], room_id);
+    skip_minutes(&mut network, 2);
+    assert_eq!(inspect_room(&mut network, others[0], room_id), NOT_FOUND);
+}
+
+#[test]
+fn new_runs_learn_of_more_failed_nodes_than_one_message_holds() {
+    let mut network = Network::new(72).with_servers(3);
+    network.add_server(0, 26);
+    network.add_server(0, 1);
+    network.run_for_ms(3000);
+    (3..30).for_each(|index| network.stop_node(index));
+    network.wait_until_converged(30_000);
+    (0..2).for_each(|_| skip_minutes(&mut network, 2));
+    for index in 0..3 {
+        network.start_node_with_empty_disk(index);
+        network.run_for_ms(3000);
+    }
+    (3..29).for_each(|index| network.start_node_with_empty_disk(index));
+    network.run_for_ms(3000);
+    assert_unreachable(&mut network, 0, UNKNOWN_ROOM_ID);
+    network.start_node_with_empty_disk(29);
+    network.run_for_ms(3000);
+    assert_eq!(inspect_room(&mut network, 0, UNKNOWN_ROOM_ID), NOT_FOUND);
+}
+
+#[test]
+fn a_drained_server_is_awaited_only_if_it_has_not_announced_its_handover() {
+    let mut network = Network::new(73).with_servers(5);
+    (3..5).for_each(|index| network.call_node(index, |cluster, _, _| cluster.begin_drain()));
+    network.run_for_ms(1000);
+    network.call_node(3, |cluster, now_us, host| cluster.leave(now_us, host, true));
+    network.stop_node(3);
+    assert_eq!(inspect_room(&mut network, 0, UNKNOWN_ROOM_ID), NOT_FOUND);
+    network.stop_node(4);
+    network.run_for_ms(20_000);
+    assert_unreachable(&mut network, 0, UNKNOWN_ROOM_ID);
+}
