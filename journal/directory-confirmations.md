@@ -145,8 +145,7 @@ real faults. The simulator instead lists, at the wipe, the rooms of which no oth
 a binding. It also exempts a second room from the third pair, and counts a server as new again if it restarts without a
 member list (seed 2413629: it had run for 11 ms).
 
-**Left open.** A result in the archive does not lead back to its key, so a key is forgotten once its replicas are gone and all
-its owners restart, even if the replay is left.
+[Unconfirmed nodes](unconfirmed-nodes.md) later replaced the 60 s of these rules, and gave the archive the keys.
 
 ## A cluster id that was replaced
 

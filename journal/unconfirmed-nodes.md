@@ -1,0 +1,46 @@
+# Keys in the archive, and denials without a timer
+
+## Two rooms for one key after a deploy
+
+**Problem.** Seeds 4099129 and 4140603 (simulated, at `f15d712`) returned a second room for a key during a deploy with empty disks.
+The guess was that the key had been forgotten and a new room made. The traces show otherwise: no room was created. In both, an
+interrupted attempt had left a rival room long before. After restarts, the owners' one binding was the rival's, and requests got 503
+because a search still saw both rooms. The deploy then removed the last replica of the ended room that had the tokens. Its result was
+copied, but a search did not read results, so it saw one room and chose it.
+
+The missing invariant: **a search sees every room of a key for as long as the key lasts.**
+
+| Option (on paper) | Verdict |
+|---|---|
+| Owners remember every room that was published for a key | Fixes both seeds, but not a power loss after the replicas are gone |
+| Owners write bindings to disk | Two syncs in each creation, and an empty disk forgets them |
+| **The stored result includes entry 0 and whether a seat was claimed** | About 40 bytes a record. Copies, drains and readiness already cover it |
+
+Holders publish and search an archived key for 5 minutes after the end, not for the whole retention. Owners forget a key after 10
+minutes, and a search that found the old room of a reused key would prefer it to the new one if it had players. The index of local
+rooms no longer keeps a binding for ended rooms.
+
+## 404 for a room that exists
+
+**Problem.** Three rules said when a failed server stopped counting as a possible holder: 60 s for two servers, 60 s for one if another
+had restarted, and the retention for three across zones. Each had been added for one seed. All were kept in memory, and a partition of
+two minutes gave 404 for a running match.
+
+| Option (on paper) | Verdict |
+|---|---|
+| The first leader's server in the room id | Covers rooms created behind a partition. Rooms move, so it says nothing of the last holder |
+| The creation time in the room id | Would let old ids be denied at once. It needs wall clocks, and a step would give a wrong 404 |
+| Owners keep and forward the records of failed holders | Exact for published rooms only, and every record would have to be on disk |
+| No denial until an operator removes the failed server | One dead server would end all 404s for good |
+| **One table of unconfirmed nodes** | Chosen. A node leaves it by confirming or draining, or once all that it could hold has expired |
+
+**Cost.** After one server is lost for good, unknown and expired rooms give 503 for 75 minutes at the default retention, where they
+gave 404 after 10 s; after two, for 5 hours 25 minutes. That answer takes 100 ms and has its own code, so that it neither occupies
+a request slot for 3 s nor looks like overload. Rooms that have a reachable holder, and creation, do not depend on the table.
+
+Gossip does not tell a new node of dead ones, so a deploy with empty disks would have emptied the table. It travels with the
+confirmations, 24 nodes a message, and only if the two tables' hashes differ. A truncated list would have been simpler, but forgets
+the last server of a zone when the others return. The `members` file stores ages and is rewritten every 10 s while it has any: with the
+age of its first write, each restart would have begun the wait again and passed that on.
+
+The six tests of `denials.rs` and of archived keys in `idempotency.rs` all fail at `f15d712`, with a 404 or a second room.
