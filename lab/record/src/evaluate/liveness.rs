@@ -117,6 +117,18 @@ impl LivenessChecker<'_> {
         self.windows.select_permitted_pauses().chain(self.harness_stalls.iter().copied())
     }
 
+    /// Like `iter_excused_times`, without the time in which the room confirmed new inputs despite a fault.
+    fn iter_excused_pauses(&self) -> impl Iterator<Item = Interval> {
+        let select_pauses = |window: Interval| {
+            self.room
+                .pauses
+                .iter()
+                .filter(move |pause| pause.overlaps(window))
+                .map(move |pause| pause.intersect(window))
+        };
+        self.windows.select_permitted_pauses().flat_map(select_pauses).chain(self.harness_stalls.iter().copied())
+    }
+
     /// P20: a repeated creation request makes one room, under any fault. A server that cannot tell must refuse.
     fn check_idempotency(&mut self) {
         let Some((reply_us, room_id)) = self.room.second_creation else { return };
@@ -254,7 +266,7 @@ impl LivenessChecker<'_> {
         let Some(input_times) = client.confirmed_input_times else { return };
         let frame_count = self.room.frame_count.saturating_sub(absence.restored_frame_count);
         let play_time = self.room.play_time.map(|time| Interval::new(restored_us, time.end_us));
-        let play_us = play_time.map_or(0, |time| time.get_uncovered_us(self.iter_excused_times()));
+        let play_us = play_time.map_or(0, |time| time.get_uncovered_us(self.iter_excused_pauses()));
         let is_overdue = play_us.min(u64::from(frame_count) * self.room.get_period_us()) >= ANSWER_TIMEOUT_US;
         if input_times.end_us < restored_us
             && is_overdue

@@ -405,6 +405,11 @@ fn a_player_who_returns_must_get_to_play() {
     run.rooms[0].add_step(45 * SECOND_US, 3, ClientEvent::Restarted { next_frame: FRAME_COUNT });
     run.rooms[0].add_step(45 * SECOND_US, 3, ClientEvent::MatchEnded { frame_count: FRAME_COUNT });
     assert_violation(&run, SeatViolations, "returned at 9.000 s, but none of the next");
+    // The room confirms frames throughout these faults, so they excuse nothing.
+    for expectation in [Expectation::Degraded, Expectation::Pause] {
+        run.add_fault(expectation, 10 * SECOND_US..40 * SECOND_US);
+        assert_violation(&run, SeatViolations, "returned at 9.000 s, but none of the next");
+    }
 }
 
 #[test]

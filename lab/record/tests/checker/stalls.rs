@@ -112,6 +112,21 @@ fn a_pause_lasts_until_an_input_sent_after_it_is_confirmed() {
 }
 
 #[test]
+fn a_pause_before_the_first_frame_counts_as_resumption_time_and_excuses_no_later_stall() {
+    for (end_s, expected_gates) in [(3, &[][..]), (13, &["resume_max_ms"])] {
+        let mut run = Run::from_script(Script { stall_us: 0..end_s * SECOND_US, ..Script::default() });
+        run.add_fault(Expectation::Pause, SECOND_US..2 * SECOND_US);
+        assert_missed_gates(&run, expected_gates);
+        for step in &mut run.rooms[0].steps {
+            if matches!(step.event, ClientEvent::FrameReceived { .. }) && STALL_US.contains(&step.time_us) {
+                step.time_us = STALL_US.end;
+            }
+        }
+        assert!(run.check().missed_gates.iter().any(|gate| gate.name == "stall_max_ms"));
+    }
+}
+
+#[test]
 fn creations_that_time_out_in_the_warm_up_fail_the_run() {
     let mut run = Run::from_script(Script::default());
     run.scenario.warmup_s = 5.0;
