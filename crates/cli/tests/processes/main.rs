@@ -20,6 +20,7 @@ mod redundancy;
 mod render_loop;
 mod scheduling;
 mod sessions;
+mod silent_dns;
 mod slow_downlink;
 mod support;
 mod xdp;

@@ -9,7 +9,7 @@ use framelog_server::api::CreateRoomRequest;
 
 use crate::support::{PROGRAM, wait_until};
 
-fn start_cluster() -> LocalCluster {
+pub fn start_cluster() -> LocalCluster {
     LocalCluster::start(ClusterOptions { emulation: Some(Emulation::default()), ..ClusterOptions::new(PROGRAM, 3) })
         .unwrap()
 }
@@ -20,7 +20,7 @@ fn build_request(seat_count: usize) -> CreateRoomRequest {
     serde_json::from_value(request).unwrap()
 }
 
-fn drop_peer_datagrams(cluster: &mut LocalCluster, index: usize, peer_indices: Vec<usize>) {
+pub fn drop_peer_datagrams(cluster: &mut LocalCluster, index: usize, peer_indices: Vec<usize>) {
     let (remotes, effect) = (RemoteSet::Servers(peer_indices), PacketEffect::Drop { probability: 1.0 });
     let impairment = Impairment::Network { remotes, direction: FaultDirection::Both, effect };
     cluster.set_impairments(index, Impairments(vec![impairment]));

@@ -7,9 +7,10 @@ use framelog_client::{
     DatagramQueue, MAX_DATAGRAM_BYTES, Refusal, RequestSource, Session, SessionConfig, SessionError, SessionState,
 };
 use framelog_runner::{ClusterOptions, LocalCluster};
-use framelog_scenario::{DiskState, RestartDisk};
+use framelog_scenario::{DiskState, Impairments, RestartDisk};
 
 use super::{Client, create_room, play_until};
+use crate::recovery::{drop_peer_datagrams, start_cluster};
 use crate::support::{PROGRAM, wait_until};
 
 const ROOM_COUNT: usize = 30;
@@ -25,19 +26,37 @@ fn play_until_time(clients: &mut [Client], deadline: Instant) {
 #[test]
 #[ignore = "takes 25 s"]
 fn a_leader_stopped_for_two_seconds_does_not_extend_the_window() {
-    let mut cluster = LocalCluster::start(ClusterOptions::new(PROGRAM, 3)).unwrap();
+    check_window_after_leader_stop(false);
+}
+
+/// A woken server reads its peer socket first. Only if that is empty does it read the players' old datagrams as the leader.
+#[test]
+#[ignore = "takes 25 s"]
+fn a_stopped_leader_that_has_not_heard_of_its_successor_does_not_extend_the_window() {
+    check_window_after_leader_stop(true);
+}
+
+/// Two seats of each room leave 30 ms after a leader is stopped for 2 s, and return after 19.4 s and 21 s.
+fn check_window_after_leader_stop(loses_peer_datagrams: bool) {
+    let mut cluster = start_cluster();
     // The rooms differ in their leaders and tick phases. The clients are ordered by seat.
     let rooms = [(); ROOM_COUNT].map(|()| create_room(&cluster, 3600, vec![vec![2, 3]]));
     let connect_seat = |seat: usize| rooms.iter().map(move |room| Client::connect(&room.tokens[seat]));
     let mut clients: Vec<_> = (0..3).flat_map(connect_seat).collect();
     play_until(&mut clients, "the matches run", |client| client.confirmed_state.get_frame() >= 60);
     let leader = cluster.find_leader(&rooms[0].room_id).unwrap();
+    let followers = [(leader + 1) % 3, (leader + 2) % 3];
     cluster.pause_server(leader, false);
+    if loses_peer_datagrams {
+        followers.iter().for_each(|&index| drop_peer_datagrams(&mut cluster, index, vec![leader]));
+    }
     play_until_time(&mut clients, Instant::now() + Duration::from_millis(30));
 
     let absence_start = Instant::now();
     play_until_time(&mut clients[2 * ROOM_COUNT..], absence_start + Duration::from_secs(2));
     cluster.resume_server(leader);
+    play_until_time(&mut clients[2 * ROOM_COUNT..], absence_start + Duration::from_millis(2100));
+    followers.iter().for_each(|&index| cluster.set_impairments(index, Impairments::default()));
     play_until_time(&mut clients[2 * ROOM_COUNT..], absence_start + Duration::from_millis(19_400));
     play_until_time(&mut clients[ROOM_COUNT..], absence_start + Duration::from_secs(21));
     play_until_time(&mut clients, absence_start + Duration::from_secs(22));
