@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use framelog_arena::{Arena, ArenaGame};
-use framelog_client::{Checkpoint, DatagramQueue, Event, Refusal, Session, SessionConfig, SessionError};
+use framelog_client::{Checkpoint, DatagramQueue, Event, Refusal, SeatInput, Session, SessionConfig, SessionError};
 use framelog_protocol::prefetch;
 use framelog_record::{ClientEvent, RefusalReason};
 use framelog_scenario::{IP_UDP_HEADER_BYTES, InputModel, RandomStream};
@@ -13,7 +13,11 @@ use crate::Progress;
 use crate::analog_stick::AnalogStick;
 use crate::network::Datagram;
 use crate::observer::{ClientLog, SessionObserver, convert_inputs};
+use crate::presses::{PressChecker, PressCounts, has_press_bit, set_press_bit};
 use crate::tampering::Tampering;
+
+/// Of a press in one iteration of the game loop, and of a second one in the same iteration.
+const PRESS_PROBABILITY: f64 = 0.3;
 
 /// What an app keeps on disk across a restart.
 #[derive(Clone, Debug)]
@@ -44,6 +48,7 @@ pub(crate) struct AppConfig {
     pub session_config: SessionConfig,
     /// Makes the input delay automatic, from 0 up to that of `session_config`.
     pub rollback_budget_frames: Option<u32>,
+    pub has_presses: bool,
     pub input_changes_per_s: f64,
     pub input_model: InputModel,
     /// Keeps a copy of the last confirmed state, which `save_game` needs.
@@ -61,6 +66,7 @@ pub(crate) struct App {
     input_stream: RandomStream,
     change_probability: f64,
     analog_stick: Option<AnalogStick>,
+    press_checker: Option<Box<PressChecker>>,
     confirmed_state: Option<Box<Arena>>,
     knockout_count: u32,
     pub outcome: Option<Outcome>,
@@ -90,6 +96,11 @@ impl App {
             result.expect("the scenario limits the rollback budget and the input delay");
         }
         let settings = *session.get_settings();
+        if config.has_presses {
+            let mut mask = vec![0; settings.input_bytes];
+            set_press_bit(&mut mask, true);
+            session.set_press_mask(&mask).expect("the mask size comes from the session");
+        }
         let state = saved_game.map_or_else(|| Arena::new(settings.seat_count), |saved| saved.state.clone());
         let mut app = Self {
             seat: session.get_local_seats().iter().next(),
@@ -98,6 +109,7 @@ impl App {
             input_stream,
             change_probability: config.input_changes_per_s / f64::from(settings.tick_hz),
             analog_stick: (config.input_model == InputModel::AnalogStick).then(AnalogStick::default),
+            press_checker: config.has_presses.then(|| Box::new(PressChecker::new(settings.get_frame_time_us(1)))),
             confirmed_state: config.is_saving_enabled.then(|| Box::new(state.clone())),
             knockout_count: state.count_knockouts(),
             game: ArenaGame::new(state, config.session_config.get_slot_count()),
@@ -115,7 +127,25 @@ impl App {
             None if has_change => self.input_stream.fill_bytes(&mut self.input),
             None => return,
         }
+        self.submit_input(seat, false);
+    }
+
+    fn submit_input(&mut self, seat: usize, is_pressed: bool) {
+        if self.press_checker.is_some() {
+            set_press_bit(&mut self.input, is_pressed);
+        }
         self.session.add_local_input(seat, &self.input).expect("the seat and the input size come from the session");
+    }
+
+    /// Adds up to two presses once the previous ones are confirmed or have expired.
+    fn generate_presses(&mut self, local_us: u64, counts: &mut PressCounts) {
+        let (Some(checker), Some(seat)) = (&mut self.press_checker, self.seat) else { return };
+        checker.expire_presses(local_us, counts);
+        if checker.is_idle() && self.input_stream.draw_bool(PRESS_PROBABILITY) {
+            let press_count = 1 + usize::from(self.input_stream.draw_bool(PRESS_PROBABILITY));
+            (0..press_count).for_each(|_| checker.add_press(local_us));
+            (0..press_count).for_each(|_| self.submit_input(seat, true));
+        }
     }
 
     /// Prefetches what `run_game_loop` or else `handle_datagram` uses at `depth` pointers from the app.
@@ -158,12 +188,18 @@ impl App {
         progress: &mut Progress,
         log: &mut ClientLog,
     ) {
+        self.generate_presses(local_us, &mut progress.presses);
         let mut observer = SessionObserver::new(log, tampering);
+        observer.press_checker = self.press_checker.as_deref_mut().map(|checker| (checker, local_us));
         let report = self.session.advance_observed(local_us, &mut observer);
         self.game.handle_requests(&mut self.session, |frame, inputs, state| {
             observer.log.record(ClientEvent::FrameDelivered { frame, inputs: convert_inputs(inputs) });
             observer.log.record(ClientEvent::StateHashed { frame, hash: state.compute_hash() });
             progress.delivered_frame_count += 1;
+            if let (Some((checker, _)), Some(seat)) = (&mut observer.press_checker, self.seat) {
+                let is_pressed = matches!(inputs.get_input(seat), SeatInput::Input(input) if has_press_bit(input));
+                checker.handle_confirmed_frame(frame, is_pressed, &mut progress.presses);
+            }
             self.knockout_count = state.count_knockouts();
             if let Some(confirmed_state) = &mut self.confirmed_state {
                 confirmed_state.as_mut().clone_from(state);

@@ -11,6 +11,7 @@ mod io;
 mod network;
 mod observer;
 mod population;
+mod presses;
 mod room;
 mod script;
 mod servers;
@@ -19,3 +20,4 @@ mod timer_wheel;
 
 pub use io::{PopulationIo, SocketId};
 pub use population::{Population, PopulationConfig, Progress};
+pub use presses::PressCounts;

@@ -6,6 +6,7 @@ use framelog_client::{FrameInputs, Observer};
 use framelog_protocol::Upstream;
 use framelog_record::{ClientEvent, ClientHandle, Recorder};
 
+use crate::presses::{PressChecker, has_press_bit};
 use crate::tampering::Tampering;
 
 /// The recorder, bound to one client and one instant.
@@ -44,12 +45,14 @@ impl ClientLog<'_> {
 pub(crate) struct SessionObserver<'a, 'b> {
     pub log: &'a mut ClientLog<'b>,
     pub tampering: Option<&'a mut Tampering>,
+    /// With the time on the client's clock.
+    pub press_checker: Option<(&'a mut PressChecker, u64)>,
     pub has_sampled_input: bool,
 }
 
 impl<'a, 'b> SessionObserver<'a, 'b> {
     pub fn new(log: &'a mut ClientLog<'b>, tampering: Option<&'a mut Tampering>) -> Self {
-        Self { log, tampering, has_sampled_input: false }
+        Self { log, tampering, press_checker: None, has_sampled_input: false }
     }
 }
 
@@ -57,6 +60,9 @@ impl Observer for SessionObserver<'_, '_> {
     #[inline]
     fn on_input_sampled(&mut self, frame: u32, _seat: usize, input: &[u8]) {
         self.has_sampled_input = true;
+        if let Some((checker, local_us)) = &mut self.press_checker {
+            checker.check_sampled_input(*local_us, frame, has_press_bit(input));
+        }
         self.log.record(ClientEvent::InputSampled { frame, bytes: input });
     }
 

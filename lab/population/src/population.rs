@@ -55,6 +55,7 @@ pub struct Progress {
     pub delivered_frame_count: u64,
     /// Knockouts in the finished rooms whose match reached its end.
     pub knockout_count: u64,
+    pub presses: crate::PressCounts,
 }
 
 /// One shard's rooms (see [`Arrivals::select_shard`]), and their clients.
@@ -333,6 +334,7 @@ impl Population {
                 ..SessionConfig::default()
             },
             rollback_budget_frames: self.scenario.client.rollback_budget_frames,
+            has_presses: self.scenario.client.has_presses,
             input_changes_per_s: plan.input_changes_per_s,
             input_model: plan.input_model,
             is_saving_enabled: plan.actions.iter().any(|action| matches!(action.kind, ActionKind::AppRestart { .. })),

@@ -90,6 +90,9 @@ pub struct ClientSettings {
     pub input_delay_frames: u32,
     /// Makes the input delay automatic, with `input_delay_frames` as its maximum.
     pub rollback_budget_frames: Option<u32>,
+    /// Makes one input bit a press. A lost or repeated press is a panic, so only the seed generator sets this.
+    #[serde(skip)]
+    pub has_presses: bool,
     /// Used by the reference sequencer only.
     pub reference_deadline_ms: f64,
 }
@@ -100,6 +103,7 @@ impl Default for ClientSettings {
             prediction_window_frames: 30,
             input_delay_frames: 0,
             rollback_budget_frames: None,
+            has_presses: false,
             reference_deadline_ms: 90.0,
         }
     }

@@ -26,6 +26,8 @@ pub(super) struct Variation {
     /// How many rooms the backend creates and ends before the faults.
     pub archived_room_count: usize,
     pub episodes: Vec<Episode>,
+    pub has_presses: bool,
+    pub has_automatic_input_delay: bool,
 }
 
 impl Variation {
@@ -43,6 +45,8 @@ impl Variation {
             is_at_capacity: random.draw_bool(0.03),
             archived_room_count: if random.draw_bool(0.03) { random.draw_log_uniform(5.0, 500.0) as usize } else { 0 },
             episodes: (0..episode_count).map(|_| Episode::draw(random)).collect(),
+            has_presses: random.draw_bool(0.5),
+            has_automatic_input_delay: random.draw_bool(0.25),
             flush_threshold_bytes: RandomStream::new(seed).derive("flush_threshold", 0).choose(&[
                 None,
                 Some(0),
@@ -69,6 +73,8 @@ impl Variation {
             (self.has_distant_zones, "shape.distant_zones"),
             (self.is_at_capacity, "shape.at_capacity"),
             (self.archived_room_count > 0, "shape.full_archive"),
+            (self.has_presses, "shape.presses"),
+            (self.has_automatic_input_delay, "shape.automatic_input_delay"),
         ];
         variations.into_iter().filter_map(|(is_on, name)| is_on.then_some(name))
     }
@@ -84,6 +90,12 @@ impl Variation {
             set_room_shape(class, seat_count, MAX_TICK_HZ as usize, MAX_FRAME_INPUT_BYTES / seat_count);
             class.input_changes_per_s = (4.0 * f64::from(MAX_TICK_HZ)).into();
             class.input_model = InputModel::Random;
+        }
+        scenario.client.has_presses = self.has_presses;
+        if self.has_automatic_input_delay {
+            let random = &mut scenario.derive_stream("input_delay", 0);
+            scenario.client.rollback_budget_frames = Some(random.choose(&[0, 2, 4, 8]));
+            scenario.client.input_delay_frames = random.choose(&[1, 4, 8, 30]);
         }
         if self.has_distant_zones {
             let max_rtt_ms = draw_with_corners(random, 20, MAX_SERVER_RTT_MS as usize) as f64;
