@@ -5,14 +5,15 @@ mod files;
 mod flush;
 mod message;
 mod repair;
+mod retired;
 mod upload;
 
 use std::io;
 use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver, Sender};
 
-use framelog_file_queue::ChunkStream;
-use framelog_protocol::{DecodeError, Member, Reader, RoomId};
+use framelog_file_queue::{ChunkStream, Cost, Priority};
+use framelog_protocol::{DecodeError, Member, NodeId, Reader, RoomId};
 use framelog_replication::{Log, PrefixStatus, Replica};
 
 use self::cache::Cache;
@@ -20,6 +21,7 @@ use self::files::{FileId, HistoryFiles};
 use self::flush::Flusher;
 use self::message::HistoryMessage;
 use self::repair::PrefixRepair;
+use self::retired::RetiredFiles;
 use self::upload::Uploads;
 use crate::context::{Context, RoomHost};
 use crate::room_table::{RoomTable, SlotIndex};
@@ -79,6 +81,16 @@ impl Environment<'_> {
         HistoryFiles::new(&self.config.directory, id)
     }
 
+    /// A power loss may bring back a replica whose files are deleted. It then fetches its prefix like a new one.
+    fn delete_files(&mut self, id: FileId) {
+        let files = self.get_files(id);
+        self.context.file_queue.submit(Priority::Background, Cost::default(), move |file_system| {
+            if let Err(error) = files.delete(file_system) {
+                tracing::warn!(room = %id.room_id, %error, "cannot delete a history file until the next start");
+            }
+        });
+    }
+
     /// Calls `update` if the room has a replica here, and schedules the room's next step.
     fn update_replica(&mut self, room_id: RoomId, update: impl FnOnce(&mut Replica, &mut RoomHost)) {
         if let Some(index) = self.rooms.find_index(room_id)
@@ -108,6 +120,7 @@ pub(crate) struct HistoryStore {
     cache: Cache,
     repair: PrefixRepair,
     uploads: Uploads,
+    retired: RetiredFiles,
     stream_errors: (Sender<StreamError>, Receiver<StreamError>),
 }
 
@@ -119,6 +132,7 @@ impl HistoryStore {
             cache: Cache::default(),
             repair: PrefixRepair::default(),
             uploads: Uploads::default(),
+            retired: RetiredFiles::default(),
             stream_errors: mpsc::channel(),
         }
     }
@@ -131,11 +145,34 @@ impl HistoryStore {
         self.repair.inspect_room(room_id, environment);
     }
 
-    /// Deletes the files that no replica uses. Call it once a second.
+    /// Retires the files that no replica uses. Call it once a second.
     pub fn collect_garbage(&mut self, context: &mut Context, rooms: &mut RoomTable) {
         let environment = &mut Environment { config: &self.config, context, rooms };
         self.stream_errors.1.try_iter().for_each(|(id, kind)| environment.report_damage(id, &kind.into()));
-        self.flusher.delete_unused_files(environment);
+        self.repair.remove_expired_offers(environment.context.now_us);
+        self.flusher.retire_unused_files(&mut self.retired, environment);
+    }
+
+    /// Keeps the entries of a replica that is about to be retired although its room may go on.
+    pub fn retain_entries(&mut self, room_id: RoomId, context: &mut Context, rooms: &mut RoomTable) {
+        if let Some(id) = flush::flush_whole_tail(room_id, &mut Environment { config: &self.config, context, rooms }) {
+            self.retired.insert_files(id);
+        }
+    }
+
+    /// Offers or deletes the retired files. `find_member` returns the running boot of a node, if one is known.
+    pub fn advance_retired_files(
+        &mut self,
+        find_member: impl Fn(NodeId) -> Option<Member>,
+        context: &mut Context,
+        rooms: &mut RoomTable,
+    ) {
+        self.retired.advance(find_member, &mut Environment { config: &self.config, context, rooms });
+    }
+
+    /// Returns the number of rooms whose prefix is on fewer than two voters, and may be in this node's retired files.
+    pub fn count_dependent_rooms(&self) -> usize {
+        self.retired.count_dependent_rooms()
     }
 
     pub fn keep_unknown_files(&mut self) {
@@ -150,7 +187,16 @@ impl HistoryStore {
     ) -> Result<(), DecodeError> {
         let environment = &mut Environment { config: &self.config, context, rooms };
         match HistoryMessage::decode(&mut Reader::new(bytes))? {
-            HistoryMessage::Request(request) => self.uploads.handle_request(room_id, sender, request, environment),
+            HistoryMessage::Request(request) => {
+                self.uploads.handle_request(room_id, sender, request, &self.retired, environment);
+            }
+            HistoryMessage::Offer => {
+                self.repair.add_offer(room_id, sender, environment);
+                retired::reply_to_offer(room_id, sender, environment);
+            }
+            HistoryMessage::OfferReply { has_prefix } => {
+                self.retired.handle_reply(environment.context.now_us, room_id, sender.id.node_id, has_prefix);
+            }
             HistoryMessage::Response { end, fragment } => {
                 self.repair.handle_response(room_id, sender, end, fragment, environment);
             }

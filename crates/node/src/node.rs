@@ -268,6 +268,7 @@ impl Node {
             );
             if corruption.is_some() || slot.room.get_replica().is_removed() {
                 self.repair.last_move_us = self.context.now_us;
+                self.history.retain_entries(slot.room_id, &mut self.context, &mut self.rooms);
                 self.rooms.retire(&mut self.context, index);
             }
             self.history.inspect_room(index, &mut self.context, &mut self.rooms);

@@ -12,6 +12,7 @@ const RESERVATION_REPLY: u8 = 2;
 const READINESS_REQUEST: u8 = 3;
 const READINESS_CONFIRMATION: u8 = 4;
 const DRAIN_CONFIRMATION: u8 = 5;
+const PREFIX_PROGRESS: u8 = 6;
 
 /// A leader's question whether the recipient can take a replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,6 +44,11 @@ pub(crate) enum RepairMessage {
     DrainConfirmation {
         room_count: usize,
     },
+    /// The sender is the recipient's learner, and has stored its prefix except for `missing_count` entries.
+    PrefixProgress {
+        room_id: RoomId,
+        missing_count: u32,
+    },
 }
 
 impl RepairMessage {
@@ -73,6 +79,11 @@ impl RepairMessage {
                 writer.write_u8(DRAIN_CONFIRMATION);
                 writer.write_varint(room_count as u64);
             }
+            Self::PrefixProgress { room_id, missing_count } => {
+                writer.write_u8(PREFIX_PROGRESS);
+                writer.write_u64(room_id.0);
+                writer.write_u32(missing_count);
+            }
         }
     }
 
@@ -91,6 +102,9 @@ impl RepairMessage {
             READINESS_REQUEST => Self::ReadinessRequest { running_node_count: reader.read_u32()? },
             READINESS_CONFIRMATION => Self::ReadinessConfirmation,
             DRAIN_CONFIRMATION => Self::DrainConfirmation { room_count: reader.read_varint()? },
+            PREFIX_PROGRESS => {
+                Self::PrefixProgress { room_id: RoomId(reader.read_u64()?), missing_count: reader.read_u32()? }
+            }
             _ => return Err(DecodeError::Invalid("repair message kind")),
         })
     }

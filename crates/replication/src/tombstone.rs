@@ -34,6 +34,11 @@ impl Tombstone {
         self.is_ended
     }
 
+    /// Returns the nodes of the newest committed configuration that is known to exclude this node.
+    pub fn get_successor_ids(&self) -> &[NodeId] {
+        self.state.removal.as_ref().map_or(&[], |removal| &removal.node_ids)
+    }
+
     /// Answers a message. Returns a replica, which replaces the tombstone, if the room needs this node again.
     pub fn handle_message(&mut self, now_us: u64, envelope: Envelope, host: &mut impl Host) -> Option<Replica> {
         let needs_replica = match Message::open(&envelope)? {

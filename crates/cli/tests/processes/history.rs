@@ -1,11 +1,14 @@
 //! A room whose older entries are in history files, with real clients, disks and faults.
 
 use std::hash::{DefaultHasher, Hasher};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use framelog_client::{Request, RequestSource, SeatInput, SessionConfig, UdpSession};
+use framelog_protocol::Replay;
 use framelog_runner::{ClusterOptions, Emulation, LocalCluster};
 use framelog_scenario::{DiskState, RestartDisk};
+use framelog_server::api::CreateRoomResponse;
 
 use crate::support::{PROGRAM, wait_until};
 
@@ -72,10 +75,8 @@ fn corrupt_history_files(cluster: &LocalCluster, index: usize) {
     }
 }
 
-#[test]
-fn a_late_spectator_gets_every_frame_after_a_wiped_disk_a_power_loss_and_corrupt_history_files() {
-    let options = ClusterOptions { emulation: Some(Emulation::default()), ..ClusterOptions::new(PROGRAM, 3) };
-    let mut cluster = LocalCluster::start(options).unwrap();
+/// Plays a match until servers 0 to 2 have history files.
+fn start_match_with_prefix(cluster: &LocalCluster) -> (CreateRoomResponse, Vec<Client>) {
     let seat_groups = [Vec::from_iter(0..SEAT_COUNT)];
     let request = serde_json::json!({
         "seat_count": SEAT_COUNT, "tick_hz": 120, "input_bytes": INPUT_BYTES, "seat_groups": seat_groups
@@ -83,8 +84,86 @@ fn a_late_spectator_gets_every_frame_after_a_wiped_disk_a_power_loss_and_corrupt
     let room = cluster.get_api_client(0).create_room(&serde_json::from_value(request).unwrap(), None).unwrap();
     let mut clients = vec![Client::connect(&room.tokens[0])];
     play_until(&mut clients, "all servers have flushed", |_| {
-        (0..3).all(|index| fetch_metric(&cluster, index, "framelog_history_flushed_bytes") > Some(200_000))
+        (0..3).all(|index| fetch_metric(cluster, index, "framelog_history_flushed_bytes") > Some(200_000))
     });
+    (room, clients)
+}
+
+/// Starts a spare that cannot write history files until the returned file is deleted.
+fn start_spare_without_history_directory(cluster: &mut LocalCluster, index: usize) -> PathBuf {
+    let directory = cluster.get_data_directory(index).join("history");
+    cluster.start_server(index, RestartDisk::default()).unwrap();
+    cluster.wait_until_ready().unwrap();
+    std::fs::create_dir_all(&directory).unwrap();
+    std::fs::write(directory.join("0"), []).unwrap();
+    directory.join("0")
+}
+
+fn list_voter_indices(cluster: &LocalCluster, room_id: &str) -> Vec<usize> {
+    let replicas = cluster.get_api_client(2).inspect_room(room_id).map(|room| room.replicas).unwrap_or_default();
+    let is_voter = |index: &usize| {
+        replicas.iter().any(|replica| cluster.get_client_addresses(*index).contains(&replica.client_address))
+    };
+    (0..cluster.get_server_count()).filter(is_voter).collect()
+}
+
+#[test]
+fn two_replaced_voters_restore_the_replay_after_the_third_has_lost_its_disk() {
+    let options = ClusterOptions { spare_server_count: 2, ..ClusterOptions::new(PROGRAM, 3) };
+    let mut cluster = LocalCluster::start(options).unwrap();
+    let (room, mut clients) = start_match_with_prefix(&cluster);
+    let mut blocking_paths = Vec::new();
+    for index in 0..2 {
+        cluster.kill_server(index);
+        blocking_paths.push(start_spare_without_history_directory(&mut cluster, index + 3));
+        play_until(&mut clients, "the dead voter is replaced", |_| {
+            list_voter_indices(&cluster, &room.room_id).into_iter().eq(index + 1..index + 4)
+        });
+    }
+    // At their second start they have only a tombstone and the files.
+    for _ in 0..2 {
+        (0..2).for_each(|index| cluster.start_server(index, RestartDisk::default()).unwrap());
+        let frame_count = clients[0].confirmed_frame_count + 180;
+        play_until(&mut clients, "the former voters have tombstones", |clients| {
+            (0..2).all(|index| fetch_metric(&cluster, index, "framelog_live_replicas") == Some(0))
+                && clients[0].confirmed_frame_count > frame_count
+        });
+    }
+    cluster.start_server(2, RestartDisk { state: DiskState::Empty, snapshot_id: 0 }).unwrap();
+    blocking_paths.iter().for_each(|path| std::fs::remove_file(path).unwrap());
+    play_until(&mut clients, "all voters have the prefix", |_| (2..5).all(|index| has_fetched_prefix(&cluster, index)));
+    play_until(&mut clients, "the retired files are deleted", |_| {
+        (0..2).all(|index| std::fs::read_dir(cluster.get_data_directory(index).join("history/0")).unwrap().count() == 0)
+    });
+    cluster.get_api_client(2).end_room(&room.room_id).unwrap();
+    let url = format!("{}/v1/rooms/{}/replay", cluster.get_api_client(2).get_base_url(), room.room_id);
+    let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+    wait_until("the replay is served", || {
+        let response = agent.get(&url).header("Authorization", format!("Bearer {}", cluster.get_api_key())).call();
+        response.is_ok_and(|response| Replay::decode(&response.into_body().read_to_vec().unwrap()).is_ok())
+    });
+}
+
+#[test]
+#[ignore = "takes 12 s"]
+fn a_drain_abandons_a_learner_that_cannot_store_the_prefix() {
+    let options = ClusterOptions { spare_server_count: 2, zone_count: 1, ..ClusterOptions::new(PROGRAM, 3) };
+    let mut cluster = LocalCluster::start(options).unwrap();
+    let (room, mut clients) = start_match_with_prefix(&cluster);
+    start_spare_without_history_directory(&mut cluster, 3);
+    cluster.terminate_server(0);
+    play_until(&mut clients, "server 3 is a learner", |_| {
+        fetch_metric(&cluster, 3, "framelog_history_fetched_bytes") > Some(0)
+    });
+    cluster.start_server(4, RestartDisk::default()).unwrap();
+    play_until(&mut clients, "server 4 is a voter", |_| list_voter_indices(&cluster, &room.room_id) == [1, 2, 4]);
+}
+
+#[test]
+fn a_late_spectator_gets_every_frame_after_a_wiped_disk_a_power_loss_and_corrupt_history_files() {
+    let options = ClusterOptions { emulation: Some(Emulation::default()), ..ClusterOptions::new(PROGRAM, 3) };
+    let mut cluster = LocalCluster::start(options).unwrap();
+    let (room, mut clients) = start_match_with_prefix(&cluster);
 
     cluster.kill_server(0);
     cluster.start_server(0, RestartDisk { state: DiskState::Empty, snapshot_id: 0 }).unwrap();

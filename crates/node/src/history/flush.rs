@@ -1,4 +1,4 @@
-//! Moving old entries from memory to history files, and deleting the files of discarded logs.
+//! Moving old entries from memory to history files, and finding the files of discarded logs.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -6,11 +6,12 @@ use std::sync::Arc;
 
 use framelog_file_queue::{Cost, FileTask, Priority};
 use framelog_protocol::{HistoryCheckpoint, RoomId};
-use framelog_replication::EntryRun;
+use framelog_replication::{BLOCK_ENTRY_COUNT, EntryRun};
 use rand::Rng;
 
 use super::Environment;
 use super::files::{FileId, SYNC_COUNT};
+use super::retired::RetiredFiles;
 
 /// Bounds the copies of tails that wait for the disk. Other rooms keep their entries until their next inspection.
 const MAX_FLUSH_COUNT: usize = 16;
@@ -35,8 +36,7 @@ impl Flusher {
     pub fn inspect_room(&mut self, room_id: RoomId, environment: &mut Environment) {
         let Some(room) = environment.rooms.find_room(room_id) else { return };
         let (log, threshold_bytes) = (room.get_replica().get_log(), environment.config.flush_threshold_bytes);
-        let id = FileId::from_log(room_id, log);
-        self.file_ids.extend(id);
+        self.file_ids.extend(FileId::from_log(room_id, log));
         // The end stays in the tail, so that a room learns of it only by applying its entry.
         if log.get_tail_byte_count() < threshold_bytes
             || room.get_history().is_none_or(|history| history.has_all_frames())
@@ -46,8 +46,8 @@ impl Flusher {
             return;
         }
         let Some(run) = room.get_replica().copy_flushable_run(threshold_bytes / 2) else { return };
-        let id = id.unwrap_or_else(|| FileId { room_id, generation: environment.context.random.random() });
-        let (files, state) = (environment.get_files(id), log.get_checkpoint_state().cloned());
+        let (state, id) = (log.get_checkpoint_state().cloned(), choose_file_id(room_id, environment));
+        let files = environment.get_files(id);
         let cost = Cost { byte_count: run.get_stream().len(), sync_count: SYNC_COUNT };
         let task = environment.context.file_queue.submit(Priority::Flush, cost, move |file_system| {
             let state = HistoryCheckpoint::extend(state.as_deref(), run.get_stream()).map_err(io::Error::other)?;
@@ -85,8 +85,7 @@ impl Flusher {
         self.keeps_unknown_files = true;
     }
 
-    /// A power loss may bring back a replica whose files are deleted. It then fetches its prefix like a new one.
-    pub fn delete_unused_files(&mut self, environment: &mut Environment) {
+    pub fn retire_unused_files(&mut self, retired: &mut RetiredFiles, environment: &mut Environment) {
         let listing = self.listing.get_or_insert_with(|| {
             let directory = environment.config.directory.clone();
             environment.context.file_queue.submit(Priority::Background, Cost::default(), move |file_system| {
@@ -98,14 +97,34 @@ impl Flusher {
         self.file_ids.retain(|&id| {
             let is_used = environment.find_log(id).is_some() || self.flushes.iter().any(|flush| flush.id == id);
             if !is_used {
-                let files = environment.get_files(id);
-                environment.context.file_queue.submit(Priority::Background, Cost::default(), move |file_system| {
-                    if let Err(error) = files.delete(file_system) {
-                        tracing::warn!(room = %id.room_id, %error, "cannot delete a history file until the next start");
-                    }
-                });
+                retired.insert_files(id);
             }
             is_used
         });
     }
+}
+
+/// Writes the tail of a log that is about to be discarded, because another replica's checkpoint may lie in it. Returns
+/// `None` if the log is too small for that.
+pub(super) fn flush_whole_tail(room_id: RoomId, environment: &mut Environment) -> Option<FileId> {
+    let log = environment.find_replica(room_id)?.get_log();
+    if log.get_byte_count() < environment.config.flush_threshold_bytes / 2 {
+        return None;
+    }
+    let run = log.copy_tail_blocks(log.get_length() - log.get_length() % BLOCK_ENTRY_COUNT, usize::MAX)?;
+    let id = choose_file_id(room_id, environment);
+    let (files, cost) =
+        (environment.get_files(id), Cost { byte_count: run.get_stream().len(), sync_count: SYNC_COUNT });
+    environment.context.file_queue.submit(Priority::Background, cost, move |file_system| {
+        if let Err(error) = files.write_run(file_system, &run, true) {
+            tracing::warn!(room = %room_id, %error, "cannot write the tail of a removed replica to its history file");
+        }
+    });
+    Some(id)
+}
+
+/// Returns the id of the room's files, or a new one if it has none.
+fn choose_file_id(room_id: RoomId, environment: &mut Environment) -> FileId {
+    let id = environment.find_replica(room_id).and_then(|replica| FileId::from_log(room_id, replica.get_log()));
+    id.unwrap_or_else(|| FileId { room_id, generation: environment.context.random.random() })
 }

@@ -9,6 +9,8 @@ use crate::peer_message::PeerMessage;
 const REQUEST: u8 = 0;
 const FRAGMENT: u8 = 1;
 const REFUSAL: u8 = 2;
+const OFFER: u8 = 3;
+const OFFER_REPLY: u8 = 4;
 
 /// Asks for a run of blocks that ends at the length `end` with the chain hash `end_hash`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,6 +29,12 @@ pub(super) enum HistoryMessage<'a> {
         end: u32,
         fragment: Option<Fragment<'a>>,
     },
+    /// The sender is a former member, and answers requests from its retired files.
+    Offer,
+    /// With `has_prefix`, the sender needs nothing from the recipient's retired files.
+    OfferReply {
+        has_prefix: bool,
+    },
 }
 
 impl<'a> HistoryMessage<'a> {
@@ -34,15 +42,20 @@ impl<'a> HistoryMessage<'a> {
         let mut bytes = Vec::new();
         match self {
             Self::Request(Request { end, end_hash, receipt }) => {
-                bytes.write_u32(*end);
                 bytes.write_u8(REQUEST);
+                bytes.write_u32(*end);
                 bytes.write_u64(*end_hash);
                 receipt.encode(&mut bytes);
             }
             Self::Response { end, fragment } => {
-                bytes.write_u32(*end);
                 bytes.write_u8(if fragment.is_some() { FRAGMENT } else { REFUSAL });
+                bytes.write_u32(*end);
                 fragment.inspect(|fragment| fragment.encode(&mut bytes));
+            }
+            Self::Offer => bytes.write_u8(OFFER),
+            Self::OfferReply { has_prefix } => {
+                bytes.write_u8(OFFER_REPLY);
+                bytes.write_bool(*has_prefix);
             }
         }
         let message = PeerMessage::History(room_id, &bytes);
@@ -50,15 +63,22 @@ impl<'a> HistoryMessage<'a> {
     }
 
     pub fn decode(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
-        let end = reader.read_u32()?;
-        if end == 0 || !end.is_multiple_of(BLOCK_ENTRY_COUNT) {
-            return Err(DecodeError::Invalid("end of an entry run"));
-        }
         Ok(match reader.read_u8()? {
-            REQUEST => Self::Request(Request { end, end_hash: reader.read_u64()?, receipt: Receipt::decode(reader)? }),
-            FRAGMENT => Self::Response { end, fragment: Some(Fragment::decode(reader)?) },
-            REFUSAL => Self::Response { end, fragment: None },
+            REQUEST => Self::Request(Request {
+                end: decode_run_end(reader)?,
+                end_hash: reader.read_u64()?,
+                receipt: Receipt::decode(reader)?,
+            }),
+            FRAGMENT => Self::Response { end: decode_run_end(reader)?, fragment: Some(Fragment::decode(reader)?) },
+            REFUSAL => Self::Response { end: decode_run_end(reader)?, fragment: None },
+            OFFER => Self::Offer,
+            OFFER_REPLY => Self::OfferReply { has_prefix: reader.read_bool()? },
             _ => return Err(DecodeError::Invalid("history message type")),
         })
     }
+}
+
+fn decode_run_end(reader: &mut Reader) -> Result<u32, DecodeError> {
+    let end = reader.read_u32()?;
+    (end > 0 && end.is_multiple_of(BLOCK_ENTRY_COUNT)).then_some(end).ok_or(DecodeError::Invalid("end of an entry run"))
 }

@@ -1,10 +1,10 @@
 //! Completing a prefix after a checkpoint from the leader, a restart or a failed read.
 //!
 //! A repair goes backward from the checkpoint, whose chain hash it trusts. Each step takes one run from the local files
-//! or else from another member, and that run's first hash verifies the next. The newest entries, which returning players
-//! need, so come first, and nothing about the progress has to be stored.
+//! or else from a current or former member, and that run's first hash verifies the next. The newest entries, which
+//! returning players need, so come first, and nothing about the progress has to be stored.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 
 use framelog_file_queue::{Cost, FileTask, Priority};
@@ -13,7 +13,9 @@ use framelog_replication::{EntryRun, Fragment, PrefixStatus, Reassembly};
 
 use super::files::{FileId, SYNC_COUNT};
 use super::message::{HistoryMessage, Request};
+use super::retired::OFFER_LIFETIME_US;
 use super::{BULK_RUN_BYTES, Environment};
+use crate::repair_message::RepairMessage;
 
 /// The steps in progress. It bounds what all other nodes together have in flight to this one's socket.
 const MAX_STEP_COUNT: usize = 4;
@@ -24,6 +26,9 @@ const FRAGMENT_TIMEOUT_US: u64 = 20_000;
 const MAX_REQUEST_COUNT: u8 = 8;
 /// Fetched runs are synchronized in batches of this size, about 8 ms of a cloud volume's bandwidth.
 const SYNC_INTERVAL_BYTES: usize = 1 << 20;
+
+/// The former members that have retired files of a room, each with the expiry of its offer.
+type Offers = BTreeMap<RoomId, BTreeMap<NodeId, (Member, u64)>>;
 
 /// The repair of one prefix.
 struct Repair {
@@ -58,9 +63,23 @@ pub(super) struct PrefixRepair {
     ids: BTreeSet<FileId>,
     waiting: VecDeque<Repair>,
     steps: Vec<(Repair, Step)>,
+    offers: Offers,
 }
 
 impl PrefixRepair {
+    pub fn add_offer(&mut self, room_id: RoomId, sender: &Member, environment: &Environment) {
+        let expiry_us = environment.context.now_us + OFFER_LIFETIME_US;
+        self.offers.entry(room_id).or_default().insert(sender.id.node_id, (*sender, expiry_us));
+        self.inspect_room(room_id, environment);
+    }
+
+    pub fn remove_expired_offers(&mut self, now_us: u64) {
+        self.offers.retain(|_, offers| {
+            offers.retain(|_, (_, expiry_us)| now_us < *expiry_us);
+            !offers.is_empty()
+        });
+    }
+
     pub fn inspect_room(&mut self, room_id: RoomId, environment: &Environment) {
         let log = environment.find_replica(room_id).map(|replica| replica.get_log());
         let log = log.filter(|log| log.get_prefix_status() != PrefixStatus::Complete);
@@ -76,7 +95,7 @@ impl PrefixRepair {
             return;
         }
         for (mut repair, step) in std::mem::take(&mut self.steps) {
-            match repair.advance(step, environment) {
+            match repair.advance(step, &self.offers, environment) {
                 Step::Finished => self.waiting.push_back(repair),
                 Step::Stopped => _ = self.ids.remove(&repair.id),
                 step => self.steps.push((repair, step)),
@@ -108,7 +127,7 @@ impl PrefixRepair {
             (fetch.unanswered_count, fetch.deadline_us) = (0, environment.context.now_us + FRAGMENT_TIMEOUT_US);
             let Some(fragment) = fragment else {
                 repair.failed_sources.push((sender.id.node_id, true));
-                *step = repair.start_fetch(environment);
+                *step = repair.start_fetch(&self.offers, environment);
                 continue;
             };
             if let Some(bytes) = fetch.reassembly.add_fragment(fragment) {
@@ -125,13 +144,13 @@ impl PrefixRepair {
 }
 
 impl Repair {
-    fn advance(&mut self, step: Step, environment: &mut Environment) -> Step {
+    fn advance(&mut self, step: Step, offers: &Offers, environment: &mut Environment) -> Step {
         match step {
             _ if environment.find_log(self.id).is_none() => Step::Stopped,
             Step::Reading(mut task) => match task.take_result() {
                 None => Step::Reading(task),
                 Some(Ok(run)) => self.finish_step(&run, environment),
-                Some(Err(_)) => self.start_fetch(environment),
+                Some(Err(_)) => self.start_fetch(offers, environment),
             },
             Step::Writing(mut task) => match task.take_result() {
                 None => Step::Writing(task),
@@ -147,7 +166,7 @@ impl Repair {
                     return self.send_request(fetch, environment);
                 }
                 self.failed_sources.push((fetch.source.id.node_id, false));
-                self.start_fetch(environment)
+                self.start_fetch(offers, environment)
             }
             step => step,
         }
@@ -174,14 +193,17 @@ impl Repair {
 
     /// Asks the best source that has not failed. Draining nodes come first and take turns, because their drains time out
     /// without progress. Then comes a live follower, which spares the leader, and a suspected node last.
-    fn start_fetch(&self, environment: &mut Environment) -> Step {
+    fn start_fetch(&self, offers: &Offers, environment: &mut Environment) -> Step {
         let room_id = self.id.room_id;
         let (Some(log), Some(replica)) = (environment.find_log(self.id), environment.find_replica(room_id)) else {
             return Step::Stopped;
         };
         let (context, end) = (&*environment.context, log.get_verified_start());
-        let get_sources =
-            || replica.get_contacts().filter(|member| member.id.node_id != context.get_local().id.node_id);
+        let get_sources = || {
+            let former_members = offers.get(&room_id).into_iter().flatten().map(|(_, (member, _))| member);
+            let sources = replica.get_contacts().chain(former_members);
+            sources.filter(|member| member.id.node_id != context.get_local().id.node_id)
+        };
         let source = get_sources()
             .filter(|member| self.failed_sources.iter().all(|(node_id, _)| *node_id != member.id.node_id))
             .min_by_key(|member| {
@@ -235,6 +257,12 @@ impl Repair {
     fn finish_step(&mut self, run: &EntryRun, environment: &mut Environment) -> Step {
         self.failed_sources.iter_mut().for_each(|(_, has_refused)| *has_refused = false);
         environment.update_replica(self.id.room_id, |replica, _| replica.confirm_stored_run(run));
+        let (room_id, local_id) = (self.id.room_id, environment.context.get_local().id);
+        let learner = environment.find_replica(room_id).filter(|replica| !replica.is_voter(local_id));
+        if let Some(&leader) = learner.and_then(|learner| learner.get_leader()) {
+            let message = RepairMessage::PrefixProgress { room_id, missing_count: run.get_start() };
+            environment.context.send_repair_message(&leader, message);
+        }
         Step::Finished
     }
 }

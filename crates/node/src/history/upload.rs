@@ -5,10 +5,11 @@ use std::io;
 
 use framelog_file_queue::{Cost, FileTask, Priority};
 use framelog_protocol::{Member, RoomId};
-use framelog_replication::{EntryRun, FragmentedValue};
+use framelog_replication::{EntryRun, FragmentedValue, Replica};
 
-use super::files::FileId;
+use super::files::{FileId, HistoryFiles};
 use super::message::{HistoryMessage, Request};
+use super::retired::RetiredFiles;
 use super::{BULK_RUN_BYTES, Environment};
 
 /// Further requests are dropped, and their senders repeat them.
@@ -42,13 +43,14 @@ impl Uploads {
         room_id: RoomId,
         sender: &Member,
         request: Request,
+        retired: &RetiredFiles,
         environment: &mut Environment,
     ) {
         let is_repeated = |upload: &Upload| {
             (upload.room_id, upload.recipient.id, upload.request.end) == (room_id, sender.id, request.end)
         };
         if self.uploads.len() < MAX_UPLOAD_COUNT && !self.uploads.iter().any(is_repeated) {
-            let content = load_content(room_id, &request, environment).unwrap_or(Content::Missing);
+            let content = load_content(room_id, &request, retired, environment).unwrap_or(Content::Missing);
             self.uploads.push_back(Upload { room_id, recipient: *sender, request, content });
         }
     }
@@ -101,18 +103,29 @@ impl Upload {
 }
 
 /// Unverified blocks are served too, because the recipient verifies them. Two damaged copies can so repair each other.
-fn load_content(room_id: RoomId, request: &Request, environment: &mut Environment) -> Option<Content> {
-    let (log, &Request { end, end_hash, .. }) = (environment.find_replica(room_id)?.get_log(), request);
-    if end > log.get_tail_start() {
-        let run = log.copy_tail_blocks(end, BULK_RUN_BYTES).filter(|run| run.get_end_hash() == end_hash)?;
+fn load_content(
+    room_id: RoomId,
+    request: &Request,
+    retired: &RetiredFiles,
+    environment: &mut Environment,
+) -> Option<Content> {
+    let (log, &Request { end, end_hash, .. }) = (environment.find_replica(room_id).map(Replica::get_log), request);
+    let tail_run = log.and_then(|log| log.copy_tail_blocks(end, BULK_RUN_BYTES));
+    if let Some(run) = tail_run.filter(|run| run.get_end_hash() == end_hash) {
         return Some(Content::Sending { value: encode_run(run), sent_count: 0 });
     }
-    let id = FileId::from_log(room_id, log)?;
-    let (files, cost) = (environment.get_files(id), Cost { byte_count: BULK_RUN_BYTES, sync_count: 0 });
+    let current_id = log.filter(|log| end <= log.get_tail_start()).and_then(|log| FileId::from_log(room_id, log));
+    let mut ids = current_id.into_iter().chain(retired.iter_file_ids(room_id));
+    let first_id = ids.next()?;
+    let first_files = environment.get_files(first_id);
+    let other_files = Vec::from_iter(ids.map(|id| environment.get_files(id)));
+    let cost = Cost { byte_count: BULK_RUN_BYTES, sync_count: 0 };
     let task = environment.context.file_queue.submit(Priority::Background, cost, move |file_system| {
-        files.read_blocks_before(file_system, (end, end_hash), BULK_RUN_BYTES).map(encode_run)
+        let read_run = |files: &HistoryFiles| files.read_blocks_before(file_system, (end, end_hash), BULK_RUN_BYTES);
+        let run = read_run(&first_files);
+        run.or_else(|error| other_files.iter().find_map(|files| read_run(files).ok()).ok_or(error)).map(encode_run)
     });
-    Some(Content::Reading(id, task))
+    Some(Content::Reading(first_id, task))
 }
 
 fn encode_run(run: EntryRun) -> FragmentedValue {

@@ -181,7 +181,7 @@ impl Node {
         let mut remainder = Remainder {
             has_live_rooms: self.iter_live_rooms().any(|slot| self.is_replica_needed(slot.room_id, &slot.room)),
             undelivered_room_count: 0,
-            replay_count: self.cluster.count_replays_to_hand_over(),
+            replay_count: self.cluster.count_replays_to_hand_over() + self.history.count_dependent_rooms(),
             has_directory_records: !self.cluster.is_directory_handed_over(),
             has_redirects: self.is_needed_for_redirects(),
         };

@@ -82,6 +82,8 @@ impl Node {
         self.update_condition();
         self.repair_rooms();
         self.advance_replacements();
+        let find_member = |node_id| self.cluster.get_member(node_id);
+        self.history.advance_retired_files(find_member, &mut self.context, &mut self.rooms);
         self.exchange_reports();
         self.forward_hellos();
         self.advance_readiness();
@@ -114,11 +116,12 @@ impl Node {
             room.get_leaderless_since_us().is_some_and(|since_us| now_us > since_us + LEADERLESS_LIFETIME_US);
         let is_expired = |ended_us| now_us > ended_us + lifetime_us && !self.cluster.needs_entries(slot.room_id);
         if room.get_ended_us().map_or(is_abandoned, is_expired) {
+            self.cluster.mark_room_changed(slot.room_id);
             if room.get_ended_us().is_none() {
                 tracing::warn!(room = %slot.room_id, "giving up a replica that has had no leader for 15 minutes");
                 self.context.counters.abandoned_replica_total += 1;
+                self.history.retain_entries(slot.room_id, &mut self.context, &mut self.rooms);
             }
-            self.cluster.mark_room_changed(slot.room_id);
             self.rooms.retire(&mut self.context, index);
         }
     }

@@ -201,6 +201,9 @@ impl Node {
             RepairMessage::ReservationReply { room_id, is_granted } => {
                 self.handle_reservation_reply(sender, room_id, is_granted)
             }
+            RepairMessage::PrefixProgress { room_id, missing_count } => {
+                self.replacements.handle_prefix_progress(self.context.now_us, room_id, sender.id, missing_count)
+            }
             RepairMessage::ReadinessRequest { running_node_count } => {
                 self.handle_readiness_request(sender, running_node_count)
             }

@@ -21,7 +21,7 @@ const REPLY_TIMEOUT_US: u64 = 1_000_000;
 const RESERVATION_LIFETIME_US: u64 = 2 * REPLY_TIMEOUT_US;
 const EXCLUSION_DURATION_US: u64 = 3_000_000;
 const LEARNER_SILENCE_TIMEOUT_US: u64 = 500_000;
-/// A learner that has come no closer to the commit length for this long is abandoned.
+/// A learner that has come no closer to the commit length, or to a complete prefix, for this long is abandoned.
 const LEARNER_PROGRESS_TIMEOUT_US: u64 = 5_000_000;
 /// A learner that lacks no more committed entries than this, besides those of one round trip, keeps up.
 const MAX_CURRENT_LEARNER_LAG: u32 = 16;
@@ -39,17 +39,29 @@ struct PendingRequest {
 struct LearnerProgress {
     learner_id: MemberId,
     min_lag: u32,
-    /// When `min_lag` last fell.
+    /// The fewest entries of its prefix that the learner has reported as missing.
+    min_missing_count: u32,
+    /// When either minimum last fell, or the learner was last ready to vote.
     progress_us: u64,
 }
 
 impl LearnerProgress {
-    /// Returns for how long the learner has made no progress.
-    fn record_lag(&mut self, now_us: u64, lag: u32) -> u64 {
-        if lag < self.min_lag || lag <= MAX_CURRENT_LEARNER_LAG {
+    fn new(now_us: u64, learner_id: MemberId) -> Self {
+        Self { learner_id, min_lag: u32::MAX, min_missing_count: u32::MAX, progress_us: now_us }
+    }
+
+    /// Returns for how long the learner has made no progress. With `is_awaiting_prefix`, keeping up is no progress.
+    fn record_lag(&mut self, now_us: u64, lag: u32, is_awaiting_prefix: bool) -> u64 {
+        if lag < self.min_lag || lag <= MAX_CURRENT_LEARNER_LAG && !is_awaiting_prefix {
             (self.min_lag, self.progress_us) = (lag, now_us);
         }
         now_us - self.progress_us
+    }
+
+    fn record_missing_count(&mut self, now_us: u64, missing_count: u32) {
+        if missing_count < self.min_missing_count {
+            (self.min_missing_count, self.progress_us) = (missing_count, now_us);
+        }
     }
 }
 
@@ -91,7 +103,13 @@ impl Replacements {
 
     /// Starts to watch the progress of a learner, unless that is watched already.
     pub fn watch_learner(&mut self, now_us: u64, room_id: RoomId, learner_id: MemberId) {
-        self.learners.entry(room_id).or_insert(LearnerProgress { learner_id, min_lag: u32::MAX, progress_us: now_us });
+        self.learners.entry(room_id).or_insert(LearnerProgress::new(now_us, learner_id));
+    }
+
+    pub fn handle_prefix_progress(&mut self, now_us: u64, room_id: RoomId, sender_id: MemberId, missing_count: u32) {
+        if let Some(progress) = self.learners.get_mut(&room_id).filter(|progress| progress.learner_id == sender_id) {
+            progress.record_missing_count(now_us, missing_count);
+        }
     }
 }
 
@@ -203,7 +221,7 @@ impl Node {
             0 => u32::MAX,
             synced_length => replica.get_commit_length().saturating_sub(synced_length + in_flight_count),
         };
-        let stalled_us = progress.record_lag(now_us, lag);
+        let stalled_us = progress.record_lag(now_us, lag, replica.is_awaiting_learner_prefix());
         let has_failed = context.detector.get_peer(learner_id).is_some_and(|peer| {
             peer.condition.is_draining
                 || peer.suspected_since_us.is_some_and(|since_us| now_us > since_us + LEARNER_SILENCE_TIMEOUT_US)
@@ -225,13 +243,23 @@ mod tests {
 
     use super::*;
 
+    const LEARNER_ID: MemberId =
+        MemberId { node_id: NodeId { server_id: ServerId(1), thread_index: 0 }, boot_id: BootId(1) };
+
+    #[test]
+    fn a_learner_that_lacks_the_prefix_makes_progress_only_by_fetching_more_of_it() {
+        let mut progress = LearnerProgress::new(0, LEARNER_ID);
+        for (now_us, missing_count, expected_us) in [(0, 640, 0), (1, 320, 0), (2, 640, 1), (3, 320, 2), (4, 16, 0)] {
+            progress.record_missing_count(now_us, missing_count);
+            assert_eq!(progress.record_lag(now_us, 0, true), expected_us);
+        }
+    }
+
     #[test]
     fn only_a_shrinking_or_small_lag_is_progress() {
         let get_stalled_us = |lags: [u32; 4]| {
-            let learner_id =
-                MemberId { node_id: NodeId { server_id: ServerId(1), thread_index: 0 }, boot_id: BootId(1) };
-            let mut progress = LearnerProgress { learner_id, min_lag: u32::MAX, progress_us: 0 };
-            (0..).zip(lags).fold(0, |_, (now_us, lag)| progress.record_lag(now_us, lag))
+            let mut progress = LearnerProgress::new(0, LEARNER_ID);
+            (0..).zip(lags).fold(0, |_, (now_us, lag)| progress.record_lag(now_us, lag, false))
         };
         assert_eq!(get_stalled_us([900, 800, 700, 699]), 0);
         assert_eq!(get_stalled_us([3, 5, 4, 9]), 0);

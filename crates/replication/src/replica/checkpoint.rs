@@ -67,8 +67,16 @@ impl Replica {
             || (self.has_prefix() && peers.iter().all(|peer| peer.half_mask == 0 || peer.has_prefix))
     }
 
-    /// Returns whether the learner may become a voter before it has the prefix. The voter that it replaces then deletes
-    /// its copy, so that one must be down or stuck, and a voter that stays must have the prefix.
+    /// Returns whether this leader has the prefix, and its learner lacks it.
+    pub fn is_awaiting_learner_prefix(&self) -> bool {
+        let (RoleState::Leader(leader), Some((_, learner))) = (&self.role, self.get_replacement()) else {
+            return false;
+        };
+        self.has_prefix() && leader.peers.iter().any(|peer| peer.member.id == learner.id && !peer.has_prefix)
+    }
+
+    /// Returns whether the learner may become a voter before it has the prefix. The voter that it replaces must be down or
+    /// stuck, and a voter that stays must have the prefix.
     pub(super) fn may_promote_without_prefix(&self) -> bool {
         let (RoleState::Leader(leader), Some((old_id, learner))) = (&self.role, self.get_replacement()) else {
             return false;

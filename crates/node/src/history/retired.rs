@@ -1,0 +1,108 @@
+//! The history files of replicas that their rooms have removed.
+//!
+//! An unreachable voter is replaced before its successor has the prefix, so its files may be the last copy. Its node
+//! offers them to the room's members, and deletes them once three voters have acknowledged a complete prefix. See
+//! journal/retired-history-files.md.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use framelog_protocol::{Member, NodeId, RoomId};
+
+use super::Environment;
+use super::files::FileId;
+use super::message::HistoryMessage;
+
+const OFFER_INTERVAL_US: u64 = 500_000;
+/// An offer, or the reply to one, holds until this many have been lost in a row.
+pub(super) const OFFER_LIFETIME_US: u64 = 5 * OFFER_INTERVAL_US;
+const VOTER_COUNT: usize = 3;
+
+#[derive(Clone, Copy)]
+struct Reply {
+    has_prefix: bool,
+    expiry_us: u64,
+}
+
+#[derive(Default)]
+struct RetiredRoom {
+    generations: BTreeSet<u64>,
+    replies: BTreeMap<NodeId, Reply>,
+    next_offer_us: u64,
+}
+
+impl RetiredRoom {
+    fn count_copies(&self) -> usize {
+        self.replies.values().filter(|reply| reply.has_prefix).count()
+    }
+}
+
+#[derive(Default)]
+pub(super) struct RetiredFiles {
+    rooms: BTreeMap<RoomId, RetiredRoom>,
+}
+
+impl RetiredFiles {
+    /// Takes over files that no log names.
+    pub fn insert_files(&mut self, id: FileId) {
+        let room = self.rooms.entry(id.room_id).or_default();
+        if room.generations.insert(id.generation) {
+            (room.replies, room.next_offer_us) = Default::default();
+        }
+    }
+
+    pub fn iter_file_ids(&self, room_id: RoomId) -> impl Iterator<Item = FileId> {
+        let generations = self.rooms.get(&room_id).into_iter().flat_map(|room| &room.generations);
+        generations.map(move |&generation| FileId { room_id, generation })
+    }
+
+    /// Returns the number of rooms whose members have replied, and no majority of them with a complete prefix.
+    pub fn count_dependent_rooms(&self) -> usize {
+        self.rooms.values().filter(|room| !room.replies.is_empty() && room.count_copies() <= VOTER_COUNT / 2).count()
+    }
+
+    pub fn handle_reply(&mut self, now_us: u64, room_id: RoomId, sender_id: NodeId, has_prefix: bool) {
+        if let Some(room) = self.rooms.get_mut(&room_id) {
+            room.replies.insert(sender_id, Reply { has_prefix, expiry_us: now_us + OFFER_LIFETIME_US });
+        }
+    }
+
+    /// Deletes the files that are obsolete, and sends the offers that are due.
+    pub fn advance(&mut self, find_member: impl Fn(NodeId) -> Option<Member>, environment: &mut Environment) {
+        let now_us = environment.context.now_us;
+        self.rooms.retain(|&room_id, room| {
+            room.replies.retain(|_, reply| now_us < reply.expiry_us);
+            let tombstone = environment.rooms.tombstones.get(&room_id).map(|slot| &slot.tombstone);
+            let is_forgotten = tombstone.is_none() && environment.find_replica(room_id).is_none();
+            if is_forgotten || room.count_copies() >= VOTER_COUNT || has_complete_history(room_id, environment) {
+                room.generations
+                    .iter()
+                    .for_each(|&generation| environment.delete_files(FileId { room_id, generation }));
+                return false;
+            }
+            if let Some(tombstone) = tombstone.filter(|_| now_us >= room.next_offer_us) {
+                room.next_offer_us = now_us + OFFER_INTERVAL_US;
+                for member in tombstone.get_successor_ids().iter().filter_map(|node_id| find_member(*node_id)) {
+                    HistoryMessage::Offer.send(room_id, &member, environment.context);
+                }
+            }
+            true
+        });
+    }
+}
+
+/// Returns whether this node is a voter with the prefix, or knows that the room has ended and is archived.
+fn has_complete_history(room_id: RoomId, environment: &Environment) -> bool {
+    match environment.find_replica(room_id) {
+        Some(replica) => replica.has_prefix() && replica.is_voter(environment.context.get_local().id),
+        None => environment.rooms.tombstones.get(&room_id).is_some_and(|slot| slot.tombstone.is_ended()),
+    }
+}
+
+pub(super) fn reply_to_offer(room_id: RoomId, sender: &Member, environment: &mut Environment) {
+    // A log that still names the sender may be shorter than the sender's files.
+    let is_behind = environment
+        .find_replica(room_id)
+        .is_some_and(|replica| replica.get_members().any(|member| member.id.node_id == sender.id.node_id));
+    let has_prefix = !is_behind && has_complete_history(room_id, environment);
+    HistoryMessage::OfferReply { has_prefix }.send(room_id, sender, environment.context);
+}
