@@ -77,6 +77,20 @@ The client decides, since a refusal could not get through: its backlog has grown
 The server marks its messages when its own budget or disk holds entries back, and those restart the count.
 A period counts only if the log grew in it. One entry in all 12 s used to suffice, which blamed the link for a stalled sender.
 
+Seed 4026981 still failed a player on a link without a bandwidth limit. Another replica's answer to a hedge had been acknowledged
+after 40 ms on a 220 ms route. Every later round trip then looked like a queue, and the minimum rises by only 1/256 a sample. The window
+stayed at its floor of 32 entries, which is 133 a second in a 120 Hz room, and the game's hitches added the growth. A longer route does the same.
+
+| Rule | Fault without it |
+|---|---|
+| The window admits 1.5 round trips of frames, whatever the queue estimate says | The server itself holds a 120 Hz stream below its rate from 267 ms on |
+| After eight delayed round trips a backlog waits for an empty link, and that sample becomes the minimum | The catch-up crawls for minutes |
+| The client excludes the frames of its game's own stalls | A game that runs for 0.5 s in every 2 fails on a sufficient link |
+| A period also counts if over a third of its datagrams were lost | With the larger floor, 16 kbit/s delivered no usable entry in two of four periods, and the error came too late |
+
+Adopting the minimum of the last few samples was rejected without a trial: a catch-up on a narrow link would adopt its own queue.
+Seed 4101703 had the same failure text and another cause: 60 s without a frame, from a pause followed by a 34 s downlink outage.
+
 ## Still outside 1.25 times the reference
 
 - A grid of 96 cells on a fresh seed: frames of 32 and 256 bytes, 2, 5 and 10% loss, 20, 60, 100 and 150 ms, windows 8, 12, 16

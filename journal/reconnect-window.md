@@ -108,6 +108,17 @@ the second connection and double backlog that kept ordinary hellos 2.5 s apart. 
 Slower retries alone would spend the same seconds, and an open connection waits for TCP's own backoff. A network that drops
 packets silently, and other browsers, were not measured.
 
+## Contacts that only one replica knew
+
+Seed 4056290 refused a player of a 1 Hz room after 19.1 s. A replica reported a contact only if it outlasted the log's window by the
+presence timeout. That is 0.4 s at 60 Hz, inside the promise's margin of 0.5 s, but 2.5 s at 1 Hz. The player had talked to the leader
+for 1.2 s after the last frame, and returned to another replica. My first guess, the three restarts in the trace, was wrong.
+
+The rule is now: *once the log's window stops advancing, every replica knows every contact to within 0.4 s.* It stops at the last
+frame and at a seat's first absent frame. Stating it exposed a second fault that no seed had found: a hello that reached only a follower,
+while the log still showed the player as present, was never reported. Each replica now checks its reports when an absence begins.
+A tolerance of 0.4 s at all times was not built: present players of slow rooms would be reported four times a second.
+
 ## What no design can close
 
 Each case is two executions that look the same to every server that can act, and that need different answers.

@@ -1,7 +1,7 @@
 //! Detects a downlink that is slower than the room's stream: entries keep arriving, and the backlog grows all the same.
 
 const PERIOD_US: u64 = 4_000_000;
-/// The downlink is too slow once the backlog has kept growing through this many periods in which entries arrived.
+/// The downlink is too slow once the backlog has kept growing through this many periods in which the server was sending.
 const MAX_GROWTH_COUNT: u8 = 3;
 /// A longer time without a span is an outage, after which the backlog says nothing about the bandwidth.
 const MAX_SPAN_INTERVAL_US: u64 = 2_000_000;
@@ -13,7 +13,9 @@ struct Period {
     end_us: u64,
     start_backlog_count: u32,
     start_length: u32,
-    /// The number of periods in which both the log and the backlog grew, since the last one without backlog growth.
+    span_count: u32,
+    lost_datagram_count: u32,
+    /// The number of periods in which the backlog grew while the server was sending, since the last one without growth.
     growth_count: u8,
 }
 
@@ -29,8 +31,17 @@ impl DownlinkMonitor {
         self.period = None;
     }
 
-    /// Takes in the log's length and backlog after a span, and returns whether the downlink is too slow.
-    pub fn handle_span(&mut self, now_us: u64, length: u32, backlog_count: u32) -> bool {
+    /// Excludes `stall_us` in which the game did not run, and the `frame_count` frames that the room confirmed in it.
+    pub fn discount_stall(&mut self, stall_us: u64, frame_count: u32) {
+        if let Some(period) = &mut self.period {
+            period.end_us = period.end_us.saturating_add(stall_us);
+            period.start_backlog_count = period.start_backlog_count.saturating_add(frame_count);
+        }
+    }
+
+    /// Takes in the log's length and backlog after a span that follows `lost_count` lost datagrams, and returns whether
+    /// the downlink is too slow.
+    pub fn handle_span(&mut self, now_us: u64, length: u32, backlog_count: u32, lost_count: u32) -> bool {
         let previous_us = std::mem::replace(&mut self.last_span_us, now_us);
         if backlog_count < MIN_BACKLOG_COUNT || now_us > previous_us + MAX_SPAN_INTERVAL_US {
             self.period = None;
@@ -40,11 +51,17 @@ impl DownlinkMonitor {
             end_us: now_us + PERIOD_US,
             start_backlog_count: backlog_count,
             start_length: length,
+            span_count: 0,
+            lost_datagram_count: 0,
             growth_count: 0,
         };
         let period = self.period.get_or_insert(next);
+        period.span_count = period.span_count.saturating_add(1);
+        period.lost_datagram_count = period.lost_datagram_count.saturating_add(lost_count);
         if now_us >= period.end_us {
-            let growth_count = period.growth_count.saturating_add(u8::from(length > period.start_length));
+            // A link that drops over a third of the datagrams may deliver no entry that extends the log.
+            let was_sending = length > period.start_length || period.lost_datagram_count > period.span_count / 2;
+            let growth_count = period.growth_count.saturating_add(u8::from(was_sending));
             let has_grown = backlog_count > period.start_backlog_count;
             *period = if has_grown { Period { growth_count, ..next } } else { next };
         }
@@ -61,7 +78,7 @@ mod tests {
         let mut monitor = DownlinkMonitor::default();
         (0..60).step_by(interval_s).find(|&time_s| {
             let length = entries_per_s * time_s;
-            monitor.handle_span(u64::from(time_s) * 1_000_000, length, 1000 + 60 * time_s - length)
+            monitor.handle_span(u64::from(time_s) * 1_000_000, length, 1000 + 60 * time_s - length, 0)
         })
     }
 
@@ -70,7 +87,7 @@ mod tests {
         let mut monitor = DownlinkMonitor::default();
         for time_s in 0..60 {
             let length = 60 * time_s.min(2);
-            assert!(!monitor.handle_span(u64::from(time_s) * 1_000_000, length, 1000 + 60 * time_s - length));
+            assert!(!monitor.handle_span(u64::from(time_s) * 1_000_000, length, 1000 + 60 * time_s - length, 0));
         }
     }
 

@@ -15,6 +15,8 @@ const QUEUE_DELAY_THRESHOLD_US: u32 = 100_000;
 /// A smaller excess shows a queue if it lasts for several round trips, which jitter does not.
 const STANDING_DELAY_THRESHOLD_US: u32 = 40_000;
 const STANDING_DELAY_SAMPLE_COUNT: u8 = 3;
+/// A delay that outlasts this many round trips at a reduced rate may be that of a longer route.
+const SUSPECT_MINIMUM_SAMPLE_COUNT: u8 = 8;
 /// Each round trip without a queue raises the allowance by this fraction. It is small, because every excess over the
 /// link's bandwidth costs latency.
 const ALLOWANCE_GROWTH_DIVISOR: i32 = 128;
@@ -118,6 +120,17 @@ impl RepeatCredit {
     #[inline]
     pub fn get_min_round_trip_us(&self) -> u64 {
         self.min_round_trip_us.into()
+    }
+
+    /// Returns whether the round trip has exceeded the minimum for so long that the minimum should be measured again.
+    #[inline]
+    pub fn is_minimum_suspect(&self) -> bool {
+        self.delayed_sample_count >= SUSPECT_MINIMUM_SAMPLE_COUNT
+    }
+
+    /// Makes the next sample the minimum.
+    pub fn reset_minimum(&mut self) {
+        self.min_round_trip_us = u32::MAX;
     }
 
     /// Takes in one sample per round trip. A single long one may be a delay spike, and does not reduce the allowance.

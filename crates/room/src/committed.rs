@@ -18,6 +18,8 @@ pub(crate) struct LogChanges {
     pub has_recovered: bool,
     /// The end has become stable.
     pub has_result: bool,
+    /// A seat's absence began in one of the frames.
+    pub has_new_absence: bool,
     /// The entries showed for the first time that no frame follows.
     pub stop: Option<StopAge>,
 }
@@ -207,7 +209,10 @@ impl CommittedLog {
                 self.history_before_end = Some(Box::new(history.clone()));
             }
             match history.apply(payload)? {
-                Entry::Frame(_) => continue,
+                Entry::Frame(_) => {
+                    changes.has_new_absence |= history.get_seats().iter().any(|state| state.absent_frame_count == 1);
+                    continue;
+                }
                 Entry::Internal => changes.has_new_status = true,
                 Entry::Started => self.started_length = Some(history.get_length()),
                 Entry::Ended(_) => {

@@ -21,6 +21,11 @@ use crate::timers::{Timer, Timers};
 
 const WINDOW_US: u64 = RECONNECT_WINDOW_MS as u64 * 1000;
 const REPORT_INTERVAL_US: u64 = 250_000;
+/// A return is accepted until this long before the window's end, on any replica.
+const MAX_SHORTFALL_US: u64 = 500_000;
+/// A contact this soon after the last one that the log shows is not reported.
+const UNREPORTED_CONTACT_US: u64 = 400_000;
+const _: () = assert!(UNREPORTED_CONTACT_US < MAX_SHORTFALL_US);
 
 /// A return is refused at most this long after the window, so no allowance below may reach it.
 const MAX_EXCESS_US: u64 = 1_000_000;
@@ -118,6 +123,21 @@ impl ClockReading {
 #[inline]
 fn get_room_time_us(history: &History) -> u64 {
     history.get_settings().get_frame_time_us(history.get_frame_count())
+}
+
+/// Returns by how much a window of `seats` may outlast the log's without a report. While frames show the seats as
+/// present, each of them extends the log's window, and the reports are checked again when that stops.
+#[inline]
+fn get_report_tolerance_us(history: &History, seats: SeatSet) -> u64 {
+    match is_absent(history, seats) || history.has_all_frames() {
+        true => UNREPORTED_CONTACT_US,
+        false => get_presence_timeout_us(history.get_settings()),
+    }
+}
+
+#[inline]
+fn is_absent(history: &History, seats: SeatSet) -> bool {
+    history.get_group_state(seats).is_some_and(|state| state.absent_frame_count > 0)
 }
 
 /// Limits the end of a window from another log, which a recovery may have shortened, to what a contact could start now.
@@ -281,7 +301,7 @@ impl Presence {
         // If a leader was stalled for long, either the room was paused or the frame that records this does not commit.
         self.unrecorded_seats.0 |= if arrival.is_recent() || arrival.is_at_leader { seats.0 } else { 0 };
         let logged_end_us = Window::from_log(history, seats, frame_us).end_us;
-        if window.end_us > logged_end_us + get_presence_timeout_us(history.get_settings())
+        if window.end_us > logged_end_us + get_report_tolerance_us(history, seats)
             && !timers.is_running(Timer::ContactReport)
         {
             timers.set(Timer::ContactReport, Some(arrival.now_us));
@@ -311,15 +331,14 @@ impl Presence {
     ) -> Option<u64> {
         let history = committed.get_history()?;
         let (settings, mut next_us) = (history.get_settings(), None);
-        let tolerance_us = get_presence_timeout_us(settings);
         for (index, &Player { seats, direct, .. }) in self.players.iter().enumerate() {
             // The frames that were queued in a pause may have advanced room time by more than local time.
             let (end_us, remaining_us) = (direct.end_us, direct.end_us.saturating_sub(now_us));
             let local_end_room_time_us = if remaining_us > 0 { get_room_time_us(history) + remaining_us } else { 0 };
             let end_room_time_us = direct.end_room_time_us.max(local_end_room_time_us);
             let logged = Window::from_log(history, seats, committed.get_frame_commit_us());
-            let is_absent = history.get_group_state(seats).is_some_and(|state| state.absent_frame_count > 0);
-            let is_later_in_room_time = is_absent
+            let tolerance_us = get_report_tolerance_us(history, seats);
+            let is_later_in_room_time = is_absent(history, seats)
                 && !history.has_all_frames()
                 && end_room_time_us > get_room_time_us(history).max(logged.end_room_time_us + tolerance_us);
             if is_later_in_room_time {
@@ -355,6 +374,9 @@ impl Presence {
         }
         if let Some(age) = changes.stop {
             self.stop_room_time(now, age, history);
+        }
+        if changes.has_new_absence {
+            timers.set(Timer::ContactReport, Some(now_us));
         }
         if history.has_ended() {
             // After a restart these entries may not be known to be committed, but what they state is true anyway.

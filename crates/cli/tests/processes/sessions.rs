@@ -1,5 +1,6 @@
 //! The client's features over real sockets: couch play, a spectator, a relaunch and desync detection, in one match.
 
+mod changing_links;
 mod checksums;
 mod max_wait;
 mod reconnect_window;

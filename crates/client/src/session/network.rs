@@ -22,6 +22,8 @@ const MIN_SILENCE_TIMEOUT_US: u64 = 35_000;
 /// The same for a spectator of a running match: just over two of the server's 45 ms batches.
 const SPECTATOR_SILENCE_TIMEOUT_US: u64 = 110_000;
 const IDLE_SILENCE_TIMEOUT_US: u64 = 300_000;
+/// A game that sends no round for this long has stalled, and the server may have stopped its stream.
+const MIN_STALL_US: u64 = 250_000;
 /// The most messages that one round of a long input queue takes.
 const MAX_MESSAGES_PER_ROUND: usize = 16;
 pub(super) const MAX_LEAVE_RETRY_COUNT: u32 = 20;
@@ -71,7 +73,7 @@ impl Session {
         if has_grown {
             self.input_repeats.handle_progress(now_us, self.clock.get_tick_us());
         }
-        self.check_downlink(now_us, &message);
+        self.check_downlink(now_us, &message, lost_count);
         // Before the start, and during a spectator's delay, a healthy room has no entries to send.
         let may_be_idle = self.log.get_phase() == Phase::Waiting || self.is_spectator();
         if has_grown || (may_be_idle && message.is_seated && message.role != ReplicaRole::Leaderless) {
@@ -85,12 +87,12 @@ impl Session {
     }
 
     /// Fails a player who falls further and further behind. A spectator just watches with a growing delay.
-    fn check_downlink(&mut self, now_us: u64, message: &Downstream<'_>) {
+    fn check_downlink(&mut self, now_us: u64, message: &Downstream<'_>, lost_count: u32) {
         if message.is_throttled || self.is_spectator() || self.lifecycle != Lifecycle::Active {
             self.downlink_monitor.reset();
         } else if message.entries.is_some() {
             let (length, backlog_count) = (self.log.get_length(), self.log.get_backlog_count());
-            let is_too_slow = self.downlink_monitor.handle_span(now_us, length, backlog_count);
+            let is_too_slow = self.downlink_monitor.handle_span(now_us, length, backlog_count, lost_count);
             if is_too_slow {
                 self.lifecycle = Lifecycle::Failed(SessionError::DownlinkTooSlow { backlog_frames: backlog_count });
             }
@@ -150,7 +152,10 @@ impl Session {
         if !is_round_due {
             return;
         }
-        self.last_round_us = now_us;
+        let interval_us = now_us.saturating_sub(std::mem::replace(&mut self.last_round_us, now_us));
+        if interval_us >= MIN_STALL_US {
+            self.downlink_monitor.discount_stall(interval_us, self.settings.count_frames(interval_us));
+        }
         self.next_round_us =
             now_us + if self.is_spectator() { SPECTATOR_ROUND_INTERVAL_US } else { IDLE_ROUND_INTERVAL_US };
         self.lifecycle = match self.lifecycle {

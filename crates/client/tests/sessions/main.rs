@@ -9,5 +9,7 @@ mod offline;
 mod player;
 mod reconnect;
 mod situations;
+mod slow_rooms;
 mod stable_prefix;
+mod throughput;
 mod world;

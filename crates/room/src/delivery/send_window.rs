@@ -3,7 +3,8 @@
 //! A live datagram repeats the entries of as many earlier datagrams as the link has recently lost in a row. What is
 //! lost all the same, the client reports as a gap. There is no retransmission timeout: every message tells the client
 //! how far the stream has been sent. A backlog is sent within a window of bytes in flight, which shrinks when the round
-//! trip shows a queue or half of it is lost, and not for lesser loss. See `journal/loss-recovery.md`.
+//! trip shows a queue or half of it is lost, and not for lesser loss. It always admits more entries than the room
+//! confirms in a round trip, so a backlog that grows is due to the link. See `journal/loss-recovery.md`.
 
 #[cfg(test)]
 mod tests;
@@ -21,7 +22,9 @@ const MIN_WINDOW_BYTES: u32 = 2_000;
 const MAX_WINDOW_BYTES: u32 = 128_000;
 /// The limit on all unacknowledged bytes, including those that the client holds after a gap.
 const MAX_UNACKNOWLEDGED_BYTES: u32 = 2 * MAX_WINDOW_BYTES;
-/// This many entries may be in flight whatever their size, so that the window cannot hold a room below its tick rate.
+/// The frames of this percentage of the latest round trip may be in flight, whatever their size.
+const MIN_WINDOW_ROUND_TRIP_PERCENT: u64 = 150;
+/// This many entries may be in flight on any round trip.
 const MIN_WINDOW_ENTRY_COUNT: u32 = 32;
 /// The same while the client has no backlog, so that frames continue while acknowledgements are lost.
 const LIVE_WINDOW_ENTRY_COUNT: u32 = 128;
@@ -74,6 +77,8 @@ struct RoundTrip {
     length: u32,
     sent_bytes: u32,
     repaired_bytes: u32,
+    /// Whether no earlier entry was in flight at the start, so that the stream has added no queueing delay.
+    is_unloaded: bool,
 }
 
 #[derive(Debug)]
@@ -83,6 +88,8 @@ pub(super) struct SendWindow {
     reached_length: u32,
     sent_length: u32,
     window_bytes: u32,
+    /// The number of entries that may be in flight even if they exceed `window_bytes`.
+    window_entry_count: u32,
     /// Loss is suspected if the acknowledgement has not advanced by this time.
     progress_deadline_us: u64,
     round_trip: Option<RoundTrip>,
@@ -116,6 +123,7 @@ impl SendWindow {
             reached_length: 0,
             sent_length: 0,
             window_bytes: INITIAL_WINDOW_BYTES,
+            window_entry_count: MIN_WINDOW_ENTRY_COUNT,
             progress_deadline_us: 0,
             round_trip: None,
             ambiguous_length: Some(0),
@@ -153,7 +161,7 @@ impl SendWindow {
         self.sent_length = self.sent_length.max(reached_length);
         (self.loss_run_length, self.wants_duplicates) = (upstream.loss_run_length, upstream.wants_duplicates);
         if let Some(round_trip) = self.round_trip.take_if(|round_trip| reached_length >= round_trip.length) {
-            self.finish_round_trip(now_us, round_trip);
+            self.finish_round_trip(now_us, round_trip, tick_us);
         }
         // A gap is a longer run than the repeats cover. The next datagram shows it, and the client reports it a tick later.
         let repair_time_us = self.credit.get_min_round_trip_us() + (u64::from(self.loss_run_length) + 2) * tick_us;
@@ -168,12 +176,18 @@ impl SendWindow {
         if self.credit.has_queue() { 1 } else { (1 + self.loss_run_length).min(MAX_REPAIR_COPY_COUNT) }
     }
 
-    fn finish_round_trip(&mut self, now_us: u64, round_trip: RoundTrip) {
+    fn finish_round_trip(&mut self, now_us: u64, round_trip: RoundTrip, tick_us: u64) {
+        let round_trip_us = now_us - round_trip.start_us;
+        let frame_count = (round_trip_us * MIN_WINDOW_ROUND_TRIP_PERCENT / 100).checked_div(tick_us).unwrap_or(0);
+        self.window_entry_count = u32::try_from(frame_count).unwrap_or(u32::MAX).max(MIN_WINDOW_ENTRY_COUNT);
         // A link that drops its excess without queueing it shows congestion by loss alone.
         let lost_bytes = round_trip.repaired_bytes / u32::from(self.get_repair_copy_count());
         let has_heavy_loss = lost_bytes > (self.window_bytes / 2).max(MIN_CONGESTION_LOSS_BYTES);
         if self.ambiguous_length.is_none() {
-            self.credit.handle_round_trip(now_us - round_trip.start_us);
+            if round_trip.is_unloaded && self.credit.is_minimum_suspect() {
+                self.credit.reset_minimum();
+            }
+            self.credit.handle_round_trip(round_trip_us);
         }
         self.ambiguous_length.take_if(|length| round_trip.length > *length);
         let window_bytes = match self.credit.has_queue() || has_heavy_loss {
@@ -231,7 +245,12 @@ impl SendWindow {
     fn is_window_open(&self, log: &Log, unsent: &Selection, visible_length: u32) -> bool {
         let sent_length = self.sent_length;
         let fits = |start: u32, max_bytes: u32| find_window_end(log, start..sent_length, max_bytes) == sent_length;
-        let entry_limit = if unsent.end == visible_length { LIVE_WINDOW_ENTRY_COUNT } else { MIN_WINDOW_ENTRY_COUNT };
+        let is_live = unsent.end == visible_length;
+        // A backlog waits until the link is empty, to tell its own queue from a longer route.
+        if !is_live && self.credit.is_minimum_suspect() && !self.round_trip.is_some_and(|trip| trip.is_unloaded) {
+            return sent_length == self.reached_length && fits(self.acknowledged_length, MAX_UNACKNOWLEDGED_BYTES);
+        }
+        let entry_limit = self.window_entry_count.max(if is_live { LIVE_WINDOW_ENTRY_COUNT } else { 0 });
         (sent_length - self.reached_length < entry_limit || fits(self.reached_length, self.window_bytes))
             && (sent_length - self.acknowledged_length < LIVE_WINDOW_ENTRY_COUNT
                 || fits(self.acknowledged_length, MAX_UNACKNOWLEDGED_BYTES))
@@ -244,7 +263,7 @@ impl SendWindow {
             return None;
         }
         let window_end = find_window_end(log, self.acknowledged_length..self.reached_length, 2 * self.window_bytes);
-        let window_end = window_end.max(self.acknowledged_length.saturating_add(MIN_WINDOW_ENTRY_COUNT));
+        let window_end = window_end.max(self.acknowledged_length.saturating_add(self.window_entry_count));
         self.repairs.find_due_indices(window_end.min(visible_length))
     }
 
@@ -342,8 +361,8 @@ impl SendWindow {
             }
             _ => [0; _],
         };
-        self.sent_length = length;
-        let round_trip = RoundTrip { start_us: now_us, length, sent_bytes: 0, repaired_bytes: 0 };
+        let is_unloaded = std::mem::replace(&mut self.sent_length, length) == self.reached_length;
+        let round_trip = RoundTrip { start_us: now_us, length, sent_bytes: 0, repaired_bytes: 0, is_unloaded };
         self.round_trip.get_or_insert(round_trip).sent_bytes += byte_count;
     }
 }

@@ -1,0 +1,43 @@
+//! Only the link's bandwidth may keep a player behind its room.
+
+use framelog_client::{RoomSettings, SessionConfig, SessionState};
+
+use crate::player::Execution;
+use crate::world::World;
+
+fn start_large_match(tick_hz: u32) -> World {
+    let mut world = World::with_players(RoomSettings::new(8, tick_hz, 32), SessionConfig::default());
+    world.players.iter_mut().for_each(|player| player.change_probability = 1.0);
+    world.run_for_ms(2000);
+    world
+}
+
+#[test]
+fn longer_route_is_not_taken_for_a_queue() {
+    for rtt_ms in [250, 400] {
+        let mut world = start_large_match(120);
+        world.players[0].set_rtt_ms(rtt_ms);
+        world.run_for_ms(1000);
+        world.players[0].set_link_up(false);
+        world.run_for_ms(1800);
+        world.players[0].set_link_up(true);
+        world.run_for_ms(8000);
+        let [count, expected_count] = [0, 1].map(|index| world.players[index].get_confirmed_frame_count());
+        assert!(count + 70 > expected_count, "{count} of {expected_count} frames at {rtt_ms} ms");
+    }
+}
+
+#[test]
+fn backlog_from_the_games_own_stalls_is_not_blamed_on_the_downlink() {
+    let mut world = start_large_match(60);
+    // The stream takes about 160 kbit/s.
+    world.players[0].downlink.kbps = Some(200);
+    for _ in 0..10 {
+        for (execution, duration_ms) in [(Execution::Stalled, 1500), (Execution::Running, 500)] {
+            world.players[0].execution = execution;
+            world.players[0].set_link_up(execution == Execution::Running);
+            world.run_for_ms(duration_ms);
+        }
+    }
+    assert_eq!(world.players[0].session.get_state(), SessionState::CatchingUp);
+}
