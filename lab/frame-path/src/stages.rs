@@ -1,0 +1,59 @@
+//! The stages of a turn with their budgets, and the time spent in each. journal/frame-path.md derives the budgets.
+
+use std::time::{Duration, Instant};
+
+#[derive(Clone, Copy, Debug)]
+pub enum Stage {
+    ClientInput,
+    PeerInput,
+    Advance,
+}
+
+/// What a stage may cost for one room-frame of four players, over all three replicas.
+pub struct Budget {
+    pub stage_name: &'static str,
+    pub duration_us: f64,
+    /// The cache lines that come from beyond the L2 cache.
+    pub line_count: f64,
+}
+
+pub const STAGE_COUNT: usize = 3;
+/// In the order of [`Stage`].
+pub const BUDGETS: [Budget; STAGE_COUNT] = [
+    Budget { stage_name: "client input", duration_us: 1.2, line_count: 22.0 },
+    Budget { stage_name: "peer input", duration_us: 0.7, line_count: 14.0 },
+    Budget { stage_name: "advance", duration_us: 1.8, line_count: 28.0 },
+];
+
+pub type StageDurations = [Duration; STAGE_COUNT];
+
+#[derive(Default)]
+pub struct StageMeter {
+    pub durations: StageDurations,
+}
+
+impl StageMeter {
+    pub fn measure_stage(&mut self, stage: Stage, mut run: impl FnMut()) {
+        let start = Instant::now();
+        STAGE_FUNCTIONS[stage as usize].1(&mut run);
+        self.durations[stage as usize] += start.elapsed();
+    }
+}
+
+type StageFunction = fn(&mut dyn FnMut());
+
+macro_rules! define_stage_functions {
+    ($($name:ident),*) => {
+        $(#[inline(never)]
+        fn $name(run: &mut dyn FnMut()) {
+            run();
+            // Prevents a tail call, and the merging of identical functions.
+            std::hint::black_box(stringify!($name));
+        })*
+
+        /// Each stage runs below a function of its own, by whose name a profiler attributes costs to it.
+        pub const STAGE_FUNCTIONS: [(&str, StageFunction); STAGE_COUNT] = [$((stringify!($name), $name)),*];
+    };
+}
+
+define_stage_functions!(run_client_input_stage, run_peer_input_stage, run_advance_stage);
