@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use framelog_protocol::{Channel, DatagramQueue, GapReport, Hello, Upstream};
+use framelog_protocol::{Channel, DatagramQueue, GapReport, Hello, MAX_MESSAGE_BYTES, RoomSettings, Upstream};
 
 use crate::Observer;
 
@@ -16,6 +16,10 @@ const KEEPALIVE_INTERVAL_US: u64 = 3_000_000;
 const KEEPALIVE_RETRY_US: u64 = 250_000;
 /// The message size that lets a server answer an address which it has not validated.
 const PADDED_MESSAGE_BYTES: usize = 100;
+/// The bytes of an answer with one frame, besides that frame's inputs.
+const FRAME_ANSWER_OVERHEAD_BYTES: usize = 64;
+/// A message is padded to the size of such an answer at most this often, so that large frames do not fill the uplink.
+const FRAME_PADDING_INTERVAL_US: u64 = 75_000;
 /// Timing reports for older datagrams are ignored.
 const SEND_TIME_COUNT: usize = 64;
 
@@ -45,6 +49,7 @@ pub(crate) struct Link {
     unanswered_since_us: Option<u64>,
     /// The replica has said, without authentication, that it does not know the channel.
     is_channel_unknown: bool,
+    next_frame_padding_us: u64,
     next_hello_us: u64,
     hello_interval_us: u64,
     /// The hello in flight. It is discarded with its first accepted reply, so that it opens at most one channel.
@@ -65,6 +70,7 @@ impl Link {
             unavailable_s: None,
             unanswered_since_us: None,
             is_channel_unknown: false,
+            next_frame_padding_us: 0,
             next_hello_us: 0,
             hello_interval_us: MIN_HELLO_INTERVAL_US,
             hello: None,
@@ -120,11 +126,22 @@ impl Link {
         self.hello_interval_us = (self.hello_interval_us * 5 / 4).min(MAX_HELLO_INTERVAL_US);
     }
 
+    /// Returns the size for a message that may come from a new address. The server's answer is at most as large.
+    pub fn take_padded_size(&mut self, now_us: u64, message: &Upstream<'_>, settings: &RoomSettings) -> usize {
+        if !message.wants_entries || now_us < self.next_frame_padding_us {
+            return PADDED_MESSAGE_BYTES;
+        }
+        self.next_frame_padding_us = now_us + FRAME_PADDING_INTERVAL_US;
+        (FRAME_ANSWER_OVERHEAD_BYTES + settings.seat_count * settings.input_bytes)
+            .clamp(PADDED_MESSAGE_BYTES, MAX_MESSAGE_BYTES)
+    }
+
+    /// Sends `message`, padded to at least `padded_bytes`.
     pub fn send(
         &mut self,
         now_us: u64,
         message: &Upstream<'_>,
-        is_padded: bool,
+        padded_bytes: usize,
         datagrams: &mut DatagramQueue,
         #[cfg_attr(not(feature = "tampering"), allow(unused_variables))] observer: &mut impl Observer,
     ) {
@@ -139,9 +156,7 @@ impl Link {
                 message.encode(buffer);
                 #[cfg(feature = "tampering")]
                 observer.encode_upstream(message, buffer);
-                if is_padded && buffer.len() < start + PADDED_MESSAGE_BYTES {
-                    buffer.resize(start + PADDED_MESSAGE_BYTES, 0);
-                }
+                buffer.resize(buffer.len().max(start + padded_bytes), 0);
                 #[cfg(feature = "tampering")]
                 buffer.truncate(start + observer.choose_message_size(buffer.len() - start));
             });

@@ -152,6 +152,7 @@ impl ReceivedLog {
                 self.append_span(held.source, &held.as_span(), settings, observer);
             }
         } else {
+            observer.on_gap_detected(source, end_index);
             self.held_spans.insert_span(source, span, end_index);
         }
         let available_length = end_index.saturating_add(span.backlog_count);

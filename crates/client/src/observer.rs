@@ -13,6 +13,9 @@ pub trait Observer {
     /// A datagram held log entry `index`. This precedes de-duplication and the check of the hash chain.
     fn on_entry_received(&mut self, source: SocketAddr, index: u32, payload: &[u8]) {}
 
+    /// A datagram after a gap showed that the server has sent the first `length` entries.
+    fn on_gap_detected(&mut self, source: SocketAddr, length: u32) {}
+
     /// An entry extended the session's history by a confirmed frame.
     fn on_frame_received(&mut self, source: SocketAddr, frame: u32, inputs: FrameInputs<'_>) {}
 

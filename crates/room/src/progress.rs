@@ -3,6 +3,7 @@
 use framelog_replication::Replica;
 
 use crate::Host;
+use crate::committed::CommittedLog;
 use crate::message::{ProgressReport, RoomMessage};
 use crate::sequencer::Schedule;
 
@@ -13,6 +14,14 @@ pub(crate) fn send_progress_report(now_us: u64, schedule: Schedule, replica: &Re
     let report = ProgressReport { schedule_id: schedule.id, room_time_us: schedule.get_room_time_us(now_us) };
     RoomMessage::Progress(report).broadcast(replica, host);
     now_us + REPORT_INTERVAL_US
+}
+
+/// Returns the schedule for a follower that has lost its leader before any report: the next frame is due now. A
+/// successor without a schedule would take the room for paused, and wait for its players to return.
+pub(crate) fn assume_schedule(now_us: u64, committed: &CommittedLog, host: &mut impl Host) -> Option<Schedule> {
+    let history = committed.get_history().filter(|history| history.get_frame_count() > 0)?;
+    let room_time_us = history.get_settings().get_frame_time_us(history.get_frame_count());
+    Some(Schedule { id: host.get_random() as u8, origin_us: now_us as i64 - room_time_us as i64 })
 }
 
 /// A follower's side.

@@ -239,7 +239,9 @@ impl Connections {
                 checksums: None,
                 ..*message
             };
-            successor.send(now_us, &copy, copy.path_response.is_some(), datagrams, observer);
+            let padded_bytes =
+                copy.path_response.map_or(0, |_| successor.take_padded_size(now_us, &copy, &self.token.settings));
+            successor.send(now_us, &copy, padded_bytes, datagrams, observer);
         }
 
         for link in &mut self.links {
@@ -288,9 +290,13 @@ impl Connections {
                 inputs: message.inputs.filter(|_| is_full),
                 ..*message
             };
-            let is_padded =
-                is_interrupted || !is_full || (is_primary && is_primary_silent) || link.path_challenge.is_some();
-            link.send(now_us, &message, is_padded, datagrams, observer);
+            let is_padded = is_interrupted
+                || !is_full
+                || (is_primary_silent && (is_primary || unreached_us >= HEDGE_TO_ALL_US))
+                || link.path_challenge.is_some();
+            let padded_bytes =
+                if is_padded { link.take_padded_size(now_us, &message, &self.token.settings) } else { 0 };
+            link.send(now_us, &message, padded_bytes, datagrams, observer);
             observer.on_acknowledgement_sent(link.address, round.frame_count);
             // A replica that has restarted cannot open the probe, and the return may be over before it can say so.
             if is_probe_due && !self.is_spectator && now_us >= link.last_received_us + INTERRUPTION_TIMEOUT_US {

@@ -31,6 +31,8 @@ const BUDGET_RETRY_US: u64 = 4000;
 const DOWNSTREAM_OVERHEAD_BYTES: usize = 52;
 /// A lost upstream datagram is reported in this many messages, in case some of them are lost too.
 const LOSS_REPORT_COUNT: u8 = 3;
+/// A client that lacks more entries is catching up, and a second stream would only congest its link.
+const MAX_HEDGE_LAG_COUNT: u32 = 48;
 
 /// What a connection may be sent now.
 pub(super) struct Offer<'a> {
@@ -59,6 +61,8 @@ pub(super) struct Connection {
     is_established: bool,
     wants_relay: bool,
     needs_answer: bool,
+    /// The stream began without a request, at an estimate of the client's length.
+    is_unsolicited: bool,
     replica_list_version: u8,
     /// When the newest message, or else the hello, arrived.
     last_received_us: u64,
@@ -94,6 +98,7 @@ impl Connection {
             is_established: false,
             wants_relay: false,
             needs_answer: false,
+            is_unsolicited: false,
             replica_list_version: 0,
             last_received_us: now_us,
             silent_from_us: 0,
@@ -144,7 +149,7 @@ impl Connection {
 
     /// Streams the entries from `start_index` on until `end_us`, although the client has not asked for them.
     pub fn start_stream(&mut self, now_us: u64, end_us: u64, start_index: u32) {
-        self.silent_from_us = end_us;
+        (self.silent_from_us, self.is_unsolicited) = (end_us, true);
         self.window.restart();
         let upstream = Upstream { acknowledged_length: start_index, ..Upstream::default() };
         self.window.handle_acknowledgement(now_us, &upstream, 0);
@@ -155,15 +160,22 @@ impl Connection {
         matches!(self.grant, Grant::Spectator { .. })
     }
 
+    /// Returns whether no recent request for entries has arrived.
+    #[inline]
+    pub fn is_silent(&self, now_us: u64) -> bool {
+        now_us >= self.silent_from_us
+    }
+
     #[inline]
     pub fn wants_entries(&self, now_us: u64) -> bool {
         let extra_us = if self.is_spectator() || self.silent_from_us == 0 { 0 } else { SILENT_STREAM_DURATION_US };
         now_us < self.silent_from_us + extra_us
     }
 
-    /// Returns whether an answer is due to a client that asks for entries, and has been sent at least `min_length`.
+    /// Returns whether an answer is due to a client that asks for entries, and has been sent most of `visible_length`.
     #[inline]
-    pub fn is_hedging(&self, now_us: u64, min_length: u32) -> bool {
+    pub fn is_hedging(&self, now_us: u64, visible_length: u32) -> bool {
+        let min_length = visible_length.saturating_sub(MAX_HEDGE_LAG_COUNT).max(1);
         self.needs_answer && now_us < self.silent_from_us && !self.window.has_due_entries(min_length)
     }
 
@@ -215,8 +227,9 @@ impl Connection {
     ) {
         let draw_challenge = || host.get_random() as u32;
         let is_new_path = self.path.handle_datagram(source, byte_count, upstream.path_response, draw_challenge);
-        if is_new_path || now_us >= self.silent_from_us {
+        if is_new_path || self.is_unsolicited || self.is_silent(now_us) {
             self.window.restart();
+            self.is_unsolicited = false;
         }
         self.window.handle_acknowledgement(
             now_us,
@@ -245,16 +258,25 @@ impl Connection {
     /// Sends at most one datagram, and returns when to try again if entries remain that time alone holds back.
     #[inline]
     pub fn send(&mut self, now_us: u64, offer: Offer, host: &mut impl Host) -> Option<u64> {
-        let Offer { status, log, visible_length, schedule } = offer;
+        let Offer { mut status, log, visible_length, schedule } = offer;
         let credit_bytes = self.path.get_credit_bytes().saturating_sub(DOWNSTREAM_OVERHEAD_BYTES);
-        let capacity_bytes = status.get_stream_capacity().min(credit_bytes);
-        let mut selection = self.window.select(now_us, log, visible_length, capacity_bytes);
-        if now_us >= self.silent_from_us {
+        let select_entries = |status: &Downstream| {
+            self.window.select(now_us, log, visible_length, status.get_stream_capacity().min(credit_bytes))
+        };
+        let mut selection = select_entries(&status);
+        // The largest entries do not fit beside the replica list, which then follows in a datagram of its own.
+        let mut deferred_replicas = None;
+        if selection.is_none() && status.replicas.is_some() {
+            deferred_replicas = status.replicas.take();
+            selection = select_entries(&status);
+        }
+        if self.is_silent(now_us) {
             selection.take_if(|span| span.kind != SpanKind::Live || now_us < self.last_sent_us + SILENT_INTERVAL_US);
         }
         let is_catch_up = selection.is_some_and(|span| span.kind != SpanKind::Live);
         let (class, interval_us) = match (self.is_spectator(), is_catch_up) {
             (true, true) => (Some(TrafficClass::Spectator), CATCH_UP_INTERVAL_US),
+            (true, false) if self.needs_answer => (Some(TrafficClass::Spectator), 0),
             (true, false) => (Some(TrafficClass::Spectator), SPECTATOR_INTERVAL_US),
             (false, true) => (Some(TrafficClass::CatchUp), CATCH_UP_INTERVAL_US),
             (false, false) => (None, 0),
@@ -276,6 +298,10 @@ impl Connection {
         if !std::mem::take(&mut self.needs_answer) && selection.is_none() {
             return retry_us;
         }
+        if selection.is_none() {
+            status.replicas = status.replicas.or(deferred_replicas.take());
+        }
+        self.needs_answer = deferred_replicas.is_some();
         let entries = match selection {
             Some(span) => log.get_hash(span.end).map(|hash| EntrySpan {
                 first_index: span.start,
@@ -308,7 +334,7 @@ impl Connection {
         self.last_sent_us = now_us;
         self.loss_report_count = self.loss_report_count.saturating_sub(1);
         selection.inspect(|span| self.window.handle_sent(now_us, log, span, sequence));
-        let has_more = selection.is_some() && self.window.has_due_entries(visible_length);
+        let has_more = selection.is_some() && self.has_work(visible_length);
         retry_us.or(has_more.then_some(now_us + CATCH_UP_INTERVAL_US))
     }
 

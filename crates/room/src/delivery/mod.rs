@@ -6,6 +6,7 @@ mod gap_repairs;
 mod path;
 mod send_window;
 mod spectators;
+mod takeover;
 #[cfg(test)]
 mod tests;
 
@@ -19,7 +20,7 @@ use framelog_replication::{Replica, Role};
 use self::connection::{Connection, Offer};
 pub use self::connection_table::CONNECTION_SERIAL_BITS;
 use self::connection_table::ConnectionTable;
-use self::spectators::SpectatorTakeover;
+use self::takeover::Takeover;
 use crate::Host;
 use crate::committed::CommittedLog;
 use crate::message::Sender;
@@ -32,8 +33,6 @@ use crate::timers::{Timer, Timers};
 const SPECTATOR_ROUND_US: u64 = 5_000;
 /// No stream outlasts its latest request by this long, at any tick rate.
 const ACTIVITY_TIMEOUT_US: u64 = 2_500_000;
-/// A player that lacks more entries is catching up, and a second stream would only congest its link.
-const MAX_HEDGE_LAG_COUNT: u32 = 48;
 
 /// What the room has for its clients.
 pub(crate) struct Feed<'a> {
@@ -89,9 +88,7 @@ pub(crate) struct Delivery {
     connections: ConnectionTable,
     /// Until this time some player wants entries from this replica, or an answer.
     players_active_until_us: Option<u64>,
-    /// The members' client addresses at the latest [`Self::announce_members`].
-    announced_addresses: Box<[SocketAddr]>,
-    spectator_takeover: SpectatorTakeover,
+    takeover: Takeover,
 }
 
 impl Delivery {
@@ -161,21 +158,20 @@ impl Delivery {
         self.players_active_until_us = self.players_active_until_us.max(Some(now_us + ACTIVITY_TIMEOUT_US));
     }
 
-    /// Sends every spectator the replica list if it has a new address. A spectator hears from one follower only, which
+    /// Sends every spectator the replica list if it has a new member. A spectator hears from one follower only, which
     /// may be the one that leaves, and the other servers that it knows may follow within a moment.
     pub fn announce_members(&mut self, now_us: u64, replica: &Replica, timers: &mut Timers) {
-        let addresses = || replica.get_members().map(|member| member.client_address);
-        if addresses().any(|address| !self.announced_addresses.contains(&address)) {
-            self.announced_addresses = addresses().collect();
+        if self.takeover.has_new_member(replica) {
+            self.take_over_clients(now_us, timers);
+            self.takeover.record_members(now_us, replica);
             self.connections.get_spectators().for_each(Connection::request_answer);
-            self.take_over_spectators(now_us, timers);
         }
     }
 
-    /// Streams to all spectators for a while, because the replica that serves them may have failed or be leaving.
-    pub fn take_over_spectators(&mut self, now_us: u64, timers: &mut Timers) {
+    /// Streams to idle clients for a while, because the replica that serves them may have failed or be leaving.
+    pub fn take_over_clients(&mut self, now_us: u64, timers: &mut Timers) {
+        self.players_active_until_us = self.players_active_until_us.max(Some(self.takeover.start_streams(now_us)));
         if self.connections.get_spectators().next().is_some() {
-            self.spectator_takeover = SpectatorTakeover::new(now_us);
             timers.set_earlier(Timer::SpectatorDelivery, now_us);
         }
     }
@@ -211,11 +207,14 @@ impl Delivery {
         let deliverable_length = feed.committed.get_deliverable_length();
         let mut deadline_us = None;
         for connection in self.connections.get_players() {
+            self.takeover
+                .start_stream_if_due(now_us, connection, (feed.replica, feed.committed), || deliverable_length);
             // A follower's answer to a hedge carries the newest entries, so frames flow before a relay is set up.
             let is_streaming = connection.wants_entries(now_us)
                 && (feed.serves_players
                     || connection.wants_relay()
-                    || connection.is_hedging(now_us, deliverable_length.saturating_sub(MAX_HEDGE_LAG_COUNT).max(1)));
+                    || self.takeover.serves_all_clients(now_us)
+                    || connection.is_hedging(now_us, deliverable_length));
             let streamed_length = if is_streaming { deliverable_length } else { 0 };
             if !connection.has_work(streamed_length) {
                 continue;
@@ -244,11 +243,12 @@ impl Delivery {
             let Grant::Spectator { delay_ms } = connection.get_grant() else { continue };
             let get_visible_length =
                 || spectators::get_visible_length(now_us, feed.committed, feed.replica.get_stable_length(), delay_ms);
-            if !feed.replica.is_leader() && self.spectator_takeover.is_stream_due(now_us, connection) {
-                self.spectator_takeover.start_stream(now_us, connection, feed.committed, get_visible_length());
-            }
+            self.takeover.start_stream_if_due(now_us, connection, (feed.replica, feed.committed), get_visible_length);
             let next_round_us = connection.wants_entries(now_us).then_some(now_us + SPECTATOR_ROUND_US);
-            let is_streaming = next_round_us.is_some() && feed.serves_spectators;
+            let is_streaming = next_round_us.is_some()
+                && (feed.serves_spectators
+                    || self.takeover.serves_all_clients(now_us)
+                    || connection.is_hedging(now_us, get_visible_length()));
             let visible_length = if is_streaming { get_visible_length() } else { 0 };
             let mut retry_us = None;
             if connection.has_work(visible_length) {

@@ -7,7 +7,7 @@ use super::Room;
 use crate::Host;
 use crate::committed::LogChanges;
 use crate::delivery::Feed;
-use crate::progress::send_progress_report;
+use crate::progress::{assume_schedule, send_progress_report};
 use crate::release::release_committed_entries;
 use crate::role::{Ended, Leader, Role};
 use crate::sequencer::{Sequencer, SequencerContext};
@@ -31,7 +31,7 @@ impl Room {
     pub fn handle_liveness_change(&mut self, now_us: u64, host: &mut impl Host) {
         self.update_replica(now_us, host, |replica, host| replica.handle_liveness_change(now_us, host));
         if self.replica.get_members().any(|member| host.is_suspected(member.id)) {
-            self.delivery.take_over_spectators(now_us, &mut self.timers);
+            self.delivery.take_over_clients(now_us, &mut self.timers);
         }
     }
 
@@ -81,6 +81,7 @@ impl Room {
         let has_new_leadership = self.leadership.is_outdated(&self.replica);
         if has_new_leadership {
             self.leadership.update(now_us, &self.replica, host);
+            self.delivery.take_over_clients(now_us, &mut self.timers);
             if self.replica.is_leader() {
                 self.delivery.notify_players(now_us);
                 self.release.handle_takeover(now_us);
@@ -88,6 +89,7 @@ impl Room {
             if previous.is_some_and(|previous| previous.is_following()) {
                 // While there was another leader, that one recorded who was heard.
                 self.presence.take_unrecorded_seats();
+                self.schedule = self.schedule.or_else(|| assume_schedule(now_us, &self.committed, host));
             }
         }
         if has_new_leadership || self.committed.has_ended() != matches!(self.role, Role::Ended(_)) {
@@ -107,9 +109,7 @@ impl Room {
             self.status_version += 1;
             // A new member needs the schedule before it can take over without a rebase.
             self.timers.set(Timer::Progress, self.role.is_leader().then_some(now_us));
-            if !self.role.is_leader() {
-                self.delivery.announce_members(now_us, &self.replica, &mut self.timers);
-            }
+            self.delivery.announce_members(now_us, &self.replica, &mut self.timers);
         }
         self.presence.handle_log_changes(now_us, changes, &self.committed, &self.replica, &mut self.timers);
     }
