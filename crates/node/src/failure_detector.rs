@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 
 use crate::NodeCounters;
 use crate::peer_message::{Condition, Heartbeat};
-use crate::peer_transport::PeerTransport;
+use crate::peer_transport::{HEARTBEAT_INTERVAL_US, PeerTransport};
 use crate::suspicion_timeout::{MAX_SILENCE_US, SuspicionTimeout};
 
 /// The time that a newly monitored peer gets to start its echoes, besides the round trip of the most distant peer.
@@ -19,6 +19,10 @@ const FIRST_CONTACT_GRACE_US: u64 = 100_000;
 const ILL_HEALTH_MEMORY_US: u64 = 15_000_000;
 /// How long heartbeats continue after a room last named the peer, or the peer last asked for them.
 const INTEREST_TIMEOUT_US: u64 = 3_000_000;
+/// An added delay shows in full once heartbeats have had it for this many times its length.
+const ROUND_TRIP_RISE_DIVISOR: u64 = 5;
+/// The rise for each heartbeat of a burst.
+const MIN_ROUND_TRIP_RISE_US: u64 = 200;
 
 #[derive(Debug)]
 pub(crate) struct Peer {
@@ -48,6 +52,13 @@ impl Peer {
     /// Returns whether a local replica depends on the peer.
     pub fn is_monitored(&self, now_us: u64) -> bool {
         now_us < self.monitored_until_us
+    }
+
+    /// The estimate rises gradually and falls at once, so that only a lasting delay shows, and no stall of either node.
+    fn update_round_trip(&mut self, now_us: u64, sample_us: u64) {
+        let interval_us = now_us.saturating_sub(self.last_live_us).min(HEARTBEAT_INTERVAL_US);
+        let max_rise_us = (interval_us / ROUND_TRIP_RISE_DIVISOR).max(MIN_ROUND_TRIP_RISE_US);
+        self.round_trip_us = if self.has_echoed { sample_us.min(self.round_trip_us + max_rise_us) } else { sample_us };
     }
 
     pub fn is_available(&self) -> bool {
@@ -149,8 +160,7 @@ impl FailureDetector {
         }
         let Some(echo) = heartbeat.echo.filter(|echo| echo.boot_id == local.id.boot_id) else { return };
         let round_trip_us = ((now_us as u32).wrapping_sub(echo.clock_us) as i32).clamp(0, 1_000_000) as u64;
-        // It rises slowly and falls at once, so that only a lasting delay shows, and no stall of this node.
-        peer.round_trip_us = if peer.has_echoed { round_trip_us.min(peer.round_trip_us + 200) } else { round_trip_us };
+        peer.update_round_trip(now_us, round_trip_us);
         if peer.suspected_since_us.take().is_some() {
             // A peer that no room here depends on owes no heartbeats.
             let is_monitored = now_us < peer.monitored_until_us;
