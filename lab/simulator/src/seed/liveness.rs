@@ -108,7 +108,8 @@ impl Simulation {
         self.get_invariants_mut().coverage.add_count("fault.permanent_loss", 1);
         let kind = FaultKind::PowerLoss { restart_after_s: None, disk: DiskState::Intact, snapshot_age_s: None };
         let lost_server = servers.swap_remove(random.draw_index(servers.len()));
-        self.plan.inject_fault(self.now_us, &create_fault(kind.clone(), None), vec![lost_server], None);
+        let loss = Fault { expect: Expectation::Failover, ..create_fault(kind.clone(), None) };
+        self.plan.inject_fault(self.now_us, &loss, vec![lost_server], None);
         let down_us = 20_000 + random.draw_below(300_000);
         if restarts_second_server {
             let fault = create_fault(kind, Some(down_us as f64 / 1e6));
