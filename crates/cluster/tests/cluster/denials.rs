@@ -1,5 +1,7 @@
 //! When the room API may answer that a room does not exist.
 
+mod exhaustive;
+
 use framelog_cluster::{ApiError, ApiRequest, ApiResponse, UnavailableReason};
 use framelog_protocol::RoomId;
 
