@@ -11,6 +11,7 @@ use rand::{Rng, SeedableRng};
 use self::client_queue::ClientQueue;
 use crate::failure_detector::FailureDetector;
 use crate::health::Health;
+use crate::outage_detector::OutageDetector;
 use crate::peer_message::PeerMessage;
 use crate::peer_transport::PeerTransport;
 use crate::tick_phases::TickPhases;
@@ -24,8 +25,6 @@ const BACKGROUND_DATAGRAMS_PER_ROOM_S: u64 = 50;
 const MIN_BUDGET_ROOM_COUNT: u64 = 100;
 /// A restart voids every connection at once. This covers a full node's: three replicas of four players per led room.
 const NOTICE_BURST_US: u64 = 250_000;
-/// Players who fall silent at a higher rate share an outage, and waiting for each would delay all their roommates.
-const SPIKE_WAITS_PER_S: u64 = 100;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Delivery {
@@ -62,7 +61,7 @@ pub(crate) struct Context {
     client_catch_up_budget: TokenBucket,
     spectator_budget: TokenBucket,
     notice_budget: TokenBucket,
-    spike_budget: TokenBucket,
+    outage_detector: OutageDetector,
 }
 
 impl Context {
@@ -90,7 +89,7 @@ impl Context {
             prefix_budget: TokenBucket::new(room_count * REPLICA_CATCH_UP_BYTES_PER_ROOM_S),
             client_catch_up_budget: TokenBucket::new(room_count * BACKGROUND_DATAGRAMS_PER_ROOM_S),
             notice_budget: TokenBucket::with_burst(room_count * BACKGROUND_DATAGRAMS_PER_ROOM_S, NOTICE_BURST_US),
-            spike_budget: TokenBucket::new(SPIKE_WAITS_PER_S),
+            outage_detector: OutageDetector::default(),
             spectator_budget: TokenBucket::new(room_count * BACKGROUND_DATAGRAMS_PER_ROOM_S),
         }
     }
@@ -215,8 +214,12 @@ impl framelog_room::Host for RoomHost<'_> {
         self.context.detector.estimate_failover_us()
     }
 
-    fn take_spike_budget(&mut self) -> bool {
-        self.context.spike_budget.take(self.context.now_us, 1)
+    fn record_player_silence(&mut self) {
+        self.context.outage_detector.record_silence(self.context.now_us);
+    }
+
+    fn has_player_outage(&self) -> bool {
+        self.context.outage_detector.has_outage(self.context.now_us)
     }
 
     fn choose_tick_phase(&mut self, members: &[Member]) -> u32 {

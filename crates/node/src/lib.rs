@@ -10,6 +10,7 @@ mod link_ids;
 mod loss_estimator;
 mod metrics;
 mod node;
+mod outage_detector;
 mod pacing;
 #[cfg(test)]
 mod peer_link_tests;

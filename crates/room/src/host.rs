@@ -47,8 +47,11 @@ pub trait Host: framelog_replication::Host {
     /// Returns how long a successor would take to replace this node after a crash.
     fn estimate_failover_us(&self) -> u64;
 
-    /// Returns whether one more punctual player who falls silent may be waited for, and counts it if so.
-    fn take_spike_budget(&mut self) -> bool;
+    /// Counts a player who has fallen silent while a roommate is still heard.
+    fn record_player_silence(&mut self);
+
+    /// Returns whether so many players have just fallen silent that they must have disconnected together.
+    fn has_player_outage(&self) -> bool;
 
     /// Returns the tick phase for a new schedule on a replica set, below [`TICK_PHASE_COUNT`](crate::TICK_PHASE_COUNT).
     fn choose_tick_phase(&mut self, members: &[Member]) -> u32;

@@ -27,13 +27,14 @@ pub fn create_member(index: u8) -> Member {
     }
 }
 
-/// Records what a room sends. Its budgets never run out, except that it grants no wait for a spike.
+/// Records what a room sends. Its budgets never run out.
 pub struct TestHost {
     local: Member,
     random_state: u64,
     pub room_messages: Vec<Vec<u8>>,
     pub client_datagrams: DatagramQueue,
     pub counters: RoomCounters,
+    pub has_player_outage: bool,
 }
 
 impl framelog_replication::Host for TestHost {
@@ -104,8 +105,10 @@ impl crate::Host for TestHost {
         0
     }
 
-    fn take_spike_budget(&mut self) -> bool {
-        false
+    fn record_player_silence(&mut self) {}
+
+    fn has_player_outage(&self) -> bool {
+        self.has_player_outage
     }
 
     fn choose_tick_phase(&mut self, _: &[Member]) -> u32 {
@@ -130,7 +133,14 @@ pub fn encode_first_entry() -> Vec<u8> {
 /// Returns the leader of a new log, whose followers never answer.
 pub fn create_leader() -> (Replica, TestHost) {
     let (room_messages, client_datagrams, counters) = Default::default();
-    let mut host = TestHost { local: create_member(0), random_state: 0, room_messages, client_datagrams, counters };
+    let mut host = TestHost {
+        local: create_member(0),
+        random_state: 0,
+        room_messages,
+        client_datagrams,
+        counters,
+        has_player_outage: false,
+    };
     (Replica::create(0, [0, 1, 2].map(create_member), &encode_first_entry(), &mut host).unwrap(), host)
 }
 

@@ -2,6 +2,7 @@
 //!
 //! Waiting saves one player's input and deepens every roommate's rollback. A wait counts from the frame's due time, and
 //! ends at the first of three limits: the room's `max_wait_ms`, the roommates' slack, and the late player's budget.
+//! A player who disconnects together with many others of the node is not waited for.
 
 use framelog_protocol::{History, RoomSettings, SeatSet};
 
@@ -19,16 +20,24 @@ const STALL_GRACE_US: u64 = 75_000;
 /// A player's budget grows by this much with each frame, so it bounds the mean delay that one player can cause.
 const MEAN_WAIT_US: u64 = 12_000;
 /// The time in which an empty budget fills.
-const BUDGET_REFILL_US: u64 = 6_000_000;
+const BUDGET_REFILL_US: u64 = 12_000_000;
 
-/// Lateness beyond one lost datagram at 60 Hz is a spike or a disconnect.
-const SPIKE_THRESHOLD_US: u64 = 18_000;
-/// For this long after a player has recovered from a spike, its lateness is taken for another.
-const SPIKE_MEMORY_US: u64 = 60_000_000;
-/// The slack that roommates are assumed to have for such a player and for others. Otherwise one roommate on a slow link
-/// would turn everyone's jitter into missed inputs.
-const MIN_SPIKE_SLACK_US: u64 = 50_000;
-const MIN_SLACK_US: u64 = 10_000;
+/// Neither the slack nor a slow failover limits the wait for a link with delay spikes to less. Otherwise one roommate on
+/// a slow link would turn everyone's jitter into missed inputs.
+const MIN_WAIT_US: u64 = 50_000;
+
+/// How long a player has been awaited without a message.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Silence {
+    #[default]
+    None,
+    /// Up to one tick, which one lost datagram explains.
+    Short { since_us: u64 },
+    /// Longer, while a roommate was heard: a delay spike or a disconnect.
+    Isolated,
+    /// Longer, and no roommate was heard either, so closing the frame would help nobody.
+    RoomWide,
+}
 
 /// The waits for the seats of one token.
 #[derive(Clone, Copy, Debug, Default)]
@@ -36,19 +45,14 @@ struct PlayerWaits {
     seats: SeatSet,
     /// The value of [`get_accrued_budget_us`] at which the budget is full again.
     full_accrued_us: u64,
-    /// The due time of the first frame that was awaited since the player's latest message.
-    late_since_us: Option<u64>,
-    expects_spikes_until_us: u64,
-    /// Whether the node's budget allows a long wait for the current silence, once it has been asked.
-    has_spike_grant: Option<bool>,
+    silence: Silence,
+    /// Whether the player has returned from an isolated silence. Until then, one is more likely a disconnect.
+    has_spikes: bool,
 }
 
 impl PlayerWaits {
-    fn handle_message(&mut self, now_us: u64) {
-        self.has_spike_grant = None;
-        if self.late_since_us.take().is_some_and(|since_us| now_us > since_us + MIN_SLACK_US) {
-            self.expects_spikes_until_us = now_us + SPIKE_MEMORY_US;
-        }
+    fn handle_message(&mut self) {
+        self.has_spikes |= std::mem::take(&mut self.silence) == Silence::Isolated;
     }
 
     fn get_budget_us(&self, tail: &History) -> u64 {
@@ -62,30 +66,40 @@ impl PlayerWaits {
         budget_us.min((2 * tail.get_settings().get_frame_time_us(1) * budget_us).isqrt())
     }
 
-    /// Returns how long the frame after `tail` may wait for this player, whose input was expected at `expected_us`.
-    fn update_wait_us(
+    /// Returns how long the frame after `tail` may wait for this player.
+    fn get_wait_us(&self, now_us: u64, tail: &History, inputs: &Inputs, host: &impl Host) -> u64 {
+        let slack_us = inputs.get_roommate_tolerance_us(now_us, self.seats).unwrap_or(u64::MAX);
+        let min_wait_us =
+            if self.has_spikes { MIN_WAIT_US } else { MIN_WAIT_US.min(tail.get_settings().get_frame_time_us(1)) };
+        get_max_wait_us(tail.get_settings(), host.estimate_failover_us())
+            .min(slack_us.max(min_wait_us))
+            .min(self.get_affordable_wait_us(tail))
+    }
+
+    /// Classifies the silence of this awaited player once it has lasted a tick past `grace_end_us`. Until then it
+    /// returns the time at which it will have.
+    fn update_silence(
         &mut self,
-        (now_us, expected_us): (u64, u64),
+        (now_us, grace_end_us): (u64, u64),
         tail: &History,
         inputs: &Inputs,
         host: &mut impl Host,
-    ) -> u64 {
-        let expects_spikes = now_us < self.expects_spikes_until_us;
-        let min_slack_us = if expects_spikes { MIN_SPIKE_SLACK_US } else { MIN_SLACK_US };
-        let slack_us = inputs.get_roommate_tolerance_us(now_us, self.seats).unwrap_or(u64::MAX).max(min_slack_us);
-        let wait_us = get_max_wait_us(tail.get_settings(), host.estimate_failover_us())
-            .min(slack_us)
-            .min(self.get_affordable_wait_us(tail));
-        // When many punctual players fall silent together, they have disconnected.
-        let is_unexpected = !expects_spikes && wait_us > SPIKE_THRESHOLD_US;
-        if is_unexpected && now_us >= expected_us + SPIKE_THRESHOLD_US {
-            self.has_spike_grant.get_or_insert_with(|| host.take_spike_budget());
-        }
-        match self.has_spike_grant {
-            Some(false) => 0,
-            None if is_unexpected => SPIKE_THRESHOLD_US,
-            _ => wait_us,
-        }
+    ) -> Option<u64> {
+        let since_us = match self.silence {
+            Silence::None => now_us,
+            Silence::Short { since_us } => since_us,
+            Silence::Isolated | Silence::RoomWide => return None,
+        };
+        let end_us = since_us.max(grace_end_us) + tail.get_settings().get_frame_time_us(1);
+        self.silence = if now_us < end_us {
+            Silence::Short { since_us }
+        } else if inputs.get_arrivals(tail.get_frame_count() + 1).received.is_empty() {
+            Silence::RoomWide
+        } else {
+            host.record_player_silence();
+            Silence::Isolated
+        };
+        (now_us < end_us).then_some(end_us)
     }
 
     fn charge_wait(&mut self, wait_us: u64, tail: &History) {
@@ -106,7 +120,7 @@ fn get_max_delay_us(settings: &RoomSettings) -> u64 {
 
 /// Leaves `failover_us` for a crash at the end of the wait, unless that leaves too little for ordinary jitter.
 fn get_max_wait_us(settings: &RoomSettings, failover_us: u64) -> u64 {
-    let limit_us = get_max_delay_us(settings).saturating_sub(failover_us).max(MIN_SPIKE_SLACK_US);
+    let limit_us = get_max_delay_us(settings).saturating_sub(failover_us).max(MIN_WAIT_US);
     limit_us.min(u64::from(settings.max_wait_ms) * 1000)
 }
 
@@ -148,13 +162,10 @@ impl DeadlinePolicy {
 
     /// Notes that the player of `seats` was heard.
     #[inline]
-    pub fn handle_message(&mut self, now_us: u64, seats: SeatSet) {
+    pub fn handle_message(&mut self, seats: SeatSet) {
         if seats.is_subset(self.late_seats) {
             self.late_seats.0 &= !seats.0;
-            self.players
-                .iter_mut()
-                .filter(|player| player.seats == seats)
-                .for_each(|player| player.handle_message(now_us));
+            self.players.iter_mut().filter(|player| player.seats == seats).for_each(PlayerWaits::handle_message);
         }
     }
 
@@ -165,7 +176,7 @@ impl DeadlinePolicy {
         &mut self,
         (now_us, due_us): (u64, u64),
         tail: &History,
-        inputs: &Inputs,
+        inputs: &mut Inputs,
         awaited: SeatSet,
         host: &mut impl Host,
     ) -> Option<u64> {
@@ -175,13 +186,18 @@ impl DeadlinePolicy {
         self.late_seats.0 |= awaited.0;
         let latest_us = due_us + get_max_delay_us(tail.get_settings());
         let grace_end_us = self.takeover_grace_end_us.min(latest_us).max(self.stall_grace_end_us);
-        let mut deadline_us = None;
+        let (mut deadline_us, mut wake_us) = (0, u64::MAX);
         for player in self.players.iter_mut().filter(|player| player.seats.is_subset(awaited)) {
-            player.late_since_us.get_or_insert(due_us.max(grace_end_us));
-            let wait_us = player.update_wait_us((now_us, due_us.max(grace_end_us)), tail, inputs, host);
-            deadline_us = deadline_us.max(Some(grace_end_us.max(due_us + wait_us)));
+            wake_us =
+                wake_us.min(player.update_silence((now_us, grace_end_us), tail, inputs, host).unwrap_or(u64::MAX));
+            if player.silence == Silence::Isolated && host.has_player_outage() {
+                inputs.stop_awaiting(player.seats);
+            } else {
+                deadline_us =
+                    deadline_us.max(grace_end_us).max(due_us + player.get_wait_us(now_us, tail, inputs, host));
+            }
         }
-        let deadline_us = deadline_us.filter(|deadline_us| *deadline_us > now_us);
+        let deadline_us = (deadline_us > now_us).then_some(deadline_us.min(wake_us));
 
         if !awaited.is_empty() {
             self.charged_seats = awaited;

@@ -52,8 +52,8 @@ impl FrameCloser {
 
     /// Notes that the player of `seats` was heard.
     #[inline]
-    pub fn handle_message(&mut self, now_us: u64, seats: SeatSet) {
-        self.deadline_policy.handle_message(now_us, seats);
+    pub fn handle_message(&mut self, seats: SeatSet) {
+        self.deadline_policy.handle_message(seats);
     }
 
     /// Notes that the log takes no frames for now.

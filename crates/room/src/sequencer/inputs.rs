@@ -145,7 +145,7 @@ impl Inputs {
         self.players.iter().filter(is_roommate).map(|other| u64::from(other.wait_tolerance_2ms) * 2000).min()
     }
 
-    /// Keeps `seats`, which did not return in time from a pause, from being waited for again until they are heard.
+    /// Keeps `seats` from being waited for again until they are heard.
     pub(super) fn stop_awaiting(&mut self, seats: SeatSet) {
         self.players.iter_mut().for_each(|player| player.is_playing &= !player.seats.is_subset(seats));
     }

@@ -115,7 +115,7 @@ impl Sequencer {
         }
         if sender.is_holder(tail) {
             context.inputs.handle_upstream(context.now_us, tail, sender, upstream);
-            self.frames.handle_message(context.now_us, seats);
+            self.frames.handle_message(seats);
             // A client that has seen the last frame must not escape the comparison of its checksum.
             if upstream.is_leaving && !tail.has_all_frames() {
                 tail.propose(context.replica, Entry::Left { seats }, host);

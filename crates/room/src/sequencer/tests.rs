@@ -86,11 +86,23 @@ fn match_starts_with_the_last_claim_or_at_the_join_timeout() {
 }
 
 #[test]
-fn complete_frame_closes_at_once_and_a_late_input_is_awaited_for_its_budget() {
-    for (player_count, expected) in [(4, (0, Slot::Input(&[7]))), (3, (18_000, Slot::Missed(MissReason::Late)))] {
+fn complete_frame_closes_at_once_and_a_late_input_is_awaited_for_the_roommates_slack() {
+    for (player_count, expected) in [(4, (0, Slot::Input(&[7]))), (3, (100_000, Slot::Missed(MissReason::Late)))] {
         let mut fixture = Fixture::start_match();
         fixture.send_inputs(player_count);
         assert_eq!((fixture.run_until(|tail| tail.get_frame_count() == 1), fixture.get_tail().get_slot(3)), expected);
+    }
+}
+
+#[test]
+fn outage_ends_the_wait_for_a_silent_player_only_while_a_roommate_is_heard() {
+    for (has_player_outage, roommate_frame_count, expected_ms) in [(true, 2, 20), (true, 1, 100), (false, 2, 100)] {
+        let mut fixture = Fixture::start_match();
+        fixture.host.has_player_outage = has_player_outage;
+        fixture.send_inputs(3);
+        let inputs = Some(InputRuns { first_frame: roommate_frame_count - 1, bytes: &[3, 7] });
+        fixture.send(create_sender(0), Upstream { inputs, ..Upstream::default() });
+        assert_eq!(fixture.run_until(|tail| tail.get_frame_count() >= 1) / 1000, expected_ms);
     }
 }
 

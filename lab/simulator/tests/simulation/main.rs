@@ -7,6 +7,7 @@ mod gray_failures;
 mod history;
 mod loss_recovery;
 mod operations;
+mod outages;
 mod reconnects;
 mod recovery;
 mod redundancy;

@@ -1,0 +1,29 @@
+//! Many players fall silent together.
+
+use framelog_scenario::Scenario;
+use framelog_simulator::{RunOptions, run_scenario};
+
+use crate::assert_metric_at_most;
+
+#[test]
+fn mass_disconnect_of_links_with_earlier_spikes_delays_roommates_by_at_most_one_tick() {
+    let text = r#"
+        schema_version = 1
+        name = "outage"
+        seed = 7
+        warmup_s = 2
+        duration_s = 7
+        size.single_machine = { servers = 3, rooms = 120 }
+        infrastructure = { zones = 3, inter_zone_rtt_ms = 1, fsync_ms = 1 }
+        rooms = { probe_fraction = 1, load_curve = [[0, 1], [0.001, 0]] }
+        room_classes = [{ name = "brawl", share = 1, players = 4, tick_hz = 60, input_bytes = 8, input_changes_per_s = 10, match_length_s = 10, start_at_warmup = true }]
+        network_mix.probe = 1
+        profiles.probe.base_rtt_ms = 20
+        profiles.probe.spikes = [{ interval_s = 8, duration_ms = 32, mode = "hold" }]
+        client_events = [{ at_s = 2.5, kind = "outage", select = "players", fraction = 0.3, absence_s = 2.2 }]
+        "#;
+    let outcome = run_scenario(&Scenario::parse(text).unwrap(), &RunOptions::default(), |_, _| {}).unwrap();
+    assert_eq!(outcome.report.violation_count, 0, "{}", outcome.report);
+    assert_metric_at_most(&outcome, "roommate_p99_increase_ms", 17.0);
+    assert_metric_at_most(&outcome, "probe_freeze_share_max", 0.0);
+}
