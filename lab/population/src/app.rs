@@ -240,7 +240,10 @@ impl App {
                     };
                     (ClientEvent::Refused { reason }, Some(Outcome::Refused(reason)))
                 }
-                Event::Failed(_) => (ClientEvent::Aborted, Some(Outcome::Aborted)),
+                Event::Failed(error) => {
+                    tracing::debug!(%error, "a session failed");
+                    (ClientEvent::Aborted, Some(Outcome::Aborted))
+                }
                 _ => continue,
             };
             log.record(client_event);

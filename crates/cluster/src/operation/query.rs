@@ -104,6 +104,10 @@ impl RoomQuery {
         if !(reply_count >= 2 && node_ids.len() >= 3 || round.is_settled(context, timeout_us)) {
             return None;
         }
+        if self.kind == QueryKind::Locate {
+            // A drain hands over only once no client needs its replicas, so the search need not wait for that node.
+            node_ids.retain(|&node_id| !view.get_entry(node_id).is_some_and(|entry| entry.has_handed_over));
+        }
         let entries = node_ids.iter().filter_map(|&node_id| view.get_entry(node_id));
         let holders: Vec<Member> = entries.filter(|e| e.state != NodeState::Down).map(|entry| *entry.member).collect();
         let is_exhaustive = complete_reply_count >= 2 && !is_view_outdated && holders.len() == node_ids.len();

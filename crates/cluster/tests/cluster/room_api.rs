@@ -59,6 +59,22 @@ fn an_ended_room_is_located_after_its_holders_have_restarted() {
 }
 
 #[test]
+fn an_ended_room_is_archived_once_its_replicas_have_handed_over() {
+    let mut network = Network::new(31).with_servers(6);
+    let room_id = create_ended_room(&mut network).room_id;
+    let indices = network.world.rooms[&room_id].members.map(|member| get_node_index(&member));
+    let other_index = (0..6).find(|index| !indices.contains(index)).unwrap();
+    indices.iter().for_each(|index| network.call_node(*index, |cluster, _, _| cluster.begin_drain()));
+    network.run_for_ms(2000);
+    for index in indices {
+        network.call_node(index, |cluster, now_us, host| cluster.leave(now_us, host, true));
+        network.stop_node(index);
+    }
+    network.run_for_ms(3000);
+    assert_eq!(locate_room(&mut network, other_index, room_id), RoomLocation::Archived);
+}
+
+#[test]
 fn every_server_inspects_locates_and_ends_any_room() {
     let mut network = Network::new(30).with_servers(12);
     network.loss_probability = 0.05;

@@ -16,6 +16,8 @@ const MUST_ACCEPT_US: u64 = 19_500_000;
 const MUST_REFUSE_US: u64 = 21_000_000;
 /// A failover may stop the reconnect timer for as long as it may stall the room.
 const FAILOVER_ALLOWANCE_US: u64 = 300_000;
+/// A probe, a handshake with a restarted replica and a request for entries, at 300 ms of round trip.
+const RECONNECT_US: u64 = 1_000_000;
 /// An ended room stays readable at least this long.
 const ENDED_ROOM_RETENTION_US: u64 = 60_000_000;
 /// A client that the run stops sooner than this after its attempt or return is not owed an answer.
@@ -74,15 +76,16 @@ impl LivenessChecker<'_> {
         client.iter_absence_times(self.room.get_client_end_us(client), None)
     }
 
-    /// Returns for how long the client's downlink had been down at its end. An outage that was due during another one
-    /// starts 1 µs after that has ended.
+    /// Returns the duration of the client's last downlink outage, unless the client had the time to reconnect after it.
+    /// An outage that was due during another one starts 1 µs after that has ended.
     fn get_final_downlink_outage_us(&self, client: &ClientSummary) -> u64 {
         let end_us = self.room.get_client_end_us(client);
         let outages = client
             .iter_absence_times(end_us, Some(AbsenceKind::DownlinkDown))
             .map(|time| Interval::new(time.start_us, time.end_us + 1));
-        let receiving_times = Interval::new(self.room.lifetime.start_us, end_us).subtract(outages);
-        receiving_times.last().map_or(0, |time| end_us - time.end_us)
+        let mut receiving_times = Interval::new(self.room.lifetime.start_us, end_us).subtract(outages);
+        let reconnect = receiving_times.pop_if(|time| time.end_us == end_us && time.get_duration_us() < RECONNECT_US);
+        receiving_times.last().map_or(0, |time| reconnect.map_or(end_us, |time| time.start_us) - time.end_us)
     }
 
     /// Returns whether a fault that may end rooms hit this one, and the room confirmed no input after its window.

@@ -491,6 +491,21 @@ fn a_client_may_give_up_after_downlink_outages_that_follow_each_other_at_once() 
 }
 
 #[test]
+fn a_long_downlink_outage_excuses_giving_up_only_until_a_reconnect_can_have_finished() {
+    for (reconnect_us, is_violation) in [(900_000, false), (1_100_000, true)] {
+        let mut run = create_run();
+        let last_us = run.rooms[0].find_receipt(FRAME_COUNT - 1).time_us;
+        run.rooms[0].stop_client(3, last_us, Some(ClientEvent::Aborted));
+        run.rooms[0].add_step(15 * SECOND_US, 3, ClientEvent::AbsenceStarted { kind: AbsenceKind::DownlinkDown });
+        run.rooms[0].add_step(last_us - reconnect_us, 3, ClientEvent::AbsenceEnded);
+        match is_violation {
+            true => assert_violation(&run, UnexplainedRoomLosses, "gave up"),
+            false => assert_clean(&run),
+        }
+    }
+}
+
+#[test]
 fn every_join_and_creation_request_needs_an_answer() {
     let mut run = create_run();
     let spectator = run.rooms[0].add_client(Role::Spectator);
