@@ -33,3 +33,18 @@ Only 1719293 fails at `402d2b3`. The other two were traced at the commits where 
   Going on from one log would fork in that execution. The generator had exceeded its own limit of one damaged disk.
 - **554461: closed.** A player's only hello in 23 s reached a server that the room had left, and the seat expired. That server cannot tell the hello from a replay,
   but the replicas can, so it now forwards the hello to them (replication-review.md).
+
+## The room API
+
+Only what the reachable servers have on their disks and receive is compared.
+
+| Case | The execution that must get the answer | The one in which it is wrong | What the servers see in both |
+|---|---|---|---|
+| 404 after a partition of over 5 h 25 min | Two servers are destroyed. Nobody ever creates the room | They are cut off at that instant, and create the room hours later | The same silence, and an id that nobody has published. Every room from before the partition has expired. Only never giving 404 again would close it |
+| 404 or a second room from three servers with empty disks | They are a new cluster | The rest of their cluster holds the room, out of reach | Three empty disks, and no other server |
+| A second room once every server that knew the key is unreachable | Those servers die, and then the key is sent for the first time | They bind the key and are cut off before they tell anyone, or the others restart | The same request, and no trace of its key. A key has no time or server in it |
+| A second room after two lost disks | Two servers lose their disks, and then the key is sent for the first time | They bind the key and commit entry 0 alone, and then lose their disks | Two empty disks, and no trace of the key |
+| A second room on the other side of a long partition | Most servers are destroyed, and the rest, or new ones, must create rooms | The majority runs, and has bound the key | Silence from the majority |
+
+A denial can wait until all that a failed server held has expired, and [now does](unconfirmed-nodes.md). A creation cannot: at the same 5 hours, two
+dead servers would refuse new matches, which is the service's job, to avoid a spare room that ends by itself.
