@@ -16,7 +16,7 @@ The model check has too few faults in its budgets for this.
 | Two running voters ask the witnesses too | Not built: one silent player would pause a room that has a running majority |
 | Number their epochs below those of any recovery after a restart | Not built: they must exceed a promise, which the third node need not know |
 | Drop the epoch when both other logs end in a lower one | Unsafe on paper: a deposed leader can give its uncommitted entry to the old disk |
-| **Drop it on learning that a lower epoch, which the log lacks, has committed** | Chosen |
+| **Drop it on learning that a lower epoch, which the log lacks, has committed** | Chosen first |
 
 Had the lower epoch committed first, one of the two running voters would have held its entry, and the better log would have carried
 it along. So it came later, and its witnesses had received nothing of the higher one. The truncation is not written: after a restart the same evidence causes it again.
@@ -26,6 +26,32 @@ its first append; on paper, so does a node that was paused just before its vote 
 vote requests name the log's newest recovery by rule 2 or 3, and a replica that has committed a newer one neither votes for that log nor follows it.
 Appends are unchanged. Such a replica polls the leader of an epoch that it has not promised before it follows, which costs it one round trip.
 
-**What remains.** If both B and C restart before either disk records the commit of their epoch, about one tick after its first frame, nobody has the
-evidence. Nor has a follower that the paused leader reaches in that tick. The players' objections then end the match; if they stay silent, it goes on without that tick's frames. Closing this needs the commit on disk
-before the first delivery, which was not built.
+**Nor was that.** Until a disk records the commit of the later epoch, about one tick after its first frame, nobody has the evidence. If B and C restarted in
+that tick, or A woke in it, that tick's frames were lost.
+
+## Making the numbers right
+
+**A wrong guess: one more sync closes it.** The plan was a second entry that records the commit on both disks before the first delivery. Two executions on paper defeat it.
+A can overwrite B between the two entries and commit with it, so C's evidence is false. And A may have *committed* its epoch with C's lost copy. It then needs no
+follower: it sends those entries to one player, who accepts 3 after promising 2, while a roommate gets epoch 2. No write on B or C prevents that fork.
+
+| Option (on paper, but for the last) | Result |
+|---|---|
+| Count a stored recovery entry as evidence, without its commit | False if the other node is a running voter of a configuration that the coordinator lacks. Leaves the fork |
+| Two running voters first tell one witness their epoch | Needs a timeout for rooms without connected players, and that is the hidden case |
+| Label such an epoch's entries for clients with the previous number | Closes the fork only, and needs a new stored field |
+| **Nodes take small steps, and only a number that the witnesses have recorded takes a large one** | Chosen |
+
+An attempt now raises the epoch by about 2^8. Once two nodes have promised it, the coordinator asks the witnesses to record a number with the next high half and 32 random
+bits, and only after all reports does any node promise that number. So every epoch on any disk lies a few small steps above one that the witnesses know, and the next
+large step exceeds it. The price is one more round trip between servers and one sync in each recovery by rule 3. The order fails only if two random numbers fall within those
+few steps of each other: about one chance in 2^24 for each hidden attempt.
+
+- A leader exceeds a player's epoch only if that session is a witness of every later recovery, so not while its claim is unstable.
+- A request is bound to the boots that had promised before it. Reading the code showed that a report could otherwise outlive the other node's restore from an old disk.
+- A third node that arrives after some players have reported completes rule 2 in the small epoch. Those players then make its leader start a higher one, after 250 ms.
+
+`a_hidden_epoch_replaces_no_frame_whenever_the_second_fault_strikes` tries both second faults at each of 30 ms, and
+`a_witness_discards_the_committed_entries_of_a_hidden_epoch` covers the fork. Both failed before, on virtual time. Neither was reproduced on real processes.
+
+The rule that drops epochs stays. It covers logs of earlier releases, and a player who makes a leader exceed an epoch and then does not report it, which is a lying witness.

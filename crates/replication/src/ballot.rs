@@ -2,11 +2,16 @@
 
 use framelog_protocol::{DecodeError, Reader, Writer};
 
+/// The low bits of an epoch, which a small step makes random.
+const SMALL_STEP_BITS: u32 = 8;
+/// The same for a large step.
+const LARGE_STEP_BITS: u32 = 32;
+
 /// Identifies one leader. Ballots compare by epoch, then by term.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ballot {
-    /// 0 until the first recovery. The high 32 bits count recovery attempts. The low 32 bits are random, because a
-    /// node with an old disk has forgotten its promises and could otherwise take part in one epoch twice.
+    /// 0 until the first recovery. Nodes raise it in small steps, and only a number that the witnesses have recorded
+    /// raises it by a large one. Each step has random bits, because an old disk has forgotten its promises.
     pub epoch: u64,
     /// The Raft term within the epoch. Term 0 belongs to the coordinator of the recovery that started the epoch.
     pub term: u32,
@@ -19,14 +24,26 @@ impl Ballot {
         Some(Self { epoch: self.epoch, term: self.term.checked_add(1)? })
     }
 
+    /// Returns the ballot of a recovery attempt that no witness has recorded.
     pub(crate) fn get_next_epoch(self, random: u64) -> Option<Self> {
-        let attempt = ((self.epoch >> 32) as u32).checked_add(1)?;
-        Some(Self { epoch: u64::from(attempt) << 32 | u64::from(random as u32), term: 0 })
+        self.raise_epoch(SMALL_STEP_BITS, random)
     }
 
-    /// Returns how many elections and recoveries lead from `earlier` to this ballot, not counting abandoned epochs' terms.
+    /// Returns the ballot that a recovery from two nodes asks the witnesses to record. It also exceeds the small steps
+    /// that an old disk hides from that recovery. See `journal/forgotten-epochs.md`.
+    pub(crate) fn get_next_witnessed_epoch(self, random: u64) -> Option<Self> {
+        self.raise_epoch(LARGE_STEP_BITS, random)
+    }
+
+    fn raise_epoch(self, random_bit_count: u32, random: u64) -> Option<Self> {
+        let mask = (1 << random_bit_count) - 1;
+        Some(Self { epoch: (self.epoch | mask).checked_add(1)? | random & mask, term: 0 })
+    }
+
+    /// Returns how many elections and small steps lead from `earlier` to this ballot, not counting abandoned epochs' terms.
     pub(crate) fn count_attempts_since(self, earlier: Self) -> u32 {
-        let recovery_count = ((self.epoch >> 32) as u32).saturating_sub((earlier.epoch >> 32) as u32);
+        let step_count = (self.epoch >> SMALL_STEP_BITS).saturating_sub(earlier.epoch >> SMALL_STEP_BITS);
+        let recovery_count = u32::try_from(step_count).unwrap_or(u32::MAX);
         let first_term = if self.epoch == earlier.epoch { earlier.term } else { 0 };
         recovery_count.saturating_add(self.term.saturating_sub(first_term))
     }

@@ -10,7 +10,7 @@ use framelog_replication::{HistoryCheck, Log, Replica, WitnessOutcome, WitnessRe
 use crate::Host;
 use crate::committed::CommittedLog;
 use crate::message::Sender;
-use crate::stable_prefix::{is_report_optional, select_reports};
+use crate::stable_prefix::{get_visible_length, is_report_optional, select_reports};
 
 /// How long a history check waits for silent seats: a probe interval and four round trips of a slow link.
 const HISTORY_CHECK_TIMEOUT_US: u64 = 750_000;
@@ -26,6 +26,14 @@ const MAX_EPOCH_LEAD: u64 = 4096 << 32;
 #[inline]
 pub(crate) fn is_epoch_ahead(upstream: &Upstream, replica: &Replica) -> bool {
     (1..=MAX_EPOCH_LEAD).contains(&upstream.epoch.saturating_sub(replica.get_ballot().epoch))
+}
+
+/// Returns whether every later recovery from two nodes asks the seated `sender`, and so learns the epoch that it reports.
+#[cold]
+pub(crate) fn is_witness(sender: Sender, replica: &Replica, committed: &CommittedLog) -> bool {
+    committed.get_history().is_some_and(|history| {
+        get_visible_length(replica, history, sender.seats, sender.session_id) >= committed.get_deliverable_length()
+    })
 }
 
 /// Returns whether the witness has entries that `log` lacks. It is false while that part of the log is not loaded.

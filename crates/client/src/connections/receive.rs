@@ -58,7 +58,9 @@ impl Connections {
                 }
                 let sent_us = lost_count.and_then(|_| self.handle_status(now_us, index, &message));
                 if message.epoch < self.epoch {
-                    message = Downstream::default();
+                    // The recorded epoch may never begin, and no leader exceeds it for a session that it refuses.
+                    let is_current = self.leader.is_none() && message.role != ReplicaRole::Leaderless;
+                    message = Downstream { refusal: message.refusal.filter(|_| is_current), ..Downstream::default() };
                 }
                 Some(Received { message, sent_us, lost_count: lost_count.unwrap_or(0) })
             }

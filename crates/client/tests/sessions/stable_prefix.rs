@@ -156,6 +156,26 @@ fn a_session_whose_claim_is_uncommitted_does_not_report_for_its_seat_alone() {
 }
 
 #[test]
+fn a_session_that_has_recorded_an_epoch_that_never_began_gets_its_refusal() {
+    let mut world = World::with_room(SETTINGS, Vec::new());
+    world.is_running[2] = false;
+    (0..2).for_each(|node| world.restart_node(node));
+    // The unclaimed seats block this recovery.
+    world.add_player(&world.get_token(0), SessionConfig::default());
+    world.run_for_ms(3000);
+    world.players[0].set_link_up(false);
+    world.is_running[2] = true;
+    world.run_for_ms(30_000);
+    world.players[0].set_link_up(true);
+    world.run_for_ms(3000);
+    let state = world.players[0].session.get_state();
+    assert!(
+        matches!(state, framelog_client::SessionState::Failed(framelog_client::SessionError::Refused(_))),
+        "{state:?}"
+    );
+}
+
+#[test]
 fn a_relaunched_app_gets_the_end_from_two_restarted_servers() {
     let (mut world, [dead, first, second]) = start_match(1);
     world.players[0].set_link_up(false);

@@ -6,7 +6,7 @@
 use arrayvec::ArrayVec;
 use framelog_protocol::Member;
 
-use super::recovery::RecoveryPhase;
+use super::recovery::{RecoveryPhase, WitnessRequest};
 use super::voting::GrantedVote;
 use super::{Replica, RoleState};
 use crate::configuration::Configuration;
@@ -51,6 +51,7 @@ pub(super) enum DeferralReason {
 pub(super) struct Candidate {
     pub state: CandidateState,
     pub vote: Option<GrantedVote>,
+    pub witness_request: Option<WitnessRequest>,
     /// The latest status of each live node, in the order of node ids.
     answers: Vec<Answer>,
     next_round: Deadline,
@@ -63,6 +64,7 @@ impl Candidate {
         Box::new(Self {
             state,
             vote: None,
+            witness_request: None,
             answers: Vec::new(),
             next_round: Deadline::after(first_round_us, 0),
             retries: Retries::default(),
@@ -80,6 +82,12 @@ impl Candidate {
 
     pub fn is_deferral_over(&self) -> bool {
         self.deferral == Deferral::Over
+    }
+
+    /// Schedules the first repetition of new vote requests.
+    pub fn restart_rounds(&mut self, now_us: u64) {
+        self.retries = Retries::default();
+        self.next_round = Deadline::after(now_us, self.retries.take_interval_us());
     }
 
     pub fn add_answer(&mut self, answer: Answer) {
@@ -249,8 +257,7 @@ impl Replica {
         let ballot =
             if is_election { highest_ballot.get_next_term() } else { highest_ballot.get_next_epoch(host.get_random()) };
         if let Some(ballot) = ballot {
-            candidate.retries = Retries::default();
-            candidate.next_round = Deadline::after(now_us, candidate.retries.take_interval_us());
+            candidate.restart_rounds(now_us);
             self.start_campaign(ballot, false, host);
         }
     }
@@ -262,7 +269,7 @@ impl Replica {
         self.start_campaign(ballot, true, host);
     }
 
-    fn start_campaign(&mut self, ballot: Ballot, is_transfer: bool, host: &mut impl Host) {
+    pub(super) fn start_campaign(&mut self, ballot: Ballot, is_transfer: bool, host: &mut impl Host) {
         self.raise_ballot(ballot, host);
         self.voted_for = Some(host.get_local().id);
         let candidate = self.get_candidate();

@@ -1,4 +1,5 @@
-//! Keeps an epoch that an old disk has hidden from replacing a later one with a lower number.
+//! Keeps an epoch that an old disk has hidden from replacing a later one with a lower number. The steps of
+//! [`Ballot::epoch`] prevent that order, unless the hidden epoch answered a player who then does not report it.
 //!
 //! A log's *restart epoch* is that of its newest recovery by rule 2 or 3, or 0. Those rise with time, so a log whose
 //! restart epoch is below a committed one is obsolete, whatever its ballot.
@@ -21,15 +22,15 @@ impl Replica {
     /// Returns whether the leader of `ballot` must show by a status that its log is not obsolete.
     #[inline]
     pub(super) fn needs_leader_status(&self, ballot: Ballot) -> bool {
-        ballot.epoch > self.state.ballot.epoch && ballot.epoch != self.verified_epoch && self.is_obsolete_log(0)
+        ballot.epoch > self.state.ballot.epoch && {
+            let leader = self.verified_leader.filter(|(epoch, _)| *epoch == ballot.epoch);
+            self.is_obsolete_log(leader.map_or(0, |(_, restart_epoch)| restart_epoch))
+        }
     }
 
     pub(super) fn compare_epochs(&mut self, now_us: u64, status: &Status, host: &mut impl Host) {
-        if status.activity == Activity::Leading
-            && self.needs_leader_status(status.ballot)
-            && !self.is_obsolete_log(status.restart_epoch)
-        {
-            self.verified_epoch = status.ballot.epoch;
+        if status.activity == Activity::Leading && self.needs_leader_status(status.ballot) {
+            self.verified_leader = Some((status.ballot.epoch, status.restart_epoch));
         }
         // A tombstone has only the second of these, and a leader gives its peers only the first.
         self.discard_forgotten_epochs(now_us, status.committed_restart_epoch, host);

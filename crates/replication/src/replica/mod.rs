@@ -84,8 +84,10 @@ pub struct Replica {
     voted_for: Option<MemberId>,
     /// The highest ballot that another node or a witness has reported. This replica's next campaign exceeds it.
     highest_reported_ballot: Ballot,
-    /// The epoch of the latest leader whose status has shown that its log is not obsolete.
-    verified_epoch: u64,
+    /// The highest epoch that this replica has asked the witnesses to record. No ballot may derive from it before they have.
+    requested_epoch: u64,
+    /// The epoch of the latest leader whose status was needed, and the restart epoch of its log.
+    verified_leader: Option<(u64, u64)>,
     has_client_contact: bool,
     former_members: Option<Box<FormerMembers>>,
     /// See [`Self::set_note`].
@@ -146,7 +148,8 @@ impl Replica {
             state,
             voted_for: None,
             highest_reported_ballot: Ballot::default(),
-            verified_epoch: 0,
+            requested_epoch: 0,
+            verified_leader: None,
             has_client_contact: false,
             former_members: None,
             notes,

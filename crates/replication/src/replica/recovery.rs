@@ -2,12 +2,12 @@
 //!
 //! The room layer collects the players' reports. The recovery entry gives every node that promised its current boot id.
 
-use framelog_protocol::{Member, NodeId};
+use framelog_protocol::{Member, MemberId, NodeId};
 
 use super::candidate::{CandidateState, DeferralReason};
 use super::{Replica, RoleState};
 use crate::ballot::Position;
-use crate::quorum::Quorum;
+use crate::quorum::{Answer, Quorum};
 use crate::segment::Control;
 use crate::status::Activity;
 use crate::{Ballot, Host, Log, RecoveryRule};
@@ -60,11 +60,22 @@ pub struct HistoryCheck {
     pub is_disk_lost: bool,
 }
 
+/// What a recovery from two nodes has asked of the witnesses.
+#[derive(Clone, Debug, Hash)]
+pub(super) struct WitnessRequest {
+    /// The ballot in which the recovery completes.
+    ballot: Ballot,
+    /// The other members that had promised before the request. The reports hold only for these boots: a later one may
+    /// have forgotten an epoch in which a witness received more entries.
+    voter_ids: Vec<MemberId>,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum RecoveryPhase {
     CollectingPromises,
     /// Two nodes have promised the epoch. The third node or the witnesses complete the recovery.
     AwaitingWitnesses,
+    /// The witnesses have confirmed the log, and the same nodes now promise the epoch that the witnesses recorded.
     Witnessed,
     /// All three nodes have promised the epoch. The players have the opportunity to report entries that the log lacks.
     CheckingHistory(HistoryCheck),
@@ -124,7 +135,19 @@ impl Replica {
         if self.is_recovery_vetoed() {
             return self.back_off(now_us, host);
         }
-        let phase = phase.get_next(self.count_votes(host), self.get_candidate().is_deferral_over());
+        let quorum = self.count_votes(host);
+        if phase == RecoveryPhase::Witnessed {
+            if !self.is_request_supported(|_| true) {
+                return self.back_off(now_us, host);
+            }
+            if quorum.is_none() || !self.is_request_supported(|answer| answer.has_voted) {
+                return;
+            }
+        }
+        let phase = phase.get_next(quorum, self.get_candidate().is_deferral_over());
+        if phase == RecoveryPhase::AwaitingWitnesses && !self.is_request_supported(|answer| answer.has_voted) {
+            self.renew_witness_request(host);
+        }
         let RecoveryPhase::Complete(rule) = phase else { return self.set_recovery_phase(phase) };
         let voters = self.get_answers().iter().filter(|answer| answer.has_voted).map(|answer| answer.member);
         let voters: Vec<Member> = voters.chain([*host.get_local()]).collect();
@@ -135,6 +158,26 @@ impl Replica {
             Control { ballot: self.state.ballot, configuration, recovery_rule: Some(rule) },
             host,
         );
+    }
+
+    fn find_witness_request(&self) -> Option<&WitnessRequest> {
+        if let RoleState::Candidate(candidate) = &self.role { candidate.witness_request.as_ref() } else { None }
+    }
+
+    /// Returns whether there is a request for witnesses, each of whose voters has an answer that satisfies `predicate`.
+    fn is_request_supported(&self, predicate: impl Fn(&Answer) -> bool) -> bool {
+        let has_answer =
+            |id: &MemberId| self.get_answers().iter().any(|answer| answer.member.id == *id && predicate(answer));
+        self.find_witness_request().is_some_and(|request| request.voter_ids.iter().all(has_answer))
+    }
+
+    fn renew_witness_request(&mut self, host: &mut impl Host) {
+        let epoch = self.requested_epoch.max(self.state.ballot.epoch);
+        let ballot = Ballot { epoch, term: 0 }.get_next_witnessed_epoch(host.get_random());
+        let voters = self.get_answers().iter().filter(|answer| answer.has_voted);
+        let voter_ids = voters.map(|answer| answer.member.id).collect();
+        self.requested_epoch = ballot.map_or(epoch, |ballot| ballot.epoch);
+        self.get_candidate().witness_request = ballot.map(|ballot| WitnessRequest { ballot, voter_ids });
     }
 
     fn get_recovery_phase(&self) -> Option<RecoveryPhase> {
@@ -160,10 +203,13 @@ impl Replica {
     /// [`Self::get_history_check`] returns a value.
     ///
     /// The witnesses are all seats that have not left or expired within the commit length, each on every session that
-    /// may hold it. Two nodes have already promised the epoch, so no lower one can resume.
+    /// may hold it. Two nodes have already promised an epoch, so no earlier one can resume.
     pub fn get_witness_request(&self) -> Option<u64> {
-        matches!(self.get_recovery_phase()?, RecoveryPhase::AwaitingWitnesses | RecoveryPhase::CheckingHistory(_))
-            .then_some(self.state.ballot.epoch)
+        match self.get_recovery_phase()? {
+            RecoveryPhase::AwaitingWitnesses => self.find_witness_request().map(|request| request.ballot.epoch),
+            RecoveryPhase::CheckingHistory(_) => Some(self.state.ballot.epoch),
+            _ => None,
+        }
     }
 
     /// Returns a value while a recovery by all nodes waits for [`Self::finish_history_check`].
@@ -205,7 +251,9 @@ impl Replica {
         reports: &[WitnessReport],
         host: &mut impl Host,
     ) -> WitnessOutcome {
-        if self.get_recovery_phase() != Some(RecoveryPhase::AwaitingWitnesses) || epoch != self.state.ballot.epoch {
+        if self.get_recovery_phase() != Some(RecoveryPhase::AwaitingWitnesses)
+            || self.get_witness_request() != Some(epoch)
+        {
             return WitnessOutcome::Superseded;
         }
         if !self.load_reported_entries(reports, host) {
@@ -220,17 +268,20 @@ impl Replica {
             self.back_off(now_us, host);
             return WitnessOutcome::Superseded;
         }
+        self.get_candidate().restart_rounds(now_us);
+        self.start_campaign(Ballot { epoch, term: 0 }, false, host);
         self.set_recovery_phase(RecoveryPhase::Witnessed);
         self.advance(now_us, host);
         WitnessOutcome::Accepted
     }
 
-    /// Makes a leader start an epoch above `epoch`, which a player has promised to a recovery that failed. Returns
+    /// Makes a leader start an epoch above `epoch`, which a witness has promised to a recovery that failed. Returns
     /// whether it does: not within 250 ms of taking over, which bounds the pauses that a player can cause.
     ///
     /// Former members that missed their removal ask for witnesses although the room goes on without them.
     pub fn exceed_epoch(&mut self, now_us: u64, epoch: u64, host: &mut impl Host) -> bool {
         let is_allowed = epoch > self.state.ballot.epoch
+            && self.is_current_leader()
             && matches!(&self.role, RoleState::Leader(leader) if leader.administration.epoch_change.is_due(now_us));
         let Some(ballot) = is_allowed.then(|| Ballot { epoch, term: 0 }.get_next_epoch(host.get_random())).flatten()
         else {

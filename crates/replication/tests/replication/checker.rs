@@ -53,7 +53,7 @@ impl Player {
 
     /// Returns whether testifying to `replica` would change anything.
     pub fn has_testimony(&self, replica: &Replica) -> bool {
-        self.highest_epoch < replica.get_ballot().epoch
+        Some(self.highest_epoch) < replica.get_witness_request()
             || replica.get_log().get_hash(self.length) == Some(self.chain_hash)
     }
 

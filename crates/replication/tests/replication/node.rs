@@ -123,7 +123,7 @@ impl Host for TestHost {
             *seed = SmallRng::seed_from_u64(*seed).random();
             return *seed;
         }
-        u64::from(u32::MAX) - (self.local.id.boot_id.0 * 8 + get_node_index(self.local.id) as u64) * 1009
+        u64::from(u32::MAX) - (self.local.id.boot_id.0 * 8 + get_node_index(self.local.id) as u64) * 1_000_003
     }
 }
 

@@ -126,7 +126,7 @@ impl Sessions {
     pub fn submit_reports(&mut self, world: &mut World, node: usize) {
         world.call(node, |replica, now_us, host| {
             let reports = self.collect_reports(replica)?;
-            Some(replica.submit_witness_reports(now_us, replica.get_ballot().epoch, &reports, host))
+            Some(replica.submit_witness_reports(now_us, replica.get_witness_request()?, &reports, host))
         });
     }
 }

@@ -9,7 +9,7 @@ use crate::Host;
 use crate::delivery::Received;
 use crate::message::{RoomMessage, Sender};
 use crate::presence::{Access, Arrival};
-use crate::recovery::is_epoch_ahead;
+use crate::recovery::{is_epoch_ahead, is_witness};
 use crate::role::Role;
 use crate::stable_prefix;
 use crate::timers::Timer;
@@ -141,7 +141,11 @@ impl Room {
         if relay_id.is_none() {
             self.presence.handle_contact(arrival, sender.seats, &self.committed, &mut self.timers);
         }
-        if is_epoch_ahead(upstream, &self.replica) && self.replica.exceed_epoch(now_us, upstream.epoch, host) {
+        if is_epoch_ahead(upstream, &self.replica)
+            && access == Access::Seated
+            && is_witness(sender, &self.replica, &self.committed)
+            && self.replica.exceed_epoch(now_us, upstream.epoch, host)
+        {
             self.follow_log(now_us, host);
             return true;
         }
