@@ -216,7 +216,11 @@ fn replica_that_learns_of_a_recovery_late_reports_the_true_age_of_a_return() {
             let mut world = run_without_node(delay_ms, 10_000);
             assert!(world.players[1].stats.first_receipt_us.is_some(), "no recovery without node {node_index}");
             world.is_running[node_index] = true;
-            assert_eq!(reconnect_after(&mut world, absence_ms - 10_150), expected_state, "node {node_index}");
+            assert_eq!(
+                reconnect_after(&mut world, absence_ms - 10_050 - delay_ms),
+                expected_state,
+                "node {node_index}"
+            );
         }
     }
 }

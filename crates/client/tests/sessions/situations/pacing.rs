@@ -93,6 +93,7 @@ fn rollbacks_of_a_slow_device_do_not_deepen_each_other() {
                 stats.max_rollback_frames
             );
             assert!(frames_per_s >= min_frames_per_s && stats.max_rollback_frames <= max_rollback_frames);
+            assert!(shift_us > 0 || stats.max_rollback_frames <= 7, "the limit on a symmetric link is 7 frames");
             assert_eq!(stats.missed_count, 0);
         }
     }
