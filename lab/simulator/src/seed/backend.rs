@@ -53,7 +53,7 @@ pub(crate) struct Backend {
     /// For each idempotency key, the room of its first successful request.
     keyed_rooms: Vec<Option<RoomId>>,
     /// For each key that has been sent, whether that was first done during the current sickness. Faults of several
-    /// servers can leave an earlier key in a state in which only "unavailable" is safe.
+    /// servers can leave an earlier key that never got a room in a state in which only "unavailable" is safe.
     sent_keys: BTreeMap<usize, bool>,
     created_rooms: BTreeSet<RoomId>,
     /// The history hash of each served result, and when it was first served.
@@ -117,6 +117,12 @@ impl Backend {
 
     pub fn queue_inspection(&mut self, room_id: RoomId) {
         self.queued_operations.push(Operation::Inspect(room_id));
+    }
+
+    /// Ends the rooms that were left open, and all later ones.
+    pub fn release_capacity(&mut self) {
+        self.keeps_rooms_open = false;
+        self.queued_operations.extend(self.created_rooms.iter().copied().map(Operation::End));
     }
 
     pub fn queue_creation(&mut self) {
@@ -185,8 +191,10 @@ impl Backend {
         let server = self.random.choose(if self.healthy_servers.is_empty() { servers } else { &self.healthy_servers });
         let request = match &mut operation {
             Operation::Create { key_index, must_succeed } => {
-                let is_current = key_index.is_none_or(|index| *self.sent_keys.entry(index).or_insert(true));
-                *must_succeed = is_current && !self.healthy_servers.is_empty();
+                let is_decidable = key_index.is_none_or(|index| {
+                    *self.sent_keys.entry(index).or_insert(true) || self.keyed_rooms[index].is_some()
+                });
+                *must_succeed = is_decidable && !self.healthy_servers.is_empty();
                 let join_timeout_ms = MAX_JOIN_TIMEOUT_MS;
                 ApiRequest::CreateRoom {
                     settings: RoomSettings::new(4, 60, 8).with_join_timeout_ms(join_timeout_ms).with_frame_limit(60),

@@ -3,6 +3,7 @@
 
 use framelog_scenario::{DiskState, Errno, Expectation, Fault, FaultDirection, FaultKind, FaultPeer, RandomStream};
 
+use super::backend::Backend;
 use super::faults::create_fault;
 use super::random::DrawExt;
 use super::stalls::Phases;
@@ -15,6 +16,8 @@ const REPAIR_TIMEOUT_US: u64 = 30_000_000;
 const DEATH_DURATION_US: u64 = 6_000_000;
 const MAX_DEATH_DELAY_US: u64 = 1_000_000;
 const DRAIN_TIMEOUT_US: u64 = 30_000_000;
+const MAX_BLOCKED_DRAIN_US: u64 = 10_000_000;
+const LEARNER_POLL_INTERVAL_US: u64 = 500;
 const READINESS_TIMEOUT_US: u64 = 30_000_000;
 const MAX_DEPLOYED_SERVER_COUNT: usize = 4;
 const MIN_SERVER_COUNT: usize = 3;
@@ -41,9 +44,13 @@ pub(super) enum GrayFailure {
     NoOutbound,
     SmallMtu,
     NoClientPath,
+    /// The server restarts, and advertises the client address of another.
+    WrongAddress,
+    /// The disk hangs just as the server becomes a learner.
+    HungLearner,
 }
 
-const GRAY_FAILURES: [(GrayFailure, &str); 8] = [
+const GRAY_FAILURES: [(GrayFailure, &str); 10] = [
     (GrayFailure::HungDisk, "episode.hung_disk"),
     (GrayFailure::FullDisk, "episode.full_disk"),
     (GrayFailure::CrashLoop, "episode.crash_loop"),
@@ -52,6 +59,8 @@ const GRAY_FAILURES: [(GrayFailure, &str); 8] = [
     (GrayFailure::NoOutbound, "episode.no_outbound"),
     (GrayFailure::SmallMtu, "episode.small_mtu"),
     (GrayFailure::NoClientPath, "episode.no_client_path"),
+    (GrayFailure::WrongAddress, "episode.wrong_address"),
+    (GrayFailure::HungLearner, "episode.hung_learner"),
 ];
 
 impl Episode {
@@ -76,6 +85,17 @@ impl Episode {
 
 fn create_power_loss() -> FaultKind {
     FaultKind::PowerLoss { restart_after_s: None, disk: DiskState::Intact, snapshot_age_s: None }
+}
+
+fn create_graceful_restart(disk: DiskState) -> FaultKind {
+    FaultKind::RollingRestart {
+        batch_fraction: None,
+        batch_interval_s: 0.0.into(),
+        grace_s: None,
+        restart_after_s: Some(0.05.into()),
+        disk,
+        snapshot_age_s: None,
+    }
 }
 
 impl Simulation {
@@ -106,6 +126,11 @@ impl Simulation {
         let result = match episode {
             Episode::Death => self.run_death(&servers, random, has_reliable_players),
             Episode::GrayFailure(gray_failure) => {
+                // The bootstrap address stands for a load balancer's, which would route around a faulty server.
+                servers.sort_by_key(|&server| self.servers[server].is_bootstrap_server());
+                if gray_failure == GrayFailure::HungLearner && servers.len() >= MIN_SERVER_COUNT + 2 {
+                    self.start_replacement(&mut servers)?;
+                }
                 self.run_gray_failure(gray_failure, &servers, random, has_reliable_players, phases)
             }
             Episode::ScaleIn => {
@@ -170,6 +195,29 @@ impl Simulation {
         self.run_checked(self.now_us.max(restart_us) + POLL_INTERVAL_US)
     }
 
+    /// Starts a graceful restart of the first of `servers` and removes it. Returns as soon as another one is a learner,
+    /// which then is the first, or else when the drain is complete.
+    fn start_replacement(&mut self, servers: &mut Vec<usize>) -> Result<(), String> {
+        let (draining_server, end_us) = (servers.remove(0), self.now_us + DRAIN_TIMEOUT_US);
+        self.inject_survivable_fault(create_graceful_restart(DiskState::Intact), 0, draining_server, None);
+        while self.now_us < end_us && !self.servers[draining_server].threads.is_empty() {
+            self.run_checked(self.now_us + LEARNER_POLL_INTERVAL_US)?;
+            if let Some(learner) = self.find_learner_server() {
+                servers.sort_by_key(|&server| server != learner);
+                self.get_invariants_mut().coverage.add_count("fault.hung_learner", 1);
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn find_learner_server(&self) -> Option<usize> {
+        let replicas = self.get_live_rooms().flat_map(|(room_id, _)| self.get_replicas(room_id));
+        let learners = replicas.filter_map(|(_, replica)| replica.get_replacement());
+        let mut servers = learners.map(|(_, learner)| learner.id.node_id.server_id.0 as usize);
+        servers.find(|&server| !self.servers[server].is_bootstrap_server())
+    }
+
     fn run_gray_failure(
         &mut self,
         gray_failure: GrayFailure,
@@ -181,14 +229,16 @@ impl Simulation {
         let (faulty_server, start_us) = (servers[0], self.now_us);
         let partition = |peer, direction| FaultKind::Partition { peer, direction };
         let kind = match gray_failure {
-            GrayFailure::HungDisk => FaultKind::SlowDisk { fsync_ms: (Episode::MAX_DURATION_S * 1e3).into() },
+            GrayFailure::HungDisk | GrayFailure::HungLearner => {
+                FaultKind::SlowDisk { fsync_ms: (Episode::MAX_DURATION_S * 1e3).into() }
+            }
             GrayFailure::FullDisk => FaultKind::DiskError {
                 errno: Errno::Enospc,
                 restart_after_s: Some(1.0.into()),
                 disk: DiskState::Intact,
                 snapshot_age_s: None,
             },
-            GrayFailure::CrashLoop => create_power_loss(),
+            GrayFailure::CrashLoop | GrayFailure::WrongAddress => create_power_loss(),
             GrayFailure::LostPeerLink => partition(FaultPeer::OtherServers, FaultDirection::Both),
             GrayFailure::NoInbound => partition(FaultPeer::OtherServers, FaultDirection::Inbound),
             GrayFailure::NoOutbound => partition(FaultPeer::OtherServers, FaultDirection::Outbound),
@@ -206,13 +256,17 @@ impl Simulation {
         }
         let death_us = self.now_us.max(start_us + REPAIR_TIMEOUT_US);
         let end_us = death_us + MAX_DEATH_DELAY_US + DEATH_DURATION_US;
-        self.inject_survivable_fault(kind, end_us - self.now_us, faulty_server, peer);
+        let has_wrong_address = gray_failure == GrayFailure::WrongAddress;
+        self.servers[faulty_server].advertised_server = has_wrong_address.then_some(servers[1]);
+        let duration_us = if has_wrong_address { POLL_INTERVAL_US } else { end_us - self.now_us };
+        self.inject_survivable_fault(kind, duration_us, faulty_server, peer);
         self.run_checked(death_us)?;
         self.set_healthy_servers(Vec::new());
         phases.begin_phase(self.now_us, "episode.death_after_sickness");
         self.run_death(&servers[1..], random, has_reliable_players)?;
         self.run_checked(self.now_us.max(end_us))?;
         phases.begin_phase(self.now_us, "episode.reboot_after_sickness");
+        self.servers[faulty_server].advertised_server = None;
         // The operator reboots the machine, which also ends a sync that is still hanging.
         self.inject_survivable_fault(create_power_loss(), POLL_INTERVAL_US, faulty_server, None);
         self.wait_until(READINESS_TIMEOUT_US, "the sick server does not restart", |simulation| {
@@ -237,6 +291,11 @@ impl Simulation {
             self.inject_survivable_fault(kind, 0, server, None);
             self.run_checked(self.now_us + random.draw_below(max_gap_us))?;
         }
+        if self.backend.as_ref().is_some_and(|backend| backend.keeps_rooms_open) {
+            // A drain may wait for capacity. It must lose nothing meanwhile, and complete once capacity is free.
+            self.run_checked(self.now_us + POLL_INTERVAL_US + random.draw_below(MAX_BLOCKED_DRAIN_US))?;
+            self.backend.iter_mut().for_each(Backend::release_capacity);
+        }
         self.wait_until(DRAIN_TIMEOUT_US, "the drains do not complete", |simulation| {
             servers.iter().all(|server| simulation.servers[*server].threads.is_empty())
         })
@@ -254,15 +313,7 @@ impl Simulation {
 
     fn run_empty_disk_deploy(&mut self, servers: &[usize]) -> Result<(), String> {
         for &server in servers.iter().take(MAX_DEPLOYED_SERVER_COUNT) {
-            let kind = FaultKind::RollingRestart {
-                batch_fraction: None,
-                batch_interval_s: 0.0.into(),
-                grace_s: None,
-                restart_after_s: Some(0.05.into()),
-                disk: DiskState::Empty,
-                snapshot_age_s: None,
-            };
-            self.inject_survivable_fault(kind, 0, server, None);
+            self.inject_survivable_fault(create_graceful_restart(DiskState::Empty), 0, server, None);
             let problem = format!("the drain of server {server} does not complete");
             self.wait_until(DRAIN_TIMEOUT_US, &problem, |simulation| simulation.servers[server].is_serving())?;
             self.wait_for_readiness(&[server])?;

@@ -4,7 +4,7 @@
 use framelog_protocol::{MAX_FRAME_INPUT_BYTES, MAX_INPUT_BYTES, MAX_SEAT_COUNT, MAX_TICK_HZ};
 use framelog_scenario::{InputModel, RandomStream, RoomClass};
 
-use super::episodes::Episode;
+use super::episodes::{Episode, GrayFailure};
 use super::random::{DrawExt, uniform};
 use super::shape::Shape;
 
@@ -55,9 +55,9 @@ impl Variation {
             ]),
         };
         if variation.is_at_capacity {
-            // Admission reserves capacity for one loss. These episodes take more away, and so need free servers.
+            // Repair (P24) and creation (P35) beside a gray failure are promised only while capacity is free.
             for episode in &mut variation.episodes {
-                if matches!(episode, Episode::ScaleIn | Episode::GrayFailure(_)) {
+                if matches!(episode, Episode::GrayFailure(_)) {
                     *episode = Episode::Death;
                 }
             }
@@ -113,6 +113,7 @@ impl Variation {
             match episode {
                 Episode::ScaleIn => size.servers = size.servers.max(random.choose(&[4, 6, 9])),
                 Episode::ScaleOut => size.spare_servers += random.choose(&[1, 3, 6]),
+                Episode::GrayFailure(GrayFailure::HungLearner) => size.servers = size.servers.max(5),
                 Episode::GrayFailure(_) => size.servers = size.servers.max(4),
                 Episode::Death | Episode::EmptyDiskDeploy => {}
             }
@@ -120,8 +121,8 @@ impl Variation {
         if self.episodes.contains(&Episode::ScaleIn) {
             // A server with an empty disk needs a seed address that the scale-in has not removed.
             shape.settings.seed_server_count = size.servers + size.spare_servers;
-            // A client whose token names only removed servers needs a bootstrap address.
-            shape.settings.bootstrap_server = Some(random.draw_index(size.servers));
+            // A relaunched app or a second session whose token names only removed servers needs a bootstrap address.
+            shape.settings.bootstrap_server = (!shape.has_reliable_players).then(|| random.draw_index(size.servers));
         }
         shape.thread_counts.resize(size.servers + size.spare_servers, 1);
     }

@@ -39,6 +39,7 @@ impl Server {
             exit: None,
             has_had_empty_disk: false,
             is_unaware_of_cluster: false,
+            advertised_server: None,
             usage: ServerUsage::default(),
             coverage: Coverage::default(),
             settings,
@@ -184,11 +185,12 @@ impl Server {
     fn create_node_config(&mut self, network: &Network, thread_index: usize) -> NodeConfig {
         let node_id = NodeId { server_id: ServerId(self.index as u32), thread_index: thread_index as u16 };
         let zone = format!("zone-{}", self.index % network.infrastructure.zones);
+        let advertised_server = self.advertised_server.unwrap_or(self.index);
         let local = Member {
             id: MemberId { node_id, boot_id: BootId(self.link.stream.draw_u64().max(1)) },
             zone: Zone::from(&zone).expect("the zone name is short"),
             peer_address: get_node_address(self.index, thread_index, SocketKind::Peer).into(),
-            client_address: get_node_address(self.index, thread_index, SocketKind::Client).into(),
+            client_address: get_node_address(advertised_server, thread_index, SocketKind::Client).into(),
         };
         let seed_servers = 0..self.settings.seed_server_count;
         let cluster = ClusterConfig {

@@ -87,6 +87,8 @@ pub(crate) struct Server {
     has_had_empty_disk: bool,
     /// It has had an empty disk, and since its last start without a member list has listed only servers like itself.
     pub is_unaware_of_cluster: bool,
+    /// The server whose client addresses the next process advertises by mistake.
+    pub advertised_server: Option<usize>,
     pub usage: ServerUsage,
     /// The counters of the processes that have ended.
     coverage: Coverage,

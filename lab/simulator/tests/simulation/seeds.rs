@@ -1,6 +1,6 @@
 //! A quick, fixed range of random clusters and faults.
 
-use framelog_simulator::run_seeds;
+use framelog_simulator::{FIRST_VARIED_SEED, run_seeds};
 
 #[test]
 fn the_first_seeds_pass_and_reach_every_recovery_rule() {
@@ -18,5 +18,14 @@ fn the_first_seeds_pass_and_reach_every_recovery_rule() {
         "room.recoveries_by_witnesses",
     ] {
         assert!(summary.covering_seed_counts.get_count(event) >= 15, "too few seeds reach {event}:\n{summary}");
+    }
+}
+
+#[test]
+fn the_first_varied_seeds_pass_and_check_their_presses() {
+    let summary = run_seeds(FIRST_VARIED_SEED..FIRST_VARIED_SEED + 16, 2, 3, |_, _| {});
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+    for event in ["client.confirmed_presses", "client.missed_presses", "shape.automatic_input_delay"] {
+        assert!(summary.covering_seed_counts.get_count(event) > 0, "no seed reaches {event}:\n{summary}");
     }
 }
