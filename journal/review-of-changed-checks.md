@@ -1,0 +1,57 @@
+# A review of checks that changed after they failed
+
+**Problem.** Several tests, checker rules and seed rules were changed by their own authors after a failure. Such a change can be a
+correction, or a limit that follows the product. A reviewer who had written none of them judged each; the verdicts are model-labelled.
+
+**Method.** Where it could be run, the earlier rule or workload was restored, or a bug was planted that the check exists to find.
+Rare episodes were forced on in seeds from 3,000,000. Figures are simulated, on the product of `f15d712`, unless marked.
+
+## Wrongly weakened
+
+| Change | What it let through | Now |
+|---|---|---|
+| P22 ignores permitted pauses (`4f406ae`) | It excused the whole window of any `pause` or `degraded` fault. A record passed in which a room confirmed frames for 30 s without a returned player's input | Only the time in which the room confirmed no new input is excused |
+| A full cluster never scales in (`7dfcd4a`) | P31 and P34 do not depend on free capacity. The first rule was wrong too: drains rightly waited in 22 of 51 seeds | The backend frees the capacity up to 10 s into the drains, which must then complete. 100 of 100 pass |
+| Every scale-in has a bootstrap address | No seed scaled in with the default configuration | Only seeds with unreliable players have one. 150 of 150 pass |
+| Only keys first sent in an episode must succeed in it | A key whose room had ended, and whose replay was served, still got no answer 10 s after the heal, in 1 of 100 seeds | A key that has had a room must succeed too |
+| Two copies of each result before a permanent loss (`c3a2607`), and no episode beside a dormant room (`b184562`) | Waiting for the copies is sound. But the harness asks for the room, which is what starts its repair, so both rules hid that a room with one log was not repaired by itself | They can go only with a fix of the product |
+
+## As strict as before
+
+| Change | Evidence |
+|---|---|
+| A pause before the first frame counts (`130df65`) | It extends only a fault's window, and counts toward `resume_max_ms`. A new test shows that, and that a later stall still fails |
+| The late-recovery test searches for its moment (`0347491`) | It fails if the late replica dates the return by its own log. But the search finds 51 and 166 ms where the test assumed 100, which moved both limits by up to 66 ms. They are exact again |
+| A slow device's rollback depth, 7 to 8 (`cf680ca`) | Only one of 15 added cases reaches 8, and the frame rate limits rose from 12 to 15-38. The three original cases are limited to 7 again |
+| The repair tests have smaller rooms and fewer servers (`099251a`) | They also pass with four seats at 60 Hz, and with 12 servers. The 300-server test's capacity fell from 340 to 100 (`d9c76c6`); 340 was not run |
+| The deploy and partition tests have other workloads (`1416a8b`) | Stricter by reading: a slow disk and 100 rooms reach the cases that the tests are for |
+| A full cluster has no gray failure, and a scale-in lists all servers as seeds (`7dfcd4a`) | P24 and P35 require free capacity. A server with no disk and no live seed cannot find its cluster |
+| Answers of unaware servers and about erased rooms are exempt; a room counts toward the damage limit before its commit | By reading: each needs two lost disks, which is outside the fault model |
+| The promise check runs four cases at once, not nine (`9ba0a84`) | Each case's load and limits are unchanged |
+| Its 10% of missed inputs applies to at least 60 (`bc36ce9`) | A player with under a second of play may miss up to 6. The new limit of 1% for a case is ten times stricter for all others |
+
+## A bootstrap server with a gray failure
+
+In seed 2616637 a scale-in removed every address of a token, and then the one server behind the bootstrap address lost its
+peers. A relaunched app reached no replica, so P5 does not apply, and an address that stands for a load balancer would not
+stay on that server. The harness was wrong: it now picks another server for the fault. The product could still do better, since a
+checkpoint does not hold the replicas' addresses that its session knew.
+
+## Tests that could not fail
+
+**The player absent for 21 s** was never reproduced on real processes, and the test passed with the bug planted. A woken server
+reads its peer socket first, and steps down before it sees the old datagrams. The peers' datagrams must be lost as well.
+
+| Real processes, 30 rooms | Leader stopped for 2 s | And its peers' datagrams dropped |
+|---|---|---|
+| `402d2b3`, under `framelog run` | No violation | 25 seat violations |
+| `f15d712`, with a leader that dates a datagram when it reads it | The test passes | It fails |
+| `f15d712` | It passes | It passes |
+
+**Silent DNS** now has a test with a resolver in a private namespace. With two names that take 30 s each, `402d2b3` forms no cluster in 60 s.
+`f15d712` starts, plays and drains a server within the test's 10 s.
+
+**Presses** were in no seed. With a press dropped at a missed frame, 4 of 20 seeds now fail; with one repeated after 20 unconfirmed
+frames, 5 of 20. Without a bug, 1,000 seeds pass with 154,315 confirmed presses, 1,715 missed frames that carried one, and 11,524 expired presses.
+
+The seeds also lacked two kinds of gray failure: a wrong advertised address, and a disk that hangs as its server becomes a learner.
