@@ -50,3 +50,11 @@ kernel behavior, not against a failing device.
 
 **"A read error is an I/O error."** One unreadable sector prevented every start. After `EIO` the segment is now read by
 4 KiB sectors, and a failing one counts as corrupt. Other errors, such as a missing permission, still stop the start.
+
+## Damage on a full disk
+
+The quarantine copies the valid segments, so a damaged WAL on a full disk failed every start, and a server that is down deletes
+no old replays. Hard links would need no space for the data, but still a directory, and a new operation in every file system of the
+tests. The log now opens, and the first append completes the quarantine before it creates a segment. A full disk refuses that append like any
+other, and each retry continues with the next segment. The check that deletes a quarantine starts only once the node has joined the
+cluster: in the first version it found the directory empty and gave up, which the test on real processes showed.

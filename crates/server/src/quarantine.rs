@@ -31,10 +31,10 @@ pub(crate) fn start_quarantine_checks(context: &Arc<ServerContext>, threads: &[T
 }
 
 async fn remove_after_repair(quarantine: Quarantine, thread: ThreadHandle, quarantined_bytes: Gauge) -> Result<()> {
-    // The event loop answers only after the recovery of the WAL has filled the quarantine.
+    // A node joins the cluster only after its first WAL batch, which waits until the quarantine is complete.
     let local_id = loop {
         match thread.call_api(ApiRequest::GetStatus).await {
-            ApiResponse::Status(status) => break status.local.id,
+            ApiResponse::Status(status) if status.is_ready => break status.local.id,
             _ => tokio::time::sleep(MIN_CHECK_INTERVAL).await,
         }
     };

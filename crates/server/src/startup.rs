@@ -143,7 +143,9 @@ impl ServerContext {
                 "discarded the WAL from a torn or corrupt record on; peers restore it"
             );
         }
-        if Quarantine::new(self.data_directory.get_file_system(), &path).count_bytes().ok() != Some(0) {
+        if report.is_quarantined
+            || Quarantine::new(self.data_directory.get_file_system(), &path).count_bytes().ok() != Some(0)
+        {
             node.keep_unknown_history_files();
         }
         Ok((node, wal))

@@ -9,6 +9,7 @@ use std::time::Duration;
 use framelog_fs::{File, FileSystem, create_directories, is_disk_full};
 
 use crate::format::{FORMAT_VERSION, encode_header, encode_record};
+use crate::quarantine::DamagedLog;
 use crate::recovery::{OpenError, RecoveryReport, ValidPrefix, recover_prefix};
 use crate::segment_directory::SegmentDirectory;
 
@@ -32,6 +33,8 @@ pub struct Wal {
     next_sequence: u64,
     /// Every batch below this sequence is durable.
     first_unsynced_sequence: u64,
+    /// Present while a full disk delays its quarantine.
+    damaged_log: Option<DamagedLog>,
     has_failed: bool,
     buffer: Vec<u8>,
 }
@@ -56,18 +59,23 @@ impl Wal {
     ) -> Result<(Self, RecoveryReport), OpenError<E>> {
         create_directories(&*file_system, directory)?;
         let directory = SegmentDirectory { file_system, path: directory.to_owned() };
-        let (ValidPrefix { segment_ids, next_sequence }, report) = recover_prefix(&directory, restore_batch)?;
-        let wal = Self {
+        let (ValidPrefix { segment_ids, next_sequence, damaged_log }, report) =
+            recover_prefix(&directory, restore_batch)?;
+        let mut wal = Self {
             directory,
             segment_bytes,
             segment_ids: segment_ids.into(),
             open_segment: None,
             next_sequence,
             first_unsynced_sequence: next_sequence,
+            damaged_log,
             has_failed: false,
             buffer: Vec::new(),
         };
-        Ok((wal, report))
+        match wal.quarantine_damaged_log() {
+            Err(error) if !is_disk_full(&error) => Err(error.into()),
+            _ => Ok((wal, report)),
+        }
     }
 
     /// Writes one batch. It is durable after the next successful [`Wal::sync`].
@@ -110,7 +118,9 @@ impl Wal {
     /// Deletes the segments that hold only batches below `release_sequence`. The newest durable batch always stays.
     pub fn release(&mut self, release_sequence: u64) -> io::Result<()> {
         let release_sequence = release_sequence.min(self.next_sequence - 1);
-        while self.segment_ids.get(1).is_some_and(|&end_sequence| end_sequence <= release_sequence) {
+        while self.damaged_log.is_none()
+            && self.segment_ids.get(1).is_some_and(|&end_sequence| end_sequence <= release_sequence)
+        {
             // The batches that supersede the released ones must be durable first.
             self.sync()?;
             match self.run_io(|wal| wal.directory.remove_segment(wal.segment_ids[0])) {
@@ -131,7 +141,14 @@ impl Wal {
         self.segment_ids.len()
     }
 
+    fn quarantine_damaged_log(&mut self) -> io::Result<()> {
+        self.damaged_log.iter_mut().try_for_each(|log| log.move_to_quarantine(&self.directory))?;
+        self.damaged_log = None;
+        Ok(())
+    }
+
     fn create_segment(&mut self) -> io::Result<()> {
+        self.quarantine_damaged_log()?;
         self.sync()?;
         let segment_id = self.next_sequence;
         if self.segment_ids.back() == Some(&segment_id) {

@@ -42,32 +42,6 @@ impl Quarantine {
         self.list_segments()?.iter().try_for_each(|(log, segment_id)| log.remove_segment(*segment_id))
     }
 
-    /// Copies the segments `valid_ids` of `source`, and moves the segments `discarded_ids`.
-    pub(crate) fn add_log(
-        &self,
-        source: &SegmentDirectory,
-        valid_ids: &[u64],
-        discarded_ids: &[u64],
-    ) -> io::Result<()> {
-        let file_system = &*self.0.file_system;
-        let log = self.0.get_subdirectory(self.list_logs()?.last().map_or(1, |index| index + 1).to_string());
-        create_directories(file_system, &log.path)?;
-        for &segment_id in valid_ids {
-            write_file_atomically(
-                file_system,
-                &log.get_segment_path(segment_id),
-                &source.read_segment(segment_id)?.bytes,
-            )?;
-        }
-        // Newest first, so that a crash in between cannot turn a discarded segment into the first one.
-        for &segment_id in discarded_ids.iter().rev() {
-            file_system.rename_file(&source.get_segment_path(segment_id), &log.get_segment_path(segment_id))?;
-            log.sync_names()?;
-            source.sync_names()?;
-        }
-        Ok(())
-    }
-
     fn list_logs(&self) -> io::Result<Vec<u64>> {
         let names = ignore_not_found(self.0.file_system.list_directory(&self.0.path))?.unwrap_or_default();
         let mut indices: Vec<u64> = names.iter().filter_map(|name| name.parse().ok()).collect();
@@ -82,5 +56,41 @@ impl Quarantine {
             segments.extend(log.list_segments()?.into_iter().map(|segment_id| (log.clone(), segment_id)));
         }
         Ok(segments)
+    }
+}
+
+/// The segments of a damaged log that are not yet in its [`Quarantine`].
+#[derive(Debug)]
+pub(crate) struct DamagedLog {
+    destination: SegmentDirectory,
+    valid_ids: Vec<u64>,
+    discarded_ids: Vec<u64>,
+}
+
+impl DamagedLog {
+    pub fn new(source: &SegmentDirectory, valid_ids: Vec<u64>, discarded_ids: Vec<u64>) -> io::Result<Self> {
+        let quarantine = Quarantine::new(source.file_system.clone(), &source.path);
+        let index = quarantine.list_logs()?.last().map_or(1, |index| index + 1);
+        Ok(Self { destination: quarantine.0.get_subdirectory(index.to_string()), valid_ids, discarded_ids })
+    }
+
+    /// Copies the valid segments of `source`, and moves the discarded ones. After an error, another call continues.
+    pub fn move_to_quarantine(&mut self, source: &SegmentDirectory) -> io::Result<()> {
+        let (file_system, destination) = (&*source.file_system, &self.destination);
+        create_directories(file_system, &destination.path)?;
+        while let Some(&segment_id) = self.valid_ids.last() {
+            let bytes = source.read_segment(segment_id)?.bytes;
+            write_file_atomically(file_system, &destination.get_segment_path(segment_id), &bytes)?;
+            self.valid_ids.pop();
+        }
+        // Newest first, so that a crash in between cannot turn a discarded segment into the first one.
+        while let Some(&segment_id) = self.discarded_ids.last() {
+            let paths = [source, destination].map(|directory| directory.get_segment_path(segment_id));
+            ignore_not_found(file_system.rename_file(&paths[0], &paths[1]))?;
+            destination.sync_names()?;
+            source.sync_names()?;
+            self.discarded_ids.pop();
+        }
+        Ok(())
     }
 }

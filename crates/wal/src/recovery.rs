@@ -2,8 +2,8 @@
 
 use std::io;
 
-use crate::Quarantine;
 use crate::format::{FORMAT_VERSION, count_content_bytes, decode_header, decode_record, salvage_records};
+use crate::quarantine::DamagedLog;
 use crate::segment_directory::SegmentDirectory;
 
 /// Why a log cannot be opened. Damaged content is not an error: see [`RecoveryReport`].
@@ -26,16 +26,19 @@ pub struct RecoveryReport {
     pub discarded_bytes: u64,
     /// The size of the sectors that the disk could not read, in the segments from the end of the prefix on.
     pub unreadable_bytes: u64,
-    /// More than a torn write followed the prefix, so the log as it was found is now in the [`Quarantine`].
+    /// More than a torn write followed the prefix, so the log as it was found is in the [`Quarantine`](crate::Quarantine)
+    /// by now, or on a full disk before the first append.
     pub is_quarantined: bool,
 }
 
 pub(crate) struct ValidPrefix {
     pub segment_ids: Vec<u64>,
     pub next_sequence: u64,
+    /// It must be quarantined before any segment is created or deleted.
+    pub damaged_log: Option<DamagedLog>,
 }
 
-/// Passes each batch of the longest valid prefix to `restore_batch`, and leaves only its segments in `directory`.
+/// Passes each batch of the longest valid prefix to `restore_batch`, and deletes the segments of a torn write.
 pub(crate) fn recover_prefix<E>(
     directory: &SegmentDirectory,
     mut restore_batch: impl FnMut(u64, &[u8]) -> Result<(), E>,
@@ -90,15 +93,12 @@ pub(crate) fn recover_prefix<E>(
             || salvage_records(remaining, next_sequence.max(segment_id)).next().is_some();
     }
     let discarded_ids = segment_ids.split_off(valid_segment_count);
-    if report.is_quarantined {
-        Quarantine::new(directory.file_system.clone(), &directory.path).add_log(
-            directory,
-            &segment_ids,
-            &discarded_ids,
-        )?;
+    let damaged_log = if report.is_quarantined {
+        Some(DamagedLog::new(directory, segment_ids.clone(), discarded_ids)?)
     } else {
         discarded_ids.into_iter().try_for_each(|segment_id| directory.remove_segment(segment_id))?;
-    }
+        None
+    };
     let next_sequence = if segment_ids.is_empty() { 1 } else { next_sequence };
-    Ok((ValidPrefix { segment_ids, next_sequence }, report))
+    Ok((ValidPrefix { segment_ids, next_sequence, damaged_log }, report))
 }

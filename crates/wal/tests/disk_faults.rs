@@ -161,3 +161,25 @@ fn a_batch_that_a_full_disk_refused_can_be_appended_again() {
     let (_, report) = open_wal(&disk);
     assert!(refusal_count > 100 && report.batch_count == 300 && !report.is_quarantined, "{report:?}");
 }
+
+#[test]
+fn a_damaged_log_opens_on_a_full_disk_and_is_quarantined_before_the_first_append() {
+    let (disk, _, _) = create_log(800);
+    let (files, used_bytes) = (disk.list_files(), disk.get_used_bytes());
+    disk.flip_bit(&files[2].0, 8000);
+    disk.set_capacity_bytes(used_bytes);
+    let (mut wal, report) = open_wal(&disk);
+    assert!(report.is_quarantined && report.batch_count > 300, "{report:?}");
+    for free_bytes in [0, 100, 3 * SEGMENT_BYTES as u64 / 2] {
+        disk.set_capacity_bytes(used_bytes + free_bytes);
+        assert!(is_disk_full(&wal.append(report.batch_count + 1, b"batch").unwrap_err()));
+        wal.release(u64::MAX).unwrap();
+    }
+    disk.set_capacity_bytes(2 * used_bytes);
+    append_batches(&mut wal, 5);
+    wal.sync().unwrap();
+    disk.drop_unsynced_writes();
+    assert_eq!(open_wal(&disk).1.batch_count, report.batch_count + 5);
+    assert_eq!(get_quarantine(&disk).count_bytes().unwrap(), used_bytes);
+    assert_quarantine_ends_with(&disk, report.batch_count + 2..801);
+}

@@ -144,6 +144,25 @@ fn a_server_with_a_full_disk_warns_and_waits_for_space_also_after_a_restart() {
 }
 
 #[test]
+fn a_server_with_a_corrupt_wal_starts_on_a_full_disk_and_waits_for_space() {
+    let (mut cluster, mut live_match) = start_match();
+    cluster.kill_server(0);
+    let mut bytes = fs::read(get_segment_path(&cluster, 0)).unwrap();
+    bytes[1000] ^= 1;
+    fs::write(get_segment_path(&cluster, 0), bytes).unwrap();
+    cluster.set_impairments(0, create_disk_error(Errno::NOSPC));
+    cluster.start_server(0, RestartDisk::default()).unwrap();
+    live_match.play_until("the server waits for space", || {
+        assert_eq!(cluster.poll_exit(), None);
+        has_logged(&cluster, 0, "until the disk has space")
+    });
+    live_match.play_frames(30);
+    cluster.set_impairments(0, Impairments::default());
+    live_match.play_until("the room is repaired", || has_logged(&cluster, 0, "deleted a damaged WAL"));
+    assert_first_server_has_a_copy(&mut cluster, &mut live_match);
+}
+
+#[test]
 fn a_server_whose_data_directory_is_deleted_exits() {
     let mut cluster = LocalCluster::start(ClusterOptions::new(PROGRAM, 4)).unwrap();
     let mut live_match = LiveMatch::start(&cluster);
