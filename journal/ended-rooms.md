@@ -44,3 +44,8 @@ acknowledgement. A slow download extends that for as long as it progresses.
 
 **Measured on real processes**, one run each: a player with a downlink of 60 KB/s is behind in a match of 8 seats, 120 Hz and 128 bytes when it
 ends and a deploy with empty disks begins. It got all 3,600 frames. With these waits removed it timed out at frame 1,382.
+
+## Why they still elect leaders
+
+Ended rooms without elections were considered again, on paper. The budget would stay for the timers of restored logs, and a replica that
+lacks the end would need a second way to fetch entries. That adds code and removes none.

@@ -76,6 +76,9 @@ impl From<UnavailableReason> for ApiError {
 pub enum UnavailableReason {
     #[error("the cluster is at its room capacity")]
     AtCapacity,
+    /// Only in a refused placement. The coordinator asks again, and reports a lasting one as `AtCapacity`.
+    #[error("the servers that have capacity are not accepting rooms")]
+    NotAcceptingRooms,
     #[error("too few servers are available: a room needs three known servers, two of them running")]
     TooFewServers,
     #[error("the servers responsible for the request did not answer in time")]

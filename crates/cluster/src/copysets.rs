@@ -235,7 +235,8 @@ impl Copysets {
         let has_risen = [NodeLoad::get_utilization, NodeLoad::get_replica_share]
             .iter()
             .any(|get_share| get_share(&load) >= get_share(&self.reported_load) + REPORTED_UTILIZATION_STEP);
-        if has_risen || load.is_fit() != self.reported_load.is_fit() || context.now_us >= self.next_report_us {
+        let get_state = |load: &NodeLoad| (load.is_fit(), load.is_accepting_rooms);
+        if has_risen || get_state(&load) != get_state(&self.reported_load) || context.now_us >= self.next_report_us {
             (self.reported_load, self.next_report_us) = (load, context.now_us + REPORT_INTERVAL_US);
             self.send_reports(context, &self.get_peer_members(), load);
         }

@@ -98,10 +98,22 @@ impl Planner<'_> {
             }
             Some(load) if !load.can_follow(demand.cost, demand.priority) => Suitability::Full,
             _ if self.copysets.stability.is_unstable(member.id.node_id) => Suitability::LastResort,
+            _ if self.has_unreachable_sibling(member) => Suitability::LastResort,
             Some(load) if load.is_slow => Suitability::LastResort,
             Some(_) => Suitability::Available,
             None => Suitability::Unverified,
         }
+    }
+
+    /// Returns whether players cannot reach another thread of the server of `member`. A thread without rooms has no such
+    /// evidence of its own.
+    fn has_unreachable_sibling(&self, member: &Member) -> bool {
+        let peers = self.copysets.peers.values().filter(|peer| peer.is_reporting(self.now_us));
+        let mut loads = peers.map(|peer| (&peer.member, &peer.load)).chain([(&self.local, &self.local_load)]);
+        loads.any(|(other, load)| {
+            other.id.node_id.server_id == member.id.node_id.server_id
+                && !(load.has_usable_address() || load.is_accepting_rooms)
+        })
     }
 
     fn rate_placement(&self, members: [Member; 3], demand: Demand) -> Placement {
@@ -161,9 +173,13 @@ impl Planner<'_> {
         let peers = self.copysets.peers.values().map(|peer| peer.member);
         let rated = peers.chain([self.local]).map(|member| (member, self.get_suitability(&member, demand)));
         let known = rated.filter(|(_, rating)| !matches!(rating, Suitability::Unverified | Suitability::Unreachable));
+        let mut loads = known.clone().filter_map(|(member, _)| self.get_load(&member));
+        let shortage = match loads.all(|load| load.is_accepting_rooms) {
+            true => UnavailableReason::AtCapacity,
+            false => UnavailableReason::NotAcceptingRooms,
+        };
         // A node that knows only its own load cannot speak for the cluster.
-        let refusal =
-            if known.clone().count() > 1 { UnavailableReason::AtCapacity } else { UnavailableReason::Timeout };
+        let refusal = if known.clone().count() > 1 { shortage } else { UnavailableReason::Timeout };
         let get_score = |member| self.get_load(&member).map(|load| (load.get_leader_score() * 1e6) as u32);
         let leaders = known.filter(|(member, _)| self.can_lead(member, demand.cost));
         let (leader, _) = leaders.min_by_key(|&(member, rating)| (rating, get_score(member))).ok_or(refusal)?;
@@ -171,7 +187,7 @@ impl Planner<'_> {
             self.choose_follower(members, &|_| false, demand, salt).ok_or(UnavailableReason::TooFewServers)
         };
         let second = match choose_follower(&[leader])? {
-            (_, Suitability::Full) => return Err(UnavailableReason::AtCapacity),
+            (_, Suitability::Full) => return Err(shortage),
             (_, Suitability::Unreachable) => return Err(UnavailableReason::TooFewServers),
             (second, _) => second,
         };

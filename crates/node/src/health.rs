@@ -16,6 +16,8 @@ const BAD_WINDOW_LIMIT: u32 = 3;
 const HUNG_WINDOW_COUNT: u32 = 2 * BAD_WINDOW_LIMIT;
 /// A node stays unhealthy this long after its last bad window, so that rooms do not oscillate.
 const RECOVERY_DELAY_US: u64 = 5_000_000;
+/// An overloaded node takes rooms again, as a last resort, once it has run without a stall for this long.
+const STALL_FREE_DURATION_US: u64 = WINDOW_US / 2;
 
 #[derive(Debug, Default)]
 struct Symptom {
@@ -39,6 +41,9 @@ pub(crate) struct Health {
     pub is_low_on_disk_space: bool,
     window_end_us: u64,
     stalled_us: u64,
+    /// Whether a stall has ended since the latest [`Health::advance`].
+    has_stalled: bool,
+    last_stall_us: u64,
     slow_sync_us: u64,
     /// A moving average over about eight syncs.
     sync_duration_us: u64,
@@ -56,6 +61,7 @@ impl Health {
     #[inline]
     pub fn add_lateness(&mut self, lateness_us: u64) -> u64 {
         self.stalled_us += if lateness_us > STALL_THRESHOLD_US { lateness_us } else { 0 };
+        self.has_stalled |= lateness_us > STALL_THRESHOLD_US;
         lateness_us.saturating_sub(STALL_THRESHOLD_US)
     }
 
@@ -72,6 +78,13 @@ impl Health {
 
     pub fn advance(&mut self, now_us: u64, detector: &FailureDetector, transport: &mut PeerTransport) {
         self.check_links(now_us, detector, transport);
+        self.advance_window(now_us);
+    }
+
+    fn advance_window(&mut self, now_us: u64) {
+        if std::mem::take(&mut self.has_stalled) {
+            self.last_stall_us = now_us;
+        }
         if now_us < self.window_end_us {
             return;
         }
@@ -116,11 +129,39 @@ impl Health {
         self.sync_window_count >= HUNG_WINDOW_COUNT
     }
 
+    /// Returns whether the node still stalls, and so takes no rooms.
     pub fn is_overloaded(&self, now_us: u64) -> bool {
+        self.was_recently_overloaded(now_us) && now_us < self.last_stall_us + STALL_FREE_DURATION_US
+    }
+
+    pub fn was_recently_overloaded(&self, now_us: u64) -> bool {
         now_us < self.stalls.present_until_us
     }
 
     pub fn is_unhealthy(&self, now_us: u64) -> bool {
-        self.is_overloaded(now_us) || now_us < self.slow_io.present_until_us || self.has_unusable_address
+        self.was_recently_overloaded(now_us) || now_us < self.slow_io.present_until_us || self.has_unusable_address
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn overload_ends_with_the_stalls_and_ill_health_later() {
+        let mut health = Health::default();
+        let mut run_steps = |steps: std::ops::RangeInclusive<u64>, lateness_us| {
+            let end_us = steps.end() * 100_000;
+            for step in steps {
+                health.add_lateness(lateness_us);
+                health.advance_window(step * 100_000);
+            }
+            (health.is_overloaded(end_us), health.is_unhealthy(end_us))
+        };
+        assert_eq!(run_steps(0..=5, 50_000), (false, false));
+        assert_eq!(run_steps(6..=20, 50_000), (true, true));
+        assert_eq!(run_steps(21..=23, 0), (false, true));
+        assert_eq!(run_steps(24..=24, 50_000), (true, true));
+        assert_eq!(run_steps(25..=70, 0), (false, false));
     }
 }

@@ -25,6 +25,8 @@ pub(crate) struct Release {
     witness_heard_us: u64,
     /// The wait of moves and spectators.
     entry_wait: Wait,
+    /// The stable length at the latest timeout of `entry_wait`. While it is current, nobody has acknowledged anything since.
+    released_length: Option<u32>,
     /// The wait of sessions that have superseded others.
     session_wait: Option<Box<Wait>>,
 }
@@ -46,9 +48,16 @@ impl Release {
     pub fn advance(&mut self, now_us: u64, replica: &mut Replica) {
         if self.entry_wait.length <= replica.get_stable_length() {
             self.entry_wait = Wait { since_us: now_us, length: replica.get_commit_length() };
-        } else if now_us >= self.entry_wait.since_us + ACKNOWLEDGEMENT_TIMEOUT_US {
-            release_committed_entries(replica);
+        } else if now_us >= self.entry_wait.since_us + ACKNOWLEDGEMENT_TIMEOUT_US || self.is_move_overdue(replica) {
+            self.released_length = release_committed_entries(replica).then(|| replica.get_stable_length());
         }
+    }
+
+    /// A move does not wait again for players whose timeout has expired. It may already have waited as long for a zone,
+    /// and until it completes, the room survives no further failure.
+    #[inline]
+    fn is_move_overdue(&self, replica: &Replica) -> bool {
+        self.released_length == Some(replica.get_stable_length()) && replica.get_awaited_receipt().is_some()
     }
 
     /// Takes in a message of a seated session. Returns whether it ended that session's wait, by extending the stable prefix.

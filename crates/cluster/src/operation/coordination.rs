@@ -25,6 +25,9 @@ const PHASE_TIMEOUT_US: u64 = 500_000;
 const NEXT_PLACEMENT_DELAY_US: u64 = 300_000;
 /// The same for all placements, before the owners are asked for new ones.
 const COMMIT_TIMEOUT_US: u64 = 600_000;
+/// How long a request waits, besides two round trips, for a node to accept rooms again. A node takes up to 400 ms to
+/// notice that its overload has ended.
+const ADMISSION_TIMEOUT_US: u64 = 500_000;
 const MAX_BACKOFF_US: u64 = 100_000;
 
 enum Step {
@@ -159,7 +162,10 @@ impl Coordination {
             owners.push((*sender, details.clone()));
             match placement {
                 Ok(placement) => self.placements.push(Placement::clone(placement)),
-                Err(UnavailableReason::AtCapacity) => self.refusal = UnavailableReason::AtCapacity,
+                Err(_) if self.refusal == UnavailableReason::NotAcceptingRooms => {}
+                Err(reason @ (UnavailableReason::AtCapacity | UnavailableReason::NotAcceptingRooms)) => {
+                    self.refusal = *reason
+                }
                 Err(_) => {}
             }
         }
@@ -270,6 +276,10 @@ impl Coordination {
         if self.placements.is_empty() {
             let is_transient = match self.refusal {
                 UnavailableReason::TooFewServers => context.now_us < self.started_us + JOIN_TIMEOUT_US,
+                UnavailableReason::NotAcceptingRooms => {
+                    self.refusal = UnavailableReason::AtCapacity;
+                    context.now_us < self.started_us + ADMISSION_TIMEOUT_US + 2 * context.round_trip_us
+                }
                 reason => reason == UnavailableReason::Timeout,
             };
             if !is_transient {

@@ -3,7 +3,7 @@ use std::collections::BTreeSet;
 use framelog_cluster::{ApiError, ApiRequest, MoveRequest, UnavailableReason};
 use framelog_protocol::{Member, RoomId};
 
-use crate::harness::{Network, SETTINGS, get_node_index, unwrap_creation};
+use crate::harness::{Network, SETTINGS, build_create_request, get_node_index, unwrap_creation};
 
 fn count_zones(members: &[Member; 3]) -> usize {
     BTreeSet::from(members.map(|member| member.zone)).len()
@@ -221,4 +221,20 @@ fn replacements_keep_three_zones_spread_out_and_prefer_a_restarted_node() {
     network.start_node(10);
     network.wait_until_converged(3000);
     assert_eq!(choose_replacement(&mut network, &rooms[0]), Some(network.nodes[10].member));
+}
+
+#[test]
+fn a_creation_outlasts_an_overload_that_ends_within_400_ms() {
+    let mut network = Network::new(12).with_servers(4);
+    (0..4).for_each(|index| network.call_node(index, |cluster, _, _| cluster.set_overloaded(true)));
+    network.run_for_ms(500);
+    let request_id = network.send_request(0, build_create_request(None));
+    network.run_for_ms(400);
+    for index in 0..4 {
+        network.call_node(index, |cluster, _, _| {
+            cluster.set_overloaded(false);
+            cluster.get_node_report().is_slow = true;
+        });
+    }
+    unwrap_creation(network.wait_for_response(request_id)).unwrap();
 }

@@ -164,10 +164,11 @@ impl Node {
                 messages.push((peer.member, RepairMessage::DrainConfirmation { room_count }));
             }
         }
-        // If most servers are silent, the fault is probably this node's. One crash loop leaves many silent boots.
-        let count_servers =
-            |peers: &[&Peer]| BTreeSet::from_iter(peers.iter().map(|peer| peer.member.id.node_id.server_id)).len();
-        let is_remote_fault = count_servers(&suspects) <= count_servers(&live_peers);
+        // If most servers are silent, the fault is probably this node's. A live server may have silent earlier boots.
+        let collect_servers =
+            |peers: &[&Peer]| BTreeSet::from_iter(peers.iter().map(|peer| peer.member.id.node_id.server_id));
+        let live_servers = collect_servers(&live_peers);
+        let is_remote_fault = collect_servers(&suspects).difference(&live_servers).count() <= live_servers.len();
         for suspect in suspects.iter().filter(|peer| is_remote_fault && !peer.condition.is_draining) {
             let outage_us = suspect.suspected_since_us.map(|since_us| since_us + MIN_OUTAGE_US);
             if suspect.has_echoed && outage_us.is_some_and(|outage_us| (previous_us..now_us).contains(&outage_us)) {

@@ -82,7 +82,7 @@ impl Node {
         self.repair.next_pass_us = now_us + IDLE_INTERVAL_US;
         let mut transfer_budget = match condition {
             _ if condition.is_draining => DRAIN_TRANSFERS_PER_STEP,
-            _ if self.context.health.is_overloaded(now_us)
+            _ if self.context.health.was_recently_overloaded(now_us)
                 && !self.context.detector.is_ill_health_rare(now_us, true) =>
             {
                 0
@@ -210,7 +210,8 @@ impl Node {
             return Some(());
         }
         let members = &Vec::from_iter(room.get_replica().get_members().copied());
-        let has_learner = room.get_replica().get_replacement().is_some();
+        let has_usable_learner =
+            room.get_replica().get_replacement().is_some_and(|(_, learner)| !replacements.has_failed(learner.id));
         let cost = get_room_cost(room.get_history()?.get_settings());
         let priority = if departure.is_some() { ReplicaPriority::Repair } else { ReplicaPriority::Rebalancing };
         let is_excluded = &|candidate_id| replacements.is_excluded(candidate_id, members, priority);
@@ -224,7 +225,7 @@ impl Node {
             }
             None => cluster.choose_better_member(&host, &request)?,
         };
-        if has_learner && cluster.is_unstable(candidate.id.node_id) {
+        if has_usable_learner && cluster.is_unstable(candidate.id.node_id) {
             return None;
         }
         let follower = *members.iter().find(|member| ![local_id, leaving.id].contains(&member.id))?;

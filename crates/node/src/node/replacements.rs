@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use framelog_cluster::ReplicaPriority;
-use framelog_protocol::{MAX_TICK_HZ, Member, MemberId, RoomId};
+use framelog_protocol::{MAX_TICK_HZ, Member, MemberId, NodeId, RoomId};
 use framelog_replication::Replica;
 use rustc_hash::FxHashMap;
 
@@ -76,8 +76,8 @@ enum ExclusionScope {
 pub(super) struct Replacements {
     requests: BTreeMap<RoomId, PendingRequest>,
     learners: BTreeMap<RoomId, LearnerProgress>,
-    /// The values are expiry times.
-    exclusions: FxHashMap<(MemberId, ExclusionScope), u64>,
+    /// The values are expiry times. A restart does not end an exclusion.
+    exclusions: FxHashMap<(NodeId, ExclusionScope), u64>,
     /// The cost and the expiry of the replicas that this node has agreed to take.
     reservations: FxHashMap<RoomId, (u32, u64)>,
 }
@@ -98,7 +98,12 @@ impl Replacements {
 
     pub fn is_excluded(&self, candidate_id: MemberId, members: &[Member], priority: ReplicaPriority) -> bool {
         let scopes = members.iter().map(|member| ExclusionScope::Like { follower_id: member.id, priority });
-        scopes.chain([ExclusionScope::All]).any(|scope| self.exclusions.contains_key(&(candidate_id, scope)))
+        scopes.chain([ExclusionScope::All]).any(|scope| self.exclusions.contains_key(&(candidate_id.node_id, scope)))
+    }
+
+    /// Returns whether a move to any boot of the node of `member_id` has recently failed.
+    pub fn has_failed(&self, member_id: MemberId) -> bool {
+        self.exclusions.contains_key(&(member_id.node_id, ExclusionScope::All))
     }
 
     /// Starts to watch the progress of a learner, unless that is watched already.
@@ -114,10 +119,12 @@ impl Replacements {
 }
 
 impl Node {
-    /// An unstable learner may be displaced. Each of its runs rejoins by itself, and could otherwise hold that role for good.
+    /// A learner that is unstable or has just failed may be displaced. Each of its runs rejoins by itself, and could
+    /// otherwise hold that role for good.
     pub(super) fn can_add_learner(&self, replica: &Replica) -> bool {
+        let is_unreliable = |id: MemberId| self.cluster.is_unstable(id.node_id) || self.replacements.has_failed(id);
         !replica.is_changing_membership()
-            || replica.get_replacement().is_some_and(|(_, learner)| self.cluster.is_unstable(learner.id.node_id))
+            || replica.get_replacement().is_some_and(|(_, learner)| is_unreliable(learner.id))
     }
 
     /// Asks `candidate` to take the replica of `leaving_id`.
@@ -133,7 +140,7 @@ impl Node {
         exclusions.retain(|_, expiry_us| now_us < *expiry_us);
         requests.retain(|_, pending| {
             if now_us >= pending.expiry_us {
-                exclusions.insert((pending.candidate.id, ExclusionScope::All), now_us + EXCLUSION_DURATION_US);
+                exclusions.insert((pending.candidate.id.node_id, ExclusionScope::All), now_us + EXCLUSION_DURATION_US);
             } else if now_us >= pending.next_send_us {
                 pending.next_send_us = now_us + REQUEST_INTERVAL_US;
                 self.context
@@ -183,7 +190,9 @@ impl Node {
         if !is_granted {
             let ReservationRequest { follower, priority, .. } = pending.request;
             let scope = ExclusionScope::Like { follower_id: follower.id, priority };
-            self.replacements.exclusions.insert((sender.id, scope), self.context.now_us + EXCLUSION_DURATION_US);
+            self.replacements
+                .exclusions
+                .insert((sender.id.node_id, scope), self.context.now_us + EXCLUSION_DURATION_US);
         } else if self.find_led_room(room_id).is_some_and(|slot| self.can_add_learner(slot.room.get_replica()))
             && let Some(index) = self.rooms.find_index(room_id)
         {
@@ -212,7 +221,13 @@ impl Node {
         let Some(mut progress) = replacements.learners.remove(&room_id) else { return };
         let Some(slot) = rooms.find_index(room_id).and_then(|index| rooms.get_slot(index)) else { return };
         let (replica, learner_id) = (slot.room.get_replica(), progress.learner_id);
-        if replica.get_replacement().is_none_or(|(_, learner)| learner.id != learner_id) {
+        let exclusion_key = (learner_id.node_id, ExclusionScope::All);
+        let Some((_, learner)) = replica.get_replacement() else { return };
+        if learner.id != learner_id {
+            // A learner that has restarted has failed, however soon its next boot rejoins.
+            if learner.id.node_id == learner_id.node_id {
+                replacements.exclusions.insert(exclusion_key, now_us + EXCLUSION_DURATION_US);
+            }
             return;
         }
         let round_trip_us = context.detector.get_peer(learner_id).map_or(0, |peer| peer.round_trip_us);
@@ -232,14 +247,14 @@ impl Node {
         }
         tracing::debug!(room = %room_id, learner = %learner_id.node_id, has_failed, "abandoning a learner");
         context.counters.abandoned_replacement_total += 1;
-        replacements.exclusions.insert((learner_id, ExclusionScope::All), now_us + EXCLUSION_DURATION_US);
+        replacements.exclusions.insert(exclusion_key, now_us + EXCLUSION_DURATION_US);
         slot.room.update_replica(now_us, &mut context.get_host(room_id), |replica, _| replica.abort_replacement());
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use framelog_protocol::{BootId, NodeId, ServerId};
+    use framelog_protocol::{BootId, ServerId};
 
     use super::*;
 

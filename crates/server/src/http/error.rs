@@ -46,7 +46,7 @@ impl From<ApiError> for HttpError {
             ApiError::RoomNotEnded => Self::new(StatusCode::CONFLICT, "room_not_ended", error),
             ApiError::Unavailable { reason, retry_after_s } => {
                 let code = match reason {
-                    UnavailableReason::AtCapacity => "at_capacity",
+                    UnavailableReason::AtCapacity | UnavailableReason::NotAcceptingRooms => "at_capacity",
                     UnavailableReason::TooFewServers => "too_few_servers",
                     UnavailableReason::Timeout => "timeout",
                     UnavailableReason::TooManyRequests => "too_many_requests",
