@@ -77,8 +77,12 @@ impl Leader {
         now_us < self.started_us + HANDOVER_DURATION_US
     }
 
-    /// Returns false if a transfer is already planned.
+    /// Returns false if a transfer is already planned, or if the match has stopped: each new leader would start the
+    /// wait for the final checksums again.
     pub fn plan_transfer(&mut self, now_us: u64, target_id: MemberId) -> bool {
+        if self.sequencer.get_tail().get_stop_reason().is_some() && !self.sequencer.get_tail().has_ended() {
+            return false;
+        }
         let is_first = self.planned_transfer.is_none();
         let (frame_count, latest_start_us) =
             (self.sequencer.get_tail().get_frame_count(), now_us + MAX_TRANSFER_DELAY_US);
@@ -216,6 +220,22 @@ mod tests {
         leadership.update(0, &replica, &mut host);
         assert!(!leadership.is_outdated(&replica) && !leadership.is_leaderless());
         assert_eq!(host.counters.takeover_total, 0);
+    }
+
+    #[test]
+    fn leader_that_awaits_the_final_checksums_plans_no_transfer() {
+        for is_stopped in [false, true] {
+            let ((mut replica, _), (mut inputs, mut presence)) = (create_leader(), Default::default());
+            let (target_id, mut committed) = (replica.get_successor().unwrap().id, start_match());
+            if is_stopped {
+                commit_entry(&mut committed, 0, Entry::Stopped(framelog_protocol::EndReason::Requested));
+            }
+            let (replica, inputs, presence, schedule) = (&mut replica, &mut inputs, &mut presence, &mut None);
+            let mut context =
+                SequencerContext { now_us: 0, replica, inputs, presence, schedule, committed_frame_count: 0 };
+            let sequencer = Sequencer::new(&mut context, committed.get_history().unwrap().clone(), 0);
+            assert_eq!(Leader::new(0, sequencer).plan_transfer(0, target_id), !is_stopped);
+        }
     }
 
     #[test]
