@@ -7,7 +7,9 @@
 //! The larger configurations are ignored tests: `cargo test --release -p framelog-replication -- --ignored model`.
 
 use std::hash::{Hash, Hasher};
+use std::ops::Range;
 
+use framelog_replication::BLOCK_ENTRY_COUNT;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use crate::node::{Node, Slot, get_node_index};
@@ -20,6 +22,10 @@ use crate::world::{World, compute_hash};
 const CLOCK_STEP_US: u64 = 10_000_000;
 /// How many times each node's timers expire after a fault.
 const TIMEOUT_ROUND_COUNT: usize = 8;
+/// The frames of a long log, which has one block to flush.
+const LONG_LOG_FRAME_COUNT: usize = BLOCK_ENTRY_COUNT as usize + 32;
+/// Old disks that end in these records of a long log differ only in their number of frames.
+const SKIPPED_RECORD_COUNTS: Range<usize> = 5..LONG_LOG_FRAME_COUNT;
 
 #[derive(Clone, Copy, Debug, Default, Hash)]
 struct Budget {
@@ -44,6 +50,10 @@ struct Budget {
     relaunch_count: u8,
     /// 1 if the room API may end the match. A replica may retire once it has served the result.
     end_count: u8,
+    /// How often a node replaces its old entries by a checkpoint.
+    flush_count: u8,
+    /// A bit for each node that starts with a checkpoint. The room then starts with a long log.
+    initial_flush_mask: u8,
     /// Faults that are in force from the start, for configurations too large to try them at every step.
     starts_without_player: bool,
     initial_side_mask: u8,
@@ -53,6 +63,12 @@ struct Budget {
     unrepaired_count: u8,
 }
 
+impl Budget {
+    fn has_long_log(self) -> bool {
+        self.initial_flush_mask > 0
+    }
+}
+
 #[derive(Clone, Debug, PartialEq)]
 enum Step {
     DetectLiveness { node: usize },
@@ -60,6 +76,8 @@ enum Step {
     Sync { node: usize },
     ServePlayer { node: usize },
     Testify { node: usize },
+    LoadEntries { node: usize },
+    FetchRun { node: usize },
     ExpireTimers { node: usize },
 }
 
@@ -80,6 +98,7 @@ enum Action {
     Relaunch { leader: usize },
     End { leader: usize },
     Retire { node: usize },
+    Flush { node: usize },
 }
 
 #[derive(Clone, Debug)]
@@ -146,11 +165,15 @@ impl State {
             replica.get_history_check().is_some()
                 || self.sessions.map_or_else(|| player.has_testimony(replica), |sessions| sessions.has_reports(replica))
         });
+        let loads = self.get_nodes().filter(|&node| world.get_node(node).host.requested_index.is_some());
+        let fetches = replicas().filter(|(_, replica)| !replica.has_prefix());
         (detections.map(|node| Step::DetectLiveness { node }))
             .chain(servers.map(|(node, _)| Step::ServePlayer { node }))
             .chain((0..world.packets.len()).map(|packet_index| Step::Deliver { packet_index }))
             .chain(syncs.map(|node| Step::Sync { node }))
             .chain(requests.map(|(node, _)| Step::Testify { node }))
+            .chain(loads.map(|node| Step::LoadEntries { node }))
+            .chain(fetches.map(|(node, _)| Step::FetchRun { node }))
     }
 
     fn get_next_step(&self) -> Option<Step> {
@@ -207,6 +230,8 @@ impl State {
                     None => _ = self.world.testify(node),
                 }
             }
+            Step::LoadEntries { node } => self.world.load_requested_entries(node),
+            Step::FetchRun { node } => self.world.fetch_run(node),
             Step::ExpireTimers { node } if !self.is_running(node) => self.timeout_count += 1,
             Step::ExpireTimers { node } => {
                 self.timeout_count += 1;
@@ -277,6 +302,10 @@ impl State {
                 world.propose(leader, &encode_end())?;
             }
             Action::Retire { node } => world.update_node(node, |node| node.retire(true)),
+            Action::Flush { node } => {
+                spend(&mut budget.flush_count);
+                world.flush(node);
+            }
             Action::Resume => self.paused_node = None,
             Action::TogglePlayer => {
                 spend(&mut budget.player_outage_count);
@@ -322,8 +351,16 @@ impl State {
         }) {
             let host = &world.get_node(node).host;
             let min_count = if budget.disk_fault_count > 0 { 0 } else { host.synced_count };
-            actions.extend((min_count..=host.records.len()).map(|record_count| Action::Restart { node, record_count }));
+            let record_counts = (min_count..=host.records.len()).filter(|count| {
+                !budget.has_long_log() || !SKIPPED_RECORD_COUNTS.contains(count) || *count >= host.synced_count
+            });
+            actions.extend(record_counts.map(|record_count| Action::Restart { node, record_count }));
         }
+        let can_flush = |node: &usize| {
+            budget.flush_count > 0
+                && world.find_replica(*node).is_some_and(|replica| replica.copy_flushable_run(0).is_some())
+        };
+        actions.extend(self.get_nodes().filter(can_flush).map(|node| Action::Flush { node }));
         actions.extend(self.get_nodes().filter(|_| budget.wipe_count > 0).map(|node| Action::Wipe { node }));
         let can_retire = |node: &usize| !self.has_retired_node() && self.has_result(*node);
         actions.extend(self.get_nodes().filter(can_retire).map(|node| Action::Retire { node }));
@@ -375,6 +412,15 @@ impl Model for ReplicationModel {
             for payload in [encode_claim(0), encode_claim(1), encode_start()] {
                 state.world.propose(0, &payload).expect("node 0 leads");
             }
+            state.run_without_faults();
+        }
+        for input in (0..LONG_LOG_FRAME_COUNT).filter(|_| self.budget.has_long_log()) {
+            state.world.propose(0, &encode_frame(input as u8)).expect("node 0 leads");
+            state.run_without_faults();
+        }
+        for node in (0..3).filter(|node| self.budget.initial_flush_mask >> node & 1 == 1) {
+            state.world.flush(node);
+            assert!(state.world.find_replica(node).is_some_and(|replica| replica.get_log().get_tail_start() > 0));
             state.run_without_faults();
         }
         state.is_player_receiving = !self.budget.starts_without_player;
@@ -453,6 +499,12 @@ define_checks! {
     deep_sessions: 3, { relaunch_count: 1, end_count: 1, restart_count: 1, disk_fault_count: 1, partition_count: 1, initial_side_mask: 0b010 };
     #[ignore = "minutes"]
     deep_sessions_with_two_restarts: 3, { relaunch_count: 1, restart_count: 2, disk_fault_count: 1, partition_count: 1, initial_side_mask: 0b010, offline_session_mask: 0b010 };
+    checkpoint_vote: 4, { replacement_count: 1, partition_count: 1, proposal_count: 1, initial_flush_mask: 0b011, initial_side_mask: 0b0100 };
+    checkpoint_restart: 4, { replacement_count: 1, restart_count: 1, disk_fault_count: 1, initial_flush_mask: 0b011, initial_side_mask: 0b0100 };
+    #[ignore = "minutes"]
+    deep_checkpoint_move: 4, { replacement_count: 1, restart_count: 1, disk_fault_count: 1, partition_count: 1, initial_flush_mask: 0b011, initial_side_mask: 0b0100 };
+    #[ignore = "minutes"]
+    deep_checkpoint_recovery: 3, { restart_count: 2, disk_fault_count: 1, flush_count: 1, initial_flush_mask: 0b001 };
     two_wiped_disks: 3, { pause_count: 1, wipe_count: 2 };
     #[ignore = "minutes"]
     deep_three_wiped_disks: 3, { pause_count: 1, wipe_count: 3 };
