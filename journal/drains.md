@@ -56,4 +56,4 @@ A drain waited for the rooms in which the node had a vote. That was wrong in bot
 reported a complete drain while a paused match needed its log; reading the code found that. And the leftover of an interrupted
 creation blocked a drain for 15 minutes (seed 2107712). Now a log without a leader blocks the drain if it has a committed entry or a client has asked for it, and otherwise for
 the 5 s in which a possible recovery succeeds. Asking only for a client was a wrong guess: seed 2420876 lost a room's last log with status 0.
-The drain does not recover such a log by itself, because a server that returns after an hour would then revive its old matches. It exits with status 2.
+The 5 s were a wrong guess too: see [lone logs](lone-logs.md).

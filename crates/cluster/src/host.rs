@@ -53,9 +53,6 @@ pub trait Host {
     /// Proposes the end of a room that the local node leads. It may be called repeatedly.
     fn end_room(&mut self, room_id: RoomId);
 
-    /// Reports that the room has been asked for, and that no holder has its result.
-    fn recover_result(&mut self, room_id: RoomId);
-
     /// Returns the entries of an ended room from 0 to its end, or `None` if the local replica lacks any of them.
     fn open_entry_stream(&self, room_id: RoomId) -> Option<ChunkStream>;
 

@@ -28,8 +28,6 @@ pub(crate) enum Message {
     Completeness(CompletenessMessage),
     DuplicateId(DuplicateIdMessage),
     Archive(framelog_archive::Message),
-    /// To the holders of a room that has been asked for: none of them has its result or leads it.
-    RecoverResult(RoomId),
 }
 
 /// A peer address, with the boot id of the node that is expected there.

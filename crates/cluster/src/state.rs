@@ -169,7 +169,6 @@ impl State {
             Message::Archive(message) => {
                 self.archive.handle_message(context.now_us, context, self.membership.get_view(), sender, message)
             }
-            Message::RecoverResult(room_id) => context.host.recover_result(room_id),
             Message::Request(call_id, request) => {
                 tracing::trace!(sender = %sender.id.node_id, call_id.operation_id, ?request, "received a request");
                 let caller = Caller { destination: sender.into(), call_id };

@@ -94,19 +94,6 @@ impl framelog_cluster::Host for ClusterHost<'_> {
         }
     }
 
-    /// The players of an ended match have left, so the search takes the role of their contact. A log without an end
-    /// still needs a client: it may be an old copy of a match that went on.
-    fn recover_result(&mut self, room_id: RoomId) {
-        if let Some(index) = self.rooms.find_index(room_id)
-            && let Some(slot) = self.rooms.get_slot(index)
-            && slot.room.has_uncommitted_end()
-        {
-            let (now_us, host) = (self.context.now_us, &mut self.context.get_host(room_id));
-            slot.room.update_replica(now_us, host, |replica, _| replica.note_client_contact());
-            self.rooms.mark_pending(index);
-        }
-    }
-
     fn open_entry_stream(&self, room_id: RoomId) -> Option<ChunkStream> {
         let room = self.rooms.find_room(room_id)?;
         self.history.open_entry_stream(room_id, room.get_replica().get_log(), room.get_end_length()?)

@@ -141,6 +141,14 @@ impl framelog_replication::Host for RoomHost<'_> {
         &self.context.wal.boot_ids
     }
 
+    fn get_logical_time(&self, member: &Member) -> u64 {
+        self.context.transport.get_heartbeat_sequence(member)
+    }
+
+    fn get_deletion_watermark(&self) -> Option<framelog_replication::DeletionWatermark> {
+        self.context.wal.get_deletion_watermark()
+    }
+
     fn is_suspected(&self, member_id: MemberId) -> bool {
         self.context.detector.is_suspected(member_id)
     }

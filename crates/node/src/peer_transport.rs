@@ -388,6 +388,15 @@ impl PeerTransport {
         self.outbound.get(&address).is_some_and(|link| link.has_inbound_loss || link.has_outbound_loss)
     }
 
+    /// Returns a number of heartbeats that `member` is known to have sent.
+    pub fn get_heartbeat_sequence(&self, member: &Member) -> u64 {
+        if member.id == self.local.id {
+            return self.heartbeat_sequence;
+        }
+        let received = self.outbound.get(&member.peer_address).map(|link| link.received_sequence);
+        received.filter(|(boot_id, _)| *boot_id == member.id.boot_id).map_or(0, |(_, sequence)| sequence)
+    }
+
     pub fn remove_idle_links(&mut self, now_us: u64) {
         self.outbound.retain(|_, link| !link.plaintext.is_empty() || now_us < link.last_sent_us + IDLE_TIMEOUT_US);
         for (link_id, link) in self.inbound.extract_if(|_, link| now_us >= link.last_received_us + IDLE_TIMEOUT_US) {

@@ -65,6 +65,8 @@ pub(crate) struct TombstoneSlot {
     pub tombstone: Tombstone,
     pub wal_base_sequence: u64,
     pub expiry_us: u64,
+    /// The local node's logical time when this boot made or restored the tombstone.
+    pub logical_time: u64,
 }
 
 #[derive(Default)]
@@ -171,7 +173,8 @@ impl RoomTable {
     ) {
         context.wal.move_base(room_id, None, Some(wal_base_sequence));
         let expiry_us = context.now_us + TOMBSTONE_LIFETIME_US;
-        self.tombstones.insert(room_id, TombstoneSlot { tombstone, wal_base_sequence, expiry_us });
+        let logical_time = context.transport.get_heartbeat_sequence(context.get_local());
+        self.tombstones.insert(room_id, TombstoneSlot { tombstone, wal_base_sequence, expiry_us, logical_time });
     }
 
     /// Replaces the room in slot `index` by its tombstone.

@@ -6,11 +6,13 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use framelog_protocol::{BootId, DecodeError, Reader, RoomId, Writer};
-use framelog_replication::MAX_DISK_BOOT_COUNT;
+use framelog_replication::{DeletionWatermark, MAX_DISK_BOOT_COUNT};
 
 const BATCH_VERSION: u8 = 1;
 /// The record under this id lists the boots that have used the WAL.
 const BOOT_LIST_ID: RoomId = RoomId(u64::MAX);
+/// The record under this id holds the deletion watermark. It follows each boot list, except in a WAL that predates it.
+const DELETION_WATERMARK_ID: RoomId = RoomId(u64::MAX - 1);
 /// A disk that falls this far behind has failed.
 const MAX_BATCH_BYTES: usize = 48 << 20;
 /// The WAL may hold this many times the rooms' state. Rewriting then at most doubles the bytes written.
@@ -38,6 +40,8 @@ pub(crate) struct WalBatches {
     boot_list_sequence: Option<u64>,
     /// The first batch that lists the current boot.
     boot_sequence: u64,
+    deletion_watermark: Option<DeletionWatermark>,
+    has_unwritten_watermark: bool,
 }
 
 impl WalBatches {
@@ -54,6 +58,8 @@ impl WalBatches {
             boot_ids: Vec::new(),
             boot_list_sequence: None,
             boot_sequence: u64::MAX,
+            deletion_watermark: None,
+            has_unwritten_watermark: false,
         }
     }
 
@@ -73,7 +79,13 @@ impl WalBatches {
             match (RoomId(reader.read_u64()?), reader.read_prefixed()?) {
                 (BOOT_LIST_ID, record) => {
                     self.boot_ids =
-                        record.as_chunks().0.iter().map(|bytes| BootId(u64::from_le_bytes(*bytes))).collect()
+                        record.as_chunks().0.iter().map(|bytes| BootId(u64::from_le_bytes(*bytes))).collect();
+                    // Unless a watermark follows, these boots may have deleted any tombstone.
+                    self.deletion_watermark =
+                        self.boot_ids.last().map(|&boot_id| DeletionWatermark { boot_id, logical_time: u64::MAX });
+                }
+                (DELETION_WATERMARK_ID, record) => {
+                    self.deletion_watermark = DeletionWatermark::decode_optional(&mut Reader::new(record))?
                 }
                 (room_id, record) => restore_record(room_id, record)?,
             }
@@ -103,6 +115,24 @@ impl WalBatches {
     fn write_boot_list(&mut self) {
         let record: Vec<u8> = self.boot_ids.iter().flat_map(|boot_id| boot_id.0.to_le_bytes()).collect();
         self.boot_list_sequence = Some(self.write_record(BOOT_LIST_ID, &record));
+        let mut record = Vec::new();
+        DeletionWatermark::encode_optional(self.deletion_watermark, &mut record);
+        self.write_record(DELETION_WATERMARK_ID, &record);
+        self.has_unwritten_watermark = false;
+    }
+
+    pub fn get_deletion_watermark(&self) -> Option<DeletionWatermark> {
+        self.deletion_watermark
+    }
+
+    /// Notes the deletion of a tombstone that this boot made at `logical_time`. That is durable before the tombstone's
+    /// batch is released.
+    pub fn record_deletion(&mut self, logical_time: u64) {
+        let boot_id = *self.boot_ids.last().expect("the WAL has started");
+        if self.deletion_watermark.is_none_or(|old| old.boot_id != boot_id || old.logical_time < logical_time) {
+            self.deletion_watermark = Some(DeletionWatermark { boot_id, logical_time });
+            self.has_unwritten_watermark = true;
+        }
     }
 
     /// Adds a record to the open batch, and returns that batch's sequence.
@@ -180,7 +210,7 @@ impl WalBatches {
         }
         let newest_sequence = self.open_sequence - u64::from(self.open_batch.is_empty());
         let oldest_base = self.bases.first().map_or(newest_sequence, |(sequence, _)| newest_sequence.min(*sequence));
-        if self.boot_list_sequence.is_some_and(|sequence| sequence < oldest_base) {
+        if self.has_unwritten_watermark || self.boot_list_sequence.is_some_and(|sequence| sequence < oldest_base) {
             self.write_boot_list();
         }
         self.pending_release.get_or_insert((newest_sequence.max(self.boot_list_sequence.unwrap_or(0)), oldest_base));
@@ -188,5 +218,29 @@ impl WalBatches {
 
     pub fn get_release_sequence(&self) -> u64 {
         self.release_sequence
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn restore_watermark(wal: &mut WalBatches) -> Option<(u64, u64)> {
+        let (mut batch, mut restored) = (Vec::new(), WalBatches::new());
+        let sequence = wal.poll_batch(&mut batch).unwrap();
+        restored.restore_batch(sequence, &batch, |_, _| unreachable!()).unwrap();
+        restored.get_deletion_watermark().map(|watermark| (watermark.boot_id.0, watermark.logical_time))
+    }
+
+    #[test]
+    fn the_newest_deletion_survives_a_restart_and_an_older_wal_may_have_deleted_anything() {
+        let mut wal = WalBatches::new();
+        wal.start(BootId(7));
+        assert_eq!(restore_watermark(&mut wal), None);
+        [20, 10].into_iter().for_each(|logical_time| wal.record_deletion(logical_time));
+        wal.advance_release();
+        assert_eq!(restore_watermark(&mut wal), Some((7, 20)));
+        wal.write_record(BOOT_LIST_ID, &8u64.to_le_bytes());
+        assert_eq!(restore_watermark(&mut wal), Some((8, u64::MAX)));
     }
 }

@@ -2,6 +2,8 @@
 
 use framelog_protocol::{BootId, Member, MemberId};
 
+use crate::DeletionWatermark;
+
 /// The network, WAL and failure detector of a node, scoped to one room.
 pub trait Host {
     /// Returns this node's identity, with its current boot id.
@@ -20,6 +22,16 @@ pub trait Host {
     /// Returns the newest boots, at most [`MAX_DISK_BOOT_COUNT`](crate::MAX_DISK_BOOT_COUNT), that have used this WAL. A boot is listed durably before any peer learns of it.
     /// They tell a node that never received a room from one that lost it with its disk.
     fn get_disk_boots(&self) -> &[BootId];
+
+    /// Returns a time that the logical clock of `member` has reached, or 0 if none is known. That clock never runs back.
+    fn get_logical_time(&self, _member: &Member) -> u64 {
+        0
+    }
+
+    /// Returns `None` if this WAL has never deleted a tombstone. It must be durable before that deletion is.
+    fn get_deletion_watermark(&self) -> Option<DeletionWatermark> {
+        None
+    }
 
     /// Returns whether `member_id` is silent or its node has restarted. A wrong answer costs only time.
     fn is_suspected(&self, member_id: MemberId) -> bool;

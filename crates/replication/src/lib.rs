@@ -12,6 +12,7 @@
 mod ballot;
 mod configuration;
 mod deadline;
+mod deletion;
 mod entry_run;
 mod former_members;
 mod fragment;
@@ -28,6 +29,7 @@ mod timeouts;
 mod tombstone;
 
 pub use ballot::Ballot;
+pub use deletion::DeletionWatermark;
 pub use entry_run::{BLOCK_ENTRY_COUNT, Boundary, EntryRun};
 pub use fragment::{Fragment, FragmentedValue, Reassembly, Receipt};
 pub use host::{Envelope, Host};
@@ -35,7 +37,7 @@ pub use log::{Log, PrefixStatus};
 pub use quorum::RecoveryRule;
 pub use record::{Restorer, RoomState};
 pub use replica::{
-    HistoryCheck, MembershipError, ProposeError, Recovery, Replica, Role, WitnessOutcome, WitnessReport,
+    HistoryCheck, MembershipError, ProposeError, Recoverability, Recovery, Replica, Role, WitnessOutcome, WitnessReport,
 };
 pub use timeouts::MAX_ROUND_TRIP_US;
 pub use tombstone::Tombstone;

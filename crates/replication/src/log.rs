@@ -8,7 +8,7 @@ mod prefix;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use framelog_protocol::{INITIAL_CHAIN_HASH, Reader, Writer, extend_chain_hash};
+use framelog_protocol::{INITIAL_CHAIN_HASH, MemberId, Reader, Writer, extend_chain_hash};
 
 use self::prefix::Prefix;
 pub use self::prefix::PrefixStatus;
@@ -192,6 +192,10 @@ impl Log {
     /// Returns the newest configuration, which is in force whether or not it is committed.
     pub(crate) fn get_configuration(&self) -> Option<&Configuration> {
         self.get_configurations(self.get_length()).next().map(|(_, configuration)| configuration)
+    }
+
+    pub(crate) fn get_creation_times(&self) -> impl Iterator<Item = (MemberId, u64)> {
+        self.get_controls(1).flat_map(|(_, control)| control.get_creation_times())
     }
 
     /// Returns the nodes of the configuration in force after the first `commit_length` entries.

@@ -1,6 +1,6 @@
 //! Which sets of nodes may choose a leader.
 
-use framelog_protocol::{DecodeError, Member, MemberId, Reader, Writer};
+use framelog_protocol::{DecodeError, Member, Reader, Writer};
 
 use crate::configuration::{Configuration, Voters};
 use crate::status::{Status, read_variant};
@@ -47,29 +47,21 @@ pub(crate) struct Quorum {
     pub is_disk_lost: bool,
 }
 
-/// Returns the strongest rule under which `supporters`, at most one for each node, may elect `candidate_id`.
-/// `is_committed` tells whether the candidate knows `configuration` to be committed.
+/// Returns the strongest rule under which `supporters`, at most one for each node, may elect a candidate.
+/// `is_committed` tells whether the candidate knows `configuration` to be committed. A disk with nothing of the room
+/// counts as a log only if `is_deletion_excluded`.
 pub(crate) fn find_quorum(
     configuration: &Configuration,
     is_committed: bool,
-    candidate_id: MemberId,
-    has_client_contact: bool,
+    is_deletion_excluded: bool,
     supporters: &[&Answer],
 ) -> Option<Quorum> {
-    // A node with nothing either never received the room or has dropped its tombstone. A candidate restored from a
-    // disk can be arbitrarily old, so it assumes the latter unless a client or another member still knows the room.
-    let knows_room = |answer: &&Answer| {
-        answer.member.id != candidate_id
-            && answer.status.position.length > 0
-            && configuration.contains_node(answer.member.id.node_id)
-    };
-    let is_recent = configuration.contains(candidate_id) || has_client_contact || supporters.iter().any(knows_room);
     let mut quorum = Quorum { rule: RecoveryRule::Majority, is_disk_lost: false };
     for voters in configuration.get_halves() {
         // Once a joint configuration is committed, the incoming half has every committed entry. The promises of the
         // outgoing half only exclude a recovery among its nodes, and need no log.
         let min_log_count = if is_committed && voters != configuration.get_final_voters() { 0 } else { 2 };
-        let half = find_quorum_for_half(voters, min_log_count, is_recent, supporters)?;
+        let half = find_quorum_for_half(voters, min_log_count, is_deletion_excluded, supporters)?;
         quorum = Quorum { rule: quorum.rule.max(half.rule), is_disk_lost: quorum.is_disk_lost || half.is_disk_lost };
     }
     Some(quorum)
@@ -78,7 +70,7 @@ pub(crate) fn find_quorum(
 fn find_quorum_for_half(
     voters: &Voters,
     min_log_count: u32,
-    is_recent: bool,
+    is_deletion_excluded: bool,
     supporters: &[&Answer],
 ) -> Option<Quorum> {
     let (mut node_count, mut log_count, mut voter_count) = (0, 0, 0);
@@ -87,7 +79,7 @@ fn find_quorum_for_half(
             continue;
         };
         node_count += 1;
-        if is_recent || answer.status.position.length > 0 {
+        if is_deletion_excluded || answer.status.position.length > 0 {
             log_count += u32::from(answer.status.covers(voter.id));
             voter_count += u32::from(answer.member.id == voter.id);
         }

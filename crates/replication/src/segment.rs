@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use framelog_protocol::{DecodeError, INTERNAL_ENTRY_TAG, Reader, Writer, get_varint_size};
+use framelog_protocol::{DecodeError, INTERNAL_ENTRY_TAG, MemberId, Reader, Writer, get_varint_size};
 
 use crate::configuration::Configuration;
+use crate::status::read_variant;
 use crate::{Ballot, MAX_FIRST_PAYLOAD_BYTES, MAX_PAYLOAD_BYTES, RecoveryRule};
 
 /// The content of one of replication's own entries. Every leader's first entry is one.
-
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Control {
     /// The ballot of this entry and of those that follow it, up to the next control entry.
@@ -16,9 +16,21 @@ pub(crate) struct Control {
     pub configuration: Option<Box<Configuration>>,
     /// Set on the entry that starts an epoch.
     pub recovery_rule: Option<RecoveryRule>,
+    /// Set on entry 0: the logical time of each voter as the creator knew it, or 0.
+    pub creation_times: Option<Box<[u64; 3]>>,
 }
 
 impl Control {
+    pub fn new(ballot: Ballot, configuration: Option<Configuration>) -> Self {
+        Self { ballot, configuration: configuration.map(Box::new), recovery_rule: None, creation_times: None }
+    }
+
+    /// Iterates over the voters of entry 0, each with its logical time before the room's creation, or 0.
+    pub fn get_creation_times(&self) -> impl Iterator<Item = (MemberId, u64)> {
+        let voters = self.configuration.iter().flat_map(|configuration| configuration.get_members());
+        voters.map(|voter| voter.id).zip(self.creation_times.as_deref().copied().unwrap_or_default())
+    }
+
     /// Returns the entry's payload, unless it is entry 0. It holds the ballot so that equal chain hashes mean equal
     /// logs: otherwise a witness could not tell a configuration entry from another leader's first entry.
     pub fn get_payload(&self) -> Vec<u8> {
@@ -30,17 +42,23 @@ impl Control {
     pub fn encode(&self, writer: &mut impl Writer) {
         self.ballot.encode(writer);
         RecoveryRule::encode_optional(self.recovery_rule, writer);
-        writer.write_bool(self.configuration.is_some());
+        writer.write_u8(u8::from(self.configuration.is_some()) + u8::from(self.creation_times.is_some()));
         if let Some(configuration) = &self.configuration {
             configuration.encode(writer);
         }
+        self.creation_times.iter().flat_map(|times| **times).for_each(|time| writer.write_varint(time));
     }
 
     pub fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         let ballot = Ballot::decode(reader)?;
         let recovery_rule = RecoveryRule::decode_optional(reader)?;
-        let configuration = if reader.read_bool()? { Some(Box::new(Configuration::decode(reader)?)) } else { None };
-        Ok(Self { ballot, configuration, recovery_rule })
+        let field_count = read_variant(reader, &[0, 1, 2], "control entry field count")?;
+        let configuration = if field_count > 0 { Some(Box::new(Configuration::decode(reader)?)) } else { None };
+        let creation_times = match field_count {
+            2 => Some(Box::new([reader.read_varint()?, reader.read_varint()?, reader.read_varint()?])),
+            _ => None,
+        };
+        Ok(Self { ballot, configuration, recovery_rule, creation_times })
     }
 }
 

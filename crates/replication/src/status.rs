@@ -5,7 +5,7 @@ use framelog_protocol::{BootId, DecodeError, MemberId, Reader, Writer};
 use crate::ballot::Position;
 use crate::configuration::CommittedNodes;
 use crate::persistent_state::PersistentState;
-use crate::{Ballot, Host, MAX_DISK_BOOT_COUNT};
+use crate::{Ballot, DeletionWatermark, Host, MAX_DISK_BOOT_COUNT};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Activity {
@@ -41,6 +41,7 @@ pub(crate) struct Status {
     pub has_joined: bool,
     /// The low 32 bits of the boot ids that have used the sender's disk, unless it has joined.
     pub disk_boots: Vec<u32>,
+    pub deletion_watermark: Option<DeletionWatermark>,
     pub activity: Activity,
     pub vote: Vote,
     pub committed_nodes: Option<CommittedNodes>,
@@ -60,6 +61,7 @@ impl Status {
             } else {
                 host.get_disk_boots().iter().map(|id| id.0 as u32).collect()
             },
+            deletion_watermark: host.get_deletion_watermark().filter(|_| !state.has_joined),
             activity,
             vote: Vote::None,
             committed_nodes: state.removal.clone(),
@@ -86,6 +88,7 @@ impl Status {
         writer.write_bool(self.has_joined);
         writer.write_u8(self.disk_boots.len() as u8);
         self.disk_boots.iter().for_each(|boot_id| writer.write_u32(*boot_id));
+        DeletionWatermark::encode_optional(self.deletion_watermark, writer);
         writer.write_u8(self.activity as u8);
         writer.write_u8(self.vote as u8);
         CommittedNodes::encode_optional(self.committed_nodes.as_ref(), writer);
@@ -100,6 +103,7 @@ impl Status {
             committed_restart_epoch: reader.read_varint()?,
             has_joined: reader.read_bool()?,
             disk_boots: read_disk_boots(reader)?,
+            deletion_watermark: DeletionWatermark::decode_optional(reader)?,
             activity: read_variant(reader, &[Leading, Following, Electable, Waiting, Empty, Ended], "activity")?,
             vote: read_variant(reader, &[Vote::None, Vote::Pending, Vote::Granted], "vote")?,
             committed_nodes: CommittedNodes::decode_optional(reader)?,

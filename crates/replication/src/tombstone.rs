@@ -4,12 +4,13 @@
 use framelog_protocol::{Member, NodeId};
 
 use crate::configuration::CommittedNodes;
+use crate::deletion::may_have_deleted_room;
 use crate::former_members::FormerMembers;
 use crate::message::Message;
 use crate::persistent_state::PersistentState;
 use crate::record::{RecordType, write_state};
 use crate::status::{Activity, Status};
-use crate::{Envelope, Host, Replica};
+use crate::{Ballot, Envelope, Host, Replica};
 
 /// A retired replica. Keep it for as long as a past member of the room could still poll.
 #[derive(Clone, Debug, Hash)]
@@ -43,7 +44,10 @@ impl Tombstone {
     pub fn handle_message(&mut self, now_us: u64, envelope: Envelope, host: &mut impl Host) -> Option<Replica> {
         let needs_replica = match Message::open(&envelope)? {
             Message::Append { ballot, segment, .. } => {
-                envelope.is_for_this_boot && segment.start == 0 && ballot >= self.state.ballot
+                // Any later leader has asked for this node's status before it sends entry 0.
+                let is_outdated = ballot == Ballot::FIRST
+                    && segment.control.is_some_and(|control| may_have_deleted_room(&control, host));
+                envelope.is_for_this_boot && segment.start == 0 && ballot >= self.state.ballot && !is_outdated
             }
             Message::Checkpoint { ballot, .. } => envelope.is_for_this_boot && ballot >= self.state.ballot,
             Message::RequestVote { ballot, position, .. } => ballot > self.state.ballot && position >= self.state.floor,

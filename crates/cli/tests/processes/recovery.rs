@@ -94,3 +94,22 @@ fn the_api_serves_no_result_that_a_recovery_from_an_old_disk_discards() {
     });
     assert!(request.join().unwrap().unwrap().frame_count >= silent_frame + 60);
 }
+
+#[test]
+fn the_only_log_of_a_room_has_three_copies_again_once_all_servers_are_ready() {
+    let mut cluster = start_cluster();
+    (0..3).for_each(|index| cluster.snapshot_disk(index, 0).unwrap());
+    let room_id = cluster.get_api_client(0).create_room(&build_request(2), None).unwrap().room_id;
+    let survivor = cluster.find_leader(&room_id).unwrap();
+    (0..3).for_each(|index| cluster.kill_server(index));
+    // The snapshot is the disk of a server that never received the room.
+    for (offset, state) in [DiskState::Intact, DiskState::Snapshot, DiskState::Empty].into_iter().enumerate() {
+        cluster.start_server((survivor + offset) % 3, RestartDisk { state, snapshot_id: 0 }).unwrap();
+    }
+    cluster.wait_until_ready().unwrap();
+
+    cluster.kill_server(survivor);
+    wait_until("the other two servers serve the room", || {
+        cluster.get_api_client((survivor + 1) % 3).inspect_room(&room_id).is_ok()
+    });
+}

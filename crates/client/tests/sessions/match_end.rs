@@ -11,11 +11,30 @@ fn end_room(world: &mut World) -> ApiResponse {
     world.call_api(ApiRequest::EndRoom { room_id: world.get_room().room_id })
 }
 
+fn find_leader(world: &mut World) -> usize {
+    let room_id = world.get_room().room_id;
+    (0..3).find(|&index| world.get_node(index).get_room(room_id).unwrap().get_replica().is_leader()).unwrap()
+}
+
+/// Has `leader` append the end of the room, and stops it. No follower receives that entry.
+fn propose_end(world: &mut World, leader: usize) {
+    let (room_id, now_us) = (world.get_room().room_id, world.now_us);
+    let get_length =
+        |world: &mut World| world.get_node(leader).get_room(room_id).unwrap().get_replica().get_log().get_length();
+    let old_length = get_length(world);
+    world.get_node(leader).handle_api_request(now_us, 0, ApiRequest::EndRoom { room_id });
+    while get_length(world) == old_length {
+        world.run_step(100);
+    }
+    world.is_running = [false; 3];
+    world.run_for_ms(1);
+    world.is_running = [0, 1, 2].map(|index| index != leader);
+}
+
 /// Has the leader end the room, and returns its index as soon as it has committed the end.
 fn commit_end(world: &mut World) -> usize {
     let (room_id, now_us) = (world.get_room().room_id, world.now_us);
-    let leader = (0..3).find(|&index| world.get_node(index).get_room(room_id).unwrap().get_replica().is_leader());
-    let leader = leader.unwrap();
+    let leader = find_leader(world);
     world.get_node(leader).handle_api_request(now_us, 0, ApiRequest::EndRoom { room_id });
     while world.get_node(leader).get_room(room_id).unwrap().get_end_length().is_none() {
         world.run_for_ms(1);
@@ -44,18 +63,44 @@ fn followers_learn_of_the_committed_end_within_one_hop() {
 }
 
 #[test]
-fn the_only_log_of_a_room_recovers_without_a_client_if_it_has_an_end() {
+fn the_only_log_of_a_room_recovers_without_a_client_before_the_other_nodes_are_ready() {
     for has_end in [true, false] {
-        let mut world = World::with_room(SETTINGS, Vec::new());
+        let mut world = World::with_room(SETTINGS.with_join_timeout_ms(60_000), Vec::new());
         let survivor = if has_end { commit_end(&mut world) } else { 0 };
-        // The first batch holds the boot id, so these two disks look as if the room never reached them.
-        [1, 2].into_iter().for_each(|offset| world.restart_node_with_old_disk((survivor + offset) % 3, 1));
+        let others = [1, 2].map(|offset| (survivor + offset) % 3);
         world.restart_node(survivor);
-        world.run_for_ms(4000);
+        world.is_running = [0, 1, 2].map(|index| index == survivor);
+        world.run_for_ms(6000);
+        world.is_running = [true; 3];
+        // The first batch holds the boot id, so these two disks look as if the room never reached them.
+        others.into_iter().for_each(|index| world.restart_node_with_old_disk(index, 1));
+        let is_ready = (0..5000).any(|_| {
+            world.run_for_ms(1);
+            others.iter().all(|&index| world.get_node(index).check_readiness().is_ok())
+        });
         let room_id = world.get_room().room_id;
-        assert_eq!([0, 1, 2].map(|index| world.get_node(index).get_cluster().has_result(room_id)), [has_end; 3]);
-        assert_eq!(matches!(end_room(&mut world), ApiResponse::Room(_)), has_end);
+        let has_copy = |index| {
+            world.get_node(index).get_room(room_id).is_some_and(|room| room.get_replica().get_log().get_length() > 0)
+        };
+        assert_eq!((is_ready, others.map(has_copy)), (true, [true; 2]));
+        assert!(matches!(end_room(&mut world), ApiResponse::Room(_)));
     }
+}
+
+#[test]
+fn a_node_that_returns_after_the_retention_serves_no_end_that_never_committed() {
+    let mut world = World::with_room(SETTINGS, Vec::new());
+    let (room_id, leader) = (world.get_room().room_id, find_leader(&mut world));
+    propose_end(&mut world, leader);
+    world.run_for_ms(1000);
+    assert!(matches!(end_room(&mut world), ApiResponse::Room(info) if info.has_ended()));
+    // 65 minutes exceed the retention and the lifetime of a tombstone.
+    (0..390_000).for_each(|_| world.run_step(10_000));
+    world.restart_node(leader);
+    world.is_running = [true; 3];
+    world.run_for_ms(10_000);
+    let response = world.call_api(ApiRequest::InspectRoom { room_id });
+    assert!(!matches!(response, ApiResponse::Room(_)), "{response:?}");
 }
 
 #[test]
@@ -106,4 +151,16 @@ fn a_log_without_leader_or_client_blocks_a_drain_only_if_it_has_a_committed_entr
         world.run_for_ms(4000);
         assert_eq!(world.get_node(0).is_drained(), !has_committed_entry, "{}", describe_remainder(&mut world, 0));
     }
+}
+
+#[test]
+fn a_drain_waits_for_the_only_log_of_a_room_that_nobody_has_joined() {
+    let mut world = World::with_room(SETTINGS, Vec::new());
+    world.wipe_node(1);
+    world.is_running[2] = false;
+    world.restart_node(0);
+    world.run_for_ms(3000);
+    begin_drain(&mut world, 0);
+    world.run_for_ms(4000);
+    assert!(describe_remainder(&mut world, 0).contains("live rooms"));
 }

@@ -173,12 +173,14 @@ impl World {
     }
 
     pub fn run_for_ms(&mut self, duration_ms: u64) {
-        for _ in 0..duration_ms * 1000 / STEP_US {
-            self.now_us += STEP_US;
-            self.deliver_datagrams();
-            (0..3).for_each(|index| self.run_node(index));
-            (0..self.players.len()).for_each(|index| self.run_player(index));
-        }
+        (0..duration_ms * 1000 / STEP_US).for_each(|_| self.run_step(STEP_US));
+    }
+
+    pub fn run_step(&mut self, duration_us: u64) {
+        self.now_us += duration_us;
+        self.deliver_datagrams();
+        (0..3).for_each(|index| self.run_node(index));
+        (0..self.players.len()).for_each(|index| self.run_player(index));
     }
 
     /// Clears every player's statistics, and runs.

@@ -7,7 +7,7 @@ use framelog_protocol::{Grant, Member, MemberId, RoomId};
 
 use super::{Operation, Outcome, Round, SILENCE_TIMEOUT_US, STRAGGLER_TIMEOUT_US};
 use crate::host::list_client_addresses;
-use crate::message::{Context, Message, REPLAY_PIECE_BYTES, Reply, Request};
+use crate::message::{Context, REPLAY_PIECE_BYTES, Reply, Request};
 use crate::view::{Shard, View};
 use crate::{ApiError, ApiResponse, NodeState, RoomLocation, UnavailableReason};
 
@@ -119,13 +119,7 @@ impl RoomQuery {
         None
     }
 
-    fn poll_descriptions(
-        &mut self,
-        round: &mut Round,
-        context: &mut Context,
-        view: &View,
-        is_exhaustive: bool,
-    ) -> Option<Outcome> {
+    fn poll_descriptions(&mut self, round: &mut Round, context: &mut Context, is_exhaustive: bool) -> Option<Outcome> {
         let get_descriptions = || {
             round.iter_replies().filter_map(|(holder, reply)| match reply {
                 Reply::Room { info, replay_size, is_current } if !self.failed_holders.contains(&holder.id) => {
@@ -158,15 +152,6 @@ impl RoomQuery {
             let is_current = 2 * supporters.count() > info.replicas.len() && is_current;
             if !round.is_settled(context, if is_current { STRAGGLER_TIMEOUT_US } else { SILENCE_TIMEOUT_US }) {
                 return None;
-            }
-            // A node that has just started or is cut off may have asked only itself.
-            if !is_current
-                && view.is_settled
-                && view.has_majority
-                && self.failed_holders.is_empty()
-                && round.is_complete()
-            {
-                context.send_message(&holder, Message::RecoverResult(self.room_id));
             }
             if !is_current && !matches!(self.kind, QueryKind::Locate | QueryKind::SpectatorToken { .. }) {
                 return self.retry_later(round, context);
@@ -266,7 +251,7 @@ impl Operation for RoomQuery {
                 None
             }
             Step::FindHolders => self.poll_holders(round, context, view),
-            Step::Describe { is_exhaustive } => self.poll_descriptions(round, context, view, is_exhaustive),
+            Step::Describe { is_exhaustive } => self.poll_descriptions(round, context, is_exhaustive),
             Step::ReadReplay { chunk_bytes, total_bytes } => self.poll_pieces(round, context, chunk_bytes, total_bytes),
         }
     }

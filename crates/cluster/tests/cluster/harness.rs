@@ -158,8 +158,6 @@ impl Host for TestHost<'_> {
         self.world.uncommitted_rooms.insert(room_id);
     }
 
-    fn recover_result(&mut self, _: RoomId) {}
-
     fn open_entry_stream(&self, room_id: RoomId) -> Option<ChunkStream> {
         Some(ChunkStream::from_bytes(build_entries(room_id)))
     }

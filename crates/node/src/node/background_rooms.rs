@@ -24,19 +24,6 @@ impl Node {
         self.rooms.set_background(index, is_background);
     }
 
-    /// Searches for the result of a leaderless log that has an end. If there is none, the log may recover without a
-    /// client. It must do so before a deploy or a scale-in takes the room's other nodes.
-    pub(super) fn search_for_missing_result(&mut self, index: SlotIndex) {
-        if let Some(slot) = self.rooms.get_slot(index)
-            && slot.room.get_leaderless_since_us().is_some()
-            && !slot.room.get_replica().has_client_contact()
-            && !self.cluster.has_result(slot.room_id)
-            && slot.room.has_uncommitted_end()
-        {
-            self.cluster.locate_room(slot.room_id);
-        }
-    }
-
     pub(super) fn wake_background_rooms(&mut self) {
         for _ in 0..WAKEUPS_PER_STEP {
             let Some(index) = self.rooms.pop_deferred_room() else { return };

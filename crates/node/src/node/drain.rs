@@ -4,6 +4,7 @@
 use std::fmt;
 
 use framelog_protocol::RoomId;
+use framelog_replication::Recoverability;
 use framelog_room::Room;
 use rustc_hash::FxHashSet;
 
@@ -197,7 +198,7 @@ impl Node {
     }
 
     /// A recovery needs the log of a restarted node too, although that node has no vote. A leaderless log with no
-    /// committed entry, and for which no client asks, is left over from an interrupted creation.
+    /// committed entry is left over from an interrupted creation only if the other nodes show that it cannot recover.
     fn is_replica_needed(&self, room_id: RoomId, room: &Room) -> bool {
         let replica = room.get_replica();
         let Some(since_us) = room.get_leaderless_since_us() else {
@@ -205,7 +206,9 @@ impl Node {
         };
         let node_id = self.context.get_local().id.node_id;
         let is_in_use = replica.get_members().any(|member| member.id.node_id == node_id)
-            && (replica.get_commit_length() > 0 || replica.has_client_contact());
+            && (replica.get_commit_length() > 0
+                || replica.has_client_contact()
+                || replica.get_recoverability() != Some(Recoverability::Unrecoverable));
         !self.cluster.has_result(room_id) && (is_in_use || self.context.now_us <= since_us + MAX_AWAITED_RECOVERY_US)
     }
 

@@ -57,7 +57,6 @@ impl Node {
             self.maintain_room(index);
             self.history.inspect_room(index, &mut self.context, &mut self.rooms);
             self.update_room_priority(index);
-            self.search_for_missing_result(index);
             self.improve_placement(index);
             self.contact_restarted_nodes(index);
         }
@@ -131,6 +130,7 @@ impl Node {
         self.rooms.tombstones.retain(|room_id, slot| {
             let is_expired = context.now_us >= slot.expiry_us;
             if is_expired {
+                context.wal.record_deletion(slot.logical_time);
                 context.wal.move_base(*room_id, Some(slot.wal_base_sequence), None);
             }
             !is_expired

@@ -4,6 +4,7 @@
 //! before it stops the next server never leaves a room or a replay with one copy. See journal/copies-that-count.md.
 
 use framelog_protocol::{Member, MemberId};
+use framelog_replication::Recoverability;
 use rustc_hash::FxHashSet;
 
 use super::Node;
@@ -115,6 +116,21 @@ impl Node {
         }
     }
 
+    /// Returns false if the room has had no leader for so long that waiting for one would only keep `member_id` unready.
+    fn is_recovery_awaited(&self, slot: &Slot, member_id: MemberId) -> bool {
+        let (room, replica) = (&slot.room, slot.room.get_replica());
+        let Some(since_us) = room.get_leaderless_since_us() else { return true };
+        let has_answered = member_id == self.context.get_local().id || replica.has_answer(member_id);
+        let max_pause_us = match replica.get_recoverability().filter(|_| !self.cluster.has_result(slot.room_id)) {
+            Some(Recoverability::Recoverable) => return true,
+            Some(Recoverability::Unknown) if !has_answered => return true,
+            Some(Recoverability::NeedsClient) => MAX_AWAITED_PAUSE_US,
+            _ if room.get_connection_count() > 0 => MAX_AWAITED_PAUSE_US,
+            _ => MAX_AWAITED_RECOVERY_US,
+        };
+        self.context.now_us <= since_us + max_pause_us
+    }
+
     /// Returns whether the room counts on a copy at the node of `member_id` that this run of it does not have yet.
     fn is_awaiting_copy(&self, slot: &Slot, member_id: MemberId) -> bool {
         let (now_us, room, replica) = (self.context.now_us, &slot.room, slot.room.get_replica());
@@ -123,8 +139,7 @@ impl Node {
         if room.get_ended_us().is_some() {
             return has_earlier_run && room.has_undelivered_frames(now_us);
         }
-        let max_pause_us = if room.get_connection_count() > 0 { MAX_AWAITED_PAUSE_US } else { MAX_AWAITED_RECOVERY_US };
-        if room.get_leaderless_since_us().is_some_and(|since_us| now_us > since_us + max_pause_us) {
+        if !self.is_recovery_awaited(slot, member_id) {
             return false;
         }
         let is_defective = || replica.is_leader() && self.find_defect(slot, member_id).is_some();

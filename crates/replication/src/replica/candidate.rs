@@ -4,13 +4,14 @@
 //! campaigns. A node with a newer configuration has a better log, so it always takes precedence.
 
 use arrayvec::ArrayVec;
-use framelog_protocol::Member;
+use framelog_protocol::{Member, MemberId};
 
 use super::recovery::{RecoveryPhase, WitnessRequest};
 use super::voting::GrantedVote;
 use super::{Replica, RoleState};
 use crate::configuration::Configuration;
 use crate::deadline::Deadline;
+use crate::deletion::Deletion;
 use crate::message::Message;
 use crate::quorum::{Answer, Quorum, find_quorum};
 use crate::segment::Control;
@@ -30,6 +31,18 @@ pub(super) enum CandidateState {
     Electing,
     /// See `recovery`.
     Recovering(RecoveryPhase),
+}
+
+/// What the answers to a replica without a leader show about the room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Recoverability {
+    /// A member's node has not answered.
+    Unknown,
+    Recoverable,
+    /// A recovery starts once a client connects. See [`Replica::note_client_contact`].
+    NeedsClient,
+    /// All nodes have answered, and too few of them can have a log. No recovery uses this one.
+    Unrecoverable,
 }
 
 /// The wait for a better candidate or a stronger quorum. It starts when a campaign becomes possible.
@@ -57,6 +70,8 @@ pub(super) struct Candidate {
     next_round: Deadline,
     retries: Retries,
     deferral: Deferral,
+    /// As of the latest step.
+    recoverability: Recoverability,
 }
 
 impl Candidate {
@@ -69,6 +84,7 @@ impl Candidate {
             next_round: Deadline::after(first_round_us, 0),
             retries: Retries::default(),
             deferral: Deferral::NotStarted,
+            recoverability: Recoverability::Unknown,
         })
     }
 
@@ -146,6 +162,7 @@ impl Replica {
             candidate.deferral = Deferral::Over;
         }
         let is_round_due = candidate.next_round.is_due(now_us);
+        self.get_candidate().recoverability = self.compute_recoverability(host);
         self.send_durable_vote(host);
         if is_round_due {
             self.start_round(now_us, host);
@@ -190,12 +207,70 @@ impl Replica {
 
     /// Returns the strongest quorum among this replica and the answers selected by `predicate`.
     fn find_quorum(&self, host: &impl Host, predicate: impl Fn(&Answer) -> bool) -> Option<Quorum> {
+        self.find_quorum_with_contact(self.has_client_contact, host, predicate)
+    }
+
+    fn find_quorum_with_contact(
+        &self,
+        has_client_contact: bool,
+        host: &impl Host,
+        predicate: impl Fn(&Answer) -> bool,
+    ) -> Option<Quorum> {
         let local = host.get_local();
         let own_answer = Answer { member: *local, status: self.get_status(local.id, host), has_voted: true };
         let supporters: ArrayVec<&Answer, { MAX_ANSWER_COUNT + 1 }> =
             self.get_answers().iter().filter(|answer| predicate(answer)).chain([&own_answer]).collect();
         let is_committed = self.log.get_configurations(self.log.get_length()).next()?.0.length <= self.commit_length;
-        find_quorum(self.get_candidate_configuration()?, is_committed, local.id, self.has_client_contact, &supporters)
+        let is_deletion_excluded = match self.find_deletion() {
+            Deletion::Excluded => true,
+            Deletion::Undated => has_client_contact || self.is_voter(local.id),
+            Deletion::Possible => false,
+        };
+        find_quorum(self.get_candidate_configuration()?, is_committed, is_deletion_excluded, &supporters)
+    }
+
+    /// Returns whether the room may have ended long ago: no other member has it, and one may have deleted its tombstone.
+    fn find_deletion(&self) -> Deletion {
+        let mut deletion = Deletion::Excluded;
+        for Answer { member, status, .. } in self.get_answers() {
+            for voter in self.get_members().filter(|voter| voter.id.node_id == member.id.node_id) {
+                if status.position.length > 0 {
+                    return Deletion::Excluded;
+                } else if status.covers(voter.id) {
+                    deletion = deletion.max(Deletion::from_status(status, voter.id, &self.log));
+                }
+            }
+        }
+        deletion
+    }
+
+    /// Returns whether this replica has no leader, and has a status from `member_id`.
+    pub fn has_answer(&self, member_id: MemberId) -> bool {
+        self.get_answers().iter().any(|answer| answer.member.id == member_id)
+    }
+
+    /// Returns `None` while this replica has a leader.
+    pub fn get_recoverability(&self) -> Option<Recoverability> {
+        if let RoleState::Candidate(candidate) = &self.role { Some(candidate.recoverability) } else { None }
+    }
+
+    fn compute_recoverability(&self, host: &impl Host) -> Recoverability {
+        let has_answered = |voter: &Member| {
+            let mut members = self.get_answers().iter().map(|answer| &answer.member).chain([host.get_local()]);
+            members.any(|member| member.id.node_id == voter.id.node_id)
+        };
+        let is_usable = |answer: &Answer| answer.status.activity != Activity::Empty || self.is_supporter(answer);
+        let has_quorum =
+            |has_client_contact| self.find_quorum_with_contact(has_client_contact, host, is_usable).is_some();
+        if !self.get_members().all(has_answered) {
+            Recoverability::Unknown
+        } else if has_quorum(self.has_client_contact) {
+            Recoverability::Recoverable
+        } else if has_quorum(true) {
+            Recoverability::NeedsClient
+        } else {
+            Recoverability::Unrecoverable
+        }
     }
 
     fn is_supporter(&self, answer: &Answer) -> bool {

@@ -24,8 +24,7 @@ impl Replica {
 
     pub(super) fn advance_election(&mut self, now_us: u64, host: &mut impl Host) {
         if self.count_votes(host).is_some_and(|quorum| quorum.rule == RecoveryRule::Majority) {
-            let control = Control { ballot: self.state.ballot, configuration: None, recovery_rule: None };
-            self.win_campaign(now_us, control, host);
+            self.win_campaign(now_us, Control::new(self.state.ballot, None), host);
         }
     }
 

@@ -281,8 +281,7 @@ impl Replica {
     }
 
     fn append_configuration(&mut self, now_us: u64, configuration: Configuration, host: &mut impl Host) {
-        let configuration = Some(Box::new(configuration));
-        let control = Control { ballot: self.state.ballot, configuration, recovery_rule: None };
+        let control = Control::new(self.state.ballot, Some(configuration));
         let payload = control.get_payload();
         self.log.push_control(control.into(), &payload);
         self.write_new_entries(self.log.get_length() - 1, host);

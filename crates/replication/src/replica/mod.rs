@@ -18,6 +18,7 @@ mod voting;
 
 use framelog_protocol::{Member, MemberId, prefetch};
 
+pub use self::candidate::Recoverability;
 use self::candidate::{Candidate, CandidateState};
 use self::follower::Follower;
 use self::leader::Leader;
@@ -89,6 +90,8 @@ pub struct Replica {
     /// The epoch of the latest leader whose status was needed, and the restart epoch of its log.
     verified_leader: Option<(u64, u64)>,
     has_client_contact: bool,
+    /// The voter for which this replica last stepped down, because it may have deleted the room.
+    empty_voter_id: Option<MemberId>,
     former_members: Option<Box<FormerMembers>>,
     /// See [`Self::set_note`].
     notes: Vec<u32>,
@@ -114,8 +117,8 @@ impl Replica {
         }
         let state = PersistentState { ballot: Ballot::FIRST, ..PersistentState::default() };
         let mut replica = Self::start(now_us, state, host);
-        let control =
-            Control { ballot: Ballot::FIRST, configuration: Some(Box::new(configuration)), recovery_rule: None };
+        let creation_times = Some(Box::new(members.map(|member| host.get_logical_time(&member))));
+        let control = Control { creation_times, ..Control::new(Ballot::FIRST, Some(configuration)) };
         replica.become_leader(now_us, control, first_payload, &[], host);
         Ok(replica)
     }
@@ -151,6 +154,7 @@ impl Replica {
             requested_epoch: 0,
             verified_leader: None,
             has_client_contact: false,
+            empty_voter_id: None,
             former_members: None,
             notes,
             incoming_checkpoint: None,

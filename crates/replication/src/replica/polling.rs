@@ -3,11 +3,12 @@
 use framelog_protocol::{Member, MemberId, NodeId};
 
 use super::{Replica, RoleState};
-use crate::Host;
 use crate::configuration::CommittedNodes;
+use crate::deletion::Deletion;
 use crate::message::Message;
 use crate::quorum::Answer;
 use crate::status::{Activity, Status, Vote};
+use crate::{Ballot, Host};
 
 impl Replica {
     /// Has a replica without a leader poll the members that have restarted at another address than its log names.
@@ -78,6 +79,17 @@ impl Replica {
         self.send_status(sender, host);
     }
 
+    /// Returns whether this leader must not give the log to the sender of `status` yet. That voter may have deleted the
+    /// room while this node was paused, and only a later election shows that the room still exists.
+    fn needs_reelection(&self, sender_id: MemberId, status: &Status) -> bool {
+        let is_first_voter = || self.log.get_creation_times().any(|(member_id, _)| member_id == sender_id);
+        status.position.length == 0
+            && self.get_peer_lag(sender_id) == Some(self.log.get_length())
+            && self.empty_voter_id != Some(sender_id)
+            && (self.is_voter(sender_id) || (self.state.ballot == Ballot::FIRST && is_first_voter()))
+            && Deletion::from_status(status, sender_id, &self.log) == Deletion::Possible
+    }
+
     pub(super) fn handle_status(&mut self, now_us: u64, sender: &Member, status: Status, host: &mut impl Host) {
         self.check_leader_liveness(now_us, host);
         self.compare_epochs(now_us, &status, host);
@@ -91,7 +103,10 @@ impl Replica {
         let is_outvoted = self.is_leader()
             && status.ballot > self.state.ballot
             && self.get_contacts().any(|contact| contact.id.node_id == sender.id.node_id);
-        if has_leader_resigned {
+        if self.needs_reelection(sender.id, &status) {
+            self.empty_voter_id = Some(sender.id);
+            self.become_candidate(now_us);
+        } else if has_leader_resigned {
             self.become_candidate(now_us);
         } else if is_outvoted {
             // At once, it would take the third vote before the rival's first append arrives. See journal/duelling-leaders.md.

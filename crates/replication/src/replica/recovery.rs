@@ -152,10 +152,10 @@ impl Replica {
         let voters = self.get_answers().iter().filter(|answer| answer.has_voted).map(|answer| answer.member);
         let voters: Vec<Member> = voters.chain([*host.get_local()]).collect();
         let find_member = |node_id: NodeId| voters.iter().find(|voter| voter.id.node_id == node_id).copied();
-        let configuration = self.log.get_configuration().map(|old| Box::new(old.with_identities(find_member)));
+        let configuration = self.log.get_configuration().map(|old| old.with_identities(find_member));
         self.win_campaign(
             now_us,
-            Control { ballot: self.state.ballot, configuration, recovery_rule: Some(rule) },
+            Control { recovery_rule: Some(rule), ..Control::new(self.state.ballot, configuration) },
             host,
         );
     }
@@ -189,8 +189,8 @@ impl Replica {
         self.get_candidate().state = CandidateState::Recovering(phase);
     }
 
-    /// Notes that a client has connected. That shows a restored replica that the room is recent, so a member that knows
-    /// nothing of it has missed its creation and not outlived its tombstone.
+    /// Notes that a client has connected. If entry 0 has no logical time for a member that knows nothing of the room, that
+    /// member is then assumed to have missed the creation, and not to have deleted its tombstone.
     pub fn note_client_contact(&mut self) {
         self.has_client_contact = true;
     }

@@ -8,6 +8,7 @@ mod flushed_runs;
 mod forgotten_epochs;
 mod hostile_input;
 mod log;
+mod lone_logs;
 mod lossy_links;
 mod membership;
 mod model;

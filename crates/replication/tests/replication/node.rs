@@ -6,12 +6,14 @@ use std::sync::Arc;
 
 use framelog_protocol::{BootId, Member, MemberId, NodeId, ServerId, Zone};
 use framelog_replication::{
-    Envelope, Host, MAX_DISK_BOOT_COUNT, MAX_MESSAGE_BYTES, Replica, Restorer, RoomState, Tombstone,
+    DeletionWatermark, Envelope, Host, MAX_DISK_BOOT_COUNT, MAX_MESSAGE_BYTES, Replica, Restorer, RoomState, Tombstone,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 pub const MAX_NODE_COUNT: usize = 6;
+/// The logical time of each known boot when the room is created.
+pub const CREATION_TIME: u64 = 100;
 
 pub fn create_member(node_index: usize, boot: u64) -> Member {
     let node_id = NodeId { server_id: ServerId(node_index as u32), thread_index: 0 };
@@ -34,6 +36,7 @@ pub struct TestHost {
     pub deleted_count: usize,
     /// The boots that have used the disk, each with the record count at its start.
     pub disk_boots: (Vec<BootId>, Vec<usize>),
+    pub deletion_watermark: Option<DeletionWatermark>,
     pub is_silent: [bool; MAX_NODE_COUNT],
     /// The newest boot of each node that the failure detector has noticed.
     pub known_boots: [u64; MAX_NODE_COUNT],
@@ -54,6 +57,7 @@ impl TestHost {
             synced_count: 0,
             deleted_count: 0,
             disk_boots: (vec![local.id.boot_id], vec![0]),
+            deletion_watermark: None,
             is_silent: [false; MAX_NODE_COUNT],
             known_boots: [1; MAX_NODE_COUNT],
             round_trips_us: [0; MAX_NODE_COUNT],
@@ -92,6 +96,14 @@ impl Host for TestHost {
     fn get_disk_boots(&self) -> &[BootId] {
         let boot_ids = &self.disk_boots.0;
         &boot_ids[boot_ids.len().saturating_sub(MAX_DISK_BOOT_COUNT)..]
+    }
+
+    fn get_logical_time(&self, member: &Member) -> u64 {
+        if member.id.boot_id == BootId::UNKNOWN { 0 } else { CREATION_TIME }
+    }
+
+    fn get_deletion_watermark(&self) -> Option<DeletionWatermark> {
+        self.deletion_watermark
     }
 
     fn is_suspected(&self, member_id: MemberId) -> bool {

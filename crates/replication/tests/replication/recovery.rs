@@ -1,7 +1,7 @@
 //! Restarts with intact, old and empty disks.
 
 use framelog_protocol::BootId;
-use framelog_replication::{MAX_DISK_BOOT_COUNT, RecoveryRule, Role, WitnessOutcome};
+use framelog_replication::{MAX_DISK_BOOT_COUNT, RecoveryRule, WitnessOutcome};
 
 use crate::node::{Node, Slot};
 use crate::simulation::Simulation;
@@ -400,16 +400,6 @@ fn an_ended_room_is_not_revived_by_an_old_disk() {
     simulation.wait_until(
         |simulation| matches!(&simulation.world.get_node(0).slot, Slot::Tombstone(tombstone) if tombstone.is_ended()),
     );
-}
-
-#[test]
-fn an_old_disk_does_not_revive_a_room_whose_tombstones_have_expired() {
-    let mut simulation = Simulation::start(3);
-    simulation.is_player_connected = false;
-    (1..3).for_each(|index| simulation.world.update_node(index, |node| node.slot = Slot::Empty));
-    simulation.cut_power(0);
-    simulation.run_for(3000);
-    assert_eq!([0, 1, 2].map(|index| simulation.get_role(index)), [Some(Role::Candidate), None, None]);
 }
 
 /// The deposed leader appends the readmission of a wiped node, but cannot commit it.

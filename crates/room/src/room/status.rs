@@ -81,12 +81,6 @@ impl Room {
             && (self.has_active_spectators() || self.has_unfinished_players(now_us))
     }
 
-    /// Returns whether the log has an end that is not known to be committed.
-    pub fn has_uncommitted_end(&self) -> bool {
-        !self.committed.has_ended()
-            && self.committed.decode_log(self.replica.get_log()).is_ok_and(|history| history.has_ended())
-    }
-
     /// Returns the log length that includes the end of the room, once that is committed.
     pub fn get_end_length(&self) -> Option<u32> {
         self.committed.has_ended().then(|| self.committed.get_deliverable_length())

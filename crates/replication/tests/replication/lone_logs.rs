@@ -1,0 +1,90 @@
+//! One node has the log, and the other two have nothing of the room.
+
+use framelog_protocol::BootId;
+use framelog_replication::{DeletionWatermark, Recoverability, Role};
+
+use crate::node::{CREATION_TIME, Slot};
+use crate::simulation::Simulation;
+use crate::world::World;
+
+/// Has the node delete a tombstone that its current boot made at `logical_time`, and keep nothing of the room.
+fn delete_tombstone(simulation: &mut Simulation, index: usize, logical_time: u64) {
+    simulation.world.update_node(index, |node| {
+        node.slot = Slot::Empty;
+        node.host.deleted_count = node.host.records.len();
+        node.host.synced_count = node.host.records.len();
+        node.host.deletion_watermark = Some(DeletionWatermark { boot_id: node.host.local.id.boot_id, logical_time });
+    });
+}
+
+/// Node 2 never receives the room, but deletes the tombstone of an older one. Node 1 is wiped and node 0 restarts.
+fn leave_one_log(third_boot_id: BootId) -> Simulation {
+    let mut simulation = Simulation::new(3, 0);
+    simulation.world = World::with_boots(3, [1, 1, third_boot_id.0]);
+    simulation.isolate(2);
+    simulation.play_frames(10);
+    simulation.is_player_connected = false;
+    delete_tombstone(&mut simulation, 2, CREATION_TIME - 1);
+    simulation.restart(1, 0);
+    [0, 2].into_iter().for_each(|index| simulation.cut_power(index));
+    simulation.reconnect(2);
+    simulation
+}
+
+#[test]
+fn a_lone_log_recovers_without_a_client_if_only_older_tombstones_were_deleted() {
+    assert_eq!(leave_one_log(BootId(1)).wait_until_settled(), 0);
+}
+
+#[test]
+fn a_lone_log_needs_a_client_if_entry_0_has_no_time_for_the_node_that_deleted_tombstones() {
+    let mut simulation = leave_one_log(BootId::UNKNOWN);
+    simulation.run_for(3000);
+    assert_eq!(simulation.get_replica(0).get_recoverability(), Some(Recoverability::NeedsClient));
+    simulation.is_player_connected = true;
+    simulation.wait_until_settled();
+}
+
+#[test]
+fn a_restarted_or_paused_node_does_not_revive_a_room_whose_tombstones_have_expired() {
+    for (is_player_connected, restarted_nodes) in [(false, 0..1), (true, 0..1), (true, 0..3), (false, 0..0)] {
+        let mut simulation = Simulation::start(3);
+        simulation.is_player_connected = is_player_connected;
+        simulation.isolate(0);
+        (1..3).for_each(|index| delete_tombstone(&mut simulation, index, CREATION_TIME));
+        simulation.run_for(500);
+        restarted_nodes.for_each(|index| simulation.cut_power(index));
+        simulation.reconnect(0);
+        simulation.run_for(3000);
+        assert_eq!([0, 1, 2].map(|index| simulation.get_role(index)), [Some(Role::Candidate), None, None]);
+        assert_eq!(simulation.get_replica(0).get_recoverability(), Some(Recoverability::Unrecoverable));
+    }
+}
+
+#[test]
+fn a_leader_that_was_paused_before_its_first_acknowledgement_does_not_revive_a_deleted_room() {
+    for leader in [0, 1] {
+        let mut simulation = if leader == 0 { Simulation::new(3, 0) } else { Simulation::start(3) };
+        simulation.world.call(0, |replica, now_us, host| replica.transfer_leadership(now_us, None, host));
+        simulation.wait_until(|simulation| simulation.get_role(leader) == Some(Role::Leader));
+        simulation.is_paused[leader] = true;
+        simulation.isolate(leader);
+        simulation.run_for(500);
+        let followers = [1, 2].map(|offset| (leader + offset) % 3);
+        followers.iter().for_each(|&index| delete_tombstone(&mut simulation, index, CREATION_TIME));
+        simulation.is_paused[leader] = false;
+        simulation.reconnect(leader);
+        simulation.run_for(3000);
+        assert_eq!(followers.map(|index| simulation.get_role(index)), [None; 2]);
+    }
+}
+
+#[test]
+fn a_voter_that_was_cut_off_for_the_lifetime_of_a_tombstone_gets_a_live_room() {
+    let mut simulation = Simulation::new(3, 0);
+    simulation.isolate(2);
+    simulation.play_frames(10);
+    delete_tombstone(&mut simulation, 2, CREATION_TIME);
+    simulation.reconnect(2);
+    assert!(simulation.wait_until_settled() < 200);
+}
