@@ -49,6 +49,9 @@ to 21 s. Three kinds of violation failed a run only if its scenario said so. Gat
 | `hang-without-fault` | `spectators` | `stall_max_ms` | 18,587 | 18,570 |
 | `spectator-token-times-out` | `spectators` | `unanswered_joins` | 1 | 1 |
 
+At `f15d712`, after further edits of the checker, these eight and the three missing syncs again failed their scenarios, simulated and on
+real processes, and each scenario passed without its bug. Each missing sync loses all 20 rooms of `repeated-power-loss.toml`.
+
 ## What it found in the product
 
 - **Spectators starved.** `spectators.toml` failed on real processes with no bug planted, and never in the simulator. Each

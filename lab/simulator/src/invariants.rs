@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use framelog_node::Node;
 use framelog_population::Population;
-use framelog_protocol::{History, MemberId, NodeId, RoomId};
+use framelog_protocol::{Entry, History, MemberId, NodeId, RoomId};
 use framelog_replication::{Ballot, Log, RecoveryRule, Replica};
 use rustc_hash::FxHashMap;
 
@@ -59,6 +59,8 @@ pub(crate) struct ObservedRoom {
     pub servers: Vec<usize>,
     /// One bit for each server that a replica has ever named as a member, or that has held one.
     pub involved_servers: u64,
+    /// From entry 0 of any replica, committed or not.
+    idempotency_hash: Option<u128>,
     /// A client has had a token for the room.
     pub has_had_client: bool,
     pub frame_count: u32,
@@ -200,6 +202,12 @@ impl Invariants {
         }
     }
 
+    /// Returns whether a second room was started with the idempotency key of `room_id`, which must have one.
+    pub fn has_competing_room(&self, room_id: RoomId) -> bool {
+        let hash = self.rooms[&room_id].idempotency_hash;
+        self.rooms.values().filter(|room| hash.is_some() && room.idempotency_hash == hash).count() > 1
+    }
+
     /// Notes that the pending sync of `member_id` has completed.
     pub fn record_sync(&mut self, member_id: MemberId) {
         let (_, pending_hashes) = self.nodes.get_mut(&member_id.node_id).expect("a turn precedes every sync");
@@ -231,6 +239,12 @@ impl Invariants {
     ) -> Result<(), String> {
         let room = self.rooms.entry(room_id).or_default();
         let (commit_length, log) = (replica.get_commit_length(), replica.get_log());
+        if room.idempotency_hash.is_none()
+            && log.get_tail_start() == 0
+            && let Some(Ok(Entry::Created(creation))) = log.get_payloads(0, log.get_length()).next().map(Entry::decode)
+        {
+            room.idempotency_hash = Some(creation.idempotency_hash);
+        }
         let current = ObservedReplica {
             member_id,
             phase: ReplicaPhase {

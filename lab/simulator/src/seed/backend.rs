@@ -53,7 +53,7 @@ pub(crate) struct Backend {
     /// For each idempotency key, the room of its first successful request.
     keyed_rooms: Vec<Option<RoomId>>,
     /// For each key that has been sent, whether that was first done during the current sickness. Faults of several
-    /// servers can leave an earlier key that never got a room in a state in which only "unavailable" is safe.
+    /// servers can leave an earlier key with a half-created room or with two, and then only "unavailable" is safe.
     sent_keys: BTreeMap<usize, bool>,
     created_rooms: BTreeSet<RoomId>,
     /// The history hash of each served result, and when it was first served.
@@ -183,7 +183,12 @@ impl Backend {
     }
 
     /// Returns the next request, its id, and which of `servers` gets it.
-    pub fn poll_request(&mut self, now_us: u64, servers: &[usize]) -> Option<(usize, u64, ApiRequest)> {
+    pub fn poll_request(
+        &mut self,
+        now_us: u64,
+        servers: &[usize],
+        invariants: &Invariants,
+    ) -> Option<(usize, u64, ApiRequest)> {
         if servers.is_empty() || self.pending_operations.len() >= MAX_PENDING_COUNT {
             return None;
         }
@@ -192,7 +197,8 @@ impl Backend {
         let request = match &mut operation {
             Operation::Create { key_index, must_succeed } => {
                 let is_decidable = key_index.is_none_or(|index| {
-                    *self.sent_keys.entry(index).or_insert(true) || self.keyed_rooms[index].is_some()
+                    *self.sent_keys.entry(index).or_insert(true)
+                        || self.keyed_rooms[index].is_some_and(|room_id| !invariants.has_competing_room(room_id))
                 });
                 *must_succeed = is_decidable && !self.healthy_servers.is_empty();
                 let join_timeout_ms = MAX_JOIN_TIMEOUT_MS;

@@ -46,7 +46,8 @@ impl Simulation {
             backend.handle_response(self.now_us, request_id, response, &mut self.servers, invariants)?;
         }
         backend.advance(self.now_us, invariants)?;
-        while let Some((server, request_id, request)) = backend.poll_request(self.now_us, &self.api_servers) {
+        while let Some((server, request_id, request)) = backend.poll_request(self.now_us, &self.api_servers, invariants)
+        {
             shard.send_backend_request(&self.network, self.now_us, server, request_id, request);
         }
         Ok(())
