@@ -58,6 +58,12 @@ pub(crate) struct ContactReport {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ClientKind {
+    Player,
+    Spectator,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum RoomMessage<'a> {
     /// From the leader.
     Progress(ProgressReport),
@@ -65,6 +71,8 @@ pub(crate) enum RoomMessage<'a> {
     Relay { sender: Sender, upstream: Upstream<'a> },
     /// From any replica.
     Contact(ContactReport),
+    /// From a replica that may be unable to serve its clients of this kind.
+    TakeoverRequest(ClientKind),
 }
 
 impl<'a> RoomMessage<'a> {
@@ -92,6 +100,8 @@ impl<'a> RoomMessage<'a> {
                 writer.write_varint(end_room_time_us);
                 writer.write_varint(remaining_us);
             }
+            Self::TakeoverRequest(ClientKind::Player) => writer.write_u8(8),
+            Self::TakeoverRequest(ClientKind::Spectator) => writer.write_u8(9),
             Self::Relay { sender, mut upstream } => {
                 writer.write_u8(2);
                 writer.write_u16(sender.seats.0);
@@ -130,6 +140,8 @@ impl<'a> RoomMessage<'a> {
                 end_room_time_us: reader.read_varint()?,
                 remaining_us: reader.read_varint()?,
             }),
+            8 => Self::TakeoverRequest(ClientKind::Player),
+            9 => Self::TakeoverRequest(ClientKind::Spectator),
             _ => return Err(DecodeError::Invalid("room message kind")),
         })
     }

@@ -21,12 +21,19 @@ pub(super) struct FrameMonitor {
     frame_count: u32,
     deadline_us: u64,
     is_overdue: bool,
+    /// Frames from another replica do not count, because its unsolicited stream will end.
+    has_primary_entries: bool,
 }
 
 impl FrameMonitor {
+    pub fn handle_primary_entries(&mut self) {
+        self.has_primary_entries = true;
+    }
+
     /// Records the `frame_count` at the start of a round.
     pub fn handle_round(&mut self, now_us: u64, frame_count: u32, tick_us: u64) {
-        if std::mem::replace(&mut self.frame_count, frame_count) != frame_count {
+        if self.has_primary_entries && self.frame_count != frame_count {
+            (self.frame_count, self.has_primary_entries) = (frame_count, false);
             self.deadline_us = now_us + tick_us + FRAME_MARGIN_US;
         }
         self.is_overdue = frame_count > 0 && now_us >= self.deadline_us;

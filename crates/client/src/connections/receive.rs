@@ -37,6 +37,10 @@ pub(crate) struct Received<'a> {
     pub lost_count: u32,
 }
 
+fn has_entries(message: &Downstream<'_>) -> bool {
+    message.entries.as_ref().is_some_and(|span| !span.stream.is_empty())
+}
+
 impl Connections {
     /// Authenticates a datagram and updates the links. Returns what concerns the session.
     pub fn receive<'a>(
@@ -137,6 +141,9 @@ impl Connections {
             return None;
         }
         self.primary_heard_us = now_us;
+        if has_entries(message) {
+            self.frame_monitor.handle_primary_entries();
+        }
         if is_reached {
             self.primary_reached_us = now_us;
             self.follower_reports = None;
@@ -214,8 +221,7 @@ impl Connections {
                 let is_primary_lost = now_us >= reports.first_us + delay_us
                     && reports.count >= MIN_REPORT_COUNT
                     && (!self.is_spectator || now_us >= self.primary_heard_us + INTERRUPTION_TIMEOUT_US / 2);
-                let has_overdue_frames = self.frame_monitor.is_overdue()
-                    && message.entries.as_ref().is_some_and(|span| !span.stream.is_empty());
+                let has_overdue_frames = self.frame_monitor.is_overdue() && has_entries(message);
                 if is_primary_lost || has_overdue_frames || (self.is_spectator && self.serving_follower.is_none()) {
                     self.serving_follower = Some(source);
                     self.leader_answer_count = 0;

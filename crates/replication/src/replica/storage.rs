@@ -78,6 +78,11 @@ impl Storage {
 }
 
 impl Replica {
+    /// Returns the number of entries that are on the local disk.
+    pub fn get_durable_length(&self) -> u32 {
+        self.storage.get_durable_length()
+    }
+
     /// Returns whether [`Self::advance`] has something to do after a WAL sync.
     #[inline]
     pub fn is_waiting_for_sync(&self) -> bool {

@@ -3,8 +3,8 @@
 use std::net::SocketAddr;
 
 use framelog_protocol::{
-    Channel, ConnectionId, Downstream, EntrySpan, Grant, HandshakeNonce, Hello, HelloReply, OpenError, RoomSettings,
-    SessionId, Timing, Upstream,
+    Channel, ConnectionId, Downstream, EntrySpan, Grant, HandshakeNonce, Hello, HelloReply, OpenError, ReplicaRole,
+    RoomSettings, SessionId, Timing, Upstream,
 };
 use framelog_replication::Log;
 
@@ -126,6 +126,12 @@ impl Connection {
 
     pub fn get_last_received_us(&self) -> u64 {
         self.last_received_us
+    }
+
+    /// Returns when the client last asked for entries, unless it has since counted as silent.
+    #[inline]
+    pub fn get_request_us(&self, now_us: u64) -> Option<u64> {
+        (!self.is_unsolicited && !self.is_silent(now_us)).then_some(self.last_received_us)
     }
 
     pub fn is_established(&self) -> bool {
@@ -279,6 +285,9 @@ impl Connection {
             (true, false) if self.needs_answer => (Some(TrafficClass::Spectator), 0),
             (true, false) => (Some(TrafficClass::Spectator), SPECTATOR_INTERVAL_US),
             (false, true) => (Some(TrafficClass::CatchUp), CATCH_UP_INTERVAL_US),
+            (false, false) if self.is_unsolicited && status.role != ReplicaRole::Leader => {
+                (Some(TrafficClass::CatchUp), SILENT_INTERVAL_US)
+            }
             (false, false) => (None, 0),
         };
         let mut retry_us = self.window.find_unloaded_index(log, visible_length).map(|index| {

@@ -23,7 +23,7 @@ use self::connection_table::ConnectionTable;
 use self::takeover::Takeover;
 use crate::Host;
 use crate::committed::CommittedLog;
-use crate::message::Sender;
+use crate::message::{ClientKind, Sender};
 use crate::presence::{Access, Presence};
 use crate::sequencer::Schedule;
 use crate::stable_prefix;
@@ -170,7 +170,18 @@ impl Delivery {
 
     /// Streams to idle clients for a while, because the replica that serves them may have failed or be leaving.
     pub fn take_over_clients(&mut self, now_us: u64, timers: &mut Timers) {
-        self.players_active_until_us = self.players_active_until_us.max(Some(self.takeover.start_streams(now_us)));
+        let end_us = self.takeover.start_streams(now_us);
+        self.schedule_takeover(now_us, end_us, timers);
+    }
+
+    /// Streams to idle clients of `kind` for a while, because another replica has asked for it.
+    pub fn handle_takeover_request(&mut self, now_us: u64, kind: ClientKind, timers: &mut Timers) {
+        let end_us = self.takeover.handle_request(now_us, kind);
+        self.schedule_takeover(now_us, end_us, timers);
+    }
+
+    fn schedule_takeover(&mut self, now_us: u64, end_us: u64, timers: &mut Timers) {
+        self.players_active_until_us = self.players_active_until_us.max(Some(end_us));
         if self.connections.get_spectators().next().is_some() {
             timers.set_earlier(Timer::SpectatorDelivery, now_us);
         }
@@ -205,7 +216,7 @@ impl Delivery {
     #[inline]
     fn deliver_to_players(&mut self, now_us: u64, feed: &Feed, host: &mut impl Host) -> Option<u64> {
         let deliverable_length = feed.committed.get_deliverable_length();
-        let mut deadline_us = None;
+        let (mut deadline_us, mut heard_us) = (None, None);
         for connection in self.connections.get_players() {
             self.takeover
                 .start_stream_if_due(now_us, connection, (feed.replica, feed.committed), || deliverable_length);
@@ -213,8 +224,11 @@ impl Delivery {
             let is_streaming = connection.wants_entries(now_us)
                 && (feed.serves_players
                     || connection.wants_relay()
-                    || self.takeover.serves_all_clients(now_us)
+                    || self.takeover.serves_clients(now_us, ClientKind::Player)
                     || connection.is_hedging(now_us, deliverable_length));
+            if feed.replica.is_leader() || connection.wants_relay() {
+                heard_us = heard_us.max(connection.get_request_us(now_us));
+            }
             let streamed_length = if is_streaming { deliverable_length } else { 0 };
             if !connection.has_work(streamed_length) {
                 continue;
@@ -233,12 +247,13 @@ impl Delivery {
             deadline_us = deadline_us.into_iter().chain(connection.send(now_us, offer, host)).min();
         }
         self.players_active_until_us.take_if(|until_us| now_us >= *until_us);
-        deadline_us.filter(|_| self.players_active_until_us.is_some())
+        let silence_us = self.takeover.check_silence(now_us, (ClientKind::Player, heard_us), feed.replica, host);
+        deadline_us.into_iter().chain(silence_us).min().filter(|_| self.players_active_until_us.is_some())
     }
 
     /// Returns when the spectators are next served, unless none wants entries.
     fn deliver_to_spectators(&mut self, now_us: u64, feed: &Feed, host: &mut impl Host) -> Option<u64> {
-        let mut deadline_us = None;
+        let (mut deadline_us, mut heard_us) = (None, None);
         for connection in self.connections.get_spectators() {
             let Grant::Spectator { delay_ms } = connection.get_grant() else { continue };
             let get_visible_length =
@@ -247,14 +262,19 @@ impl Delivery {
             let next_round_us = connection.wants_entries(now_us).then_some(now_us + SPECTATOR_ROUND_US);
             let is_streaming = next_round_us.is_some()
                 && (feed.serves_spectators
-                    || self.takeover.serves_all_clients(now_us)
+                    || self.takeover.serves_clients(now_us, ClientKind::Spectator)
                     || connection.is_hedging(now_us, get_visible_length()));
             let visible_length = if is_streaming { get_visible_length() } else { 0 };
+            heard_us = heard_us.max(connection.get_request_us(now_us).filter(|_| !feed.replica.is_leader()));
             let mut retry_us = None;
             if connection.has_work(visible_length) {
                 retry_us = connection.send(now_us, feed.build_offer(connection, Access::Seated, visible_length), host);
             }
             deadline_us = [deadline_us, next_round_us, retry_us].into_iter().flatten().min();
+        }
+        self.takeover.check_silence(now_us, (ClientKind::Spectator, heard_us), feed.replica, host);
+        if heard_us.is_some() && takeover::has_sync_backlog(feed.replica) {
+            self.takeover.send_request(now_us, ClientKind::Spectator, feed.replica, host);
         }
         deadline_us
     }

@@ -5,7 +5,9 @@ use framelog_protocol::MemberId;
 use framelog_replication::Replica;
 
 use super::connection::Connection;
+use crate::Host;
 use crate::committed::CommittedLog;
+use crate::message::{ClientKind, RoomMessage};
 
 /// Covers a client's silence timeout and the time that its request then takes to arrive.
 const TAKEOVER_DURATION_US: u64 = 600_000;
@@ -15,13 +17,25 @@ const TAKEOVER_OVERLAP_US: u64 = 200_000;
 const KEEPALIVE_TIMEOUT_US: u64 = 4_000_000;
 /// For this long after a member has joined, clients may still be in their handshakes with it.
 const HANDSHAKE_DURATION_US: u64 = 1_000_000;
+/// For each [`ClientKind`], the silence of all served clients that causes a request: just over two of their rounds.
+const CLIENT_SILENCE_TIMEOUTS_US: [u64; 2] = [110_000, 170_000];
+const REQUEST_INTERVAL_US: u64 = TAKEOVER_DURATION_US / 2;
+/// Half of the leader's smallest window, at whose end a follower with a hung disk gets no more entries.
+const MAX_UNSYNCED_BYTES: usize = 8 * 1024;
+
+/// Returns whether so many entries wait for the disk that a follower may soon have none to serve.
+pub(super) fn has_sync_backlog(replica: &Replica) -> bool {
+    let log = replica.get_log();
+    log.get_span(replica.get_durable_length(), log.get_length(), MAX_UNSYNCED_BYTES).0 < log.get_length()
+}
 
 #[derive(Debug, Default)]
 pub(super) struct Takeover {
     /// Until this time a leader streams to all players, and any other replica to all spectators.
     end_us: u64,
-    /// Until this time each streams to the other kind of client too, which may have no connection to its new replica.
-    all_clients_end_us: u64,
+    /// For each [`ClientKind`], until when this replica streams to all such clients whatever its role.
+    any_role_end_us: [u64; 2],
+    next_request_us: [u64; 2],
     handshakes_end_us: u64,
     member_ids: Box<[MemberId]>,
 }
@@ -31,9 +45,42 @@ impl Takeover {
     pub fn start_streams(&mut self, now_us: u64) -> u64 {
         self.end_us = now_us + TAKEOVER_DURATION_US;
         if now_us < self.handshakes_end_us {
-            self.all_clients_end_us = self.end_us;
+            self.any_role_end_us = [self.end_us; 2];
         }
         self.end_us
+    }
+
+    /// Starts or prolongs the streams that another replica has asked for, and returns their end.
+    pub fn handle_request(&mut self, now_us: u64, kind: ClientKind) -> u64 {
+        self.any_role_end_us[kind as usize] = now_us + TAKEOVER_DURATION_US;
+        self.any_role_end_us[kind as usize]
+    }
+
+    /// Asks the other replicas to stream to the clients of `kind`, unless it has just done so.
+    #[cold]
+    pub fn send_request(&mut self, now_us: u64, kind: ClientKind, replica: &Replica, host: &mut impl Host) {
+        if now_us >= self.next_request_us[kind as usize] {
+            self.next_request_us[kind as usize] = now_us + REQUEST_INTERVAL_US;
+            RoomMessage::TakeoverRequest(kind).broadcast(replica, host);
+        }
+    }
+
+    /// Sends a request if none of the served clients of `kind` has been heard since `heard_us` for too long, because this
+    /// server may be cut off from them. Otherwise returns when that is due.
+    #[inline]
+    pub fn check_silence(
+        &mut self,
+        now_us: u64,
+        (kind, heard_us): (ClientKind, Option<u64>),
+        replica: &Replica,
+        host: &mut impl Host,
+    ) -> Option<u64> {
+        let deadline_us = heard_us? + CLIENT_SILENCE_TIMEOUTS_US[kind as usize];
+        if now_us < deadline_us {
+            return Some(deadline_us);
+        }
+        self.send_request(now_us, kind, replica, host);
+        None
     }
 
     pub fn has_new_member(&self, replica: &Replica) -> bool {
@@ -45,10 +92,10 @@ impl Takeover {
         self.handshakes_end_us = now_us + HANDSHAKE_DURATION_US;
     }
 
-    /// Returns whether this replica streams to players and spectators, whatever its role.
+    /// Returns whether this replica streams to the clients of `kind`, whatever its role.
     #[inline]
-    pub fn serves_all_clients(&self, now_us: u64) -> bool {
-        now_us < self.all_clients_end_us
+    pub fn serves_clients(&self, now_us: u64, kind: ClientKind) -> bool {
+        now_us < self.any_role_end_us[kind as usize]
     }
 
     /// Starts a stream of the newest entries below `get_visible_length()` if `connection` is idle and due one.
@@ -60,8 +107,9 @@ impl Takeover {
         (replica, committed): (&Replica, &CommittedLog),
         get_visible_length: impl FnOnce() -> u32,
     ) {
-        if now_us < self.end_us
-            && (replica.is_leader() != connection.is_spectator() || self.serves_all_clients(now_us))
+        let kind = if connection.is_spectator() { ClientKind::Spectator } else { ClientKind::Player };
+        let serves_own_kind = now_us < self.end_us && replica.is_leader() == (kind == ClientKind::Player);
+        if (serves_own_kind || self.serves_clients(now_us, kind))
             && connection.is_established()
             && connection.is_silent(now_us)
             && now_us < connection.get_last_received_us() + KEEPALIVE_TIMEOUT_US

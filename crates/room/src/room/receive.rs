@@ -80,11 +80,15 @@ impl Room {
         let is_from_leader = self.replica.get_leader().is_some_and(|leader| leader.id == peer.id);
         match (RoomMessage::decode(bytes)?, &mut self.role) {
             (RoomMessage::Progress(report), Role::Follower(estimator)) if is_from_leader => {
-                self.schedule = Some(estimator.handle_report(now_us, report));
+                let sent_us = now_us.saturating_sub(host.get_round_trip_us(peer.id) / 2);
+                self.schedule = Some(estimator.handle_report(sent_us, report));
             }
             (RoomMessage::Contact(report), _) => self.presence.handle_report(now_us, report, &self.committed),
             (RoomMessage::Relay { sender, upstream }, _) => {
                 self.handle_relayed_message(now_us, sender, &upstream, peer.id, host)
+            }
+            (RoomMessage::TakeoverRequest(kind), _) => {
+                self.delivery.handle_takeover_request(now_us, kind, &mut self.timers)
             }
             (RoomMessage::Progress(_), _) => {}
         }
