@@ -3,6 +3,7 @@
 use framelog_protocol::{DecodeError, Entry, History, HistoryCheckpoint};
 use framelog_replication::{Log, Replica};
 
+use crate::end_confirmation::has_confirmation;
 use crate::release::ACKNOWLEDGEMENT_TIMEOUT_US;
 use crate::stable_prefix::is_stable_without_acknowledgement;
 
@@ -86,7 +87,7 @@ impl CommittedLog {
     }
 
     #[inline]
-    fn get_length(&self) -> u32 {
+    pub fn get_length(&self) -> u32 {
         self.history.as_ref().map_or(0, History::get_length)
     }
 
@@ -136,6 +137,12 @@ impl CommittedLog {
         self.ending.is_some()
     }
 
+    /// Returns whether `replica` has committed the end, but not its confirmation, as of the latest [`Self::update`].
+    #[inline]
+    pub fn has_withheld_end(&self, replica: &Replica) -> bool {
+        self.get_length() < replica.get_commit_length() && self.corruption.is_none()
+    }
+
     pub fn get_corruption(&self) -> Option<DecodeError> {
         self.corruption.as_deref().copied()
     }
@@ -162,7 +169,7 @@ impl CommittedLog {
                 && replica
                     .get_last_recovery()
                     .is_some_and(|recovery| (old_length + 1..=length).contains(&recovery.length));
-            // A follower that restarts before it knows of this commit needs witnesses, who leave once they have the end.
+            // No further entry may come that would tell the followers of this commit.
             if self.ending.is_some_and(|ending| ending.length > old_length) {
                 replica.announce_lengths();
             }
@@ -185,7 +192,9 @@ impl CommittedLog {
             self.is_stable_without_acknowledgement = is_stable_without_acknowledgement(&history);
             (self.history, self.started_length, changes.has_new_status) = (Some(history), started_length, true);
         }
-        self.apply_entries(now_us, log.get_payloads(self.get_length(), length), changes)
+        let start = self.get_length();
+        let is_applicable = |payload: &&[u8]| !Entry::is_end(payload) || has_confirmation(log, start, length);
+        self.apply_entries(now_us, log.get_payloads(start, length).take_while(is_applicable), changes)
     }
 
     /// Applies the committed `payloads` that follow the history, and adds what they held to `changes`.

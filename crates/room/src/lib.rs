@@ -9,6 +9,7 @@
 //! |---|---|
 //! | `sequencer` | Buffers inputs, and on the leader turns them into entries |
 //! | `committed` | Decodes the committed entries |
+//! | `end_confirmation` | Withholds the end until two disks show that it is committed |
 //! | `delivery` | Keeps the clients' connections, and sends them committed entries |
 //! | `role` | Holds what only a leader, a follower or an ended room has |
 //! | `presence` | Decides the reconnect window, and who is served |
@@ -19,6 +20,7 @@
 
 mod committed;
 mod delivery;
+mod end_confirmation;
 mod final_delivery;
 mod host;
 mod message;

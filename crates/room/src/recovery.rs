@@ -9,6 +9,7 @@ use framelog_replication::{HistoryCheck, Log, Replica, WitnessOutcome, WitnessRe
 
 use crate::Host;
 use crate::committed::CommittedLog;
+use crate::end_confirmation::has_committed_end;
 use crate::message::Sender;
 use crate::stable_prefix::{get_visible_length, is_report_optional, select_reports};
 
@@ -129,8 +130,10 @@ impl Recovery {
         let current_reports = self.history_reports.iter().filter(|stored| stored.epoch == epoch);
         let is_loaded = replica.load_reported_entries(current_reports.map(|stored| &stored.report), host);
         let retry_us = (!is_loaded).then_some(now_us + LOAD_RETRY_US);
+        let ended_history =
+            has_committed_end(replica, committed.get_length()).then(|| committed.decode_log(log).ok()).flatten();
         let first_history;
-        let history = match committed.get_history() {
+        let history = match ended_history.as_ref().or(committed.get_history()) {
             Some(history) => history,
             None => {
                 first_history = History::from_first_entry(log.get_payloads(0, 1).next()?).ok()?;

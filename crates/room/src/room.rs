@@ -9,6 +9,7 @@ use framelog_replication::Replica;
 use crate::Host;
 use crate::committed::CommittedLog;
 use crate::delivery::Delivery;
+use crate::end_confirmation::propose_confirmation;
 use crate::final_delivery::FinalDelivery;
 use crate::presence::Presence;
 use crate::recovery::Recovery;
@@ -68,6 +69,11 @@ impl Room {
         self.advance_recovery(now_us, host);
         self.sequence_entries(now_us, host);
         self.commit_entries(now_us, host);
+        if self.committed.has_withheld_end(&self.replica)
+            && propose_confirmation(&mut self.replica, self.committed.get_length(), host)
+        {
+            self.commit_entries(now_us, host);
+        }
         self.send_reports(now_us, host);
         self.deliver_entries(now_us, host);
         let deadlines_us = [self.timers.get_next_deadline_us(), self.replica.get_next_deadline_us()];

@@ -17,7 +17,7 @@ fn find_claims(log: &Log, start: u32, end: u32, seats: SeatSet) -> impl Iterator
 /// Returns how many entries of the committed `history` a seated session may get.
 #[inline]
 pub fn get_visible_length(replica: &Replica, history: &History, seats: SeatSet, session_id: SessionId) -> u32 {
-    let (stable_length, length) = (replica.get_stable_length(), history.get_length());
+    let (stable_length, length) = (replica.get_stable_length().min(history.get_length()), history.get_length());
     // A log without a seat's first claim has an unclaimed seat, which blocks its recovery.
     let is_witness = history.get_group_state(seats).is_some_and(|state| {
         state.session_id == Some(session_id)

@@ -1,6 +1,7 @@
 //! Sessions against three production nodes, on virtual time.
 
 mod checksums;
+mod confirmed_end;
 mod features;
 mod history_files;
 mod match_end;

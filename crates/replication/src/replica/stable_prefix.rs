@@ -7,7 +7,7 @@ use framelog_protocol::Member;
 
 use super::{Replica, RoleState};
 use crate::Host;
-use crate::record::write_stable_length;
+use crate::record::{write_entries, write_stable_length};
 
 impl Replica {
     /// Returns the number of entries known to be stable, which is at most the commit length. A restart resets it to
@@ -39,8 +39,12 @@ impl Replica {
         peers.for_each(|peer| peer.request_append());
     }
 
-    /// Has the stable length, and so the commit of those entries, survive a restart.
+    /// Has the stable length and the commit length survive a restart.
     pub fn write_stable_length(&self, host: &mut impl Host) {
+        if self.commit_length > self.stable_length {
+            // Only a record of entries has a commit length.
+            write_entries(&self.log.get_segment(self.commit_length - 1, self.commit_length), host);
+        }
         write_stable_length(self.log.get_position(self.stable_length), host);
     }
 
