@@ -239,3 +239,15 @@ fn the_first_server_of_a_drained_zone_keeps_its_limit_and_does_not_stop_admissio
         assert!(count_replicas() <= MAX_REPLICA_COUNT, "{} replicas", count_replicas());
     }
 }
+
+#[test]
+fn a_room_is_created_as_soon_as_the_servers_have_stopped_stalling() {
+    let mut cluster = LocalCluster::start(ClusterOptions::new(PROGRAM, 3)).unwrap();
+    wait_until("all servers are overloaded", || {
+        (0..3).for_each(|index| cluster.pause_server(index, false));
+        sleep(Duration::from_millis(40));
+        (0..3).for_each(|index| cluster.resume_server(index));
+        (0..3).all(|index| std::fs::read_to_string(cluster.get_log_path(index)).unwrap().contains("is_overloaded=true"))
+    });
+    create_room(&cluster, 1);
+}

@@ -90,19 +90,24 @@ impl RetiredFiles {
     }
 }
 
-/// Returns whether this node is a voter with the prefix, or knows that the room has ended and is archived.
+/// Returns whether this node has the prefix of a room in which it votes or that has ended, or knows that the room is
+/// archived.
 fn has_complete_history(room_id: RoomId, environment: &Environment) -> bool {
-    match environment.find_replica(room_id) {
-        Some(replica) => replica.has_prefix() && replica.is_voter(environment.context.get_local().id),
-        None => environment.rooms.tombstones.get(&room_id).is_some_and(|slot| slot.tombstone.is_ended()),
-    }
+    let Some(room) = environment.rooms.find_room(room_id) else {
+        return environment.rooms.tombstones.get(&room_id).is_some_and(|slot| slot.tombstone.is_ended());
+    };
+    let replica = room.get_replica();
+    replica.has_prefix() && (replica.is_voter(environment.context.get_local().id) || room.get_ended_us().is_some())
 }
 
 pub(super) fn reply_to_offer(room_id: RoomId, sender: &Member, environment: &mut Environment) {
+    let replica = environment.find_replica(room_id);
     // A log that still names the sender may be shorter than the sender's files.
-    let is_behind = environment
-        .find_replica(room_id)
-        .is_some_and(|replica| replica.get_members().any(|member| member.id.node_id == sender.id.node_id));
+    let is_behind =
+        replica.is_some_and(|replica| replica.get_members().any(|member| member.id.node_id == sender.id.node_id));
     let has_prefix = !is_behind && has_complete_history(room_id, environment);
-    HistoryMessage::OfferReply { has_prefix }.send(room_id, sender, environment.context);
+    // A node without a replica fetches nothing, so it must not delay the sender's drain.
+    if has_prefix || replica.is_some() {
+        HistoryMessage::OfferReply { has_prefix }.send(room_id, sender, environment.context);
+    }
 }
