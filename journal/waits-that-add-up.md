@@ -12,7 +12,7 @@ The guess from the failure text was one cause, a slow repair. The traces showed 
 | 4149910, 4171405, 4227236 | The move waited 20 s for the zone, and its joint configuration then 20 s for players whose acknowledgements were stuck | A move does not wait again for players whose timeout has expired, so both waits run from the fault |
 | 4226214 | Each boot of a crash loop rejoined as a learner and died before its promotion. Progress and exclusions were kept by boot, so each boot began a new timeout. The node did not count as unstable either | A failed move is held against the node, and a restart of a learner is one |
 | 4051309 | Players could not reach a server. Its replica moved to another thread of it, which had to find that out again | That evidence holds for all threads of the server |
-| 4099601 | The episode's final reboot hit the leader 10 ms after another voter's restart | None: two restarted voters may pause a room |
+| 4099601 | The episode's final reboot hit the leader 10 ms after another voter's restart | The episode was wrong: two restarted voters may pause a room. If the sick server may still vote, the reboot now waits until the other is ready |
 
 The invariant of the first three: **no change of boot, thread or phase restarts a wait whose evidence is already in.**
 

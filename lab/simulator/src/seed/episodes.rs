@@ -267,6 +267,10 @@ impl Simulation {
         self.run_checked(self.now_us.max(end_us))?;
         phases.begin_phase(self.now_us, "episode.reboot_after_sickness");
         self.servers[faulty_server].advertised_server = None;
+        if peer.is_some() {
+            // A server that lacks one link keeps replicas, so its reboot must not overlap the dead server's catch-up.
+            self.wait_for_readiness(&servers[1..])?;
+        }
         // The operator reboots the machine, which also ends a sync that is still hanging.
         self.inject_survivable_fault(create_power_loss(), POLL_INTERVAL_US, faulty_server, None);
         self.wait_until(READINESS_TIMEOUT_US, "the sick server does not restart", |simulation| {
