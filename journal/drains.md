@@ -57,3 +57,9 @@ reported a complete drain while a paused match needed its log; reading the code 
 creation blocked a drain for 15 minutes (seed 2107712). Now a log without a leader blocks the drain if it has a committed entry or a client has asked for it, and otherwise for
 the 5 s in which a possible recovery succeeds. Asking only for a client was a wrong guess: seed 2420876 lost a room's last log with status 0.
 The 5 s were a wrong guess too: see [lone logs](lone-logs.md).
+
+## An expiry that counted as a move
+
+In seed 5200423 a scale-in took over 30 s. The first replica of an ended room to expire makes the others retire, through the same
+role as a move does, and each such removal started the 21 s of redirects again. With rooms ending all the time, a drain that waits for
+redirects could so last for the rooms' minute plus those 21 s. The removal of an archived room now starts no wait, and keeps no history files.

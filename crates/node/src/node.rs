@@ -256,7 +256,10 @@ impl Node {
             slot.reported_status_version = status_version;
             self.cluster.mark_room_changed(slot.room_id);
             monitor_contacts(&mut self.context, slot.room.get_replica());
-            let members = slot.room.get_replica().get_members().filter(|_| !slot.room.get_replica().is_removed());
+            // The first replica of an archived room to expire removes the others. That is no move.
+            let is_archived = || self.cluster.has_result(slot.room_id) && !self.cluster.needs_entries(slot.room_id);
+            let has_moved = slot.room.get_replica().is_removed() && !is_archived();
+            let members = slot.room.get_replica().get_members().filter(|_| !has_moved);
             let addresses = members.map(|member| member.client_address).collect();
             self.redirects.update_room(self.context.now_us, index, slot.room_id, addresses);
             if slot.is_live_and_led() {
@@ -268,7 +271,9 @@ impl Node {
             );
             if corruption.is_some() || slot.room.get_replica().is_removed() {
                 self.repair.last_move_us = self.context.now_us;
-                self.history.retain_entries(slot.room_id, &mut self.context, &mut self.rooms);
+                if has_moved {
+                    self.history.retain_entries(slot.room_id, &mut self.context, &mut self.rooms);
+                }
                 self.rooms.retire(&mut self.context, index);
             }
             self.history.inspect_room(index, &mut self.context, &mut self.rooms);

@@ -167,3 +167,20 @@ fn a_learner_that_restarts_before_each_promotion_is_displaced() {
     ];
     assert_sick_zone_is_replaced(&create_sick_zone_scenario(5, &faults));
 }
+
+#[test]
+fn rooms_that_expire_during_a_drain_do_not_prolong_its_redirects() {
+    let faults = r#"
+        { at_s = 45, kind = "add_servers", target = "spares" },
+        { at_s = 50, kind = "remove_servers", target = "zone:0", expect = "failover", grace_s = 60 },
+        { at_s = 50, kind = "remove_servers", target = "zone:1", expect = "failover", grace_s = 60 }"#;
+    let mut scenario = create_scenario(3, 75, faults);
+    (scenario.infrastructure.zones, scenario.size.single_machine.spare_servers) = (5, 2);
+    scenario.room_classes[0].tick_hz = 10.0.into();
+    let mut short_class = scenario.room_classes[0].clone();
+    (short_class.name, short_class.match_length_s) = ("short".into(), 3.0.into());
+    scenario.room_classes.push(short_class);
+    let servers = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap().servers;
+    let has_waited_once = |drain_s: f64| (20.0..24.0).contains(&drain_s);
+    assert!(servers.0[..2].iter().all(|server| server.drain_s.is_some_and(has_waited_once)), "{servers}");
+}
