@@ -265,8 +265,9 @@ impl Directory {
 
     /// Stores a holder's binding at the lowest ballot. Any value that a coordinator proposed takes precedence, so this
     /// only restores what restarts have erased, or lets a retry adopt the room of a coordinator that crashed.
-    pub fn publish_binding(&mut self, now_us: u64, binding: Box<KeyBinding>, lifetime_s: u32) {
+    pub fn publish_binding(&mut self, now_us: u64, binding: Box<KeyBinding>, lifetime_s: u32, is_established: bool) {
         let record = self.renew_key(now_us, binding.creation.idempotency_hash, lifetime_s.min(PUBLICATION_LIFETIME_S));
+        record.has_full_history |= is_established && record.accepted.is_none();
         record.accepted.get_or_insert((Ballot::default(), binding));
     }
 

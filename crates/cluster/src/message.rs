@@ -90,6 +90,8 @@ pub(crate) enum Request {
     CreateRoom {
         creation: Creation,
         members: Box<[Member; 3]>,
+        /// Identifies the runs that the coordinator listed before it found the idempotency hash unbound.
+        acceptors_hash: u64,
     },
     FindHolders(RoomId),
     DescribeRoom {
@@ -123,6 +125,8 @@ pub(crate) struct SearchDetails {
     /// Two different rooms are enough to show that the hash has several.
     pub room_ids: ArrayVec<RoomId, 2>,
     pub proposal_age_us: u64,
+    /// That of the [`Request::CreateRoom`] for which the sender has recently minted a room for the hash.
+    pub acceptors_hash: Option<u64>,
     pub is_catching_up: bool,
     /// The nodes in the sender's member list that may have unpublished rooms, and those that count toward a majority.
     pub node_count: u32,

@@ -149,7 +149,12 @@ impl State {
     fn store_binding(&mut self, binding: Box<KeyBinding>, lifetime_s: u32) {
         let idempotency_hash = binding.creation.idempotency_hash;
         let is_new = !self.directory.has_lasting_binding(self.now_us, idempotency_hash);
-        self.directory.publish_binding(self.now_us, binding, lifetime_s);
+        // A node that is unconfirmed or has just arrived can bring rooms from before the local node was established.
+        let is_established = is_new
+            && self.is_established_owner(idempotency_hash)
+            && !self.completeness.is_awaiting_arrivals()
+            && !self.completeness.get_unconfirmed_nodes().may_hold_rooms(self.now_us);
+        self.directory.publish_binding(self.now_us, binding, lifetime_s, is_established);
         if is_new {
             self.register_new_binding(idempotency_hash);
         }

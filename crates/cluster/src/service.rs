@@ -21,6 +21,7 @@ const MAX_CALLER_COUNT: usize = 64;
 struct RecentCreation {
     room_id: RoomId,
     expiry_us: u64,
+    acceptors_hash: u64,
     /// The room's cost and the waiting callers, until entry 0 is committed.
     uncommitted: Option<(u32, Vec<Caller>)>,
 }
@@ -73,7 +74,9 @@ impl State {
                 return None;
             }
             Request::Coordinate(creation) => return self.coordinate_creation(context, caller, creation),
-            Request::CreateRoom { creation, members } => return self.create_room(context, caller, creation, *members),
+            Request::CreateRoom { creation, members, acceptors_hash } => {
+                return self.create_room(context, caller, creation, *members, acceptors_hash);
+            }
             Request::Prepare { idempotency_hash, ballot, cost } => {
                 match self.directory.promise_ballot(now_us, idempotency_hash, ballot) {
                     Ok(accepted) => {
@@ -125,6 +128,11 @@ impl State {
         }
     }
 
+    pub fn is_established_owner(&self, idempotency_hash: u128) -> bool {
+        self.has_all_records(Shard::from_idempotency_hash(idempotency_hash))
+            && self.directory.find_stalled_rooms(idempotency_hash).is_empty()
+    }
+
     fn accept_binding(&mut self, ballot: Ballot, binding: KeyBinding) -> Reply {
         let (shard, idempotency_hash) = (Shard::from_room_id(binding.room_id), binding.creation.idempotency_hash);
         let is_owner = self.membership.get_view().get_recent_owners(shard).contains(&self.local);
@@ -141,8 +149,7 @@ impl State {
 
     fn describe_ownership(&mut self, idempotency_hash: u128) -> OwnerDetails {
         let shard = Shard::from_idempotency_hash(idempotency_hash);
-        let is_established =
-            self.has_all_records(shard) && self.directory.find_stalled_rooms(idempotency_hash).is_empty();
+        let is_established = self.is_established_owner(idempotency_hash);
         let owners = self.membership.get_view().get_owners(shard);
         OwnerDetails {
             established_owners: owners.iter().filter(|_| is_established).map(|owner| owner.id.node_id).collect(),
@@ -179,6 +186,7 @@ impl State {
         let details = SearchDetails {
             room_ids: room_ids.into_iter().take(2).collect(),
             proposal_age_us: self.directory.get_proposal_age_us(self.now_us, idempotency_hash),
+            acceptors_hash: self.recent_creations.creations.get(&idempotency_hash).map(|recent| recent.acceptors_hash),
             is_catching_up: !self.completeness.has_caught_up(Shard::from_idempotency_hash(idempotency_hash)),
             node_count: view.recent_node_count,
             voter_count: view.voter_count,
@@ -206,6 +214,7 @@ impl State {
         caller: Caller,
         creation: Creation,
         members: [Member; 3],
+        acceptors_hash: u64,
     ) -> Option<Reply> {
         if let Some(recent) = self.recent_creations.creations.get_mut(&creation.idempotency_hash) {
             let binding = self.local_rooms.find_binding(&self.archive, &self.local, recent.room_id);
@@ -229,7 +238,7 @@ impl State {
         }
         let room_id = Shard::from_idempotency_hash(creation.idempotency_hash).mint_room_id(self.rng.next_u64());
         let expiry_us = context.now_us + CREATION_LIFETIME_US;
-        let recent = RecentCreation { room_id, expiry_us, uncommitted: Some((cost, vec![caller])) };
+        let recent = RecentCreation { room_id, expiry_us, acceptors_hash, uncommitted: Some((cost, vec![caller])) };
         self.recent_creations.creations.insert(creation.idempotency_hash, recent);
         self.recent_creations.uncommitted_cost += cost;
         self.created_room_total += 1;

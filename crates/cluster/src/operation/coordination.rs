@@ -8,7 +8,7 @@
 
 use framelog_protocol::{Creation, Member, MemberId};
 
-use super::search::SearchResult;
+use super::search::{SearchResult, hash_acceptors};
 use super::{
     COORDINATION_TIMEOUT_US, JOIN_TIMEOUT_US, Operation, Outcome, Round, SILENCE_TIMEOUT_US, STRAGGLER_TIMEOUT_US,
 };
@@ -22,9 +22,8 @@ const QUORUM_SIZE: usize = 2;
 /// How long a phase waits for a quorum before it starts over with the current owners.
 const PHASE_TIMEOUT_US: u64 = 500_000;
 /// How long a leader may take to commit entry 0, besides two round trips, before another placement is tried as well.
+/// After twice that time the owners are asked for new placements.
 const NEXT_PLACEMENT_DELAY_US: u64 = 300_000;
-/// The same for all placements, before the owners are asked for new ones.
-const COMMIT_TIMEOUT_US: u64 = 600_000;
 /// How long a request waits, besides two round trips, for a node to accept rooms again. A node takes up to 400 ms to
 /// notice that its overload has ended.
 const ADMISSION_TIMEOUT_US: u64 = 500_000;
@@ -56,6 +55,8 @@ pub(crate) struct Coordination {
     has_stalled: bool,
     /// The nodes that were asked to promise `ballot`.
     acceptors: Vec<Member>,
+    /// [`hash_acceptors`] at the start of the latest phase 1.
+    acceptors_hash: u64,
     quorum: Quorum,
     /// The fingerprint of the view in which the hash was found to have no room. Until a node restarts, a room without an
     /// accepted proposal has no tokens.
@@ -82,6 +83,7 @@ impl Coordination {
             has_reached_owners: false,
             has_stalled: false,
             acceptors: Vec::new(),
+            acceptors_hash: 0,
             quorum: Quorum::Owners(Vec::new()),
             unbound_fingerprint: None,
             placements: Vec::new(),
@@ -108,7 +110,7 @@ impl Coordination {
             &self.acceptors,
             Request::Prepare { idempotency_hash, ballot: self.ballot, cost },
         );
-        self.step = Step::Prepare;
+        (self.step, self.acceptors_hash) = (Step::Prepare, hash_acceptors(view));
         None
     }
 
@@ -216,7 +218,7 @@ impl Coordination {
             return None;
         }
         result.room_ids.extend(self.get_created_binding().map(|binding| binding.room_id));
-        if is_exhaustive && result.room_ids.is_empty() && matches!(result.evidence, KeyEvidence::None) {
+        if is_exhaustive && result.is_unbound(view) {
             self.unbound_fingerprint = Some(view.fingerprint);
         }
         let is_unbound = self.unbound_fingerprint == Some(view.fingerprint);
@@ -305,9 +307,9 @@ impl Coordination {
                 _ => {}
             }
         }
-        let is_overdue = |timeout_us| round.is_older_than(context, timeout_us + 2 * context.round_trip_us);
-        let has_failed = round.is_settled(context, SILENCE_TIMEOUT_US) || is_overdue(COMMIT_TIMEOUT_US);
-        if !(has_failed || round.calls.len() == 1 && is_overdue(NEXT_PLACEMENT_DELAY_US)) {
+        let delay_us = NEXT_PLACEMENT_DELAY_US + 2 * context.round_trip_us;
+        let has_failed = round.is_settled(context, SILENCE_TIMEOUT_US) || round.is_older_than(context, 2 * delay_us);
+        if !(has_failed || round.calls.len() == 1 && round.is_older_than(context, delay_us)) {
             return None;
         }
         for call in round.calls.iter().filter(|call| call.reply.is_none()) {
@@ -326,7 +328,11 @@ impl Coordination {
             if self.silent_leaders.contains(&members[0].id) {
                 members.rotate_left(1);
             }
-            let request = Request::CreateRoom { creation: self.creation.clone(), members: Box::new(members) };
+            let request = Request::CreateRoom {
+                creation: self.creation.clone(),
+                members: Box::new(members),
+                acceptors_hash: self.acceptors_hash,
+            };
             round.send_request(context, members[0], request);
         }
     }

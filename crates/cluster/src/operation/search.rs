@@ -7,7 +7,13 @@ use framelog_protocol::{MemberId, RoomId};
 use super::{COORDINATION_TIMEOUT_US, Round};
 use crate::directory::{Ballot, KeyBinding, KeyEvidence};
 use crate::message::Reply;
-use crate::view::{View, ViewEntry};
+use crate::view::{View, ViewEntry, hash_member_id};
+
+/// Returns a hash of the runs that a search in `view` asks.
+pub(super) fn hash_acceptors(view: &View) -> u64 {
+    let acceptors = view.get_entries().iter().filter(|entry| entry.may_have_unpublished_rooms());
+    acceptors.fold(0, |sum, entry| sum.wrapping_add(hash_member_id(entry.member.id)))
+}
 
 pub(super) struct SearchResult {
     /// The most reliable evidence.
@@ -16,6 +22,8 @@ pub(super) struct SearchResult {
     pub room_ids: BTreeSet<RoomId>,
     /// How long ago the proposal in `evidence`, if it is one, was accepted.
     proposal_age_us: u64,
+    /// For each recent room, [`hash_acceptors`] from before its coordinator found the hash unbound.
+    acceptors_hashes: BTreeSet<u64>,
     /// The nodes that answered and have caught up.
     caught_up_members: BTreeSet<MemberId>,
     /// The greatest counts in any node's member list.
@@ -30,6 +38,7 @@ impl SearchResult {
             room_ids: BTreeSet::new(),
             caught_up_members: BTreeSet::new(),
             proposal_age_us: 0,
+            acceptors_hashes: BTreeSet::new(),
             node_count: 0,
             voter_count: 0,
         };
@@ -40,6 +49,7 @@ impl SearchResult {
             }
             result.room_ids.extend(evidence.get_binding().map(|binding| binding.room_id));
             result.room_ids.extend(details.room_ids.iter().copied());
+            result.acceptors_hashes.extend(details.acceptors_hash);
             result.caught_up_members.extend((!details.is_catching_up).then_some(sender.id));
             result.node_count = result.node_count.max(details.node_count as usize);
             result.voter_count = result.voter_count.max(details.voter_count as usize);
@@ -53,6 +63,13 @@ impl SearchResult {
             KeyEvidence::Accepted(ballot, binding) if *ballot != Ballot::default() => Some(binding),
             _ => None,
         }
+    }
+
+    /// Returns whether an exhaustive search shows that no room has tokens: there is none, or there is no proposal and no
+    /// acceptor has restarted or left since a coordinator found the hash unbound.
+    pub fn is_unbound(&self, view: &View) -> bool {
+        self.room_ids.is_empty() && matches!(self.evidence, KeyEvidence::None)
+            || self.get_proposed_binding().is_none() && self.acceptors_hashes.contains(&hash_acceptors(view))
     }
 
     /// Returns whether a later proposal than the reported one would have been reported too. Acceptors keep proposals in

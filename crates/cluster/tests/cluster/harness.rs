@@ -197,6 +197,8 @@ pub struct Network {
     delayed_messages: VecDeque<(u64, SentMessage)>,
     /// The pairs of sender and receiver between which all messages are lost.
     pub blocked_links: BTreeSet<(usize, usize)>,
+    /// While it is set, no room commits an entry.
+    pub is_commit_suspended: bool,
     pub rng: StdRng,
     pub responses: BTreeMap<u64, ApiResponse>,
     next_request_id: u64,
@@ -215,6 +217,7 @@ impl Network {
             delay_us: 0,
             delayed_messages: VecDeque::new(),
             blocked_links: BTreeSet::new(),
+            is_commit_suspended: false,
             rng: StdRng::seed_from_u64(seed),
             responses: BTreeMap::new(),
             next_request_id: 0,
@@ -329,7 +332,9 @@ impl Network {
 
     fn run_step(&mut self) {
         self.now_us += STEP_US;
-        self.commit_entries();
+        if !self.is_commit_suspended {
+            self.commit_entries();
+        }
         if self.now_us.is_multiple_of(REPAIR_INTERVAL_US) {
             self.repair_rooms();
         }

@@ -306,3 +306,62 @@ fn the_room_of_an_interrupted_attempt_does_not_take_the_key_of_an_archived_room(
     network.run_for_ms(3000);
     assert_no_second_room(&mut network, &[0, 1, 2], "key", &room);
 }
+
+/// Returns the indices of the owners of `key`, its first coordinator first.
+fn find_owners(network: &mut Network, key: &str) -> [usize; 3] {
+    let room_id = RoomId((xxhash_rust::xxh3::xxh3_128(key.as_bytes()) >> 64) as u64);
+    let list_asked_nodes = |index| {
+        let message_count = network.world.messages.len();
+        network.send_request(index, ApiRequest::InspectRoom { room_id });
+        let find_index = |address| network.nodes.iter().position(|node| node.member.peer_address == address);
+        Vec::from_iter(network.world.messages[message_count..].iter().filter_map(|message| find_index(message.1)))
+    };
+    (0..4).map(list_asked_nodes).find_map(|indices| indices.try_into().ok()).expect("one of four is no owner")
+}
+
+/// Has the first owner of a key start rooms without the second owner, and die before any commits. Asserts that a retry
+/// succeeds, and returns the number of rooms.
+#[track_caller]
+fn retry_after_failed_coordinator(network: &mut Network) -> usize {
+    let ([coordinator, unaware_owner, other_owner], room_count) =
+        (find_owners(network, "key"), network.world.rooms.len());
+    network.blocked_links.insert((coordinator, unaware_owner));
+    network.is_commit_suspended = true;
+    network.send_request(coordinator, build_create_request(Some("key")));
+    network.run_for_ms(500);
+    network.stop_node(coordinator);
+    network.is_commit_suspended = false;
+    network.run_for_ms(10);
+    assert!(network.create_room(other_owner, Some("key")).is_ok());
+    network.world.rooms.len() - room_count
+}
+
+#[test]
+fn established_owners_choose_among_the_rooms_of_a_failed_coordinator_just_after_a_restart() {
+    let room_counts = (0..8).map(|seed| {
+        let mut network = Network::new(seed).with_servers(7);
+        (0..7).for_each(|index| network.start_node(index));
+        network.run_for_ms(2000);
+        retry_after_failed_coordinator(&mut network)
+    });
+    assert!(room_counts.filter(|count| *count == 2).count() >= 3, "too few coordinators started two rooms");
+}
+
+#[test]
+fn a_search_chooses_among_the_rooms_of_a_failed_coordinator() {
+    let room_counts = (0..8).map(|seed| {
+        let mut network = Network::new(seed).with_servers(7);
+        // Rooms without a leader in over 128 shards keep node 6 from confirming, so each round takes 15 s.
+        network.create_rooms(0, 600, 1000);
+        (0..6).for_each(|index| network.start_node(index));
+        network.restore_node(6);
+        network.run_for_ms(17_000);
+        let [.., other_owner] = find_owners(&mut network, "key");
+        for (side, duration_ms) in [(1, 7000), (0, 3000)] {
+            network.nodes[other_owner].side = side;
+            network.run_for_ms(duration_ms);
+        }
+        retry_after_failed_coordinator(&mut network)
+    });
+    assert!(room_counts.filter(|count| *count == 2).count() >= 3, "too few coordinators started two rooms");
+}
