@@ -112,8 +112,8 @@ impl Node {
 
     /// Returns whether the node can exit, and its disk be discarded, with no loss and no interruption of a match.
     pub fn is_drained(&self) -> bool {
-        // The member list may have changed since the remainder was measured.
-        self.drain.as_ref().is_some_and(|drain| drain.is_complete) && self.cluster.is_directory_handed_over()
+        // A room may have ended, or the member list changed, since the remainder was measured.
+        self.drain.as_ref().is_some_and(|drain| drain.is_complete) && self.measure_remainder() == Remainder::default()
     }
 
     /// Returns the error of a drain that cannot succeed, or has made no progress for `timeout_us`.
