@@ -44,3 +44,30 @@ the last server of a zone when the others return. The `members` file stores ages
 age of its first write, each restart would have begun the wait again and passed that on.
 
 The six tests of `denials.rs` and of archived keys in `idempotency.rs` all fail at `f15d712`, with a 404 or a second room.
+
+## An exhaustive test of the queries
+
+The model check of the log omits the room API. `denials/exhaustive.rs` runs the real control plane of five servers through every sequence of
+three of ten events, while every node asks for a room that has one replica. It enumerates faults, not the orders of single messages. The 10,000
+sequences of four events pass too.
+
+| Planted bug | Caught |
+|---|---|
+| Unconfirmed nodes are ignored | Yes |
+| A denial needs no complete answers | Yes |
+| An owner ignores the shards that a confirmation excludes | Yes |
+| A listed holder that is down is ignored | No: that holder is also unconfirmed |
+| A confirmation counts before its last page | No: that needs over 24 failed nodes and a lost page |
+
+## Slow creation beside a sick server
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 5011345, 4115867 | A coordinator started two rooms and proposed neither. A search took that for a forgotten winner, and gave 503 for minutes | A first leader reports which runs its coordinator had listed. If they all still run, no proposal is forgotten. An established owner also trusts a record that began with a publication |
+| 4115867 | At 250 ms between zones, the second placement was abandoned after 300 ms, and needs 500 | Each placement gets the same time. No test covers this alone |
+| 4036550 | A drain exited on a measurement that was some milliseconds old, with a replay not handed over, and so counted as a second fault | The exit measures again |
+
+My first version compared the room's age with the times of restarts. It passed the tests, but a paused first leader can mint a room long after
+its coordinator looked, so the age proves nothing. Boot ids do.
+
+**Left open.** If a key has two rooms and all who knew the winner have restarted, it gives 503 until a player joins or the key expires.

@@ -164,3 +164,19 @@ fn a_drain_waits_for_the_only_log_of_a_room_that_nobody_has_joined() {
     world.run_for_ms(4000);
     assert!(describe_remainder(&mut world, 0).contains("live rooms"));
 }
+
+#[test]
+fn a_node_is_not_drained_at_any_moment_at_which_a_replay_is_not_handed_over() {
+    let mut world = World::start_match();
+    world.call_api(ApiRequest::EndRoom { room_id: world.get_room().room_id });
+    begin_drain(&mut world, 0);
+    world.run_for_ms(3000);
+    assert!(world.get_node(0).is_drained());
+    [1, 2].into_iter().for_each(|index| begin_drain(&mut world, index));
+    for _ in 0..2000 {
+        world.run_for_ms(1);
+        let node = world.get_node(0);
+        assert!(!node.is_drained() || node.get_cluster().is_archive_handed_over());
+    }
+    assert!(!world.get_node(0).is_drained());
+}
