@@ -1,6 +1,6 @@
 //! Ends the waits for the stable prefix that no player's acknowledgement will end. They occur only while a replica lags.
 
-use framelog_protocol::{History, RECONNECT_WINDOW_MS};
+use framelog_protocol::{History, RECONNECT_WINDOW_MS, SeatSet};
 use framelog_replication::Replica;
 
 use crate::message::Sender;
@@ -12,6 +12,8 @@ use crate::stable_prefix::get_visible_length;
 pub(crate) const ACKNOWLEDGEMENT_TIMEOUT_US: u64 = RECONNECT_WINDOW_MS as u64 * 1000;
 /// A new session waits this long for roommates that are connected but acknowledge nothing.
 const SESSION_TIMEOUT_US: u64 = 1_000_000;
+/// A session that has superseded the only witness waits this long for the third replica.
+const SOLE_WITNESS_TIMEOUT_US: u64 = 100_000;
 
 #[derive(Debug, Default)]
 struct Wait {
@@ -22,7 +24,11 @@ struct Wait {
 
 #[derive(Debug, Default)]
 pub(crate) struct Release {
+    /// When a witness was last heard, and its seats.
     witness_heard_us: u64,
+    witness_seats: SeatSet,
+    /// When a witness with other seats was last heard.
+    other_witness_heard_us: u64,
     /// The wait of moves and spectators.
     entry_wait: Wait,
     /// The stable length at the latest timeout of `entry_wait`. While it is current, nobody has acknowledged anything since.
@@ -39,6 +45,7 @@ impl Release {
 
     pub fn discount_stall(&mut self, stall_us: u64) {
         self.witness_heard_us += stall_us;
+        self.other_witness_heard_us += stall_us;
         self.entry_wait.since_us += stall_us;
         self.session_wait = None;
     }
@@ -65,12 +72,18 @@ impl Release {
     pub fn handle_message(&mut self, now_us: u64, sender: Sender, history: &History, replica: &mut Replica) -> bool {
         let length = history.get_length();
         if get_visible_length(replica, history, sender.seats, sender.session_id) >= length {
+            if std::mem::replace(&mut self.witness_seats, sender.seats) != sender.seats {
+                self.other_witness_heard_us = self.witness_heard_us;
+            }
             self.witness_heard_us = now_us;
             return false;
         }
         self.session_wait.take_if(|wait| wait.length <= replica.get_stable_length());
         let wait = self.session_wait.get_or_insert_with(|| Box::new(Wait { since_us: now_us, length }));
-        let is_alone = now_us >= self.witness_heard_us + get_presence_timeout_us(history.get_settings());
+        // The superseded session is refused, so it acknowledges nothing more.
+        let ignores_witness = self.witness_seats == sender.seats && now_us >= wait.since_us + SOLE_WITNESS_TIMEOUT_US;
+        let heard_us = if ignores_witness { self.other_witness_heard_us } else { self.witness_heard_us };
+        let is_alone = now_us >= heard_us + get_presence_timeout_us(history.get_settings());
         (is_alone || now_us >= wait.since_us + SESSION_TIMEOUT_US) && release_committed_entries(replica)
     }
 }

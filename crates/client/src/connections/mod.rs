@@ -277,7 +277,12 @@ impl Connections {
             let is_full = is_primary || is_hedge;
             let message = Upstream {
                 wants_entries: is_full && message.wants_entries,
-                wants_relay: is_primary && !self.is_spectator && self.serving_follower.is_some(),
+                // A spectator that reaches no follower asks the leader to serve it.
+                wants_relay: if self.is_spectator {
+                    is_interrupted
+                } else {
+                    is_primary && self.serving_follower.is_some()
+                },
                 epoch: self.epoch,
                 replica_list_version: link.replica_list_version,
                 path_response: link.path_challenge,

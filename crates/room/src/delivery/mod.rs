@@ -216,7 +216,10 @@ impl Delivery {
     #[inline]
     fn deliver_to_players(&mut self, now_us: u64, feed: &Feed, host: &mut impl Host) -> Option<u64> {
         let deliverable_length = feed.committed.get_deliverable_length();
-        let (mut deadline_us, mut heard_us) = (None, None);
+        let mut deadline_us = None;
+        // A new leader may be one that no player reaches.
+        let mut heard_us =
+            self.takeover.get_start_us(now_us).filter(|_| feed.replica.is_leader() && !feed.committed.has_ended());
         for connection in self.connections.get_players() {
             self.takeover
                 .start_stream_if_due(now_us, connection, (feed.replica, feed.committed), || deliverable_length);
@@ -262,6 +265,7 @@ impl Delivery {
             let next_round_us = connection.wants_entries(now_us).then_some(now_us + SPECTATOR_ROUND_US);
             let is_streaming = next_round_us.is_some()
                 && (feed.serves_spectators
+                    || connection.wants_relay()
                     || self.takeover.serves_clients(now_us, ClientKind::Spectator)
                     || connection.is_hedging(now_us, get_visible_length()));
             let visible_length = if is_streaming { get_visible_length() } else { 0 };

@@ -50,6 +50,12 @@ impl Takeover {
         self.end_us
     }
 
+    /// Returns the time of the latest [`Self::start_streams`], while those streams last.
+    #[inline]
+    pub fn get_start_us(&self, now_us: u64) -> Option<u64> {
+        (now_us < self.end_us).then(|| self.end_us - TAKEOVER_DURATION_US)
+    }
+
     /// Starts or prolongs the streams that another replica has asked for, and returns their end.
     pub fn handle_request(&mut self, now_us: u64, kind: ClientKind) -> u64 {
         self.any_role_end_us[kind as usize] = now_us + TAKEOVER_DURATION_US;
@@ -119,7 +125,8 @@ impl Takeover {
         {
             // The frames of the overlap are rounded up, and a membership change puts two entries among them.
             let overlap_count = history.get_settings().count_frames(TAKEOVER_OVERLAP_US) + 3;
-            connection.start_stream(now_us, self.end_us, get_visible_length().saturating_sub(overlap_count));
+            let end_us = self.end_us.max(self.any_role_end_us[kind as usize]);
+            connection.start_stream(now_us, end_us, get_visible_length().saturating_sub(overlap_count));
         }
     }
 }
