@@ -40,9 +40,9 @@ pub(crate) enum RepairMessage {
     },
     /// Nothing that the sender holds lacks the copy that the recipient's node had.
     ReadinessConfirmation,
-    /// The sender leads `room_count` of the recipient's rooms, and each has two other copies that count.
+    /// The sender leads this room, and each of the recipient's rooms that it leads has two other copies that count.
     DrainConfirmation {
-        room_count: usize,
+        room_id: RoomId,
     },
     /// The sender is the recipient's learner, and has stored its prefix except for `missing_count` entries.
     PrefixProgress {
@@ -75,9 +75,9 @@ impl RepairMessage {
                 writer.write_u32(running_node_count);
             }
             Self::ReadinessConfirmation => writer.write_u8(READINESS_CONFIRMATION),
-            Self::DrainConfirmation { room_count } => {
+            Self::DrainConfirmation { room_id } => {
                 writer.write_u8(DRAIN_CONFIRMATION);
-                writer.write_varint(room_count as u64);
+                writer.write_u64(room_id.0);
             }
             Self::PrefixProgress { room_id, missing_count } => {
                 writer.write_u8(PREFIX_PROGRESS);
@@ -101,7 +101,7 @@ impl RepairMessage {
             }
             READINESS_REQUEST => Self::ReadinessRequest { running_node_count: reader.read_u32()? },
             READINESS_CONFIRMATION => Self::ReadinessConfirmation,
-            DRAIN_CONFIRMATION => Self::DrainConfirmation { room_count: reader.read_varint()? },
+            DRAIN_CONFIRMATION => Self::DrainConfirmation { room_id: RoomId(reader.read_u64()?) },
             PREFIX_PROGRESS => {
                 Self::PrefixProgress { room_id: RoomId(reader.read_u64()?), missing_count: reader.read_u32()? }
             }

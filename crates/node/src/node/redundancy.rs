@@ -160,8 +160,8 @@ impl Node {
             if peer.condition.is_draining
                 && self.rooms.iter().filter(is_voter).all(|slot| self.is_dispensable(slot, peer.member.id))
             {
-                let room_count = self.rooms.iter().filter(is_voter).count();
-                messages.push((peer.member, RepairMessage::DrainConfirmation { room_count }));
+                let room_ids = self.rooms.iter().filter(is_voter).map(|slot| slot.room_id);
+                messages.extend(room_ids.map(|room_id| (peer.member, RepairMessage::DrainConfirmation { room_id })));
             }
         }
         // If most servers are silent, the fault is probably this node's. A live server may have silent earlier boots.
@@ -178,25 +178,12 @@ impl Node {
         messages.into_iter().for_each(|(recipient, message)| self.context.send_repair_message(&recipient, message));
     }
 
-    /// A confirmation says nothing about rooms that its sender has taken over since.
-    fn handle_drain_confirmation(&mut self, leader_id: MemberId, room_count: usize, expiry_us: u64) {
-        let followed_rooms = self.iter_live_rooms().filter(|slot| {
-            let replica = slot.room.get_replica();
-            replica.is_voter(self.context.get_local().id)
-                && replica.get_leader().is_some_and(|leader| leader.id == leader_id)
-        });
-        let confirmations = Vec::from_iter(followed_rooms.map(|slot| ((leader_id, slot.room_id), expiry_us)));
-        if confirmations.len() <= room_count {
-            self.peer_reports.drain_confirmations.extend(confirmations);
-        }
-    }
-
     pub(super) fn handle_repair_message(&mut self, sender: &Member, bytes: &[u8]) -> Result<(), DecodeError> {
         let (reports, expiry_us) = (&mut self.peer_reports, self.context.now_us + REPORT_LIFETIME_US);
         match RepairMessage::decode(&mut Reader::new(bytes))? {
             RepairMessage::Suspicion(suspect_id) => _ = reports.suspicions.insert((sender.id, suspect_id), expiry_us),
-            RepairMessage::DrainConfirmation { room_count } => {
-                self.handle_drain_confirmation(sender.id, room_count, expiry_us)
+            RepairMessage::DrainConfirmation { room_id } => {
+                reports.drain_confirmations.insert((sender.id, room_id), expiry_us);
             }
             RepairMessage::ReservationRequest(request) => self.handle_reservation_request(sender, &request),
             RepairMessage::ReservationReply { room_id, is_granted } => {
