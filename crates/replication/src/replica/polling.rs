@@ -72,7 +72,7 @@ impl Replica {
         let is_leaderless = status.activity != Activity::Following;
         self.handle_status(now_us, sender, status, host);
         if let RoleState::Leader(leader) = &mut self.role
-            && let Some(peer) = leader.find_peer(sender.id).filter(|_| is_leaderless)
+            && let Some(peer) = leader.find_peer(sender.id).filter(|peer| is_leaderless && !peer.is_suspected)
         {
             peer.request_append();
         }

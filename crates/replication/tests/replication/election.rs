@@ -205,3 +205,17 @@ fn followers_notice_a_running_leader_that_has_dropped_the_room() {
     assert!(simulation.wait_until(|simulation| simulation.get_replica(1).is_leader()) <= 2100);
     assert_eq!(simulation.wait_until_settled(), 1);
 }
+
+/// A node whose disk hangs and its peers suspect each other, although their messages arrive.
+#[test]
+fn a_poll_and_an_append_between_suspected_nodes_do_not_trigger_each_other() {
+    let mut world = Simulation::start(3).world;
+    for observer in 0..3 {
+        let is_heard = |peer: usize| observer != 2 && peer != 2;
+        world.set_liveness(observer, world.detect_liveness(observer, is_heard, is_heard).unwrap());
+    }
+    for _ in 0..20 {
+        std::mem::take(&mut world.packets).iter().for_each(|packet| world.deliver(packet));
+    }
+    assert_eq!(world.packets.len(), 0);
+}
