@@ -3,7 +3,7 @@
 //! A recovery from two logs keeps only what its witnesses have. So everyone else gets only the stable prefix:
 //! spectators, the room API, and a session that an old log does not name. The model check drives these functions too.
 
-use framelog_protocol::{Entry, History, SeatSet, SessionId};
+use framelog_protocol::{Entry, History, Refusal, SeatSet, SessionId};
 use framelog_replication::{Log, Replica, WitnessReport};
 
 /// Iterates over the claims of `seats` among the entries `start..end`, each with the log length that includes it.
@@ -24,6 +24,20 @@ pub fn get_visible_length(replica: &Replica, history: &History, seats: SeatSet, 
             && (state.claim_count == 1 || find_claims(replica.get_log(), stable_length, length, seats).next().is_none())
     });
     if is_witness { length } else { stable_length }
+}
+
+/// Returns whether `seats` may be told of `refusal`. A replica without a leader may have committed an end or an expiry
+/// that a recovery has discarded, so there that entry must be stable.
+#[cold]
+pub fn is_refusal_final(replica: &Replica, refusal: Refusal, seats: SeatSet) -> bool {
+    let mut unstable_payloads =
+        replica.get_log().get_payloads(replica.get_stable_length(), replica.get_commit_length());
+    replica.get_leader().is_some()
+        || !unstable_payloads.any(|payload| match (refusal, Entry::decode(payload)) {
+            (Refusal::RoomEnded, Ok(Entry::Ended(_))) => true,
+            (Refusal::SeatExpired, Ok(Entry::Expired { seats: expired_seats })) => seats.is_subset(expired_seats),
+            _ => false,
+        })
 }
 
 /// Takes in a seated session's acknowledgement of `length` entries, and returns whether the stable prefix grew. One from
