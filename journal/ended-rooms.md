@@ -27,8 +27,8 @@ could confirm it had left.
 - **One log was left**, in over a third of those seeds. Its node waits for a client to show that the room is recent, and none comes. A directory search now
   does that, if the log has an end and no holder has a result. Without the first condition it would revive an old copy of a
   match. Without the second a returning server could contradict a result that is still retained. At first only an API request started
-  the search, and in seeds 2321380 and 2324159 the log was gone before any came. The node now searches by itself. One risk remains: a server that
-  returns after the retention with an end that never committed serves that end in place of a 404.
+  the search, and in seeds 2321380 and 2324159 the log was gone before any came. The node now searches by itself. A server that
+  returned after the retention with an end that never committed then served that end, so [lone logs](lone-logs.md) replaced the search.
 - **Two logs were left, and the third server was dead.** The room stays paused until it returns.
 
 **A wrong guess: two logs that both have the end need no witnesses.** It fails with one old disk (on paper). Leader A is paused,

@@ -106,7 +106,7 @@ fn the_only_log_of_a_room_has_three_copies_again_once_all_servers_are_ready() {
     for (offset, state) in [DiskState::Intact, DiskState::Snapshot, DiskState::Empty].into_iter().enumerate() {
         cluster.start_server((survivor + offset) % 3, RestartDisk { state, snapshot_id: 0 }).unwrap();
     }
-    cluster.wait_until_ready().unwrap();
+    wait_until("/readyz succeeds on all servers", || (0..3).all(|index| cluster.get_api_client(index).is_ready()));
 
     cluster.kill_server(survivor);
     wait_until("the other two servers serve the room", || {

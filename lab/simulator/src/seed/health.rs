@@ -4,7 +4,7 @@ use std::fmt::Write;
 
 use framelog_client::Session;
 use framelog_protocol::{History, MemberId, NodeId, RoomId};
-use framelog_replication::{PrefixStatus, Replica};
+use framelog_replication::{PrefixStatus, Recoverability, Replica};
 
 use crate::invariants::{Invariants, ObservedRoom};
 use crate::simulation::Simulation;
@@ -40,11 +40,9 @@ impl Simulation {
         threads.filter_map(move |thread| Some((thread.member.id, thread.node.get_room(room_id)?.get_replica())))
     }
 
-    /// Returns whether one log is left and no client has asked its node for the room since it started. That node cannot
-    /// tell the room from one that ended long ago, and does not recover it.
+    /// Returns whether the room's only log waits for a client. That takes a node that has deleted a tombstone.
     pub(super) fn is_dormant(&self, room_id: RoomId) -> bool {
-        let mut replicas = self.get_replicas(room_id).filter(|(_, replica)| replica.get_log().get_length() > 0);
-        replicas.next().is_some_and(|(_, replica)| !replica.has_client_contact()) && replicas.next().is_none()
+        self.get_replicas(room_id).any(|(_, replica)| replica.get_recoverability() == Some(Recoverability::NeedsClient))
     }
 
     pub(super) fn find_history(&self, member_id: MemberId, room_id: RoomId) -> Option<&History> {
