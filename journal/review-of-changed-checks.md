@@ -14,7 +14,7 @@ Rare episodes were forced on in seeds from 3,000,000. Figures are simulated, on 
 | A full cluster never scales in (`7dfcd4a`) | P31 and P34 do not depend on free capacity. The first rule was wrong too: drains rightly waited in 22 of 51 seeds | The backend frees the capacity up to 10 s into the drains, which must then complete. 100 of 100 pass |
 | Every scale-in has a bootstrap address | No seed scaled in with the default configuration | Only seeds with unreliable players have one. 150 of 150 pass |
 | Only keys first sent in an episode must succeed in it | No repetition of an earlier, successful creation was checked. Of 100 seeds, one has such a key that gets only 503: it had started two rooms, and all who knew the winner restarted | A key that has had a room must succeed too, unless it started two |
-| Two copies of each result before a permanent loss (`c3a2607`), and no episode beside a dormant room (`b184562`) | Waiting for the copies is sound. But the harness asks for the room, which is what starts its repair, so both rules hid that a room with one log was not repaired by itself | They can go only with a fix of the product |
+| Two copies of each result before a permanent loss (`c3a2607`), and no episode beside a dormant room (`b184562`) | Waiting for the copies is sound. But the harness asks for the room, which is what starts its repair, so both rules hid that a room with one log was not repaired by itself | Since `2f7d0f9` it is. The skip and the request are gone |
 
 ## As strict as before
 

@@ -115,10 +115,6 @@ impl Backend {
         self.healthy_servers = servers;
     }
 
-    pub fn queue_inspection(&mut self, room_id: RoomId) {
-        self.queued_operations.push(Operation::Inspect(room_id));
-    }
-
     /// Ends the rooms that were left open, and all later ones.
     pub fn release_capacity(&mut self) {
         self.keeps_rooms_open = false;

@@ -111,10 +111,6 @@ impl Simulation {
                 let (start_s, replicas) = (start_us as f64 / 1e6, self.describe_room(room_id));
                 return Err(format!("a result does not get two copies from {start_s:.3}: room {room_id}{replicas}"));
             }
-            // A server with the only log of a room recovers it when somebody asks for it.
-            if self.get_backend().is_idle() {
-                self.get_backend().queue_inspection(room_id);
-            }
             self.run_checked(self.now_us + IDLE_POLL_INTERVAL_US)?;
         }
         Ok(())

@@ -99,7 +99,7 @@ fn create_graceful_restart(disk: DiskState) -> FaultKind {
 }
 
 impl Simulation {
-    /// Runs `episode`, unless a room is dormant or too few servers are left for it.
+    /// Runs `episode`, unless too few servers are left for it.
     pub(super) fn run_episode(
         &mut self,
         episode: Episode,
@@ -110,12 +110,6 @@ impl Simulation {
         let mut servers = self.get_running_servers();
         self.wait_for_readiness(&servers)?;
         self.wait_for_redundancy(has_reliable_players)?;
-        // Such a room has one copy until a client asks for it, so the cluster has not healed.
-        let mut rooms = self.get_invariants().rooms.iter();
-        if rooms.any(|(id, room)| !room.has_ended && !room.get_committed_hashes().is_empty() && self.is_dormant(*id)) {
-            self.get_invariants_mut().coverage.add_count("episode.skipped_for_dormant_room", 1);
-            return Ok(());
-        }
         random.shuffle(&mut servers);
         if matches!(episode, Episode::GrayFailure(_) | Episode::ScaleIn) && servers.len() <= MIN_SERVER_COUNT {
             return Ok(());
