@@ -54,8 +54,5 @@ At `f6659bb`. Causes are guesses from the failure text or a short trace.
 | A player is refused after 19.1 s | 4056290 | |
 | A result or replay is never served | 4137466 | |
 | No frame after the heal | 4077160 | |
-| No frame after the death that follows a sick server | 4149910, 4171405, 4226214, 4227236 | Repair took over 30 s |
-| That death stalls a clean link for over 300 ms | 4051309, 4099601 | |
-| Creation is refused for capacity beside a sick server | 4052857, 4077330, 4108854, 4154626, 4154663, 4178718, 4216968 | A node still reports overload |
-| Creation is slow there | 4036550, 4115867 | |
+| Creation is slow beside a sick server | 4036550, 4115867 | |
 | A client is stuck, unanswered or behind | 4123782, 4201794, 4214259, 2691816 | In the last, a superseded session's servers all drain before it is refused |
