@@ -55,3 +55,9 @@ reads its peer socket first, and steps down before it sees the old datagrams. Th
 frames, 5 of 20. Without a bug, 1,000 seeds pass with 154,315 confirmed presses, 1,715 missed frames that carried one, and 11,524 expired presses.
 
 The seeds also lacked two kinds of gray failure: a wrong advertised address, and a disk that hangs as its server becomes a learner.
+
+## What the restored cases found
+
+- Without a bootstrap address a drain outlasted 30 s (seeds 5034504 and 5035792 at `2f7d0f9`). The traces suggest that an ended room's
+  expiry counted as a move, and restarted the wait for absent players.
+- In 1 of 150 further scale-ins at capacity, one replay stayed on a draining server for 30 s.
