@@ -29,7 +29,7 @@ pub fn get_visible_length(replica: &Replica, history: &History, seats: SeatSet, 
 /// Returns whether `seats` may be told of `refusal`. A replica without a leader may have committed an end or an expiry
 /// that a recovery has discarded, so there that entry must be stable.
 #[cold]
-pub fn is_refusal_final(replica: &Replica, refusal: Refusal, seats: SeatSet) -> bool {
+pub(crate) fn is_refusal_final(replica: &Replica, refusal: Refusal, seats: SeatSet) -> bool {
     let mut unstable_payloads =
         replica.get_log().get_payloads(replica.get_stable_length(), replica.get_commit_length());
     replica.get_leader().is_some()

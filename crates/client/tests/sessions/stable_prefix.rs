@@ -1,6 +1,6 @@
 //! What spectators, the room API and new sessions may see while a recovery could still discard it.
 
-use framelog_client::{Event, SessionConfig};
+use framelog_client::{Event, SessionConfig, SessionState};
 use framelog_cluster::{ApiRequest, ApiResponse};
 
 use crate::player::Player;
@@ -51,8 +51,9 @@ fn no_spectator_or_api_call_sees_an_end_that_a_recovery_discards() {
     world.assert_histories_agree();
 }
 
-#[test]
-fn a_checkpoint_of_a_later_epoch_does_not_make_discarded_entries_stable() {
+/// Returns a match that has recovered without an end that one isolated node has committed, its spectator, and which
+/// node that is.
+fn discard_committed_end() -> (World, usize, [bool; 3]) {
     let (mut world, [leader, lagging, isolated]) = start_match(2);
     let spectator = add_spectator(&mut world);
     world.run_for_ms(500);
@@ -71,7 +72,25 @@ fn a_checkpoint_of_a_later_epoch_does_not_make_discarded_entries_stable() {
     }
     world.measure_for_ms(3000);
     assert!(world.players[0].stats.confirmed_frame_count > 60);
+    (world, spectator, is_isolated)
+}
 
+#[test]
+fn a_replica_with_a_discarded_end_refuses_no_relaunched_app() {
+    let (mut world, _, is_isolated) = discard_committed_end();
+    world.run_for_ms(20_000);
+    world.players[0].set_link_up(false);
+    let index = world.add_player(&world.get_token(0), SessionConfig::default());
+    world.players[index].uplink.is_blocked = is_isolated.map(|is_isolated| !is_isolated);
+    world.run_for_ms(1000);
+    world.players[index].set_link_up(true);
+    world.run_for_ms(4000);
+    assert_eq!(world.players[index].session.get_state(), SessionState::Playing);
+}
+
+#[test]
+fn a_checkpoint_of_a_later_epoch_does_not_make_discarded_entries_stable() {
+    let (mut world, spectator, is_isolated) = discard_committed_end();
     let checkpoint = (world.players[0].session.create_checkpoint(), world.players[0].confirmed_state.clone());
     world.players.push(Player::new(3, &world.get_token(0), SessionConfig::default(), Some(checkpoint), world.now_us));
     for player in &mut world.players[spectator..] {

@@ -241,7 +241,14 @@ impl Delivery {
             }
             let (history, sender) = (feed.committed.get_history(), connection.get_sender());
             let access = history.map_or(Access::Pending, |history| {
-                feed.presence.get_access(now_us, host.get_client_queue_delay_us(), history, sender)
+                match feed.presence.get_access(now_us, host.get_client_queue_delay_us(), history, sender) {
+                    Access::Refused(refusal)
+                        if !stable_prefix::is_refusal_final(feed.replica, refusal, sender.seats) =>
+                    {
+                        Access::Pending
+                    }
+                    access => access,
+                }
             });
             let visible_length = history.filter(|_| access == Access::Seated).map_or(0, |history| {
                 stable_prefix::get_visible_length(feed.replica, history, sender.seats, sender.session_id)
