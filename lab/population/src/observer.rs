@@ -76,6 +76,10 @@ impl Observer for SessionObserver<'_, '_> {
         self.log.record(ClientEvent::EntryReceived { index, payload });
     }
 
+    fn on_gap_detected(&mut self, _source: SocketAddr, length: u32) {
+        self.log.record(ClientEvent::GapDetected { length });
+    }
+
     #[inline]
     fn encode_upstream(&mut self, upstream: &Upstream<'_>, buffer: &mut Vec<u8>) {
         match &mut self.tampering {

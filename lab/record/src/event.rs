@@ -247,4 +247,8 @@ pub enum ClientEvent<'a> {
     LeaderChanged {
         address: SocketAddr,
     },
+    /// A packet showed that the server has sent the first `length` entries, of which the client lacks earlier ones.
+    GapDetected {
+        length: u32,
+    },
 }

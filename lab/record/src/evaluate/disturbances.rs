@@ -1,24 +1,36 @@
 //! What one room contributes to the metrics of each fault and client event.
 
-use framelog_scenario::PROBE_PROFILE;
+use framelog_scenario::{Scenario, convert_ms_to_us};
 
 use super::result::{DisturbanceResult, LongStall, LongestStalls, StallResult};
-use super::windows::{BYSTANDER_WINDOW_US, RoomFault, RoomWindows};
-use super::{count_ticks, record_latencies};
+use super::windows::{BYSTANDER_WINDOW_US, RESUME_SPREAD_US, RoomFault, RoomWindows};
+use super::{FAULT_AFTERMATH_US, count_ticks, record_latencies};
 use crate::histogram::Histogram;
 use crate::merge::Merge;
 use crate::plan::{BASELINE_US, EventPlan};
 use crate::series::Interval;
-use crate::summary::{ClientSummary, MIN_KEPT_STALL_US, Outcome, RoomSummary, Seconds};
-use crate::{Expectation, Role};
+use crate::summary::{ClientSummary, MIN_KEPT_STALL_US, Outcome, RoomSummary, Seconds, Stall};
+use crate::{Expectation, MAX_STALL_US, Role};
 
 /// Latency has recovered once it has stayed normal for this long.
 const RECOVERY_QUIET_US: u64 = 1_000_000;
+/// The round trips between servers in a failover: a poll, a vote, a first commit, and one for a voter that lacks entries.
+const FAILOVER_ROUND_TRIP_COUNT: u64 = 4;
+/// The longest round trip between servers that [`MAX_STALL_US`] includes.
+const MAX_COUNTED_ROUND_TRIP_US: u64 = 10_000;
+
+/// Returns the limit of P9 for the zones of `scenario`: [`MAX_STALL_US`], plus what longer round trips add to a failover.
+pub fn get_stall_limit_us(scenario: &Scenario) -> u64 {
+    let round_trip_us = convert_ms_to_us(scenario.infrastructure.inter_zone_rtt_ms.get_bounds().1);
+    let excess_us = round_trip_us.saturating_sub(MAX_COUNTED_ROUND_TRIP_US);
+    MAX_STALL_US.saturating_add(excess_us.saturating_mul(FAILOVER_ROUND_TRIP_COUNT))
+}
 
 pub(super) struct DisturbanceMeter<'a> {
     pub room: &'a RoomSummary,
     pub windows: &'a RoomWindows<'a>,
     pub harness_stalls: &'a [Interval],
+    pub stall_limit_us: u64,
 }
 
 impl DisturbanceMeter<'_> {
@@ -38,10 +50,7 @@ impl DisturbanceMeter<'_> {
                 let (label, profile) = (self.room.get_label(Some(client.info.role)), &client.info.profile);
                 let (start, end, duration) = (Seconds(gap.start_us), Seconds(gap.end_us), Seconds(duration_us));
                 let description = format!("{label}, profile {profile}: {duration} between {start} and {end}");
-                let is_spectator = client.info.role == Role::Spectator;
-                let has_clean_link = profile == PROBE_PROFILE;
-                let stall =
-                    LongStall { duration_us, start_us: gap.start_us, is_spectator, has_clean_link, description };
+                let stall = LongStall { duration_us, start_us: gap.start_us, description };
                 result.longest.merge_from(LongestStalls(vec![stall]));
             }
         }
@@ -49,8 +58,39 @@ impl DisturbanceMeter<'_> {
 
     /// Yields each long gap of `client`, after the part of its duration that the service caused.
     fn iter_stalls(&self, client: &ClientSummary) -> impl Iterator<Item = (u64, Interval)> {
-        let excused_times = || self.windows.select_permitted_pauses().chain(self.harness_stalls.iter().copied());
-        client.stalls.long.iter().map(move |stall| (stall.get_duration_us(excused_times()), stall.gap))
+        client.stalls.long.iter().map(|stall| (self.get_service_delay_us(stall), stall.gap))
+    }
+
+    /// Queued frames can arrive while a room still waits for its players, and absent players observe no pause at all.
+    /// So a permitted pause lasts at least until the run of frames that confirms an input sent after the heal.
+    fn iter_excused_times(&self) -> impl Iterator<Item = Interval> {
+        let pauses = self.windows.faults.iter().filter(|fault| fault.lasts_until_resumption()).map(|fault| {
+            let heal_us = fault.record.get_time().end_us;
+            let runs = self.room.source_runs.iter();
+            let resumed_us = runs
+                .filter(|run| run.last.sent_us >= Some(heal_us))
+                .map(|run| run.first.received_us + RESUME_SPREAD_US)
+                .fold(heal_us.saturating_add(FAULT_AFTERMATH_US), u64::min);
+            Interval::new(fault.window.start_us, fault.window.end_us.max(resumed_us))
+        });
+        pauses.chain(self.harness_stalls.iter().copied())
+    }
+
+    /// While a replica is out, only a player's acknowledgement makes a frame stable. A gap over the limit is put down to
+    /// the players' links if the frame followed that within half of the limit. See `journal/stalls-in-seeds.md`.
+    fn get_service_delay_us(&self, stall: &Stall) -> u64 {
+        let duration_us = stall.get_duration_us(self.iter_excused_times());
+        let Some(acknowledged_us) = stall.acknowledged_us.filter(|_| duration_us > self.stall_limit_us) else {
+            return duration_us;
+        };
+        let waits = self.windows.faults.iter().map(|fault| {
+            let time = fault.record.get_time();
+            // The wait for a frame may have begun up to a stall before the fault.
+            let start_us = time.start_us.saturating_sub(self.stall_limit_us);
+            Interval::new(start_us, time.end_us.saturating_add(FAULT_AFTERMATH_US).min(acknowledged_us))
+        });
+        let remaining_us = stall.get_duration_us(self.iter_excused_times().chain(waits));
+        if remaining_us <= self.stall_limit_us / 2 { remaining_us } else { duration_us }
     }
 
     pub fn measure_fault(&self, fault: &RoomFault, result: &mut DisturbanceResult) {

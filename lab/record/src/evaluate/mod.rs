@@ -11,6 +11,7 @@ mod windows;
 use framelog_scenario::Scenario;
 
 use self::disturbances::DisturbanceMeter;
+pub use self::disturbances::get_stall_limit_us;
 use self::liveness::{LivenessChecker, MatchOutcome};
 use self::minority::MinorityChecker;
 use self::result::{ShardResult, TickCounts};
@@ -23,7 +24,7 @@ use crate::summary::{ClientSummary, Outcome, RoomSummary, SourceRun};
 use crate::{AbsenceKind, CreationReply, ShardRecord, Timeline};
 
 const SECOND_US: u64 = 1_000_000;
-/// A change of leader this soon after a heal is still an effect of the fault.
+/// A change of leader or a lagging replica this soon after a heal is still an effect of the fault.
 const FAULT_AFTERMATH_US: u64 = 5_000_000;
 
 impl ShardRecord {
@@ -75,7 +76,7 @@ impl RoomEvaluator<'_> {
         self.count_room(match_outcome);
         self.add_load();
         self.find_unprovoked_failovers();
-        let meter = DisturbanceMeter { room, windows, harness_stalls };
+        let meter = DisturbanceMeter { room, windows, harness_stalls, stall_limit_us: get_stall_limit_us(scenario) };
         meter.measure_stalls(&mut self.result.stalls);
         for (fault, result) in windows.faults.iter().zip(&mut self.result.faults) {
             meter.measure_fault(fault, result);

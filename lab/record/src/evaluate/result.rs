@@ -80,9 +80,6 @@ pub struct LongStall {
     /// The part of the gap that the service caused.
     pub duration_us: u64,
     pub start_us: u64,
-    pub is_spectator: bool,
-    /// The client has the `probe` profile.
-    pub has_clean_link: bool,
     pub description: String,
 }
 

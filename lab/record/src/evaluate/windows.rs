@@ -11,7 +11,7 @@ const AFFECTED_LOOKBACK_US: u64 = 1_000_000;
 /// Stalls less than this far apart are one pause: a frame followed by another stall is no resumption.
 const STALL_CHAIN_US: u64 = 100_000;
 /// The time after a room resumes in which the first frame reaches its other players.
-const RESUME_SPREAD_US: u64 = 200_000;
+pub(super) const RESUME_SPREAD_US: u64 = 200_000;
 /// The time after a fault, a drop or a return in which other rooms are compared with the baseline.
 pub(super) const BYSTANDER_WINDOW_US: u64 = 2_000_000;
 

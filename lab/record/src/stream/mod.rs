@@ -1,5 +1,6 @@
 //! The part of the checker that sees every event as it happens.
 
+mod acknowledgements;
 mod attempts;
 mod history;
 mod player;

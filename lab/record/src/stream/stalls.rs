@@ -7,6 +7,8 @@ use crate::summary::{ClientStalls, MIN_KEPT_STALL_US, Stall};
 
 /// A lost packet explains the time until the next one, but at most this long: both ends resend sooner.
 const MAX_RESEND_INTERVAL_US: u64 = 120_000;
+/// A loss or an outage explains a gap in the stream for this long, which covers a repair and its repetition.
+const MAX_REPAIR_DURATION_US: u64 = 1_000_000;
 /// The part of a tick period above this is no stall, so that rooms under 10 Hz can meet the same limit.
 const MAX_COUNTED_PERIOD_US: u64 = 100_000;
 /// A packet is held if its delay exceeds that of the previous packet by more than this.
@@ -22,6 +24,16 @@ pub(super) struct StallTracker {
     losses: [Option<Interval>; 2],
     /// The times since `waiting_since_us` in which the link lost or held packets.
     link_outages: Vec<Interval>,
+    /// The start of the outage after a rebind, until the first packet from the new address is delivered.
+    rebind_us: Option<u64>,
+    /// The end of the latest outage or loss.
+    impaired_until_us: Option<u64>,
+    /// The greatest length of a `ClientEvent::GapDetected`.
+    gap_end_length: u32,
+    /// Until this time a frame may be the repair of a gap that the link caused.
+    repair_end_us: u64,
+    /// `Stall::acknowledged_us` of the current wait.
+    acknowledged_us: Option<u64>,
     stalls: ClientStalls,
 }
 
@@ -40,6 +52,9 @@ impl StallTracker {
         let expected_us = now_us + self.uplink_delay_us;
         let Some(delay_us) = delay_us else { return self.handle_loss(Direction::Uplink, expected_us) };
         self.handle_delivery(Direction::Uplink, expected_us);
+        if let Some(rebind_us) = self.rebind_us.take() {
+            self.add_link_outage(Interval::new(rebind_us, now_us + delay_us));
+        }
         if delay_us > self.uplink_delay_us + MAX_UNRECORDED_JITTER_US {
             self.add_link_outage(Interval::new(expected_us, now_us + delay_us));
         }
@@ -51,6 +66,7 @@ impl StallTracker {
             self.handle_delivery(direction, time_us);
         }
         self.losses[direction as usize].get_or_insert(Interval::new(time_us, time_us)).end_us = time_us;
+        self.impaired_until_us = self.impaired_until_us.max(Some(time_us));
     }
 
     /// Ends the losses before the packet that entered the link at `time_us`.
@@ -63,10 +79,33 @@ impl StallTracker {
 
     /// Packets go to the previous address until one from the new address reaches the server.
     pub fn handle_rebind(&mut self, now_us: u64) {
-        self.add_link_outage(Interval::new(now_us.saturating_sub(self.uplink_delay_us), now_us + self.uplink_delay_us));
+        let start_us = *self.rebind_us.get_or_insert(now_us.saturating_sub(self.uplink_delay_us));
+        self.add_link_outage(Interval::new(start_us, now_us + self.uplink_delay_us));
+    }
+
+    /// New entries up to `length` reached the socket at `arrival_us`. They end the wait if the link caused the gap before them.
+    pub fn handle_gap(&mut self, arrival_us: u64, length: u32) {
+        let is_link_impaired =
+            self.impaired_until_us.is_some_and(|end_us| arrival_us < end_us + MAX_REPAIR_DURATION_US);
+        if length > self.gap_end_length && is_link_impaired && self.is_waiting() {
+            self.handle_new_frame(arrival_us);
+            self.repair_end_us = arrival_us + MAX_REPAIR_DURATION_US;
+        }
+        self.gap_end_length = self.gap_end_length.max(length);
+    }
+
+    /// Ends the last wait. If the frame is a repair, the server first sent it before that wait began.
+    pub fn handle_last_frame(&mut self, arrival_us: u64) {
+        self.waiting_since_us.take_if(|_| arrival_us < self.repair_end_us);
+        self.end_wait(arrival_us);
+    }
+
+    pub fn set_acknowledged_us(&mut self, acknowledged_us: Option<u64>) {
+        self.acknowledged_us = acknowledged_us;
     }
 
     pub fn add_link_outage(&mut self, outage: Interval) {
+        self.impaired_until_us = self.impaired_until_us.max(Some(outage.end_us));
         self.link_outages.push(outage);
     }
 
@@ -93,7 +132,8 @@ impl StallTracker {
         let open_losses = self.losses.into_iter().flatten();
         let open_losses = open_losses.map(|loss| Interval::new(loss.start_us, loss.end_us + MAX_RESEND_INTERVAL_US));
         let link_outages = self.link_outages.iter().copied().chain(open_losses);
-        let stall = Stall { gap, link_outages: link_outages.filter(|outage| outage.overlaps(gap)).collect() };
+        let link_outages = link_outages.filter(|outage| outage.overlaps(gap)).collect();
+        let stall = Stall { gap, link_outages, acknowledged_us: self.acknowledged_us };
         match stall.get_duration_us([]) {
             MIN_KEPT_STALL_US.. => self.stalls.long.push(stall),
             duration_us => self.stalls.longest_short_us = self.stalls.longest_short_us.max(duration_us),

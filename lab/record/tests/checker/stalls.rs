@@ -62,6 +62,50 @@ fn a_spectator_stall_counts_unless_its_link_lost_or_held_the_packets() {
 }
 
 #[test]
+fn new_entries_after_a_gap_end_a_stall_only_if_the_link_lost_a_packet() {
+    for (has_loss, length_step, expected) in
+        [(true, 1, &[][..]), (false, 1, &["stall_max_ms"]), (true, 0, &["stall_max_ms"])]
+    {
+        let (mut run, spectator) = create_run_with_stalled_spectator();
+        if has_loss {
+            run.rooms[0].add_step(STALL_US.start, spectator, ClientEvent::DownlinkDropped);
+        }
+        for (index, time_us) in (0..).zip(STALL_US.step_by(100_000)) {
+            run.rooms[0].add_step(time_us + 1, spectator, ClientEvent::GapDetected { length: 1 + index * length_step });
+        }
+        assert_missed_gates(&run, expected);
+    }
+}
+
+#[test]
+fn a_spectator_may_wait_for_an_acknowledgement_only_while_a_server_is_faulty() {
+    for (has_fault, uplink_outage_us, expected) in
+        [(true, 950_000, &[][..]), (false, 950_000, &["stall_max_ms"]), (true, 750_000, &["stall_max_ms"])]
+    {
+        let (mut run, _) = create_run_with_stalled_spectator();
+        let outage_us = STALL_US.start - 50_000..STALL_US.start + uplink_outage_us;
+        for step in run.rooms[0].steps.iter_mut().filter(|step| outage_us.contains(&step.time_us)) {
+            if matches!(step.event, ClientEvent::PacketSent { .. }) {
+                step.event = create_sent_packet(None);
+            }
+        }
+        if has_fault {
+            run.add_fault(Expectation::Failover, 15 * SECOND_US..30 * SECOND_US);
+        }
+        assert_missed_gates(&run, expected);
+    }
+}
+
+#[test]
+fn the_stall_limit_grows_only_with_round_trips_over_10_ms() {
+    let mut scenario = Run::from_script(Script::default()).scenario;
+    for (round_trip_ms, expected_us) in [(1.0, 300_000), (10.0, 300_000), (60.0, 500_000)] {
+        scenario.infrastructure.inter_zone_rtt_ms = round_trip_ms.into();
+        assert_eq!(get_stall_limit_us(&scenario), expected_us);
+    }
+}
+
+#[test]
 fn a_stall_is_timed_before_the_downlink() {
     let (mut run, spectator) = create_run_with_stalled_spectator();
     let packet = ClientEvent::PacketReceived { wire_bytes: 80, delay_us: 800_000 };

@@ -13,17 +13,16 @@ mod stalls;
 mod summary;
 mod variation;
 
-use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use framelog_record::ViolationKind;
+use framelog_record::{ViolationKind, get_stall_limit_us};
 use framelog_scenario::{Scenario, SizeName, convert_ms_to_us};
 
 pub(crate) use self::backend::Backend;
 use self::faults::FaultGenerator;
 use self::shape::Shape;
-use self::stalls::{Conditions, Phases, StallKind};
+use self::stalls::Phases;
 pub use self::summary::{SeedSummary, run_seeds};
 pub use self::variation::FIRST_VARIED_SEED;
 use self::variation::Variation;
@@ -54,8 +53,6 @@ pub struct SeedOutcome {
     pub resume_after_loss_us: Option<u64>,
     /// The longest stall of any client outside the faults that permit a pause.
     pub stall_us: Option<u64>,
-    /// The longest stall of each kind that exceeds the limit of P9.
-    pub excessive_stalls_us: BTreeMap<StallKind, u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -99,7 +96,7 @@ fn check_seed(outcome: &mut SeedOutcome) -> Result<(), String> {
            "seed {}",
            outcome.seed
        );
-    let conditions = Conditions::new(&scenario, &variation, has_reliable_players);
+    let stall_limit_us = get_stall_limit_us(&scenario);
     let size = scenario.get_size(SizeName::SingleMachine);
     let mut simulation =
         Simulation::new(Arc::new(scenario), size, &thread_counts, settings, None).map_err(|error| error.to_string())?;
@@ -113,7 +110,6 @@ fn check_seed(outcome: &mut SeedOutcome) -> Result<(), String> {
         .add_count("client.checked_frame_receipts", report.metrics.get("checked_frame_receipts").unwrap_or(0.0) as u64);
     outcome.stall_us = report.metrics.get("stall_max_ms").map(convert_ms_to_us);
     tracing::info!("longest stalls: {:?}", report.longest_stalls);
-    outcome.excessive_stalls_us = phases.classify_stalls(&report.stalls, &conditions);
     // A run that stops after the wipe leaves clients waiting, which excuses nothing else.
     let is_excused = |kind: &ViolationKind, message: &str| {
         let is_waiting = *kind == ViolationKind::UnexplainedRoomLosses
@@ -125,8 +121,11 @@ fn check_seed(outcome: &mut SeedOutcome) -> Result<(), String> {
     if let Some((kind, message)) = violations.find(|(kind, message)| !is_excused(kind, message)) {
         return Err(format!("{kind:?}: {message}"));
     }
-    match outcome.excessive_stalls_us.iter().find(|(kind, _)| kind.is_gated()) {
-        Some((kind, duration_us)) => Err(format!("a stall of {} ms exceeds the limit: {kind}", duration_us / 1000)),
+    match report.stalls.iter().find(|stall| stall.duration_us > stall_limit_us) {
+        Some(stall) => {
+            let (limit_ms, phase) = (stall_limit_us / 1000, phases.find_phase(stall.start_us));
+            Err(format!("a stall exceeds {limit_ms} ms in the phase {phase}: {}", stall.description))
+        }
         None => Ok(()),
     }
 }

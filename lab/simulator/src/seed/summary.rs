@@ -6,7 +6,6 @@ use std::ops::Range;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use super::stalls::StallKind;
 use super::{SeedOutcome, run_seed};
 use crate::coverage::Coverage;
 
@@ -22,8 +21,6 @@ pub struct SeedSummary {
     pub duration_us: u64,
     /// The samples of each duration, with their seeds.
     durations_us: BTreeMap<&'static str, Vec<(u64, u64)>>,
-    /// For each kind of stall that exceeds the limit, the longest of each seed, with that seed.
-    excessive_stalls_us: BTreeMap<StallKind, Vec<(u64, u64)>>,
 }
 
 impl SeedSummary {
@@ -33,9 +30,6 @@ impl SeedSummary {
         self.coverage.merge(&outcome.coverage);
         outcome.coverage.iter().for_each(|(name, _)| self.covering_seed_counts.add_count(name, 1));
         self.duration_us += outcome.duration_us;
-        for (kind, duration_us) in outcome.excessive_stalls_us {
-            self.excessive_stalls_us.entry(kind).or_default().push((duration_us, outcome.seed));
-        }
         for (name, duration_us) in [
             ("heal to confirmation", outcome.resume_us),
             ("confirmation to redundancy", outcome.redundancy_us),
@@ -96,18 +90,6 @@ impl fmt::Display for SeedSummary {
                 write!(formatter, "{:>8}", samples[((samples.len() - 1) as f64 * quantile).ceil() as usize].0 / 1000)?;
             }
             writeln!(formatter, "  {:?}", Vec::from_iter(samples.iter().rev().take(4).map(|(_, seed)| seed)))?;
-        }
-        writeln!(
-            formatter,
-            "{:<80}{:>8}{:>8}{:>8}  slowest seeds",
-            "Stalls over the limit, ms", "seeds", "p50", "max"
-        )?;
-        for (kind, samples) in &self.excessive_stalls_us {
-            let mut samples = samples.clone();
-            samples.sort_unstable_by(|left, right| right.cmp(left));
-            let (count, median_ms, max_ms) = (samples.len(), samples[samples.len() / 2].0 / 1000, samples[0].0 / 1000);
-            let seeds = Vec::from_iter(samples.iter().take(4).map(|(_, seed)| seed));
-            writeln!(formatter, "  {kind:<78}{count:>8}{median_ms:>8}{max_ms:>8}  {seeds:?}")?;
         }
         let (seed_count, failure_count) = (self.seed_count, self.failures.len());
         writeln!(

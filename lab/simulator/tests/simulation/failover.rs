@@ -22,3 +22,17 @@ fn latency_is_normal_within_500_ms_after_the_links_of_a_leader_become_lossy() {
         r#"{ at_s = 1, kind = "packet_loss", loss_probability = 0.3, target = "busiest", expect = "degraded" }"#;
     assert_metric_at_most(&simulate_faults(4, 4, fault), "failover_recovery_max_ms", 500.0);
 }
+
+#[test]
+fn latency_is_normal_within_500_ms_after_the_links_of_a_leader_become_slow() {
+    let fault = r#"{ at_s = 3, kind = "delay_packets", delay_ms = 18, target = "busiest", expect = "degraded" }"#;
+    assert_metric_at_most(&simulate_faults(4, 6, fault), "failover_recovery_max_ms", 500.0);
+}
+
+#[test]
+fn latency_is_normal_within_300_ms_after_a_crash_at_a_round_trip_of_150_ms() {
+    let mut scenario =
+        create_scenario(3, 5, r#"{ at_s = 3, kind = "power_loss", target = "busiest", expect = "failover" }"#);
+    scenario.profiles.get_mut("probe").unwrap().base_rtt_ms = 150.0.into();
+    assert_metric_at_most(&simulate_scenario(&scenario), "failover_recovery_max_ms", 300.0);
+}

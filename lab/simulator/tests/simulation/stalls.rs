@@ -1,5 +1,7 @@
 //! P9 in the corners that the seeds reach: slow ticks, loss between servers and long round trips.
 
+use framelog_scenario::Scenario;
+
 use crate::{assert_metric_at_most, create_scenario, simulate_scenario};
 
 #[test]
@@ -41,4 +43,73 @@ fn spectators_leave_a_follower_that_answers_but_gets_no_frames() {
     (class.spectators, class.input_bytes, class.input_changes_per_s) = (true, 128.0.into(), 120.0.into());
     scenario.size.single_machine.spectators_per_room = 8;
     assert_metric_at_most(&simulate_scenario(&scenario), "spectator_stall_max_ms", 300.0);
+}
+
+/// Returns three servers with 10 Hz rooms, whose players and spectators are 200 ms of round trip away.
+fn create_distant_scenario(faults: &[&str]) -> Scenario {
+    let tables = Vec::from_iter(faults.iter().map(|fields| format!("{{ expect = 'failover', {fields} }}")));
+    let mut scenario = create_scenario(3, 5, &tables.join(", "));
+    let class = &mut scenario.room_classes[0];
+    (class.tick_hz, class.spectators, scenario.size.single_machine.spectators_per_room) = (10.0.into(), true, 2);
+    scenario.profiles.get_mut("probe").unwrap().base_rtt_ms = 200.0.into();
+    scenario
+}
+
+/// Makes each of `seat_count` seats change 128 bytes in every frame.
+fn enlarge_frames(scenario: &mut Scenario, seat_count: f64) {
+    let class = &mut scenario.room_classes[0];
+    (class.players, class.input_bytes, class.input_changes_per_s) = (seat_count.into(), 128.0.into(), 480.0.into());
+}
+
+#[track_caller]
+fn assert_stall_limit(scenario: &Scenario) {
+    assert_metric_at_most(&simulate_scenario(scenario), "stall_max_ms", 300.0);
+}
+
+#[test]
+fn the_largest_frames_do_not_wait_for_the_acknowledgement_of_a_replica_list() {
+    let mut scenario =
+        create_distant_scenario(&["at_s = 1, target = 'zone:1', kind = 'power_loss', restart_after_s = 0.3"]);
+    enlarge_frames(&mut scenario, 8.0);
+    assert_stall_limit(&scenario);
+}
+
+#[test]
+fn large_frames_do_not_wait_for_the_validation_of_a_new_address() {
+    let mut scenario = create_distant_scenario(&[]);
+    enlarge_frames(&mut scenario, 4.0);
+    scenario.profiles.get_mut("probe").unwrap().nat_rebinds_per_hour = 1200.0.into();
+    assert_stall_limit(&scenario);
+}
+
+#[test]
+fn frames_continue_through_a_failover_during_the_handshakes_with_a_new_member() {
+    assert_stall_limit(&create_distant_scenario(&[
+        "at_s = 0.5, target = 'zone:1', kind = 'power_loss', restart_after_s = 1",
+        "at_s = 1.6, target = 'zone:2', kind = 'power_loss'",
+    ]));
+}
+
+const CLIENT_PARTITION: &str = "at_s = 1, target = 'zone:1', kind = 'partition', peer = 'clients', duration_s = 4";
+
+#[test]
+fn a_replica_that_hears_none_of_its_clients_has_the_others_stream_to_them() {
+    assert_stall_limit(&create_distant_scenario(&[CLIENT_PARTITION]));
+}
+
+#[test]
+fn a_follower_whose_disk_hangs_has_the_others_stream_to_its_spectators() {
+    let mut scenario =
+        create_distant_scenario(&["at_s = 1, target = 'zone:1', kind = 'slow_disk', fsync_ms = 5000, duration_s = 4"]);
+    enlarge_frames(&mut scenario, 3.0);
+    assert_stall_limit(&scenario);
+}
+
+#[test]
+fn the_leader_serves_spectators_that_reach_no_follower() {
+    let mut scenario =
+        create_distant_scenario(&[CLIENT_PARTITION, "at_s = 2.5, target = 'zone:2', kind = 'power_loss'"]);
+    scenario.room_classes[0].tick_hz = 60.0.into();
+    scenario.profiles.get_mut("probe").unwrap().base_rtt_ms = 60.0.into();
+    assert_stall_limit(&scenario);
 }

@@ -6,6 +6,7 @@ mod prefetch;
 use std::fmt::Arguments;
 use std::net::SocketAddr;
 
+use super::acknowledgements::Acknowledgements;
 use super::history::History;
 use super::player::PlayerTracker;
 use super::sent_inputs::SentInputs;
@@ -46,6 +47,14 @@ struct Client {
     player: PlayerTracker,
 }
 
+impl Client {
+    /// Must precede each event that can end the wait for a frame.
+    #[inline]
+    fn update_acknowledgement(&mut self, acknowledgements: &Acknowledgements) {
+        self.player.update_acknowledgement(self.received_frame_count, self.restarted_us, acknowledgements);
+    }
+}
+
 pub(crate) struct RoomChecker {
     summary: RoomSummary,
     clients: Vec<Client>,
@@ -55,6 +64,7 @@ pub(crate) struct RoomChecker {
     seat_holders: Vec<Option<usize>>,
     history: History,
     sources: SourceTracker,
+    acknowledgements: Acknowledgements,
     /// The first receipts of the newest frames, indexed by frame modulo the length.
     recent_receipts: [Receipt; RECENT_FRAME_COUNT],
     /// For the same frames of a probe room, the seats whose input or marker differs from the previous frame's.
@@ -95,6 +105,7 @@ impl RoomChecker {
             seat_holders: vec![None; summary.info.seat_count],
             history: History::new(&summary.info),
             sources: SourceTracker::default(),
+            acknowledgements: Acknowledgements::default(),
             recent_receipts: [Receipt { frame: u32::MAX, received_us: 0, sent_us: None }; RECENT_FRAME_COUNT],
             recent_change_masks: [0; RECENT_FRAME_COUNT],
             leader: None,
@@ -226,6 +237,13 @@ impl RoomChecker {
                 let destination =
                     if let ClientEvent::PacketSent { destination, .. } = event { Some(destination) } else { None };
                 client.player.handle_packet_sent(now_us, delay_us, destination);
+                if let Some(delay_us) = delay_us
+                    && client.role.get_seat().is_some()
+                    && !client.player.summary.info.is_faulty
+                    && client.player.summary.outcome.is_none()
+                {
+                    self.acknowledgements.record_arrival(client.received_frame_count, now_us + u64::from(delay_us));
+                }
             }
             ClientEvent::PacketReceived { wire_bytes, .. } | ClientEvent::PacketReceivedV1 { wire_bytes } => {
                 samples.downlink_bytes += u64::from(wire_bytes) * u64::from(is_sampled);
@@ -235,6 +253,10 @@ impl RoomChecker {
             }
             ClientEvent::DownlinkDropped => client.player.handle_downlink_drop(now_us),
             ClientEvent::DownlinkHeld { added_us } => client.player.handle_downlink_hold(now_us, added_us),
+            ClientEvent::GapDetected { length } => {
+                client.update_acknowledgement(&self.acknowledgements);
+                client.player.handle_gap(now_us, length);
+            }
             _ => self.handle_session_event(context, now_us, index, event),
         }
     }
@@ -242,6 +264,7 @@ impl RoomChecker {
     /// Handles the events that are not sent for each frame or packet.
     fn handle_session_event(&mut self, context: &mut StreamContext, now_us: u64, index: usize, event: ClientEvent) {
         let client = &mut self.clients[index];
+        client.update_acknowledgement(&self.acknowledgements);
         let player = &mut client.player;
         match event {
             ClientEvent::Joined { seat } => {
@@ -280,7 +303,11 @@ impl RoomChecker {
             }
             ClientEvent::Rebound => player.handle_rebind(now_us),
             ClientEvent::Selected { event_index } => player.summary.selections.push((event_index, now_us)),
-            ClientEvent::Refused { reason } => player.finish(now_us, Some(Outcome::Refused(reason))),
+            ClientEvent::Refused { reason } => {
+                player.finish(now_us, Some(Outcome::Refused(reason)));
+                // The service has ignored this session's latest packets. Those of the other players repeat theirs.
+                self.acknowledgements = Acknowledgements::default();
+            }
             ClientEvent::Quit => player.finish(now_us, Some(Outcome::Quit)),
             ClientEvent::Aborted => player.finish(now_us, Some(Outcome::Aborted)),
             ClientEvent::MatchEnded { frame_count } => {
@@ -345,17 +372,22 @@ impl RoomChecker {
             let sent_us = first_receipt.sent_us.filter(|_| first_receipt.frame == frame);
             self.sources.record_receipt(source, Receipt { frame, received_us: now_us, sent_us }, self.min_stall_us);
         }
+        // Unless a player is online, nobody knows which frames are recent, or whether the room is paused.
+        let is_observed = self.seat_sessions.iter().flatten().any(|&index| self.clients[index].player.is_online());
         let client = &mut self.clients[index];
         if frame < client.received_frame_count {
             return;
         }
+        client.update_acknowledgement(&self.acknowledgements);
         client.received_frame_count = frame + 1;
         let is_recent = || {
             let next_receipt = self.recent_receipts[(frame as usize + 1) % RECENT_FRAME_COUNT];
             frame + 1 == self.summary.frame_count
                 || (next_receipt.frame == frame + 1 && next_receipt.received_us + CATCH_UP_SLACK_US > now_us)
         };
-        client.player.time_new_frame(now_us, frame + 1 == self.summary.info.frame_limit, is_recent);
+        let is_spectator = client.role == Role::Spectator;
+        let ends_catch_up = || (is_observed || is_spectator) && is_recent();
+        client.player.time_new_frame(now_us, frame + 1 == self.summary.info.frame_limit, ends_catch_up);
         let Some(seat) = client.role.get_seat() else { return };
         // A frame that is too old to look up counts as changed.
         let has_roommate_change = self.summary.frame_count - frame > RECENT_FRAME_COUNT as u32
@@ -401,6 +433,7 @@ impl RoomChecker {
 
     pub fn finish(mut self, context: &mut StreamContext, now_us: u64) -> RoomSummary {
         self.end_waiting(now_us);
+        self.clients.iter_mut().for_each(|client| client.update_acknowledgement(&self.acknowledgements));
         context.totals.knockout_count += u64::from(self.history.count_knockouts());
         RoomSummary {
             lifetime: Interval::new(self.summary.lifetime.start_us, now_us),
