@@ -56,6 +56,8 @@ struct Budget {
     initial_flush_mask: u8,
     /// Faults that are in force from the start, for configurations too large to try them at every step.
     starts_without_player: bool,
+    /// Node 3 has replaced node 2 with only a checkpoint and the tail, and gets no prefix while the network is split.
+    starts_without_prefix: bool,
     initial_side_mask: u8,
     offline_session_mask: u8,
     /// If positive, the room starts on nodes 3, 4 and 5, having moved there, and only its former members restart. This
@@ -127,6 +129,11 @@ impl PartialEq for State {
     }
 }
 
+fn get_log_hash(world: &World, node: usize) -> Option<u64> {
+    let log = world.find_replica(node)?.get_log();
+    log.get_hash(log.get_length())
+}
+
 fn spend(count: &mut u8) {
     *count -= 1;
 }
@@ -166,7 +173,8 @@ impl State {
                 || self.sessions.map_or_else(|| player.has_testimony(replica), |sessions| sessions.has_reports(replica))
         });
         let loads = self.get_nodes().filter(|&node| world.get_node(node).host.requested_index.is_some());
-        let fetches = replicas().filter(|(_, replica)| !replica.has_prefix());
+        let can_fetch = !self.budget.starts_without_prefix || self.is_fully_connected();
+        let fetches = replicas().filter(move |(_, replica)| can_fetch && !replica.has_prefix());
         (detections.map(|node| Step::DetectLiveness { node }))
             .chain(servers.map(|(node, _)| Step::ServePlayer { node }))
             .chain((0..world.packets.len()).map(|packet_index| Step::Deliver { packet_index }))
@@ -274,7 +282,11 @@ impl State {
                 if record_count < world.get_node(node).host.synced_count {
                     spend(&mut budget.disk_fault_count);
                 }
+                let has_all_records = record_count == world.get_node(node).host.records.len();
+                let old_hash = get_log_hash(world, node);
                 world.restart(node, record_count);
+                let is_restored = !has_all_records || get_log_hash(world, node) == old_hash;
+                world.checker.require(is_restored, "a node's records do not restore its log");
                 world.note_client_contact(node);
             }
             Action::Replace { leader, old, new } => {
@@ -425,6 +437,13 @@ impl Model for ReplicationModel {
         }
         state.is_player_receiving = !self.budget.starts_without_player;
         state.side_mask = self.budget.initial_side_mask;
+        if self.budget.starts_without_prefix {
+            state.run_without_faults();
+            assert!(state.world.replace_member(0, 2, 3));
+            state.run_without_faults();
+            let replica = state.world.find_replica(3).expect("node 3 has the checkpoint");
+            assert!(replica.is_voter(state.world.get_member(3).id) && !replica.has_prefix());
+        }
         vec![state]
     }
 
@@ -499,7 +518,9 @@ define_checks! {
     deep_sessions: 3, { relaunch_count: 1, end_count: 1, restart_count: 1, disk_fault_count: 1, partition_count: 1, initial_side_mask: 0b010 };
     #[ignore = "minutes"]
     deep_sessions_with_two_restarts: 3, { relaunch_count: 1, restart_count: 2, disk_fault_count: 1, partition_count: 1, initial_side_mask: 0b010, offline_session_mask: 0b010 };
-    checkpoint_vote: 4, { replacement_count: 1, partition_count: 1, proposal_count: 1, initial_flush_mask: 0b011, initial_side_mask: 0b0100 };
+    checkpoint_vote: 4, { partition_count: 2, proposal_count: 1, initial_flush_mask: 0b011, initial_side_mask: 0b0100, starts_without_prefix: true };
+    #[ignore = "minutes"]
+    deep_checkpoint_witnesses: 4, { restart_count: 2, disk_fault_count: 1, proposal_count: 1, initial_flush_mask: 0b011, initial_side_mask: 0b0100, restart_exclusion_mask: 0b0100, starts_without_prefix: true };
     checkpoint_restart: 4, { replacement_count: 1, restart_count: 1, disk_fault_count: 1, initial_flush_mask: 0b011, initial_side_mask: 0b0100 };
     #[ignore = "minutes"]
     deep_checkpoint_move: 4, { replacement_count: 1, restart_count: 1, disk_fault_count: 1, partition_count: 1, initial_flush_mask: 0b011, initial_side_mask: 0b0100 };
