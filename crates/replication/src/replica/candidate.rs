@@ -263,7 +263,10 @@ impl Replica {
         let has_quorum =
             |has_client_contact| self.find_quorum_with_contact(has_client_contact, host, is_usable).is_some();
         if !self.get_members().all(has_answered) {
-            Recoverability::Unknown
+            // A node that falls silent gains no log.
+            self.get_recoverability()
+                .filter(|known| *known == Recoverability::Unrecoverable)
+                .unwrap_or(Recoverability::Unknown)
         } else if has_quorum(self.has_client_contact) {
             Recoverability::Recoverable
         } else if has_quorum(true) {
