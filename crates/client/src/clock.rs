@@ -8,7 +8,7 @@
 
 use framelog_protocol::{RoomSettings, Timing};
 
-use crate::estimators::{PercentileEstimate, RenderPace, WindowedMaximum};
+use crate::estimators::{MissedRunMargin, PercentileEstimate, RenderPace, WindowedMaximum};
 use crate::pacing::TickPacer;
 
 /// The share of datagrams, in percent, that the margin covers.
@@ -102,6 +102,7 @@ pub(crate) struct TickClock {
     tick_count: u32,
     uplink_jitter_us: PercentileEstimate,
     downlink_jitter_us: PercentileEstimate,
+    missed_run_margin_us: MissedRunMargin,
     smoothed_rtt_us: Option<i64>,
     render_pace: RenderPace,
     pacer: TickPacer,
@@ -122,6 +123,7 @@ impl TickClock {
             tick_count: 0,
             uplink_jitter_us: PercentileEstimate::default(),
             downlink_jitter_us: PercentileEstimate::default(),
+            missed_run_margin_us: MissedRunMargin::default(),
             smoothed_rtt_us: None,
             render_pace: RenderPace::default(),
             pacer: TickPacer::default(),
@@ -158,9 +160,14 @@ impl TickClock {
         let base_rtt_us = self.schedule.as_ref().map_or(0, Schedule::get_base_rtt_us);
         let slack_us = (self.latency_limit_us - base_rtt_us - self.downlink_jitter_us.get()).max(0);
         let jitter_us = self.uplink_jitter_us.get();
-        let max_us = jitter_us.min(MAX_JITTER_MARGIN_US);
-        let min_us = (jitter_us * MIN_MARGIN_PERCENT / 100).min(max_us);
+        let max_us = jitter_us.min(MAX_JITTER_MARGIN_US).max(self.missed_run_margin_us.get());
+        let min_us = (jitter_us * MIN_MARGIN_PERCENT / 100).min(MAX_JITTER_MARGIN_US);
         MIN_MARGIN_US + ((slack_us - SLACK_RESERVE_US) * MAX_MARGIN_SLACK_PERCENT / 100).clamp(min_us, max_us)
+    }
+
+    /// Notes that `run_count` runs of local inputs were confirmed as missed.
+    pub fn handle_missed_runs(&mut self, run_count: u32) {
+        self.missed_run_margin_us.add_runs(run_count);
     }
 
     /// Returns when the next tick is due, once the room's schedule is known.
@@ -230,6 +237,7 @@ impl TickClock {
         }
         let lateness_us = now_us - schedule.origin_us - self.settings.get_frame_time_us(self.tick_count) as i64;
         self.tick_count = self.tick_count.saturating_add(tick_count);
+        self.missed_run_margin_us.apply_decay(i64::from(tick_count) * self.tick_us);
         self.render_pace.handle_ticks(now_us, lateness_us, tick_count);
         let count_lead_frames = |tolerance_us| (self.render_pace.get_lead_us() + tolerance_us) / self.tick_us;
         self.lead_frames =

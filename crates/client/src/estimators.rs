@@ -15,6 +15,10 @@ const DEADLINE_OFFSET_THRESHOLD_US: i64 = 1000;
 const RENDER_PACE_EXPIRY_US: i64 = 5_000_000;
 /// The average offset covers about this many ticks.
 const OFFSET_TICK_COUNT: i64 = 24;
+/// Each run of missed inputs adds this much margin, which then falls by the elapsed time over the divisor.
+const MARGIN_PER_MISSED_RUN_US: i64 = 6000;
+const MISSED_RUN_DECAY_DIVISOR: i64 = 2000;
+const MAX_MISSED_RUN_MARGIN_US: i64 = 75_000;
 
 /// Tracks a percentile of a stream by small steps toward each sample.
 #[derive(Clone, Copy, Debug)]
@@ -40,6 +44,34 @@ impl PercentileEstimate {
             (self.value_us + STEP_FLOOR_US) / (self.sample_count / 8).clamp(MIN_STEP_DIVISOR, MAX_STEP_DIVISOR);
         let weight = if sample_us > self.value_us { percentile } else { percentile - 100 };
         self.value_us = (self.value_us + step_us * weight / 100).max(0);
+    }
+}
+
+/// The margin that a link needs if its inputs are missed often. The jitter estimate is too low for such a link, because
+/// the server reports only the newest, least delayed datagram of a burst. See `journal/margin-from-missed-inputs.md`.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct MissedRunMargin {
+    value_us: i64,
+}
+
+impl Default for MissedRunMargin {
+    /// The minimum is one step below zero, so that a single outage adds no margin.
+    fn default() -> Self {
+        Self { value_us: -MARGIN_PER_MISSED_RUN_US }
+    }
+}
+
+impl MissedRunMargin {
+    pub fn get(&self) -> i64 {
+        self.value_us.max(0)
+    }
+
+    pub fn add_runs(&mut self, run_count: u32) {
+        self.value_us = (self.value_us + i64::from(run_count) * MARGIN_PER_MISSED_RUN_US).min(MAX_MISSED_RUN_MARGIN_US);
+    }
+
+    pub fn apply_decay(&mut self, elapsed_us: i64) {
+        self.value_us = (self.value_us - elapsed_us / MISSED_RUN_DECAY_DIVISOR).max(Self::default().value_us);
     }
 }
 
@@ -107,5 +139,24 @@ impl RenderPace {
             self.expiry_us = Some(now_us + RENDER_PACE_EXPIRY_US);
         }
         self.expiry_us.take_if(|expiry_us| now_us >= *expiry_us);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_frequent_missed_runs_add_margin_and_it_decays() {
+        for (interval_us, expected_us) in [(15_000_000, 0), (1_000_000, MAX_MISSED_RUN_MARGIN_US)] {
+            let mut margin = MissedRunMargin::default();
+            for _ in 0..30 {
+                margin.apply_decay(interval_us);
+                margin.add_runs(1);
+            }
+            assert_eq!(margin.get(), expected_us);
+            margin.apply_decay(150_000_000);
+            assert_eq!(margin.get(), 0);
+        }
     }
 }

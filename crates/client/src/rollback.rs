@@ -33,6 +33,9 @@ pub(crate) struct Rollback {
     has_saved_initial_state: bool,
     requests_checksums: bool,
     has_requested_last_checksum: bool,
+    /// Whether the latest confirmed frame lacks a local input, and how many runs of such frames were not yet taken.
+    is_local_input_missed: bool,
+    missed_run_count: u32,
     input_bytes: usize,
     frame_bytes: usize,
     /// The inputs simulated for the unconfirmed frames, indexed by frame modulo `window_frames`.
@@ -52,6 +55,8 @@ impl Rollback {
             has_saved_initial_state: false,
             requests_checksums,
             has_requested_last_checksum: false,
+            is_local_input_missed: false,
+            missed_run_count: 0,
             input_bytes,
             frame_bytes: seat_count * input_bytes,
             predicted_bytes: vec![0; window * seat_count * input_bytes].into(),
@@ -76,6 +81,11 @@ impl Rollback {
         self.confirmed_frame_count
     }
 
+    /// Returns how many runs of missed local inputs have begun since the previous call.
+    pub fn take_missed_run_count(&mut self) -> u32 {
+        std::mem::take(&mut self.missed_run_count)
+    }
+
     /// Queues the requests that take the game to `limits`. It queues none while earlier requests are pending.
     pub fn step(
         &mut self,
@@ -93,6 +103,9 @@ impl Rollback {
             while self.confirmed_frame_count < limits.confirmed_end.max(previous_frame) {
                 let Some(inputs) = frames.pop_frame() else { break };
                 presses.handle_confirmed_frame(self.confirmed_frame_count, inputs);
+                let is_missed = inputs.get_missed_seats().get_all().0 & local_inputs.get_seats().0 != 0;
+                self.missed_run_count += u32::from(is_missed && !self.is_local_input_missed);
+                self.is_local_input_missed = is_missed;
                 rollback_depth_frames += self.confirm_frame(inputs);
             }
             if self.frame > limits.match_end {

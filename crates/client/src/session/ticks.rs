@@ -54,6 +54,7 @@ impl Session {
             match_end: if self.log.has_all_frames() { received_count } else { self.settings.frame_limit },
         };
         let report = self.rollback.step(&mut self.log.queue, &self.local_inputs, &mut self.presses, limits);
+        self.clock.handle_missed_runs(self.rollback.take_missed_run_count());
         let has_game_finished = self.log.has_all_frames()
             && (report.confirmed_frame_count, report.frame) == (received_count, received_count);
         if has_game_finished && self.log.has_ended() {

@@ -114,6 +114,18 @@ fn spike_within_max_wait_costs_no_input() {
 }
 
 #[test]
+fn player_whose_inputs_are_missed_often_sends_them_earlier() {
+    let mut world = World::with_players(SETTINGS.with_max_wait_ms(30), SessionConfig::default());
+    world.run_for_ms(1500);
+    let missed_counts: [u32; 24] = std::array::from_fn(|_| {
+        world.players[0].uplink.hold_until_us = world.now_us + 80_000;
+        world.measure_for_ms(500);
+        world.players[0].stats.missed_count
+    });
+    assert!(missed_counts[0] > 0 && missed_counts[16..] == [0; 8], "{missed_counts:?}");
+}
+
+#[test]
 fn crash_at_any_moment_of_a_wait_costs_a_clean_link_nothing() {
     for (rtt_ms, crash_delay_ms) in
         [20, 150].into_iter().flat_map(|rtt_ms| (0..12).map(move |index| (rtt_ms, index * 39)))

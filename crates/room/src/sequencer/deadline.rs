@@ -24,7 +24,7 @@ const BUDGET_REFILL_US: u64 = 12_000_000;
 
 /// Neither the slack nor a slow failover limits the wait for a link with delay spikes to less. Otherwise one roommate on
 /// a slow link would turn everyone's jitter into missed inputs.
-const MIN_WAIT_US: u64 = 50_000;
+const MIN_WAIT_US: u64 = 45_000;
 
 /// How long a player has been awaited without a message.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -222,7 +222,7 @@ mod tests {
     #[test]
     fn wait_leaves_time_for_a_tick_and_a_failover() {
         for (tick_hz, max_wait_ms, failover_ms, expected_ms) in
-            [(60, 200, 53, 200), (60, 20, 500, 20), (60, 200, 153, 100), (10, 200, 33, 137), (1, 200, 500, 50)]
+            [(60, 200, 53, 200), (60, 20, 500, 20), (60, 200, 153, 100), (10, 200, 33, 137), (1, 200, 500, 45)]
         {
             let settings = RoomSettings::new(2, tick_hz, 1).with_max_wait_ms(max_wait_ms);
             assert_eq!(get_max_wait_us(&settings, failover_ms * 1000) / 1000, expected_ms);
