@@ -87,6 +87,33 @@ unchanged, and a creation that is repeated across an upgrade still has equal set
 | Rooms per core | 308, 304, 328 | 292, 345, 306 |
 
 On an overloaded machine, void runs of both storms missed their freeze and missed-input gates, with increases of 164 and 179 ms.
-This regression is open. The likely cause, not tested: one hiccup of over 10 ms marks most players as expecting spikes for a minute,
-and those bypass the thread's budget of long waits, so a mass outage then holds all their rooms for 200 ms. Why anyone freezes at a
-window of 30 is not known.
+
+**Cause.** Each thread granted 100 long waits a second. Links with spikes need far more, so a player who had been 10 ms late within
+a minute was exempt. One scheduling delay of the load generator exempted nearly everybody. A 32 ms spike on each link every 10 s
+reproduces it in the simulator.
+
+**Fix.** A thread compares its silences with its own previous 100 ms, so no rate is fixed and nobody needs an exemption. Rooms poll
+the result during a wait. That also ends the waits that began before the detection, which had caused the 13 to 15 ms of the other runs.
+A silence counts only while a roommate is heard: if a whole room is silent, closing its frames helps nobody. Four constants of the
+deadline and one of the node became one and two.
+
+| Roommates' p99 increase, ms; 5 s absence, all rooms probes | Budget of waits (`f15d712`) | Outage detector |
+|---|---|---|
+| Simulated, 450 rooms | 17.3 | 3.5 |
+| The same with earlier spikes | 193 | 8.4 |
+| Its missed inputs, % | 0.023 | 0.002 |
+| Real processes, 360 rooms, alternating | 53, 184, 179, 190, 160, 191 | 28, 26, 1, -10, 5, 16 |
+| Their bystanders' increase | 29, -5, 31, -1, -14, 9 | 29, 30, -1, -11, 4, 18 |
+| Their missed inputs, % | 0.003-6.2 | 0.000 |
+
+The real runs shared an overloaded machine and are **all void**: the load generator's p99 lateness was 4.7 ms or more.
+With the detector, roommates stay within 2 ms of the bystanders. The full scenario has not been repeated on an idle machine.
+
+The return costs nothing: without quits, no roommate's latency exceeds 30 ms in the 2 s after it. The remaining 3.5 ms, against a
+target of 2, come from the drop. Its first frame waits one tick, as for a lost datagram, and that frame is 0.83% of the 2 s.
+
+**Wrong guess:** that the waits caused the freezes. With an increase of 193 ms nobody freezes in the simulator, and on the overloaded machine
+both builds freeze 0.2 to 0.5% at a load generator lateness of 9 to 14 ms. A client that does not run for a tick counts as frozen,
+so the delay that exempted the players probably also missed the gate. That is inferred, since the run kept no record.
+
+[Margin from missed inputs](margin-from-missed-inputs.md) continues with the budget's size and the remaining targets.
