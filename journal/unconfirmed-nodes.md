@@ -44,6 +44,7 @@ the last server of a zone when the others return. The `members` file stores ages
 age of its first write, each restart would have begun the wait again and passed that on.
 
 The six tests of `denials.rs` and of archived keys in `idempotency.rs` all fail at `f15d712`, with a 404 or a second room.
+On real processes, a room behind a partition of 90 s gives 404 at `f15d712`, and now 503 and then the room.
 
 ## An exhaustive test of the queries
 
@@ -65,6 +66,7 @@ sequences of four events pass too.
 |---|---|---|
 | 5011345, 4115867 | A coordinator started two rooms and proposed neither. A search took that for a forgotten winner, and gave 503 for minutes | A first leader reports which runs its coordinator had listed. If they all still run, no proposal is forgotten. An established owner also trusts a record that began with a publication |
 | 4115867 | At 250 ms between zones, the second placement was abandoned after 300 ms, and needs 500 | Each placement gets the same time. No test covers this alone |
+| 5033585 | One of nine nodes was 250 ms away, so the round trip was underestimated, and two coordinators preempted each other until the timeout | A preempted coordinator waits the four round trips that its rival needs, as measured in its own first phase |
 | 4036550 | A drain exited on a measurement that was some milliseconds old, with a replay not handed over, and so counted as a second fault | The exit measures again |
 
 My first version compared the room's age with the times of restarts. It passed the tests, but a paused first leader can mint a room long after

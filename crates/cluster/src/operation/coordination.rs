@@ -28,6 +28,8 @@ const NEXT_PLACEMENT_DELAY_US: u64 = 300_000;
 /// notice that its overload has ended.
 const ADMISSION_TIMEOUT_US: u64 = 500_000;
 const MAX_BACKOFF_US: u64 = 100_000;
+/// What a rival needs after its first phase: a search, the creation with its commit, and the second phase.
+const RIVAL_ROUND_TRIP_COUNT: u64 = 4;
 
 enum Step {
     Wait { until_us: u64 },
@@ -51,6 +53,8 @@ pub(crate) struct Coordination {
     step: Step,
     /// Whether a quorum has answered the latest phase 1.
     has_reached_owners: bool,
+    /// The shortest time in which one has. The node's estimate misses a distant zone that has few of the nodes.
+    owner_round_trip_us: Option<u64>,
     /// Whether the latest attempt failed without being preempted, which suggests that the local node is the sick one.
     has_stalled: bool,
     /// The nodes that were asked to promise `ballot`.
@@ -81,6 +85,7 @@ impl Coordination {
             ballot: Ballot { round: 0, coordinator_id },
             step: Step::Wait { until_us: now_us },
             has_reached_owners: false,
+            owner_round_trip_us: None,
             has_stalled: false,
             acceptors: Vec::new(),
             acceptors_hash: 0,
@@ -115,14 +120,14 @@ impl Coordination {
     }
 
     fn start_over(&mut self, round: &mut Round, context: &Context) {
-        // A first preemption usually comes from a coordinator that has long finished.
-        let random_delay_us =
-            mix_bits(self.ballot.coordinator_id ^ context.now_us) % (MAX_BACKOFF_US + 4 * context.round_trip_us);
-        let is_first_attempt = self.ballot.round == 1 && self.created_room.is_none();
+        let round_trip_us = context.round_trip_us.max(self.owner_round_trip_us.unwrap_or(0));
+        let random_delay_us = mix_bits(self.ballot.coordinator_id ^ context.now_us) % (MAX_BACKOFF_US + round_trip_us);
+        // A preemption of the very first phase usually comes from a coordinator that has long finished.
+        let is_first_attempt = self.ballot.round == 1 && matches!(self.step, Step::Prepare);
         let delay_us = match std::mem::take(&mut self.has_stalled) {
             true => PHASE_TIMEOUT_US + 4 * context.round_trip_us,
             false if is_first_attempt => 0,
-            false => random_delay_us,
+            false => RIVAL_ROUND_TRIP_COUNT * round_trip_us + random_delay_us,
         };
         self.step = Step::Wait { until_us: context.now_us + delay_us };
         self.ballot.round = self.ballot.round.max(find_preempting_round(round).unwrap_or(0));
@@ -147,6 +152,8 @@ impl Coordination {
     fn poll_prepare(&mut self, round: &mut Round, context: &mut Context, view: &View) -> Decision {
         let has_quorum = round.iter_replies().count() >= QUORUM_SIZE;
         self.has_reached_owners |= has_quorum;
+        let elapsed_us = has_quorum.then(|| context.now_us.saturating_sub(round.started_us));
+        self.owner_round_trip_us = self.owner_round_trip_us.into_iter().chain(elapsed_us).min();
         if !has_quorum && find_preempting_round(round).is_none() && is_phase_over(round, context, view) {
             self.has_reached_owners = false;
             self.repeat_ballot(context.now_us);

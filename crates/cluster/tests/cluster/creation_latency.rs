@@ -102,3 +102,11 @@ fn a_coordinator_that_cannot_finish_a_search_does_not_preempt_its_successor() {
         assert_creation_within(&mut network, 800, |_, _| {});
     }
 }
+
+/// Callers then ask a second coordinator while the first is healthy.
+#[test]
+fn coordinators_do_not_preempt_each_other_until_the_timeout_while_the_round_trip_is_underestimated() {
+    let mut network = Network::new(62).with_servers(6);
+    network.delay_us = 124_000;
+    assert_creation_within(&mut network, 3500, |_, _| {});
+}
