@@ -22,5 +22,6 @@ mod scheduling;
 mod sessions;
 mod silent_dns;
 mod slow_downlink;
+mod stalls;
 mod support;
 mod xdp;

@@ -12,6 +12,10 @@ const SILENCE_DECAY_US: u64 = 16_000_000;
 const FAILOVER_RESERVE_US: u64 = 100_000;
 /// With any slack, the successor has an input before the longest wait for its frame ends.
 const MAX_COPY_DELAY_US: u64 = 170_000;
+/// Every third input at 60 Hz: the successor needs the next one no sooner than it has taken over.
+const MIN_COPY_DELAY_US: u64 = 34_000;
+/// With less slack than those three ticks, every second input is copied.
+const MIN_DELAYED_COPY_SLACK_US: u64 = 50_000;
 /// A spectator's next frame is overdue this long after a tick, which exceeds the server's batch interval.
 const FRAME_MARGIN_US: u64 = 60_000;
 
@@ -81,7 +85,8 @@ impl StandbyCopies {
     pub fn find_due_frame(&self, round: &Round, message: &Upstream<'_>, settings: &RoomSettings) -> Option<u32> {
         let first_frame = self.next_frame.max(round.frame_count);
         let slack_us = u64::from(message.wait_tolerance_2ms) * 2000;
-        let delay_us = slack_us.saturating_sub(FAILOVER_RESERVE_US).min(MAX_COPY_DELAY_US);
+        let min_delay_us = if slack_us >= MIN_DELAYED_COPY_SLACK_US { MIN_COPY_DELAY_US } else { 0 };
+        let delay_us = slack_us.saturating_sub(FAILOVER_RESERVE_US).clamp(min_delay_us, MAX_COPY_DELAY_US);
         (round.next_input_frame.saturating_sub(first_frame) > settings.count_frames(delay_us).max(1))
             .then_some(first_frame)
     }
