@@ -43,8 +43,7 @@ player asked for entries only after it had heard of the takeover.
 | **Copy when an input has been unconfirmed for longer than the slack allows, unanswered** | 50% of the uplink at window 8, none at window 30 | 51 ms |
 
 A message holds several inputs, and detection takes longer than two ticks, so every second one is enough. The same rule
-covers a crash during a long wait at any window: the inputs age, and are copied before the wait ends. At window 12 on mixed
-networks the copies add about a quarter to the uplink's bytes.
+covers a crash during a long wait at any window: the inputs age, and are copied before the wait ends. [Fewer](#fewer-copies) later proved enough.
 
 ## Real processes
 
@@ -71,14 +70,35 @@ Simulated, the time until latency is normal after the busiest of four servers is
 | A delay of 40 ms | 45 ms: its onset is a silence that exceeds the timeout |
 | 30% loss | 1,652 ms, and 179 ms once bad links move leadership after 125 ms. 355 ms with 50 rooms a server, not 15 |
 | 15% loss | 470 ms |
-| A delay of 18 ms | **1,483 ms** |
+| A delay of 18 ms | 1,483 ms; see below |
+
+The round trip's estimate rose by 0.2 ms a heartbeat, so that no stall looks like a delay, and an idle link has only 100 a second. In a smaller
+scenario that took 1,325 ms. Letting it rise by a fifth of the elapsed time gave 675 ms, although leadership moved after 357 ms: the successor had
+inherited a schedule that was 18 ms late, from delayed reports. Subtracting half of the round trip from each report gave **390 ms**. Real
+processes gave 337 and 361 ms, and 1,225 ms in a run beside seven others, against 1,547 ms before.
+
+## Fewer copies
+
+Simulated. The failovers are five deaths with 24 rooms of clean links, at window 8 and 20 to 72 ms RTT and at window 12 and 60 to 135 ms.
+The bytes are those of `mixed-networks.toml` with 60 rooms for 20 s.
+
+| Copy at most | More uplink datagrams | Worst stall p99, ms | Frozen frames | Uplink bytes a second at window 8, 12, 30 |
+|---|---|---|---|---|
+| Every second input | 50% | 52 | 0 | 7,186, 6,475, 5,055 |
+| **Every third** | 33%, and none up to 28 ms RTT | 54 | 0 | 6,440, 6,103, 5,061 |
+| Every fourth | 25%, and none up to 45 ms | 70 | 0 | 6,078, 5,863, 5,062 |
+| None | 0 | 169 | 1,080 | 5,298, 5,158, 5,015 |
+
+Every third is the cheapest within 55 ms. A player with under 50 ms of slack cannot wait three ticks, and keeps every second, so the chosen rule's bytes lie between the
+first two rows. Reserving 55 ms of the slack in place of 100 ms saved 8% at window 12, but stalled a 60 ms link for 84 ms.
+At the default window the copies are under 1% of the uplink, so they are not what keeps it above 4.0 KB/s.
 
 ## Open
 
-- The last row. The round trip's estimate rises by only 0.2 ms a heartbeat, so that no stall looks like a delay.
+- A delay that leaves the round trip under 30 ms moves no leadership.
 - Leadership moves at 800 rooms a second, so a full thread cannot meet 500 ms.
-- At 150 ms RTT and window 30, latency is normal 529 ms after a crash, against 276 ms before. It was 260 ms in a build
-  without selective loss repair and the copies' subscription. The cause was not established.
+- At 150 ms RTT and window 30, latency was once normal only 529 ms after a crash. At `f15d712` that did not recur in 13 deaths,
+  which took 250 to 259 ms. Its cause was never established, and a test now holds it under 300 ms.
 
 ## The cost on real processes
 

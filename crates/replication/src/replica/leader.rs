@@ -177,12 +177,17 @@ impl Replica {
     pub(super) fn advance_leader(&mut self, now_us: u64, host: &mut impl Host) {
         let RoleState::Leader(leader) = &self.role else { return };
         let majority_length = leader.get_majority_length(self.storage.get_durable_length());
+        // Players who have not reached a new leader get its first frame from a follower, and have waited longest for it.
+        let is_first_proposal_committed = (self.commit_length..majority_length).contains(&leader.first_length);
         if majority_length >= leader.first_length {
             self.commit_length = self.commit_length.max(majority_length);
         }
         let (needs_administration, is_deadline_due) =
             (leader.needs_administration, leader.get_deadline().is_due(now_us));
         self.count_stable_copies();
+        if is_first_proposal_committed {
+            self.announce_lengths();
+        }
         if is_deadline_due {
             self.update_peer_liveness(now_us, host);
         }

@@ -9,7 +9,7 @@ use framelog_protocol::{History, RoomSettings, SeatSet};
 use super::inputs::Inputs;
 use crate::Host;
 
-/// The longest gap between two frames from a tick, a wait and a failover. Syncs and queues get the rest of 300 ms.
+/// The longest gap between two frames from a tick, a wait and a failover. Loss and queues get the rest of 300 ms.
 const MAX_GAP_US: u64 = 270_000;
 /// The longest tick that counts toward the gap.
 const MAX_COUNTED_TICK_US: u64 = 100_000;
@@ -71,7 +71,7 @@ impl PlayerWaits {
         let slack_us = inputs.get_roommate_tolerance_us(now_us, self.seats).unwrap_or(u64::MAX);
         let min_wait_us =
             if self.has_spikes { MIN_WAIT_US } else { MIN_WAIT_US.min(tail.get_settings().get_frame_time_us(1)) };
-        get_max_wait_us(tail.get_settings(), host.estimate_failover_us())
+        get_max_wait_us(tail.get_settings(), host.estimate_failover_us() + estimate_commit_us(host))
             .min(slack_us.max(min_wait_us))
             .min(self.get_affordable_wait_us(tail))
     }
@@ -116,6 +116,11 @@ fn get_accrued_budget_us(tail: &History) -> u64 {
 /// Returns how long after its due time a frame must close, a failover included.
 fn get_max_delay_us(settings: &RoomSettings) -> u64 {
     MAX_GAP_US - settings.get_frame_time_us(1).min(MAX_COUNTED_TICK_US)
+}
+
+/// Returns a high estimate of a commit's time on the disks: the frame waits for a running sync, and its own may be slow.
+fn estimate_commit_us(host: &impl Host) -> u64 {
+    3 * host.get_sync_duration_us()
 }
 
 /// Leaves `failover_us` for a crash at the end of the wait, unless that leaves too little for ordinary jitter.
@@ -184,7 +189,7 @@ impl DeadlinePolicy {
             return None;
         }
         self.late_seats.0 |= awaited.0;
-        let latest_us = due_us + get_max_delay_us(tail.get_settings());
+        let latest_us = due_us + get_max_delay_us(tail.get_settings()).saturating_sub(estimate_commit_us(host));
         let grace_end_us = self.takeover_grace_end_us.min(latest_us).max(self.stall_grace_end_us);
         let (mut deadline_us, mut wake_us) = (0, u64::MAX);
         for player in self.players.iter_mut().filter(|player| player.seats.is_subset(awaited)) {
