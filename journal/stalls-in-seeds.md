@@ -29,7 +29,7 @@ Its freeze share fell from 0.0016% to 0.0005% on congested Wi-Fi, and rose from 
 
 ## Gating all of P9
 
-After those changes the seeds gated only players on clean links, in some episodes. At `f15d712`, 17 of 1,000 seeds still had a longer
+After those changes the seeds gated only players on clean links, in some episodes. At `f15d712`, 18 of 1,000 seeds still had a longer
 stall. Most seeds have no episode and no spectator, so each of 600 seeds was given two episodes and two spectators: 31 then exceeded the
 limit, by up to 17 s. A trace of every datagram of the stalled client gave the cause. Three more rounds of such seeds followed the fixes.
 

@@ -146,7 +146,7 @@ fn crash_at_any_moment_of_a_wait_costs_a_clean_link_nothing() {
 #[test]
 fn only_a_player_with_little_slack_copies_its_inputs_to_the_successor() {
     for (prediction_window_frames, expected_copy_counts, max_stall_us) in
-        [(8, 300..=320, 55_000), (30, 0..=20, 110_000)]
+        [(8, 200..=220, 55_000), (30, 0..=20, 110_000)]
     {
         let mut world = World::with_players(SETTINGS, SessionConfig { prediction_window_frames, ..Default::default() });
         world.players.iter_mut().for_each(|player| player.set_rtt_ms(60));
