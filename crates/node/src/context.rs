@@ -26,14 +26,6 @@ const MIN_BUDGET_ROOM_COUNT: u64 = 100;
 /// A restart voids every connection at once. This covers a full node's: three replicas of four players per led room.
 const NOTICE_BURST_US: u64 = 250_000;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Delivery {
-    Allowed,
-    Blocked,
-    /// The room had something to send while it was blocked.
-    Deferred,
-}
-
 pub(crate) struct Context {
     /// The time of the call in progress.
     pub now_us: u64,
@@ -49,8 +41,6 @@ pub(crate) struct Context {
     pub entry_requests: Vec<(RoomId, u32)>,
     pub tick_phases: TickPhases,
     pub client_datagrams: DatagramQueue,
-    /// What becomes of the players' datagrams of the room that is being advanced.
-    pub delivery: Delivery,
     pub client_queue: ClientQueue,
     pub counters: NodeCounters,
     pub room_counters: RoomCounters,
@@ -80,7 +70,6 @@ impl Context {
             entry_requests: Vec::new(),
             tick_phases: TickPhases::default(),
             client_datagrams: DatagramQueue::default(),
-            delivery: Delivery::Allowed,
             client_queue: ClientQueue::default(),
             counters: NodeCounters::default(),
             room_counters: RoomCounters::default(),
@@ -195,14 +184,6 @@ impl framelog_room::Host for RoomHost<'_> {
     #[inline]
     fn get_client_datagrams(&mut self) -> &mut DatagramQueue {
         &mut self.context.client_datagrams
-    }
-
-    #[inline]
-    fn defer_delivery(&mut self) -> bool {
-        if self.context.delivery == Delivery::Blocked {
-            self.context.delivery = Delivery::Deferred;
-        }
-        self.context.delivery == Delivery::Deferred
     }
 
     #[inline]

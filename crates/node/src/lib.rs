@@ -19,6 +19,7 @@ mod peer_transport;
 mod reachability;
 mod repair_message;
 mod room_table;
+mod scheduler;
 mod suspicion_timeout;
 mod tick_phases;
 mod token_bucket;
@@ -26,6 +27,7 @@ mod unconfirmed_messages;
 mod wal_batches;
 mod wal_rooms;
 
+pub use framelog_room::Stage;
 pub use history::{HistoryConfig, HistoryCounters};
 pub use metrics::{NodeCounters, NodeMetrics};
 pub use node::{DrainError, Node, NodeConfig, ReadinessError};

@@ -1,4 +1,4 @@
-//! The node's interface to its driver, and the order of its work within one turn.
+//! The node's interface to its driver.
 
 mod background_rooms;
 mod balance;
@@ -15,6 +15,7 @@ mod redundancy;
 mod repair;
 mod replacements;
 mod restarts;
+mod turn;
 
 use framelog_cluster::{ApiRequest, ApiResponse, Cluster, ClusterConfig};
 use framelog_file_queue::FileJob;
@@ -152,7 +153,7 @@ impl Node {
             }
         }
         (0..self.rooms.get_index_limit()).for_each(|index| self.update_room_priority(index));
-        self.rooms.defer_pending_background_rooms();
+        self.rooms.scheduler.defer_queued_background_rooms();
     }
 
     /// Notes that all batches up to `sequence` are durable.
@@ -160,7 +161,7 @@ impl Node {
         self.begin_call(now_us);
         self.context.wal.handle_synced(sequence);
         self.context.health.finish_sync(now_us);
-        self.rooms.handle_wal_synced();
+        self.rooms.scheduler.handle_wal_synced();
     }
 
     pub fn handle_api_request(&mut self, now_us: u64, request_id: u64, request: ApiRequest) {
@@ -173,49 +174,13 @@ impl Node {
         self.cluster.poll_api_response()
     }
 
-    /// Runs due timers and everything that the handlers have made pending.
-    pub fn advance(&mut self, now_us: u64) {
-        self.begin_call(now_us);
-        let context = &mut self.context;
-        if !context.wal.is_boot_durable() || context.transport.is_rolled_back() {
-            return;
-        }
-        let stall_us = context.health.add_lateness(now_us.saturating_sub(self.expected_advance_us));
-        if stall_us > 0 {
-            context.detector.handle_local_stall(now_us, stall_us);
-        }
-        context.detector.advance(now_us, &mut context.transport, &mut context.counters);
-        self.notify_liveness_changes();
-        self.rooms.fire_timers(now_us);
-        self.run_maintenance();
-        let mut delivered_count = 0;
-        // Each can make work for the other: a creation adds a room, and a commit answers a request.
-        loop {
-            while let Some(index) = self.rooms.advance_next_room(&mut self.context, &mut delivered_count) {
-                self.report_room_change(index);
-            }
-            self.history.advance(&mut self.context, &mut self.rooms);
-            let (cluster, mut host) = self.split_cluster();
-            cluster.advance(now_us, &mut host);
-            if self.rooms.get_next_deadline_us() > now_us {
-                break;
-            }
-        }
-        self.locations.collect(now_us, &mut self.cluster);
-        let context = &mut self.context;
-        context.detector.advance(now_us, &mut context.transport, &mut context.counters);
-        context.transport.flush();
-        self.expected_advance_us = self.get_next_deadline_us();
-        self.stall_start_us = self.expected_advance_us;
-    }
-
     /// Returns when [`Node::advance`] must run next if nothing arrives. It is later than the latest call.
     pub fn get_next_deadline_us(&self) -> u64 {
         if self.context.wal.has_started() && !self.context.wal.is_boot_durable() {
             return self.context.now_us + BOOT_POLL_INTERVAL_US;
         }
         let deadlines_us = [
-            if self.rooms.has_deferred_deliveries() { 0 } else { self.rooms.get_next_deadline_us() },
+            self.rooms.scheduler.get_next_deadline_us(),
             self.context.detector.get_next_deadline_us(),
             self.cluster.get_next_deadline_us(),
             self.maintenance.get_next_deadline_us(),
@@ -233,8 +198,8 @@ impl Node {
         let is_affected =
             |room: &Room| room.get_replica().get_contacts().any(|member| changed_peers.contains(&member.id));
         for index in 0..self.rooms.get_index_limit() {
-            if self.rooms.is_background(index) {
-                self.rooms.defer_wakeup(index);
+            if self.rooms.scheduler.is_background(index) {
+                self.rooms.scheduler.defer_wakeup(index);
             } else if self.rooms.get_room(index).is_some_and(is_affected) {
                 self.notify_liveness_change(index);
             }
@@ -248,7 +213,6 @@ impl Node {
         self.rooms.mark_pending(index);
     }
 
-    #[inline]
     fn report_room_change(&mut self, index: SlotIndex) {
         let Some(slot) = self.rooms.get_slot(index) else { return };
         let status_version = Some(slot.room.get_status_version());

@@ -46,6 +46,8 @@ pub(crate) struct CommittedLog {
     /// When `history` last gained a frame, or before the first frame, any entry.
     frame_commit_us: u64,
     is_stable_without_acknowledgement: bool,
+    /// The length that includes the newest entry other than a frame, or 0 once [`Self::is_settled`].
+    unsettled_length: u32,
     /// The length that includes the start entry.
     started_length: Option<u32>,
     /// Whether [`LogChanges::stop`] has been reported for `history`.
@@ -72,6 +74,7 @@ impl CommittedLog {
             history: None,
             frame_commit_us: now_us,
             is_stable_without_acknowledgement: false,
+            unsettled_length: 0,
             started_length: None,
             has_reported_stop: false,
             ending: None,
@@ -143,6 +146,12 @@ impl CommittedLog {
         self.get_length() < replica.get_commit_length() && self.corruption.is_none()
     }
 
+    /// Returns whether every committed entry other than a frame was applied and stable at the latest [`Self::update`].
+    #[inline]
+    pub fn is_settled(&self) -> bool {
+        self.unsettled_length == 0
+    }
+
     pub fn get_corruption(&self) -> Option<DecodeError> {
         self.corruption.as_deref().copied()
     }
@@ -165,23 +174,38 @@ impl CommittedLog {
             if let Err(error) = self.apply_log(now_us, replica.get_log(), length, &mut changes) {
                 (self.corruption, changes.has_new_status) = (Some(Box::new(error)), true);
             }
-            changes.has_recovered = changes.has_new_status
-                && replica
-                    .get_last_recovery()
-                    .is_some_and(|recovery| (old_length + 1..=length).contains(&recovery.length));
-            // No further entry may come that would tell the followers of this commit.
-            if self.ending.is_some_and(|ending| ending.length > old_length) {
-                replica.announce_lengths();
+            if changes.has_new_status || self.get_length() < length {
+                self.unsettled_length = length;
             }
             if self.is_stable_without_acknowledgement {
                 replica.mark_stable(self.get_length());
             }
         }
+        if !self.is_settled() {
+            self.settle_entries(old_length, replica, &mut changes);
+        }
+        changes
+    }
+
+    /// Follows the entries other than frames until they are stable. `old_length` entries were applied before this update.
+    #[cold]
+    fn settle_entries(&mut self, old_length: u32, replica: &mut Replica, changes: &mut LogChanges) {
+        let new_lengths = old_length + 1..=replica.get_commit_length();
+        changes.has_recovered = changes.has_new_status
+            && replica.get_last_recovery().is_some_and(|recovery| new_lengths.contains(&recovery.length));
+        // No further entry may come that would tell the followers of this commit.
+        if self.ending.is_some_and(|ending| ending.length > old_length) {
+            replica.announce_lengths();
+        }
         if self.ending.is_some_and(|ending| ending.length <= replica.get_shared_stable_length()) {
             changes.has_result = self.history_before_end.take().is_some();
             changes.has_new_status |= changes.has_result;
         }
-        changes
+        if self.unsettled_length <= replica.get_stable_length().min(self.get_length())
+            && self.history_before_end.is_none()
+        {
+            self.unsettled_length = 0;
+        }
     }
 
     /// Extends the history to the first `length` entries of `log`, from its checkpoint if that is ahead.
@@ -231,6 +255,7 @@ impl CommittedLog {
                 _ => {}
             }
             self.is_stable_without_acknowledgement = is_stable_without_acknowledgement(history);
+            self.unsettled_length = history.get_length();
         }
         if history.has_all_frames() && !self.has_reported_stop {
             self.has_reported_stop = true;

@@ -35,9 +35,6 @@ pub trait Host: framelog_replication::Host {
 
     fn get_client_datagrams(&mut self) -> &mut DatagramQueue;
 
-    /// Returns whether the room must not send to its players yet. The node then advances it again when it may.
-    fn defer_delivery(&mut self) -> bool;
-
     /// Returns how long the datagrams that are now read from the client socket may have been queued there.
     fn get_client_queue_delay_us(&self) -> u64;
 

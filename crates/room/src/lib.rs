@@ -33,6 +33,7 @@ mod role;
 mod room;
 mod sequencer;
 pub mod stable_prefix;
+mod stage;
 #[cfg(test)]
 mod test_support;
 mod timers;
@@ -41,3 +42,4 @@ pub use delivery::CONNECTION_SERIAL_BITS;
 pub use host::{Host, RoomCounters, TrafficClass};
 pub use room::Room;
 pub use sequencer::TICK_PHASE_COUNT;
+pub use stage::{Stage, StageSet};

@@ -125,19 +125,17 @@ impl Ended {
     }
 }
 
-/// The replica's view of who leads.
+/// The replica's view of who leads. A ballot has one leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct LeadershipState {
     ballot: Ballot,
     role: ReplicaRole,
-    leader_id: Option<MemberId>,
 }
 
 impl LeadershipState {
     #[inline]
     fn from_replica(replica: &Replica) -> Self {
-        let leader_id = replica.get_leader().map(|leader| leader.id);
-        Self { ballot: replica.get_ballot(), role: replica.get_role(), leader_id }
+        Self { ballot: replica.get_ballot(), role: replica.get_role() }
     }
 
     pub fn is_following(self) -> bool {
@@ -185,12 +183,12 @@ impl Leadership {
 
     /// Takes in a new state of `replica`, and counts it if it is a takeover.
     pub fn update(&mut self, now_us: u64, replica: &Replica, host: &mut impl Host) {
-        let state = LeadershipState::from_replica(replica);
-        tracing::debug!(?state, commit_length = replica.get_commit_length(), "leadership changed");
+        let (state, leader_id) = (LeadershipState::from_replica(replica), replica.get_leader().map(|leader| leader.id));
+        tracing::debug!(?state, ?leader_id, commit_length = replica.get_commit_length(), "leadership changed");
         let is_first_state = self.state.replace(state).is_none();
-        self.leaderless_since_us = self.leaderless_since_us.or(Some(now_us)).filter(|_| state.leader_id.is_none());
+        self.leaderless_since_us = self.leaderless_since_us.or(Some(now_us)).filter(|_| leader_id.is_none());
         if state.role != ReplicaRole::Leader {
-            self.previous_leader_id = state.leader_id.or(self.previous_leader_id);
+            self.previous_leader_id = leader_id.or(self.previous_leader_id);
         } else if !is_first_state {
             self.count_takeover(replica, host);
         }

@@ -1,25 +1,24 @@
-//! One replica's components, and the order in which they run: receive, sequence, commit, deliver.
+//! One replica's components, and the order in which they run: receive, sequence, replicate, deliver.
 
 mod receive;
 mod status;
-mod steps;
+mod transitions;
 
 use framelog_replication::Replica;
 
-use crate::Host;
-use crate::committed::CommittedLog;
-use crate::delivery::Delivery;
-use crate::end_confirmation::propose_confirmation;
+use crate::committed::{CommittedLog, LogChanges};
+use crate::delivery::{Delivery, Feed};
 use crate::final_delivery::FinalDelivery;
 use crate::presence::Presence;
 use crate::recovery::Recovery;
 use crate::relay::Relay;
 use crate::release::Release;
 use crate::role::{Leadership, Role};
-use crate::sequencer::{Inputs, Schedule};
-use crate::timers::Timers;
+use crate::sequencer::{Inputs, Schedule, SequencerContext};
+use crate::timers::{Timer, Timers};
+use crate::{Host, Stage, StageSet};
 
-/// One replica of one room. Call [`Room::advance`] after handlers that ask for it and at the time that it returns.
+/// One replica of one room. After each call, run the stages that [`Room::take_due_stages`] returns.
 pub struct Room {
     replica: Replica,
     committed: CommittedLog,
@@ -32,6 +31,7 @@ pub struct Room {
     delivery: Delivery,
     release: Release,
     timers: Timers,
+    due_stages: StageSet,
     /// Changes with the leader, the members and the phase.
     status_version: u32,
     cold: Box<ColdComponents>,
@@ -58,25 +58,143 @@ impl Room {
             delivery: Delivery::default(),
             release: Release::default(),
             timers: Timers::default(),
+            due_stages: StageSet::default(),
             status_version: 0,
             cold: Box::default(),
         }
     }
 
-    /// Sequences, replicates and delivers what is due. Returns its next deadline, or `u64::MAX` if it has none.
-    pub fn advance(&mut self, now_us: u64, host: &mut impl Host) -> u64 {
-        self.follow_log(now_us, host);
-        self.advance_recovery(now_us, host);
-        self.sequence_entries(now_us, host);
-        self.commit_entries(now_us, host);
-        if self.committed.has_withheld_end(&self.replica)
-            && propose_confirmation(&mut self.replica, self.committed.get_length(), host)
-        {
-            self.commit_entries(now_us, host);
-        }
-        self.send_reports(now_us, host);
-        self.deliver_entries(now_us, host);
+    #[inline]
+    pub fn take_due_stages(&mut self) -> StageSet {
+        std::mem::take(&mut self.due_stages)
+    }
+
+    /// Returns when [`Stage::Timeout`] is due, or `u64::MAX` if never. A client's datagram that makes no stage due does
+    /// not change it.
+    #[inline]
+    pub fn get_next_deadline_us(&self) -> u64 {
         let deadlines_us = [self.timers.get_next_deadline_us(), self.replica.get_next_deadline_us()];
-        deadlines_us.into_iter().flatten().min().unwrap_or(u64::MAX)
+        deadlines_us.into_iter().fold(u64::MAX, |earliest_us, time_us| earliest_us.min(time_us.unwrap_or(u64::MAX)))
+    }
+
+    #[inline]
+    pub fn run_stage(&mut self, now_us: u64, stage: Stage, host: &mut impl Host) {
+        match stage {
+            Stage::Timeout => self.handle_timeout(now_us),
+            Stage::Sequence => self.sequence_entries(now_us, host),
+            Stage::Replicate => self.replicate_entries(now_us, host),
+            Stage::Deliver => self.deliver_entries(now_us, host),
+            Stage::Report => self.send_reports(now_us, host),
+        }
+    }
+
+    /// Gives the log a message or a membership change.
+    #[inline]
+    pub fn update_replica<H: Host, T>(
+        &mut self,
+        now_us: u64,
+        host: &mut H,
+        update: impl FnOnce(&mut Replica, &mut H) -> T,
+    ) -> T {
+        if self.is_in_transition() {
+            self.due_stages.insert(StageSet::ALL_WORK);
+        }
+        let result = update(&mut self.replica, host);
+        self.follow_log(now_us, host);
+        result
+    }
+
+    /// Returns whether the log has no leader, or an entry other than a frame that is not yet stable.
+    #[inline]
+    fn is_in_transition(&self) -> bool {
+        self.leadership.is_leaderless() || !self.committed.is_settled()
+    }
+
+    fn handle_timeout(&mut self, now_us: u64) {
+        self.due_stages.insert(self.timers.get_due_stages(now_us));
+        if self.replica.get_next_deadline_us().is_some_and(|deadline_us| deadline_us <= now_us) {
+            self.due_stages.insert(StageSet::ALL_WORK);
+        }
+    }
+
+    #[inline]
+    fn sequence_entries(&mut self, now_us: u64, host: &mut impl Host) {
+        let (old_length, old_schedule) = (self.replica.get_log().get_length(), self.schedule);
+        let (role, mut context) = self.split_role(now_us);
+        let deadline_us = role.advance(&mut context, host);
+        self.timers.set(Timer::Sequencer, deadline_us);
+        if self.replica.get_log().get_length() != old_length {
+            self.due_stages.insert(Stage::Replicate);
+        }
+        if let Role::Leader(leader) = &mut self.role
+            && let Some(target_id) = leader.take_due_transfer(deadline_us)
+        {
+            self.start_transfer(now_us, target_id, host);
+        }
+        if self.schedule != old_schedule {
+            // A new schedule follows the frames that were queued in a pause, which shorten the windows in the log.
+            self.timers.set_earlier(Timer::ContactReport, now_us);
+            self.timers.set_earlier(Timer::Progress, now_us);
+        }
+        if self.timers.is_due(Timer::Progress, now_us) {
+            self.due_stages.insert(Stage::Report);
+        }
+    }
+
+    #[inline]
+    fn split_role(&mut self, now_us: u64) -> (&mut Role, SequencerContext<'_>) {
+        let Self { role, replica, inputs, presence, schedule, committed, .. } = self;
+        let committed_frame_count = committed.get_frame_count();
+        (role, SequencerContext { now_us, replica, inputs, presence, schedule, committed_frame_count })
+    }
+
+    #[inline]
+    fn replicate_entries(&mut self, now_us: u64, host: &mut impl Host) {
+        if self.is_in_transition() {
+            self.advance_transition(now_us, host);
+        }
+        if self.replica.is_leader() {
+            self.release.advance(now_us, &mut self.replica);
+        }
+        self.replica.advance(now_us, host);
+        self.follow_log(now_us, host);
+    }
+
+    /// Applies newly committed entries, and makes the stages due that the replica's changes concern.
+    #[inline]
+    fn follow_log(&mut self, now_us: u64, host: &mut impl Host) {
+        let (old_length, was_settled) = (self.committed.get_length(), self.committed.is_settled());
+        let changes = self.committed.update(now_us, &mut self.replica);
+        if changes != LogChanges::default() || self.leadership.is_outdated(&self.replica) {
+            self.handle_changes(now_us, changes, host);
+        }
+        if self.committed.is_settled() != was_settled {
+            self.due_stages.insert(StageSet::ALL_WORK);
+        }
+        if self.committed.get_length() != old_length && self.delivery.is_due(now_us, &self.timers) {
+            self.due_stages.insert(Stage::Deliver);
+        }
+        // A sequencer without a deadline waits for the log to accept entries again.
+        if self.replica.is_leader() && !self.timers.is_running(Timer::Sequencer) {
+            self.due_stages.insert(Stage::Sequence);
+        }
+    }
+
+    #[inline]
+    fn deliver_entries(&mut self, now_us: u64, host: &mut impl Host) {
+        if !self.delivery.is_due(now_us, &self.timers) {
+            return;
+        }
+        let feed = Feed {
+            replica: &self.replica,
+            committed: &self.committed,
+            presence: &self.presence,
+            schedule: self.schedule,
+            serves_players: !matches!(self.role, Role::Follower(_)) || self.cold.relay.is_handing_over(now_us),
+            serves_spectators: !self.role.is_leader() || self.is_taking_over(now_us),
+            status_version: self.status_version,
+            unavailable_s: self.leadership.get_unavailable_s(now_us),
+        };
+        self.delivery.deliver(now_us, &feed, &mut self.timers, host);
     }
 }

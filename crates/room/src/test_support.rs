@@ -89,10 +89,6 @@ impl crate::Host for TestHost {
         &mut self.client_datagrams
     }
 
-    fn defer_delivery(&mut self) -> bool {
-        false
-    }
-
     fn get_client_queue_delay_us(&self) -> u64 {
         0
     }

@@ -1,5 +1,7 @@
 //! Everything that a room does at a certain time.
 
+use crate::{Stage, StageSet};
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Timer {
     /// A frame is due or has waited long enough, or the match starts or ends, or a seat expires.
@@ -52,6 +54,24 @@ impl Timers {
     #[inline]
     pub fn is_due(&self, timer: Timer, now_us: u64) -> bool {
         self.deadlines_us[timer as usize] <= now_us
+    }
+
+    /// Returns the stages that handle the timers which have expired by `now_us`.
+    pub fn get_due_stages(&self, now_us: u64) -> StageSet {
+        let timer_stages: [_; TIMER_COUNT] = [
+            (Timer::Sequencer, Stage::Sequence),
+            (Timer::PlayerDelivery, Stage::Deliver),
+            (Timer::SpectatorDelivery, Stage::Deliver),
+            (Timer::ContactReport, Stage::Report),
+            (Timer::Result, Stage::Replicate),
+            (Timer::Recovery, Stage::Replicate),
+            (Timer::Progress, Stage::Report),
+        ];
+        let mut stages = StageSet::default();
+        for (_, stage) in timer_stages.into_iter().filter(|(timer, _)| self.is_due(*timer, now_us)) {
+            stages.insert(stage);
+        }
+        stages
     }
 
     /// Returns when the room must next be woken.

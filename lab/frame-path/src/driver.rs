@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 
 use framelog_cluster::{ApiRequest, ApiResponse, ClusterConfig};
 use framelog_fs::MemoryFileSystem;
-use framelog_node::{HistoryConfig, Node, NodeConfig};
+use framelog_node::{HistoryConfig, Node, NodeConfig, Stage as RoomStage};
 use framelog_protocol::{BootId, DatagramQueue, KeyRing, Member, MemberId, NodeId, ServerId, Zone};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -88,7 +88,7 @@ impl Driver {
     pub fn run_turn(&mut self, input: &TurnInput, meter: &mut StageMeter) {
         let (Self { node, received_datagrams: batch, .. }, now_us) = (&mut *self, input.now_us);
         input.peer_datagrams.iter().for_each(|(source, datagram)| batch.push(source, datagram));
-        meter.measure_stage(Stage::PeerInput, || {
+        meter.measure_stage(Stage::PeerInput, |_| {
             for index in 0..batch.len() {
                 let (source, datagram) = batch.get_mut(index).expect("index is below the length");
                 node.handle_peer_datagram(now_us, source, datagram);
@@ -99,7 +99,7 @@ impl Driver {
             for (index, (source, datagram)) in datagrams.iter().enumerate() {
                 batch.push(source, datagram);
                 if batch.len() == RECEIVE_BATCH_COUNT || index + 1 == datagrams.len() {
-                    meter.measure_stage(Stage::ClientInput, || node.handle_client_datagrams(now_us, batch));
+                    meter.measure_stage(Stage::ClientInput, |_| node.handle_client_datagrams(now_us, batch));
                 }
             }
             node.set_client_backlog(now_us, false);
@@ -107,9 +107,14 @@ impl Driver {
         for (request_id, request) in &input.api_requests {
             node.handle_api_request(now_us, *request_id, request.clone());
         }
-        meter.measure_stage(Stage::Advance, || {
+        meter.measure_stage(Stage::Advance, |meter| {
             input.synced_sequence.into_iter().for_each(|sequence| node.handle_wal_synced(now_us, sequence));
-            node.advance(now_us);
+            node.advance_with(now_us, |stage, run_stage| match stage {
+                RoomStage::Sequence => meter.measure_stage(Stage::Sequence, |_| run_stage()),
+                RoomStage::Replicate => meter.measure_stage(Stage::Replicate, |_| run_stage()),
+                RoomStage::Deliver => meter.measure_stage(Stage::Deliver, |_| run_stage()),
+                RoomStage::Timeout | RoomStage::Report => run_stage(),
+            });
         });
         self.collect_output(input.is_wal_batch_due);
     }

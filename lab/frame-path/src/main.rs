@@ -6,6 +6,7 @@ mod recording;
 mod replay;
 mod stages;
 
+use std::array::from_fn;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use framelog_scenario::Scenario;
 use self::callgrind::{COUNTED_PROCESS_OPTION, count_stages, start_instrumentation};
 use self::recording::{NodeRecording, Recording, Traffic, record_scenario};
 use self::replay::Replay;
-use self::stages::{BUDGETS, StageDurations};
+use self::stages::{BUDGETS, STAGE_COUNT, StageDurations, exclude_nested_stages};
 
 /// The server's allocator, which decides how a room lies in memory.
 #[global_allocator]
@@ -53,13 +54,14 @@ fn main() -> Result<()> {
     // A server does the same, and so has more TLB misses.
     rustix::thread::disable_transparent_huge_pages(true)?;
     if let Some(profile_path) = arguments.callgrind.as_ref().filter(|_| !arguments.is_counted_process) {
-        let rows = count_stages(profile_path)?.into_iter().zip(&BUDGETS).map(|(counts, budget)| {
-            (
-                budget.stage_name,
-                [counts.instruction_count, counts.l1_miss_count, counts.l2_miss_count, budget.line_count],
-            )
-        });
-        print_table(["instructions", "L1 misses", "L2 misses", "budget"], rows, 1);
+        let counts = count_stages(profile_path)?;
+        let columns = [
+            exclude_nested_stages(from_fn(|index| counts[index].instruction_count)),
+            exclude_nested_stages(from_fn(|index| counts[index].l1_miss_count)),
+            exclude_nested_stages(from_fn(|index| counts[index].l2_miss_count)),
+            BUDGETS.map(|budget| budget.line_count),
+        ];
+        print_table(["instructions", "L1 misses", "L2 misses", "budget"], build_stage_rows(columns), 1);
         return Ok(());
     }
     let Recording { nodes, traffic } = record_scenario(load_scenario(&arguments)?);
@@ -105,12 +107,15 @@ fn replay_nodes(nodes: &[NodeRecording]) -> Result<Vec<StageDurations>> {
 fn print_durations(nodes: &[NodeRecording], repeat_count: u8, frame_count: f64) -> Result<()> {
     let runs: Vec<_> = (0..repeat_count).map(|_| replay_nodes(nodes)).collect::<Result<_>>()?;
     let convert_to_us = |total: Duration| total.as_secs_f64() * 1e6 / frame_count;
-    let rows = BUDGETS.iter().enumerate().map(|(stage_index, budget)| {
+    let durations_us = exclude_nested_stages(from_fn(|stage_index| {
         let find_shortest = |turn_index: usize| runs.iter().map(|run| run[turn_index][stage_index]).min();
-        (budget.stage_name, [convert_to_us((0..runs[0].len()).filter_map(find_shortest).sum()), budget.duration_us])
-    });
-    print_table(["µs", "budget"], rows, 2);
-    let totals_us: Vec<_> = runs.iter().map(|run| convert_to_us(run.iter().flatten().sum())).collect();
+        convert_to_us((0..runs[0].len()).filter_map(find_shortest).sum())
+    }));
+    print_table(["µs", "budget"], build_stage_rows([durations_us, BUDGETS.map(|budget| budget.duration_us)]), 2);
+    let sum_stages = |run: &Vec<StageDurations>| {
+        exclude_nested_stages(from_fn(|index| convert_to_us(run.iter().map(|turn| turn[index]).sum()))).iter().sum()
+    };
+    let totals_us: Vec<f64> = runs.iter().map(sum_stages).collect();
     println!("Whole replays, with interruptions: {totals_us:.2?} µs");
     Ok(())
 }
@@ -124,6 +129,10 @@ fn print_traffic(Traffic { from_players, to_players, between_peers, wal }: Traff
     print_table(["sends, syncs", "payload bytes"], rows, 3);
 }
 
+fn build_stage_rows<const N: usize>(columns: [[f64; STAGE_COUNT]; N]) -> [(&'static str, [f64; N]); STAGE_COUNT] {
+    from_fn(|index| (BUDGETS[index].stage_name, columns.map(|column| column[index])))
+}
+
 /// Prints `rows` and their sum.
 fn print_table<const N: usize>(
     headers: [&str; N],
@@ -131,7 +140,7 @@ fn print_table<const N: usize>(
     precision: usize,
 ) {
     let mut rows = Vec::from_iter(rows);
-    rows.push(("total", std::array::from_fn(|index| rows.iter().map(|(_, values)| values[index]).sum())));
+    rows.push(("total", from_fn(|index| rows.iter().map(|(_, values)| values[index]).sum())));
     println!("\n{:16}{}", "Per room-frame", headers.map(|header| format!("{header:>15}")).concat());
     for (name, values) in rows {
         println!("{name:16}{}", values.map(|value| format!("{value:15.precision$}")).concat());

@@ -6,6 +6,10 @@ use std::time::{Duration, Instant};
 pub enum Stage {
     ClientInput,
     PeerInput,
+    Sequence,
+    Replicate,
+    Deliver,
+    /// All of `Node::advance`. The three stages before it run inside it.
     Advance,
 }
 
@@ -17,13 +21,22 @@ pub struct Budget {
     pub line_count: f64,
 }
 
-pub const STAGE_COUNT: usize = 3;
+pub const STAGE_COUNT: usize = 6;
 /// In the order of [`Stage`].
 pub const BUDGETS: [Budget; STAGE_COUNT] = [
     Budget { stage_name: "client input", duration_us: 1.2, line_count: 22.0 },
     Budget { stage_name: "peer input", duration_us: 0.7, line_count: 14.0 },
-    Budget { stage_name: "advance", duration_us: 1.8, line_count: 28.0 },
+    Budget { stage_name: "sequence", duration_us: 0.3, line_count: 6.0 },
+    Budget { stage_name: "replicate", duration_us: 0.35, line_count: 8.0 },
+    Budget { stage_name: "deliver", duration_us: 1.0, line_count: 12.0 },
+    Budget { stage_name: "timers, the rest", duration_us: 0.15, line_count: 2.0 },
 ];
+
+/// Subtracts the costs of the stages inside [`Stage::Advance`] from its own.
+pub fn exclude_nested_stages(mut costs: [f64; STAGE_COUNT]) -> [f64; STAGE_COUNT] {
+    costs[Stage::Advance as usize] -= costs[Stage::Sequence as usize..Stage::Advance as usize].iter().sum::<f64>();
+    costs
+}
 
 pub type StageDurations = [Duration; STAGE_COUNT];
 
@@ -33,9 +46,9 @@ pub struct StageMeter {
 }
 
 impl StageMeter {
-    pub fn measure_stage(&mut self, stage: Stage, mut run: impl FnMut()) {
+    pub fn measure_stage(&mut self, stage: Stage, mut run: impl FnMut(&mut Self)) {
         let start = Instant::now();
-        STAGE_FUNCTIONS[stage as usize].1(&mut run);
+        STAGE_FUNCTIONS[stage as usize].1(&mut || run(self));
         self.durations[stage as usize] += start.elapsed();
     }
 }
@@ -56,4 +69,11 @@ macro_rules! define_stage_functions {
     };
 }
 
-define_stage_functions!(run_client_input_stage, run_peer_input_stage, run_advance_stage);
+define_stage_functions!(
+    run_client_input_stage,
+    run_peer_input_stage,
+    run_sequence_stage,
+    run_replicate_stage,
+    run_deliver_stage,
+    run_advance_stage
+);

@@ -21,12 +21,12 @@ impl Node {
         let Some(slot) = self.rooms.get_slot(index) else { return };
         let has_ended = slot.room.get_ended_us().is_some() || self.cluster.has_result(slot.room_id);
         let is_background = has_ended && !is_serving_clients(self.context.now_us, &slot.room);
-        self.rooms.set_background(index, is_background);
+        self.rooms.scheduler.set_background(index, is_background);
     }
 
     pub(super) fn wake_background_rooms(&mut self) {
         for _ in 0..WAKEUPS_PER_STEP {
-            let Some(index) = self.rooms.pop_deferred_room() else { return };
+            let Some(index) = self.rooms.scheduler.pop_deferred_room() else { return };
             self.notify_liveness_change(index);
         }
     }

@@ -59,17 +59,11 @@ impl Node {
         let connection_id = ConnectionId::from_datagram(datagram)?;
         let index = connection_id.0 >> CONNECTION_SERIAL_BITS;
         let slot = self.rooms.get_slot(index).ok_or(OpenError::UnknownKey)?;
-        if slot.room.handle_upstream(
-            now_us,
-            source,
-            connection_id,
-            datagram,
-            &mut self.context.get_host(slot.room_id),
-        )? {
-            self.rooms.mark_pending(index);
-        }
-        self.reachability.record_client_message();
-        Ok(())
+        let host = &mut self.context.get_host(slot.room_id);
+        let result = slot.room.handle_upstream(now_us, source, connection_id, datagram, host);
+        let stages = slot.room.take_due_stages();
+        self.rooms.scheduler.queue_stages(index, stages);
+        result.inspect(|()| self.reachability.record_client_message())
     }
 
     /// Returns false if this node has no replica of the room.
@@ -77,9 +71,9 @@ impl Node {
         let Some(index) = self.rooms.find_index(hello.room_id) else { return false };
         let Some(slot) = self.rooms.get_slot(index) else { return false };
         let id_prefix = index << CONNECTION_SERIAL_BITS;
-        if slot.room.handle_hello(now_us, source, hello, id_prefix, &mut self.context.get_host(hello.room_id)) {
-            self.rooms.mark_pending(index);
-        }
+        slot.room.handle_hello(now_us, source, hello, id_prefix, &mut self.context.get_host(hello.room_id));
+        let stages = slot.room.take_due_stages();
+        self.rooms.scheduler.queue_stages(index, stages);
         true
     }
 

@@ -64,7 +64,7 @@ impl Node {
         let fingerprint = self.cluster.get_view_fingerprint();
         if std::mem::replace(&mut self.maintenance.view_fingerprint, fingerprint) != fingerprint {
             for index in 0..self.rooms.get_index_limit() {
-                if !self.rooms.is_background(index) {
+                if !self.rooms.scheduler.is_background(index) {
                     self.contact_restarted_nodes(index);
                 }
             }

@@ -98,15 +98,13 @@ impl Node {
 
     #[inline]
     fn handle_log_message(&mut self, now_us: u64, room_id: RoomId, envelope: Envelope) {
-        let base_sequence = self.context.wal.get_open_sequence();
-        let host = &mut self.context.get_host(room_id);
-        if let Some(index) = self.rooms.find_index(room_id)
-            && let Some(slot) = self.rooms.get_slot(index)
-        {
-            let _span = tracing::debug_span!("room", id = %room_id).entered();
-            slot.room.update_replica(now_us, host, |replica, host| replica.handle_message(now_us, envelope, host));
-            self.rooms.mark_pending(index);
+        if let Some(index) = self.rooms.find_index(room_id) {
+            self.rooms.update_room(index, &mut self.context, |room, host| {
+                room.update_replica(now_us, host, |replica, host| replica.handle_message(now_us, envelope, host))
+            });
         } else if !self.rooms.is_full() {
+            let base_sequence = self.context.wal.get_open_sequence();
+            let host = &mut self.context.get_host(room_id);
             let state = match self.rooms.tombstones.get_mut(&room_id) {
                 Some(slot) => {
                     slot.tombstone.handle_message(now_us, envelope, host).map(Box::new).map(RoomState::Replica)

@@ -236,9 +236,6 @@ impl Delivery {
             if !connection.has_work(streamed_length) {
                 continue;
             }
-            if host.defer_delivery() {
-                return None;
-            }
             let (history, sender) = (feed.committed.get_history(), connection.get_sender());
             let access = history.map_or(Access::Pending, |history| {
                 match feed.presence.get_access(now_us, host.get_client_queue_delay_us(), history, sender) {

@@ -5,7 +5,6 @@ use std::net::SocketAddr;
 use framelog_protocol::{ConnectionId, DecodeError, Hello, History, Member, MemberId, OpenError, Upstream};
 
 use super::Room;
-use crate::Host;
 use crate::delivery::Received;
 use crate::message::{RoomMessage, Sender};
 use crate::presence::{Access, Arrival};
@@ -13,10 +12,10 @@ use crate::recovery::{is_epoch_ahead, is_witness};
 use crate::role::Role;
 use crate::stable_prefix;
 use crate::timers::Timer;
+use crate::{Host, Stage, StageSet};
 
 impl Room {
-    /// Answers an authentic hello, and returns whether the room needs [`Room::advance`]. `id_prefix` holds the high bits
-    /// of the connection's id.
+    /// Answers an authentic hello. `id_prefix` holds the high bits of the connection's id.
     pub fn handle_hello(
         &mut self,
         now_us: u64,
@@ -24,7 +23,7 @@ impl Room {
         hello: &Hello,
         id_prefix: u32,
         host: &mut impl Host,
-    ) -> bool {
+    ) {
         self.replica.note_client_contact();
         self.cold.final_delivery.handle_grant(hello.grant);
         let claim_count =
@@ -33,10 +32,10 @@ impl Room {
             self.delivery.handle_hello(now_us, source, hello, id_prefix, claim_count, host);
         }
         self.presence.handle_hello(self.get_arrival(now_us, host), hello, &self.committed, &mut self.timers);
-        self.timers.is_due(Timer::ContactReport, now_us)
+        self.schedule_contact_report(now_us);
     }
 
-    /// Takes in an upstream datagram, and returns whether the room needs [`Room::advance`].
+    /// Takes in an upstream datagram.
     #[inline]
     pub fn handle_upstream(
         &mut self,
@@ -45,7 +44,7 @@ impl Room {
         connection_id: ConnectionId,
         datagram: &mut [u8],
         host: &mut impl Host,
-    ) -> Result<bool, OpenError> {
+    ) -> Result<(), OpenError> {
         let Received { sender, upstream, needs_delivery } = self.delivery.receive(
             now_us,
             (source, connection_id),
@@ -58,18 +57,31 @@ impl Room {
             let length = upstream.acknowledged_length.min(end_length);
             self.cold.final_delivery.handle_acknowledgement(now_us, connection_id, length);
         }
+        if needs_delivery || sender.seats.is_empty() {
+            self.due_stages.insert(Stage::Deliver);
+        }
         if sender.seats.is_empty() {
-            return Ok(true);
+            return Ok(());
         }
         if self.is_stale_claim(sender) {
             self.delivery.remove_connection(connection_id);
             return Err(OpenError::UnknownKey);
         }
-        let has_changed = self.handle_player_message(now_us, sender, &upstream, None, host);
-        Ok(has_changed || needs_delivery || self.timers.is_due(Timer::ContactReport, now_us))
+        if self.handle_player_message(now_us, sender, &upstream, None, host) {
+            self.due_stages.insert(StageSet::ALL_WORK);
+        }
+        self.schedule_contact_report(now_us);
+        Ok(())
     }
 
-    /// Takes in a message from another replica's [`Host::send_room_message`]. Call [`Room::advance`] afterwards.
+    #[inline]
+    fn schedule_contact_report(&mut self, now_us: u64) {
+        if self.timers.is_due(Timer::ContactReport, now_us) {
+            self.due_stages.insert(Stage::Report);
+        }
+    }
+
+    /// Takes in a message from another replica's [`Host::send_room_message`]. Run all stages afterwards.
     pub fn handle_room_message(
         &mut self,
         now_us: u64,
@@ -119,7 +131,7 @@ impl Room {
         }
     }
 
-    /// Takes in a player's message, direct or from the follower `relay_id`. Returns whether the log may now advance.
+    /// Takes in a player's message, direct or from the follower `relay_id`. Returns whether it had a rare effect.
     #[inline]
     fn handle_player_message(
         &mut self,
@@ -133,8 +145,12 @@ impl Room {
         if upstream.witness.is_some() {
             has_changed |= self.cold.recovery.handle_report(sender, upstream, &self.replica, &self.committed);
         }
-        if let (Role::Leader(leader), mut context) = self.split_role(now_us) {
-            has_changed |= leader.sequencer.handle_upstream(&mut context, sender, upstream, host);
+        let old_length = self.replica.get_log().get_length();
+        if let (Role::Leader(leader), mut context) = self.split_role(now_us)
+            && leader.sequencer.handle_upstream(&mut context, sender, upstream, host)
+        {
+            self.due_stages.insert(Stage::Sequence);
+            has_changed |= self.replica.get_log().get_length() != old_length;
         }
         let arrival = self.get_arrival(now_us, host);
         let Some(history) = self.committed.get_history() else { return has_changed };

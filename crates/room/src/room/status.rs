@@ -100,7 +100,7 @@ impl Room {
         }
     }
 
-    /// Loads the connections that [`Room::advance`] may send on.
+    /// Loads the connections that a delivery may send on.
     #[inline]
     pub fn prefetch_players(&self) {
         self.delivery.prefetch_players();

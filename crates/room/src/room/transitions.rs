@@ -1,33 +1,19 @@
-//! The steps of [`Room::advance`], and the node's commands. Each passes one component what it needs of the others.
+//! The rare work of a room: the node's commands, changes of the role, recoveries, the end and reports.
 
 use framelog_protocol::{EndReason, MemberId};
-use framelog_replication::Replica;
 
 use super::Room;
-use crate::Host;
 use crate::committed::LogChanges;
-use crate::delivery::Feed;
+use crate::end_confirmation::propose_confirmation;
 use crate::progress::{assume_schedule, send_progress_report};
 use crate::release::release_committed_entries;
 use crate::role::{Ended, Leader, Role};
-use crate::sequencer::{Sequencer, SequencerContext};
+use crate::sequencer::Sequencer;
 use crate::timers::Timer;
+use crate::{Host, Stage, StageSet};
 
 impl Room {
-    /// Gives the log a message or a membership change. Call [`Room::advance`] afterwards.
-    #[inline]
-    pub fn update_replica<H: Host, T>(
-        &mut self,
-        now_us: u64,
-        host: &mut H,
-        update: impl FnOnce(&mut Replica, &mut H) -> T,
-    ) -> T {
-        let result = update(&mut self.replica, host);
-        self.follow_log(now_us, host);
-        result
-    }
-
-    /// Takes in that a member has become suspected or live. Call [`Room::advance`] afterwards.
+    /// Takes in that a member has become suspected or live. Run all stages afterwards.
     pub fn handle_liveness_change(&mut self, now_us: u64, host: &mut impl Host) {
         self.update_replica(now_us, host, |replica, host| replica.handle_liveness_change(now_us, host));
         if self.replica.get_members().any(|member| host.is_suspected(member.id)) {
@@ -35,7 +21,7 @@ impl Room {
         }
     }
 
-    /// Starts to end the match, if this replica leads. Call [`Room::advance`] afterwards.
+    /// Starts to end the match, if this replica leads. Run all stages afterwards.
     pub fn end(&mut self, host: &mut impl Host) {
         if let Role::Leader(leader) = &mut self.role {
             leader.sequencer.stop(&mut self.replica, EndReason::Requested, host);
@@ -43,7 +29,7 @@ impl Room {
     }
 
     /// Transfers leadership to `target_id` right after the next frame closes, so that the election falls between two
-    /// frames. Returns false if the target is not ready or a transfer is under way. Call [`Room::advance`] afterwards.
+    /// frames. Returns false if the target is not ready or a transfer is under way. Run all stages afterwards.
     pub fn plan_transfer(&mut self, now_us: u64, target_id: MemberId) -> bool {
         let Role::Leader(leader) = &mut self.role else { return false };
         let is_ready = self.replica.can_propose() && self.replica.find_transfer_target(Some(target_id)).is_some();
@@ -66,17 +52,13 @@ impl Room {
         }
     }
 
-    /// Applies newly committed entries, and changes the role if the replica's has changed.
-    #[inline]
-    pub(super) fn follow_log(&mut self, now_us: u64, host: &mut impl Host) {
-        let changes = self.committed.update(now_us, &mut self.replica);
-        if changes != LogChanges::default() || self.leadership.is_outdated(&self.replica) {
-            self.handle_changes(now_us, changes, host);
-        }
-    }
-
+    /// Takes in what the log held besides frames, and changes the role if the replica's has changed.
     #[cold]
-    fn handle_changes(&mut self, now_us: u64, changes: LogChanges, host: &mut impl Host) {
+    pub(super) fn handle_changes(&mut self, now_us: u64, changes: LogChanges, host: &mut impl Host) {
+        self.due_stages.insert(StageSet::ALL_WORK);
+        // `advance_transition` starts these again if they still apply.
+        self.timers.set(Timer::Recovery, None);
+        self.timers.set(Timer::Result, None);
         let previous = self.leadership.get_state();
         let has_new_leadership = self.leadership.is_outdated(&self.replica);
         if has_new_leadership {
@@ -128,63 +110,37 @@ impl Room {
         Role::Leader(Box::new(Leader::new(now_us, sequencer)))
     }
 
-    #[inline]
-    pub(super) fn split_role(&mut self, now_us: u64) -> (&mut Role, SequencerContext<'_>) {
-        let Self { role, replica, inputs, presence, schedule, committed, .. } = self;
-        let committed_frame_count = committed.get_frame_count();
-        (role, SequencerContext { now_us, replica, inputs, presence, schedule, committed_frame_count })
-    }
-
-    #[inline]
-    pub(super) fn advance_recovery(&mut self, now_us: u64, host: &mut impl Host) {
-        self.timers.set(Timer::Recovery, None);
+    /// Advances a recovery, the confirmation of the end, and the wait for the result.
+    #[cold]
+    pub(super) fn advance_transition(&mut self, now_us: u64, host: &mut impl Host) {
+        // The replica's own promise, once durable, may be the last one that a history check needs.
+        self.replica.advance(now_us, host);
+        self.follow_log(now_us, host);
         if self.leadership.is_leaderless() {
             let deadline_us = self.cold.recovery.advance(now_us, &mut self.replica, &self.committed, host);
             self.timers.set(Timer::Recovery, deadline_us);
             self.follow_log(now_us, host);
         }
-    }
-
-    #[inline]
-    pub(super) fn sequence_entries(&mut self, now_us: u64, host: &mut impl Host) {
-        let old_schedule = self.schedule;
-        let (role, mut context) = self.split_role(now_us);
-        let deadline_us = role.advance(&mut context, host);
-        self.timers.set(Timer::Sequencer, deadline_us);
-        if let Role::Leader(leader) = &mut self.role
-            && let Some(target_id) = leader.take_due_transfer(deadline_us)
-        {
-            self.cold.relay.start_handover(now_us, Some(target_id));
-            // If the target has fallen behind since, the node plans another transfer.
-            _ = self.replica.transfer_leadership(now_us, Some(target_id), host);
+        if self.committed.has_withheld_end(&self.replica) {
+            propose_confirmation(&mut self.replica, self.committed.get_length(), host);
         }
-        if self.schedule != old_schedule {
-            // A new schedule follows the frames that were queued in a pause, which shorten the windows in the log.
-            self.timers.set_earlier(Timer::ContactReport, now_us);
-            self.timers.set_earlier(Timer::Progress, now_us);
-        }
-    }
-
-    #[inline]
-    pub(super) fn commit_entries(&mut self, now_us: u64, host: &mut impl Host) {
-        self.release.advance(now_us, &mut self.replica);
         let result_deadline_us = self.committed.get_result_deadline_us();
         self.timers.set(Timer::Result, result_deadline_us.filter(|deadline_us| now_us < *deadline_us));
         if result_deadline_us.is_some_and(|deadline_us| now_us >= deadline_us) {
             release_committed_entries(&mut self.replica);
         }
-        self.replica.advance(now_us, host);
-        self.follow_log(now_us, host);
-        // The replica's own promise, once durable, may have been the last one that a history check needed.
-        if self.leadership.is_leaderless()
-            && self.replica.get_history_check().is_some()
-            && !self.timers.is_running(Timer::Recovery)
-        {
-            self.timers.set(Timer::Recovery, Some(now_us));
-        }
+        // A session may be waiting for the stable prefix.
+        self.due_stages.insert(Stage::Deliver);
     }
 
-    #[inline]
+    #[cold]
+    pub(super) fn start_transfer(&mut self, now_us: u64, target_id: MemberId, host: &mut impl Host) {
+        self.cold.relay.start_handover(now_us, Some(target_id));
+        // If the target has fallen behind since, the node plans another transfer.
+        _ = self.replica.transfer_leadership(now_us, Some(target_id), host);
+        self.due_stages.insert(StageSet::ALL_WORK);
+    }
+
     pub(super) fn send_reports(&mut self, now_us: u64, host: &mut impl Host) {
         if self.timers.is_due(Timer::Progress, now_us)
             && let (Role::Leader(_), Some(schedule)) = (&self.role, self.schedule)
@@ -196,23 +152,5 @@ impl Room {
             let next_us = self.presence.send_reports(now_us, &self.committed, &mut self.replica, host);
             self.timers.set(Timer::ContactReport, next_us);
         }
-    }
-
-    #[inline]
-    pub(super) fn deliver_entries(&mut self, now_us: u64, host: &mut impl Host) {
-        if !self.delivery.is_due(now_us, &self.timers) {
-            return;
-        }
-        let feed = Feed {
-            replica: &self.replica,
-            committed: &self.committed,
-            presence: &self.presence,
-            schedule: self.schedule,
-            serves_players: !matches!(self.role, Role::Follower(_)) || self.cold.relay.is_handing_over(now_us),
-            serves_spectators: !self.role.is_leader() || self.is_taking_over(now_us),
-            status_version: self.status_version,
-            unavailable_s: self.leadership.get_unavailable_s(now_us),
-        };
-        self.delivery.deliver(now_us, &feed, &mut self.timers, host);
     }
 }

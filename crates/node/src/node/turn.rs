@@ -1,0 +1,84 @@
+//! The order of a node's work within one turn.
+
+use framelog_room::Stage;
+
+use super::Node;
+
+/// While this many datagrams wait for the client socket, about 2 ms of work, rooms are queued instead of adding more.
+/// An overloaded node so sends several frames in one datagram, and keeps reading inputs. See journal/overload-cliff.md.
+const MAX_QUEUED_CLIENT_DATAGRAM_COUNT: usize = 256;
+/// One turn's deliveries may always make up the queue's length divided by this, because replies to hellos and spectators
+/// can fill the queue by themselves. A driver sends a larger share in each turn, so the queue stays bounded.
+const MIN_DELIVERY_SHARE_DIVISOR: usize = 5;
+
+impl Node {
+    /// Runs due timers and everything that the handlers have made due.
+    pub fn advance(&mut self, now_us: u64) {
+        self.advance_with(now_us, |_, run_stage| run_stage());
+    }
+
+    /// Like [`Node::advance`], for a profiler: `wrap_stage` must call the function that runs each stage.
+    pub fn advance_with(&mut self, now_us: u64, mut wrap_stage: impl FnMut(Stage, &mut dyn FnMut())) {
+        self.begin_call(now_us);
+        let context = &mut self.context;
+        if !context.wal.is_boot_durable() || context.transport.is_rolled_back() {
+            return;
+        }
+        let stall_us = context.health.add_lateness(now_us.saturating_sub(self.expected_advance_us));
+        if stall_us > 0 {
+            context.detector.handle_local_stall(now_us, stall_us);
+        }
+        context.detector.advance(now_us, &mut context.transport, &mut context.counters);
+        self.notify_liveness_changes();
+        self.rooms.scheduler.fire_timers(now_us);
+        self.run_maintenance();
+        let mut delivered_count = 0;
+        // Each can make work for the other: a creation adds a room, and a commit answers a request.
+        loop {
+            for stage in Stage::ALL {
+                if self.can_run_stage(stage, delivered_count) {
+                    wrap_stage(stage, &mut || self.run_stage(stage, &mut delivered_count));
+                }
+            }
+            self.history.advance(&mut self.context, &mut self.rooms);
+            let (cluster, mut host) = self.split_cluster();
+            cluster.advance(now_us, &mut host);
+            if !Stage::ALL.into_iter().any(|stage| self.can_run_stage(stage, delivered_count)) {
+                break;
+            }
+        }
+        self.locations.collect(now_us, &mut self.cluster);
+        let context = &mut self.context;
+        context.detector.advance(now_us, &mut context.transport, &mut context.counters);
+        context.transport.flush();
+        context.counters.deferred_delivery_total += self.rooms.scheduler.get_queue(Stage::Deliver).len() as u64;
+        self.expected_advance_us = self.get_next_deadline_us();
+        self.stall_start_us = self.expected_advance_us;
+    }
+
+    /// Runs `stage` in the rooms that are queued for it. `delivered_count` accumulates the datagrams that this turn's
+    /// deliveries have queued.
+    fn run_stage(&mut self, stage: Stage, delivered_count: &mut usize) {
+        let now_us = self.context.now_us;
+        while self.can_run_stage(stage, *delivered_count)
+            && let Some(index) = self.rooms.scheduler.pop_room(stage)
+        {
+            self.rooms.prefetch_queued_rooms(stage);
+            let queued_count = self.context.client_datagrams.len();
+            self.rooms.update_room(index, &mut self.context, |room, host| room.run_stage(now_us, stage, host));
+            *delivered_count += self.context.client_datagrams.len() - queued_count;
+            if stage == Stage::Report {
+                self.report_room_change(index);
+            }
+        }
+    }
+
+    #[inline]
+    fn can_run_stage(&self, stage: Stage, delivered_count: usize) -> bool {
+        let queued_count = self.context.client_datagrams.len();
+        !self.rooms.scheduler.get_queue(stage).is_empty()
+            && (stage != Stage::Deliver
+                || queued_count < MAX_QUEUED_CLIENT_DATAGRAM_COUNT
+                || delivered_count * MIN_DELIVERY_SHARE_DIVISOR < queued_count)
+    }
+}

@@ -1,0 +1,198 @@
+//! Which stages are due in which rooms. It is apart from the rooms, so that scheduling loads none into the cache.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+
+use framelog_room::{Stage, StageSet};
+
+use crate::room_table::SlotIndex;
+
+/// What one room waits for.
+#[derive(Clone, Copy)]
+struct Wakeup {
+    /// The room's latest deadline.
+    deadline_us: u64,
+    /// The earliest time for which the timer heap holds this room. It is at most `deadline_us`.
+    timer_us: u64,
+    queued_stages: StageSet,
+    is_waiting_for_sync: bool,
+    /// Timers and changes of liveness reach the room only through [`Scheduler::pop_deferred_room`].
+    is_background: bool,
+    is_deferred: bool,
+}
+
+impl Default for Wakeup {
+    fn default() -> Self {
+        Self {
+            deadline_us: u64::MAX,
+            timer_us: u64::MAX,
+            queued_stages: StageSet::default(),
+            is_waiting_for_sync: false,
+            is_background: false,
+            is_deferred: false,
+        }
+    }
+}
+
+/// Its queues may name a slot that has since been emptied or reused. A stage that is not due does nothing.
+#[derive(Default)]
+pub(crate) struct Scheduler {
+    /// One for each slot.
+    wakeups: Vec<Wakeup>,
+    /// For each [`Stage`], the rooms in which it is due, longest waiting first.
+    queues: [VecDeque<SlotIndex>; Stage::ALL.len()],
+    /// Entries that a room has outlived stay until they fire, and then do nothing.
+    timers: BinaryHeap<Reverse<(u64, SlotIndex)>>,
+    waiting_for_sync: Vec<SlotIndex>,
+    /// The background rooms that are due, longest waiting first.
+    deferred: VecDeque<SlotIndex>,
+}
+
+impl Scheduler {
+    /// Forgets the room that slot `index` held, if any.
+    pub fn reset_slot(&mut self, index: SlotIndex) {
+        self.wakeups.resize(self.wakeups.len().max(index as usize + 1), Wakeup::default());
+        self.wakeups[index as usize] = Wakeup::default();
+    }
+
+    /// Queues the room for `stages`, and returns all stages for which it is queued.
+    #[inline]
+    pub fn queue_stages(&mut self, index: SlotIndex, stages: impl Into<StageSet>) -> StageSet {
+        let queued_stages = &mut self.wakeups[index as usize].queued_stages;
+        queued_stages.insert(stages).iter().for_each(|stage| self.queues[stage as usize].push_back(index));
+        *queued_stages
+    }
+
+    #[inline]
+    pub fn get_queue(&self, stage: Stage) -> &VecDeque<SlotIndex> {
+        &self.queues[stage as usize]
+    }
+
+    #[inline]
+    pub fn pop_room(&mut self, stage: Stage) -> Option<SlotIndex> {
+        let index = self.queues[stage as usize].pop_front()?;
+        self.wakeups[index as usize].queued_stages.remove(stage);
+        Some(index)
+    }
+
+    /// Queues the room for [`Stage::Replicate`] after the next sync.
+    #[inline]
+    pub fn wait_for_sync(&mut self, index: SlotIndex) {
+        if !std::mem::replace(&mut self.wakeups[index as usize].is_waiting_for_sync, true) {
+            self.waiting_for_sync.push(index);
+        }
+    }
+
+    pub fn handle_wal_synced(&mut self) {
+        while let Some(index) = self.waiting_for_sync.pop() {
+            if std::mem::take(&mut self.wakeups[index as usize].is_waiting_for_sync) {
+                self.queue_stages(index, Stage::Replicate);
+            }
+        }
+    }
+
+    /// Queues the room for [`Stage::Timeout`] at `deadline_us`, instead of its previous deadline.
+    #[inline]
+    pub fn set_deadline(&mut self, index: SlotIndex, deadline_us: u64) {
+        let wakeup = &mut self.wakeups[index as usize];
+        wakeup.deadline_us = deadline_us;
+        if deadline_us < wakeup.timer_us {
+            wakeup.timer_us = deadline_us;
+            self.timers.push(Reverse((deadline_us, index)));
+        }
+    }
+
+    pub fn fire_timers(&mut self, now_us: u64) {
+        while let Some(&Reverse((timer_us, index))) = self.timers.peek().filter(|timer| timer.0.0 <= now_us) {
+            self.timers.pop();
+            let wakeup = self.wakeups[index as usize];
+            if wakeup.timer_us == timer_us {
+                self.wakeups[index as usize].timer_us = u64::MAX;
+                // A frame that closed early has moved the deadline on, and the room has nothing to do yet.
+                if wakeup.deadline_us > now_us {
+                    self.set_deadline(index, wakeup.deadline_us);
+                } else if wakeup.is_background {
+                    self.defer_wakeup(index);
+                } else {
+                    self.queue_stages(index, Stage::Timeout);
+                }
+            }
+        }
+    }
+
+    pub fn get_next_deadline_us(&self) -> u64 {
+        let is_idle = self.queues.iter().all(VecDeque::is_empty);
+        if is_idle { self.timers.peek().map_or(u64::MAX, |timer| timer.0.0) } else { 0 }
+    }
+
+    #[inline]
+    pub fn is_background(&self, index: SlotIndex) -> bool {
+        self.wakeups[index as usize].is_background
+    }
+
+    pub fn set_background(&mut self, index: SlotIndex, is_background: bool) {
+        self.wakeups[index as usize].is_background = is_background;
+    }
+
+    pub fn defer_wakeup(&mut self, index: SlotIndex) {
+        if !std::mem::replace(&mut self.wakeups[index as usize].is_deferred, true) {
+            self.deferred.push_back(index);
+        }
+    }
+
+    pub fn defer_queued_background_rooms(&mut self) {
+        for stage in Stage::ALL {
+            for _ in 0..self.get_queue(stage).len() {
+                let index = self.pop_room(stage).expect("each iteration removes at most one room");
+                if self.is_background(index) { self.defer_wakeup(index) } else { _ = self.queue_stages(index, stage) }
+            }
+        }
+    }
+
+    pub fn pop_deferred_room(&mut self) -> Option<SlotIndex> {
+        self.deferred.pop_front().inspect(|index| self.wakeups[*index as usize].is_deferred = false)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_scheduler() -> Scheduler {
+        let mut scheduler = Scheduler::default();
+        scheduler.reset_slot(2);
+        scheduler
+    }
+
+    fn pop_rooms(scheduler: &mut Scheduler, stage: Stage) -> Vec<SlotIndex> {
+        std::iter::from_fn(|| scheduler.pop_room(stage)).collect()
+    }
+
+    #[test]
+    fn room_is_queued_once_for_each_stage_in_the_order_of_arrival() {
+        let mut scheduler = create_scheduler();
+        scheduler.queue_stages(2, Stage::Deliver);
+        [0, 2].into_iter().for_each(|index| _ = scheduler.queue_stages(index, StageSet::ALL_WORK));
+        [0, 1, 1].into_iter().for_each(|index| scheduler.wait_for_sync(index));
+        scheduler.handle_wal_synced();
+        assert_eq!(scheduler.get_next_deadline_us(), 0);
+        let expected: [&[_]; _] = [&[], &[0, 2], &[0, 2, 1], &[2, 0], &[0, 2]];
+        assert_eq!(Stage::ALL.map(|stage| pop_rooms(&mut scheduler, stage)), expected);
+        assert_eq!(scheduler.get_next_deadline_us(), u64::MAX);
+    }
+
+    #[test]
+    fn only_the_latest_deadline_fires_and_a_background_room_is_deferred() {
+        let mut scheduler = create_scheduler();
+        for (index, deadline_us) in [(0, 10), (0, 30), (1, 30), (1, 20), (2, 10)] {
+            scheduler.set_deadline(index, deadline_us);
+        }
+        scheduler.set_background(2, true);
+        let fired_indices = [19, 20, 29, 30, 40].map(|now_us| {
+            scheduler.fire_timers(now_us);
+            pop_rooms(&mut scheduler, Stage::Timeout)
+        });
+        assert_eq!(fired_indices, [vec![], vec![1], vec![], vec![0], vec![]]);
+        assert_eq!([scheduler.pop_deferred_room(), scheduler.pop_deferred_room()], [Some(2), None]);
+    }
+}
