@@ -1,11 +1,13 @@
-//! AES-128-GCM with counter nonces and a replay window, for client and peer datagrams alike.
+//! AEGIS-128L with counter nonces and a replay window, for client and peer datagrams alike.
 //!
 //! Every key is derived from fresh random bytes of its sender, lives only in memory, and belongs to one counter per
 //! direction. No restart, old disk or reused token can therefore repeat a key and nonce pair.
+//!
+//! A datagram is encrypted and then authenticated, under two nonces. The cipher's combined mode would be faster, but
+//! cannot verify a tag shorter than 16 bytes. See `journal/cipher.md`.
 
-use aes_gcm::aead::consts::U12;
-use aes_gcm::aes::Aes128Enc;
-use aes_gcm::{AeadInOut, AesGcm, KeyInit};
+use aegis::aegis128l::{Aegis128L, Key};
+use constant_time_eq::constant_time_eq_n;
 
 use crate::DecodeError;
 
@@ -31,42 +33,57 @@ pub(crate) enum Direction {
     FromResponder,
 }
 
-#[derive(Clone)]
-pub(crate) struct Cipher(AesGcm<Aes128Enc, U12, U12>);
+/// The part of the nonce that separates a datagram's key stream from its tag.
+#[derive(Clone, Copy)]
+enum Purpose {
+    Encryption,
+    Authentication,
+}
+
+pub(crate) struct Cipher(Key);
 
 impl Cipher {
     /// Derives a cipher from `parent_key` and the concatenation of `context`.
     pub fn derive(parent_key: &[u8; 32], context: &[&[u8]]) -> Self {
         let mut hasher = blake3::Hasher::new_keyed(parent_key);
         context.iter().for_each(|part| _ = hasher.update(part));
-        Self(AesGcm::new_from_slice(&hasher.finalize().as_bytes()[..16]).expect("an AES-128 key has 16 bytes"))
+        Self(*hasher.finalize().as_bytes().first_chunk().expect("a BLAKE3 hash is longer than a key"))
     }
 
     /// Encrypts `buffer[body_start..]` in place and appends the tag.
     ///
-    /// Headers need no associated data: each header field selects the key or is part of the nonce.
+    /// The tag need not cover the header: each header field selects the key or is part of the nonce.
     #[inline]
     pub fn seal(&self, direction: Direction, sequence: u32, buffer: &mut Vec<u8>, body_start: usize) {
-        let nonce = build_nonce(direction, sequence);
-        let tag = self.0.encrypt_inout_detached(&nonce.into(), &[], (&mut buffer[body_start..]).into());
-        buffer.extend_from_slice(&tag.expect("a datagram is below the AES-GCM length limit"));
+        let body = &mut buffer[body_start..];
+        self.create_instance(direction, sequence, Purpose::Encryption).stream_xor_in_place(body);
+        let tag = self.compute_tag(direction, sequence, body);
+        buffer.extend_from_slice(&tag);
     }
 
     /// Decrypts `sealed` in place, and leaves it unchanged on failure.
     #[inline]
     pub fn open<'a>(&self, direction: Direction, sequence: u32, sealed: &'a mut [u8]) -> Result<&'a [u8], OpenError> {
         let (body, tag) = sealed.split_last_chunk_mut::<TAG_BYTES>().ok_or(DecodeError::Truncated)?;
-        let nonce = build_nonce(direction, sequence);
-        let result = self.0.decrypt_inout_detached(&nonce.into(), &[], (&mut *body).into(), &(*tag).into());
-        result.map_err(|_| OpenError::Forged)?;
+        if !constant_time_eq_n(tag, &self.compute_tag(direction, sequence, body)) {
+            return Err(OpenError::Forged);
+        }
+        self.create_instance(direction, sequence, Purpose::Encryption).stream_xor_in_place(body);
         Ok(body)
     }
-}
 
-#[inline]
-fn build_nonce(direction: Direction, sequence: u32) -> [u8; 12] {
-    let [a, b, c, d] = sequence.to_le_bytes();
-    [a, b, c, d, direction as u8, 0, 0, 0, 0, 0, 0, 0]
+    /// Returns the truncated tag of an empty message whose associated data is `ciphertext`.
+    #[inline]
+    fn compute_tag(&self, direction: Direction, sequence: u32, ciphertext: &[u8]) -> [u8; TAG_BYTES] {
+        let instance = self.create_instance(direction, sequence, Purpose::Authentication);
+        *instance.encrypt_in_place(&mut [], ciphertext).first_chunk().expect("TAG_BYTES is at most 16")
+    }
+
+    #[inline]
+    fn create_instance(&self, direction: Direction, sequence: u32, purpose: Purpose) -> Aegis128L<16> {
+        let nonce = u128::from(sequence) | (direction as u128) << 32 | (purpose as u128) << 40;
+        Aegis128L::new(&self.0, &nonce.to_le_bytes())
+    }
 }
 
 /// Which of the latest 128 sequence numbers were received.
@@ -111,9 +128,23 @@ impl ReplayWindow {
 mod tests {
     use super::*;
 
-    /// The digest was computed by release 0.1.0, so every size of datagram is still sealed as its programs expect.
     #[test]
-    fn sealed_datagrams_match_wire_version_1() {
+    fn each_direction_sequence_and_purpose_has_its_own_key_stream() {
+        let (cipher, mut key_streams) = (Cipher::derive(&[1; 32], &[]), std::collections::HashSet::new());
+        for sequence in (0..=u32::BITS).map(|bit| 1u32.unbounded_shl(bit)) {
+            for direction in [Direction::FromInitiator, Direction::FromResponder] {
+                for purpose in [Purpose::Encryption, Purpose::Authentication] {
+                    assert!(
+                        key_streams.insert(cipher.create_instance(direction, sequence, purpose).stream_xor(&[0; 16]))
+                    );
+                }
+            }
+        }
+    }
+
+    /// The digest was computed with the pure Rust back end, which clients outside Linux use.
+    #[test]
+    fn sealed_datagrams_match_the_portable_back_end() {
         let (cipher, mut hasher) = (Cipher::derive(&[1; 32], &[b"context"]), blake3::Hasher::new());
         for byte_count in 0..=crate::MAX_DATAGRAM_BYTES {
             let plaintext: Vec<u8> = (0..byte_count).map(|index| index as u8).collect();
@@ -124,7 +155,7 @@ mod tests {
         }
         assert_eq!(
             hasher.finalize().to_hex().as_str(),
-            "d70b5cfb8f6d484e796ea0ad84ba68a2f83db5632486bf39ff9d3c809680a82d"
+            "596f2129803653243dfd33b8fa6b379819a18aaa1dae76cdf6aed7c0d4f24678"
         );
     }
 }
