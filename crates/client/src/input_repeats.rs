@@ -13,6 +13,16 @@ const ROUND_CAPACITY: usize = MAX_LOSS_RUN_LENGTH as usize + EXTRA_REPEAT_COUNT 
 /// A replica buffers a limited number of frames, so of a longer queue it may discard inputs that arrived.
 const MAX_BUFFERED_FRAME_COUNT: u32 = 32;
 
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct RoundSize {
+    /// The inputs that were sent for the first time.
+    pub new_bytes: usize,
+    /// The inputs and the overhead of the messages to the primary, and of the copy to the successor.
+    pub message_bytes: usize,
+    /// All datagrams, with hedges, checksums and padding.
+    pub wire_bytes: usize,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct InputRepeats {
     /// The frame after the newest input of each recent round, the newest round first.
@@ -34,11 +44,12 @@ impl InputRepeats {
 
     /// Returns whether the uplink loses datagrams often, and has the bandwidth for a second copy of each.
     pub fn can_use_duplicates(&self, slack_tick_count: u64) -> bool {
-        self.loss.needs_duplicates(slack_tick_count) && self.credit.is_available()
+        self.loss.needs_duplicates(slack_tick_count) && self.can_afford_copy()
     }
 
-    pub fn has_credit(&self) -> bool {
-        self.credit.is_available()
+    /// Returns whether the uplink has the bandwidth for a round with all its repeats, and for a copy of it.
+    pub fn can_afford_copy(&self) -> bool {
+        self.credit.can_afford(1, 2 * self.get_repeat_count() as u32 + 1)
     }
 
     /// Notes that new entries have arrived, in a room with the frame period `tick_us`.
@@ -52,7 +63,8 @@ impl InputRepeats {
     }
 
     /// Takes in the primary's report on the datagram sent at `sent_us`, with its `Downstream::upstream_loss_mask`.
-    pub fn handle_report(&mut self, now_us: u64, sent_us: u64, loss_mask: u16) {
+    /// The report waited in the downlink's queue for `downlink_delay_us`.
+    pub fn handle_report(&mut self, now_us: u64, sent_us: u64, downlink_delay_us: u64, loss_mask: u16) {
         let masks = std::iter::successors(Some(loss_mask), |mask| Some(mask & mask << 1));
         let run_length = masks.take_while(|mask| *mask != 0).count();
         if run_length > self.get_repeat_count() {
@@ -63,7 +75,9 @@ impl InputRepeats {
         self.loss.handle_run(run_length as u32);
         if sent_us >= self.next_sample_us {
             self.next_sample_us = now_us;
-            self.credit.handle_round_trip(now_us - sent_us);
+            let round_trip_us = now_us - sent_us;
+            let queue_delay_us = round_trip_us.saturating_sub(self.credit.get_min_round_trip_us());
+            self.credit.handle_round_trip(round_trip_us - downlink_delay_us.min(queue_delay_us));
         }
     }
 
@@ -74,25 +88,29 @@ impl InputRepeats {
 
     /// Returns the first of the recent frames, which this round sends in any case.
     pub fn get_recent_frame(&self) -> u32 {
-        self.round_end_frames[if self.credit.is_available() { self.get_repeat_count() } else { 0 }]
+        self.round_end_frames[self.credit.limit_repeat_count(self.get_repeat_count())]
     }
 
     /// Returns whether this round also repeats the older frames from `oldest_frame` on. `is_small` returns whether they
     /// all fit `MAX_FULL_REPEAT_BYTES`.
     pub fn is_full_repeat_due(&self, now_us: u64, oldest_frame: u32, is_small: impl FnOnce() -> bool) -> bool {
-        self.credit.is_available()
-            && (oldest_frame < self.repair_end_frame || now_us >= self.progress_deadline_us || is_small())
+        let is_overdue_and_affordable = now_us >= self.progress_deadline_us
+            && (!self.credit.is_limited()
+                || self.credit.can_afford(0, self.get_unsent_frame().saturating_sub(oldest_frame)));
+        self.credit.is_available() && (oldest_frame < self.repair_end_frame || is_overdue_and_affordable || is_small())
     }
 
-    /// Notes a round that repeated `repeat_bytes` of the unconfirmed frames `oldest_frame..end_frame`.
-    pub fn handle_round(&mut self, oldest_frame: u32, end_frame: u32, repeat_bytes: usize) {
+    /// Notes a round with the unconfirmed frames `oldest_frame..end_frame`.
+    pub fn handle_round(&mut self, oldest_frame: u32, end_frame: u32, size: RoundSize) {
         self.round_end_frames.rotate_right(1);
         self.round_end_frames[0] = end_frame;
         if end_frame.saturating_sub(oldest_frame) > MAX_BUFFERED_FRAME_COUNT {
             self.start_repair();
         }
-        self.credit.charge_bytes(repeat_bytes);
-        self.credit.add_allowance();
+        let RoundSize { new_bytes, message_bytes, wire_bytes } = size;
+        self.credit.charge_bytes(message_bytes.saturating_sub(RepeatCredit::DATAGRAM_OVERHEAD_BYTES + new_bytes));
+        self.credit.count_uncharged_bytes(wire_bytes.saturating_sub(message_bytes));
+        self.credit.add_allowance(new_bytes);
     }
 }
 
@@ -104,9 +122,9 @@ mod tests {
     fn repeats_follow_the_reported_loss_and_a_longer_run_is_repaired() {
         for (loss_mask, expected) in [(0, (18, false)), (0b1_0110, (16, false)), (0b1110, (15, true))] {
             let mut repeats = InputRepeats::default();
-            (11..=20).for_each(|end_frame| repeats.handle_round(10, end_frame, 0));
+            (11..=20).for_each(|end_frame| repeats.handle_round(10, end_frame, RoundSize::default()));
             repeats.handle_progress(0, 16_000);
-            repeats.handle_report(0, 0, loss_mask);
+            repeats.handle_report(0, 0, 0, loss_mask);
             assert_eq!((repeats.get_recent_frame(), repeats.is_full_repeat_due(0, 10, || false)), expected);
             assert!(!repeats.is_full_repeat_due(0, 20, || false));
             assert!(repeats.is_full_repeat_due(20_000, 20, || false));

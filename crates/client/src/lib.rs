@@ -10,6 +10,7 @@ mod clock;
 mod config;
 mod connections;
 mod downlink_monitor;
+mod downlink_queue;
 mod estimators;
 mod event;
 mod held_spans;

@@ -21,6 +21,7 @@ const WANTS_RELAY: u32 = 1 << 12;
 const HAS_GAPS: u32 = 1 << 13;
 const HAS_PATH_RESPONSE: u32 = 1 << 14;
 const WANTS_DUPLICATES: u32 = 1 << 15;
+const HAS_NARROW_DOWNLINK: u32 = 1 << 16;
 
 /// State checksums of confirmed frames: the state after simulating each.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -71,6 +72,8 @@ pub struct Upstream<'a> {
     pub wants_relay: bool,
     /// The downlink loses datagrams often and the client cannot wait for the next tick, so each live span is sent twice.
     pub wants_duplicates: bool,
+    /// The downlink has recently had a standing queue, so the answer to this hedge must not carry a second stream.
+    pub has_narrow_downlink: bool,
     /// The player gives up the seats. Repeated until `Refusal::SeatLeft` arrives.
     pub is_leaving: bool,
     /// The game has been handed the last frame, so no relaunch needs the token any more.
@@ -117,6 +120,7 @@ impl<'a> Upstream<'a> {
             (self.path_response.is_some(), HAS_PATH_RESPONSE),
             (self.wants_relay, WANTS_RELAY),
             (self.wants_duplicates, WANTS_DUPLICATES),
+            (self.has_narrow_downlink, HAS_NARROW_DOWNLINK),
             (self.is_leaving, IS_LEAVING),
             (self.has_finished, HAS_FINISHED),
             (self.witness.is_some(), HAS_WITNESS),
@@ -163,6 +167,7 @@ impl<'a> Upstream<'a> {
             is_playing: has_flag(IS_PLAYING),
             wants_relay: has_flag(WANTS_RELAY),
             wants_duplicates: has_flag(WANTS_DUPLICATES),
+            has_narrow_downlink: has_flag(HAS_NARROW_DOWNLINK),
             is_leaving: has_flag(IS_LEAVING),
             has_finished: has_flag(HAS_FINISHED),
             acknowledged_length,

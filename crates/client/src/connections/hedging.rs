@@ -87,8 +87,9 @@ impl StandbyCopies {
         let slack_us = u64::from(message.wait_tolerance_2ms) * 2000;
         let min_delay_us = if slack_us >= MIN_DELAYED_COPY_SLACK_US { MIN_COPY_DELAY_US } else { 0 };
         let delay_us = slack_us.saturating_sub(FAILOVER_RESERVE_US).clamp(min_delay_us, MAX_COPY_DELAY_US);
-        (round.next_input_frame.saturating_sub(first_frame) > settings.count_frames(delay_us).max(1))
-            .then_some(first_frame)
+        (round.can_afford_copy
+            && round.next_input_frame.saturating_sub(first_frame) > settings.count_frames(delay_us).max(1))
+        .then_some(first_frame)
     }
 
     /// Returns whether `message` is to be copied, because a frame is due. It then counts all inputs as copied.

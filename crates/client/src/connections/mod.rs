@@ -48,6 +48,9 @@ pub(crate) struct Round {
     pub next_input_frame: u32,
     /// The server has reported entries that this client lacks.
     pub has_backlog: bool,
+    /// The uplink has the bandwidth for a copy to the successor.
+    pub can_afford_copy: bool,
+    pub has_narrow_downlink: bool,
     /// The round is not part of the regular cadence; only replicas that wait for a reply get it.
     pub is_reply_only: bool,
 }
@@ -283,6 +286,7 @@ impl Connections {
                 } else {
                     is_primary && self.serving_follower.is_some()
                 },
+                has_narrow_downlink: is_hedge && round.has_narrow_downlink,
                 epoch: self.epoch,
                 replica_list_version: link.replica_list_version,
                 path_response: link.path_challenge,

@@ -16,6 +16,7 @@ use crate::clock::TickClock;
 use crate::config::MAX_INPUT_DELAY_FRAMES;
 use crate::connections::Connections;
 use crate::downlink_monitor::DownlinkMonitor;
+use crate::downlink_queue::DownlinkQueue;
 use crate::event::EventFacts;
 use crate::input_delay::InputDelay;
 use crate::input_repeats::InputRepeats;
@@ -97,6 +98,7 @@ pub struct Session {
     input_repeats: InputRepeats,
     downlink_loss: LossRunEstimator,
     downlink_monitor: DownlinkMonitor,
+    downlink_queue: DownlinkQueue,
     reported_facts: EventFacts,
     log: ReceivedLog,
 }
@@ -158,6 +160,7 @@ impl Session {
             input_repeats: InputRepeats::default(),
             downlink_loss: LossRunEstimator::default(),
             downlink_monitor: DownlinkMonitor::default(),
+            downlink_queue: DownlinkQueue::default(),
             reported_facts: EventFacts::default(),
             log,
         })

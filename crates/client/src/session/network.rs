@@ -9,7 +9,7 @@ use framelog_protocol::{
 
 use super::{Lifecycle, Session};
 use crate::connections::{Received, Round};
-use crate::input_repeats::MAX_FULL_REPEAT_BYTES;
+use crate::input_repeats::{MAX_FULL_REPEAT_BYTES, RoundSize};
 use crate::{Observer, SessionError};
 
 /// The interval between rounds that no tick causes. It keeps the server's 250 ms subscription alive through loss.
@@ -24,6 +24,7 @@ const SPECTATOR_SILENCE_TIMEOUT_US: u64 = 110_000;
 const IDLE_SILENCE_TIMEOUT_US: u64 = 300_000;
 /// A game that sends no round for this long has stalled, and the server may have stopped its stream.
 const MIN_STALL_US: u64 = 250_000;
+const IP_UDP_HEADER_BYTES: usize = 28;
 /// The most messages that one round of a long input queue takes.
 const MAX_MESSAGES_PER_ROUND: usize = 16;
 pub(super) const MAX_LEAVE_RETRY_COUNT: u32 = 20;
@@ -65,7 +66,13 @@ impl Session {
         if let Some((sent_us, timing)) = sent_us.zip(message.timing) {
             self.clock.handle_timing(now_us, sent_us, &timing, self.local_inputs.get_next_frame());
             let round_trip_start_us = sent_us.saturating_add(timing.hold_time_us).min(now_us);
-            self.input_repeats.handle_report(now_us, round_trip_start_us, message.upstream_loss_mask);
+            let downlink_delay_us = self.downlink_queue.handle_timing(now_us, &timing);
+            self.input_repeats.handle_report(
+                now_us,
+                round_trip_start_us,
+                downlink_delay_us,
+                message.upstream_loss_mask,
+            );
         }
         let has_grown = message
             .entries
@@ -143,6 +150,8 @@ impl Session {
             frame_count: self.log.get_frame_count(),
             next_input_frame: self.local_inputs.get_next_frame(),
             has_backlog,
+            has_narrow_downlink: self.downlink_queue.is_narrow(now_us),
+            can_afford_copy: self.input_repeats.can_afford_copy(),
             is_reply_only: !is_round_due,
         };
         if self.lifecycle == Lifecycle::Ending {
@@ -208,12 +217,13 @@ impl Session {
         let oldest_frame = local_inputs.get_oldest_frame(round.frame_count);
         let recent_frame = repeats.get_recent_frame().max(oldest_frame);
         local_inputs.encode_runs(repeats.get_unsent_frame().max(oldest_frame), usize::MAX, writer);
-        let (new_bytes, mut sent_bytes) = (writer.get_runs().map_or(0, |runs| runs.bytes.len()), 0);
+        let (new_bytes, first_index) = (writer.get_runs().map_or(0, |runs| runs.bytes.len()), datagrams.len());
         let is_small = || local_inputs.encode_runs(oldest_frame, MAX_FULL_REPEAT_BYTES, writer).is_none();
-        let mut start_frame = match self.connections.find_standby_frame(round, &base_message) {
+        let (mut standby_frame, mut message_bytes) = (self.connections.find_standby_frame(round, &base_message), 0);
+        let mut start_frame = match standby_frame {
             _ if repeats.is_full_repeat_due(round.now_us, oldest_frame, is_small) => oldest_frame,
-            Some(frame) if repeats.has_credit() => frame.clamp(oldest_frame, recent_frame),
-            _ => recent_frame,
+            Some(frame) => frame.clamp(oldest_frame, recent_frame),
+            None => recent_frame,
         };
         for _ in 0..MAX_MESSAGES_PER_ROUND {
             let omitted_frame = local_inputs.encode_runs(start_frame, max_bytes, writer);
@@ -224,17 +234,27 @@ impl Session {
                 false => None,
             };
             self.connections.send(round, &Upstream { inputs, checksums, ..base_message }, datagrams, observer);
-            sent_bytes += input_bytes;
+            // The frame stays due if the round was not one that is copied.
+            let is_copied =
+                standby_frame.take().is_some() && self.connections.find_standby_frame(round, &base_message).is_none();
+            let mut copy_count = 1 + usize::from(is_copied);
             if is_duplicated && omitted_frame.is_none() && inputs.is_some() {
                 self.connections.send(round, &Upstream { inputs, ..base_message }, datagrams, observer);
-                sent_bytes += RepeatCredit::DATAGRAM_OVERHEAD_BYTES + input_bytes;
+                copy_count += 1;
             }
+            message_bytes += copy_count * (RepeatCredit::DATAGRAM_OVERHEAD_BYTES + input_bytes);
             let Some(frame) = omitted_frame else { break };
             start_frame = frame.max(recent_frame);
         }
         // The primary does not get a round of replies.
         if !round.is_reply_only {
-            repeats.handle_round(oldest_frame, local_inputs.get_next_frame(), sent_bytes.saturating_sub(new_bytes));
+            let wire_bytes =
+                datagrams.iter().skip(first_index).map(|(_, bytes)| IP_UDP_HEADER_BYTES + bytes.len()).sum();
+            repeats.handle_round(
+                oldest_frame,
+                local_inputs.get_next_frame(),
+                RoundSize { new_bytes, message_bytes, wire_bytes },
+            );
         }
     }
 }

@@ -182,7 +182,7 @@ impl Connection {
     #[inline]
     pub fn is_hedging(&self, now_us: u64, visible_length: u32) -> bool {
         let min_length = visible_length.saturating_sub(MAX_HEDGE_LAG_COUNT).max(1);
-        self.needs_answer && now_us < self.silent_from_us && !self.window.has_due_entries(min_length)
+        self.needs_answer && now_us < self.silent_from_us && self.window.can_carry_second_stream(min_length)
     }
 
     /// Returns whether [`Self::send`] would have anything to say.

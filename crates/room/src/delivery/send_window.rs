@@ -102,6 +102,7 @@ pub(super) struct SendWindow {
     /// Whether the client can wait for a repair without freezing.
     has_slack: bool,
     wants_duplicates: bool,
+    has_narrow_downlink: bool,
     credit: RepeatCredit,
     overflow_indices: Range<u32>,
     repairs: GapRepairs,
@@ -131,6 +132,7 @@ impl SendWindow {
             loss_run_length: 0,
             has_slack: false,
             wants_duplicates: false,
+            has_narrow_downlink: false,
             credit: RepeatCredit::default(),
             overflow_indices: 0..0,
             repairs: GapRepairs::default(),
@@ -160,6 +162,7 @@ impl SendWindow {
         (self.acknowledged_length, self.reached_length) = (length, reached_length);
         self.sent_length = self.sent_length.max(reached_length);
         (self.loss_run_length, self.wants_duplicates) = (upstream.loss_run_length, upstream.wants_duplicates);
+        self.has_narrow_downlink = upstream.has_narrow_downlink;
         if let Some(round_trip) = self.round_trip.take_if(|round_trip| reached_length >= round_trip.length) {
             self.finish_round_trip(now_us, round_trip, tick_us);
         }
@@ -173,7 +176,11 @@ impl SendWindow {
     }
 
     fn get_repair_copy_count(&self) -> u8 {
-        if self.credit.has_queue() { 1 } else { (1 + self.loss_run_length).min(MAX_REPAIR_COPY_COUNT) }
+        if self.credit.has_queue() || !self.credit.is_available() {
+            1
+        } else {
+            (1 + self.loss_run_length).min(MAX_REPAIR_COPY_COUNT)
+        }
     }
 
     fn finish_round_trip(&mut self, now_us: u64, round_trip: RoundTrip, tick_us: u64) {
@@ -203,6 +210,12 @@ impl SendWindow {
         self.sent_length < visible_length
             || !self.get_due_overflow(visible_length).is_empty()
             || self.repairs.find_due_indices(visible_length).is_some()
+    }
+
+    /// Returns whether the client has been sent `min_length` entries, and has the bandwidth for a second stream.
+    #[inline]
+    pub fn can_carry_second_stream(&self, min_length: u32) -> bool {
+        !self.has_narrow_downlink && !self.has_due_entries(min_length)
     }
 
     #[inline]
@@ -286,6 +299,7 @@ impl SendWindow {
         let is_loss_suspected = !self.repairs.is_empty() || now_us >= self.progress_deadline_us;
         let max_bytes = MAX_FULL_REPEAT_BYTES / if is_loss_suspected { 1 } else { 2 };
         if (is_loss_suspected || !self.has_slack)
+            && self.credit.can_afford(0, self.sent_length - self.acknowledged_length)
             && let Some(span) = select_from(self.acknowledged_length, capacity_bytes.min(max_bytes))
         {
             return Some(span);
@@ -300,7 +314,7 @@ impl SendWindow {
         let extra_count =
             if self.has_slack { 0 } else { 1 + u8::from(self.loss_run_length > 0 && !self.wants_duplicates) };
         let run_length = self.loss_run_length.div_ceil(1 + u8::from(self.wants_duplicates));
-        let datagram_count = usize::from(run_length + extra_count);
+        let datagram_count = self.credit.limit_repeat_count(usize::from(run_length + extra_count));
         let entry_count: u32 = self.recent_entry_counts.iter().take(datagram_count).copied().map(u32::from).sum();
         self.sent_length.saturating_sub(entry_count).max(self.reached_length)
     }
@@ -320,6 +334,7 @@ impl SendWindow {
         match selection.kind {
             SpanKind::Repair => {
                 self.repairs.handle_sent(selection.start..selection.end, sequence);
+                self.credit.charge_bytes(RepeatCredit::DATAGRAM_OVERHEAD_BYTES + selection.stream.len());
                 if let Some(round_trip) = &mut self.round_trip {
                     round_trip.repaired_bytes = round_trip.repaired_bytes.saturating_add(byte_count);
                 }
@@ -330,7 +345,7 @@ impl SendWindow {
                 let repeat_bytes = log.get_span(selection.start, self.sent_length, usize::MAX).1.len();
                 let overflow_bytes = self.schedule_overflow(log, selection);
                 self.credit.charge_bytes(repeat_bytes + overflow_bytes);
-                self.credit.add_allowance();
+                self.credit.add_allowance(selection.stream.len() - repeat_bytes);
                 self.handle_new_entries(now_us, selection.end, byte_count - repeat_bytes as u32);
             }
         }
@@ -345,7 +360,8 @@ impl SendWindow {
             return 0;
         }
         let max_bytes = MAX_DATAGRAM_BYTES * if self.has_slack { 1 } else { 3 };
-        let end = if self.wants_duplicates { live.end } else { live.start };
+        let is_duplicated = self.wants_duplicates && self.credit.can_afford(1, 2 * (live.end - live.start) - 1);
+        let end = if is_duplicated { live.end } else { live.start };
         let span = (self.get_repeat_start()..end).find_map(|start| {
             Selection::new(log, start..end, max_bytes, SpanKind::Overflow).filter(|span| span.end == end)
         });

@@ -107,7 +107,10 @@ impl Simulation {
         }
         self.get_invariants_mut().coverage.add_count("fault.permanent_loss", 1);
         let kind = FaultKind::PowerLoss { restart_after_s: None, disk: DiskState::Intact, snapshot_age_s: None };
-        let lost_server = servers.swap_remove(random.draw_index(servers.len()));
+        let index = random.draw_index(servers.len());
+        // A real bootstrap address outlives any one server.
+        let index = (index + usize::from(self.servers[servers[index]].is_bootstrap_server())) % servers.len();
+        let lost_server = servers.swap_remove(index);
         let loss = Fault { expect: Expectation::Failover, ..create_fault(kind.clone(), None) };
         self.plan.inject_fault(self.now_us, &loss, vec![lost_server], None);
         let down_us = 20_000 + random.draw_below(300_000);

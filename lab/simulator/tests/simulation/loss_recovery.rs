@@ -31,6 +31,7 @@ fn vary_analog_inputs(input_bytes: f64, loss: f64, rtt_ms: f64, window_frames: u
 fn random_loss_freezes_no_more_than_the_reference() {
     assert_gates_hold(&Scenario::parse(ANALOG_INPUTS).unwrap());
     for (input_bytes, loss, rtt_ms, window_frames) in [
+        (8.0, 0.02, 100.0, 8),
         (8.0, 0.1, 150.0, 30),
         (64.0, 0.02, 150.0, 30),
         (64.0, 0.1, 150.0, 30),
@@ -38,6 +39,20 @@ fn random_loss_freezes_no_more_than_the_reference() {
         (64.0, 0.1, 20.0, 8),
     ] {
         assert_gates_hold(&vary_analog_inputs(input_bytes, loss, rtt_ms, window_frames));
+    }
+}
+
+#[test]
+fn redundancy_does_not_congest_a_narrow_link() {
+    // The stream takes 156 kbit/s down and 63 kbit/s up.
+    for (downlink_kbps, uplink_kbps) in [(200.0, 10_000.0), (10_000.0, 150.0)] {
+        let mut scenario = vary_analog_inputs(64.0, 0.02, 60.0, 12);
+        scenario.duration_s = 15.0;
+        let profile = scenario.profiles.get_mut("lossy").unwrap();
+        (profile.downlink_kbps, profile.uplink_kbps) = (Some(downlink_kbps.into()), Some(uplink_kbps.into()));
+        let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
+        assert_metric_at_most(&outcome, "freeze_share", 0.05);
+        assert_metric_at_most(&outcome, "missed_share", if uplink_kbps > downlink_kbps { 0.001 } else { 0.04 });
     }
 }
 
