@@ -40,7 +40,7 @@ Three findings that no scripted test had:
 | A scale-in removes every seed address and every address in a token | Such seeds list all servers as seeds and have a bootstrap address, so they no longer cover the redirect wait |
 | Any repeated key must succeed beside a sick server | Only keys first sent in that episode |
 | No 404 or second room, ever | Exempt: three empty-disk servers that know only each other, and a record whose last holder was wiped |
-| Episodes run while a room has one dormant log | They are skipped. The product's gap is in the [guarantees](../docs/guarantees.md#outside-the-guarantees) |
+| Episodes run while a room has one dormant log | They were skipped, until such a log [recovered by itself](lone-logs.md) |
 | A room counts toward the limit of one damaged disk once committed | Also while its first acknowledgement is in flight |
 
 ## Open failures
@@ -53,6 +53,6 @@ At `f6659bb`. Causes are guesses from the failure text or a short trace.
 | A client gives up on a running match | 4026981, 4101703 | `DownlinkTooSlow` on a link without a bandwidth limit, where the send window is what is slow |
 | A player is refused after 19.1 s | 4056290 | |
 | A result or replay is never served | 4137466 | |
-| No frame after the heal | 4077160 | |
+| No frame after the heal | 4077160 | Fixed: four handovers in 2 s each restarted the 1.5 s wait for the final checksums. A stopped match now plans none |
 | Creation is slow beside a sick server | 4036550, 4115867 | |
 | A client is stuck, unanswered or behind | 4123782, 4201794, 4214259, 2691816 | In the last, a superseded session's servers all drain before it is refused |
