@@ -3,29 +3,29 @@
 //! One player's disconnect looks like a delay spike until it has outlasted the wait. Spikes are independent and come at
 //! a steady rate, which depends on the node's load and its players' networks, so a jump in that rate is an outage.
 
+use std::collections::VecDeque;
+
 /// Covers the spread of the uplink delays, over which the silences of one outage begin.
 const PERIOD_US: u64 = 100_000;
-/// A period is an outage once it has this many silences more than twice those of the previous period.
-const MIN_EXCESS_SILENCE_COUNT: u32 = 24;
+/// The latest period is an outage once it has this many silences more than twice those of the period before it.
+const MIN_EXCESS_SILENCE_COUNT: usize = 24;
 
+/// Both periods slide, because a fixed boundary would count the start of an outage as the steady rate.
 #[derive(Debug, Default)]
 pub(crate) struct OutageDetector {
-    period_index: u64,
-    silence_count: u32,
-    previous_silence_count: u32,
+    /// The silences of the last two periods, the oldest first. A player adds at most one per tick.
+    silence_times_us: VecDeque<u64>,
     outage_end_us: u64,
 }
 
 impl OutageDetector {
     /// Counts a player who has fallen silent.
     pub fn record_silence(&mut self, now_us: u64) {
-        let period_index = now_us / PERIOD_US;
-        if period_index != self.period_index {
-            self.previous_silence_count = if period_index == self.period_index + 1 { self.silence_count } else { 0 };
-            (self.period_index, self.silence_count) = (period_index, 0);
-        }
-        self.silence_count += 1;
-        if self.silence_count >= 2 * self.previous_silence_count + MIN_EXCESS_SILENCE_COUNT {
+        let times_us = &mut self.silence_times_us;
+        times_us.drain(..times_us.partition_point(|time_us| time_us + 2 * PERIOD_US <= now_us));
+        times_us.push_back(now_us);
+        let previous_count = times_us.partition_point(|time_us| time_us + PERIOD_US <= now_us);
+        if times_us.len() - previous_count >= 2 * previous_count + MIN_EXCESS_SILENCE_COUNT {
             self.outage_end_us = now_us + PERIOD_US;
         }
     }
@@ -41,12 +41,12 @@ mod tests {
 
     #[test]
     fn burst_of_silences_is_an_outage_at_any_steady_rate_and_phase() {
-        for (interval_us, burst_count) in [(1_000_000, 100), (10_000, 150), (1000, 700)] {
+        for (interval_us, burst_count) in [(1_000_000, 100), (3000, 130), (1000, 400)] {
             for burst_us in (2_000_000..2_100_000).step_by(1000) {
                 let mut detector = OutageDetector::default();
                 for now_us in (0..burst_us).step_by(interval_us) {
                     detector.record_silence(now_us);
-                    assert!(now_us < 2 * PERIOD_US || !detector.has_outage(now_us), "false outage at {now_us} us");
+                    assert!(now_us < 3 * PERIOD_US || !detector.has_outage(now_us), "false outage at {now_us} us");
                 }
                 (0..burst_count).for_each(|index| detector.record_silence(burst_us + index * 16_000 / burst_count));
                 assert!(detector.has_outage(burst_us + 16_000), "interval_us = {interval_us}, burst_us = {burst_us}");

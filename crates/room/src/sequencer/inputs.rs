@@ -173,11 +173,15 @@ impl Inputs {
     }
 
     /// Discards the inputs of sessions that have lost their seats in `tail` since this replica last heard them, and
-    /// starts counting silence anew.
+    /// starts counting silence anew. A player who has no input in the latest frame may still be returning.
     pub(super) fn prepare_takeover(&mut self, now_us: u64, tail: &History) {
         self.initialize(tail);
         for player in &mut self.players {
             (player.has_new_message, player.silent_frame_count) = (false, 0);
+            let has_input = player.seats.iter().all(|seat| tail.get_slot_kinds().get(seat) == SlotKind::Input);
+            if tail.get_frame_count() > 0 && !has_input {
+                player.returning_until_us = now_us + RETURN_SYNC_US;
+            }
             if tail.get_group_state(player.seats).is_none_or(|state| state.session_id != Some(player.session_id)) {
                 self.buffer.iter_mut().for_each(|buffer| buffer.clear(player.seats));
             }

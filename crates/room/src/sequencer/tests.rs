@@ -107,6 +107,17 @@ fn outage_ends_the_wait_for_a_silent_player_only_while_a_roommate_is_heard() {
 }
 
 #[test]
+fn successor_does_not_await_a_player_whose_latest_input_was_missed() {
+    let mut fixture = Fixture::start_match();
+    fixture.send_inputs(3);
+    fixture.run_until(|tail| tail.get_frame_count() == 1);
+    let (mut inputs, now_us, tail) = (Inputs::default(), fixture.now_us, fixture.get_tail());
+    inputs.prepare_takeover(now_us, tail);
+    inputs.handle_upstream(now_us, tail, create_sender(3), &Upstream { is_playing: true, ..Upstream::default() });
+    assert_eq!(inputs.find_awaited_seats(now_us, tail), SeatSet::from_count(3));
+}
+
+#[test]
 fn superseded_session_places_no_input() {
     let mut fixture = Fixture::start_match();
     fixture.send_inputs(4);
