@@ -112,6 +112,11 @@ With the detector, roommates stay within 2 ms of the bystanders. The full scenar
 The return costs nothing: without quits, no roommate's latency exceeds 30 ms in the 2 s after it. The remaining 3.5 ms, against a
 target of 2, come from the drop. Its first frame waits one tick, as for a lost datagram, and that frame is 0.83% of the 2 s.
 
+The full `reconnect-storm.toml` then gave 2.8 ms, simulated, but `reconnect-storm-with-failover.toml` gave **200 ms**, against 19 before.
+Two defects could explain it. The detector's periods were fixed, so an outage that began just before a boundary raised its own
+threshold; they now slide. And a successor did not know who was still returning. A copy with 450 rooms did not reproduce the 200 ms
+(it gives 31), and the full scenario has not been measured with the two fixes.
+
 **Wrong guess:** that the waits caused the freezes. With an increase of 193 ms nobody freezes in the simulator, and on the overloaded machine
 both builds freeze 0.2 to 0.5% at a load generator lateness of 9 to 14 ms. A client that does not run for a tick counts as frozen,
 so the delay that exempted the players probably also missed the gate. That is inferred, since the run kept no record.

@@ -108,4 +108,4 @@ of `train`, which on seed 11 was 1.30 at window 12 and 1.10 at window 18 without
 | Every profile's freezes within 1.25 times the reference | Up to 2.7, and 4.3 on cloud disks | Missed. At window 12 the oracle misses it too. |
 | Automatic delay: cellular freezes under 1%, mean delay under 4 frames | 0.88%, 3.2 | Met |
 | A disconnect or a lag switch freezes no roommate | 0 frames | Met |
-| Storm: roommates' p99 rises by at most 2 ms | 3.5-4.2 ms | Missed: [one tick's wait at the drop](longer-waits.md#reconnect-storms-on-real-processes) |
+| Storm: roommates' p99 rises by at most 2 ms | 2.8 ms | Missed: [one tick's wait at the drop](longer-waits.md#reconnect-storms-on-real-processes) |
