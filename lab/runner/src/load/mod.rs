@@ -1,10 +1,11 @@
 //! One shard of the load generator: a population on real sockets and the real clock.
 
 mod api_caller;
+mod message_batch;
+mod shared_sockets;
 mod sockets;
 
 use std::io;
-use std::iter;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -17,7 +18,7 @@ use framelog_record::Recorder;
 use serde::{Deserialize, Serialize};
 
 use self::api_caller::ApiCaller;
-use self::sockets::ClientSockets;
+use self::sockets::{ClientSockets, ReceivedDatagrams};
 use crate::scenario_clock::ScenarioClock;
 use crate::{ApiClient, RunDescription, ShardFile};
 
@@ -26,10 +27,9 @@ use crate::{ApiClient, RunDescription, ShardFile};
 const TURN_INTERVAL_US: u64 = 250;
 /// Bounds a turn, so that the clock and the sockets are read often even when the shard is behind.
 const TIMERS_PER_TURN: usize = 512;
-/// A shard that is later than this empties each socket. It visits one less often than frames arrive, so a single read
-/// would leave the client ever further behind its room.
+/// A shard that is later than this reads a batch from each dedicated socket. It visits one less often than frames
+/// arrive, so a single read would leave the client ever further behind its room.
 const MAX_SINGLE_READ_LATENESS_US: u64 = 10_000;
-const MAX_READS_PER_SOCKET: usize = 256;
 const MAX_PREFETCH_US: u64 = 2000;
 const PROGRESS_INTERVAL_US: u64 = 500_000;
 /// A shard that starts later than this would create its first rooms in a burst and misreport their times.
@@ -74,15 +74,14 @@ impl LoadProgress {
 
 struct RealIo {
     sockets: ClientSockets,
+    received: ReceivedDatagrams,
     api_caller: ApiCaller,
     socket_error: Option<io::Error>,
 }
 
 impl PopulationIo for RealIo {
     fn open_socket(&mut self, socket_id: SocketId, public_ip_key: u64) {
-        if let Err(error) = self.sockets.open(socket_id, public_ip_key) {
-            self.socket_error = Some(error);
-        }
+        self.sockets.open(socket_id, public_ip_key);
     }
 
     fn close_socket(&mut self, socket_id: SocketId) {
@@ -90,7 +89,9 @@ impl PopulationIo for RealIo {
     }
 
     fn send_datagram(&mut self, socket_id: SocketId, destination: SocketAddr, payload: &[u8]) {
-        self.sockets.send(socket_id, destination, payload);
+        if let Err(error) = self.sockets.send(socket_id, destination, payload) {
+            self.socket_error = Some(error);
+        }
     }
 
     fn send_api_request(&mut self, request_id: u64, request: ApiRequest) {
@@ -150,26 +151,28 @@ fn create_io(config: &ShardConfig) -> Result<RealIo> {
     let addresses = &config.api_addresses;
     let mut clients: Vec<_> = addresses.iter().map(|address| ApiClient::new(*address, &config.api_key)).collect();
     clients.rotate_left(config.shard_index % addresses.len());
-    let sockets = ClientSockets::new(addresses.iter().all(|address| address.ip().is_loopback()))?;
-    Ok(RealIo { sockets, api_caller: ApiCaller::start(clients), socket_error: None })
+    let (sockets, received) = (ClientSockets::new()?, ReceivedDatagrams::default());
+    Ok(RealIo { sockets, received, api_caller: ApiCaller::start(clients), socket_error: None })
 }
 
 /// Returns whether datagrams or due timers may be left.
 fn run_turn(population: &mut Population, io: &mut RealIo, clock: &ScenarioClock) -> Result<bool> {
     let now_us = clock.get_time_us();
     let is_late = now_us.saturating_sub(population.get_next_deadline_us()) > MAX_SINGLE_READ_LATENESS_US;
-    let read_count = if is_late { MAX_READS_PER_SOCKET } else { 1 };
-    let mut has_backlog = io.sockets.receive(read_count, |socket_id, source, payload| {
-        population.handle_datagram(now_us, socket_id, source, payload)
-    })?;
+    let read_count = if is_late { message_batch::BATCH_SIZE } else { 1 };
+    let mut has_backlog = io.sockets.receive(read_count, &mut io.received)?;
     let now_us = clock.get_time_us();
     while let Some((request_id, response)) = io.api_caller.poll_response() {
         population.handle_api_response(now_us, request_id, response);
     }
     // A shard that is behind prefetches only what it will reach in this turn.
-    population
-        .prefetch((now_us + 1).min(population.get_next_deadline_us().saturating_add(MAX_PREFETCH_US)), iter::empty());
+    let prefetch_end_us = (now_us + 1).min(population.get_next_deadline_us().saturating_add(MAX_PREFETCH_US));
+    population.prefetch(prefetch_end_us, io.received.socket_ids.iter().copied());
+    for (socket_id, (source, payload)) in io.received.socket_ids.iter().zip(io.received.datagrams.iter()) {
+        population.handle_datagram(now_us, *socket_id, source, payload);
+    }
     has_backlog |= population.advance_bounded(now_us, TIMERS_PER_TURN, io);
+    io.sockets.flush();
     match io.socket_error.take() {
         Some(error) => Err(error).context("cannot open a client socket; use more shards or raise `ulimit -Hn`"),
         None => Ok(has_backlog),
