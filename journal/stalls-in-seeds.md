@@ -52,6 +52,7 @@ Smaller causes, each seen in one or two seeds:
 - A lone player's new session waited 400 ms for the session that it had superseded, which is refused and acknowledges nothing.
 - A new leader's grace for resends left 30 ms for the commit, and a follower learned of that 40 ms later. The grace and the wait
   now leave three mean syncs more, and the first frame's commit is announced at once.
+- Below 18 Hz a player hedged only after two ticks, although the leader answers every 50 ms. It now waits at most 110 ms.
 
 **Wrong guesses.** The stalls of players on lossy links looked like failovers beside a slow repair. In most the server had sent a frame every tick, and
 the checker timed their in-order receipt. P9 measures before the downlink, so new entries behind a lost one now end a stall; without

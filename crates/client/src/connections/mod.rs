@@ -22,6 +22,8 @@ use crate::link::Link;
 const MAX_LINK_COUNT: usize = 8;
 /// A primary that reports no new upstream datagram for this much longer than the silence timeout is not reached.
 const ECHO_TIMEOUT_EXTRA_US: u64 = 65_000;
+/// At any tick rate the primary answers a round every 50 ms, so a player with an unconfirmed input hedges after two.
+const MAX_PLAYER_SILENCE_US: u64 = 110_000;
 /// After this much silence the hedges go to every replica, not only to the successor.
 const HEDGE_TO_ALL_US: u64 = 90_000;
 /// The hedging budget refills by one message per this interval, up to `MAX_HEDGE_BURST_COUNT`.
@@ -207,8 +209,12 @@ impl Connections {
             self.add_links(&self.token.addresses.clone());
         }
         let primary = self.get_primary();
-        let measured_timeout_us =
-            self.silence_detector.update_timeout_us(now_us, self.primary_heard_us, round.silence_timeout_us);
+        let max_timeout_us = if message.inputs.is_some() { MAX_PLAYER_SILENCE_US } else { u64::MAX };
+        let measured_timeout_us = self.silence_detector.update_timeout_us(
+            now_us,
+            self.primary_heard_us,
+            round.silence_timeout_us.min(max_timeout_us),
+        );
         if self.is_spectator {
             self.frame_monitor.handle_round(now_us, round.frame_count, self.token.settings.get_frame_time_us(1));
         }

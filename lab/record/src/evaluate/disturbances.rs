@@ -63,10 +63,12 @@ impl DisturbanceMeter<'_> {
 
     /// Queued frames can arrive while a room still waits for its players, and absent players observe no pause at all.
     /// So a permitted pause lasts at least until the run of frames that confirms an input sent after the heal.
-    fn iter_excused_times(&self) -> impl Iterator<Item = Interval> {
-        let pauses = self.windows.faults.iter().filter(|fault| fault.lasts_until_resumption()).map(|fault| {
+    /// A recovery can take one more epoch for each witness, so a client's `gap` across the heal is all pause.
+    fn iter_excused_times(&self, gap: Interval) -> impl Iterator<Item = Interval> {
+        let pauses = self.windows.faults.iter().filter(|fault| fault.lasts_until_resumption()).map(move |fault| {
             let heal_us = fault.record.get_time().end_us;
-            let runs = self.room.source_runs.iter();
+            let is_still_paused = fault.allows_pause() && gap.contains(heal_us);
+            let runs = self.room.source_runs.iter().filter(|_| !is_still_paused);
             let resumed_us = runs
                 .filter(|run| run.last.sent_us >= Some(heal_us))
                 .map(|run| run.first.received_us + RESUME_SPREAD_US)
@@ -79,7 +81,7 @@ impl DisturbanceMeter<'_> {
     /// While a replica is out, only a player's acknowledgement makes a frame stable. A gap over the limit is put down to
     /// the players' links if the frame followed that within half of the limit. See `journal/stalls-in-seeds.md`.
     fn get_service_delay_us(&self, stall: &Stall) -> u64 {
-        let duration_us = stall.get_duration_us(self.iter_excused_times());
+        let duration_us = stall.get_duration_us(self.iter_excused_times(stall.gap));
         let Some(acknowledged_us) = stall.acknowledged_us.filter(|_| duration_us > self.stall_limit_us) else {
             return duration_us;
         };
@@ -89,7 +91,7 @@ impl DisturbanceMeter<'_> {
             let start_us = time.start_us.saturating_sub(self.stall_limit_us);
             Interval::new(start_us, time.end_us.saturating_add(FAULT_AFTERMATH_US).min(acknowledged_us))
         });
-        let remaining_us = stall.get_duration_us(self.iter_excused_times().chain(waits));
+        let remaining_us = stall.get_duration_us(self.iter_excused_times(stall.gap).chain(waits));
         if remaining_us <= self.stall_limit_us / 2 { remaining_us } else { duration_us }
     }
 
