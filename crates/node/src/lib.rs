@@ -25,6 +25,7 @@ mod tick_phases;
 mod token_bucket;
 mod unconfirmed_messages;
 mod wal_batches;
+mod wal_format;
 mod wal_rooms;
 
 pub use framelog_room::Stage;

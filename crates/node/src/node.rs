@@ -16,6 +16,7 @@ mod repair;
 mod replacements;
 mod restarts;
 mod turn;
+mod wal_io;
 
 use framelog_cluster::{ApiRequest, ApiResponse, Cluster, ClusterConfig};
 use framelog_file_queue::FileJob;
@@ -65,7 +66,7 @@ pub struct NodeConfig {
 /// One server thread. `now_us` is monotonic in every call.
 ///
 /// In each turn a driver hands over peer datagrams, completed syncs and client datagrams, calls [`Node::advance`],
-/// sends both datagram queues, passes a WAL batch to the disk if that is idle, and starts the next file job.
+/// sends both datagram queues, submits a WAL batch, and starts the next file job.
 pub struct Node {
     context: Context,
     rooms: RoomTable,
@@ -154,14 +155,6 @@ impl Node {
         }
         (0..self.rooms.get_index_limit()).for_each(|index| self.update_room_priority(index));
         self.rooms.scheduler.defer_queued_background_rooms();
-    }
-
-    /// Notes that all batches up to `sequence` are durable.
-    pub fn handle_wal_synced(&mut self, now_us: u64, sequence: u64) {
-        self.begin_call(now_us);
-        self.context.wal.handle_synced(sequence);
-        self.context.health.finish_sync(now_us);
-        self.rooms.scheduler.handle_wal_synced();
     }
 
     pub fn handle_api_request(&mut self, now_us: u64, request_id: u64, request: ApiRequest) {
@@ -258,21 +251,9 @@ impl Node {
         &mut self.context.transport.datagrams
     }
 
-    /// Moves the open WAL batch into `buffer` and returns its sequence. Call it only while the disk is idle, so that
-    /// everything written during one sync shares the next.
-    pub fn poll_wal_batch(&mut self, buffer: &mut Vec<u8>) -> Option<u64> {
-        let context = &mut self.context;
-        context.wal.poll_batch(buffer).inspect(|_| context.health.start_sync(context.now_us))
-    }
-
     /// Returns a job to run off the event loop. Call [`Node::advance`] once it has run.
     pub fn poll_file_job(&mut self) -> Option<FileJob> {
         self.context.file_queue.poll_job(self.context.now_us)
-    }
-
-    /// Returns the sequence below which WAL batches may be deleted.
-    pub fn get_wal_release_sequence(&self) -> u64 {
-        self.context.wal.get_release_sequence()
     }
 
     /// The node takes no new replicas while the space is low, or will be once its live rooms have grown.

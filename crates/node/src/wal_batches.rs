@@ -5,10 +5,11 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use framelog_protocol::{BootId, DecodeError, Reader, RoomId, Writer};
-use framelog_replication::{DeletionWatermark, MAX_DISK_BOOT_COUNT};
+use framelog_protocol::{BootId, DecodeError, Reader, RoomId};
+use framelog_replication::{DeletionWatermark, MAX_DISK_BOOT_COUNT, is_entries_record};
 
-const BATCH_VERSION: u8 = 1;
+use crate::wal_format::BatchCodec;
+
 /// The record under this id lists the boots that have used the WAL.
 const BOOT_LIST_ID: RoomId = RoomId(u64::MAX);
 /// The record under this id holds the deletion watermark. It follows each boot list, except in a WAL that predates it.
@@ -20,20 +21,32 @@ const RETAINED_SIZE_FACTOR: u64 = 2;
 const MIN_RETAINED_BYTES: u64 = 64 << 10;
 /// The WAL's size is sampled at this granularity.
 const SAMPLE_INTERVAL_BYTES: u64 = 16 << 10;
+/// Rooms repeat their full ids after this many batches, so that the intact part of a damaged WAL names them.
+const SHORT_ID_LIFETIME_BATCH_COUNT: u64 = 1024;
+
+/// Returns whether the records under `id` are a room's, and not the node's own.
+pub(crate) fn is_room_id(id: RoomId) -> bool {
+    id != BOOT_LIST_ID && id != DELETION_WATERMARK_ID
+}
 
 #[derive(Debug)]
 pub(crate) struct WalBatches {
+    codec: BatchCodec,
     open_batch: Vec<u8>,
     open_sequence: u64,
     synced_sequence: u64,
     /// The bytes of all closed batches.
     pub byte_total: u64,
+    /// `byte_total` when the latest sync completed.
+    byte_total_at_sync: u64,
     /// The sequences of some batches, each with `byte_total` before it.
     size_samples: VecDeque<(u64, u64)>,
     bases: BTreeSet<(u64, RoomId)>,
     /// A batch, and the release sequence that holds once it is durable.
     pending_release: Option<(u64, u64)>,
     release_sequence: u64,
+    /// The release sequence that the other threads of the server wait for.
+    requested_release_sequence: u64,
     /// The newest boots that have used this WAL, oldest first.
     pub boot_ids: Vec<BootId>,
     /// The batch with the newest copy of `boot_ids`, once that includes the current boot.
@@ -47,14 +60,17 @@ pub(crate) struct WalBatches {
 impl WalBatches {
     pub fn new() -> Self {
         Self {
+            codec: BatchCodec::default(),
             open_batch: Vec::new(),
             open_sequence: 1,
             synced_sequence: 0,
             byte_total: 0,
+            byte_total_at_sync: 0,
             size_samples: VecDeque::new(),
             bases: BTreeSet::new(),
             pending_release: None,
             release_sequence: 0,
+            requested_release_sequence: 0,
             boot_ids: Vec::new(),
             boot_list_sequence: None,
             boot_sequence: u64::MAX,
@@ -73,24 +89,24 @@ impl WalBatches {
         self.open_sequence = sequence;
         self.synced_sequence = sequence;
         self.close_batch(bytes.len());
-        let mut reader = Reader::new(bytes);
-        reader.read_version("WAL batch", BATCH_VERSION)?;
-        while !reader.is_empty() {
-            match (RoomId(reader.read_u64()?), reader.read_prefixed()?) {
-                (BOOT_LIST_ID, record) => {
+        self.codec.decode_batch(bytes, |room_id, record| {
+            match room_id {
+                Ok(BOOT_LIST_ID) => {
                     self.boot_ids =
                         record.as_chunks().0.iter().map(|bytes| BootId(u64::from_le_bytes(*bytes))).collect();
                     // Unless a watermark follows, these boots may have deleted any tombstone.
                     self.deletion_watermark =
                         self.boot_ids.last().map(|&boot_id| DeletionWatermark { boot_id, logical_time: u64::MAX });
                 }
-                (DELETION_WATERMARK_ID, record) => {
+                Ok(DELETION_WATERMARK_ID) => {
                     self.deletion_watermark = DeletionWatermark::decode_optional(&mut Reader::new(record))?
                 }
-                (room_id, record) => restore_record(room_id, record)?,
+                Ok(room_id) => restore_record(room_id, record)?,
+                // The record precedes its room's base, so a later snapshot repeats it.
+                Err(_) => {}
             }
-        }
-        Ok(())
+            Ok(())
+        })
     }
 
     #[inline]
@@ -100,6 +116,7 @@ impl WalBatches {
 
     /// Records that `boot_id` continues from the restored batches.
     pub fn start(&mut self, boot_id: BootId) {
+        self.codec.clear();
         self.boot_ids.push(boot_id);
         self.boot_ids.drain(..self.boot_ids.len().saturating_sub(MAX_DISK_BOOT_COUNT));
         self.boot_sequence = self.open_sequence;
@@ -138,17 +155,17 @@ impl WalBatches {
     /// Adds a record to the open batch, and returns that batch's sequence.
     #[inline]
     pub fn write_record(&mut self, room_id: RoomId, record: &[u8]) -> u64 {
-        if self.open_batch.is_empty() {
-            self.open_batch.write_u8(BATCH_VERSION);
-        }
-        self.open_batch.write_u64(room_id.0);
-        self.open_batch.write_prefixed(record);
+        let allows_short_id = is_room_id(room_id) && is_entries_record(record);
+        self.codec.encode_record(&mut self.open_batch, room_id, record, allows_short_id);
         self.open_sequence
     }
 
     pub fn poll_batch(&mut self, buffer: &mut Vec<u8>) -> Option<u64> {
         if self.open_batch.is_empty() {
             return None;
+        }
+        if self.open_sequence.is_multiple_of(SHORT_ID_LIFETIME_BATCH_COUNT) {
+            self.codec.clear();
         }
         buffer.clear();
         std::mem::swap(&mut self.open_batch, buffer);
@@ -167,6 +184,11 @@ impl WalBatches {
 
     pub fn handle_synced(&mut self, sequence: u64) {
         self.synced_sequence = self.synced_sequence.max(sequence);
+        self.byte_total_at_sync = self.byte_total;
+    }
+
+    pub fn has_unsynced_batch(&self) -> bool {
+        self.synced_sequence + 1 < self.open_sequence
     }
 
     #[inline]
@@ -178,8 +200,15 @@ impl WalBatches {
         self.open_sequence
     }
 
+    /// Returns the sequence of the batch with the newest record.
+    #[inline]
+    pub fn get_newest_sequence(&self) -> u64 {
+        self.open_sequence - u64::from(self.open_batch.is_empty())
+    }
+
+    /// Returns the size of the open batch, and of those that were closed since the latest sync completed.
     pub fn get_backlog_bytes(&self) -> usize {
-        self.open_batch.len()
+        self.open_batch.len() + (self.byte_total - self.byte_total_at_sync) as usize
     }
 
     pub fn has_failed(&self) -> bool {
@@ -192,15 +221,20 @@ impl WalBatches {
         self.bases.extend(new_sequence.map(|sequence| (sequence, room_id)));
     }
 
-    /// Returns the room to write again, if the WAL is too large for `state_bytes` of room state.
+    /// Returns the room to write again, if the WAL is too large for `state_bytes` of room state, or a release is requested.
     pub fn find_room_to_rewrite(&mut self, state_bytes: u64) -> Option<RoomId> {
         let oldest_sequence = self.bases.first().map_or(self.open_sequence, |(sequence, _)| *sequence);
         while self.size_samples.front().is_some_and(|(sequence, _)| *sequence < oldest_sequence) {
             self.size_samples.pop_front();
         }
-        let retained_bytes = self.byte_total - self.size_samples.front()?.1;
+        let retained_bytes = self.size_samples.front().map_or(0, |(_, byte_total)| self.byte_total - byte_total);
+        let is_too_large = retained_bytes > MIN_RETAINED_BYTES + RETAINED_SIZE_FACTOR * state_bytes;
         let (_, room_id) = self.bases.first()?;
-        (retained_bytes > MIN_RETAINED_BYTES + RETAINED_SIZE_FACTOR * state_bytes).then_some(*room_id)
+        (is_too_large || oldest_sequence < self.requested_release_sequence).then_some(*room_id)
+    }
+
+    pub fn request_release(&mut self, sequence: u64) {
+        self.requested_release_sequence = sequence;
     }
 
     /// Advances the release sequence to the oldest base, once the records that moved that base are durable.
@@ -208,9 +242,10 @@ impl WalBatches {
         if let Some((_, sequence)) = self.pending_release.take_if(|(sequence, _)| *sequence <= self.synced_sequence) {
             self.release_sequence = self.release_sequence.max(sequence);
         }
-        let newest_sequence = self.open_sequence - u64::from(self.open_batch.is_empty());
+        let newest_sequence = self.get_newest_sequence();
         let oldest_base = self.bases.first().map_or(newest_sequence, |(sequence, _)| newest_sequence.min(*sequence));
-        if self.has_unwritten_watermark || self.boot_list_sequence.is_some_and(|sequence| sequence < oldest_base) {
+        let min_sequence = oldest_base.max(self.requested_release_sequence);
+        if self.has_unwritten_watermark || self.boot_list_sequence.is_some_and(|sequence| sequence < min_sequence) {
             self.write_boot_list();
         }
         self.pending_release.get_or_insert((newest_sequence.max(self.boot_list_sequence.unwrap_or(0)), oldest_base));

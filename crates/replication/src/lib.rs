@@ -35,7 +35,7 @@ pub use fragment::{Fragment, FragmentedValue, Reassembly, Receipt};
 pub use host::{Envelope, Host};
 pub use log::{Log, PrefixStatus};
 pub use quorum::RecoveryRule;
-pub use record::{Restorer, RoomState};
+pub use record::{Restorer, RoomState, is_entries_record};
 pub use replica::{
     HistoryCheck, MembershipError, ProposeError, Recoverability, Recovery, Replica, Role, WitnessOutcome, WitnessReport,
 };

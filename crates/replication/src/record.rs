@@ -25,6 +25,12 @@ pub(crate) enum RecordType {
     StableLength,
 }
 
+/// Returns whether `record` holds entries. No such record is the first of a replica, a snapshot or a tombstone.
+#[inline]
+pub fn is_entries_record(record: &[u8]) -> bool {
+    record.first() == Some(&(RecordType::Entries as u8))
+}
+
 #[inline]
 pub(crate) fn write_entries(segment: &Segment, host: &mut impl Host) -> u64 {
     let mut buffer = Buffer::new();

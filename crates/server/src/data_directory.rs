@@ -2,9 +2,9 @@
 //!
 //! ```text
 //! identity.toml                  the server that owns the directory
-//! wal/THREAD/SEQUENCE.wal        one WAL for each thread
+//! wal/SEQUENCE.wal               the WAL of all threads
 //! history/THREAD/                the older entries of large rooms
-//! wal/THREAD/quarantine/N/       a damaged WAL, until peers have repaired its rooms
+//! wal/quarantine/N/              a damaged WAL, until peers have repaired its rooms
 //! replays/THREAD/                the archive of ended rooms, and the member file
 //! ```
 
@@ -18,9 +18,10 @@ use anyhow::{Context, Result, bail, ensure};
 use framelog_archive::ArchiveFiles;
 use framelog_fs::{DiskSpace, FileSystem, create_directories, get_parent_directory, read_file, write_file_atomically};
 use framelog_protocol::ServerId;
+use framelog_wal::Quarantine;
 use serde::{Deserialize, Serialize};
 
-/// Version 1 has no history files, checkpoints in the WAL or archive packs. Its files open as they are.
+/// Version 1 has no history files, checkpoints in the WAL or archive packs, and a WAL in each `wal/THREAD/`.
 const LAYOUT_VERSION: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
@@ -94,21 +95,20 @@ impl DataDirectory {
         self.path.join("history").join(thread_index.to_string())
     }
 
-    pub fn get_wal_path(&self, thread_index: u16) -> PathBuf {
-        self.path.join("wal").join(thread_index.to_string())
+    pub fn get_wal_path(&self) -> PathBuf {
+        self.path.join("wal")
+    }
+
+    pub fn list_quarantines(&self) -> Result<Vec<Quarantine>> {
+        let path = self.get_wal_path();
+        Quarantine::list_all(self.get_file_system(), &path).with_context(|| format!("cannot list {}", path.display()))
     }
 
     pub fn get_replay_path(&self, thread_index: u16) -> PathBuf {
         self.path.join("replays").join(thread_index.to_string())
     }
 
-    /// Returns the indices, from `thread_count` up, of the threads that an earlier run had.
-    pub fn list_removed_threads(&self, thread_count: u16) -> io::Result<Vec<u16>> {
-        let names = self.file_system.list_directory(&self.path.join("wal"))?;
-        Ok(names.iter().filter_map(|name| name.parse().ok()).filter(|&index| index >= thread_count).collect())
-    }
-
-    /// Hands the replays of a removed thread to `successor_index`. Its WAL stays, for the tombstones in it.
+    /// Hands the replays of a removed thread to `successor_index`.
     pub fn move_replays(&self, thread_index: u16, successor_index: u16) -> io::Result<()> {
         let open_files = |index| ArchiveFiles::open(&*self.file_system, &self.get_replay_path(index));
         open_files(successor_index)?.adopt_records(&*self.file_system, open_files(thread_index)?)

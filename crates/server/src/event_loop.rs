@@ -14,7 +14,7 @@ use framelog_protocol::{DatagramQueue, MAX_DATAGRAM_BYTES};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::IoFactory;
-use crate::metrics::{LoopMetrics, ThreadSnapshot, WalMetrics};
+use crate::metrics::{LoopMetrics, ThreadSnapshot};
 use crate::thread_handle::Command;
 use crate::wal_writer::WalHandle;
 
@@ -53,7 +53,6 @@ pub(crate) struct LoopIo {
     pub client_socket: Box<dyn DatagramSocket>,
     pub peer_socket: Box<dyn DatagramSocket>,
     pub wal: WalHandle,
-    pub wal_metrics: WalMetrics,
     pub file_jobs: std::sync::mpsc::Sender<FileJob>,
     pub commands: mpsc::Receiver<Command>,
     pub notifier: Arc<Notifier>,
@@ -72,9 +71,8 @@ pub(crate) struct EventLoop {
     /// The timeout of the drain in microseconds, and the channel for its failure.
     drain: Option<(u64, oneshot::Sender<Option<DrainError>>)>,
     is_stopped: bool,
-    /// Under load, players' datagrams and WAL records accumulate until these times, which spreads the fixed costs.
+    /// Under load, players' datagrams accumulate until this time, which spreads the fixed costs.
     next_client_read_us: u64,
-    next_sync_us: u64,
 }
 
 impl EventLoop {
@@ -92,7 +90,6 @@ impl EventLoop {
             drain: None,
             is_stopped: false,
             next_client_read_us: 0,
-            next_sync_us: 0,
         }
     }
 
@@ -154,9 +151,7 @@ impl EventLoop {
         if now_us - received_us > STALL_THRESHOLD_US {
             has_backlog |= self.receive_peer_datagrams(now_us)?;
         }
-        if let Some(sequence) = self.io.wal.poll_synced_sequence() {
-            self.node.handle_wal_synced(now_us, sequence);
-        }
+        self.io.wal.exchange_progress(now_us, &mut self.node);
         self.node.advance(now_us);
         self.emit_output(now_us);
         has_backlog |= self.send_client_datagrams(MAX_CLIENT_SENDS_PER_TURN);
@@ -229,13 +224,7 @@ impl EventLoop {
     fn emit_output(&mut self, now_us: u64) {
         let node = &mut self.node;
         self.metrics.peer.send_and_record(&mut *self.io.peer_socket, node.get_peer_datagrams());
-        if now_us >= self.next_sync_us || self.pacing.turn_interval_us == 0 {
-            self.io.wal.submit_batch(|buffer| {
-                let sequence = node.poll_wal_batch(buffer)?;
-                self.next_sync_us = now_us + self.pacing.turn_interval_us * 5 / 2;
-                Some((sequence, node.get_wal_release_sequence()))
-            });
-        }
+        self.io.wal.submit_batch(now_us, self.pacing.turn_interval_us * 5 / 2, |buffer| node.poll_wal_batch(buffer));
         if let Some(job) = node.poll_file_job() {
             // This fails only if the file thread has panicked, which ends the server.
             _ = self.io.file_jobs.send(job);
@@ -288,7 +277,7 @@ impl EventLoop {
             is_overloaded: self.pacing.is_overloaded,
             node: self.node.get_metrics(),
             event_loop: self.metrics.clone(),
-            wal: self.io.wal_metrics.clone(),
+            wal: self.io.wal.get_metrics().clone(),
         }
     }
 }

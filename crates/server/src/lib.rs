@@ -19,6 +19,7 @@ mod seeds;
 mod startup;
 mod supervisor;
 mod thread_handle;
+mod wal_replay;
 mod wal_writer;
 
 pub use config::{IoBackend, LogFormat, ServeOptions, ServerConfig};

@@ -1,6 +1,6 @@
 //! Deletes a quarantined WAL once the cluster has shown that it needs none of the rooms in it.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -17,27 +17,32 @@ use crate::thread_handle::ThreadHandle;
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
-/// Starts a task for the quarantine of each thread.
-pub(crate) fn start_quarantine_checks(context: &Arc<ServerContext>, threads: &[ThreadHandle]) {
-    for (thread_index, thread) in (0..).zip(threads.iter().cloned()) {
-        let (directory, gauge) = (&context.data_directory, context.disk_metrics.quarantined_bytes.clone());
-        let quarantine = Quarantine::new(directory.get_file_system(), &directory.get_wal_path(thread_index));
+/// Starts a task for each of `quarantines`.
+pub(crate) fn start_quarantine_checks(context: &ServerContext, threads: &[ThreadHandle], quarantines: Vec<Quarantine>) {
+    for quarantine in quarantines {
+        let (threads, gauge) = (threads.to_vec(), context.disk_metrics.quarantined_bytes.clone());
         tokio::spawn(async move {
-            if let Err(error) = remove_after_repair(quarantine, thread, gauge).await {
-                tracing::warn!(thread_index, "cannot check the quarantined WAL, so it stays: {error:#}");
+            let path = quarantine.get_path().display().to_string();
+            if let Err(error) = remove_after_repair(quarantine, threads, gauge).await {
+                tracing::warn!(path, "cannot check the quarantined WAL, so it stays: {error:#}");
             }
         });
     }
 }
 
-async fn remove_after_repair(quarantine: Quarantine, thread: ThreadHandle, quarantined_bytes: Gauge) -> Result<()> {
+async fn remove_after_repair(
+    quarantine: Quarantine,
+    threads: Vec<ThreadHandle>,
+    quarantined_bytes: Gauge,
+) -> Result<()> {
     // A node joins the cluster only after its first WAL batch, which waits until the quarantine is complete.
-    let local_id = loop {
+    let mut local_ids = Vec::new();
+    while let Some(thread) = threads.get(local_ids.len()) {
         match thread.call_api(ApiRequest::GetStatus).await {
-            ApiResponse::Status(status) if status.is_ready => break status.local.id,
+            ApiResponse::Status(status) if status.is_ready => local_ids.push(status.local.id),
             _ => tokio::time::sleep(MIN_CHECK_INTERVAL).await,
         }
-    };
+    }
     let (path, scanned_quarantine) = (quarantine.get_path().display().to_string(), quarantine.clone());
     let (byte_count, mut room_ids) = spawn_blocking(move || scan_quarantine(&scanned_quarantine)).await??;
     if byte_count == 0 {
@@ -51,8 +56,8 @@ async fn remove_after_repair(quarantine: Quarantine, thread: ThreadHandle, quara
         interval = MAX_CHECK_INTERVAL.min(2 * interval);
         for room_id in std::mem::take(&mut room_ids) {
             // "Not found" is no repair: the other copies may be damaged too.
-            let response = thread.call_api(ApiRequest::InspectRoom { room_id }).await;
-            if !matches!(response, ApiResponse::Room(room) if is_repaired(&room, local_id)) {
+            let response = threads[0].call_api(ApiRequest::InspectRoom { room_id }).await;
+            if !matches!(response, ApiResponse::Room(room) if is_repaired(&room, &local_ids)) {
                 room_ids.push(room_id);
             }
         }
@@ -64,14 +69,17 @@ async fn remove_after_repair(quarantine: Quarantine, thread: ThreadHandle, quara
 }
 
 fn scan_quarantine(quarantine: &Quarantine) -> Result<(i64, Vec<RoomId>)> {
-    let mut rooms = WalRooms::default();
-    quarantine.visit_batches(|batch| rooms.add_batch(batch))?;
-    Ok((quarantine.count_bytes()? as i64, rooms.into_room_ids()?))
+    let mut thread_rooms = BTreeMap::<u16, WalRooms>::new();
+    quarantine
+        .visit_thread_batches(|thread_index, batch| thread_rooms.entry(thread_index).or_default().add_batch(batch))?;
+    let room_ids = thread_rooms.into_values().map(WalRooms::into_room_ids).collect::<Result<Vec<_>, _>>()?;
+    Ok((quarantine.count_bytes()? as i64, room_ids.concat()))
 }
 
-/// Returns whether `room` is archived, or runs without the copy that an earlier boot of the node `local_id` had.
-fn is_repaired(room: &RoomInfo, local_id: MemberId) -> bool {
+/// Returns whether `room` is archived, or runs without the copies that earlier boots of the server of `local_ids` had.
+fn is_repaired(room: &RoomInfo, local_ids: &[MemberId]) -> bool {
+    let server_id = local_ids[0].node_id.server_id;
     let has_earlier_boot =
-        room.replicas.iter().any(|member| member.id.node_id == local_id.node_id && member.id != local_id);
+        room.replicas.iter().any(|member| member.id.node_id.server_id == server_id && !local_ids.contains(&member.id));
     room.has_ended() && room.replicas.is_empty() || room.leader.is_some() && !has_earlier_boot
 }

@@ -12,7 +12,7 @@ pub(crate) fn disable_huge_pages() {
 
 /// Restricts the calling thread, and those that it starts, to one core if there are exactly `thread_count` cores.
 ///
-/// With no idle core, each wake-up of a WAL writer may move an event loop to the core of another one, where they wait
+/// With no idle core, each wake-up of the WAL writer may move an event loop to the core of another one, where they wait
 /// for each other's time slices. With spare cores the kernel finds an idle one, and other processes may need them.
 pub(crate) fn pin_thread_if_no_core_is_spare(thread_index: u16, thread_count: u16) {
     let Ok(allowed_cpus) = sched_getaffinity(None) else { return };

@@ -1,27 +1,26 @@
-//! Everything between a configuration and running threads: sockets, WAL replay and the archive.
+//! Everything between a configuration and running threads: sockets, nodes and the archive.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use framelog_cluster::ClusterConfig;
 use framelog_file_queue::FileJob;
 use framelog_fs::UnreservedSpace;
 use framelog_net::{BatchedUdpSocket, DatagramSocket, attach_xdp_sockets};
 use framelog_node::{HistoryConfig, Node, NodeConfig};
 use framelog_protocol::{BootId, KeyRing, Member, MemberId, NodeId};
-use framelog_wal::{DEFAULT_SEGMENT_BYTES, Quarantine, Wal};
 use rand::{TryRngCore, rngs::OsRng};
 use tokio::sync::mpsc;
 
 use crate::data_directory::DataDirectory;
 use crate::event_loop::{Clock, EventLoop, LoopIo};
-use crate::metrics::{DiskMetrics, WalMetrics};
+use crate::metrics::DiskMetrics;
 use crate::scheduling::pin_thread_if_no_core_is_spare;
 use crate::supervisor::Spawner;
 use crate::thread_handle::{Command, ThreadHandle};
-use crate::wal_writer::create_wal_channel;
+use crate::wal_replay::{ReplayMessage, restore_node};
+use crate::wal_writer::WalHandle;
 use crate::{IoBackend, Secret, ServerConfig, SocketRole};
 
 const MIN_RECEIVE_BUFFER_BYTES: usize = 2 << 20;
@@ -83,26 +82,8 @@ impl ServerContext {
         Ok((0..).zip(sockets.into_iter().zip(peer_sockets)).map(wrap_sockets).collect())
     }
 
-    /// Refuses to drop a thread whose WAL may hold the only copy of a live room, and adopts the replays of the others.
-    pub fn check_removed_threads(&self) -> Result<()> {
-        let thread_count = self.config.thread_count;
-        for thread_index in self.data_directory.list_removed_threads(thread_count)? {
-            let (mut node, _) = self.restore_node(thread_index)?;
-            node.advance(self.clock.get_time_us());
-            let room_count = node.get_metrics().live_replica_count;
-            ensure!(
-                room_count == 0,
-                "--threads is {thread_count}, but {} holds {room_count} live rooms of thread {thread_index}: start with \
-                 the earlier thread count and stop with SIGTERM, which moves them to other servers",
-                self.data_directory.get_wal_path(thread_index).display()
-            );
-            self.data_directory.move_replays(thread_index, thread_index % thread_count)?;
-        }
-        Ok(())
-    }
-
-    /// Creates a node with a new boot id and replays its WAL into it.
-    fn restore_node(&self, thread_index: u16) -> Result<(Node, Wal)> {
+    /// Creates a node with a new boot id.
+    pub fn create_node(&self, thread_index: u16) -> Result<Node> {
         let config = &self.config;
         let mut random_seed = [0; 32];
         OsRng.try_fill_bytes(&mut random_seed)?;
@@ -121,54 +102,29 @@ impl ServerContext {
             random_seed,
             cluster: self.cluster_config.clone(),
         };
-        let mut node = Node::new(node_config, self.clock.get_time_us());
-
-        let (path, start) = (self.data_directory.get_wal_path(thread_index), Instant::now());
-        let describe_failure = || format!("cannot open the WAL in {}", path.display());
-        let file_system = self.data_directory.get_file_system();
-        let (wal, report) =
-            Wal::open(file_system, &path, DEFAULT_SEGMENT_BYTES, |sequence, batch| node.restore_batch(sequence, batch))
-                .with_context(describe_failure)?;
-        let duration_ms = start.elapsed().as_millis() as u64;
-        tracing::info!(
-            batch_count = report.batch_count,
-            byte_count = report.restored_bytes,
-            duration_ms,
-            "replayed the WAL"
-        );
-        if report.discarded_bytes > 0 || report.is_quarantined {
-            tracing::warn!(
-                byte_count = report.discarded_bytes,
-                unreadable_bytes = report.unreadable_bytes,
-                "discarded the WAL from a torn or corrupt record on; peers restore it"
-            );
-        }
-        if report.is_quarantined
-            || Quarantine::new(self.data_directory.get_file_system(), &path).count_bytes().ok() != Some(0)
-        {
-            node.keep_unknown_history_files();
-        }
-        Ok((node, wal))
+        Ok(Node::new(node_config, self.clock.get_time_us()))
     }
 
-    /// Restores the node of `thread_index`, starts its WAL and file threads, and runs its event loop.
+    /// Restores the node of `thread_index`, starts its file thread, and runs its event loop.
     pub fn run_thread(
         self: Arc<Self>,
         thread_index: u16,
         [client_socket, peer_socket]: [Box<dyn DatagramSocket>; 2],
         (handle, commands): (ThreadHandle, mpsc::Receiver<Command>),
+        (wal, replay_messages): (WalHandle, std::sync::mpsc::Receiver<ReplayMessage>),
         spawner: Spawner,
     ) -> Result<()> {
         let _span = tracing::info_span!("node", server_id = self.config.server_id.0, thread_index).entered();
         pin_thread_if_no_core_is_spare(thread_index, self.config.thread_count);
-        let (mut node, wal) = self.restore_node(thread_index)?;
+        let mut node = self.create_node(thread_index)?;
+        if !restore_node(&mut node, replay_messages)? {
+            return Ok(());
+        }
         let replay_path = self.data_directory.get_replay_path(thread_index);
         node.get_cluster()
             .open_files(self.clock.get_time_us(), &*self.data_directory.get_file_system(), &replay_path)
             .with_context(|| format!("cannot open {}", replay_path.display()))?;
-        let (notifier, wal_metrics) = (handle.notifier.clone(), WalMetrics::default());
-        let (wal, wal_writer) = create_wal_channel(wal, notifier.clone(), wal_metrics.clone());
-        spawner.spawn_thread(format!("wal-{thread_index}"), move || wal_writer.write_batches())?;
+        let notifier = handle.notifier.clone();
         let ((file_jobs, job_receiver), job_notifier) = (std::sync::mpsc::channel::<FileJob>(), notifier.clone());
         let file_system = UnreservedSpace(self.data_directory.get_file_system());
         spawner.spawn_thread(format!("files-{thread_index}"), move || {
@@ -179,7 +135,7 @@ impl ServerContext {
             Ok(())
         })?;
         let clock = self.clock.clone();
-        let io = LoopIo { clock, client_socket, peer_socket, wal, wal_metrics, file_jobs, commands, notifier };
+        let io = LoopIo { clock, client_socket, peer_socket, wal, file_jobs, commands, notifier };
         EventLoop::new(node, io).run()
     }
 }

@@ -25,6 +25,8 @@ use crate::scheduling::disable_huge_pages;
 use crate::seeds::resolve_seeds_periodically;
 use crate::startup::ServerContext;
 use crate::thread_handle::{Command, ThreadHandle};
+use crate::wal_replay::{create_replay_channel, replay_wal};
+use crate::wal_writer::create_wal_channel;
 use crate::{IoFactory, ServerConfig};
 
 const READINESS_WARNING_INTERVAL: Duration = Duration::from_secs(10);
@@ -87,7 +89,7 @@ pub async fn serve(
     let context =
         Arc::new(ServerContext { config, cluster_config, data_directory, clock, disk_metrics: Default::default() });
     let config = &context.config;
-    context.check_removed_threads()?;
+    let quarantines = context.data_directory.list_quarantines()?;
 
     let _gateway = match config.gateway.clone() {
         Some(gateway_config) => Some(Gateway::start(gateway_config).await?),
@@ -106,7 +108,7 @@ pub async fn serve(
         version = env!("CARGO_PKG_VERSION"),
         "started"
     );
-    start_quarantine_checks(&context, &threads);
+    start_quarantine_checks(&context, &threads, quarantines);
     let router = build_router(threads.clone(), config.api_keys.clone(), context.disk_metrics.clone());
     let drain_on_request = async {
         wait_for_stop_request().await;
@@ -129,15 +131,25 @@ pub async fn serve(
 }
 
 fn start_threads(context: &Arc<ServerContext>, spawner: Spawner) -> Result<Vec<ThreadHandle>> {
-    let mut threads = Vec::new();
-    for (thread_index, sockets) in (0..).zip(context.bind_sockets()?) {
-        let channel = ThreadHandle::create_channel()?;
-        threads.push(channel.0.clone());
+    let sockets = context.bind_sockets()?;
+    let channels = sockets.iter().map(|_| ThreadHandle::create_channel()).collect::<Result<Vec<_>, _>>()?;
+    let threads = Vec::from_iter(channels.iter().map(|(thread, _)| thread.clone()));
+    let (wal_handles, wal_writer) = create_wal_channel(threads.iter().map(|thread| thread.notifier.clone()));
+    let mut replay_senders = Vec::new();
+    for (((thread_index, sockets), channel), wal_handle) in (0..).zip(sockets).zip(channels).zip(wal_handles) {
         let (context, thread_spawner) = (context.clone(), spawner.clone());
+        let (replay_sender, replay_messages) = create_replay_channel();
+        replay_senders.push(replay_sender);
         spawner.spawn_thread(format!("node-{thread_index}"), move || {
-            context.run_thread(thread_index, sockets, channel, thread_spawner)
+            context.run_thread(thread_index, sockets, channel, (wal_handle, replay_messages), thread_spawner)
         })?;
     }
+    let (context, failures) = (context.clone(), spawner.0.clone());
+    spawner.spawn_thread("wal".into(), move || match replay_wal(&context, replay_senders) {
+        Ok(wal) => wal_writer.write_batches(wal),
+        // The server refuses to start, which is no failure of a thread.
+        Err(error) => failures.send(error).map_err(|unsent| unsent.0),
+    })?;
     Ok(threads)
 }
 

@@ -1,120 +1,163 @@
-//! Group commit off the event loop: one batch is written and synchronized while the node fills the next.
+//! Group commit off the event loops: one thread writes and synchronizes what all of them have submitted.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::mpsc::{Receiver, SyncSender, TryRecvError, sync_channel};
+use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
 use anyhow::{Context, Result};
 use framelog_fs::is_disk_full;
 use framelog_net::Notifier;
-use framelog_wal::{FULL_DISK_RETRY_INTERVAL, Wal};
-use tokio::sync::mpsc::{self, Receiver, Sender};
+use framelog_node::Node;
+use framelog_wal::{Batch, BatchGroup, FULL_DISK_RETRY_INTERVAL, SharedWal};
 
 use crate::metrics::WalMetrics;
 
-struct Batch {
-    sequence: u64,
-    release_sequence: u64,
-    bytes: Vec<u8>,
-}
-
-#[derive(Default)]
-struct Progress {
+/// What one event loop shares with the writer.
+struct ThreadState {
+    /// The writer only tries this lock, so an event loop that stalls while holding it delays no other.
+    submitted_batches: Mutex<BatchGroup>,
+    release_sequence: AtomicU64,
     synced_sequence: AtomicU64,
+    overdue_release_sequence: AtomicU64,
     is_notification_requested: AtomicBool,
+    notifier: Arc<Notifier>,
+    metrics: WalMetrics,
 }
 
-/// The event loop's end. One buffer travels back and forth, so at most one batch is in progress.
+/// An event loop's end.
 pub(crate) struct WalHandle {
-    batches: Sender<Batch>,
-    returned_buffers: Receiver<Vec<u8>>,
-    idle_buffer: Option<Vec<u8>>,
-    progress: Arc<Progress>,
+    thread_index: u16,
+    state: Arc<ThreadState>,
+    sync_requests: SyncSender<()>,
+    /// When any event loop last requested a sync.
+    last_request_us: Arc<AtomicU64>,
+    buffer: Vec<u8>,
     reported_sequence: u64,
 }
 
 /// The writing thread's end.
 pub(crate) struct WalWriter {
-    wal: Wal,
-    batches: Receiver<Batch>,
-    returned_buffers: Sender<Vec<u8>>,
-    progress: Arc<Progress>,
-    notifier: Arc<Notifier>,
-    metrics: WalMetrics,
+    threads: Vec<Arc<ThreadState>>,
+    sync_requests: Receiver<()>,
 }
 
-pub(crate) fn create_wal_channel(wal: Wal, notifier: Arc<Notifier>, metrics: WalMetrics) -> (WalHandle, WalWriter) {
-    let ((batch_sender, batches), (buffer_sender, returned_buffers)) = (mpsc::channel(1), mpsc::channel(1));
-    let progress = Arc::<Progress>::default();
-    let handle = WalHandle {
-        batches: batch_sender,
-        returned_buffers,
-        idle_buffer: Some(Vec::new()),
-        progress: progress.clone(),
+/// Returns a handle for the event loop of each of `notifiers`.
+pub(crate) fn create_wal_channel(notifiers: impl Iterator<Item = Arc<Notifier>>) -> (Vec<WalHandle>, WalWriter) {
+    let ((request_sender, sync_requests), last_request_us) = (sync_channel(1), Arc::<AtomicU64>::default());
+    let threads = Vec::from_iter(notifiers.map(|notifier| {
+        Arc::new(ThreadState {
+            submitted_batches: Mutex::default(),
+            release_sequence: AtomicU64::default(),
+            synced_sequence: AtomicU64::default(),
+            overdue_release_sequence: AtomicU64::default(),
+            is_notification_requested: AtomicBool::default(),
+            notifier,
+            metrics: WalMetrics::default(),
+        })
+    }));
+    let handles = (0..).zip(threads.clone()).map(|(thread_index, state)| WalHandle {
+        thread_index,
+        state,
+        sync_requests: request_sender.clone(),
+        last_request_us: last_request_us.clone(),
+        buffer: Vec::new(),
         reported_sequence: 0,
-    };
-    (handle, WalWriter { wal, batches, returned_buffers: buffer_sender, progress, notifier, metrics })
+    });
+    (handles.collect(), WalWriter { threads, sync_requests })
 }
 
 impl WalHandle {
-    /// Returns the sequence of the newest durable batch, once.
-    pub fn poll_synced_sequence(&mut self) -> Option<u64> {
-        self.has_unreported_sync().then(|| {
-            self.reported_sequence = self.progress.synced_sequence.load(Ordering::SeqCst);
-            self.reported_sequence
-        })
+    /// Tells `node` of the batches that have become durable, and the writer of those that `node` has released.
+    pub fn exchange_progress(&mut self, now_us: u64, node: &mut Node) {
+        self.state.release_sequence.store(node.get_wal_release_sequence(), Ordering::Relaxed);
+        node.request_wal_release(self.state.overdue_release_sequence.load(Ordering::Relaxed));
+        if self.has_unreported_sync() {
+            self.reported_sequence = self.state.synced_sequence.load(Ordering::SeqCst);
+            node.handle_wal_synced(now_us, self.reported_sequence);
+        }
     }
 
     pub fn has_unreported_sync(&self) -> bool {
-        self.progress.synced_sequence.load(Ordering::SeqCst) != self.reported_sequence
+        self.state.synced_sequence.load(Ordering::SeqCst) != self.reported_sequence
     }
 
     /// Sets whether a completed batch wakes the event loop. Check [`Self::has_unreported_sync`] afterwards.
     pub fn request_notification(&self, is_requested: bool) {
-        self.progress.is_notification_requested.store(is_requested, Ordering::SeqCst);
+        self.state.is_notification_requested.store(is_requested, Ordering::SeqCst);
     }
 
-    /// If no batch is in progress, lets `fill_batch` supply one and return its sequence and the release sequence.
-    pub fn submit_batch(&mut self, fill_batch: impl FnOnce(&mut Vec<u8>) -> Option<(u64, u64)>) {
-        let Some(mut bytes) = self.idle_buffer.take().or_else(|| self.returned_buffers.try_recv().ok()) else { return };
-        match fill_batch(&mut bytes) {
-            // This fails only if the writer has ended, and the writer reports that itself.
-            Some((sequence, release_sequence)) => {
-                _ = self.batches.try_send(Batch { sequence, release_sequence, bytes })
-            }
-            None => self.idle_buffer = Some(bytes),
+    /// Lets `fill_batch` supply a batch and return its sequence. The next sync that any thread
+    /// requests includes it. This thread requests one if it has batches, and none was requested for `sync_interval_us`.
+    pub fn submit_batch(
+        &mut self,
+        now_us: u64,
+        sync_interval_us: u64,
+        fill_batch: impl FnOnce(&mut Vec<u8>) -> Option<u64>,
+    ) {
+        let mut batches = self.state.submitted_batches.lock().expect("the writer does not panic with the lock");
+        if !batches.is_full()
+            && let Some(sequence) = fill_batch(&mut self.buffer)
+        {
+            batches.push(Batch { thread_index: self.thread_index, sequence, bytes: &self.buffer });
         }
+        let has_batches = !batches.is_empty();
+        drop(batches);
+        if has_batches && now_us.saturating_sub(self.last_request_us.load(Ordering::Relaxed)) >= sync_interval_us {
+            self.last_request_us.store(now_us, Ordering::Relaxed);
+            // This fails only if a request is queued already, or if the writer has ended, which it reports itself.
+            _ = self.sync_requests.try_send(());
+        }
+    }
+
+    pub fn get_metrics(&self) -> &WalMetrics {
+        &self.state.metrics
     }
 }
 
 impl WalWriter {
-    /// Returns when the handle is dropped, or with the first I/O error. A failed batch is never reported as durable.
-    pub fn write_batches(mut self) -> Result<()> {
+    /// Returns when all handles are dropped, or with the first I/O error. A failed batch is never reported as durable.
+    pub fn write_batches(self, mut wal: SharedWal) -> Result<()> {
         framelog_net::request_short_time_slice();
-        while let Some(Batch { sequence, release_sequence, mut bytes }) = self.batches.blocking_recv() {
+        let (mut submitters, mut is_sync_requested) = (Vec::new(), false);
+        while std::mem::take(&mut is_sync_requested) || self.sync_requests.recv().is_ok() {
             let start = Instant::now();
-            self.write_batch(sequence, &bytes).context("cannot write or synchronize the WAL")?;
-            self.metrics.record_batch(bytes.len(), start.elapsed(), self.wal.get_segment_count());
-            bytes.clear();
-            _ = self.returned_buffers.try_send(bytes);
-            self.progress.synced_sequence.store(sequence, Ordering::SeqCst);
-            if self.progress.is_notification_requested.load(Ordering::SeqCst) {
-                self.notifier.notify();
+            for (thread_index, thread) in (0..).zip(&self.threads) {
+                wal.set_release_sequence(thread_index, thread.release_sequence.load(Ordering::Relaxed));
+                if let Ok(batches) = thread.submitted_batches.try_lock().as_deref_mut()
+                    && !batches.is_empty()
+                {
+                    submitters.push((thread_index, thread, batches.as_bytes().len()));
+                    wal.add_batches(batches);
+                }
             }
-            self.wal.release(release_sequence).context("cannot delete a WAL segment")?;
+            is_sync_requested = self.sync_group(&mut wal).context("cannot write or synchronize the WAL")?;
+            for (thread_index, thread, byte_count) in submitters.drain(..) {
+                thread.synced_sequence.store(wal.get_synced_sequence(thread_index), Ordering::SeqCst);
+                if thread.is_notification_requested.load(Ordering::SeqCst) {
+                    thread.notifier.notify();
+                }
+                thread.metrics.record_batch(byte_count, start.elapsed(), wal.get_segment_count());
+            }
+            wal.release_segments().context("cannot delete a WAL segment")?;
+            for (thread_index, thread) in (0..).zip(&self.threads) {
+                let sequence = wal.find_overdue_release(thread_index).unwrap_or(0);
+                thread.overdue_release_sequence.store(sequence, Ordering::Relaxed);
+            }
         }
         Ok(())
     }
 
-    /// Waits while the disk is full. A restart would free no space, and a running server still deletes old replays.
-    fn write_batch(&mut self, sequence: u64, bytes: &[u8]) -> std::io::Result<()> {
+    /// Waits while the disk is full: a restart would free no space, and a running server still deletes old replays. Returns
+    /// whether it has waited, and so may have consumed a sync request.
+    fn sync_group(&self, wal: &mut SharedWal) -> std::io::Result<bool> {
         let mut has_waited = false;
-        while let Err(error) = self.wal.append(sequence, bytes).and_then(|()| self.wal.sync()) {
-            if !is_disk_full(&error) || self.batches.is_closed() {
+        while let Err(error) = wal.sync_group() {
+            if !is_disk_full(&error) || self.sync_requests.try_recv() == Err(TryRecvError::Disconnected) {
                 return Err(error);
             }
             if !has_waited {
-                tracing::error!(%error, "this thread confirms nothing until the disk has space for its WAL");
+                tracing::error!(%error, "this server confirms nothing until the disk has space for its WAL");
                 has_waited = true;
             }
             std::thread::sleep(FULL_DISK_RETRY_INTERVAL);
@@ -122,6 +165,30 @@ impl WalWriter {
         if has_waited {
             tracing::info!("the disk has space for the WAL again");
         }
-        Ok(())
+        Ok(has_waited)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+
+    use framelog_fs::MemoryFileSystem;
+
+    use super::*;
+
+    #[test]
+    fn one_request_syncs_the_batches_of_all_threads_but_a_stalled_one() {
+        let (mut handles, writer) = create_wal_channel((0..3).map(|_| Arc::new(Notifier::new().unwrap())));
+        let threads = writer.threads.clone();
+        for (handle, sync_interval_us) in handles.iter_mut().zip([2500, 2500, 0]) {
+            handle.submit_batch(1000, sync_interval_us, |_| Some(1));
+        }
+        drop(handles);
+        let _stalled_submission = threads[1].submitted_batches.lock().unwrap();
+        let file_system = Arc::new(MemoryFileSystem::default());
+        let (wal, _) = SharedWal::open(file_system, "/wal".as_ref(), 4096, |_| Ok::<_, Infallible>(())).unwrap();
+        writer.write_batches(wal).unwrap();
+        assert!(threads.iter().map(|thread| thread.synced_sequence.load(Ordering::SeqCst)).eq([1, 0, 1]));
     }
 }

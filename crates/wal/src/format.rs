@@ -13,7 +13,9 @@ use std::io;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const MAGIC: &[u8; 8] = b"FRAMEWAL";
-pub(crate) const FORMAT_VERSION: u32 = 1;
+pub(crate) const FORMAT_VERSION: u32 = 2;
+/// The same layout, but each thread has a log of its own, and a payload is one batch of that thread.
+pub(crate) const THREAD_LOG_FORMAT_VERSION: u32 = 1;
 pub(crate) const SEGMENT_HEADER_BYTES: usize = 20;
 const RECORD_HEADER_BYTES: usize = 12;
 /// After damage, a record is looked for only where this many lengths in a row stay within the segment.

@@ -55,12 +55,24 @@ impl Wal {
         file_system: Arc<dyn FileSystem>,
         directory: &Path,
         segment_bytes: usize,
-        restore_batch: impl FnMut(u64, &[u8]) -> Result<(), E>,
+        mut restore_batch: impl FnMut(u64, &[u8]) -> Result<(), E>,
     ) -> Result<(Self, RecoveryReport), OpenError<E>> {
-        create_directories(&*file_system, directory)?;
         let directory = SegmentDirectory { file_system, path: directory.to_owned() };
+        Self::open_version(directory, FORMAT_VERSION, segment_bytes, |_, sequence, batch| {
+            restore_batch(sequence, batch).map_err(|error| OpenError::Restore { sequence, error })
+        })
+    }
+
+    /// Like [`Self::open`], for segments of `version`. The first argument of `restore_batch` is the segment's id.
+    pub(crate) fn open_version<E>(
+        directory: SegmentDirectory,
+        version: u32,
+        segment_bytes: usize,
+        restore_batch: impl FnMut(u64, u64, &[u8]) -> Result<(), OpenError<E>>,
+    ) -> Result<(Self, RecoveryReport), OpenError<E>> {
+        create_directories(&*directory.file_system, &directory.path)?;
         let (ValidPrefix { segment_ids, next_sequence, damaged_log }, report) =
-            recover_prefix(&directory, restore_batch)?;
+            recover_prefix(&directory, version, restore_batch)?;
         let mut wal = Self {
             directory,
             segment_bytes,
@@ -139,6 +151,16 @@ impl Wal {
 
     pub fn get_segment_count(&self) -> usize {
         self.segment_ids.len()
+    }
+
+    pub(crate) fn get_newest_segment_id(&self) -> u64 {
+        self.segment_ids.back().copied().unwrap_or(self.next_sequence)
+    }
+
+    /// Deletes the log, newest segment first, so that a crash leaves a prefix of it.
+    pub(crate) fn remove_segments(mut self) -> io::Result<()> {
+        self.quarantine_damaged_log()?;
+        self.segment_ids.iter().rev().try_for_each(|segment_id| self.directory.remove_segment(*segment_id))
     }
 
     fn quarantine_damaged_log(&mut self) -> io::Result<()> {

@@ -6,20 +6,34 @@ use std::sync::Arc;
 
 use framelog_fs::{FileSystem, create_directories, ignore_not_found, write_file_atomically};
 
+use crate::batch_group::decode_batches;
 use crate::format::{SEGMENT_HEADER_BYTES, salvage_records};
 use crate::segment_directory::SegmentDirectory;
 
 /// The directory `quarantine` of a log. Each numbered subdirectory holds the segments as one recovery found them.
 #[derive(Clone, Debug)]
-pub struct Quarantine(SegmentDirectory);
+pub struct Quarantine {
+    directory: SegmentDirectory,
+    /// Set if the log was that of a single thread, in format version 1.
+    thread_index: Option<u16>,
+}
 
 impl Quarantine {
     pub fn new(file_system: Arc<dyn FileSystem>, wal_directory: &Path) -> Self {
-        Self(SegmentDirectory { file_system, path: wal_directory.join("quarantine") })
+        Self { directory: SegmentDirectory { file_system, path: wal_directory.join("quarantine") }, thread_index: None }
+    }
+
+    /// Returns the quarantines of the [`SharedWal`](crate::SharedWal) in `wal_directory` and of the logs that it replaced.
+    pub fn list_all(file_system: Arc<dyn FileSystem>, wal_directory: &Path) -> io::Result<Vec<Self>> {
+        let mut quarantines = vec![Self::new(file_system.clone(), wal_directory)];
+        for (index, log) in (SegmentDirectory { file_system, path: wal_directory.to_owned() }).list_thread_logs()? {
+            quarantines.push(Self { thread_index: Some(index), ..Self::new(log.file_system, &log.path) });
+        }
+        Ok(quarantines)
     }
 
     pub fn get_path(&self) -> &Path {
-        &self.0.path
+        &self.directory.path
     }
 
     /// Returns the size of all segments.
@@ -38,12 +52,26 @@ impl Quarantine {
         Ok(())
     }
 
+    /// Like [`Self::visit_batches`], for the quarantines of [`Self::list_all`]. It passes each batch's thread index too.
+    pub fn visit_thread_batches(&self, mut visit_batch: impl FnMut(u16, &[u8])) -> io::Result<()> {
+        let mut first_error = None;
+        self.visit_batches(|payload| match self.thread_index {
+            Some(thread_index) => visit_batch(thread_index, payload),
+            None => decode_batches(payload).for_each(|result| match result {
+                Ok(batch) => visit_batch(batch.thread_index, batch.bytes),
+                Err(error) => _ = first_error.get_or_insert(error),
+            }),
+        })?;
+        first_error.map_or(Ok(()), Err)
+    }
+
     pub fn remove_segments(&self) -> io::Result<()> {
         self.list_segments()?.iter().try_for_each(|(log, segment_id)| log.remove_segment(*segment_id))
     }
 
     fn list_logs(&self) -> io::Result<Vec<u64>> {
-        let names = ignore_not_found(self.0.file_system.list_directory(&self.0.path))?.unwrap_or_default();
+        let names =
+            ignore_not_found(self.directory.file_system.list_directory(&self.directory.path))?.unwrap_or_default();
         let mut indices: Vec<u64> = names.iter().filter_map(|name| name.parse().ok()).collect();
         indices.sort_unstable();
         Ok(indices)
@@ -52,7 +80,7 @@ impl Quarantine {
     fn list_segments(&self) -> io::Result<Vec<(SegmentDirectory, u64)>> {
         let mut segments = Vec::new();
         for index in self.list_logs()? {
-            let log = self.0.get_subdirectory(index.to_string());
+            let log = self.directory.get_subdirectory(index.to_string());
             segments.extend(log.list_segments()?.into_iter().map(|segment_id| (log.clone(), segment_id)));
         }
         Ok(segments)
@@ -71,7 +99,7 @@ impl DamagedLog {
     pub fn new(source: &SegmentDirectory, valid_ids: Vec<u64>, discarded_ids: Vec<u64>) -> io::Result<Self> {
         let quarantine = Quarantine::new(source.file_system.clone(), &source.path);
         let index = quarantine.list_logs()?.last().map_or(1, |index| index + 1);
-        Ok(Self { destination: quarantine.0.get_subdirectory(index.to_string()), valid_ids, discarded_ids })
+        Ok(Self { destination: quarantine.directory.get_subdirectory(index.to_string()), valid_ids, discarded_ids })
     }
 
     /// Copies the valid segments of `source`, and moves the discarded ones. After an error, another call continues.

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use crate::format::{FORMAT_VERSION, count_content_bytes, decode_header, decode_record, salvage_records};
+use crate::format::{count_content_bytes, decode_header, decode_record, salvage_records};
 use crate::quarantine::DamagedLog;
 use crate::segment_directory::SegmentDirectory;
 
@@ -11,8 +11,8 @@ use crate::segment_directory::SegmentDirectory;
 pub enum OpenError<E> {
     #[error(transparent)]
     Io(#[from] io::Error),
-    #[error("WAL segment {segment_id} has format version {version}, but this build reads version {FORMAT_VERSION}")]
-    UnsupportedVersion { segment_id: u64, version: u32 },
+    #[error("WAL segment {segment_id} has format version {version}, but this build reads version {expected_version}")]
+    UnsupportedVersion { segment_id: u64, version: u32, expected_version: u32 },
     #[error("WAL batch {sequence} has a valid checksum but cannot be restored: {error}")]
     Restore { sequence: u64, error: E },
 }
@@ -31,6 +31,16 @@ pub struct RecoveryReport {
     pub is_quarantined: bool,
 }
 
+impl RecoveryReport {
+    pub(crate) fn add(&mut self, other: Self) {
+        self.batch_count += other.batch_count;
+        self.restored_bytes += other.restored_bytes;
+        self.discarded_bytes += other.discarded_bytes;
+        self.unreadable_bytes += other.unreadable_bytes;
+        self.is_quarantined |= other.is_quarantined;
+    }
+}
+
 pub(crate) struct ValidPrefix {
     pub segment_ids: Vec<u64>,
     pub next_sequence: u64,
@@ -38,10 +48,12 @@ pub(crate) struct ValidPrefix {
     pub damaged_log: Option<DamagedLog>,
 }
 
-/// Passes each batch of the longest valid prefix to `restore_batch`, and deletes the segments of a torn write.
+/// Passes the segment id, sequence and payload of each record of the longest valid prefix to `restore_batch`, and deletes
+/// the segments of a torn write.
 pub(crate) fn recover_prefix<E>(
     directory: &SegmentDirectory,
-    mut restore_batch: impl FnMut(u64, &[u8]) -> Result<(), E>,
+    expected_version: u32,
+    mut restore_batch: impl FnMut(u64, u64, &[u8]) -> Result<(), OpenError<E>>,
 ) -> Result<(ValidPrefix, RecoveryReport), OpenError<E>> {
     let mut segment_ids = directory.list_segments()?;
     if let Some(&newest_id) = segment_ids.last() {
@@ -63,8 +75,8 @@ pub(crate) fn recover_prefix<E>(
         }
         let mut remaining = segment.bytes.as_slice();
         match decode_header(remaining, segment_id) {
-            Some((version, _)) if version != FORMAT_VERSION => {
-                return Err(OpenError::UnsupportedVersion { segment_id, version });
+            Some((version, _)) if version != expected_version => {
+                return Err(OpenError::UnsupportedVersion { segment_id, version, expected_version });
             }
             Some((_, records)) if index == valid_segment_count && segment_id == next_sequence => {
                 remaining = records;
@@ -72,8 +84,7 @@ pub(crate) fn recover_prefix<E>(
                 while Some(next_sequence) != next_segment_id
                     && let Some((payload, rest)) = decode_record(remaining, next_sequence)
                 {
-                    restore_batch(next_sequence, payload)
-                        .map_err(|error| OpenError::Restore { sequence: next_sequence, error })?;
+                    restore_batch(segment_id, next_sequence, payload)?;
                     report.batch_count += 1;
                     report.restored_bytes += payload.len() as u64;
                     next_sequence += 1;

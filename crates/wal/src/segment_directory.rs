@@ -36,6 +36,12 @@ impl SegmentDirectory {
         Ok(names.iter().filter_map(|name| name.strip_suffix(".wal")?.parse().ok()).collect())
     }
 
+    /// Returns the subdirectories in which each thread had a log of its own, with the thread's index.
+    pub fn list_thread_logs(&self) -> io::Result<Vec<(u16, Self)>> {
+        let names = self.file_system.list_directory(&self.path)?;
+        Ok(names.iter().filter_map(|name| Some((name.parse().ok()?, self.get_subdirectory(name)))).collect())
+    }
+
     pub fn open_segment(&self, segment_id: u64) -> io::Result<Box<dyn File>> {
         self.file_system.open_file(&self.get_segment_path(segment_id))
     }

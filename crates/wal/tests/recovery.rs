@@ -122,6 +122,6 @@ fn another_format_version_is_an_error_and_nothing_is_deleted() {
     fs::write(directory.path().join(format!("{:020}.wal", 1)), [fields, checksum.into()].concat()).unwrap();
     let error = Wal::open(Arc::new(RealFileSystem), directory.path(), SEGMENT_BYTES, |_, _| Ok::<_, Infallible>(()))
         .unwrap_err();
-    assert_eq!(error.to_string(), "WAL segment 1 has format version 9, but this build reads version 1");
+    assert_eq!(error.to_string(), "WAL segment 1 has format version 9, but this build reads version 2");
     assert_eq!(list_files(directory.path()).len(), 1);
 }

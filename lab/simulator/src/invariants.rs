@@ -153,8 +153,8 @@ impl ObservedRoom {
 #[derive(Debug, Default)]
 pub(crate) struct Invariants {
     pub rooms: BTreeMap<RoomId, ObservedRoom>,
-    /// For each node, its current boot and the chain hashes that its pending sync makes durable.
-    nodes: FxHashMap<NodeId, (MemberId, Vec<(RoomId, u64)>)>,
+    /// For each node, its current boot and the entries that await a sync.
+    nodes: FxHashMap<NodeId, (MemberId, Vec<PendingHash>)>,
     /// Set once any disk has lost synchronized data.
     pub has_damaged_disk: bool,
     /// Collected only if it is `Some`.
@@ -164,17 +164,20 @@ pub(crate) struct Invariants {
     pub violation: Option<String>,
 }
 
+/// The sequence of a batch, and the room and the chain hash of an entry that it makes durable.
+type PendingHash = (u64, RoomId, u64);
+
 impl Invariants {
-    /// Checks all replicas of `node` after a turn, in which it may have handed a batch to its disk.
-    pub fn check_node(&mut self, now_us: u64, member_id: MemberId, node: &Node, has_written_batch: bool) {
+    /// Checks all replicas of `node` after a turn, in which it may have handed the batch `wal_sequence` to its disk.
+    pub fn check_node(&mut self, now_us: u64, member_id: MemberId, node: &Node, wal_sequence: Option<u64>) {
         if self.nodes.get(&member_id.node_id).is_none_or(|(known_id, _)| *known_id != member_id) {
             // Opening a WAL makes all that it restores durable.
             self.nodes.insert(member_id.node_id, (member_id, Vec::new()));
-            self.record_write(member_id, node);
-            self.record_sync(member_id);
+            self.record_write(member_id, node, 0);
+            self.record_sync(member_id, 0);
         }
-        if has_written_batch {
-            self.record_write(member_id, node);
+        if let Some(sequence) = wal_sequence {
+            self.record_write(member_id, node, sequence);
         }
         for (room_id, room) in node.get_rooms() {
             if let Err(message) = self.check_replica(now_us, member_id, room_id, room.get_replica(), room.get_history())
@@ -208,24 +211,28 @@ impl Invariants {
         self.rooms.values().filter(|room| hash.is_some() && room.idempotency_hash == hash).count() > 1
     }
 
-    /// Notes that the pending sync of `member_id` has completed.
-    pub fn record_sync(&mut self, member_id: MemberId) {
+    /// Notes that the batches of `member_id` up to `sequence` are durable.
+    pub fn record_sync(&mut self, member_id: MemberId, sequence: u64) {
         let (_, pending_hashes) = self.nodes.get_mut(&member_id.node_id).expect("a turn precedes every sync");
-        for (room_id, hash) in pending_hashes.drain(..) {
+        for (_, room_id, hash) in pending_hashes.extract_if(.., |pending| pending.0 <= sequence) {
             let servers = self.rooms.entry(room_id).or_default().durable_servers.entry(hash).or_default();
             *servers |= 1 << member_id.node_id.server_id.0;
         }
     }
 
-    fn record_write(&mut self, member_id: MemberId, node: &Node) {
+    fn record_write(&mut self, member_id: MemberId, node: &Node, sequence: u64) {
         let server = member_id.node_id.server_id.0 as usize;
         let (_, pending_hashes) = self.nodes.get_mut(&member_id.node_id).expect("the node is registered");
         for (room_id, room) in node.get_rooms() {
             let (observed, log) = (self.rooms.entry(room_id).or_default(), room.get_replica().get_log());
             let hashes =
                 (log.get_tail_start().max(1)..=log.get_length()).rev().filter_map(|length| log.get_hash(length));
-            pending_hashes
-                .extend(hashes.take_while(|hash| !observed.is_durable_on(*hash, server)).map(|hash| (room_id, hash)));
+            for hash in hashes.take_while(|hash| !observed.is_durable_on(*hash, server)) {
+                if pending_hashes.iter().rev().any(|pending| (pending.1, pending.2) == (room_id, hash)) {
+                    break;
+                }
+                pending_hashes.push((sequence, room_id, hash));
+            }
         }
     }
 

@@ -20,6 +20,7 @@ mod server;
 mod simulation;
 mod trace;
 mod usage;
+mod wal_writer;
 
 pub use coverage::Coverage;
 pub use scenario_run::{RunOptions, RunOutcome, run_scenario};

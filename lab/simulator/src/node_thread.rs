@@ -1,20 +1,18 @@
-//! One running node with its sockets and WAL: the counterpart of a server's event loop and WAL writer.
+//! One running node with its sockets: the counterpart of a server's event loop.
 
 use std::collections::VecDeque;
-use std::io;
 use std::sync::Arc;
 
 use framelog_cluster::ApiRequest;
 use framelog_file_queue::FileJob;
-use framelog_fs::{FileSystem, MemoryFileSystem, UnreservedSpace, is_disk_full};
+use framelog_fs::{FileSystem, MemoryFileSystem, UnreservedSpace};
 use framelog_node::{Node, NodeConfig, Pacing};
 use framelog_protocol::{DatagramQueue, Member, prefetch};
-use framelog_wal::{FULL_DISK_RETRY_INTERVAL, Wal};
+use framelog_wal::{Batch, BatchGroup};
 use rustc_hash::FxHashMap;
 
 use crate::address::SocketKind;
 use crate::cpu::Work;
-use crate::disk::WAL_DIRECTORY;
 use crate::network::{ApiCaller, Datagram};
 
 const ARCHIVE_DIRECTORY: &str = "/replays";
@@ -54,19 +52,12 @@ impl Clone for NodeFiles {
     }
 }
 
-/// A batch that is written and not yet synchronized.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct PendingSync {
-    pub completion_us: u64,
-    sequence: u64,
-    release_sequence: u64,
-}
-
 pub(crate) struct NodeThread {
     pub node: Node,
     pub member: Member,
-    pub wal: Wal,
-    pub pending_sync: Option<PendingSync>,
+    pub submitted_batches: BatchGroup,
+    /// The newest durable batch of this boot, or 0.
+    pub synced_sequence: u64,
     pub file_system: MemoryFileSystem,
     /// The file job in progress, and when it completes.
     file_job: Option<(u64, FileJob)>,
@@ -82,29 +73,21 @@ pub(crate) struct NodeThread {
     peer_socket: SocketQueue,
     client_socket: SocketQueue,
     client_datagrams: DatagramQueue,
-    synced_sequence: Option<u64>,
+    /// The first batch of this boot.
+    first_sequence: Option<u64>,
+    has_unreported_sync: bool,
     batch: Vec<u8>,
 }
 
 impl NodeThread {
-    /// Starts a node from `files`. It panics if they cannot be opened, because no fault may have that effect.
-    pub fn start(config: NodeConfig, files: NodeFiles, segment_bytes: usize, local_us: u64) -> Self {
-        let member = config.local;
-        let mut node = Node::new(config, local_us);
-        let file_system = Arc::new(files.file_system.clone());
-        let (wal, report) = Wal::open(file_system, WAL_DIRECTORY.as_ref(), segment_bytes, |sequence, bytes| {
-            node.restore_batch(sequence, bytes)
-        })
-        .unwrap_or_else(|error| panic!("node {} cannot open its WAL: {error}", member.id.node_id));
-        tracing::info!(boot_id = format_args!("{:x}", member.id.boot_id.0), ?report, "started");
-        node.get_cluster()
-            .open_files(local_us, &files.file_system, ARCHIVE_DIRECTORY.as_ref())
-            .unwrap_or_else(|error| panic!("node {} cannot open its archive: {error}", member.id.node_id));
+    /// Returns a thread whose node is still to be restored.
+    pub fn new(config: NodeConfig, files: NodeFiles, local_us: u64) -> Self {
+        tracing::info!(boot_id = format_args!("{:x}", config.local.id.boot_id.0), "started");
         Self {
-            node,
-            member,
-            wal,
-            pending_sync: None,
+            member: config.local,
+            node: Node::new(config, local_us),
+            submitted_batches: BatchGroup::default(),
+            synced_sequence: 0,
             file_system: files.file_system,
             file_job: None,
             wake_us: 0,
@@ -116,9 +99,16 @@ impl NodeThread {
             peer_socket: SocketQueue::default(),
             client_socket: SocketQueue::default(),
             client_datagrams: DatagramQueue::default(),
-            synced_sequence: None,
+            first_sequence: None,
+            has_unreported_sync: false,
             batch: Vec::new(),
         }
+    }
+
+    /// Panics if the archive cannot be opened, because no fault may have that effect.
+    pub fn open_archive(&mut self, local_us: u64) {
+        (self.node.get_cluster().open_files(local_us, &self.file_system, ARCHIVE_DIRECTORY.as_ref()))
+            .unwrap_or_else(|error| panic!("node {} cannot open its archive: {error}", self.member.id.node_id));
     }
 
     pub fn into_files(self) -> NodeFiles {
@@ -157,8 +147,8 @@ impl NodeThread {
         for (request_id, request) in self.api_requests.drain(..) {
             self.node.handle_api_request(local_us, request_id, request);
         }
-        if let Some(sequence) = self.synced_sequence.take() {
-            self.node.handle_wal_synced(local_us, sequence);
+        if std::mem::take(&mut self.has_unreported_sync) {
+            self.node.handle_wal_synced(local_us, self.synced_sequence);
         }
         let space = self.file_system.get_disk_space("/".as_ref()).expect("the root exists");
         self.node.set_disk_space(space);
@@ -166,38 +156,23 @@ impl NodeThread {
         !self.client_socket.datagrams.is_empty()
     }
 
-    /// If the disk is idle, writes the node's open batch, whose sync then completes at `get_completion_us()`.
-    /// Returns the size of the batch.
-    pub fn write_batch(&mut self, get_completion_us: impl FnOnce() -> u64) -> io::Result<Option<usize>> {
-        if self.pending_sync.is_some() {
-            return Ok(None);
+    /// Submits the node's open batch to the WAL writer, and returns its sequence and its size.
+    pub fn submit_batch(&mut self) -> Option<(u64, usize)> {
+        if self.submitted_batches.is_full() {
+            return None;
         }
-        self.batch.clear();
-        let Some(sequence) = self.node.poll_wal_batch(&mut self.batch) else { return Ok(None) };
-        let release_sequence = self.node.get_wal_release_sequence();
-        self.wal
-            .append(sequence, &self.batch)
-            .or_else(|error| if is_disk_full(&error) { Ok(()) } else { Err(error) })?;
-        self.pending_sync = Some(PendingSync { completion_us: get_completion_us(), sequence, release_sequence });
-        Ok(Some(self.batch.len()))
+        let (sequence, thread_index) =
+            (self.node.poll_wal_batch(&mut self.batch)?, self.member.id.node_id.thread_index);
+        self.submitted_batches.push(Batch { thread_index, sequence, bytes: &self.batch });
+        self.first_sequence.get_or_insert(sequence);
+        Some((sequence, self.batch.len()))
     }
 
-    /// Returns false if the disk is full. The batch is then written again later.
-    pub fn complete_sync(&mut self) -> io::Result<bool> {
-        let sync = self.pending_sync.take().expect("a sync is pending");
-        let is_withdrawn = self.wal.get_next_sequence() == sync.sequence;
-        let append_result = if is_withdrawn { self.wal.append(sync.sequence, &self.batch) } else { Ok(()) };
-        match append_result.and_then(|()| self.wal.sync()) {
-            Err(error) if is_disk_full(&error) => {
-                let completion_us = sync.completion_us + FULL_DISK_RETRY_INTERVAL.as_micros() as u64;
-                self.pending_sync = Some(PendingSync { completion_us, ..sync });
-                return Ok(false);
-            }
-            result => result?,
+    /// Notes that the thread's batches up to `sequence` are durable.
+    pub fn handle_sync(&mut self, now_us: u64, sequence: u64) {
+        if sequence > self.synced_sequence && self.first_sequence.is_some_and(|first| sequence >= first) {
+            (self.synced_sequence, self.has_unreported_sync, self.wake_us) = (sequence, true, self.wake_us.min(now_us));
         }
-        self.synced_sequence = Some(sync.sequence);
-        self.wake_us = self.wake_us.min(sync.completion_us);
-        self.wal.release(sync.release_sequence).map(|()| true)
     }
 
     /// Starts the node's next file job, and wakes the thread when the job in progress completes.

@@ -22,11 +22,11 @@ fn start_match() -> (LocalCluster, LiveMatch) {
 }
 
 fn get_segment_path(cluster: &LocalCluster, index: usize) -> PathBuf {
-    cluster.get_data_directory(index).join("wal/0").join(FIRST_SEGMENT_NAME)
+    cluster.get_data_directory(index).join("wal").join(FIRST_SEGMENT_NAME)
 }
 
 fn get_quarantined_path(cluster: &LocalCluster, index: usize) -> PathBuf {
-    cluster.get_data_directory(index).join("wal/0/quarantine/1").join(FIRST_SEGMENT_NAME)
+    cluster.get_data_directory(index).join("wal/quarantine/1").join(FIRST_SEGMENT_NAME)
 }
 
 /// Returns the segment's new content.

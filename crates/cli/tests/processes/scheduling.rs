@@ -20,12 +20,14 @@ fn start_cluster(thread_count: u16, cpus: &[usize]) -> LocalCluster {
 }
 
 #[test]
-fn a_server_with_one_core_per_thread_pins_each_event_loop_with_its_wal_writer() {
+fn a_server_with_one_core_per_thread_pins_each_event_loop_but_not_their_wal_writer() {
     let cpus = &get_allowed_cpus().unwrap()[..2];
     let cluster = start_cluster(2, cpus);
-    for (thread_name, cpu) in [("node-0", cpus[0]), ("wal-0", cpus[0]), ("node-1", cpus[1]), ("wal-1", cpus[1])] {
+    for (thread_name, cpu) in [("node-0", cpus[0]), ("node-1", cpus[1])] {
         assert_eq!(read_thread_status(cluster.get_pid(0).unwrap(), thread_name, "Cpus_allowed_list"), cpu.to_string());
     }
+    let cpu_list = read_thread_status(cluster.get_pid(0).unwrap(), "wal", "Cpus_allowed_list");
+    assert!(cpu_list.contains([',', '-']), "the WAL writer may use only core {cpu_list}");
 }
 
 #[test]

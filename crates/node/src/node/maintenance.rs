@@ -180,7 +180,7 @@ impl Node {
     }
 
     /// Writes about `budget_bytes` of a room's state again. Returns whether that completed it and moved its base.
-    fn rewrite_room(&mut self, room_id: RoomId, budget_bytes: usize) -> bool {
+    pub(super) fn rewrite_room(&mut self, room_id: RoomId, budget_bytes: usize) -> bool {
         let now_us = self.context.now_us;
         let host = &mut self.context.get_host(room_id);
         let (base_sequence, new_sequence) = if let Some(slot) = self.rooms.tombstones.get_mut(&room_id) {

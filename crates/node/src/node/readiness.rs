@@ -96,9 +96,7 @@ impl Node {
             *skip_count = (*skip_count + MAX_REQUEST_COUNT) % unconfirmed_count;
         } else if !self.cluster.is_catching_up() && !self.rooms.iter().any(|slot| self.is_awaiting_copy(slot, local_id))
         {
-            let wal = &self.context.wal;
-            let wal_sequence = wal.get_open_sequence() - u64::from(wal.get_backlog_bytes() == 0);
-            self.readiness = Readiness::Confirmed { wal_sequence };
+            self.readiness = Readiness::Confirmed { wal_sequence: self.context.wal.get_newest_sequence() };
         }
     }
 

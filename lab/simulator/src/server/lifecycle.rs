@@ -21,6 +21,7 @@ use crate::network::{Endpoint, Network};
 use crate::node_thread::{NodeFiles, NodeThread};
 use crate::trace::set_trace_context;
 use crate::usage::ServerUsage;
+use crate::wal_writer::WalWriter;
 
 impl Server {
     /// Returns a server whose process is not yet started.
@@ -35,6 +36,7 @@ impl Server {
         Self {
             index,
             threads: Vec::new(),
+            wal_writer: None,
             files: vec![NodeFiles::default(); thread_count],
             exit: None,
             has_had_empty_disk: false,
@@ -114,11 +116,10 @@ impl Server {
     pub fn move_origin(&mut self, origin_us: u64) {
         self.clock.move_origin(origin_us);
         self.runnable_us = 0;
-        for thread in &mut self.threads {
-            let sync_us = thread.pending_sync.as_mut().map(|sync| &mut sync.completion_us);
-            for time_us in [&mut thread.wake_us, &mut thread.busy_until_us].into_iter().chain(sync_us) {
-                *time_us = time_us.saturating_sub(origin_us);
-            }
+        let sync_us = self.wal_writer.as_mut().and_then(|writer| writer.completion_us.as_mut());
+        let times_us = self.threads.iter_mut().flat_map(|thread| [&mut thread.wake_us, &mut thread.busy_until_us]);
+        for time_us in times_us.chain(sync_us) {
+            *time_us = time_us.saturating_sub(origin_us);
         }
         self.next_event_us = self.find_next_event().0;
     }
@@ -157,7 +158,7 @@ impl Server {
     pub(super) fn stop_process(&mut self) {
         self.coverage = self.get_coverage();
         self.files.extend(self.threads.drain(..).map(NodeThread::into_files));
-        (self.pause, self.is_draining) = (None, false);
+        (self.wal_writer, self.pause, self.is_draining) = (None, None, false);
     }
 
     fn start_process(&mut self, network: &Network, now_us: u64) {
@@ -175,8 +176,10 @@ impl Server {
             let config = self.create_node_config(network, thread_index);
             set_trace_context(now_us, Some(config.local.id.node_id));
             files.file_system.set_write_errno(None);
-            self.threads.push(NodeThread::start(config, files, self.settings.segment_bytes, local_us));
+            self.threads.push(NodeThread::new(config, files, local_us));
         }
+        self.wal_writer = Some(WalWriter::open(&mut self.threads, self.settings.segment_bytes));
+        self.threads.iter_mut().for_each(|thread| thread.open_archive(local_us));
         self.threads.iter().for_each(|thread| thread.file_system.set_write_errno(disk_errno));
         let has_member_list = |thread: &mut NodeThread| thread.node.get_cluster().iter_known_members().count() > 1;
         self.is_unaware_of_cluster |= self.has_had_empty_disk && !self.threads.iter_mut().any(has_member_list);

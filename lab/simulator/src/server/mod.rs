@@ -21,6 +21,7 @@ use crate::network::{Datagram, Endpoint, Envelope, Message, Network};
 use crate::node_thread::{NodeFiles, NodeThread};
 use crate::trace::set_trace_context;
 use crate::usage::ServerUsage;
+use crate::wal_writer::WalWriter;
 
 /// The sync latency of a scenario without `fsync_ms`.
 const DEFAULT_FSYNC_US: u64 = 200;
@@ -80,6 +81,7 @@ pub(crate) struct Server {
     pub index: usize,
     /// Empty while the process is down.
     pub threads: Vec<NodeThread>,
+    wal_writer: Option<WalWriter>,
     /// The files of each thread while the process is down.
     pub files: Vec<NodeFiles>,
     pub exit: Option<Exit>,
@@ -174,7 +176,7 @@ impl Server {
             } else {
                 set_trace_context(time_us, Some(self.threads[thread].member.id.node_id));
                 let result = match is_sync {
-                    true => self.complete_sync(thread, invariants.as_deref_mut()),
+                    true => self.complete_sync(network, time_us, invariants.as_deref_mut()),
                     false => self.run_turn(network, time_us, thread, invariants.as_deref_mut()),
                 };
                 if let Err(reason) = result {
@@ -189,12 +191,10 @@ impl Server {
 
     /// Returns the time and the thread of the next turn or completed sync, and whether it is a sync.
     fn find_next_event(&self) -> (u64, usize, bool) {
-        let mut next_event = (u64::MAX, 0, false);
+        // The kernel completes a sync even while the process is stopped.
+        let sync_us = self.wal_writer.as_ref().and_then(|writer| writer.completion_us);
+        let mut next_event = (sync_us.unwrap_or(u64::MAX), 0, sync_us.is_some());
         for (index, thread) in self.threads.iter().enumerate() {
-            // The kernel completes a sync even while the process is stopped.
-            if let Some(sync) = thread.pending_sync.filter(|sync| sync.completion_us < next_event.0) {
-                next_event = (sync.completion_us, index, true);
-            }
             let turn_us = thread.wake_us.max(thread.busy_until_us).max(self.runnable_us);
             if self.pause.is_none() && !thread.has_left && turn_us < next_event.0 {
                 next_event = (turn_us, index, false);
@@ -244,20 +244,32 @@ impl Server {
         self.usage.overflow_count += u64::from(!is_queued);
     }
 
-    fn complete_sync(&mut self, thread_index: usize, invariants: Option<&mut Invariants>) -> Result<(), String> {
-        let thread = &mut self.threads[thread_index];
-        let segment_count = thread.wal.get_segment_count();
-        let is_durable = thread.complete_sync().map_err(|error| format!("cannot synchronize the WAL: {error}"))?;
-        if !is_durable {
+    fn start_sync(&mut self, network: &Network, now_us: u64) -> Result<(), String> {
+        let writer = self.wal_writer.as_mut().expect("the process runs");
+        (writer.start_sync(&mut self.threads, || now_us + self.link.sample_sync_us(network)))
+            .map_err(|error| format!("cannot write to the WAL: {error}"))
+    }
+
+    fn complete_sync(
+        &mut self,
+        network: &Network,
+        now_us: u64,
+        invariants: Option<&mut Invariants>,
+    ) -> Result<(), String> {
+        let writer = self.wal_writer.as_mut().expect("the process runs");
+        let segment_count = writer.get_segment_count();
+        if !writer.complete_sync(&mut self.threads).map_err(|error| format!("cannot synchronize the WAL: {error}"))? {
             self.coverage.add_count("disk.full_retries", 1);
             return Ok(());
         }
         self.coverage
-            .add_count("disk.released_segments", segment_count.saturating_sub(thread.wal.get_segment_count()) as u64);
+            .add_count("disk.released_segments", segment_count.saturating_sub(writer.get_segment_count()) as u64);
         if let Some(invariants) = invariants {
-            invariants.record_sync(thread.member.id);
+            for thread in self.threads.iter().filter(|thread| thread.synced_sequence > 0) {
+                invariants.record_sync(thread.member.id, thread.synced_sequence);
+            }
         }
-        Ok(())
+        if self.pause.is_some() { Ok(()) } else { self.start_sync(network, now_us) }
     }
 
     /// Runs one turn of a node's event loop. An error ends the process.
@@ -269,7 +281,7 @@ impl Server {
         invariants: Option<&mut Invariants>,
     ) -> Result<(), String> {
         let local_us = self.clock.get_local_time_us(now_us);
-        let (thread, link) = (&mut self.threads[thread_index], &mut self.link);
+        let thread = &mut self.threads[thread_index];
         let mut work = Work::default();
         thread.complete_file_job(now_us);
         let has_backlog = thread.handle_input(local_us, &mut work);
@@ -278,12 +290,15 @@ impl Server {
             thread.has_left = true;
         }
         let handled_us = now_us + work.get_cost_us();
-        let batch_bytes = thread.write_batch(|| handled_us + link.sample_sync_us(network));
+        let batch = thread.submit_batch();
         if let Some(invariants) = invariants {
-            invariants.check_node(now_us, thread.member.id, &thread.node, matches!(batch_bytes, Ok(Some(_))));
+            invariants.check_node(now_us, thread.member.id, &thread.node, batch.map(|(sequence, _)| sequence));
         }
-        if let Some(batch_bytes) = batch_bytes.map_err(|error| format!("cannot write to the WAL: {error}"))? {
-            work.wal_batch_count += 1;
+        let is_disk_idle = self.wal_writer.as_ref().is_some_and(|writer| writer.completion_us.is_none());
+        self.start_sync(network, handled_us)?;
+        let (thread, link) = (&mut self.threads[thread_index], &mut self.link);
+        if let Some((_, batch_bytes)) = batch {
+            work.wal_batch_count += u64::from(is_disk_idle);
             work.byte_count += batch_bytes as u64;
             self.usage.wal_byte_count += batch_bytes as u64;
         }

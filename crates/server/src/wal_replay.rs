@@ -1,0 +1,110 @@
+//! Reads the WAL once, and passes each batch to the thread that restores its node.
+
+use std::collections::btree_map::{BTreeMap, Entry};
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use framelog_node::Node;
+use framelog_wal::{Batch, DEFAULT_SEGMENT_BYTES, SharedWal};
+
+use crate::startup::ServerContext;
+
+/// The batches in one message. A message for each batch would cost a wake-up each.
+const MESSAGE_BATCH_COUNT: usize = 256;
+const QUEUED_MESSAGE_COUNT: usize = 4;
+
+pub(crate) enum ReplayMessage {
+    /// Each with its sequence.
+    Batches(Vec<(u64, Vec<u8>)>),
+    End {
+        has_quarantine: bool,
+    },
+}
+
+pub(crate) fn create_replay_channel() -> (SyncSender<ReplayMessage>, Receiver<ReplayMessage>) {
+    sync_channel(QUEUED_MESSAGE_COUNT)
+}
+
+/// Passes a thread's batches to its `node`. Returns false if the reader has failed, which reports its own error.
+pub(crate) fn restore_node(node: &mut Node, messages: Receiver<ReplayMessage>) -> Result<bool> {
+    for message in messages {
+        match message {
+            ReplayMessage::Batches(batches) => batches.iter().try_for_each(|(sequence, bytes)| {
+                node.restore_batch(*sequence, bytes)
+                    .with_context(|| format!("WAL batch {sequence} has a valid checksum but cannot be restored"))
+            })?,
+            ReplayMessage::End { has_quarantine } => {
+                if has_quarantine {
+                    node.keep_unknown_history_files();
+                }
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
+}
+
+/// Opens the WAL, and sends the batches of each running thread to its element of `threads`.
+pub(crate) fn replay_wal(context: &ServerContext, threads: Vec<SyncSender<ReplayMessage>>) -> Result<SharedWal> {
+    let (directory, start) = (&context.data_directory, Instant::now());
+    let (mut messages, mut removed_nodes) = (vec![Vec::new(); threads.len()], BTreeMap::new());
+    // This fails only if the thread has ended, which reports its own error.
+    let send_batches = |index: usize, batches| _ = threads[index].send(ReplayMessage::Batches(batches));
+    let restore_batch = |Batch { thread_index, sequence, bytes }: Batch| -> Result<()> {
+        let Some(batches) = messages.get_mut(usize::from(thread_index)) else {
+            let node = match removed_nodes.entry(thread_index) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => entry.insert(context.create_node(thread_index)?),
+            };
+            return Ok(node.restore_batch(sequence, bytes)?);
+        };
+        batches.push((sequence, bytes.to_vec()));
+        if batches.len() == MESSAGE_BATCH_COUNT {
+            send_batches(thread_index.into(), std::mem::take(batches));
+        }
+        Ok(())
+    };
+    let path = directory.get_wal_path();
+    let (mut wal, report) = SharedWal::open(directory.get_file_system(), &path, DEFAULT_SEGMENT_BYTES, restore_batch)
+        .with_context(|| format!("cannot open the WAL in {}", path.display()))?;
+    messages.into_iter().enumerate().for_each(|(index, batches)| send_batches(index, batches));
+    let duration_ms = start.elapsed().as_millis() as u64;
+    tracing::info!(
+        batch_count = report.batch_count,
+        byte_count = report.restored_bytes,
+        duration_ms,
+        "replayed the WAL"
+    );
+    if report.discarded_bytes > 0 || report.is_quarantined {
+        tracing::warn!(
+            byte_count = report.discarded_bytes,
+            unreadable_bytes = report.unreadable_bytes,
+            "discarded the WAL from a torn or corrupt record on; peers restore it"
+        );
+    }
+    for (thread_index, node) in removed_nodes {
+        wal.set_snapshot(thread_index, retire_thread(context, thread_index, node)?);
+    }
+    let quarantines = directory.list_quarantines()?;
+    let has_quarantine =
+        report.is_quarantined || quarantines.iter().any(|quarantine| quarantine.count_bytes().ok() != Some(0));
+    threads.iter().for_each(|thread| _ = thread.send(ReplayMessage::End { has_quarantine }));
+    Ok(wal)
+}
+
+/// Refuses to drop a thread that may hold the only copy of a live room. Otherwise it moves the thread's replays to a
+/// running one, and returns a batch with its tombstones.
+fn retire_thread(context: &ServerContext, thread_index: u16, mut node: Node) -> Result<Vec<u8>> {
+    let (thread_count, directory) = (context.config.thread_count, &context.data_directory);
+    let snapshot = node.create_wal_snapshot(context.clock.get_time_us());
+    let room_count = node.get_metrics().live_replica_count;
+    ensure!(
+        room_count == 0,
+        "--threads is {thread_count}, but {} holds {room_count} live rooms of thread {thread_index}: start with \
+         the earlier thread count and stop with SIGTERM, which moves them to other servers",
+        directory.get_wal_path().display()
+    );
+    directory.move_replays(thread_index, thread_index % thread_count)?;
+    Ok(snapshot)
+}
