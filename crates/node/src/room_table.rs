@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use framelog_protocol::{RoomId, prefetch};
+use framelog_protocol::RoomId;
 use framelog_replication::{Replica, RoomState, Tombstone};
 use framelog_room::{CONNECTION_SERIAL_BITS, Room, Stage, StageSet};
 use rustc_hash::FxHashMap;
@@ -18,6 +18,7 @@ const TOMBSTONE_LIFETIME_US: u64 = 1_800_000_000;
 
 pub(crate) type SlotIndex = u32;
 
+#[repr(C, align(64))] // Puts `room_id` in the first cache line of the room.
 pub(crate) struct Slot {
     pub room_id: RoomId,
     pub room: Room,
@@ -61,12 +62,6 @@ impl RoomTable {
     #[inline]
     pub fn get_slot(&mut self, index: SlotIndex) -> Option<&mut Slot> {
         self.slots.get_mut(index as usize)?.as_deref_mut()
-    }
-
-    /// Starts to load the room in slot `index` into the cache, without reading it.
-    #[inline]
-    pub fn prefetch_slot(&self, index: SlotIndex) {
-        self.slots.get(index as usize).into_iter().flatten().for_each(|slot| prefetch(slot.as_ref()));
     }
 
     #[inline]
@@ -155,7 +150,7 @@ impl RoomTable {
     }
 
     /// Calls `update` on the room in slot `index`, if there is one, and schedules what the room then waits for.
-    #[inline]
+    #[inline(always)]
     pub fn update_room(
         &mut self,
         index: SlotIndex,
@@ -176,16 +171,6 @@ impl RoomTable {
         }
         if scheduler.is_background(index) && is_serving_clients(context.now_us, room) {
             scheduler.set_background(index, false);
-        }
-    }
-
-    /// Starts to load the rooms that are next in the queue of `stage`.
-    #[inline]
-    pub fn prefetch_queued_rooms(&self, stage: Stage) {
-        let queue = self.scheduler.get_queue(stage);
-        queue.get(3).into_iter().for_each(|index| self.prefetch_slot(*index));
-        if let Some(room) = queue.get(1).and_then(|index| self.get_room(*index)) {
-            if stage == Stage::Deliver { room.prefetch_players() } else { room.prefetch_state() }
         }
     }
 }

@@ -1,9 +1,9 @@
 //! Which stages are due in which rooms. It is apart from the rooms, so that scheduling loads none into the cache.
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use framelog_room::{Stage, StageSet};
+use smallvec::SmallVec;
 
 use crate::room_table::SlotIndex;
 
@@ -12,7 +12,7 @@ use crate::room_table::SlotIndex;
 struct Wakeup {
     /// The room's latest deadline.
     deadline_us: u64,
-    /// The earliest time for which the timer heap holds this room. It is at most `deadline_us`.
+    /// The earliest time for which `timers` holds this room. It is at most `deadline_us`.
     timer_us: u64,
     queued_stages: StageSet,
     is_waiting_for_sync: bool,
@@ -41,8 +41,8 @@ pub(crate) struct Scheduler {
     wakeups: Vec<Wakeup>,
     /// For each [`Stage`], the rooms in which it is due, longest waiting first.
     queues: [VecDeque<SlotIndex>; Stage::ALL.len()],
-    /// Entries that a room has outlived stay until they fire, and then do nothing.
-    timers: BinaryHeap<Reverse<(u64, SlotIndex)>>,
+    /// The rooms of each time, which those of one tick phase share. An entry that its room has outlived does nothing.
+    timers: BTreeMap<u64, SmallVec<[SlotIndex; 4]>>,
     waiting_for_sync: Vec<SlotIndex>,
     /// The background rooms that are due, longest waiting first.
     deferred: VecDeque<SlotIndex>,
@@ -98,31 +98,37 @@ impl Scheduler {
         wakeup.deadline_us = deadline_us;
         if deadline_us < wakeup.timer_us {
             wakeup.timer_us = deadline_us;
-            self.timers.push(Reverse((deadline_us, index)));
+            self.timers.entry(deadline_us).or_default().push(index);
         }
     }
 
     pub fn fire_timers(&mut self, now_us: u64) {
-        while let Some(&Reverse((timer_us, index))) = self.timers.peek().filter(|timer| timer.0.0 <= now_us) {
-            self.timers.pop();
-            let wakeup = self.wakeups[index as usize];
-            if wakeup.timer_us == timer_us {
-                self.wakeups[index as usize].timer_us = u64::MAX;
-                // A frame that closed early has moved the deadline on, and the room has nothing to do yet.
-                if wakeup.deadline_us > now_us {
-                    self.set_deadline(index, wakeup.deadline_us);
-                } else if wakeup.is_background {
-                    self.defer_wakeup(index);
-                } else {
-                    self.queue_stages(index, Stage::Timeout);
-                }
-            }
+        while let Some(entry) = self.timers.first_entry().filter(|entry| *entry.key() <= now_us) {
+            let (timer_us, mut indices) = entry.remove_entry();
+            indices.sort_unstable();
+            indices.iter().for_each(|index| self.fire_timer(now_us, timer_us, *index));
+        }
+    }
+
+    fn fire_timer(&mut self, now_us: u64, timer_us: u64, index: SlotIndex) {
+        let wakeup = self.wakeups[index as usize];
+        if wakeup.timer_us != timer_us {
+            return;
+        }
+        self.wakeups[index as usize].timer_us = u64::MAX;
+        // A frame that closed early has moved the deadline on, and the room has nothing to do yet.
+        if wakeup.deadline_us > now_us {
+            self.set_deadline(index, wakeup.deadline_us);
+        } else if wakeup.is_background {
+            self.defer_wakeup(index);
+        } else {
+            self.queue_stages(index, Stage::Timeout);
         }
     }
 
     pub fn get_next_deadline_us(&self) -> u64 {
         let is_idle = self.queues.iter().all(VecDeque::is_empty);
-        if is_idle { self.timers.peek().map_or(u64::MAX, |timer| timer.0.0) } else { 0 }
+        if is_idle { self.timers.first_key_value().map_or(u64::MAX, |(timer_us, _)| *timer_us) } else { 0 }
     }
 
     #[inline]

@@ -104,6 +104,22 @@ pub struct FrameDelta<'a> {
     pub changed_inputs: &'a [u8],
 }
 
+impl<'a> FrameDelta<'a> {
+    /// Returns `None` if `payload` is another entry than a frame: only a frame's header is odd.
+    #[inline]
+    pub(crate) fn decode(payload: &'a [u8]) -> Option<Result<Self, DecodeError>> {
+        (payload.first()? & 1 == 1).then(|| {
+            let reader = &mut Reader::new(payload);
+            let header: u32 = reader.read_varint()?;
+            Ok(Self {
+                kinds: if header & 2 == 0 { None } else { Some(SlotKinds(reader.read_varint()?)) },
+                changed_seats: SeatSet(u16::try_from(header >> 2).map_err(|_| DecodeError::Invalid("changed seats"))?),
+                changed_inputs: reader.read_remaining(),
+            })
+        })
+    }
+}
+
 /// A frame for which the players' state checksums differ.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub struct Desync {
@@ -233,16 +249,19 @@ impl<'a> Entry<'a> {
 
     #[inline]
     pub fn decode(payload: &'a [u8]) -> Result<Self, DecodeError> {
+        match FrameDelta::decode(payload) {
+            Some(delta) => delta.map(Self::Frame),
+            None => Self::decode_event(payload),
+        }
+    }
+
+    /// Decodes an entry that is not a frame.
+    fn decode_event(payload: &[u8]) -> Result<Self, DecodeError> {
         if payload.first().is_none_or(|tag| *tag == INTERNAL_ENTRY_TAG) {
             return Ok(Self::Internal);
         }
         let reader = &mut Reader::new(payload);
         let entry = match reader.read_varint::<u32>()? {
-            header if header & 1 == 1 => Self::Frame(FrameDelta {
-                kinds: if header & 2 == 0 { None } else { Some(SlotKinds(reader.read_varint()?)) },
-                changed_seats: SeatSet(u16::try_from(header >> 2).map_err(|_| DecodeError::Invalid("changed seats"))?),
-                changed_inputs: reader.read_remaining(),
-            }),
             CREATED => Self::Created(Creation::decode(reader)?),
             CLAIMED => Self::Claimed { seats: SeatSet(reader.read_u16()?), session_id: SessionId(reader.read_u64()?) },
             STARTED => Self::Started,

@@ -3,6 +3,7 @@
 mod snapshot;
 
 use arrayvec::ArrayVec;
+use smallvec::{SmallVec, smallvec};
 
 use crate::input_difference::{apply_difference, get_difference_size, write_difference};
 use crate::{
@@ -67,59 +68,87 @@ impl SeatState {
 
 /// The state of a room after `get_length()` entries.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[repr(C)] // Keeps what a frame changes together.
 pub struct History {
     length: u32,
-    hash: u64,
-    /// The chain hash up to and including the `Ended` entry.
-    end_hash: Option<u64>,
     frame_count: u32,
+    hash: u64,
     phase: Phase,
-    /// Present from the `Stopped` entry until the `Ended` entry.
-    stop_reason: Option<EndReason>,
     /// The slot kinds of the newest frame.
     kinds: SlotKinds,
-    /// Each seat's latest input, `input_bytes` each.
-    inputs: Box<[u8]>,
-    creation: Creation,
-    seats: Vec<SeatState>,
-    superseded_sessions: Vec<(SeatSet, SessionId)>,
-    desync: Option<Desync>,
+    /// Present from the `Stopped` entry until the `Ended` entry.
+    stop_reason: Option<EndReason>,
     /// Not part of a snapshot, because clients get no entry after the end.
     finished_seats: SeatSet,
+    /// A copy of the creation's.
+    settings: RoomSettings,
+    /// Each seat's latest input, `input_bytes` each.
+    inputs: SmallVec<[u8; 32]>,
+    seats: SmallVec<[SeatState; 4]>,
+    cold: Box<ColdState>,
+}
+
+/// What neither a frame nor a seated player's message reads.
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct ColdState {
+    creation: Creation,
+    superseded_sessions: Vec<(SeatSet, SessionId)>,
+    desync: Option<Desync>,
+    /// The chain hash up to and including the `Ended` entry.
+    end_hash: Option<u64>,
 }
 
 impl History {
+    /// The size of the prefix of this type that a frame with every seat's input touches.
+    #[doc(hidden)]
+    pub const FRAME_STATE_BYTES: usize = std::mem::offset_of!(Self, seats);
+
     /// Returns the history of a log whose only entry has `payload`.
     pub fn from_first_entry(payload: &[u8]) -> Result<Self, DecodeError> {
         let Entry::Created(creation) = Entry::decode(payload)? else {
             return Err(DecodeError::Invalid("first entry"));
         };
-        let RoomSettings { seat_count, input_bytes, .. } = creation.settings;
-        Ok(Self {
+        Ok(Self::from_creation(creation, extend_chain_hash(INITIAL_CHAIN_HASH, payload)))
+    }
+
+    fn from_creation(creation: Creation, hash: u64) -> Self {
+        let settings = creation.settings;
+        Self {
             length: 1,
-            hash: extend_chain_hash(INITIAL_CHAIN_HASH, payload),
-            end_hash: None,
             frame_count: 0,
+            hash,
             phase: Phase::Waiting,
-            stop_reason: None,
             kinds: SlotKinds::default(),
-            inputs: vec![0; seat_count * input_bytes].into(),
-            creation,
-            seats: vec![SeatState::default(); seat_count],
-            superseded_sessions: Vec::new(),
-            desync: None,
+            stop_reason: None,
             finished_seats: SeatSet::EMPTY,
-        })
+            settings,
+            inputs: smallvec![0; settings.seat_count * settings.input_bytes],
+            seats: smallvec![SeatState::default(); settings.seat_count],
+            cold: Box::new(ColdState { creation, superseded_sessions: Vec::new(), desync: None, end_hash: None }),
+        }
     }
 
     /// Applies the next entry and returns it. After an error the history is unchanged.
     #[inline]
     pub fn apply<'a>(&mut self, payload: &'a [u8]) -> Result<Entry<'a>, DecodeError> {
-        let entry = Entry::decode(payload)?;
         let length = self.length.checked_add(1).ok_or(DecodeError::Invalid("log length"))?;
+        let entry = match FrameDelta::decode(payload).transpose()? {
+            Some(delta) if self.phase == Phase::Running && self.stop_reason.is_none() => {
+                self.apply_frame(&delta)?;
+                Entry::Frame(delta)
+            }
+            _ => self.apply_event(payload)?,
+        };
+        self.length = length;
+        self.hash = extend_chain_hash(self.hash, payload);
+        Ok(entry)
+    }
+
+    #[cold]
+    fn apply_event<'a>(&mut self, payload: &'a [u8]) -> Result<Entry<'a>, DecodeError> {
+        let entry = Entry::decode(payload)?;
         match (&entry, self.phase) {
             (Entry::Internal, _) => {}
-            (Entry::Frame(delta), Phase::Running) if self.stop_reason.is_none() => self.apply_frame(delta)?,
             (&Entry::Stopped(reason), Phase::Running) if self.stop_reason.is_none() => self.stop_reason = Some(reason),
             (Entry::Started, Phase::Waiting) => self.phase = Phase::Running,
             (&Entry::Finished { seats }, Phase::Ended(_)) => self.finished_seats.0 |= seats.0,
@@ -130,20 +159,18 @@ impl History {
             (&Entry::Claimed { seats, session_id }, _) => self.apply_claim(seats, session_id)?,
             (&Entry::Left { seats }, _) => self.set_status(seats, SeatStatus::Left)?,
             (&Entry::Expired { seats }, _) => self.set_status(seats, SeatStatus::Expired)?,
-            (&Entry::Desync(desync), _) => self.desync.get_or_insert(desync).minority.0 |= desync.minority.0,
+            (&Entry::Desync(desync), _) => self.cold.desync.get_or_insert(desync).minority.0 |= desync.minority.0,
             (&Entry::Ended(end), _) => {
                 (self.phase, self.stop_reason) = (Phase::Ended(end), None);
-                self.end_hash = Some(extend_chain_hash(self.hash, payload));
+                self.cold.end_hash = Some(extend_chain_hash(self.hash, payload));
             }
         }
-        self.length = length;
-        self.hash = extend_chain_hash(self.hash, payload);
         Ok(entry)
     }
 
     #[inline]
     fn apply_frame(&mut self, delta: &FrameDelta) -> Result<(), DecodeError> {
-        let RoomSettings { seat_count, input_bytes, .. } = self.creation.settings;
+        let RoomSettings { seat_count, input_bytes, .. } = self.settings;
         let whole_bytes = delta.changed_seats.len() * input_bytes;
         if !delta.changed_seats.is_subset(SeatSet::from_count(seat_count)) || delta.changed_inputs.len() > whole_bytes {
             return Err(DecodeError::Invalid("frame inputs"));
@@ -168,7 +195,7 @@ impl History {
     }
 
     fn apply_differences(&mut self, delta: &FrameDelta) -> Result<(), DecodeError> {
-        let (input_bytes, mut reader) = (self.creation.settings.input_bytes, Reader::new(delta.changed_inputs));
+        let (input_bytes, mut reader) = (self.settings.input_bytes, Reader::new(delta.changed_inputs));
         let mut inputs = ArrayVec::<u8, MAX_FRAME_INPUT_BYTES>::new();
         inputs.try_extend_from_slice(&self.inputs).expect("valid settings limit the size of a frame");
         let mut seats = delta.changed_seats.iter();
@@ -187,7 +214,7 @@ impl History {
     pub fn compress_inputs(&self, changed_seats: SeatSet, changed_inputs: &mut ArrayVec<u8, MAX_FRAME_INPUT_BYTES>) {
         let iter_pairs = || {
             let previous_inputs = changed_seats.iter().map(|seat| self.get_latest_input(seat));
-            previous_inputs.zip(changed_inputs.chunks_exact(self.creation.settings.input_bytes))
+            previous_inputs.zip(changed_inputs.chunks_exact(self.settings.input_bytes))
         };
         if iter_pairs().map(|(previous, input)| get_difference_size(previous, input)).sum::<usize>()
             < changed_inputs.len()
@@ -201,7 +228,7 @@ impl History {
     fn apply_claim(&mut self, seats: SeatSet, session_id: SessionId) -> Result<(), DecodeError> {
         self.set_status(seats, SeatStatus::Claimed)?;
         let previous_session = self.get_group_state(seats).and_then(|state| state.session_id);
-        self.superseded_sessions.extend(previous_session.map(|previous| (seats, previous)));
+        self.cold.superseded_sessions.extend(previous_session.map(|previous| (seats, previous)));
         for seat in seats.iter() {
             self.seats[seat].session_id = Some(session_id);
             self.seats[seat].claim_count = self.seats[seat].claim_count.saturating_add(1);
@@ -210,7 +237,7 @@ impl History {
     }
 
     fn set_status(&mut self, seats: SeatSet, status: SeatStatus) -> Result<(), DecodeError> {
-        if !self.creation.seat_groups.contains(&seats) || seats.iter().any(|seat| self.seats[seat].is_closed()) {
+        if !self.cold.creation.seat_groups.contains(&seats) || seats.iter().any(|seat| self.seats[seat].is_closed()) {
             return Err(DecodeError::Invalid("seat group"));
         }
         seats.iter().for_each(|seat| self.seats[seat].status = status);
@@ -232,7 +259,7 @@ impl History {
     /// Returns the hash of an ended room's history, which is that of its replay. Unlike [`Self::get_hash`], it does not
     /// change with the replication entries that may follow the end.
     pub fn get_end_hash(&self) -> Option<u64> {
-        self.end_hash
+        self.cold.end_hash
     }
 
     /// Returns the number of frames applied. The newest frame is one less.
@@ -264,12 +291,12 @@ impl History {
     }
 
     pub fn get_creation(&self) -> &Creation {
-        &self.creation
+        &self.cold.creation
     }
 
     #[inline]
     pub fn get_settings(&self) -> &RoomSettings {
-        &self.creation.settings
+        &self.settings
     }
 
     #[inline]
@@ -296,7 +323,7 @@ impl History {
 
     /// Returns the first frame whose checksums differed, and every seat that has been in the minority since.
     pub fn get_desync(&self) -> Option<Desync> {
-        self.desync
+        self.cold.desync
     }
 
     /// Returns the slot kinds of the newest frame.
@@ -308,7 +335,7 @@ impl History {
     /// Returns the latest input that `seat` placed in any frame, or zeros.
     #[inline]
     pub fn get_latest_input(&self, seat: usize) -> &[u8] {
-        let input_bytes = self.creation.settings.input_bytes;
+        let input_bytes = self.settings.input_bytes;
         &self.inputs[seat * input_bytes..][..input_bytes]
     }
 
@@ -335,7 +362,7 @@ impl History {
         let state = self.get_group_state(seats)?;
         match state.status {
             SeatStatus::Claimed if state.session_id == Some(session_id) => None,
-            _ if self.superseded_sessions.contains(&(seats, session_id)) => Some(Refusal::Superseded),
+            _ if self.cold.superseded_sessions.contains(&(seats, session_id)) => Some(Refusal::Superseded),
             SeatStatus::Left => Some(Refusal::SeatLeft),
             SeatStatus::Expired => Some(Refusal::SeatExpired),
             _ => (state.claim_count >= MAX_CLAIM_COUNT).then_some(Refusal::TooManySessions),

@@ -6,11 +6,19 @@ const CACHE_LINE_BYTES: usize = 64;
 /// Starts to load `value` into the cache. It has no other effect.
 #[inline]
 pub fn prefetch<T: ?Sized>(value: &T) {
-    let start = std::ptr::from_ref(value).cast::<i8>();
-    let misalignment = start.addr() % CACHE_LINE_BYTES;
-    for offset in (0..misalignment + size_of_val(value).max(1)).step_by(CACHE_LINE_BYTES) {
+    prefetch_prefix(value, size_of_val(value));
+}
+
+/// Starts to load the first `byte_count` bytes of `value`. With a constant count, that takes one instruction a line.
+#[inline]
+pub fn prefetch_prefix<T: ?Sized>(value: &T, byte_count: usize) {
+    let (start, last_offset) = (std::ptr::from_ref(value).cast::<i8>(), byte_count.saturating_sub(1));
+    let mut offset = 0;
+    while offset < last_offset {
         prefetch_line(start.wrapping_add(offset));
+        offset += CACHE_LINE_BYTES;
     }
+    prefetch_line(start.wrapping_add(last_offset));
 }
 
 #[inline]

@@ -1,6 +1,6 @@
 //! The state of the match after the entries that this replica knows to be committed.
 
-use framelog_protocol::{DecodeError, Entry, History, HistoryCheckpoint};
+use framelog_protocol::{DecodeError, Entry, History, HistoryCheckpoint, SlotKinds};
 use framelog_replication::{Log, Replica};
 
 use crate::end_confirmation::has_confirmation;
@@ -40,9 +40,8 @@ struct Ending {
 }
 
 #[derive(Debug)]
+#[repr(C)] // Keeps the seats of `history` last.
 pub(crate) struct CommittedLog {
-    /// Present once entry 0 is committed.
-    history: Option<History>,
     /// When `history` last gained a frame, or before the first frame, any entry.
     frame_commit_us: u64,
     is_stable_without_acknowledgement: bool,
@@ -52,12 +51,14 @@ pub(crate) struct CommittedLog {
     started_length: Option<u32>,
     /// Whether [`LogChanges::stop`] has been reported for `history`.
     has_reported_stop: bool,
-    ending: Option<Ending>,
+    ending: Option<Box<Ending>>,
     /// The state before the end, from when the end is committed until it is stable.
     history_before_end: Option<Box<History>>,
     created_us: u64,
     /// Why an entry of the log does not decode. Only a faulty peer or disk can put one there.
     corruption: Option<Box<DecodeError>>,
+    /// Present once entry 0 is committed.
+    history: Option<History>,
 }
 
 #[cold]
@@ -103,7 +104,7 @@ impl CommittedLog {
     /// recovers without witnesses, which may replace them.
     #[inline]
     pub fn get_deliverable_length(&self) -> u32 {
-        self.ending.map_or(self.get_length(), |ending| ending.length)
+        self.ending.as_ref().map_or(self.get_length(), |ending| ending.length)
     }
 
     pub fn get_started_length(&self) -> Option<u32> {
@@ -122,7 +123,7 @@ impl CommittedLog {
     }
 
     pub fn get_ended_us(&self) -> Option<u64> {
-        self.ending.map(|ending| ending.committed_us)
+        self.ending.as_ref().map(|ending| ending.committed_us)
     }
 
     /// Returns the state that the room API may report: that of the committed entries, without an end that is not stable.
@@ -133,7 +134,10 @@ impl CommittedLog {
     /// Returns until when the result waits for the committed end to become stable, unless it does not wait.
     #[inline]
     pub fn get_result_deadline_us(&self) -> Option<u64> {
-        self.history_before_end.as_ref().and(self.ending).map(|ending| ending.committed_us + ACKNOWLEDGEMENT_TIMEOUT_US)
+        self.history_before_end
+            .as_ref()
+            .and(self.ending.as_ref())
+            .map(|ending| ending.committed_us + ACKNOWLEDGEMENT_TIMEOUT_US)
     }
 
     pub fn has_ended(&self) -> bool {
@@ -194,10 +198,10 @@ impl CommittedLog {
         changes.has_recovered = changes.has_new_status
             && replica.get_last_recovery().is_some_and(|recovery| new_lengths.contains(&recovery.length));
         // No further entry may come that would tell the followers of this commit.
-        if self.ending.is_some_and(|ending| ending.length > old_length) {
+        if self.ending.as_ref().is_some_and(|ending| ending.length > old_length) {
             replica.announce_lengths();
         }
-        if self.ending.is_some_and(|ending| ending.length <= replica.get_shared_stable_length()) {
+        if self.ending.as_ref().is_some_and(|ending| ending.length <= replica.get_shared_stable_length()) {
             changes.has_result = self.history_before_end.take().is_some();
             changes.has_new_status |= changes.has_result;
         }
@@ -243,14 +247,15 @@ impl CommittedLog {
             }
             match history.apply(payload)? {
                 Entry::Frame(_) => {
-                    changes.has_new_absence |= history.get_seats().iter().any(|state| state.absent_frame_count == 1);
+                    changes.has_new_absence |= history.get_slot_kinds() != SlotKinds::default()
+                        && history.get_seats().iter().any(|state| state.absent_frame_count == 1);
                     continue;
                 }
                 Entry::Internal => changes.has_new_status = true,
                 Entry::Started => self.started_length = Some(history.get_length()),
                 Entry::Ended(_) => {
                     changes.has_new_status = true;
-                    self.ending = Some(Ending { length: history.get_length(), committed_us: now_us });
+                    self.ending = Some(Box::new(Ending { length: history.get_length(), committed_us: now_us }));
                 }
                 _ => {}
             }

@@ -8,10 +8,9 @@
 #[cfg(test)]
 mod tests;
 
-use framelog_protocol::{
-    Entry, Hello, History, MAX_CLAIM_COUNT, RECONNECT_WINDOW_MS, Refusal, SeatSet, SessionId, prefetch,
-};
+use framelog_protocol::{Entry, Hello, History, MAX_CLAIM_COUNT, RECONNECT_WINDOW_MS, Refusal, SeatSet, SessionId};
 use framelog_replication::Replica;
+use smallvec::SmallVec;
 
 use crate::Host;
 use crate::committed::{CommittedLog, LogChanges, StopAge};
@@ -165,7 +164,7 @@ impl Player {
 #[derive(Debug, Default)]
 pub(crate) struct Presence {
     /// One for each seat group, from the time that entry 0 is committed.
-    players: Box<[Player]>,
+    players: SmallVec<[Player; 4]>,
     /// The seats that were heard since the leader's latest frame, as in a pause. The next frame records that.
     unrecorded_seats: SeatSet,
     /// The seats whose game has had the last frame. A follower may hear this before it learns of the commit.
@@ -185,11 +184,6 @@ struct ColdState {
 }
 
 impl Presence {
-    #[inline]
-    pub fn prefetch(&self) {
-        prefetch(self.players.as_ref());
-    }
-
     #[inline]
     fn find_player(&self, seats: SeatSet) -> Option<&Player> {
         self.players.iter().find(|player| player.seats == seats)

@@ -12,8 +12,10 @@ use crate::sequencer::{Sequencer, SequencerContext};
 const MAX_TRANSFER_DELAY_US: u64 = 25_000;
 
 /// It is created anew whenever [`LeadershipState`] changes, so nothing in it outlives a term.
+#[expect(clippy::large_enum_variant, reason = "a prefetch cannot follow a pointer")]
+#[repr(u8)] // Puts the tag first.
 pub(crate) enum Role {
-    Leader(Box<Leader>),
+    Leader(Leader),
     /// The match runs, and another replica leads or none does.
     Follower(ScheduleEstimator),
     /// The end is committed. Every replica serves clients, with or without a leader.
@@ -61,11 +63,12 @@ struct PlannedTransfer {
     latest_start_us: u64,
 }
 
+#[repr(C)] // Keeps `started_us`, which each delivery reads, beside the tag of the role.
 pub(crate) struct Leader {
+    started_us: u64,
     pub sequencer: Sequencer,
     pub relayed_players: RelayedPlayers,
     planned_transfer: Option<Box<PlannedTransfer>>,
-    started_us: u64,
 }
 
 impl Leader {
@@ -150,7 +153,7 @@ pub(crate) struct Leadership {
     state: Option<LeadershipState>,
     leaderless_since_us: Option<u64>,
     /// The latest leader other than this replica.
-    previous_leader_id: Option<MemberId>,
+    previous_leader_id: Box<Option<MemberId>>,
 }
 
 impl Leadership {
@@ -188,7 +191,7 @@ impl Leadership {
         let is_first_state = self.state.replace(state).is_none();
         self.leaderless_since_us = self.leaderless_since_us.or(Some(now_us)).filter(|_| leader_id.is_none());
         if state.role != ReplicaRole::Leader {
-            self.previous_leader_id = leader_id.or(self.previous_leader_id);
+            *self.previous_leader_id = leader_id.or(*self.previous_leader_id);
         } else if !is_first_state {
             self.count_takeover(replica, host);
         }

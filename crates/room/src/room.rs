@@ -1,5 +1,6 @@
 //! One replica's components, and the order in which they run: receive, sequence, replicate, deliver.
 
+mod prefetch;
 mod receive;
 mod status;
 mod transitions;
@@ -19,21 +20,22 @@ use crate::timers::{Timer, Timers};
 use crate::{Host, Stage, StageSet};
 
 /// One replica of one room. After each call, run the stages that [`Room::take_due_stages`] returns.
+#[repr(C)] // The fields that more stages use come first; see `prefetch`.
 pub struct Room {
     replica: Replica,
-    committed: CommittedLog,
-    leadership: Leadership,
-    role: Role,
-    inputs: Inputs,
-    /// The leader's schedule, or a follower's estimate of it.
-    schedule: Option<Schedule>,
-    presence: Presence,
-    delivery: Delivery,
-    release: Release,
     timers: Timers,
     due_stages: StageSet,
     /// Changes with the leader, the members and the phase.
     status_version: u32,
+    leadership: Leadership,
+    delivery: Delivery,
+    committed: CommittedLog,
+    /// The leader's schedule, or a follower's estimate of it.
+    schedule: Option<Schedule>,
+    role: Role,
+    inputs: Inputs,
+    presence: Presence,
+    release: Release,
     cold: Box<ColdComponents>,
 }
 
@@ -77,7 +79,7 @@ impl Room {
         deadlines_us.into_iter().fold(u64::MAX, |earliest_us, time_us| earliest_us.min(time_us.unwrap_or(u64::MAX)))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn run_stage(&mut self, now_us: u64, stage: Stage, host: &mut impl Host) {
         match stage {
             Stage::Timeout => self.handle_timeout(now_us),

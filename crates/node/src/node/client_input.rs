@@ -6,7 +6,7 @@ use framelog_protocol::{
     ConnectionId, DatagramQueue, DecodeError, Hello, HelloReply, OpenError, PacketKind, Refusal,
     UPSTREAM_OVERHEAD_BYTES, encode_version_mismatch,
 };
-use framelog_room::CONNECTION_SERIAL_BITS;
+use framelog_room::{CONNECTION_SERIAL_BITS, Stage};
 use rand::Rng;
 
 use super::Node;
@@ -18,8 +18,7 @@ impl Node {
         let connection_ids = || datagrams.iter().filter_map(|(_, datagram)| ConnectionId::from_datagram(datagram).ok());
         let rooms =
             || connection_ids().filter_map(|id| Some((self.rooms.get_room(id.0 >> CONNECTION_SERIAL_BITS)?, id)));
-        connection_ids().for_each(|id| self.rooms.prefetch_slot(id.0 >> CONNECTION_SERIAL_BITS));
-        rooms().for_each(|(room, _)| room.prefetch_state());
+        rooms().for_each(|(room, _)| room.prefetch_fields(Stage::Sequence));
         rooms().for_each(|(room, id)| room.prefetch_connection(id));
         for index in 0..datagrams.len() {
             let (source, datagram) = datagrams.get_mut(index).expect("the index is below the length");

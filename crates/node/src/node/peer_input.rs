@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use arrayvec::ArrayVec;
 use framelog_protocol::{DecodeError, Member, MemberId, OpenError, Reader, RoomId};
 use framelog_replication::{Envelope, Replica, RoomState};
-use framelog_room::Room;
+use framelog_room::Stage;
 
 use super::Node;
 use crate::peer_message::PeerMessage;
@@ -92,8 +92,9 @@ impl Node {
                 })
                 .take(MAX_PREFETCH_COUNT)
                 .collect();
-        indices.iter().for_each(|index| self.rooms.prefetch_slot(*index));
-        indices.iter().filter_map(|index| self.rooms.get_room(*index)).for_each(Room::prefetch_state);
+        let rooms = || indices.iter().filter_map(|index| self.rooms.get_room(*index));
+        rooms().for_each(|room| room.prefetch_fields(Stage::Replicate));
+        rooms().for_each(|room| room.prefetch_heap(Stage::Replicate));
     }
 
     #[inline]

@@ -11,6 +11,9 @@ const MAX_QUEUED_CLIENT_DATAGRAM_COUNT: usize = 256;
 /// can fill the queue by themselves. A driver sends a larger share in each turn, so the queue stays bounded.
 const MIN_DELIVERY_SHARE_DIVISOR: usize = 5;
 
+/// The rooms of a stage whose cache misses overlap.
+const PREFETCH_BATCH_COUNT: usize = 16;
+
 impl Node {
     /// Runs due timers and everything that the handlers have made due.
     pub fn advance(&mut self, now_us: u64) {
@@ -59,18 +62,51 @@ impl Node {
     /// Runs `stage` in the rooms that are queued for it. `delivered_count` accumulates the datagrams that this turn's
     /// deliveries have queued.
     fn run_stage(&mut self, stage: Stage, delivered_count: &mut usize) {
-        let now_us = self.context.now_us;
-        while self.can_run_stage(stage, *delivered_count)
-            && let Some(index) = self.rooms.scheduler.pop_room(stage)
-        {
-            self.rooms.prefetch_queued_rooms(stage);
+        // Each arm gets its own copy of the loop, without the other stages' branches.
+        match stage {
+            Stage::Timeout => self.run_queued_rooms(Stage::Timeout, delivered_count),
+            Stage::Sequence => self.run_queued_rooms(Stage::Sequence, delivered_count),
+            Stage::Replicate => self.run_queued_rooms(Stage::Replicate, delivered_count),
+            Stage::Deliver => self.run_queued_rooms(Stage::Deliver, delivered_count),
+            Stage::Report => self.run_queued_rooms(Stage::Report, delivered_count),
+        }
+    }
+
+    #[inline(always)]
+    fn run_queued_rooms(&mut self, stage: Stage, delivered_count: &mut usize) {
+        let (now_us, mut prefetched_count) = (self.context.now_us, 0);
+        while self.can_run_stage(stage, *delivered_count) {
+            if prefetched_count == 0 {
+                prefetched_count = self.prefetch_queued_rooms(stage);
+            }
+            prefetched_count -= 1;
+            let index = self.rooms.scheduler.pop_room(stage).expect("the queue is not empty");
             let queued_count = self.context.client_datagrams.len();
-            self.rooms.update_room(index, &mut self.context, |room, host| room.run_stage(now_us, stage, host));
-            *delivered_count += self.context.client_datagrams.len() - queued_count;
-            if stage == Stage::Report {
-                self.report_room_change(index);
+            self.rooms.update_room(
+                index,
+                &mut self.context,
+                #[inline(always)]
+                |room, host| room.run_stage(now_us, stage, host),
+            );
+            match stage {
+                Stage::Deliver => *delivered_count += self.context.client_datagrams.len() - queued_count,
+                Stage::Report => self.report_room_change(index),
+                _ => {}
             }
         }
+    }
+
+    /// Starts to load the first rooms in the queue of `stage`, and returns their count.
+    #[inline(always)]
+    fn prefetch_queued_rooms(&self, stage: Stage) -> usize {
+        let indices = self.rooms.scheduler.get_queue(stage).iter().take(PREFETCH_BATCH_COUNT);
+        for room in indices.clone().filter_map(|index| self.rooms.get_room(*index)) {
+            room.prefetch_fields(stage);
+        }
+        for room in indices.clone().filter_map(|index| self.rooms.get_room(*index)) {
+            room.prefetch_heap(stage);
+        }
+        indices.len()
     }
 
     #[inline]

@@ -1,11 +1,11 @@
 //! The binary form of a [`History`], with which a client continues without the entries before it.
 
 use super::{History, Phase, SeatState, SeatStatus};
-use crate::{Creation, DecodeError, Entry, Reader, SeatSet, SessionId, SlotKind, SlotKinds, Writer};
+use crate::{Creation, DecodeError, Entry, Reader, SeatSet, SessionId, SlotKind, Writer};
 
 impl History {
     pub fn encode(&self, writer: &mut impl Writer) {
-        self.creation.encode(writer);
+        self.cold.creation.encode(writer);
         writer.write_varint(self.length);
         writer.write_u64(self.hash);
         writer.write_varint(self.frame_count);
@@ -16,8 +16,8 @@ impl History {
             state.session_id.inspect(|session_id| writer.write_u64(session_id.0));
             writer.write_varint(state.absent_frame_count);
         }
-        writer.write_varint(self.superseded_sessions.len() as u64);
-        for (seats, session_id) in &self.superseded_sessions {
+        writer.write_varint(self.cold.superseded_sessions.len() as u64);
+        for (seats, session_id) in &self.cold.superseded_sessions {
             writer.write_u16(seats.0);
             writer.write_u64(session_id.0);
         }
@@ -27,12 +27,12 @@ impl History {
             Phase::Running => self.stop_reason.map_or(Entry::Started, Entry::Stopped),
             Phase::Ended(end) => Entry::Ended(end),
         };
-        for entry in [phase_entry, self.desync.map_or(Entry::Internal, Entry::Desync)] {
+        for entry in [phase_entry, self.cold.desync.map_or(Entry::Internal, Entry::Desync)] {
             let mut payload = Vec::new();
             entry.encode(&mut payload);
             writer.write_prefixed(&payload);
         }
-        self.end_hash.inspect(|end_hash| writer.write_u64(*end_hash));
+        self.cold.end_hash.inspect(|end_hash| writer.write_u64(*end_hash));
     }
 
     pub fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
@@ -48,15 +48,8 @@ impl History {
             hash: reader.read_u64()?,
             frame_count: Some(reader.read_varint()?).filter(|count| *count <= settings.frame_limit).ok_or(invalid)?,
             inputs: reader.read_bytes(settings.seat_count * settings.input_bytes)?.into(),
-            phase: Phase::Waiting,
-            stop_reason: None,
-            kinds: SlotKinds::default(),
-            creation,
             seats: Default::default(),
-            superseded_sessions: Vec::new(),
-            desync: None,
-            finished_seats: SeatSet::EMPTY,
-            end_hash: None,
+            ..Self::from_creation(creation, 0)
         };
         for seat in 0..settings.seat_count {
             let [kind, status, claim_count] = reader.read_array()?;
@@ -69,7 +62,7 @@ impl History {
             });
         }
         for _ in 0..reader.read_varint::<u16>()? {
-            history.superseded_sessions.push((SeatSet(reader.read_u16()?), SessionId(reader.read_u64()?)));
+            history.cold.superseded_sessions.push((SeatSet(reader.read_u16()?), SessionId(reader.read_u64()?)));
         }
         for _ in 0..2 {
             match Entry::decode(reader.read_prefixed()?)? {
@@ -77,12 +70,12 @@ impl History {
                 Entry::Started => history.phase = Phase::Running,
                 Entry::Stopped(reason) => (history.phase, history.stop_reason) = (Phase::Running, Some(reason)),
                 Entry::Ended(end) => history.phase = Phase::Ended(end),
-                Entry::Desync(desync) => history.desync = Some(desync),
+                Entry::Desync(desync) => history.cold.desync = Some(desync),
                 _ => return Err(invalid),
             }
         }
         if history.has_ended() {
-            history.end_hash = Some(reader.read_u64()?);
+            history.cold.end_hash = Some(reader.read_u64()?);
         }
         Ok(history)
     }

@@ -1,6 +1,6 @@
-//! What the node reads of a room, and its cache hints.
+//! What the node reads of a room.
 
-use framelog_protocol::{ConnectionId, DecodeError, History, prefetch};
+use framelog_protocol::{DecodeError, History};
 use framelog_replication::Replica;
 
 use super::Room;
@@ -84,36 +84,5 @@ impl Room {
     /// Returns the log length that includes the end of the room, once that is committed.
     pub fn get_end_length(&self) -> Option<u32> {
         self.committed.has_ended().then(|| self.committed.get_deliverable_length())
-    }
-
-    /// Loads what any step of this replica touches. It follows the load of the `Room` itself.
-    #[inline]
-    pub fn prefetch_state(&self) {
-        self.replica.prefetch();
-        self.get_history().iter().for_each(|history| prefetch(history.get_latest_inputs()));
-        if let Role::Leader(leader) = &self.role {
-            prefetch(leader.as_ref());
-            self.get_history().iter().for_each(|history| prefetch(history.get_seats()));
-            self.inputs.prefetch();
-            self.presence.prefetch();
-            self.delivery.prefetch_ids();
-        }
-    }
-
-    /// Loads the connections that a delivery may send on.
-    #[inline]
-    pub fn prefetch_players(&self) {
-        self.delivery.prefetch_players();
-    }
-
-    /// Loads what a datagram on `connection_id` touches. It follows [`Room::prefetch_state`].
-    #[inline]
-    pub fn prefetch_connection(&self, connection_id: ConnectionId) {
-        self.delivery.prefetch_connection(connection_id);
-        if let Some(tail) = self.role.get_tail() {
-            prefetch(tail.get_latest_inputs());
-            prefetch(tail.get_seats());
-            self.inputs.prefetch_frame(tail.get_frame_count());
-        }
     }
 }

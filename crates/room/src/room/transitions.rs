@@ -107,7 +107,7 @@ impl Room {
         let Some(tail) = self.committed.decode_tail(self.replica.get_log()) else { return Role::default() };
         let created_us = self.committed.get_created_us();
         let sequencer = Sequencer::new(&mut self.split_role(now_us).1, tail, created_us);
-        Role::Leader(Box::new(Leader::new(now_us, sequencer)))
+        Role::Leader(Leader::new(now_us, sequencer))
     }
 
     /// Advances a recovery, the confirmation of the end, and the wait for the result.

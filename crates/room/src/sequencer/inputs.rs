@@ -1,6 +1,7 @@
 //! What one replica has heard from each token's holder. It is soft state, which a successor rebuilds from resends.
 
-use framelog_protocol::{History, RoomSettings, SeatSet, SeatStatus, SessionId, SlotKind, Upstream, prefetch};
+use framelog_protocol::{History, RoomSettings, SeatSet, SeatStatus, SessionId, SlotKind, Upstream};
+use smallvec::SmallVec;
 
 use super::input_buffer::{FrameArrivals, InputBuffer};
 use crate::message::Sender;
@@ -59,18 +60,12 @@ impl Player {
 #[derive(Debug, Default)]
 pub(crate) struct Inputs {
     /// One for each seat group, from the first message or takeover on.
-    players: Box<[Player]>,
+    players: SmallVec<[Player; 4]>,
     /// Allocated by the first input, which a follower seldom gets.
-    buffer: Option<Box<InputBuffer>>,
+    buffer: Option<InputBuffer>,
 }
 
 impl Inputs {
-    #[inline]
-    pub fn prefetch(&self) {
-        prefetch(self.players.as_ref());
-        self.buffer.iter().for_each(|buffer| prefetch(buffer.as_ref()));
-    }
-
     #[inline]
     pub fn prefetch_frame(&self, frame: u32) {
         self.buffer.iter().for_each(|buffer| buffer.prefetch_frame(frame));
@@ -96,7 +91,7 @@ impl Inputs {
             self.buffer.iter_mut().for_each(|buffer| buffer.clear(seats));
         }
         if let Some(runs) = upstream.inputs {
-            let buffer = self.buffer.get_or_insert_with(|| Box::new(InputBuffer::new(settings)));
+            let buffer = self.buffer.get_or_insert_with(|| InputBuffer::new(settings));
             buffer.insert(seats, runs, history.get_frame_count());
         }
     }
