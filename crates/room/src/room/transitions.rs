@@ -49,6 +49,8 @@ impl Room {
         self.cold.recovery.discount_stall(stall_us);
         if let Role::Leader(leader) = &mut self.role {
             leader.sequencer.discount_stall(now_us, stall_us);
+            // A jump of the clock looks like a stall, and has moved the schedule.
+            self.timers.set_earlier(Timer::Progress, now_us);
         }
     }
 
