@@ -91,12 +91,68 @@ stayed at its floor of 32 entries, which is 133 a second in a 120 Hz room, and t
 Adopting the minimum of the last few samples was rejected without a trial: a catch-up on a narrow link would adopt its own queue.
 Seed 4101703 had the same failure text and another cause: 60 s without a frame, from a pause followed by a 34 s downlink outage.
 
+## Duplicates that switched off
+
+One cell failed: 32 bytes, 2% loss, 100 ms, window 8. The reference survives two lost ticks there and we, 2 ms slower, one. Duplicates
+start at 1.5% loss for that slack, and an average over 256 datagrams of 2% loss takes 6 s to get there and often falls below it again.
+
+| Estimate of the loss | Frozen % on eight seeds | Failed |
+|---|---|---|
+| The average | 0.043 to 0.093 | 2 |
+| Its peak, which decays over 2,048 datagrams | 0.015 to 0.047 | 0, but bursts on ordinary links cost 4% more uplink at window 8 |
+| Only isolated losses raise the peak | 0.016 to 0.056 | 0, at 2% more uplink, and one on a later build |
+| A new link also averages over its datagrams so far | 0 to 0.024 | 0 |
+
+The whole grid then passed on two fresh seeds, 192 of 192 cells.
+
+## Narrow links
+
+The redundancy built the queue. Counting one player's datagrams by kind and sender, every 0.4 s, showed four causes.
+
+- **Copies for the successor were free, and the allowance started at its maximum and halved once.** All now share an allowance that
+  starts low. Consecutive round trips on a busy link give its capacity: what was sent in the first took the second to arrive.
+- **A downlink's queue stopped the uplink's repeats.** The client now subtracts the downlink's one-way delay. By itself that took
+  the missed inputs at 200 kbit/s down and 10% loss from 9.8% to 0.0%.
+- **Followers answered each hedge with all entries in flight.** A queue caused hedges, whose answers kept it full. A client whose
+  downlink has had a standing queue now declines them. By itself: 15% frozen to 1.6%, in the first row.
+- **A deep repeat spent the credit of several first repeats.** A reserve keeps it. Not measured by itself.
+
+At 60 ms and window 12. A 256-byte frame takes 156 kbit/s down and 63 up. The middle column has only the first and last change.
+
+| Link, loss | Frozen, missed % before | With the allowance | At `802f019` |
+|---|---|---|---|
+| 200 down, 2% | 54, 1.8 | 18, 1.4 | 1.9, 0 |
+| 200 down, 10% | 60, 8.9 | 28, 9.8 | 6.5, 0 |
+| 300 down, 10% | 8.6, 4.5 | 2.5, 0.9 | 1.4, 0 |
+| 450 down, 10% | 1.1, 1.1 | 0.47, 0.5 | 0.26, 0 |
+| 150 up, 2% | 15, 14 | 3.0, 1.8 | 2.0, 1.8 |
+| 100 up, 10% | 69, 36 | 20, 5.8 | 23, 7.4 |
+| 300 down, 2%, window 30 | 0, 0.07 | 0.8, 0.6 | 1.0, 0 |
+| 32 bytes, 80 each way, 2%, window 30 | 12, 16 | 14, 2.2 | 0, 0 |
+| The same at window 8 | 27, 26 | 17, 1.7 | 9.2, 26 |
+
+On real processes on a busy machine, the first row froze 58% before and 7.5% after; both runs were void as speed measurements.
+
+| Tried | Result |
+|---|---|
+| Cut the allowance at any rate | A radio's delays cut small rooms' repeats, and `mixed-networks` froze 0.027% against 0.017%. |
+| Cut it from 200 bytes a round (`802f019`) | `analog-sticks` froze 0.054% and 0.077% on two seeds, against 0.033% and 0.058% before |
+| Cut it from 128 *repeated* bytes a round | Chosen, as cellular players are the more common: 0.050% and 0.060%. The rows above become 3.5, 7.0, 1.4, 0.26, 3.1, 30, 1.2, 0.66 and 8.9% frozen, and 150 up misses 7.1%. |
+| Repair upstream whenever a run exceeds the affordable repeats | Worse: 22% frozen against 17%, at 100 up |
+| Charge hedges and padding too | They starved the repairs after a pause, which missed five inputs. They only count toward the capacity. |
+| Slow start for first repeats and repairs too | The largest frames stalled for 331 ms in a match's first second |
+| A threshold of 25 ms, half the growth, or four times the recovery | At most a quarter fewer freezes each, as the geometric mean of 18 cells |
+
+**Ordinary links,** `d46103d` against `802f019`, which differ by other changes too; 80 rooms of `mixed-networks` on two fresh seeds. At window 30
+bytes, freezes and misses are unchanged. At window 8 the uplink fell by 6% and the downlink rose by 2%; freezes fell by 0.16 points, and
+misses rose by 0.10 to 0.15. A player with a narrow downlink now sends up to five times the bytes on its wide uplink.
+
+**What stops it now.** A sender finds the capacity only by exceeding it. In the uplink trace the first excess queued 200 ms, and a later probe,
+12 s on, 70 ms; a room waits for each of its four players. The reference sends 32-byte packets and never queues. Measuring the
+capacity before the match, from the spacing of a pair of datagrams, would avoid both, and was not tried.
+
 ## Still outside 1.25 times the reference
 
-- A grid of 96 cells on a fresh seed: frames of 32 and 256 bytes, 2, 5 and 10% loss, 20, 60, 100 and 150 ms, windows 8, 12, 16
-  and 30. One fails: 32 bytes, 2%, 100 ms, window 8, with 0.061% against 0.005%. It also failed on two of three other seeds.
 - The largest frames at 10% loss and window 16, in the first table.
-- Links with about twice the stream's bandwidth or less. With 256-byte frames, 10% loss and 300 kbit/s down, 0.6% freeze at window
-  30 and 7% at window 12 (81% and 85% before), and stalls exceed 300 ms. With 150 kbit/s up, 12% of inputs are missed (99% before).
-  Hedges and copies for the successor are not charged to the repeat credit, which may be the cause.
-- `weak_cellular` in `analog-sticks`: 2.4 times the reference.
+- 16 of those 18 narrow cells, which have up to three times the stream's bandwidth.
+- The worst profile of `analog-sticks`: 1.8 and 7.8 times the reference on two fresh seeds (1.8 and 5.1 before the shared allowance).

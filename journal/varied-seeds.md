@@ -50,9 +50,7 @@ At `f6659bb`. Causes are guesses from the failure text or a short trace.
 | Kind | Seeds | Likely cause |
 |---|---|---|
 | Two rooms for one key, in a deploy with empty disks | 4099129, 4140603 | The archive does not store keys |
-| A client gives up on a running match | 4026981, 4101703 | `DownlinkTooSlow` on a link without a bandwidth limit, where the send window is what is slow |
-| A player is refused after 19.1 s | 4056290 | |
 | A result or replay is never served | 4137466 | |
 | No frame after the heal | 4077160 | Fixed: four handovers in 2 s each restarted the 1.5 s wait for the final checksums. A stopped match now plans none |
 | Creation is slow beside a sick server | 4036550, 4115867 | |
-| A client is stuck, unanswered or behind | 4123782, 4201794, 4214259, 2691816 | In the last, a superseded session's servers all drain before it is refused |
+| A join gets no answer | 4201794 | A room with one log does not recover. [The other stuck clients](stuck-clients.md) are resolved. |

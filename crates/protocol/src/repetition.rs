@@ -30,8 +30,8 @@ const MIN_ALLOWANCE_BYTES: i32 = 32;
 const INITIAL_ALLOWANCE_BYTES: i32 = 192;
 /// Four full datagrams of repeats for each datagram of new data.
 const MAX_ALLOWANCE_BYTES: i32 = 4_400;
-/// A delay at fewer bytes per round is more often a radio's than this stream's, and leaves the allowance.
-const MIN_REDUCED_RATE_BYTES: i32 = 200;
+/// A delay at fewer repeated bytes per round is more often a radio's than this stream's, and leaves the allowance.
+const MIN_REDUCED_REPEAT_BYTES: i32 = 128;
 /// The share of a link's measured capacity that the stream and its repeats may take.
 const UTILIZATION_PERCENT: i64 = 90;
 /// Each round trip without a queue raises the permitted rate by this fraction, up to twice the rate in use.
@@ -199,7 +199,9 @@ impl RepeatCredit {
             return self.raise_allowance();
         }
         self.delayed_sample_count += 1;
-        if self.delayed_sample_count == STANDING_DELAY_SAMPLE_COUNT && previous_rate_bytes >= MIN_REDUCED_RATE_BYTES {
+        if self.delayed_sample_count == STANDING_DELAY_SAMPLE_COUNT
+            && previous_rate_bytes - self.get_base_bytes() >= MIN_REDUCED_REPEAT_BYTES
+        {
             // A busy link took `round_trip_us` to deliver what was sent in `previous_us`.
             self.reduce_allowance(i64::from(previous_rate_bytes) * i64::from(previous_us) / i64::from(round_trip_us));
         }
