@@ -138,6 +138,8 @@ On real processes on a busy machine, the first row froze 58% before and 7.5% aft
 | Cut the allowance at any rate | A radio's delays cut small rooms' repeats, and `mixed-networks` froze 0.027% against 0.017%. |
 | Cut it from 200 bytes a round (`802f019`) | `analog-sticks` froze 0.054% and 0.077% on two seeds, against 0.033% and 0.058% before |
 | Cut it from 128 *repeated* bytes a round | Chosen, as cellular players are the more common: 0.050% and 0.060%. The rows above become 3.5, 7.0, 1.4, 0.26, 3.1, 30, 1.2, 0.66 and 8.9% frozen, and 150 up misses 7.1%. |
+| Grow by a quarter each round trip (`802f019`) | Too slow on wide links: 256 bytes, 10%, 150 ms, window 12 froze 0.035 to 0.085% and failed two of four seeds |
+| Grow by half | Chosen: 0.007 to 0.032%, against 0.007 to 0.028% without a slow start. With both choices the rows above are 7.3, 0.01; 10, 0.06; 1.6, 0.01; 0.25, 0; 2.3, 3.1; 30, 8; 0.13, 0; 0.94, 2.2; 9.2, 22. |
 | Repair upstream whenever a run exceeds the affordable repeats | Worse: 22% frozen against 17%, at 100 up |
 | Charge hedges and padding too | They starved the repairs after a pause, which missed five inputs. They only count toward the capacity. |
 | Slow start for first repeats and repairs too | The largest frames stalled for 331 ms in a match's first second |

@@ -35,7 +35,7 @@ const MIN_REDUCED_REPEAT_BYTES: i32 = 128;
 /// The share of a link's measured capacity that the stream and its repeats may take.
 const UTILIZATION_PERCENT: i64 = 90;
 /// Each round trip without a queue raises the permitted rate by this fraction, up to twice the rate in use.
-const RATE_GROWTH_DIVISOR: i64 = 4;
+const RATE_GROWTH_DIVISOR: i64 = 2;
 /// After a reduction, growth returns to that pace over this many round trips, with the fourth power of their count. So
 /// the rate stays below the measured capacity for most of that time.
 const RECOVERY_SAMPLE_COUNT: u8 = u8::MAX;
