@@ -53,6 +53,7 @@ Smaller causes, each seen in one or two seeds:
 - A new leader's grace for resends left 30 ms for the commit, and a follower learned of that 40 ms later. The grace and the wait
   now leave three mean syncs more, and the first frame's commit is announced at once.
 - Below 18 Hz a player hedged only after two ticks, although the leader answers every 50 ms. It now waits at most 110 ms.
+- A leader whose clock had jumped did not report its new schedule for up to a second.
 
 **Wrong guesses.** The stalls of players on lossy links looked like failovers beside a slow repair. In most the server had sent a frame every tick, and
 the checker timed their in-order receipt. P9 measures before the downlink, so new entries behind a lost one now end a stall; without
@@ -78,3 +79,17 @@ So while a server is faulty, the players' links are part of the spectator's. The
 acknowledgement of the awaited frame, but only if the frame followed within half of the limit. Otherwise something else held it too, and the
 whole gap counts. This was the most frequent kind, and **the product is unchanged for it**. It includes one player's round trip at the
 start of a fault: the hung disk's 181 ms above leave out such gaps of 345 ms.
+
+## What remains
+
+P9 does not hold in every seed. At `802f019`, 17 of 21,000 untried seeds failed the gate. Six were a client's gap across a heal, which now
+counts as its pause: a recovery had taken one more epoch for each witness. Three were rebinds at a slow tick, which the earlier hedge shortens. The other eight:
+
+| Cause | Seeds at `802f019` | Possible change |
+|---|---|---|
+| A new node gives a distant peer only the grace of a nearby one, suspects it, and spoils a handover | 5062480 | Measure the grace by zone |
+| After a jump of its clock a node probably drops its peers, and adds a dead one again with the grace of a first contact | 5065595 | A stall prolongs the monitoring |
+| A follower's clock jumps, so as the successor it takes the room for paused | 5073702 | Discard the estimated schedule at a stall |
+| Loss between servers adds retransmissions to the longest wait | 5061548, 5075398 | A wait that follows the loss |
+| All three replicas move during the client's own outage | 5061655 | A departing replica lingers |
+| A leader steps down just after a recovery; a spectator waits after a failover | 5064037, 5071241 | Not diagnosed |
