@@ -83,7 +83,8 @@ start of a fault: the hung disk's 181 ms above leave out such gaps of 345 ms.
 ## What remains
 
 P9 does not hold in every seed. At `802f019`, 17 of 21,000 untried seeds failed the gate. Six were a client's gap across a heal, which now
-counts as its pause: a recovery had taken one more epoch for each witness. Three were rebinds at a slow tick, which the earlier hedge shortens. The other eight:
+counts as its pause; in the one such seed traced, earlier, a recovery took one more epoch for each witness.
+Three were rebinds at a slow tick, which the earlier hedge should shorten. The other eight:
 
 | Cause | Seeds at `802f019` | Possible change |
 |---|---|---|
