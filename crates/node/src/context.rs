@@ -1,19 +1,23 @@
 //! The services that all rooms of a node share, and their presentation to one room.
 
-use framelog_file_queue::FileQueue;
+mod append_batches;
 mod client_queue;
 
+use framelog_file_queue::FileQueue;
 use framelog_protocol::{BootId, DatagramQueue, KeyRing, Member, MemberId, RoomId};
+use framelog_replication::ShortAppend;
 use framelog_room::{RoomCounters, TrafficClass};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+use self::append_batches::AppendBatches;
 use self::client_queue::ClientQueue;
 use crate::failure_detector::FailureDetector;
 use crate::health::Health;
 use crate::outage_detector::OutageDetector;
 use crate::peer_message::PeerMessage;
 use crate::peer_transport::PeerTransport;
+use crate::room_table::SlotIndex;
 use crate::tick_phases::TickPhases;
 use crate::token_bucket::TokenBucket;
 use crate::wal_batches::WalBatches;
@@ -33,6 +37,7 @@ pub(crate) struct Context {
     /// A cryptographic generator: it draws handshake nonces.
     pub random: StdRng,
     pub transport: PeerTransport,
+    pub batches: AppendBatches,
     pub detector: FailureDetector,
     pub health: Health,
     pub wal: WalBatches,
@@ -63,6 +68,7 @@ impl Context {
             key_ring: config.key_ring.clone(),
             transport: PeerTransport::new(config.local, config.key_ring.clone(), random.random()),
             random,
+            batches: AppendBatches::default(),
             detector: FailureDetector::default(),
             health: Health::default(),
             wal: WalBatches::new(),
@@ -100,20 +106,27 @@ impl Context {
 
     #[inline]
     pub fn get_host(&mut self, room_id: RoomId) -> RoomHost<'_> {
-        RoomHost { context: self, room_id }
+        RoomHost { context: self, room_id, slot_index: None }
     }
 }
 
 pub(crate) struct RoomHost<'a> {
-    context: &'a mut Context,
+    pub context: &'a mut Context,
     room_id: RoomId,
+    /// Without it, the room sends only full appends.
+    pub slot_index: Option<SlotIndex>,
 }
 
 impl framelog_replication::Host for RoomHost<'_> {
-    #[inline]
     fn send(&mut self, to: &Member, bytes: &[u8]) {
-        let message = PeerMessage::Log(self.room_id, bytes);
-        self.context.transport.send(self.context.now_us, to.peer_address, Some(to.id), message);
+        self.context.send_in_order(to, PeerMessage::Log(self.room_id, bytes));
+    }
+
+    #[inline]
+    fn send_short_append(&mut self, to: &Member, append: &ShortAppend) -> bool {
+        let Some(slot_index) = self.slot_index else { return false };
+        self.context.send_short_append(to, slot_index, append);
+        true
     }
 
     #[inline]
@@ -177,8 +190,7 @@ impl framelog_replication::Host for RoomHost<'_> {
 
 impl framelog_room::Host for RoomHost<'_> {
     fn send_room_message(&mut self, to: &Member, bytes: &[u8]) {
-        let message = PeerMessage::Room(self.room_id, bytes);
-        self.context.transport.send(self.context.now_us, to.peer_address, Some(to.id), message);
+        self.context.send_in_order(to, PeerMessage::Room(self.room_id, bytes));
     }
 
     #[inline]

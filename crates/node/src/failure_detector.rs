@@ -137,11 +137,10 @@ impl FailureDetector {
     pub fn handle_heartbeat(
         &mut self,
         now_us: u64,
-        local: &Member,
+        sender: &Member,
         heartbeat: &Heartbeat,
         counters: &mut NodeCounters,
     ) {
-        let sender = &heartbeat.sender;
         if heartbeat.is_monitoring {
             self.get_or_insert_peer(now_us, sender).requested_until_us = now_us + INTEREST_TIMEOUT_US;
         }
@@ -158,7 +157,7 @@ impl FailureDetector {
         if self.has_hung_disk || heartbeat.condition.has_hung_disk {
             return;
         }
-        let Some(echo) = heartbeat.echo.filter(|echo| echo.boot_id == local.id.boot_id) else { return };
+        let Some(echo) = heartbeat.echo else { return };
         let round_trip_us = ((now_us as u32).wrapping_sub(echo.clock_us) as i32).clamp(0, 1_000_000) as u64;
         peer.update_round_trip(now_us, round_trip_us);
         if peer.suspected_since_us.take().is_some() {

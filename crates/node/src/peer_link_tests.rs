@@ -17,9 +17,8 @@ fn create_transport(local: Member) -> PeerTransport {
     PeerTransport::new(local, KeyRing::new(["the secret of the test cluster"]).unwrap(), [local.id.boot_id.0 as u8; 8])
 }
 
-fn create_heartbeat(sender: Member, receiver: &Member) -> Heartbeat {
+fn create_heartbeat() -> Heartbeat {
     Heartbeat {
-        sender,
         condition: Condition::default(),
         is_monitoring: true,
         reports_loss: false,
@@ -28,7 +27,7 @@ fn create_heartbeat(sender: Member, receiver: &Member) -> Heartbeat {
         clock_us: 0,
         sequence: 1,
         received_sequence: 0,
-        echo: Some(Echo { boot_id: receiver.id.boot_id, clock_us: 0 }),
+        echo: Some(Echo { boot_id: BootId(1), clock_us: 0 }),
     }
 }
 
@@ -45,8 +44,8 @@ fn catch_up_waits_for_the_peers_next_heartbeat() {
 
     peer_transport.send_heartbeat(0, &local, true);
     peer_transport.flush();
-    let (link_id, ..) = transport.open(0, peer_transport.datagrams.get_mut(0).unwrap().1).unwrap();
-    (0..3).for_each(|_| transport.handle_heartbeat(0, &link_id, &create_heartbeat(peer, &local)));
+    let datagram = transport.open(0, peer_transport.datagrams.get_mut(0).unwrap().1).unwrap().unwrap();
+    (0..3).for_each(|_| transport.handle_heartbeat(0, &datagram, &create_heartbeat()));
     assert_eq!(count_granted_kib(&mut transport), 64, "credits do not add up");
 }
 
@@ -58,10 +57,10 @@ fn only_the_silence_of_a_monitored_peer_is_a_false_alarm() {
         if is_monitored {
             detector.monitor(0, &peer);
         }
-        detector.handle_heartbeat(0, &local, &create_heartbeat(peer, &local), &mut counters);
+        detector.handle_heartbeat(0, &peer, &create_heartbeat(), &mut counters);
         detector.advance(100_000, &mut create_transport(local), &mut counters);
         assert!(detector.is_suspected(peer.id));
-        detector.handle_heartbeat(100_000, &local, &create_heartbeat(peer, &local), &mut counters);
+        detector.handle_heartbeat(100_000, &peer, &create_heartbeat(), &mut counters);
         assert_eq!(counters.false_suspicion_total, u64::from(is_monitored));
     }
 }

@@ -11,7 +11,9 @@ const PADDING: u8 = 5;
 const REPAIR: u8 = 6;
 const HISTORY: u8 = 8;
 const HELLO: u8 = 9;
-const RECEIVER: u8 = 15;
+const APPEND_BATCH: u8 = 10;
+const BATCH_ACKNOWLEDGEMENT: u8 = 11;
+const LINK_ENDS: u8 = 15;
 
 /// What a node says about its own fitness to hold rooms.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -38,7 +40,6 @@ pub(crate) struct Echo {
 /// The first message of each round of datagrams, and the only one when there is nothing else to send.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Heartbeat {
-    pub sender: Member,
     pub condition: Condition,
     /// The sender shares rooms with the receiver, and needs its heartbeats.
     pub is_monitoring: bool,
@@ -59,11 +60,16 @@ pub(crate) struct Heartbeat {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum PeerMessage<'a> {
-    /// The boot that the link is for. It precedes a heartbeat that has no echo to name it.
-    Receiver(BootId),
+    /// Precedes each heartbeat until the receiver is known to have had it on this link.
+    LinkEnds {
+        sender: Member,
+        receiver_boot_id: BootId,
+    },
     Heartbeat(Heartbeat),
-    /// The member that the following `Log`, `Room` and `History` messages of this datagram are for.
+    /// The member that the following messages about rooms in this datagram are for. At first that is the link's receiver.
     Target(MemberId),
+    AppendBatch(&'a [u8]),
+    BatchAcknowledgement(&'a [u8]),
     Log(RoomId, &'a [u8]),
     Room(RoomId, &'a [u8]),
     History(RoomId, &'a [u8]),
@@ -75,12 +81,17 @@ pub(crate) enum PeerMessage<'a> {
     Padding,
 }
 
+#[inline]
+fn write_tagged_bytes(tag: u8, bytes: &[u8], writer: &mut impl Writer) {
+    writer.write_u8(tag);
+    writer.write_prefixed(bytes);
+}
+
 impl<'a> PeerMessage<'a> {
     #[inline]
     pub fn encode(&self, writer: &mut impl Writer) {
         match *self {
             Self::Heartbeat(Heartbeat {
-                sender,
                 condition,
                 is_monitoring,
                 reports_loss,
@@ -101,7 +112,6 @@ impl<'a> PeerMessage<'a> {
                     (reports_loss, 16),
                     (has_good_link, 32),
                 ]);
-                sender.encode(writer);
                 writer.write_u8(utilization);
                 writer.write_u32(clock_us);
                 writer.write_varint(sequence);
@@ -111,9 +121,10 @@ impl<'a> PeerMessage<'a> {
                     writer.write_u32(echo.clock_us);
                 }
             }
-            Self::Receiver(boot_id) => {
-                writer.write_u8(RECEIVER);
-                writer.write_u64(boot_id.0);
+            Self::LinkEnds { sender, receiver_boot_id } => {
+                writer.write_u8(LINK_ENDS);
+                sender.encode(writer);
+                writer.write_u64(receiver_boot_id.0);
             }
             Self::Target(member_id) => {
                 writer.write_u8(TARGET);
@@ -128,15 +139,12 @@ impl<'a> PeerMessage<'a> {
                 writer.write_u64(room_id.0);
                 writer.write_prefixed(bytes);
             }
-            Self::Hello(datagram) => {
-                writer.write_u8(HELLO);
-                writer.write_prefixed(datagram);
-            }
+            Self::AppendBatch(bytes) => write_tagged_bytes(APPEND_BATCH, bytes, writer),
+            Self::BatchAcknowledgement(bytes) => write_tagged_bytes(BATCH_ACKNOWLEDGEMENT, bytes, writer),
+            Self::Cluster(bytes) => write_tagged_bytes(CLUSTER, bytes, writer),
+            Self::Repair(bytes) => write_tagged_bytes(REPAIR, bytes, writer),
+            Self::Hello(datagram) => write_tagged_bytes(HELLO, datagram, writer),
             Self::Padding => writer.write_u8(PADDING),
-            Self::Cluster(bytes) | Self::Repair(bytes) => {
-                writer.write_u8(if matches!(self, Self::Cluster(_)) { CLUSTER } else { REPAIR });
-                writer.write_prefixed(bytes);
-            }
         }
     }
 
@@ -154,7 +162,6 @@ impl<'a> PeerMessage<'a> {
                     is_monitoring: flags & 4 != 0,
                     reports_loss: flags & 16 != 0,
                     has_good_link: flags & 32 != 0,
-                    sender: Member::decode(reader)?,
                     utilization: reader.read_u8()?,
                     clock_us: reader.read_u32()?,
                     sequence: reader.read_varint()?,
@@ -164,7 +171,11 @@ impl<'a> PeerMessage<'a> {
                     })?,
                 })
             }
-            RECEIVER => Self::Receiver(BootId(reader.read_u64()?)),
+            LINK_ENDS => {
+                Self::LinkEnds { sender: Member::decode(reader)?, receiver_boot_id: BootId(reader.read_u64()?) }
+            }
+            APPEND_BATCH => Self::AppendBatch(reader.read_prefixed()?),
+            BATCH_ACKNOWLEDGEMENT => Self::BatchAcknowledgement(reader.read_prefixed()?),
             TARGET => Self::Target(MemberId::decode(reader)?),
             LOG => Self::Log(RoomId(reader.read_u64()?), reader.read_prefixed()?),
             ROOM => Self::Room(RoomId(reader.read_u64()?), reader.read_prefixed()?),
@@ -183,18 +194,13 @@ impl<'a> PeerMessage<'a> {
 
 #[cfg(test)]
 mod tests {
-    use framelog_protocol::{NodeId, ServerId, Zone};
-
     use super::*;
 
     #[test]
     fn a_heartbeat_decodes_with_every_combination_of_flags() {
-        let id = MemberId { node_id: NodeId { server_id: ServerId(3), thread_index: 1 }, boot_id: BootId(7) };
-        let address = ([127, 0, 0, 1], 7700).into();
         for bits in 0..1 << 7 {
             let is_set = |index: u32| bits >> index & 1 == 1;
             let message = PeerMessage::Heartbeat(Heartbeat {
-                sender: Member { id, zone: Zone::new(), peer_address: address, client_address: address },
                 condition: Condition { is_draining: is_set(0), is_unhealthy: is_set(1), has_hung_disk: is_set(2) },
                 is_monitoring: is_set(3),
                 reports_loss: is_set(4),

@@ -7,8 +7,8 @@ use std::collections::hash_map::Entry;
 use std::net::SocketAddr;
 
 use framelog_protocol::{
-    BootId, DatagramQueue, DecodeError, KeyRing, LinkId, MAX_PEER_MESSAGE_BYTES, Member, MemberId, OpenError,
-    PeerHeader, PeerOpener, PeerSealer, Reader,
+    BootId, DatagramQueue, KeyRing, LinkId, MAX_PEER_MESSAGE_BYTES, Member, MemberId, OpenError, PeerHeader,
+    PeerOpener, PeerSealer, Reader,
 };
 use rustc_hash::FxHashMap;
 
@@ -20,6 +20,8 @@ use crate::unconfirmed_messages::UnconfirmedMessages;
 pub(crate) const HEARTBEAT_INTERVAL_US: u64 = 10_000;
 /// A heartbeat is echoed for this long. Afterwards the peer learns that this node does not hear it.
 const ECHO_LIFETIME_US: u64 = 50_000;
+/// A link names its ends until it is this old. Before that, the peer's echoes may be of the link that it replaced.
+const MIN_CONFIRMED_LINK_AGE_US: u64 = 1_000_000;
 /// This often, enough datagrams are padded to the full size for their loss to mark the link as lossy. A lightly loaded
 /// link would otherwise hide a size limit until a catch-up needs it.
 const PATH_PROBE_INTERVAL_US: u64 = 2_000_000;
@@ -43,6 +45,13 @@ pub(crate) enum HandshakeEvent {
     Received { link_id: LinkId, bytes: Vec<u8> },
 }
 
+pub(crate) struct OpenedDatagram<'a> {
+    pub sender: Member,
+    /// Many datagrams of the link are lost.
+    pub is_link_lossy: bool,
+    pub messages: &'a [u8],
+}
+
 struct OutboundLink {
     /// The boot that the link is for. It changes only together with `sealer`.
     receiver_boot_id: BootId,
@@ -51,13 +60,17 @@ struct OutboundLink {
     unconfirmed_messages: UnconfirmedMessages,
     /// The open datagram; empty between rounds.
     plaintext: Vec<u8>,
-    /// The latest `Target` in the open datagram.
+    /// The current `Target` of the open datagram.
     target: Option<MemberId>,
+    /// The target at the start of each datagram of this round. An unconfirmed one has none: it may reach another boot.
+    initial_target: Option<MemberId>,
     last_sent_us: u64,
     is_monitoring: bool,
     catch_up_credit_bytes: u32,
-    /// The boot id and clock of the latest heartbeat from this address, and when it arrived.
-    heard: Option<(BootId, u32, u64)>,
+    /// The sender and clock of the latest heartbeat from this address, and when it arrived.
+    heard: Option<(MemberId, u32, u64)>,
+    /// That heartbeat had an echo, so the peer knows the ends of this link.
+    is_echoed: bool,
     /// The boot that was last heard at this address, and its highest heartbeat sequence.
     received_sequence: (BootId, u64),
     /// Many datagrams from this address are lost.
@@ -69,13 +82,13 @@ struct OutboundLink {
     probe_datagram_count: u8,
     next_probe_us: u64,
     sealer: PeerSealer,
+    sealer_created_us: u64,
     /// When `sealer` is replaced, unless the peer echoes a heartbeat before.
     renewal_us: u64,
 }
 
 struct InboundLink {
-    is_for_this_boot: bool,
-    /// Known from the link's first heartbeat on.
+    /// Known once the link has named its ends, if it is for this boot.
     sender: Option<Member>,
     last_received_us: u64,
     loss: LossEstimator,
@@ -138,44 +151,49 @@ impl PeerTransport {
                 unconfirmed_messages: UnconfirmedMessages::default(),
                 plaintext: Vec::new(),
                 target: None,
+                initial_target: None,
                 last_sent_us: 0,
                 is_monitoring: false,
                 catch_up_credit_bytes: CATCH_UP_CREDIT_BYTES,
                 heard: None,
+                is_echoed: false,
                 received_sequence: (BootId::UNKNOWN, 0),
                 has_inbound_loss: false,
                 has_outbound_loss: false,
                 probe_datagram_count: 0,
                 next_probe_us: now_us + PATH_PROBE_INTERVAL_US,
                 sealer,
+                sealer_created_us: now_us,
                 renewal_us: now_us + UNECHOED_LINK_LIFETIME_US,
             })
         });
         if link.plaintext.is_empty() {
             if link.sealer.is_exhausted() || now_us >= link.renewal_us {
                 link.sealer = PeerSealer::new(&self.key_ring, self.link_ids.generate_id());
-                link.renewal_us = now_us + UNECHOED_LINK_LIFETIME_US;
+                (link.sealer_created_us, link.renewal_us) = (now_us, now_us + UNECHOED_LINK_LIFETIME_US);
             }
             let recent = link.heard.filter(|(_, _, heard_us)| now_us < heard_us + ECHO_LIFETIME_US);
             self.heartbeat_sequence += 1;
             let heartbeat = Heartbeat {
                 sequence: self.heartbeat_sequence,
                 received_sequence: link.get_received_sequence(),
-                sender: self.local,
                 condition: self.condition,
                 utilization: self.utilization,
                 is_monitoring: link.is_monitoring,
                 reports_loss: link.has_inbound_loss,
                 has_good_link: self.has_good_link,
                 clock_us: now_us as u32,
-                echo: recent.map(|(boot_id, clock_us, heard_us)| Echo {
-                    boot_id,
+                echo: recent.map(|(member_id, clock_us, heard_us)| Echo {
+                    boot_id: member_id.boot_id,
                     clock_us: clock_us.wrapping_add((now_us - heard_us) as u32),
                 }),
             };
-            if recent.is_none() {
-                PeerMessage::Receiver(link.receiver_boot_id).encode(&mut link.plaintext);
+            if recent.is_none() || !link.is_echoed || now_us < link.sealer_created_us + MIN_CONFIRMED_LINK_AGE_US {
+                PeerMessage::LinkEnds { sender: self.local, receiver_boot_id: link.receiver_boot_id }
+                    .encode(&mut link.plaintext);
             }
+            link.initial_target = recent.map(|(member_id, ..)| member_id);
+            link.target = link.initial_target;
             PeerMessage::Heartbeat(heartbeat).encode(&mut link.plaintext);
             link.unconfirmed_start = recent.is_none().then_some(link.plaintext.len());
             link.last_sent_us = now_us;
@@ -294,20 +312,15 @@ impl PeerTransport {
         }
     }
 
-    /// Decrypts `datagram` in place, and returns its link, the link's sender if known, and its messages. Those are
-    /// empty unless the link is for this boot.
+    /// Decrypts `datagram` in place. Returns its messages, if its link is known to be for this boot.
     #[inline]
-    pub fn open<'a>(
-        &mut self,
-        now_us: u64,
-        datagram: &'a mut [u8],
-    ) -> Result<(LinkId, Option<Member>, &'a [u8]), OpenError> {
+    pub fn open<'a>(&mut self, now_us: u64, datagram: &'a mut [u8]) -> Result<Option<OpenedDatagram<'a>>, OpenError> {
         let header = PeerHeader::decode(datagram)?;
         if header.is_handshake() {
             let mut reader = Reader::new(PeerOpener::new(&self.key_ring, &header)?.open(&header, datagram)?);
             let (link_id, bytes) = (reader.read_array()?, reader.read_remaining().to_vec());
             self.handshake_event = Some(HandshakeEvent::Received { link_id, bytes });
-            return Ok((header.link_id, None, &[]));
+            return Ok(None);
         }
         let (link, plaintext) = match self.inbound.entry(header.link_id) {
             Entry::Occupied(entry) if header.sequence <= entry.get().sequence_floor => return Err(OpenError::Replayed),
@@ -326,7 +339,6 @@ impl PeerTransport {
                 let loss = LossEstimator::default();
                 (
                     entry.insert(Box::new(InboundLink {
-                        is_for_this_boot: false,
                         sender: None,
                         last_received_us: 0,
                         loss,
@@ -339,32 +351,42 @@ impl PeerTransport {
         };
         link.last_received_us = now_us;
         link.loss.record_sequence(header.sequence.into());
-        if !link.is_for_this_boot
-            && let Some((boot_id, sender_address)) = decode_link_ends(plaintext)?
-        {
-            link.is_for_this_boot = boot_id == self.local.id.boot_id;
-            let event = HandshakeEvent::Misdirected { link_id: header.link_id, sender_address };
-            self.handshake_event = (!link.is_for_this_boot).then_some(event);
+        match link.sender.is_none().then(|| PeerMessage::decode(&mut Reader::new(plaintext))).transpose()? {
+            Some(PeerMessage::LinkEnds { sender, receiver_boot_id }) => {
+                link.sender = (receiver_boot_id == self.local.id.boot_id).then_some(sender);
+                let event =
+                    HandshakeEvent::Misdirected { link_id: header.link_id, sender_address: sender.peer_address };
+                self.handshake_event = link.sender.is_none().then_some(event);
+            }
+            // A node that was restored from a memory snapshot does not know the links that were opened since.
+            Some(PeerMessage::Heartbeat(Heartbeat { echo: Some(echo), received_sequence, .. })) => {
+                self.is_rolled_back |=
+                    echo.boot_id == self.local.id.boot_id && received_sequence > self.heartbeat_sequence;
+            }
+            _ => {}
         }
-        Ok((header.link_id, link.sender, if link.is_for_this_boot { plaintext } else { &[] }))
+        Ok(link.sender.map(|sender| OpenedDatagram {
+            sender,
+            is_link_lossy: link.loss.is_lossy(),
+            messages: plaintext,
+        }))
     }
 
     #[inline]
-    pub fn handle_heartbeat(&mut self, now_us: u64, link_id: &LinkId, heartbeat: &Heartbeat) {
+    pub fn handle_heartbeat(&mut self, now_us: u64, datagram: &OpenedDatagram, heartbeat: &Heartbeat) {
         self.is_rolled_back |= heartbeat.received_sequence > self.heartbeat_sequence;
-        let Some(inbound) = self.inbound.get_mut(link_id) else { return };
-        inbound.sender = Some(heartbeat.sender);
-        if let Some(link) = self.outbound.get_mut(&heartbeat.sender.peer_address)
-            && link.receiver_boot_id == heartbeat.sender.id.boot_id
+        if let Some(link) = self.outbound.get_mut(&datagram.sender.peer_address)
+            && link.receiver_boot_id == datagram.sender.id.boot_id
         {
             link.unconfirmed_messages = UnconfirmedMessages::default();
             link.catch_up_credit_bytes = CATCH_UP_CREDIT_BYTES;
             link.received_sequence = (link.receiver_boot_id, link.get_received_sequence().max(heartbeat.sequence));
-            link.heard = Some((heartbeat.sender.id.boot_id, heartbeat.clock_us, now_us));
-            if heartbeat.echo.is_some_and(|echo| echo.boot_id == self.local.id.boot_id) {
+            link.heard = Some((datagram.sender.id, heartbeat.clock_us, now_us));
+            link.is_echoed = heartbeat.echo.is_some();
+            if link.is_echoed {
                 link.renewal_us = now_us + UNECHOED_LINK_LIFETIME_US;
             }
-            (link.has_inbound_loss, link.has_outbound_loss) = (inbound.loss.is_lossy(), heartbeat.reports_loss);
+            (link.has_inbound_loss, link.has_outbound_loss) = (datagram.is_link_lossy, heartbeat.reports_loss);
         }
     }
 
@@ -413,20 +435,6 @@ impl PeerTransport {
     }
 }
 
-/// Returns the receiver's boot id and the sender's address, if `plaintext` is the first datagram of a round.
-fn decode_link_ends(plaintext: &[u8]) -> Result<Option<(BootId, SocketAddr)>, DecodeError> {
-    let (mut reader, mut receiver) = (Reader::new(plaintext), None);
-    loop {
-        match PeerMessage::decode(&mut reader)? {
-            PeerMessage::Receiver(boot_id) => receiver = Some(boot_id),
-            PeerMessage::Heartbeat(Heartbeat { sender, echo, .. }) => {
-                return Ok(receiver.or(echo.map(|echo| echo.boot_id)).zip(Some(sender.peer_address)));
-            }
-            _ => return Ok(None),
-        }
-    }
-}
-
 impl OutboundLink {
     #[inline]
     fn get_received_sequence(&self) -> u64 {
@@ -446,6 +454,6 @@ impl OutboundLink {
         }
         datagrams.push_with(address, |buffer| self.sealer.seal(&self.plaintext, buffer));
         self.plaintext.clear();
-        self.target = None;
+        self.target = self.initial_target;
     }
 }

@@ -157,10 +157,12 @@ impl RoomTable {
         context: &mut Context,
         update: impl FnOnce(&mut Room, &mut RoomHost),
     ) {
-        let (Some(slot), scheduler) = (&mut self.slots[index as usize], &mut self.scheduler) else { return };
+        let (Some(Some(slot)), scheduler) = (self.slots.get_mut(index as usize), &mut self.scheduler) else { return };
         let _span = tracing::debug_span!("room", id = %slot.room_id).entered();
         let room = &mut slot.room;
-        update(room, &mut context.get_host(slot.room_id));
+        let mut host = context.get_host(slot.room_id);
+        host.slot_index = Some(index);
+        update(room, &mut host);
         // That stage runs in this turn, and changes the deadline again.
         if scheduler.queue_stages(index, room.take_due_stages()).contains(Stage::Replicate) {
             return;

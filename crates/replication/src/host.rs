@@ -2,7 +2,7 @@
 
 use framelog_protocol::{BootId, Member, MemberId};
 
-use crate::DeletionWatermark;
+use crate::{DeletionWatermark, ShortAppend};
 
 /// The network, WAL and failure detector of a node, scoped to one room.
 pub trait Host {
@@ -12,6 +12,11 @@ pub trait Host {
     /// Sends at most [`MAX_MESSAGE_BYTES`](crate::MAX_MESSAGE_BYTES) to the node of `recipient`, whichever boot of it
     /// is running. The message may be lost, duplicated or reordered.
     fn send(&mut self, recipient: &Member, bytes: &[u8]);
+
+    /// Passes `append` to the node's [`BatchSender`](crate::BatchSender), or returns false to have a full append sent.
+    fn send_short_append(&mut self, _recipient: &Member, _append: &ShortAppend) -> bool {
+        false
+    }
 
     /// Appends a record to the WAL and returns the sequence of its batch. Sequences start at 1 and never decrease.
     fn write_record(&mut self, bytes: &[u8]) -> u64;

@@ -9,6 +9,7 @@
 //!
 //! Positions in the log are lengths: `commit_length` entries are committed. `docs/replication.md` has the protocol.
 
+mod append_batch;
 mod ballot;
 mod configuration;
 mod deadline;
@@ -24,10 +25,12 @@ mod quorum;
 mod record;
 mod replica;
 mod segment;
+mod short_append;
 mod status;
 mod timeouts;
 mod tombstone;
 
+pub use append_batch::{AcknowledgementQueue, AppendBatch, BatchSender};
 pub use ballot::Ballot;
 pub use deletion::DeletionWatermark;
 pub use entry_run::{BLOCK_ENTRY_COUNT, Boundary, EntryRun};
@@ -39,6 +42,7 @@ pub use record::{Restorer, RoomState, is_entries_record};
 pub use replica::{
     HistoryCheck, MembershipError, ProposeError, Recoverability, Recovery, Replica, Role, WitnessOutcome, WitnessReport,
 };
+pub use short_append::{Handle, HandleIssuer, ReceivedAppend, SentAppend, ShortAppend};
 pub use timeouts::MAX_ROUND_TRIP_US;
 pub use tombstone::Tombstone;
 

@@ -7,7 +7,7 @@ use crate::ballot::Position;
 use crate::configuration::CommittedNodes;
 use crate::segment::Segment;
 use crate::status::Status;
-use crate::{Ballot, Envelope, Fragment, Host, MAX_MESSAGE_BYTES};
+use crate::{Ballot, Envelope, Fragment, Handle, Host, MAX_MESSAGE_BYTES};
 
 const APPEND: u8 = 0;
 const APPEND_AFTER_OLDER_BALLOT: u8 = 1;
@@ -65,6 +65,8 @@ pub(crate) enum Message<'a> {
         unstable_count: u32,
         /// See [`Replica::has_prefix`](crate::Replica::has_prefix).
         has_prefix: bool,
+        /// What the leader may use for short appends to the sender.
+        handle: Option<Handle>,
     },
     /// A part of the checkpoint of the leader of `ballot`. The answer to the whole is an acknowledgement.
     Checkpoint {
@@ -134,11 +136,12 @@ impl<'a> Message<'a> {
                 ballot.encode(writer);
                 fragment.encode(writer);
             }
-            Self::Acknowledge { ballot, length, commit_length, unstable_count, has_prefix } => {
+            Self::Acknowledge { ballot, length, commit_length, unstable_count, has_prefix, handle } => {
                 write_tag(if *has_prefix { ACKNOWLEDGE } else { ACKNOWLEDGE_WITHOUT_PREFIX }, *unstable_count, writer);
                 ballot.encode(writer);
                 writer.write_varint(*length);
                 writer.write_varint(*commit_length);
+                handle.inspect(|handle| handle.encode(writer));
             }
             Self::Reject { ballot, start, hint } => {
                 writer.write_u8(REJECT);
@@ -211,6 +214,7 @@ impl<'a> Message<'a> {
                 ballot: Ballot::decode(reader)?,
                 length: reader.read_varint()?,
                 commit_length: reader.read_varint()?,
+                handle: reader.read_if(!reader.is_empty(), Handle::decode)?,
             },
             REJECT => Self::Reject {
                 ballot: Ballot::decode(reader)?,

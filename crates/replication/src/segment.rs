@@ -85,6 +85,14 @@ impl<'a> Segment<'a> {
         writer.write_bytes(self.bytes);
     }
 
+    /// Returns the size of the encoding of a segment that has no control entry.
+    #[inline(always)]
+    pub fn get_size_without_control(&self) -> usize {
+        get_varint_size(self.start.into())
+            + get_varint_size(u64::from(self.end - self.commit_length) << 1)
+            + self.bytes.len()
+    }
+
     /// Reads the rest of `reader` and validates every entry.
     #[inline(always)]
     pub fn decode(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {

@@ -2,17 +2,13 @@
 
 use std::net::SocketAddr;
 
-use arrayvec::ArrayVec;
 use framelog_protocol::{DecodeError, Member, MemberId, OpenError, Reader, RoomId};
-use framelog_replication::{Envelope, Replica, RoomState};
+use framelog_replication::{AppendBatch, Envelope, Replica, RoomState};
 use framelog_room::Stage;
 
 use super::Node;
 use crate::peer_message::PeerMessage;
 use crate::room_table::SlotIndex;
-
-/// About as many acknowledgements as one datagram holds.
-const MAX_PREFETCH_COUNT: usize = 80;
 
 impl Node {
     /// Takes in a datagram from the peer socket, which it decrypts in place.
@@ -33,75 +29,106 @@ impl Node {
     }
 
     fn handle_peer_messages(&mut self, now_us: u64, datagram: &mut [u8]) -> Result<(), OpenError> {
-        let (link_id, mut sender, plaintext) = self.context.transport.open(now_us, datagram)?;
-        let local = *self.context.get_local();
-        self.prefetch_rooms(plaintext);
-        let mut reader = Reader::new(plaintext);
-        let mut target: Option<MemberId> = None;
+        let Some(datagram) = self.context.transport.open(now_us, datagram)? else { return Ok(()) };
+        let (local_id, sender) = (self.context.get_local().id, &datagram.sender);
+        let (mut reader, mut target) = (Reader::new(datagram.messages), Some(local_id));
         while !reader.is_empty() {
-            match (PeerMessage::decode(&mut reader)?, &sender, target) {
+            match (PeerMessage::decode(&mut reader)?, target) {
                 (PeerMessage::Heartbeat(heartbeat), ..) => {
                     let context = &mut self.context;
-                    context.transport.handle_heartbeat(now_us, &link_id, &heartbeat);
+                    context.transport.handle_heartbeat(now_us, &datagram, &heartbeat);
                     if context.transport.is_rolled_back() {
                         break;
                     }
-                    context.detector.handle_heartbeat(now_us, &local, &heartbeat, &mut context.counters);
-                    sender = Some(heartbeat.sender);
+                    context.detector.handle_heartbeat(now_us, sender, &heartbeat, &mut context.counters);
                     self.notify_liveness_changes();
                 }
                 // An address may have passed to another node, which must not answer for this one.
                 (PeerMessage::Target(member_id), ..) => {
-                    target = (member_id.node_id == local.id.node_id).then_some(member_id)
+                    target = (member_id.node_id == local_id.node_id).then_some(member_id)
                 }
-                (PeerMessage::Log(room_id, bytes), Some(sender), Some(target)) => {
+                (PeerMessage::AppendBatch(bytes), Some(target)) if target == local_id => {
+                    self.handle_append_batch(now_us, sender, bytes)?
+                }
+                (PeerMessage::BatchAcknowledgement(bytes), Some(target)) if target == local_id => {
+                    self.handle_batch_acknowledgement(now_us, sender.id, bytes)?
+                }
+                (PeerMessage::Log(room_id, bytes), Some(target)) => {
                     self.handle_log_message(
                         now_us,
                         room_id,
-                        Envelope { sender, is_for_this_boot: target == local.id, bytes },
+                        Envelope { sender, is_for_this_boot: target == local_id, bytes },
                     );
                 }
-                (PeerMessage::Room(room_id, bytes), Some(sender), Some(_)) => {
+                (PeerMessage::Room(room_id, bytes), Some(_)) => {
                     self.handle_room_message(now_us, room_id, sender, bytes)?
                 }
-                (PeerMessage::History(room_id, bytes), Some(sender), Some(_)) => {
+                (PeerMessage::History(room_id, bytes), Some(_)) => {
                     self.history.handle_message((room_id, sender, bytes), &mut self.context, &mut self.rooms)?
                 }
-                (PeerMessage::Repair(bytes), Some(sender), Some(target)) if target == local.id => {
+                (PeerMessage::Repair(bytes), Some(target)) if target == local_id => {
                     self.handle_repair_message(sender, bytes)?
                 }
-                (PeerMessage::Hello(datagram), Some(sender), _) => self.handle_forwarded_hello(sender, datagram),
-                (PeerMessage::Cluster(bytes), Some(sender), _) => {
+                (PeerMessage::Hello(datagram), _) => self.handle_forwarded_hello(sender, datagram),
+                (PeerMessage::Cluster(bytes), _) => {
                     let (cluster, mut host) = self.split_cluster();
                     cluster.handle_message(now_us, &mut host, sender, bytes);
                 }
-                // The link's first heartbeat was lost, or the message is for another node.
+                // The message is for another node or boot, or only for the transport.
                 _ => {}
             }
         }
         Ok(())
     }
 
-    /// Starts to load the rooms that a datagram names, so that their cache misses overlap.
-    fn prefetch_rooms(&self, plaintext: &[u8]) {
-        let mut reader = Reader::new(plaintext);
-        let indices: ArrayVec<SlotIndex, MAX_PREFETCH_COUNT> =
-            std::iter::from_fn(|| PeerMessage::decode(&mut reader).ok())
-                .filter_map(|message| {
-                    if let PeerMessage::Log(room_id, _) = message { self.rooms.find_index(room_id) } else { None }
-                })
-                .take(MAX_PREFETCH_COUNT)
-                .collect();
-        let rooms = || indices.iter().filter_map(|index| self.rooms.get_room(*index));
-        rooms().for_each(|room| room.prefetch_fields(Stage::Replicate));
-        rooms().for_each(|room| room.prefetch_heap(Stage::Replicate));
+    fn handle_append_batch(&mut self, now_us: u64, sender: &Member, bytes: &[u8]) -> Result<(), DecodeError> {
+        let batch = AppendBatch::decode(bytes)?;
+        self.prefetch_rooms(batch.get_appends().iter().map(|append| append.handle.get_slot_index()));
+        let acknowledgement = batch.apply(|append| {
+            let mut is_accepted = false;
+            self.rooms.update_room(append.handle.get_slot_index(), &mut self.context, |room, host| {
+                is_accepted = room.update_replica(now_us, host, |replica, host| {
+                    replica.handle_short_append(now_us, sender.id, append, host)
+                });
+            });
+            is_accepted
+        });
+        self.context.batches.acknowledgements.push(self.context.wal.get_newest_sequence(), sender, acknowledgement);
+        Ok(())
     }
 
-    #[inline]
+    fn handle_batch_acknowledgement(
+        &mut self,
+        now_us: u64,
+        sender_id: MemberId,
+        bytes: &[u8],
+    ) -> Result<(), DecodeError> {
+        let appends = self.context.batches.sender.handle_acknowledgement(sender_id, bytes)?;
+        self.prefetch_rooms(appends.iter().map(|append| append.slot_index));
+        for append in &appends {
+            self.rooms.update_room(append.slot_index, &mut self.context, |room, host| {
+                room.update_replica(now_us, host, |replica, host| {
+                    replica.handle_append_result(now_us, sender_id, append, host)
+                })
+            });
+        }
+        Ok(())
+    }
+
+    /// Starts to load the rooms of a batch, so that their cache misses overlap.
+    fn prefetch_rooms(&self, indices: impl Iterator<Item = SlotIndex> + Clone) {
+        let rooms = indices.filter_map(|index| self.rooms.get_room(index));
+        rooms.clone().for_each(|room| room.prefetch_fields(Stage::Replicate));
+        rooms.for_each(|room| room.prefetch_heap(Stage::Replicate));
+    }
+
     fn handle_log_message(&mut self, now_us: u64, room_id: RoomId, envelope: Envelope) {
         if let Some(index) = self.rooms.find_index(room_id) {
             self.rooms.update_room(index, &mut self.context, |room, host| {
-                room.update_replica(now_us, host, |replica, host| replica.handle_message(now_us, envelope, host))
+                room.update_replica(now_us, host, |replica, host| {
+                    replica.handle_message(now_us, envelope, host);
+                    replica.assign_handle(&mut host.context.batches.handles, index);
+                })
             });
         } else if !self.rooms.is_full() {
             let base_sequence = self.context.wal.get_open_sequence();

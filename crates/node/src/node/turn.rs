@@ -53,7 +53,7 @@ impl Node {
         self.locations.collect(now_us, &mut self.cluster);
         let context = &mut self.context;
         context.detector.advance(now_us, &mut context.transport, &mut context.counters);
-        context.transport.flush();
+        context.flush_peer_datagrams();
         context.counters.deferred_delivery_total += self.rooms.scheduler.get_queue(Stage::Deliver).len() as u64;
         self.expected_advance_us = self.get_next_deadline_us();
         self.stall_start_us = self.expected_advance_us;

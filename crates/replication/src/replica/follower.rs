@@ -1,6 +1,6 @@
 //! Following a leader, as a voter or a learner.
 
-use framelog_protocol::Member;
+use framelog_protocol::{Member, MemberId, Reader};
 
 use super::held_appends::{HeldAppend, HeldAppends};
 use super::{Replica, RoleState};
@@ -8,7 +8,7 @@ use crate::ballot::Position;
 use crate::deadline::Deadline;
 use crate::message::Message;
 use crate::segment::Segment;
-use crate::{Ballot, Host};
+use crate::{Ballot, Handle, HandleIssuer, Host, ReceivedAppend};
 
 /// A follower that has had no append for this long polls its leader. Peer liveness cannot reveal that a running node
 /// has dropped the room, or dropped this follower from it.
@@ -22,7 +22,10 @@ const SUSPECTED_LEADER_TIMEOUT_US: u64 = 10_000;
 pub(super) struct Follower {
     /// The length of the prefix known to equal this leader's log.
     matched_length: u32,
+    /// The length of the latest acknowledgement, or of the latest short append, which the node acknowledges.
     acknowledged_length: u32,
+    /// It lasts as long as this state, which a change of the ballot or of the leader replaces.
+    handle: Option<Handle>,
     /// Set by an append without new entries: the leader lacks an acknowledgement.
     is_acknowledgement_requested: bool,
     has_recent_append: bool,
@@ -39,6 +42,11 @@ impl Follower {
         self.idle_check
     }
 
+    #[inline]
+    pub fn has_unacknowledged_entries(&self) -> bool {
+        self.acknowledged_length < self.matched_length
+    }
+
     /// Returns a held append that no gap precedes any longer.
     fn take_held_append(&mut self) -> Option<HeldAppend> {
         self.held_appends.take_if(|held| held.is_empty());
@@ -47,6 +55,40 @@ impl Follower {
 }
 
 impl Replica {
+    /// Gives a follower a handle for `slot_index`, unless it has one. Its next acknowledgement tells the leader.
+    pub fn assign_handle(&mut self, issuer: &mut HandleIssuer, slot_index: u32) {
+        if let RoleState::Follower(follower) = &mut self.role {
+            follower.handle = follower.handle.or_else(|| issuer.issue_handle(slot_index));
+        }
+    }
+
+    /// Returns whether the log now has the entries of `append`. The caller acknowledges them once the WAL is durable.
+    #[inline]
+    pub fn handle_short_append(
+        &mut self,
+        now_us: u64,
+        sender_id: MemberId,
+        append: &ReceivedAppend,
+        host: &mut impl Host,
+    ) -> bool {
+        let is_handle_current = matches!(&self.role, RoleState::Follower(follower)
+            if follower.handle == Some(append.handle) && follower.leader.id == sender_id);
+        let Ok(segment) = Segment::decode(&mut Reader::new(append.segment_bytes)) else { return false };
+        let previous = Position { ballot: self.state.ballot, length: segment.start };
+        if !(is_handle_current && segment.control.is_none() && self.has_prefix() && self.log.contains(previous)) {
+            return false;
+        }
+        self.merge_append(&segment, append.unstable_count, host);
+        let RoleState::Follower(follower) = &mut self.role else { return false };
+        let is_accepted = follower.matched_length >= segment.end;
+        if is_accepted {
+            follower.acknowledged_length = follower.acknowledged_length.max(segment.end);
+            (follower.has_recent_append, follower.is_acknowledgement_requested) = (true, false);
+        }
+        self.advance(now_us, host);
+        is_accepted
+    }
+
     /// Handles an append from `leader`, which this replica follows.
     #[inline]
     pub(super) fn handle_append(
@@ -143,6 +185,7 @@ impl Replica {
         self.role = RoleState::Follower(Follower {
             matched_length: 0,
             acknowledged_length: 0,
+            handle: None,
             is_acknowledgement_requested: false,
             has_recent_append: false,
             has_acknowledged_prefix: true,
@@ -163,7 +206,8 @@ impl Replica {
             follower.is_acknowledgement_requested = false;
             let commit_length = self.commit_length.min(follower.matched_length);
             let unstable_count = commit_length.saturating_sub(self.stable_length);
-            Message::Acknowledge { ballot: self.state.ballot, length, commit_length, unstable_count, has_prefix }
+            let (ballot, handle) = (self.state.ballot, follower.handle);
+            Message::Acknowledge { ballot, length, commit_length, unstable_count, has_prefix, handle }
                 .send(&follower.leader, host);
         }
         if follower.idle_check.is_due(now_us) {

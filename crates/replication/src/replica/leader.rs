@@ -9,7 +9,7 @@ use crate::ballot::Position;
 use crate::deadline::Deadline;
 use crate::quorum::Answer;
 use crate::segment::Control;
-use crate::{Ballot, Host, MAX_PAYLOAD_BYTES};
+use crate::{Ballot, Host, MAX_PAYLOAD_BYTES, SentAppend};
 
 /// How long a leader suspects a majority before it steps down. Followers that still hear it wait for that.
 const QUORUM_LOSS_TIMEOUT_US: u64 = 50_000;
@@ -142,20 +142,24 @@ impl Replica {
         self.advance_leader(now_us, host);
     }
 
+    /// Handles the answer of `sender_id` to a short append, and then advances. It ignores one for another room or ballot.
     #[inline]
-    pub(super) fn handle_acknowledgement(
+    pub fn handle_append_result(
         &mut self,
+        now_us: u64,
         sender_id: MemberId,
-        ballot: Ballot,
-        length: u32,
-        commit_length: u32,
-        stable_length: u32,
-        has_prefix: bool,
+        append: &SentAppend,
+        host: &mut impl Host,
     ) {
         let log_length = self.log.get_length();
-        if let Some(peer) = self.find_peer_in_ballot(sender_id, ballot).filter(|_| length <= log_length) {
-            peer.handle_acknowledgement(length, commit_length, stable_length, has_prefix);
+        let Some(peer) = self.find_peer(sender_id).filter(|peer| peer.handle == Some(append.handle)) else { return };
+        if append.is_rejected {
+            peer.handle = None;
+            peer.request_append();
+        } else if append.length <= log_length {
+            peer.handle_acknowledgement(append.length, append.commit_length, append.stable_length, true);
         }
+        self.advance(now_us, host);
     }
 
     pub(super) fn handle_rejection(&mut self, sender_id: MemberId, ballot: Ballot, start: u32, hint: Position) {
@@ -166,9 +170,9 @@ impl Replica {
     }
 
     #[inline]
-    fn find_peer_in_ballot(&mut self, member_id: MemberId, ballot: Ballot) -> Option<&mut Progress> {
+    pub(super) fn find_peer(&mut self, member_id: MemberId) -> Option<&mut Progress> {
         match &mut self.role {
-            RoleState::Leader(leader) if ballot == self.state.ballot => leader.find_peer(member_id),
+            RoleState::Leader(leader) => leader.find_peer(member_id),
             _ => None,
         }
     }

@@ -185,9 +185,17 @@ impl Replica {
                     self.send_status(sender, host);
                 }
             }
-            Message::Acknowledge { ballot, length, commit_length, unstable_count, has_prefix } => {
-                let stable_length = commit_length.saturating_sub(unstable_count);
-                self.handle_acknowledgement(sender.id, ballot, length, commit_length, stable_length, has_prefix);
+            Message::Acknowledge { ballot, length, commit_length, unstable_count, has_prefix, handle } => {
+                let is_valid = ballot == self.state.ballot && length <= self.log.get_length();
+                if let Some(peer) = self.find_peer(sender.id).filter(|_| is_valid) {
+                    peer.handle = handle;
+                    peer.handle_acknowledgement(
+                        length,
+                        commit_length,
+                        commit_length.saturating_sub(unstable_count),
+                        has_prefix,
+                    );
+                }
             }
             Message::Checkpoint { ballot, fragment } if envelope.is_for_this_boot && ballot >= self.state.ballot => {
                 self.handle_checkpoint_fragment(now_us, sender, ballot, fragment, host);

@@ -11,7 +11,7 @@ use crate::deadline::Deadline;
 use crate::message::Message;
 use crate::segment::Segment;
 use crate::timeouts::{Timeouts, apply_backoff};
-use crate::{Ballot, FragmentedValue, Host, Log, MAX_MESSAGE_BYTES, PrefixStatus, Receipt};
+use crate::{Ballot, FragmentedValue, Handle, Host, Log, MAX_MESSAGE_BYTES, PrefixStatus, Receipt, ShortAppend};
 
 /// This many timeouts of a live peer are taken for loss and cause no backoff, because commits may be waiting for it.
 const LOSS_TIMEOUT_COUNT: u8 = 3;
@@ -46,6 +46,8 @@ pub(super) struct Progress {
     acknowledged_commit_length: u32,
     pub acknowledged_stable_length: u32,
     pub deadline: Deadline,
+    /// That of the peer's latest acknowledgement, until the peer rejects it.
+    pub handle: Option<Handle>,
     /// A bit for each half of the configuration in which the peer votes. 0 for a learner or a departing member.
     pub half_mask: u8,
     pub is_suspected: bool,
@@ -71,6 +73,7 @@ impl Progress {
             acknowledged_commit_length: 0,
             acknowledged_stable_length: 0,
             deadline: Deadline::NEVER,
+            handle: None,
             half_mask: 0,
             is_suspected: false,
             has_prefix: true,
@@ -263,9 +266,19 @@ impl Progress {
         if segment.end / TIMEOUT_UPDATE_ENTRY_COUNT > self.sent_length / TIMEOUT_UPDATE_ENTRY_COUNT {
             self.update_timeouts(host);
         }
+        // A short append repeats all that is unacknowledged, so no loss makes the peer reject it.
+        let is_steady = !(self.is_probing || self.is_append_forced)
+            && start == self.matched_length
+            && segment.control.is_none()
+            && (1..=MAX_REPEATED_BYTES).contains(&segment.bytes.len());
         self.handle_sent(now_us, segment.end);
         let previous_ballot = source.log.get_ballot(start);
         let unstable_count = segment.commit_length.saturating_sub(source.stable_length);
+        if let Some(handle) = self.handle.filter(|_| is_steady && self.has_prefix && previous_ballot == source.ballot)
+            && host.send_short_append(&self.member, &ShortAppend { handle, segment: &segment, unstable_count })
+        {
+            return;
+        }
         Message::Append { ballot: source.ballot, previous_ballot, segment, unstable_count }.send(&self.member, host);
     }
 

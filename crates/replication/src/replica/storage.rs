@@ -24,7 +24,7 @@ struct SnapshotCursor {
 #[derive(Clone, Debug, Hash)]
 pub(super) struct Storage {
     durable_length: u32,
-    /// Group commit has one batch on its way to the disk and one open. Any further batch extends the last element.
+    /// One for the sync in progress and one for the next. Any further batch extends the last element.
     pending_writes: ArrayVec<PendingWrite, 2>,
     /// The batch with the promise of the current epoch, or 0 once it is durable.
     promise_sequence: u64,
@@ -78,7 +78,7 @@ impl Storage {
 }
 
 impl Replica {
-    /// Returns the number of entries that are on the local disk.
+    /// Returns the number of entries that were on the local disk at the latest [`Self::advance`].
     pub fn get_durable_length(&self) -> u32 {
         self.storage.get_durable_length()
     }
@@ -86,7 +86,9 @@ impl Replica {
     /// Returns whether [`Self::advance`] has something to do after a WAL sync.
     #[inline]
     pub fn is_waiting_for_sync(&self) -> bool {
-        !self.storage.pending_writes.is_empty() || !self.storage.is_promise_durable()
+        let is_acknowledged =
+            matches!(&self.role, RoleState::Follower(follower) if !follower.has_unacknowledged_entries());
+        !(self.storage.pending_writes.is_empty() || is_acknowledged) || !self.storage.is_promise_durable()
     }
 
     /// Writes the replica, with its checkpoint and its tail, to the WAL again: about `max_bytes` and at least one

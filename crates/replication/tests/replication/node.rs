@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use framelog_protocol::{BootId, Member, MemberId, NodeId, ServerId, Zone};
 use framelog_replication::{
-    DeletionWatermark, Envelope, Host, MAX_DISK_BOOT_COUNT, MAX_MESSAGE_BYTES, Replica, Restorer, RoomState, Tombstone,
+    AcknowledgementQueue, AppendBatch, BatchSender, DeletionWatermark, Envelope, HandleIssuer, Host,
+    MAX_DISK_BOOT_COUNT, MAX_MESSAGE_BYTES, Replica, Restorer, RoomState, ShortAppend, Tombstone,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -14,6 +15,10 @@ use rand::{Rng, SeedableRng};
 pub const MAX_NODE_COUNT: usize = 6;
 /// The logical time of each known boot when the room is created.
 pub const CREATION_TIME: u64 = 100;
+
+/// The first bytes of the packets that are no room's messages. No message of a replica has these tags.
+pub const APPEND_BATCH_TAG: u8 = 0x7e;
+pub const BATCH_ACKNOWLEDGEMENT_TAG: u8 = 0x7f;
 
 pub fn create_member(node_index: usize, boot: u64) -> Member {
     let node_id = NodeId { server_id: ServerId(node_index as u32), thread_index: 0 };
@@ -24,6 +29,12 @@ pub fn create_member(node_index: usize, boot: u64) -> Member {
 
 pub fn get_node_index(member_id: MemberId) -> usize {
     member_id.node_id.server_id.0 as usize
+}
+
+type Outbox = Vec<(MemberId, Arc<[u8]>)>;
+
+fn create_tagged_sender(outbox: &mut Outbox, tag: u8) -> impl FnMut(&Member, &[u8]) {
+    move |recipient, bytes| outbox.push((recipient.id, [&[tag], bytes].concat().into()))
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -44,7 +55,10 @@ pub struct TestHost {
     pub sync_duration_us: u64,
     pub catch_up_budget_bytes: Option<usize>,
     pub requested_index: Option<u32>,
-    pub outbox: Vec<(MemberId, Arc<[u8]>)>,
+    pub outbox: Outbox,
+    handles: HandleIssuer,
+    batches: BatchSender,
+    acknowledgements: AcknowledgementQueue,
     /// Without a seed, `get_random` returns a constant, which makes every backoff of a boot equally long.
     pub random_seed: Option<u64>,
 }
@@ -65,8 +79,18 @@ impl TestHost {
             catch_up_budget_bytes: None,
             requested_index: None,
             outbox: Vec::new(),
+            handles: HandleIssuer::default(),
+            batches: BatchSender::default(),
+            acknowledgements: AcknowledgementQueue::default(),
             random_seed: None,
         }
+    }
+
+    /// Sends the batches and their acknowledgements, as a node does at the end of a turn.
+    pub fn flush_batches(&mut self) {
+        self.batches.flush(create_tagged_sender(&mut self.outbox, APPEND_BATCH_TAG));
+        let send = create_tagged_sender(&mut self.outbox, BATCH_ACKNOWLEDGEMENT_TAG);
+        self.acknowledgements.send_durable(self.synced_count as u64, send);
     }
 
     pub fn has_unsynced_records(&self) -> bool {
@@ -82,6 +106,12 @@ impl Host for TestHost {
     fn send(&mut self, recipient: &Member, bytes: &[u8]) {
         assert!(bytes.len() <= MAX_MESSAGE_BYTES);
         self.outbox.push((recipient.id, bytes.into()));
+    }
+
+    fn send_short_append(&mut self, recipient: &Member, append: &ShortAppend) -> bool {
+        self.batches.add_append(recipient, 0, append, |_, _| unreachable!("a batch of one room is not full"));
+        self.flush_batches();
+        true
     }
 
     fn write_record(&mut self, bytes: &[u8]) -> u64 {
@@ -196,7 +226,33 @@ impl Node {
     }
 
     pub fn receive(&mut self, sender: &Member, recipient_id: MemberId, bytes: &[u8]) {
-        let envelope = Envelope { sender, is_for_this_boot: recipient_id == self.host.local.id, bytes };
+        let is_for_this_boot = recipient_id == self.host.local.id;
+        match bytes {
+            [APPEND_BATCH_TAG, batch @ ..] if is_for_this_boot => self.receive_batch(sender, batch),
+            [BATCH_ACKNOWLEDGEMENT_TAG, bytes @ ..] if is_for_this_boot => {
+                for append in self.host.batches.handle_acknowledgement(sender.id, bytes).unwrap_or_default() {
+                    if let Slot::Replica(replica) = &mut self.slot {
+                        replica.handle_append_result(self.now_us, sender.id, &append, &mut self.host);
+                    }
+                }
+            }
+            _ => self.receive_message(Envelope { sender, is_for_this_boot, bytes }),
+        }
+        if let Slot::Replica(replica) = &mut self.slot {
+            replica.assign_handle(&mut self.host.handles, 0);
+        }
+    }
+
+    fn receive_batch(&mut self, sender: &Member, bytes: &[u8]) {
+        let (Self { host, slot, now_us }, Ok(batch)) = (self, AppendBatch::decode(bytes)) else { return };
+        let acknowledgement = batch.apply(|append| match slot {
+            Slot::Replica(replica) => replica.handle_short_append(*now_us, sender.id, append, host),
+            _ => false,
+        });
+        host.acknowledgements.push(host.records.len() as u64, sender, acknowledgement);
+    }
+
+    fn receive_message(&mut self, envelope: Envelope) {
         let created = match &mut self.slot {
             Slot::Empty => {
                 return self.slot = Replica::handle_unknown_room(self.now_us, envelope, &mut self.host).into();

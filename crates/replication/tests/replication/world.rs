@@ -131,6 +131,7 @@ impl World {
                 node.retire(false);
             }
         }
+        node.host.flush_batches();
         self.packets.extend(node.host.outbox.drain(..).map(|(recipient_id, bytes)| Packet {
             sender_id,
             recipient_id,
