@@ -11,7 +11,7 @@ use crate::load::get_room_cost;
 use crate::owner_scan::OwnerScan;
 use crate::publisher::RecordId;
 use crate::view::Shard;
-use crate::{LocalRoom, NodeLoad};
+use crate::{Host, LocalRoom, NodeLoad};
 
 const RENEWAL_INTERVAL_US: u64 = PUBLICATION_LIFETIME_S as u64 * 500_000;
 
@@ -56,11 +56,21 @@ impl LocalRoomIndex {
         self.live_rooms.contains_key(&room_id) || self.has_ended(room_id)
     }
 
-    /// Returns the binding of a live room, or of an ended one whose key has not expired.
-    pub fn find_binding(&self, archive: &Archive, local: &Member, room_id: RoomId) -> Option<KeyBinding> {
-        match self.live_rooms.get(&room_id) {
-            Some(room) => Some(room.binding.clone()),
-            None => find_archived_evidence(archive, local, room_id)?.get_binding().cloned(),
+    /// Returns the binding of a live room, or of an ended one whose key has not expired. A result of version 1 has no
+    /// key, so the replica on `host` supplies it.
+    pub fn find_binding(
+        &self,
+        host: &dyn Host,
+        archive: &Archive,
+        local: &Member,
+        room_id: RoomId,
+    ) -> Option<KeyBinding> {
+        if !self.has_ended(room_id) {
+            return self.live_rooms.get(&room_id).map(|room| room.binding.clone());
+        }
+        match find_archived_evidence(archive, local, room_id) {
+            Some(evidence) => evidence.get_binding().cloned(),
+            None => Some(KeyBinding::new(room_id, &host.get_room(room_id)?)),
         }
     }
 

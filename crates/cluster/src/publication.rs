@@ -78,9 +78,9 @@ impl State {
 
     pub fn send_publications(&mut self, context: &mut Context) {
         let now_us = context.now_us;
-        self.publisher.send_batches(context, |record_id| match record_id {
+        self.publisher.send_batches(context, |host, record_id| match record_id {
             RecordId::LiveRoom(room_id) | RecordId::EndedRoom(room_id) => {
-                let binding = self.local_rooms.find_binding(&self.archive, &self.local, room_id);
+                let binding = self.local_rooms.find_binding(host, &self.archive, &self.local, room_id);
                 let binding = binding.filter(|binding| {
                     has_key(binding.creation.idempotency_hash) || !self.local_rooms.has_ended(room_id)
                 });

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use framelog_protocol::{Member, MemberId, RoomId, ServerId};
 use serde::{Deserialize, Serialize};
 
+use crate::Host;
 use crate::directory::KeyBinding;
 use crate::message::{Context, Message};
 use crate::view::{Shard, View};
@@ -142,11 +143,17 @@ impl Publisher {
     }
 
     /// Sends new batches and repeats those that are overdue. `describe_record` returns `None` for an expired record.
-    pub fn send_batches(&mut self, context: &mut Context, describe_record: impl Fn(RecordId) -> Option<Publication>) {
+    pub fn send_batches(
+        &mut self,
+        context: &mut Context,
+        describe_record: impl Fn(&dyn Host, RecordId) -> Option<Publication>,
+    ) {
         for queue in self.queues.values_mut() {
             while !queue.unsent_records.is_empty() && queue.batches.len() < MAX_BATCH_COUNT {
                 self.next_batch_id += 1;
-                queue.add_batch(context.now_us, self.next_batch_id, &describe_record);
+                queue.add_batch(context.now_us, self.next_batch_id, |record_id| {
+                    describe_record(context.host, record_id)
+                });
             }
             let now_us = context.now_us;
             for batch in queue.batches.iter_mut().filter(|batch| now_us >= batch.next_transmission_us) {

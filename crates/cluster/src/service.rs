@@ -164,7 +164,7 @@ impl State {
             let Some(room) = host.get_room(room_id) else { return KeyEvidence::Uncommitted };
             let binding = recorded_binding.filter(|binding| binding.room_id == room_id);
             let binding =
-                binding.cloned().or_else(|| self.local_rooms.find_binding(&self.archive, &self.local, room_id));
+                binding.cloned().or_else(|| self.local_rooms.find_binding(host, &self.archive, &self.local, room_id));
             KeyEvidence::Replica {
                 binding: binding.unwrap_or_else(|| KeyBinding::new(room_id, &room)),
                 has_players: room.has_players(),
@@ -217,7 +217,7 @@ impl State {
         acceptors_hash: u64,
     ) -> Option<Reply> {
         if let Some(recent) = self.recent_creations.creations.get_mut(&creation.idempotency_hash) {
-            let binding = self.local_rooms.find_binding(&self.archive, &self.local, recent.room_id);
+            let binding = self.local_rooms.find_binding(context.host, &self.archive, &self.local, recent.room_id);
             return Some(match (&mut recent.uncommitted, binding) {
                 (Some((_, callers)), _) => add_caller(callers, caller),
                 (None, Some(binding)) => Reply::Bound(binding),

@@ -9,6 +9,7 @@ use rand::{Rng, RngExt, SeedableRng};
 use rustc_hash::FxHashMap;
 
 use crate::archive_link::PendingReads;
+use crate::archived_result::find_archived_evidence;
 use crate::completeness::Completeness;
 use crate::copysets::Copysets;
 use crate::directory::Directory;
@@ -307,7 +308,9 @@ impl State {
     /// Brings the load, the archive and the directory up to date with a local replica.
     pub fn synchronize_room(&mut self, context: &mut Context, room_id: RoomId) {
         let needs_publication = match context.host.get_room(room_id) {
-            _ if self.local_rooms.has_ended(room_id) => false,
+            room if self.local_rooms.has_ended(room_id) => {
+                room.is_some() && find_archived_evidence(&self.archive, &self.local, room_id).is_none()
+            }
             Some(room) if room.history.has_ended() => {
                 self.archive_room(room_id, room);
                 let expiry_us = context.now_us + self.config.get_retention_us();
@@ -324,7 +327,7 @@ impl State {
         if needs_publication {
             self.publish_room(room_id);
         }
-        if let Some(binding) = self.local_rooms.find_binding(&self.archive, &self.local, room_id) {
+        if let Some(binding) = self.local_rooms.find_binding(context.host, &self.archive, &self.local, room_id) {
             self.recent_creations.complete_creation(context, &binding);
         }
     }
