@@ -190,7 +190,7 @@ impl Simulation {
     }
 
     /// Starts a graceful restart of the first of `servers` and removes it. Returns as soon as another one is a learner,
-    /// which then is the first, or else when the drain is complete.
+    /// which then is the first, or else when the restarted server is ready.
     fn start_replacement(&mut self, servers: &mut Vec<usize>) -> Result<(), String> {
         let (draining_server, end_us) = (servers.remove(0), self.now_us + DRAIN_TIMEOUT_US);
         self.inject_survivable_fault(create_graceful_restart(DiskState::Intact), 0, draining_server, None);
@@ -199,10 +199,10 @@ impl Simulation {
             if let Some(learner) = self.find_learner_server() {
                 servers.sort_by_key(|&server| server != learner);
                 self.get_invariants_mut().coverage.add_count("fault.hung_learner", 1);
-                break;
+                return Ok(());
             }
         }
-        Ok(())
+        self.wait_for_readiness(&[draining_server])
     }
 
     fn find_learner_server(&self) -> Option<usize> {
