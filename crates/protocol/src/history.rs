@@ -129,7 +129,7 @@ impl History {
     }
 
     /// Applies the next entry and returns it. After an error the history is unchanged.
-    #[inline]
+    #[inline(always)] // Spares the copy of an `Entry`, which is large.
     pub fn apply<'a>(&mut self, payload: &'a [u8]) -> Result<Entry<'a>, DecodeError> {
         let length = self.length.checked_add(1).ok_or(DecodeError::Invalid("log length"))?;
         let entry = match FrameDelta::decode(payload).transpose()? {
@@ -170,17 +170,8 @@ impl History {
 
     #[inline]
     fn apply_frame(&mut self, delta: &FrameDelta) -> Result<(), DecodeError> {
-        let RoomSettings { seat_count, input_bytes, .. } = self.settings;
-        let whole_bytes = delta.changed_seats.len() * input_bytes;
-        if !delta.changed_seats.is_subset(SeatSet::from_count(seat_count)) || delta.changed_inputs.len() > whole_bytes {
-            return Err(DecodeError::Invalid("frame inputs"));
-        }
-        if delta.changed_inputs.len() < whole_bytes {
-            self.apply_differences(delta)?;
-        } else {
-            for (seat, input) in delta.changed_seats.iter().zip(delta.changed_inputs.chunks_exact(input_bytes)) {
-                self.inputs[seat * input_bytes..][..input_bytes].copy_from_slice(input);
-            }
+        if !delta.changed_seats.is_empty() || !delta.changed_inputs.is_empty() {
+            self.apply_inputs(delta)?;
         }
         // With an input in every slot of this frame and the one before, all absence counts stay zero.
         if delta.kinds.is_some() || self.kinds != SlotKinds::default() {
@@ -191,6 +182,21 @@ impl History {
             }
         }
         self.frame_count += 1;
+        Ok(())
+    }
+
+    fn apply_inputs(&mut self, delta: &FrameDelta) -> Result<(), DecodeError> {
+        let RoomSettings { seat_count, input_bytes, .. } = self.settings;
+        let whole_bytes = delta.changed_seats.len() * input_bytes;
+        if !delta.changed_seats.is_subset(SeatSet::from_count(seat_count)) || delta.changed_inputs.len() > whole_bytes {
+            return Err(DecodeError::Invalid("frame inputs"));
+        }
+        if delta.changed_inputs.len() < whole_bytes {
+            return self.apply_differences(delta);
+        }
+        for (seat, input) in delta.changed_seats.iter().zip(delta.changed_inputs.chunks_exact(input_bytes)) {
+            self.inputs[seat * input_bytes..][..input_bytes].copy_from_slice(input);
+        }
         Ok(())
     }
 
@@ -307,7 +313,8 @@ impl History {
     /// Returns the state that all `seats` of one token share.
     #[inline]
     pub fn get_group_state(&self, seats: SeatSet) -> Option<&SeatState> {
-        self.seats.get(seats.iter().next()?)
+        // An empty set gives an index beyond any seat.
+        self.seats.get(seats.0.trailing_zeros() as usize)
     }
 
     /// Returns whether the game of `seats` is known to have had the last frame.

@@ -1,34 +1,38 @@
 //! One replica's components, and the order in which they run: receive, sequence, replicate, deliver.
 
+mod messages;
 mod prefetch;
-mod receive;
 mod status;
 mod transitions;
 
+use std::net::SocketAddr;
+
+use framelog_protocol::{ConnectionId, History, MemberId, OpenError, Upstream};
 use framelog_replication::Replica;
 
 use crate::committed::{CommittedLog, LogChanges};
-use crate::delivery::{Delivery, Feed};
+use crate::delivery::{Delivery, Feed, Received};
 use crate::final_delivery::FinalDelivery;
-use crate::presence::Presence;
-use crate::recovery::Recovery;
+use crate::message::Sender;
+use crate::presence::{Access, Arrival, Presence};
+use crate::recovery::{Recovery, is_epoch_ahead};
 use crate::relay::Relay;
 use crate::release::Release;
 use crate::role::{Leadership, Role};
 use crate::sequencer::{Inputs, Schedule, SequencerContext};
 use crate::timers::{Timer, Timers};
-use crate::{Host, Stage, StageSet};
+use crate::{Host, Stage, StageSet, stable_prefix};
 
 /// One replica of one room. After each call, run the stages that [`Room::take_due_stages`] returns.
 #[repr(C)] // The fields that more stages use come first; see `prefetch`.
 pub struct Room {
     replica: Replica,
+    delivery: Delivery,
     timers: Timers,
     due_stages: StageSet,
     /// Changes with the leader, the members and the phase.
     status_version: u32,
     leadership: Leadership,
-    delivery: Delivery,
     committed: CommittedLog,
     /// The leader's schedule, or a follower's estimate of it.
     schedule: Option<Schedule>,
@@ -75,8 +79,138 @@ impl Room {
     /// not change it.
     #[inline]
     pub fn get_next_deadline_us(&self) -> u64 {
-        let deadlines_us = [self.timers.get_next_deadline_us(), self.replica.get_next_deadline_us()];
-        deadlines_us.into_iter().fold(u64::MAX, |earliest_us, time_us| earliest_us.min(time_us.unwrap_or(u64::MAX)))
+        self.timers.get_next_deadline_us().min(self.replica.get_next_deadline_us().unwrap_or(u64::MAX))
+    }
+
+    /// Takes in an upstream datagram.
+    #[inline]
+    pub fn handle_upstream(
+        &mut self,
+        now_us: u64,
+        source: SocketAddr,
+        connection_id: ConnectionId,
+        datagram: &mut [u8],
+        host: &mut impl Host,
+    ) -> Result<(), OpenError> {
+        let received =
+            self.delivery.receive(now_us, (source, connection_id), datagram, &self.committed, &mut self.timers, host);
+        // A borrow spares the copy of the message.
+        let &Received { sender, ref upstream, needs_delivery } = received.as_ref().map_err(|error| *error)?;
+        if let Some(end_length) = self.get_end_length() {
+            let length = upstream.acknowledged_length.min(end_length);
+            self.cold.final_delivery.handle_acknowledgement(now_us, connection_id, length);
+        }
+        if needs_delivery || sender.seats.is_empty() {
+            self.due_stages.insert(Stage::Deliver);
+        }
+        if sender.seats.is_empty() {
+            return Ok(());
+        }
+        if self.is_stale_claim(sender) {
+            self.delivery.remove_connection(connection_id);
+            return Err(OpenError::UnknownKey);
+        }
+        self.handle_player_message(now_us, sender, upstream, None, host);
+        self.schedule_contact_report(now_us);
+        Ok(())
+    }
+
+    #[inline]
+    fn schedule_contact_report(&mut self, now_us: u64) {
+        if self.timers.is_due(Timer::ContactReport, now_us) {
+            self.due_stages.insert(Stage::Report);
+        }
+    }
+
+    /// Takes in a player's message, direct or from the follower `relay_id`.
+    #[inline]
+    fn handle_player_message(
+        &mut self,
+        now_us: u64,
+        sender: Sender,
+        upstream: &Upstream,
+        relay_id: Option<MemberId>,
+        host: &mut impl Host,
+    ) {
+        if upstream.witness.is_some()
+            && self.cold.recovery.handle_report(sender, upstream, &self.replica, &self.committed)
+        {
+            self.due_stages.insert(StageSet::ALL_WORK);
+        }
+        let old_length = self.replica.get_log().get_length();
+        if let (Role::Leader(leader), mut context) = self.split_role(now_us)
+            && leader.sequencer.handle_upstream(&mut context, sender, upstream, host)
+        {
+            let has_new_entry = self.replica.get_log().get_length() != old_length;
+            self.due_stages.insert(if has_new_entry { StageSet::ALL_WORK } else { Stage::Sequence.into() });
+        }
+        let arrival = self.get_arrival(now_us, host);
+        let Some(history) = self.committed.get_history() else { return };
+        let is_seated = match self.presence.get_access(now_us, arrival.queue_delay_us, history, sender) {
+            Access::Refused(_) => return,
+            access => access == Access::Seated,
+        };
+        if relay_id.is_none() {
+            self.presence.handle_contact(arrival, sender.seats, &self.committed, &mut self.timers);
+        }
+        if is_seated
+            && is_epoch_ahead(upstream, &self.replica)
+            && self.exceed_epoch(now_us, sender, upstream.epoch, host)
+        {
+            return;
+        }
+        if !self.replica.can_propose()
+            && relay_id.is_none()
+            && let Some(history) = self.committed.get_history()
+        {
+            self.cold.relay.forward_message(arrival, sender, upstream, history, &self.replica, host);
+        }
+        if is_seated {
+            self.handle_acknowledgement(now_us, sender, upstream);
+            match &mut self.role {
+                Role::Leader(leader) => leader.relayed_players.handle_message(now_us, sender.seats, upstream, relay_id),
+                Role::Follower(_) | Role::Ended(_) => self.buffer_inputs(now_us, sender, upstream),
+            }
+        }
+    }
+
+    /// Takes in what a seated player has received. While all replicas keep up, that changes nothing before the end.
+    #[inline]
+    fn handle_acknowledgement(&mut self, now_us: u64, sender: Sender, upstream: &Upstream) {
+        let Some(history) = self.committed.get_history() else { return };
+        let has_finished = upstream.has_finished && self.presence.mark_finished(sender.seats);
+        // An ended room also serves sessions without a claim. Their checkpoints may be of a later epoch's log.
+        let has_new_stable_entries = sender.is_holder(history)
+            && stable_prefix::handle_acknowledgement(&mut self.replica, upstream.epoch, upstream.acknowledged_length);
+        let has_released_entries = self.release.handle_message(now_us, sender, history, &mut self.replica);
+        if has_finished || has_new_stable_entries || has_released_entries {
+            self.due_stages.insert(StageSet::ALL_WORK);
+        }
+    }
+
+    /// Keeps a seated player's inputs on a replica that does not lead, in case it takes over.
+    fn buffer_inputs(&mut self, now_us: u64, sender: Sender, upstream: &Upstream) {
+        if let Some(history) = self.committed.get_history()
+            && !history.has_ended()
+            && sender.is_holder(history)
+        {
+            self.inputs.handle_upstream(now_us, history, sender, upstream);
+        }
+    }
+
+    #[inline]
+    fn get_arrival(&self, now_us: u64, host: &impl Host) -> Arrival {
+        Arrival { now_us, queue_delay_us: host.get_client_queue_delay_us(), is_at_leader: self.role.is_leader() }
+    }
+
+    #[inline]
+    fn get_newest_history(&self) -> Option<&History> {
+        self.role.get_tail().or(self.committed.get_history())
+    }
+
+    #[inline]
+    fn is_stale_claim(&self, sender: Sender) -> bool {
+        self.get_newest_history().is_some_and(|history| sender.is_stale_claim(history))
     }
 
     #[inline(always)]

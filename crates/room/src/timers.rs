@@ -74,10 +74,10 @@ impl Timers {
         stages
     }
 
-    /// Returns when the room must next be woken.
+    /// Returns when the room must next be woken, or `u64::MAX` if never.
     #[inline]
-    pub fn get_next_deadline_us(&self) -> Option<u64> {
-        self.deadlines_us[..Timer::Progress as usize].iter().copied().min().filter(|time_us| *time_us != STOPPED)
+    pub fn get_next_deadline_us(&self) -> u64 {
+        self.deadlines_us[..Timer::Progress as usize].iter().copied().fold(STOPPED, u64::min)
     }
 }
 
@@ -89,11 +89,11 @@ mod tests {
     fn earliest_timer_other_than_progress_wakes_the_room() {
         let mut timers = Timers::default();
         timers.set(Timer::Progress, Some(5));
-        assert_eq!((timers.get_next_deadline_us(), timers.is_due(Timer::Progress, 5)), (None, true));
+        assert_eq!((timers.get_next_deadline_us(), timers.is_due(Timer::Progress, 5)), (u64::MAX, true));
         timers.set(Timer::Sequencer, Some(30));
         [20, 25].into_iter().for_each(|deadline_us| timers.set_earlier(Timer::Recovery, deadline_us));
-        assert_eq!(timers.get_next_deadline_us(), Some(20));
+        assert_eq!(timers.get_next_deadline_us(), 20);
         timers.set(Timer::Recovery, None);
-        assert_eq!(timers.get_next_deadline_us(), Some(30));
+        assert_eq!(timers.get_next_deadline_us(), 30);
     }
 }

@@ -33,8 +33,8 @@ struct Arguments {
     servers: u8,
     #[arg(long, default_value_t = 500, value_parser = clap::value_parser!(u16).range(1..))]
     rooms_per_server: u16,
-    /// Virtual time in which the rooms are created
-    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(1..))]
+    /// Virtual time in which the rooms are created. The measurement starts 3 s later
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..))]
     warmup_s: u8,
     /// Measured virtual time
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]

@@ -18,6 +18,8 @@ use crate::stages::StageMeter;
 const STEP_US: u64 = 50;
 /// The time for the cluster to form before the first room.
 const BOOT_DURATION_US: u64 = 3_000_000;
+/// The time after the warm-up in which the last rooms start, and their followers stop serving the joining players.
+const SETTLE_DURATION_S: u8 = 3;
 /// The pace of a loaded event loop: its reads of the client socket, its turns while it has datagrams left to send, and
 /// its WAL batches.
 const CLIENT_READ_INTERVAL_US: u64 = 1000;
@@ -207,7 +209,8 @@ impl PopulationIo for Network {
 }
 
 /// Runs the rooms and the players' links of `scenario` at its single-machine size. Its server faults are ignored.
-pub fn record_scenario(scenario: Scenario) -> Recording {
+pub fn record_scenario(mut scenario: Scenario) -> Recording {
+    scenario.duration_s += f64::from(SETTLE_DURATION_S);
     let (size, scenario) = (scenario.size.single_machine, Arc::new(scenario));
     let room_capacity = (2 * size.rooms.div_ceil(size.servers)).max(100) as u32;
     let config = PopulationConfig {
@@ -220,7 +223,7 @@ pub fn record_scenario(scenario: Scenario) -> Recording {
     };
     let mut population = Population::new(config, Recorder::new(&scenario));
     let mut network = Network::new(size.servers, room_capacity);
-    let warmup_end_us = BOOT_DURATION_US + scenario.get_warmup_end_us();
+    let warmup_end_us = BOOT_DURATION_US + scenario.get_warmup_end_us() + u64::from(SETTLE_DURATION_S) * 1_000_000;
     network.run_steps(&mut population, 0..warmup_end_us);
     let finish_phase =
         |server: &mut Server| (std::mem::take(&mut server.turns), server.driver.node.get_metrics().room_counters);

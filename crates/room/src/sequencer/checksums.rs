@@ -1,6 +1,7 @@
 //! Desync detection: the leader compares the players' checksums of confirmed frames, and never simulates.
 
 use framelog_protocol::{ChecksumBatch, Desync, End, EndReason, History, SeatSet};
+use smallvec::SmallVec;
 
 /// How many frames wait for a slow reporter before they are compared without it.
 const FRAME_CAPACITY: u32 = 256;
@@ -8,10 +9,10 @@ const FRAME_CAPACITY: u32 = 256;
 #[derive(Debug)]
 pub(super) struct ChecksumComparer {
     /// The seats of each token; a token's client reports one checksum for all of them.
-    groups: Vec<SeatSet>,
+    groups: SmallVec<[SeatSet; 8]>,
     /// The oldest frame that is not yet compared.
     next_frame: u32,
-    reporters: [SeatSet; FRAME_CAPACITY as usize],
+    reporters: Box<[SeatSet; FRAME_CAPACITY as usize]>,
     checksums: Box<[u32]>,
     /// The seats that have sent their final batch.
     final_seats: SeatSet,
@@ -26,9 +27,9 @@ impl ChecksumComparer {
     pub fn new(history: &History) -> Self {
         let groups = &history.get_creation().seat_groups;
         Self {
-            groups: groups.to_vec(),
+            groups: groups.as_slice().into(),
             next_frame: history.get_frame_count().saturating_sub(FRAME_CAPACITY / 2),
-            reporters: [SeatSet::EMPTY; _],
+            reporters: Box::new([SeatSet::EMPTY; _]),
             checksums: vec![0; groups.len() * FRAME_CAPACITY as usize].into(),
             final_seats: SeatSet::EMPTY,
             differing_seats: history.get_desync().map_or(SeatSet::EMPTY, |desync| desync.minority),

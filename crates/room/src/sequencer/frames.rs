@@ -2,7 +2,7 @@
 
 use arrayvec::ArrayVec;
 use framelog_protocol::{
-    Entry, FrameDelta, History, MAX_FRAME_INPUT_BYTES, Member, SeatSet, SeatStatus, SlotKind, SlotKinds,
+    Entry, FrameDelta, History, MAX_FRAME_INPUT_BYTES, Member, SeatSet, SeatStatus, SlotKind, SlotKinds, Writer,
 };
 
 use super::SequencerContext;
@@ -168,14 +168,16 @@ fn close_frame(context: &mut SequencerContext, tail: &mut Tail, host: &mut impl 
     let (mut kinds, mut changed_seats) = (SlotKinds::default(), SeatSet::EMPTY);
     let mut changed_inputs = ArrayVec::<u8, MAX_FRAME_INPUT_BYTES>::new();
     let present_seats = context.inputs.finish_frame(context.now_us, tail, context.presence.take_unrecorded_seats());
+    let (received, inputs) = (context.inputs.get_arrivals(frame).received, context.inputs.get_inputs(frame));
+    let input_bytes = tail.get_settings().input_bytes;
     for (seat, state) in tail.get_seats().iter().enumerate() {
-        match context.inputs.get_input(frame, seat) {
+        match received.contains(seat).then(|| &inputs[seat * input_bytes..][..input_bytes]) {
             _ if state.is_closed() => kinds.set(seat, SlotKind::Left),
             _ if state.status == SeatStatus::Unclaimed => kinds.set(seat, SlotKind::Absent),
             Some(input) if input == tail.get_latest_input(seat) => {}
             Some(input) => {
                 changed_seats.insert(seat);
-                changed_inputs.extend(input.iter().copied());
+                changed_inputs.write_bytes(input);
             }
             None if present_seats.contains(seat) => {
                 kinds.set(seat, SlotKind::Late);

@@ -49,7 +49,8 @@ impl InputBuffer {
                     None => arrivals.skipped.0 |= seats.0,
                     Some(inputs) => {
                         arrivals.received.0 |= seats.0;
-                        for (seat, input) in seats.iter().zip(inputs.chunks_exact(self.input_bytes)) {
+                        for (ordinal, seat) in seats.iter().enumerate() {
+                            let input = &inputs[ordinal * self.input_bytes..][..self.input_bytes];
                             let offset = index * self.frame_bytes + seat * self.input_bytes;
                             self.inputs[offset..][..input.len()].copy_from_slice(input);
                         }
@@ -62,7 +63,7 @@ impl InputBuffer {
     #[inline]
     pub fn prefetch_frame(&self, frame: u32) {
         prefetch(&self.arrivals[(frame % FRAME_CAPACITY) as usize]);
-        prefetch(&self.inputs[(frame % FRAME_CAPACITY) as usize * self.frame_bytes..][..self.frame_bytes]);
+        prefetch(self.get_inputs(frame));
     }
 
     /// Discards everything that `seats` have sent.
@@ -78,10 +79,9 @@ impl InputBuffer {
         Some(self.arrivals[(frame % FRAME_CAPACITY) as usize]).filter(|slot| slot.frame == frame).unwrap_or_default()
     }
 
-    /// Returns the input of a seat that is in `get_arrivals(frame).received`.
+    /// Returns the inputs of all seats. Only those of `get_arrivals(frame).received` are valid.
     #[inline]
-    pub fn get_input(&self, frame: u32, seat: usize) -> &[u8] {
-        let offset = (frame % FRAME_CAPACITY) as usize * self.frame_bytes + seat * self.input_bytes;
-        &self.inputs[offset..][..self.input_bytes]
+    pub fn get_inputs(&self, frame: u32) -> &[u8] {
+        &self.inputs[(frame % FRAME_CAPACITY) as usize * self.frame_bytes..][..self.frame_bytes]
     }
 }

@@ -113,10 +113,10 @@ impl Inputs {
         self.buffer.as_ref().map(|buffer| buffer.get_arrivals(frame)).unwrap_or_default()
     }
 
+    /// Returns the inputs of all seats. Only those of `get_arrivals(frame).received` are valid.
     #[inline]
-    pub(super) fn get_input(&self, frame: u32, seat: usize) -> Option<&[u8]> {
-        let buffer = self.buffer.as_ref().filter(|buffer| buffer.get_arrivals(frame).received.contains(seat))?;
-        Some(buffer.get_input(frame, seat))
+    pub(super) fn get_inputs(&self, frame: u32) -> &[u8] {
+        self.buffer.as_ref().map_or(&[], |buffer| buffer.get_inputs(frame))
     }
 
     /// Returns the seats that have not answered for the frame after `tail`, and are expected to.

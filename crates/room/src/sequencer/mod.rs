@@ -59,7 +59,7 @@ pub(crate) struct Sequencer {
     tail: Tail,
     frames: FrameCloser,
     expiry_check: Option<ExpiryCheck>,
-    checksums: Option<Box<ChecksumComparer>>,
+    checksums: Option<ChecksumComparer>,
     join_deadline_us: u64,
     checksum_deadline_us: Option<u64>,
     /// The takeover, or the end of the latest stall. After a clock jump the players follow the schedule, so the frames
@@ -217,7 +217,7 @@ impl Sequencer {
     }
 
     fn end(&mut self, replica: &mut Replica, reason: EndReason, host: &mut impl Host) {
-        let comparer = self.checksums.get_or_insert_with(|| Box::new(ChecksumComparer::new(&self.tail)));
+        let comparer = self.checksums.get_or_insert_with(|| ChecksumComparer::new(&self.tail));
         let end = comparer.finish(reason, self.tail.get_frame_count());
         self.propose_desync(replica, host);
         self.tail.propose(replica, Entry::Ended(end), host);
@@ -239,8 +239,8 @@ impl Sequencer {
         batch: ChecksumBatch,
         host: &mut impl Host,
     ) {
-        let expected_seats = context.inputs.iter_present(context.now_us).flat_map(SeatSet::iter).collect();
-        let comparer = self.checksums.get_or_insert_with(|| Box::new(ChecksumComparer::new(&self.tail)));
+        let expected_seats = SeatSet(context.inputs.iter_present(context.now_us).fold(0, |bits, seats| bits | seats.0));
+        let comparer = self.checksums.get_or_insert_with(|| ChecksumComparer::new(&self.tail));
         comparer.insert(seats, batch, self.tail.get_frame_count(), expected_seats);
         match self.tail.get_stop_reason() {
             Some(reason) if !self.is_awaiting_checksums() => self.end(context.replica, reason, host),

@@ -1,0 +1,95 @@
+//! The messages that a steady frame does not need: hellos, relayed inputs and the reports of other replicas.
+
+use std::net::SocketAddr;
+
+use framelog_protocol::{DecodeError, Hello, Member, MemberId, Upstream};
+
+use super::Room;
+use crate::message::{RoomMessage, Sender};
+use crate::recovery::is_witness;
+use crate::role::Role;
+use crate::{Host, StageSet};
+
+impl Room {
+    /// Answers an authentic hello. `id_prefix` holds the high bits of the connection's id.
+    pub fn handle_hello(
+        &mut self,
+        now_us: u64,
+        source: SocketAddr,
+        hello: &Hello,
+        id_prefix: u32,
+        host: &mut impl Host,
+    ) {
+        self.replica.note_client_contact();
+        self.cold.final_delivery.handle_grant(hello.grant);
+        let claim_count =
+            self.get_newest_history().map_or(0, |history| history.get_claim_count(hello.grant.get_seats()));
+        if !hello.is_contact_only {
+            self.delivery.handle_hello(now_us, source, hello, id_prefix, claim_count, host);
+        }
+        self.presence.handle_hello(self.get_arrival(now_us, host), hello, &self.committed, &mut self.timers);
+        self.schedule_contact_report(now_us);
+    }
+
+    /// Takes in a message from another replica's [`Host::send_room_message`]. Run all stages afterwards.
+    pub fn handle_room_message(
+        &mut self,
+        now_us: u64,
+        peer: &Member,
+        bytes: &[u8],
+        host: &mut impl Host,
+    ) -> Result<(), DecodeError> {
+        let is_from_leader = self.replica.get_leader().is_some_and(|leader| leader.id == peer.id);
+        match (RoomMessage::decode(bytes)?, &mut self.role) {
+            (RoomMessage::Progress(report), Role::Follower(estimator)) if is_from_leader => {
+                let sent_us = now_us.saturating_sub(host.get_round_trip_us(peer.id) / 2);
+                self.schedule = Some(estimator.handle_report(sent_us, report));
+            }
+            (RoomMessage::Contact(report), _) => self.presence.handle_report(now_us, report, &self.committed),
+            (RoomMessage::Relay { sender, upstream }, _) => {
+                self.handle_relayed_message(now_us, sender, &upstream, peer.id, host)
+            }
+            (RoomMessage::TakeoverRequest(kind), _) => {
+                self.delivery.handle_takeover_request(now_us, kind, &mut self.timers)
+            }
+            (RoomMessage::Progress(_), _) => {}
+        }
+        Ok(())
+    }
+
+    fn handle_relayed_message(
+        &mut self,
+        now_us: u64,
+        sender: Sender,
+        upstream: &Upstream,
+        relay_id: MemberId,
+        host: &mut impl Host,
+    ) {
+        if !self.replica.is_leader() {
+            // This replica may be about to take over from the relay.
+            return self.buffer_inputs(now_us, sender, upstream);
+        }
+        if !self.is_stale_claim(sender) {
+            self.handle_player_message(now_us, sender, upstream, Some(relay_id), host);
+        }
+        if let Role::Leader(leader) = &mut self.role
+            && let Some(target_id) =
+                leader.relayed_players.take_majority_relay(now_us, self.inputs.iter_present(now_us))
+        {
+            tracing::debug!(?target_id, "transferring leadership to the replica that most players reach");
+            _ = self.replica.transfer_leadership(now_us, Some(target_id), host);
+        }
+    }
+
+    /// Starts a later epoch than the one that `sender` has reported to a failed recovery, and returns whether it did.
+    #[cold]
+    pub(super) fn exceed_epoch(&mut self, now_us: u64, sender: Sender, epoch: u64, host: &mut impl Host) -> bool {
+        let has_new_epoch =
+            is_witness(sender, &self.replica, &self.committed) && self.replica.exceed_epoch(now_us, epoch, host);
+        if has_new_epoch {
+            self.follow_log(now_us, host);
+            self.due_stages.insert(StageSet::ALL_WORK);
+        }
+        has_new_epoch
+    }
+}
