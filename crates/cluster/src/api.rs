@@ -1,6 +1,6 @@
 //! The requests that any node answers on behalf of the whole cluster, and their responses.
 
-use framelog_protocol::{EndReason, Member, MemberId, Phase, RoomId, RoomSettings, SeatSet};
+use framelog_protocol::{EndReason, LeaderPreference, Member, MemberId, Phase, RoomId, RoomSettings, SeatSet};
 use serde::{Deserialize, Serialize};
 
 use crate::NodeLoad;
@@ -20,6 +20,8 @@ pub enum ApiRequest {
         /// Disjoint sets of seats that share one token. Every other seat gets its own token.
         seat_groups: Vec<SeatSet>,
         idempotency_key: Option<String>,
+        /// A repeated request may name another one, which has no effect.
+        leader_preference: Option<LeaderPreference>,
     },
     /// Answered with [`ApiResponse::Room`].
     InspectRoom { room_id: RoomId },

@@ -366,9 +366,12 @@ impl State {
         }
         let bootstrap_address = self.config.bootstrap_address;
         let (room_id, kind) = match request {
-            ApiRequest::CreateRoom { settings, seat_groups, idempotency_key } => {
+            ApiRequest::CreateRoom { settings, seat_groups, idempotency_key, leader_preference } => {
                 let creation = validate_creation(settings, seat_groups, idempotency_key.as_deref(), self.rng.random())?;
-                self.start_operation(context, CreationRequest { request_id, creation, bootstrap_address });
+                self.start_operation(
+                    context,
+                    CreationRequest { request_id, creation, leader_preference, bootstrap_address },
+                );
                 return Ok(());
             }
             ApiRequest::GetStatus => {

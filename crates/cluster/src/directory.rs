@@ -59,7 +59,8 @@ pub(crate) struct KeyBinding {
 impl KeyBinding {
     pub fn new(room_id: RoomId, room: &LocalRoom) -> Self {
         let client_addresses = crate::host::list_client_addresses(&room.replicas, room.leader);
-        Self { room_id, creation: room.history.get_creation().clone(), client_addresses }
+        let creation = Creation { leader_preference: None, ..room.history.get_creation().clone() };
+        Self { room_id, creation, client_addresses }
     }
 }
 

@@ -32,6 +32,8 @@ pub fn get_room_cost(settings: &RoomSettings) -> u32 {
 pub enum ReplicaPriority {
     /// The room has three copies, and could have better ones.
     Rebalancing,
+    /// The room prefers the node as its leader.
+    LeaderPreference,
     Creation,
     /// The room has lost a copy, or is about to.
     Repair,
@@ -40,7 +42,7 @@ pub enum ReplicaPriority {
 impl ReplicaPriority {
     fn get_max_replica_share(self) -> f32 {
         match self {
-            Self::Rebalancing => 0.9,
+            Self::Rebalancing | Self::LeaderPreference => 0.9,
             Self::Creation => 0.95,
             Self::Repair => 1.0,
         }
@@ -172,7 +174,7 @@ impl NodeLoad {
     /// A follower may use the reserve. Otherwise the survivors of a lost zone would block new rooms after its return.
     pub fn can_follow(&self, cost: u32, priority: ReplicaPriority) -> bool {
         self.is_accepting_rooms
-            && (!self.is_slow || priority != ReplicaPriority::Rebalancing)
+            && (!self.is_slow || matches!(priority, ReplicaPriority::Creation | ReplicaPriority::Repair))
             && self.has_replica_capacity(cost, priority)
     }
 

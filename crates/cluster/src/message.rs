@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use arrayvec::ArrayVec;
-use framelog_protocol::{BootId, Creation, Member, NodeId, RoomId};
+use framelog_protocol::{BootId, Creation, LeaderPreference, Member, NodeId, RoomId};
 use serde::{Deserialize, Serialize};
 
 use crate::completeness::CompletenessMessage;
@@ -67,7 +67,7 @@ pub(crate) struct Caller {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
     /// To a directory owner: find or create the room of this idempotency hash.
-    Coordinate(Creation),
+    Coordinate(Creation, Option<LeaderPreference>),
     /// Paxos phase 1 for an idempotency hash. The reply also suggests a placement for a room of `cost`.
     Prepare {
         idempotency_hash: u128,
@@ -86,10 +86,12 @@ pub(crate) enum Request {
     },
     /// Phase 2 has succeeded. It has no reply: a node that misses it only makes a repeated request slower.
     MarkChosen(KeyBinding),
-    /// To `members[0]`: mint a room id and start its log.
+    /// To the first leader: mint a room id and start its log.
     CreateRoom {
         creation: Creation,
-        members: Box<[Member; 3]>,
+        leader_preference: Option<LeaderPreference>,
+        /// The receiver first. With `None`, it chooses its followers, and refuses unless it is healthy.
+        members: Option<Box<[Member; 3]>>,
         /// Identifies the runs that the coordinator listed before it found the idempotency hash unbound.
         acceptors_hash: u64,
     },

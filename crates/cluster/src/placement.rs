@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use framelog_protocol::{Member, MemberId, RoomId};
+use framelog_protocol::{LeaderPreference, Member, MemberId, RoomId};
 use serde::{Deserialize, Serialize};
 
 use crate::copysets::{Copysets, is_in_other_zone, is_on_other_server};
@@ -124,16 +124,22 @@ impl Planner<'_> {
         Placement { members, verified_member_count: verified.count() as u8, utilization: (utilization * 1e6) as u32 }
     }
 
-    /// Returns the least loaded choice of copyset and leader. `salt` breaks ties.
-    pub fn suggest_placement(&mut self, cost: u32, salt: u64) -> Result<Placement, UnavailableReason> {
-        let demand = Demand { cost, priority: ReplicaPriority::Creation };
+    /// Returns the least loaded choice of copyset and leader, which is `leader_id` if that is given. `salt` breaks ties.
+    fn choose_members(
+        &self,
+        demand: Demand,
+        leader_id: Option<MemberId>,
+        salt: u64,
+    ) -> Result<[Member; 3], UnavailableReason> {
+        let may_lead =
+            |member: &Member| leader_id.is_none_or(|id| id == member.id) && self.can_lead(member, demand.cost);
         let best = self
             .copysets
             .iter_usable(self.now_us)
             .flat_map(|&[left, right]| {
                 [[self.local, left, right], [left, right, self.local], [right, self.local, left]]
             })
-            .filter(|members| self.can_lead(&members[0], cost))
+            .filter(|members| may_lead(&members[0]))
             .map(|members| self.rate_placement(members, demand))
             .filter(|placement| placement.verified_member_count == 3)
             .min_by_key(|placement| {
@@ -146,10 +152,24 @@ impl Planner<'_> {
                 members.swap(1, 1 + (salt % 2) as usize);
                 members
             }
-            None => self.place_without_copyset(demand, salt)?,
+            None => self.place_without_copyset(demand, &may_lead, salt)?,
         };
         self.await_missing_zone(&mut members, salt);
-        let placement = self.rate_placement(members, demand);
+        Ok(members)
+    }
+
+    /// Returns the members of a new room that prefers the local node as its leader, unless that node is unfit or full.
+    pub fn place_led_room(&mut self, cost: u32, salt: u64) -> Option<[Member; 3]> {
+        let demand = Demand { cost, priority: ReplicaPriority::Creation };
+        let members = self.choose_members(demand, Some(self.local.id), salt).ok();
+        let members = members.filter(|_| self.get_suitability(&self.local, demand) == Suitability::Available)?;
+        members[1..].iter().for_each(|follower| self.add_expected_cost(follower, 0, cost));
+        Some(members)
+    }
+
+    pub fn suggest_placement(&mut self, cost: u32, salt: u64) -> Result<Placement, UnavailableReason> {
+        let demand = Demand { cost, priority: ReplicaPriority::Creation };
+        let placement = self.rate_placement(self.choose_members(demand, None, salt)?, demand);
         // One of the three owners' suggestions is taken. Counting it keeps a burst from landing on one node.
         self.add_expected_cost(&placement.members[0], cost.div_ceil(3), 0);
         for follower in &placement.members[1..] {
@@ -169,7 +189,12 @@ impl Planner<'_> {
 
     /// Places a room on any three nodes: in the seconds after a start or a zone loss, if each copyset has a full node,
     /// and in a cluster with only two running servers. The third member may be unreachable: two of three commit.
-    fn place_without_copyset(&self, demand: Demand, salt: u64) -> Result<[Member; 3], UnavailableReason> {
+    fn place_without_copyset(
+        &self,
+        demand: Demand,
+        may_lead: &dyn Fn(&Member) -> bool,
+        salt: u64,
+    ) -> Result<[Member; 3], UnavailableReason> {
         let peers = self.copysets.peers.values().map(|peer| peer.member);
         let rated = peers.chain([self.local]).map(|member| (member, self.get_suitability(&member, demand)));
         let known = rated.filter(|(_, rating)| !matches!(rating, Suitability::Unverified | Suitability::Unreachable));
@@ -181,7 +206,7 @@ impl Planner<'_> {
         // A node that knows only its own load cannot speak for the cluster.
         let refusal = if known.clone().count() > 1 { shortage } else { UnavailableReason::Timeout };
         let get_score = |member| self.get_load(&member).map(|load| (load.get_leader_score() * 1e6) as u32);
-        let leaders = known.filter(|(member, _)| self.can_lead(member, demand.cost));
+        let leaders = known.filter(|(member, _)| may_lead(member));
         let (leader, _) = leaders.min_by_key(|&(member, rating)| (rating, get_score(member))).ok_or(refusal)?;
         let choose_follower = |members: &[Member]| {
             self.choose_follower(members, &|_| false, demand, salt).ok_or(UnavailableReason::TooFewServers)
@@ -268,6 +293,30 @@ impl Planner<'_> {
         let leaving = members.iter().rev().find(|member| member.id != self.local.id && shares_zone(member))?;
         let demand = Demand { cost: request.cost, priority: ReplicaPriority::Rebalancing };
         Some((*leaving, self.choose_substitute(request, leaving, demand, zone_count + 1)?))
+    }
+
+    /// For a room with no replica that matches `preference`: returns the member whose replica can move to a matching
+    /// node without the loss of a zone, and that node. The member is the local one only if no follower will do.
+    pub fn choose_preferred_member(
+        &self,
+        request: &MoveRequest,
+        preference: &LeaderPreference,
+    ) -> Option<(Member, Member)> {
+        let &MoveRequest { room_id, cost, members, is_excluded } = request;
+        if members.iter().any(|member| preference.matches_member(member)) {
+            return None;
+        }
+        let demand = Demand { cost, priority: ReplicaPriority::LeaderPreference };
+        let candidate = (self.view.iter_alive())
+            .filter(|candidate| preference.matches_member(candidate) && !is_excluded(candidate.id))
+            .filter(|candidate| is_on_other_server(candidate, members))
+            .filter(|candidate| self.get_suitability(candidate, demand) <= Suitability::Unverified)
+            .min_by_key(|candidate| mix_bits(hash_member_id(candidate.id) ^ room_id.0))?;
+        let leaving = members.iter().max_by_key(|leaving| {
+            let remaining = members.iter().filter(|member| member.id != leaving.id);
+            (count_zones(remaining.chain([candidate])), leaving.id != self.local.id)
+        })?;
+        Some((*leaving, *candidate))
     }
 
     /// Returns the best usable node for the replica of `leaving`, if the room then spans `min_zone_count` zones.

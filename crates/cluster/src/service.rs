@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use framelog_protocol::{Creation, Member, RoomId};
+use framelog_protocol::{Creation, LeaderPreference, Member, RoomId};
 use rand::Rng;
 
 use crate::archived_result::find_archived_evidence;
@@ -70,12 +70,17 @@ impl State {
     pub fn serve_request(&mut self, context: &mut Context, caller: Caller, request: Request) -> Option<Reply> {
         let now_us = context.now_us;
         Some(match request {
-            Request::Coordinate(creation) | Request::CreateRoom { creation, .. } if !is_valid_creation(&creation) => {
+            Request::Coordinate(creation, _) | Request::CreateRoom { creation, .. }
+                if !is_valid_creation(&creation) =>
+            {
                 return None;
             }
-            Request::Coordinate(creation) => return self.coordinate_creation(context, caller, creation),
-            Request::CreateRoom { creation, members, acceptors_hash } => {
-                return self.create_room(context, caller, creation, *members, acceptors_hash);
+            Request::Coordinate(creation, preference) => {
+                return self.coordinate_creation(context, caller, creation, preference);
+            }
+            Request::CreateRoom { creation, leader_preference, members, acceptors_hash } => {
+                let creation = Creation { leader_preference: leader_preference.map(Box::new), ..creation };
+                return self.create_room(context, caller, creation, members.map(|members| *members), acceptors_hash);
             }
             Request::Prepare { idempotency_hash, ballot, cost } => {
                 match self.directory.promise_ballot(now_us, idempotency_hash, ballot) {
@@ -194,7 +199,13 @@ impl State {
         Reply::Searched(evidence.unwrap_or(KeyEvidence::None), details)
     }
 
-    fn coordinate_creation(&mut self, context: &mut Context, caller: Caller, creation: Creation) -> Option<Reply> {
+    fn coordinate_creation(
+        &mut self,
+        context: &mut Context,
+        caller: Caller,
+        creation: Creation,
+        preference: Option<LeaderPreference>,
+    ) -> Option<Reply> {
         if let Some((operation_id, callers)) = self.coordination_callers.get_mut(&creation.idempotency_hash) {
             // Silence makes the caller ask another coordinator too.
             return Some(add_caller(callers, caller)).filter(|_| self.operations[operation_id].1.has_progressed());
@@ -203,7 +214,8 @@ impl State {
             return Some(Reply::Refused(UnavailableReason::TooManyRequests));
         }
         self.coordination_callers.insert(creation.idempotency_hash, (self.get_next_operation_id(), vec![caller]));
-        let coordination = Coordination::new(context.now_us, creation, self.rng.next_u64());
+        let coordination = Coordination::new(context.now_us, creation, self.rng.next_u64())
+            .with_leader_preference(preference, self.membership.get_view());
         self.start_operation(context, coordination);
         None
     }
@@ -213,7 +225,7 @@ impl State {
         context: &mut Context,
         caller: Caller,
         creation: Creation,
-        members: [Member; 3],
+        members: Option<[Member; 3]>,
         acceptors_hash: u64,
     ) -> Option<Reply> {
         if let Some(recent) = self.recent_creations.creations.get_mut(&creation.idempotency_hash) {
@@ -224,7 +236,7 @@ impl State {
                 (None, None) => Reply::Refused(UnavailableReason::Timeout),
             });
         }
-        if members[0].id != self.local.id {
+        if members.is_some_and(|members| members[0].id != self.local.id) {
             // The placement names an earlier run of this node.
             return Some(Reply::Refused(UnavailableReason::Timeout));
         }
@@ -236,6 +248,10 @@ impl State {
                 if !load.is_accepting_rooms { UnavailableReason::Timeout } else { UnavailableReason::AtCapacity };
             return Some(Reply::Refused(reason));
         }
+        let salt = creation.idempotency_hash as u64 ^ (creation.idempotency_hash >> 64) as u64;
+        let Some(members) = members.or_else(|| self.create_planner(context.host).place_led_room(cost, salt)) else {
+            return Some(Reply::Refused(UnavailableReason::Timeout));
+        };
         let room_id = Shard::from_idempotency_hash(creation.idempotency_hash).mint_room_id(self.rng.next_u64());
         let expiry_us = context.now_us + CREATION_LIFETIME_US;
         let recent = RecentCreation { room_id, expiry_us, acceptors_hash, uncommitted: Some((cost, vec![caller])) };

@@ -62,7 +62,11 @@ impl RepairMessage {
                 writer.write_u8(RESERVATION_REQUEST);
                 writer.write_u64(request.room_id.0);
                 writer.write_u32(request.cost);
-                writer.write_bool(request.priority == ReplicaPriority::Repair);
+                writer.write_u8(match request.priority {
+                    ReplicaPriority::Rebalancing | ReplicaPriority::Creation => 0,
+                    ReplicaPriority::Repair => 1,
+                    ReplicaPriority::LeaderPreference => 2,
+                });
                 request.follower.encode(writer);
             }
             Self::ReservationReply { room_id, is_granted } => {
@@ -93,7 +97,12 @@ impl RepairMessage {
             RESERVATION_REQUEST => Self::ReservationRequest(ReservationRequest {
                 room_id: RoomId(reader.read_u64()?),
                 cost: reader.read_u32()?,
-                priority: if reader.read_bool()? { ReplicaPriority::Repair } else { ReplicaPriority::Rebalancing },
+                priority: match reader.read_u8()? {
+                    0 => ReplicaPriority::Rebalancing,
+                    1 => ReplicaPriority::Repair,
+                    2 => ReplicaPriority::LeaderPreference,
+                    _ => return Err(DecodeError::Invalid("replica priority")),
+                },
                 follower: Member::decode(reader)?,
             }),
             RESERVATION_REPLY => {

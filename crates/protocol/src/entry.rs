@@ -5,7 +5,7 @@
 
 use arrayvec::ArrayVec;
 
-use crate::{DecodeError, MAX_SEAT_COUNT, Reader, RoomSettings, SeatSet, SessionId, Writer};
+use crate::{DecodeError, LeaderPreference, MAX_SEAT_COUNT, Reader, RoomSettings, SeatSet, SessionId, Writer};
 
 // The first varint of a frame is odd; that of every other entry is one of these even tags.
 const CREATED: u32 = 0;
@@ -20,6 +20,8 @@ const STOPPED: u32 = 18;
 
 /// The first byte of an [`Entry::Internal`]. The rest of its payload is opaque.
 pub const INTERNAL_ENTRY_TAG: u8 = 14;
+/// Set in a creation's encoded group count if a leader preference follows the groups.
+const LEADER_PREFERENCE_FLAG: u8 = 0x80;
 
 /// The content of entry 0.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
@@ -29,12 +31,20 @@ pub struct Creation {
     pub idempotency_hash: u128,
     /// The seats of each token. The groups are disjoint and cover all seats.
     pub seat_groups: ArrayVec<SeatSet, MAX_SEAT_COUNT>,
+    /// Only the log stores it: it is no part of what an idempotency key is bound to.
+    #[serde(skip)]
+    pub leader_preference: Option<Box<LeaderPreference>>,
 }
 
 impl Creation {
     /// Returns a creation with one token per seat.
     pub fn new(settings: RoomSettings, idempotency_hash: u128) -> Self {
-        Self { settings, idempotency_hash, seat_groups: (0..settings.seat_count).map(SeatSet::from_seat).collect() }
+        Self {
+            settings,
+            idempotency_hash,
+            seat_groups: (0..settings.seat_count).map(SeatSet::from_seat).collect(),
+            leader_preference: None,
+        }
     }
 
     /// Returns whether `seat_groups` are not empty, disjoint, and cover all seats.
@@ -48,17 +58,23 @@ impl Creation {
     pub fn encode(&self, writer: &mut impl Writer) {
         self.settings.encode(writer);
         writer.write_bytes(&self.idempotency_hash.to_le_bytes());
-        writer.write_u8(self.seat_groups.len() as u8);
+        let flag = if self.leader_preference.is_some() { LEADER_PREFERENCE_FLAG } else { 0 };
+        writer.write_u8(self.seat_groups.len() as u8 | flag);
         self.seat_groups.iter().for_each(|group| writer.write_u16(group.0));
+        self.leader_preference.iter().for_each(|preference| preference.encode(writer));
     }
 
     pub fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         let settings = RoomSettings::decode(reader)?;
         let idempotency_hash = u128::from_le_bytes(reader.read_array()?);
-        let mut creation = Self { settings, idempotency_hash, seat_groups: ArrayVec::new() };
-        for _ in 0..reader.read_u8()? {
+        let mut creation = Self { settings, idempotency_hash, seat_groups: ArrayVec::new(), leader_preference: None };
+        let count_field = reader.read_u8()?;
+        for _ in 0..count_field & !LEADER_PREFERENCE_FLAG {
             let group = SeatSet(reader.read_u16()?);
             creation.seat_groups.try_push(group).map_err(|_| DecodeError::Invalid("seat group count"))?;
+        }
+        if count_field & LEADER_PREFERENCE_FLAG != 0 {
+            creation.leader_preference = Some(Box::new(LeaderPreference::decode(reader)?));
         }
         creation.has_valid_seat_groups().then_some(creation).ok_or(DecodeError::Invalid("seat groups"))
     }

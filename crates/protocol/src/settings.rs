@@ -1,6 +1,6 @@
 //! The parameters of a room, fixed at its creation, and their limits.
 
-use crate::{DecodeError, Reader, Writer};
+use crate::{DecodeError, Member, Reader, ServerId, Writer, Zone};
 
 pub const MAX_SEAT_COUNT: usize = 16;
 pub const MAX_TICK_HZ: u32 = 120;
@@ -132,5 +132,37 @@ impl RoomSettings {
         };
         settings.validate().map_err(|error| DecodeError::Invalid(error.field))?;
         Ok(settings)
+    }
+}
+
+/// Where a room's leader should be, while a healthy node there has capacity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
+pub enum LeaderPreference {
+    Zone(Zone),
+    Server(ServerId),
+}
+
+impl LeaderPreference {
+    pub fn matches_member(&self, member: &Member) -> bool {
+        match self {
+            Self::Zone(zone) => member.zone == *zone,
+            Self::Server(server_id) => member.id.node_id.server_id == *server_id,
+        }
+    }
+
+    pub(crate) fn encode(&self, writer: &mut impl Writer) {
+        writer.write_bool(matches!(self, Self::Server(_)));
+        match self {
+            Self::Zone(zone) => writer.write_prefixed(zone.as_bytes()),
+            Self::Server(server_id) => writer.write_varint(server_id.0),
+        }
+    }
+
+    pub(crate) fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        if reader.read_bool()? {
+            return Ok(Self::Server(ServerId(reader.read_varint()?)));
+        }
+        let zone = str::from_utf8(reader.read_prefixed()?).ok().and_then(|name| Zone::from(name).ok());
+        zone.map(Self::Zone).ok_or(DecodeError::Invalid("preferred zone"))
     }
 }

@@ -23,6 +23,12 @@ pub struct CreateRoomRequest {
     /// Disjoint lists of seat indices that share one token.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub seat_groups: Vec<Vec<usize>>,
+    /// The zone that should hold the room's leader. It excludes `preferred_server_id`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub preferred_zone: Option<String>,
+    /// The server that should lead the room.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub preferred_server_id: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -197,6 +197,7 @@ impl TestCluster {
             settings: SETTINGS,
             seat_groups: Vec::new(),
             idempotency_key: None,
+            leader_preference: None,
         }) {
             ApiResponse::Created(room) => {
                 room.tokens.iter().map(|seat| seat.token.parse().expect("the token is valid")).collect()

@@ -80,6 +80,7 @@ async fn create_match(State(playground): State<SharedPlayground>) -> Result<Json
         max_wait_ms: None,
         frame_limit: Some(frame_limit),
         seat_groups: Vec::new(),
+        ..Default::default()
     };
     let room = tokio::task::spawn_blocking(move || api_client.create_room(&request, None)).await;
     let room = room.expect("the API client does not panic").map_err(|error| build_error(error.to_string()))?;

@@ -11,8 +11,8 @@ use framelog_cluster::{ApiRequest, ApiResponse};
 use framelog_protocol::Token;
 use framelog_record::{ClientEvent, ClientInfo, Recorder, RefusalReason, Role, RoomInfo, ShardRecord};
 use framelog_scenario::{
-    ActionKind, Arrivals, ClientPlan, ClientRole, Impairments, InvalidInputVariant, Link, Quit, RoomArrival, RoomPlan,
-    Scenario, Size,
+    ActionKind, Arrivals, ClientPlan, ClientRole, Impairments, InvalidInputVariant, Link, Quit, RoomPlan, Scenario,
+    Size,
 };
 use rustc_hash::FxHashMap;
 use slab::Slab;
@@ -24,7 +24,7 @@ use crate::room::Room;
 use crate::script::{Script, is_faulty};
 use crate::servers::Servers;
 use crate::tampering::{Tampering, forge_ended_match_token, forge_other_seat_token};
-use crate::{PopulationIo, SocketId};
+use crate::{PopulationIo, RoomRequest, SocketId};
 
 /// A match that a pause has delayed is ended through the API this long after the measured time.
 const FORCED_END_DELAY_US: u64 = 10_000_000;
@@ -67,7 +67,7 @@ pub struct Population {
     now_us: u64,
     context: Context,
     /// Keyed by time and room index.
-    pending_arrivals: BTreeMap<(u64, u64), RoomArrival>,
+    pending_arrivals: BTreeMap<(u64, u64), RoomRequest>,
     rooms: Slab<Room>,
     clients: Slab<Client>,
     request_room_indices: FxHashMap<u64, u32>,
@@ -78,7 +78,16 @@ pub struct Population {
 
 impl Population {
     pub fn new(config: PopulationConfig, recorder: Recorder) -> Self {
-        let PopulationConfig { scenario, size, shard_index, shard_count, run_id, server_addresses } = config;
+        let arrivals =
+            Arrivals::new(&config.scenario, &config.size).select_shard(config.shard_index, config.shard_count);
+        let rooms =
+            arrivals.into_iter().map(|arrival| RoomRequest::draw(&config.scenario, &config.size, arrival)).collect();
+        Self::with_rooms(config, recorder, rooms)
+    }
+
+    /// Returns a population of `rooms`, in place of the shard's equal share.
+    pub fn with_rooms(config: PopulationConfig, recorder: Recorder, rooms: Vec<RoomRequest>) -> Self {
+        let PopulationConfig { scenario, shard_index, run_id, server_addresses, .. } = config;
         let context = Context {
             network: Network::new(),
             servers: Servers::new(&server_addresses, scenario.derive_stream("client_paths", shard_index as u64)),
@@ -87,7 +96,6 @@ impl Population {
             datagrams: DatagramQueue::default(),
             spawn_requests: Vec::new(),
         };
-        let arrivals = Arrivals::new(&scenario, &size).select_shard(shard_index, shard_count);
         let mut population = Self {
             scenario,
             run_id,
@@ -101,7 +109,7 @@ impl Population {
             ended_token: None,
             prefetch_batch: prefetch::Batch::default(),
         };
-        arrivals.into_iter().for_each(|arrival| population.schedule_arrival(arrival));
+        rooms.into_iter().for_each(|request| population.schedule_arrival(request));
         for end_us in [population.scenario.get_measurement_end_us(), population.scenario.get_drain_end_us()] {
             population.context.network.timers.insert(end_us, Timer::Arrival);
         }
@@ -221,36 +229,41 @@ impl Population {
             }
             Timer::Arrival => {
                 if let Some(entry) = self.pending_arrivals.first_entry().filter(|entry| entry.key().0 <= now_us) {
-                    let arrival = entry.remove();
-                    self.open_room(arrival);
+                    let request = entry.remove();
+                    self.open_room(request);
                 }
             }
         }
         true
     }
 
-    fn schedule_arrival(&mut self, arrival: RoomArrival) {
+    fn schedule_arrival(&mut self, request: RoomRequest) {
+        let arrival = request.arrival;
         if arrival.time_us < self.scenario.get_measurement_end_us() {
-            self.pending_arrivals.insert((arrival.time_us, arrival.room_index), arrival);
+            self.pending_arrivals.insert((arrival.time_us, arrival.room_index), request);
             self.context.network.timers.insert(arrival.time_us, Timer::Arrival);
         }
     }
 
     /// Schedules the new room that `plan.clients[plan_index]` asks for after a refusal, with `probability`.
     fn schedule_requeue(&mut self, room_index: u32, plan_index: usize, probability: f64) {
-        let plan = &self.rooms[room_index as usize].plan;
+        let Room { ref plan, leader_preference, .. } = self.rooms[room_index as usize];
         let mut stream = plan.clients[plan_index].stream.derive("requeue", 0);
         if let Some(delay_s) = self.scenario.rooms.requeue_after_s.as_ref().filter(|_| stream.draw_bool(probability)) {
             let time_us = self.now_us + delay_s.sample_s_as_us(&mut stream).max(1000);
-            self.schedule_arrival(plan.arrival.derive_requeued(plan_index, time_us));
+            self.schedule_arrival(RoomRequest {
+                arrival: plan.arrival.derive_requeued(plan_index, time_us),
+                leader_preference,
+            });
         }
     }
 
-    fn open_room(&mut self, arrival: RoomArrival) {
-        let plan = RoomPlan::new(&self.scenario, arrival);
+    fn open_room(&mut self, request: RoomRequest) {
+        let plan = RoomPlan::new(&self.scenario, request.arrival);
         let handle = self.context.recorder.open_room(self.now_us, RoomInfo::new(&self.scenario, &plan));
         let forced_end_us = self.scenario.get_measurement_end_us() + FORCED_END_DELAY_US;
         let room_index = self.rooms.insert(Room::new(self.now_us, plan, handle, forced_end_us));
+        self.rooms[room_index].leader_preference = request.leader_preference;
         self.schedule_room_wake(room_index as u32, self.now_us);
     }
 

@@ -1,7 +1,7 @@
 //! One room from the matchmaker's side: its API requests and the joins that are still to come.
 
 use framelog_cluster::{ApiError, ApiRequest, ApiResponse, CreatedRoom, UnavailableReason};
-use framelog_protocol::{RoomId, Token};
+use framelog_protocol::{LeaderPreference, RoomId, Token};
 use framelog_record::{CreationReply, Recorder, RoomHandle};
 use framelog_scenario::{ClientRole, RoomPlan};
 
@@ -49,6 +49,7 @@ pub(crate) struct Room {
     pending_joins: Vec<(u64, usize)>,
     /// When the match is ended through the API if it is still running.
     pub forced_end_us: u64,
+    pub leader_preference: Option<LeaderPreference>,
 }
 
 impl Room {
@@ -68,6 +69,7 @@ impl Room {
             spectator_token: None,
             pending_joins: Vec::new(),
             forced_end_us,
+            leader_preference: None,
         };
         room.begin_request(now_us, Need::Creation);
         room
@@ -95,6 +97,7 @@ impl Room {
                 settings: self.plan.settings,
                 seat_groups: Vec::new(),
                 idempotency_key: Some(format!("load-{run_id:x}-{:x}", self.plan.arrival.room_index)),
+                leader_preference: self.leader_preference,
             },
             Need::SpectatorToken(room_id) => ApiRequest::CreateSpectatorToken { room_id, delay_ms: 0 },
             Need::End(room_id) => ApiRequest::EndRoom { room_id },

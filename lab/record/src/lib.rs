@@ -22,6 +22,7 @@ mod timeline;
 mod violation;
 
 pub use evaluate::get_stall_limit_us;
+pub use evaluate::incidents::{Incident, Incidents};
 pub use evaluate::result::{LongStall, ShardResult};
 pub use event::{AbsenceKind, ClientEvent, ClientInfo, CreationReply, FrameInputs, RefusalReason, Role, RoomInfo};
 pub use framelog_scenario::Expectation;

@@ -1,6 +1,6 @@
 //! Executes a scenario's faults on a local cluster, measures the servers, and keeps the timeline.
 
-mod counter_scraper;
+pub(crate) mod counter_scraper;
 
 use anyhow::Result;
 use framelog_record::{ServerRecord, Timeline};

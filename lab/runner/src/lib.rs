@@ -2,7 +2,7 @@
 //!
 //! [`LocalCluster`] starts servers and does faults to them. [`run_scenario`] adds load generator shards and a fault
 //! plan, and returns the checker's report. On many machines, each runs [`run_shard`], and [`ShardFile`] merges their
-//! outputs.
+//! outputs. [`run_machine`] runs a server too, with the players of its rooms.
 
 mod api_client;
 mod child_process;
@@ -14,6 +14,7 @@ mod json_lines;
 mod load;
 mod local_cluster;
 mod port_block;
+mod region;
 mod scenario_clock;
 mod scenario_run;
 mod scratch_directory;
@@ -29,8 +30,9 @@ pub use child_process::{ChildProcess, ResourceUsage, get_allowed_cpus};
 pub use cluster_options::{ClusterOptions, Emulation};
 pub use disk::make_sector_unreadable;
 pub use interruption::{check_interruption, install_signal_handlers};
-pub use load::{LoadProgress, ShardConfig, run_shard};
+pub use load::{ClientSockets, LoadProgress, ReceivedDatagrams, RemoteTraffic, ShardConfig, run_shard};
 pub use local_cluster::LocalCluster;
+pub use region::{MachineOptions, RegionOptions, RegionPlan, RegionReport, run_machine};
 pub use scenario_run::{ExternalCluster, RunEvent, RunOptions, run_scenario, run_scenario_on_external_cluster};
 pub use scratch_directory::ScratchDirectory;
 pub use shard_file::{RunDescription, ShardFile};

@@ -217,6 +217,7 @@ impl LocalLoad {
         let (mut shards, mut output_paths) = (ShardProcesses::default(), Vec::new());
         for (shard_index, cpus) in shard_cpus.iter().enumerate() {
             let config = ShardConfig {
+                region: None,
                 run: run.clone(),
                 shard_index,
                 api_addresses: api_addresses.clone(),

@@ -103,6 +103,12 @@ impl ShardFile {
         Ok(Report::new(&self.run.parse_scenario()?, &self.run.size, &evaluation.timeline, evaluation.result))
     }
 
+    /// Reads a file that a shard wrote.
+    pub(crate) fn read_record(path: &Path) -> Result<Box<ShardRecord>> {
+        let Content::Record(record) = Self::read(path)?.content else { bail!("the shard has been evaluated") };
+        Ok(record)
+    }
+
     fn read(path: &Path) -> Result<Self> {
         let file: Self = serde_json::from_slice(&fs::read(path)?).context("not a shard file of this version")?;
         let version = file.format_version;

@@ -47,6 +47,11 @@ impl ShardProcesses {
         Ok(is_complete)
     }
 
+    /// Returns the CPU time of the shards whose exit has not been polled.
+    pub fn read_cpu_time_us(&self) -> u64 {
+        self.shards.iter().filter_map(|(child, _)| child.read_usage()).map(|usage| usage.cpu_time_us).sum()
+    }
+
     pub fn get_progress(&self) -> LoadProgress {
         let progresses = self.shards.iter().map(|(_, progress)| *progress.lock().unwrap());
         progresses.fold(LoadProgress::default(), LoadProgress::combine)

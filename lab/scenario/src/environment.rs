@@ -133,6 +133,7 @@ pub struct Rooms {
     pub silent_quit_fraction: f64,
     pub requeue_after_s: Option<Distribution>,
     pub create_retry_probability: f64,
+    pub leader_preference_probability: f64,
 }
 
 /// How a player's input changes.

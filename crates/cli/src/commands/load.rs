@@ -47,6 +47,7 @@ pub fn execute_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         api_key: arguments.api_key,
         record_directory: None,
         output_path,
+        region: None,
     };
     let mut display = ProgressDisplay::new(&scenario);
     run_shard(&config, |progress| display.show_event(RunEvent::Progress(progress)))?;

@@ -7,6 +7,7 @@ mod internal;
 mod load;
 mod merge;
 mod play;
+mod region;
 mod replay;
 mod run;
 mod serve;
@@ -39,6 +40,9 @@ pub enum Command {
     Load(load::Arguments),
     /// Check the shards of a run against its fault timeline, and merge them into one report.
     Merge(merge::Arguments),
+    /// Run a scenario on many machines, each with one server and the players of its rooms.
+    #[command(subcommand)]
+    Region(region::Command),
     #[command(flatten)]
     Internal(internal::Command),
 }
@@ -52,6 +56,7 @@ pub fn execute_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Play(arguments) => play::execute_command(arguments),
         Command::Load(arguments) => load::execute_command(arguments),
         Command::Merge(arguments) => merge::execute_command(arguments),
+        Command::Region(command) => region::execute_command(command),
         Command::Internal(command) => internal::execute_command(command),
         Command::Run(arguments) => run::execute_command(arguments),
         Command::Simulate(arguments) => simulate::execute_command(arguments),

@@ -61,6 +61,7 @@ fn c_clients_agree_through_a_failover_and_with_the_replay() {
         max_wait_ms: None,
         frame_limit: Some(FRAME_LIMIT),
         seat_groups: vec![vec![1, 2]],
+        ..Default::default()
     };
     let room = cluster.get_api_client(0).create_room(&request, None).unwrap();
     let players: Vec<_> = room.tokens[..2].iter().map(|token| spawn_example(&program, &[token])).collect();

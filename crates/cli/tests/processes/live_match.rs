@@ -17,8 +17,13 @@ impl LiveMatch {
     pub fn start(cluster: &LocalCluster) -> Self {
         let request = serde_json::from_str(r#"{"seat_count": 2, "tick_hz": 60, "input_bytes": 4}"#).unwrap();
         let room = cluster.get_api_client(0).create_room(&request, None).unwrap();
+        Self::join(&room.tokens)
+    }
+
+    /// The same for an existing room of two seats with inputs of 4 bytes.
+    pub fn join(tokens: &[String]) -> Self {
         let connect = |token: &String| (UdpSession::connect(token, SessionConfig::default()).unwrap(), Vec::new());
-        let mut live_match = Self { players: room.tokens.iter().map(connect).collect() };
+        let mut live_match = Self { players: tokens.iter().map(connect).collect() };
         live_match.play_frames(30);
         live_match
     }

@@ -83,6 +83,7 @@ pub fn create_room(cluster: &LocalCluster, frame_limit: u32, seat_groups: Vec<Ve
         max_wait_ms: None,
         frame_limit: Some(frame_limit),
         seat_groups,
+        ..Default::default()
     };
     cluster.get_api_client(0).create_room(&request, None).unwrap()
 }

@@ -89,7 +89,12 @@ impl World {
             client_datagrams: DatagramQueue::default(),
         };
         world.run_for_ms(3000);
-        match world.call_api(ApiRequest::CreateRoom { settings, seat_groups, idempotency_key: None }) {
+        match world.call_api(ApiRequest::CreateRoom {
+            settings,
+            seat_groups,
+            idempotency_key: None,
+            leader_preference: None,
+        }) {
             ApiResponse::Created(room) => world.room = Some(room),
             response => panic!("the room was not created: {response:?}"),
         }

@@ -1,6 +1,6 @@
 //! The part of the interface through which a node decides where the replicas of its running rooms go.
 
-use framelog_protocol::{Member, NodeId};
+use framelog_protocol::{LeaderPreference, Member, NodeId};
 
 use super::Cluster;
 use crate::{Host, MoveRequest, NodeLoad, NodeReport, NodeState};
@@ -24,6 +24,22 @@ impl Cluster {
     pub fn choose_better_member(&mut self, host: &dyn Host, request: &MoveRequest) -> Option<(Member, Member)> {
         let mut planner = self.state.create_planner(host);
         planner.choose_member_in_missing_zone(request).or_else(|| planner.choose_emptier_member(request))
+    }
+
+    /// For a room with no replica that matches `preference`: returns a member, which may be the local one, and a
+    /// matching node for its replica.
+    pub fn choose_preferred_member(
+        &mut self,
+        host: &dyn Host,
+        request: &MoveRequest,
+        preference: &LeaderPreference,
+    ) -> Option<(Member, Member)> {
+        self.state.create_planner(host).choose_preferred_member(request, preference)
+    }
+
+    /// Returns the share of its capacity up to which a node leads new rooms.
+    pub fn get_admission_share(&self, host: &dyn Host) -> f32 {
+        self.state.get_admission_share(host)
     }
 
     pub fn get_load(&self, host: &dyn Host) -> NodeLoad {

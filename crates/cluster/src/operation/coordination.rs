@@ -6,7 +6,7 @@
 //! Owners keep their state in memory, and a new owner starts with none. Unless two owners confirm each other as
 //! established, every node therefore takes part in both phases, and searches its replicas in the first.
 
-use framelog_protocol::{Creation, Member, MemberId};
+use framelog_protocol::{Creation, LeaderPreference, Member, MemberId};
 
 use super::search::{SearchResult, hash_acceptors};
 use super::{
@@ -16,7 +16,7 @@ use crate::UnavailableReason;
 use crate::directory::{Ballot, KeyBinding, KeyEvidence, has_key};
 use crate::message::{Context, OwnerDetails, Reply, Request};
 use crate::placement::{Placement, get_room_cost};
-use crate::view::{Shard, View, mix_bits};
+use crate::view::{Shard, View, hash_member_id, mix_bits};
 
 const QUORUM_SIZE: usize = 2;
 /// How long a phase waits for a quorum before it starts over with the current owners.
@@ -30,6 +30,8 @@ const ADMISSION_TIMEOUT_US: u64 = 500_000;
 const MAX_BACKOFF_US: u64 = 100_000;
 /// What a rival needs after its first phase: a search, the creation with its commit, and the second phase.
 const RIVAL_ROUND_TRIP_COUNT: u64 = 4;
+/// How many nodes of a preferred server or zone may refuse a room before the owners' suggestions are tried.
+const MAX_PREFERRED_LEADER_COUNT: usize = 3;
 
 enum Step {
     Wait { until_us: u64 },
@@ -48,6 +50,9 @@ enum Quorum {
 
 pub(crate) struct Coordination {
     creation: Creation,
+    leader_preference: Option<LeaderPreference>,
+    /// The untried nodes that match `leader_preference`. They go before `placements`.
+    preferred_leaders: Vec<Member>,
     started_us: u64,
     ballot: Ballot,
     step: Step,
@@ -81,6 +86,8 @@ impl Coordination {
     pub fn new(now_us: u64, creation: Creation, coordinator_id: u64) -> Self {
         Self {
             creation,
+            leader_preference: None,
+            preferred_leaders: Vec::new(),
             started_us: now_us,
             ballot: Ballot { round: 0, coordinator_id },
             step: Step::Wait { until_us: now_us },
@@ -96,6 +103,15 @@ impl Coordination {
             refusal: UnavailableReason::TooFewServers,
             created_room: None,
         }
+    }
+
+    pub fn with_leader_preference(self, leader_preference: Option<LeaderPreference>, view: &View) -> Self {
+        let Some(preference) = leader_preference else { return self };
+        let mut preferred_leaders =
+            Vec::from_iter(view.iter_alive().filter(|member| preference.matches_member(member)));
+        preferred_leaders.sort_by_cached_key(|member| mix_bits(hash_member_id(member.id) ^ self.ballot.coordinator_id));
+        let preferred_leaders = preferred_leaders.into_iter().take(MAX_PREFERRED_LEADER_COUNT).copied().collect();
+        Self { leader_preference, preferred_leaders, ..self }
     }
 
     fn begin_prepare(&mut self, round: &mut Round, context: &mut Context, view: &View) -> Decision {
@@ -322,6 +338,8 @@ impl Coordination {
         for call in round.calls.iter().filter(|call| call.reply.is_none()) {
             self.refusal = UnavailableReason::Timeout;
             self.silent_leaders.push(call.target.id);
+            // The other nodes of that server or zone are probably silent too.
+            self.preferred_leaders.clear();
         }
         if has_failed {
             return self.begin_create(round, context);
@@ -331,17 +349,24 @@ impl Coordination {
     }
 
     fn send_next_placement(&mut self, round: &mut Round, context: &mut Context) {
-        if let Some(Placement { mut members, .. }) = self.placements.pop() {
+        self.preferred_leaders.retain(|leader| !context.host.is_suspected(leader.id));
+        let (leader, members) = if let Some(leader) = self.preferred_leaders.pop() {
+            (leader, None)
+        } else if let Some(Placement { mut members, .. }) = self.placements.pop() {
             if self.silent_leaders.contains(&members[0].id) {
                 members.rotate_left(1);
             }
-            let request = Request::CreateRoom {
-                creation: self.creation.clone(),
-                members: Box::new(members),
-                acceptors_hash: self.acceptors_hash,
-            };
-            round.send_request(context, members[0], request);
-        }
+            (members[0], Some(Box::new(members)))
+        } else {
+            return;
+        };
+        let request = Request::CreateRoom {
+            creation: self.creation.clone(),
+            leader_preference: self.leader_preference,
+            members,
+            acceptors_hash: self.acceptors_hash,
+        };
+        round.send_request(context, leader, request);
     }
 
     fn begin_accept(&mut self, round: &mut Round, context: &mut Context, binding: KeyBinding) -> Decision {

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use framelog_protocol::{Creation, Grant, Member, RoomSettings, SeatSet};
+use framelog_protocol::{Creation, Grant, LeaderPreference, Member, RoomSettings, SeatSet};
 
 use super::{JOIN_TIMEOUT_US, Operation, Outcome, Round, SILENCE_TIMEOUT_US};
 use crate::directory::{KEYLESS_HASH_MASK, KeyBinding};
@@ -52,12 +52,13 @@ pub(crate) fn validate_creation(
     seat_groups.sort_unstable_by_key(|group| group.iter().next());
     let idempotency_hash =
         idempotency_key.map_or(random_hash & !KEYLESS_HASH_MASK, |key| xxhash_rust::xxh3::xxh3_128(key.as_bytes()));
-    Ok(Creation { settings, idempotency_hash, seat_groups: seat_groups.into_iter().collect() })
+    Ok(Creation { settings, idempotency_hash, seat_groups: seat_groups.into_iter().collect(), leader_preference: None })
 }
 
 pub(crate) struct CreationRequest {
     pub request_id: u64,
     pub creation: Creation,
+    pub leader_preference: Option<LeaderPreference>,
     pub bootstrap_address: Option<SocketAddr>,
 }
 
@@ -96,7 +97,7 @@ impl CreationRequest {
                 |owner: &Member| round.calls.iter().any(|call| call.target.id.node_id == owner.id.node_id);
             if let Some(owner) = untried.min_by_key(|owner| (has_restarted(owner), context.host.is_suspected(owner.id)))
             {
-                round.send_request(context, *owner, Request::Coordinate(self.creation.clone()));
+                round.send_request(context, *owner, Request::Coordinate(self.creation.clone(), self.leader_preference));
             }
         }
         Ok(())

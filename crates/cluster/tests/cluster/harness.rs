@@ -24,7 +24,7 @@ const FIRST_PORT: u16 = 10_000;
 
 pub fn build_create_request(idempotency_key: Option<&str>) -> ApiRequest {
     let idempotency_key = idempotency_key.map(str::to_owned);
-    ApiRequest::CreateRoom { settings: SETTINGS, seat_groups: Vec::new(), idempotency_key }
+    ApiRequest::CreateRoom { settings: SETTINGS, seat_groups: Vec::new(), idempotency_key, leader_preference: None }
 }
 
 fn build_entries(room_id: RoomId) -> Vec<u8> {

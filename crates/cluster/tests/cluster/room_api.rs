@@ -106,6 +106,7 @@ fn invalid_requests_name_the_field() {
         settings,
         seat_groups: groups.iter().copied().map(SeatSet).collect(),
         idempotency_key: Some(key.to_owned()),
+        leader_preference: None,
     };
     for (request, expected_field) in [
         (build_request(SETTINGS.with_seat_count(17), &[], "key"), "seat_count"),

@@ -3,8 +3,12 @@
 //!
 //! Leadership moves only toward a markedly lower load, only if the two nodes are then closer to each other, and slowly
 //! enough for heartbeats to report the effect. It so neither cascades nor oscillates, however large one room is.
+//!
+//! A room with a leader preference takes part only above the admission share, and otherwise returns to its preferred
+//! node, if that stays markedly below the share. See journal/leader-preferences.md.
 
 use framelog_cluster::get_room_cost;
+use framelog_protocol::MemberId;
 
 use super::Node;
 use crate::failure_detector::Peer;
@@ -22,6 +26,8 @@ const MIN_AVAILABLE_US: u64 = 2_000_000;
 const STEPS_PER_SCAN: SlotIndex = 50;
 /// A node hands over its whole capacity in no less than this.
 const FULL_TRANSFER_DURATION_US: f32 = 5e6;
+/// Rooms return to a preferred node up to this part of its admission share.
+const MAX_RETURN_SHARE: f32 = 0.9;
 
 #[derive(Debug, Default)]
 pub(super) struct Balance {
@@ -33,39 +39,74 @@ pub(super) struct Balance {
 impl Node {
     pub(super) fn balance_leadership(&mut self) {
         let now_us = self.context.now_us;
-        let utilization = (self.cluster.get_utilization() / UTILIZATION_UNIT) as u8;
-        self.context.transport.utilization = utilization;
-        let is_target = |peer: &Peer| {
-            peer.is_available()
-                && now_us >= peer.unavailable_us + MIN_AVAILABLE_US
-                && u16::from(peer.utilization) * 100 <= u16::from(utilization) * (100 - MIN_DIFFERENCE_PERCENT)
-        };
+        self.context.transport.utilization = (self.cluster.get_utilization() / UTILIZATION_UNIT) as u8;
         let index_limit = self.rooms.get_index_limit();
-        if utilization < MIN_UTILIZATION
-            || now_us < self.balance.next_transfer_us
-            || !self.context.detector.get_peers().any(is_target)
-        {
+        if now_us < self.balance.next_transfer_us || index_limit == 0 {
             return;
         }
+        let admission_share = self.get_admission_share();
         for _ in 0..index_limit.div_ceil(STEPS_PER_SCAN) {
             self.balance.index = (self.balance.index + 1) % index_limit;
-            let Some(slot) = self.rooms.get_slot(self.balance.index) else { continue };
-            let replica = slot.room.get_replica();
-            if !replica.is_leader() || replica.is_changing_membership() || slot.room.get_ended_us().is_some() {
-                continue;
-            }
-            let Some(history) = slot.room.get_history() else { continue };
-            let room_share = self.cluster.get_capacity_share(get_room_cost(history.get_settings()));
-            let is_closer_afterwards =
-                |peer: &Peer| f32::from(utilization.saturating_sub(peer.utilization)) * UTILIZATION_UNIT > room_share;
-            let followers = replica.get_members().filter_map(|member| self.context.detector.get_peer(member.id));
-            let target = followers
-                .filter(|peer| is_target(peer) && is_closer_afterwards(peer))
-                .min_by_key(|peer| peer.utilization);
-            if target.map(|peer| peer.member.id).is_some_and(|target| self.transfer_room(self.balance.index, target)) {
+            if let Some((target_id, room_share)) = self.choose_leader(self.balance.index, admission_share)
+                && self.transfer_room(self.balance.index, target_id)
+            {
                 self.balance.next_transfer_us = now_us + (room_share * FULL_TRANSFER_DURATION_US) as u64;
                 return;
             }
         }
     }
+
+    /// Returns whether this node can take back rooms of `cost` that prefer it as their leader.
+    pub(super) fn can_lead_returning_rooms(&mut self, cost: u32) -> bool {
+        let (utilization, room_share) = (self.context.transport.utilization, self.cluster.get_capacity_share(cost));
+        has_return_capacity(utilization, room_share, self.get_admission_share())
+    }
+
+    fn get_admission_share(&mut self) -> f32 {
+        let (cluster, host) = self.split_cluster();
+        cluster.get_admission_share(&host)
+    }
+
+    /// Returns the follower that should lead the room at `index`, if any, and the room's share of this node's capacity.
+    fn choose_leader(&mut self, index: SlotIndex, admission_share: f32) -> Option<(MemberId, f32)> {
+        let (now_us, utilization) = (self.context.now_us, self.context.transport.utilization);
+        let room = &self.rooms.get_slot(index)?.room;
+        let replica = room.get_replica();
+        if !replica.is_leader() || replica.is_changing_membership() || room.get_ended_us().is_some() {
+            return None;
+        }
+        let creation = room.get_history()?.get_creation();
+        let room_share = self.cluster.get_capacity_share(get_room_cost(&creation.settings));
+        let iter_targets = || {
+            let followers = replica.get_members().filter_map(|member| self.context.detector.get_peer(member.id));
+            followers.filter(|peer| peer.is_available() && now_us >= peer.unavailable_us + MIN_AVAILABLE_US)
+        };
+        let choose_target = |is_eligible: &dyn Fn(&Peer) -> bool| {
+            let target = iter_targets().filter(|peer| is_eligible(peer)).min_by_key(|peer| peer.utilization);
+            target.map(|peer| (peer.member.id, room_share))
+        };
+        if let Some(preference) = &creation.leader_preference {
+            let may_return = !preference.matches_member(self.context.get_local()) && !room.is_taking_over(now_us);
+            let target = choose_target(&|peer| {
+                may_return
+                    && preference.matches_member(&peer.member)
+                    && has_return_capacity(peer.utilization, room_share, admission_share)
+                    && !self.cluster.is_unstable(peer.member.id.node_id)
+            });
+            if target.is_some() || f32::from(utilization) * UTILIZATION_UNIT <= admission_share {
+                return target;
+            }
+        }
+        choose_target(&|peer| {
+            let is_closer_afterwards =
+                f32::from(utilization.saturating_sub(peer.utilization)) * UTILIZATION_UNIT > room_share;
+            utilization >= MIN_UTILIZATION
+                && u16::from(peer.utilization) * 100 <= u16::from(utilization) * (100 - MIN_DIFFERENCE_PERCENT)
+                && is_closer_afterwards
+        })
+    }
+}
+
+fn has_return_capacity(utilization: u8, room_share: f32, admission_share: f32) -> bool {
+    f32::from(utilization) * UTILIZATION_UNIT + room_share <= MAX_RETURN_SHARE * admission_share
 }

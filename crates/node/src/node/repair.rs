@@ -178,8 +178,8 @@ impl Node {
         departures.max_by_key(|(rank, _)| *rank).map(|(_, departure)| departure)
     }
 
-    /// Moves one replica of a healthy room to a nearly empty node, or to a zone that the room lacks. A room that was
-    /// created or repaired while a zone was down would not survive the loss of its doubled zone.
+    /// Moves one replica of a healthy room to its preferred leader, a nearly empty node, or a zone that it lacks. A room
+    /// that was created or repaired while a zone was down would not survive the loss of its doubled zone.
     pub(super) fn improve_placement(&mut self, index: SlotIndex) {
         let Some(room_id) = self.rooms.get_slot(index).map(|slot| slot.room_id) else { return };
         let is_available = |member: &Member| self.context.detector.get_peer(member.id).is_none_or(Peer::is_available);
@@ -213,8 +213,11 @@ impl Node {
         let has_usable_learner =
             room.get_replica().get_replacement().is_some_and(|(_, learner)| !replacements.has_failed(learner.id));
         let cost = get_room_cost(room.get_history()?.get_settings());
-        let priority = if departure.is_some() { ReplicaPriority::Repair } else { ReplicaPriority::Rebalancing };
-        let is_excluded = &|candidate_id| replacements.is_excluded(candidate_id, members, priority);
+        let preference = room.get_history()?.get_creation().leader_preference.as_deref().copied();
+        let mut priority = if departure.is_some() { ReplicaPriority::Repair } else { ReplicaPriority::Rebalancing };
+        let replacements = &*replacements;
+        let get_exclusion = |priority| move |candidate_id| replacements.is_excluded(candidate_id, members, priority);
+        let is_excluded = &get_exclusion(priority);
         let (request, host) = (
             MoveRequest { room_id, cost, members, is_excluded },
             ClusterHost { context, rooms, history: &self.history },
@@ -223,8 +226,21 @@ impl Node {
             Some(Departure { member, waited_us, .. }) => {
                 (member, cluster.choose_replacement(&host, &request, &member, waited_us)?)
             }
-            None => cluster.choose_better_member(&host, &request)?,
+            None => {
+                let is_excluded = &get_exclusion(ReplicaPriority::LeaderPreference);
+                preference
+                    .and_then(|preference| {
+                        cluster.choose_preferred_member(&host, &MoveRequest { is_excluded, ..request }, &preference)
+                    })
+                    .inspect(|_| priority = ReplicaPriority::LeaderPreference)
+                    .or_else(|| cluster.choose_better_member(&host, &request))?
+            }
         };
+        if leaving.id == local_id {
+            // A leader does not replace itself. Its successor does that.
+            let index = self.rooms.find_index(room_id)?;
+            return self.transfer_leadership(index).then_some(());
+        }
         if has_usable_learner && cluster.is_unstable(candidate.id.node_id) {
             return None;
         }

@@ -169,6 +169,7 @@ impl Node {
         let total_cost = others.fold(cost, |sum, (_, (cost, _))| sum.saturating_add(*cost));
         let (cluster, host) = self.split_cluster();
         let mut is_granted = cluster.get_load(&host).can_follow(total_cost, priority);
+        is_granted &= priority != ReplicaPriority::LeaderPreference || self.can_lead_returning_rooms(total_cost);
         if is_granted {
             self.context.detector.monitor(now_us, &follower);
             let peer = self.context.detector.get_peer(follower.id).expect("a monitored member is a peer");

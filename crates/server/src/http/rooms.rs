@@ -10,7 +10,7 @@ use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::IntoResponse;
 use framelog_cluster::{ApiError, ApiRequest, ApiResponse};
-use framelog_protocol::{RoomId, RoomSettings, SeatSet};
+use framelog_protocol::{LeaderPreference, RoomId, RoomSettings, SeatSet, ServerId, Zone};
 
 use super::ApiState;
 use super::error::{HttpError, decode_body};
@@ -54,6 +54,17 @@ fn parse_seat_groups(groups: &[Vec<usize>], seat_count: usize) -> Result<Vec<Sea
     Ok(groups.iter().map(|group| group.iter().copied().collect()).collect())
 }
 
+fn parse_leader_preference(request: &CreateRoomRequest) -> Result<Option<LeaderPreference>, String> {
+    match (&request.preferred_zone, request.preferred_server_id) {
+        (Some(_), Some(_)) => Err("preferred_zone and preferred_server_id exclude each other".to_owned()),
+        (Some(name), None) => match Zone::from(name) {
+            Ok(zone) if !zone.is_empty() => Ok(Some(LeaderPreference::Zone(zone))),
+            _ => Err(format!("preferred_zone must have 1 to 32 bytes, but has {}", name.len())),
+        },
+        (None, server_id) => Ok(server_id.map(|id| LeaderPreference::Server(ServerId(id)))),
+    }
+}
+
 pub(super) async fn create_room(
     State(state): State<Arc<ApiState>>,
     headers: HeaderMap,
@@ -72,7 +83,10 @@ pub(super) async fn create_room(
     let idempotency_key = idempotency_key
         .transpose()
         .map_err(|_| HttpError::from_invalid_field("idempotency_key", "the Idempotency-Key header must be UTF-8"))?;
-    match state.choose_thread().call_api(ApiRequest::CreateRoom { settings, seat_groups, idempotency_key }).await {
+    let leader_preference = parse_leader_preference(&request)
+        .map_err(|message| HttpError::from_invalid_field("preferred_zone", message))?;
+    let request = ApiRequest::CreateRoom { settings, seat_groups, idempotency_key, leader_preference };
+    match state.choose_thread().call_api(request).await {
         ApiResponse::Created(room) => {
             let location = [(header::LOCATION, format!("/v1/rooms/{}", room.room_id))];
             Ok((StatusCode::CREATED, location, Json(CreateRoomResponse::from(room))))

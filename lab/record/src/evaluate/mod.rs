@@ -1,6 +1,7 @@
 //! The part of the checker that runs once the fault timeline is known: it turns room summaries into a shard result.
 
 mod disturbances;
+pub(crate) mod incidents;
 mod liveness;
 mod minority;
 mod reachability;

@@ -36,13 +36,13 @@ impl CounterScraper {
     }
 }
 
-fn sum_series(text: &str, counter_name: &str) -> Option<u64> {
+pub fn sum_series(text: &str, counter_name: &str) -> Option<u64> {
     let series = text.lines().filter(|line| line.split(['{', ' ']).next() == Some(counter_name));
     series.filter_map(|line| line.rsplit(' ').next()?.parse().ok()).reduce(|sum: u64, value| sum + value)
 }
 
 /// A sample below the previous one is the first of a new process.
-fn compute_increase(samples: &[u64]) -> Option<u64> {
+pub fn compute_increase(samples: &[u64]) -> Option<u64> {
     let final_samples = samples.windows(2).filter(|pair| pair[1] < pair[0]).map(|pair| pair[0]);
     Some(samples.last()? + final_samples.sum::<u64>())
 }

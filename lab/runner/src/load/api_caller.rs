@@ -3,7 +3,7 @@
 use std::sync::mpsc::{Receiver, Sender, channel};
 
 use framelog_cluster::{ApiError, ApiRequest, ApiResponse, CreatedRoom, SeatToken, UnavailableReason};
-use framelog_protocol::{RoomSettings, SeatSet};
+use framelog_protocol::{LeaderPreference, RoomSettings, SeatSet};
 use framelog_server::api::{CreateRoomRequest, CreateRoomResponse};
 
 use crate::api_client::{ApiCallError, ApiClient};
@@ -40,7 +40,12 @@ impl ApiCaller {
 
 fn call_api(client: &ApiClient, request: ApiRequest) -> Option<ApiResponse> {
     let result = match request {
-        ApiRequest::CreateRoom { settings, seat_groups, idempotency_key } => {
+        ApiRequest::CreateRoom { settings, seat_groups, idempotency_key, leader_preference } => {
+            let (preferred_zone, preferred_server_id) = match leader_preference {
+                Some(LeaderPreference::Zone(zone)) => (Some(zone.to_string()), None),
+                Some(LeaderPreference::Server(server_id)) => (None, Some(server_id.0)),
+                None => (None, None),
+            };
             let body = CreateRoomRequest {
                 seat_count: settings.seat_count,
                 tick_hz: settings.tick_hz,
@@ -49,6 +54,8 @@ fn call_api(client: &ApiClient, request: ApiRequest) -> Option<ApiResponse> {
                 max_wait_ms: Some(settings.max_wait_ms),
                 frame_limit: Some(settings.frame_limit),
                 seat_groups: seat_groups.iter().map(|seats| seats.iter().collect()).collect(),
+                preferred_zone,
+                preferred_server_id,
             };
             client.create_room(&body, idempotency_key.as_deref()).map(|room| convert_created_room(settings, room))
         }

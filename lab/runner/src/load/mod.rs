@@ -6,7 +6,7 @@ mod shared_sockets;
 mod sockets;
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,9 +18,9 @@ use framelog_record::Recorder;
 use serde::{Deserialize, Serialize};
 
 use self::api_caller::ApiCaller;
-use self::sockets::{ClientSockets, ReceivedDatagrams};
+pub use self::sockets::{ClientSockets, ReceivedDatagrams};
 use crate::scenario_clock::ScenarioClock;
-use crate::{ApiClient, RunDescription, ShardFile};
+use crate::{ApiClient, RegionPlan, RunDescription, ShardFile};
 
 /// The shard never waits on its sockets. It polls them at this interval, so that no server pays for waking it, and
 /// each wake-up serves many clients. See journal/load-generator.md.
@@ -46,6 +46,24 @@ pub struct ShardConfig {
     pub record_directory: Option<PathBuf>,
     /// Where the [`ShardFile`] is written.
     pub output_path: PathBuf,
+    /// In a region test, it selects the shard's rooms and their leaders.
+    pub region: Option<RegionPlan>,
+}
+
+/// The UDP payloads that the players of a region test exchanged with other machines' servers, in both directions.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct RemoteTraffic {
+    pub datagram_count: u64,
+    pub byte_count: u64,
+}
+
+impl RemoteTraffic {
+    fn count_datagram(&mut self, local_ip: Option<Ipv4Addr>, server_address: SocketAddr, payload: &[u8]) {
+        if local_ip.is_some_and(|ip| server_address.ip() != ip) {
+            self.datagram_count += 1;
+            self.byte_count += payload.len() as u64;
+        }
+    }
 }
 
 /// Counters of one shard, or their sum over all shards.
@@ -57,6 +75,7 @@ pub struct LoadProgress {
     pub client_count: u64,
     pub delivered_frame_count: u64,
     pub violation_count: u64,
+    pub remote_traffic: RemoteTraffic,
 }
 
 impl LoadProgress {
@@ -68,6 +87,10 @@ impl LoadProgress {
             client_count: self.client_count + other.client_count,
             delivered_frame_count: self.delivered_frame_count + other.delivered_frame_count,
             violation_count: self.violation_count + other.violation_count,
+            remote_traffic: RemoteTraffic {
+                datagram_count: self.remote_traffic.datagram_count + other.remote_traffic.datagram_count,
+                byte_count: self.remote_traffic.byte_count + other.remote_traffic.byte_count,
+            },
         }
     }
 }
@@ -77,6 +100,9 @@ struct RealIo {
     received: ReceivedDatagrams,
     api_caller: ApiCaller,
     socket_error: Option<io::Error>,
+    /// That of this machine's server, in a region test.
+    local_ip: Option<Ipv4Addr>,
+    remote_traffic: RemoteTraffic,
 }
 
 impl PopulationIo for RealIo {
@@ -89,6 +115,7 @@ impl PopulationIo for RealIo {
     }
 
     fn send_datagram(&mut self, socket_id: SocketId, destination: SocketAddr, payload: &[u8]) {
+        self.remote_traffic.count_datagram(self.local_ip, destination, payload);
         if let Err(error) = self.sockets.send(socket_id, destination, payload) {
             self.socket_error = Some(error);
         }
@@ -117,6 +144,7 @@ pub fn run_shard(config: &ShardConfig, mut report_progress: impl FnMut(LoadProgr
         let describe_error = || format!("cannot create a record in {}", directory.display());
         recorder = recorder.with_directory(directory, shard_index).with_context(describe_error)?;
     }
+    let rooms = config.region.as_ref().map(|plan| plan.select_rooms(&scenario, shard_index));
     let population_config = PopulationConfig {
         scenario,
         size: run.size,
@@ -125,7 +153,10 @@ pub fn run_shard(config: &ShardConfig, mut report_progress: impl FnMut(LoadProgr
         run_id: run.start_unix_us,
         server_addresses: Vec::new(),
     };
-    let mut population = Population::new(population_config, recorder);
+    let mut population = match rooms {
+        Some(rooms) => Population::with_rooms(population_config, recorder, rooms),
+        None => Population::new(population_config, recorder),
+    };
     let lateness_us = clock.get_time_us();
     ensure!(lateness_us <= MAX_START_LATENESS_US, "the start time passed {:.1} s ago", lateness_us as f64 / 1e6);
     framelog_net::set_timer_slack(Duration::from_micros(10));
@@ -137,7 +168,7 @@ pub fn run_shard(config: &ShardConfig, mut report_progress: impl FnMut(LoadProgr
         let has_backlog = run_turn(&mut population, &mut io, &clock)?;
         if turn_start_us >= next_progress_us {
             next_progress_us += PROGRESS_INTERVAL_US;
-            report_progress(get_progress(&population, turn_start_us));
+            report_progress(get_progress(&population, turn_start_us, io.remote_traffic));
         }
         if !has_backlog {
             clock.sleep_until(turn_start_us + TURN_INTERVAL_US);
@@ -152,7 +183,14 @@ fn create_io(config: &ShardConfig) -> Result<RealIo> {
     let mut clients: Vec<_> = addresses.iter().map(|address| ApiClient::new(*address, &config.api_key)).collect();
     clients.rotate_left(config.shard_index % addresses.len());
     let (sockets, received) = (ClientSockets::new()?, ReceivedDatagrams::default());
-    Ok(RealIo { sockets, received, api_caller: ApiCaller::start(clients), socket_error: None })
+    Ok(RealIo {
+        sockets,
+        received,
+        api_caller: ApiCaller::start(clients),
+        socket_error: None,
+        local_ip: config.region.as_ref().map(|plan| plan.get_shard_host(config.shard_index)),
+        remote_traffic: RemoteTraffic::default(),
+    })
 }
 
 /// Returns whether datagrams or due timers may be left.
@@ -169,6 +207,7 @@ fn run_turn(population: &mut Population, io: &mut RealIo, clock: &ScenarioClock)
     let prefetch_end_us = (now_us + 1).min(population.get_next_deadline_us().saturating_add(MAX_PREFETCH_US));
     population.prefetch(prefetch_end_us, io.received.socket_ids.iter().copied());
     for (socket_id, (source, payload)) in io.received.socket_ids.iter().zip(io.received.datagrams.iter()) {
+        io.remote_traffic.count_datagram(io.local_ip, source, payload);
         population.handle_datagram(now_us, *socket_id, source, payload);
     }
     has_backlog |= population.advance_bounded(now_us, TIMERS_PER_TURN, io);
@@ -179,7 +218,7 @@ fn run_turn(population: &mut Population, io: &mut RealIo, clock: &ScenarioClock)
     }
 }
 
-fn get_progress(population: &Population, time_us: u64) -> LoadProgress {
+fn get_progress(population: &Population, time_us: u64, remote_traffic: RemoteTraffic) -> LoadProgress {
     let progress = population.get_progress();
     LoadProgress {
         time_us,
@@ -188,5 +227,6 @@ fn get_progress(population: &Population, time_us: u64) -> LoadProgress {
         client_count: progress.client_count,
         delivered_frame_count: progress.delivered_frame_count,
         violation_count: population.get_recorder().get_violation_count(),
+        remote_traffic,
     }
 }

@@ -202,6 +202,7 @@ impl Backend {
                     settings: RoomSettings::new(4, 60, 8).with_join_timeout_ms(join_timeout_ms).with_frame_limit(60),
                     seat_groups: Vec::new(),
                     idempotency_key: key_index.map(|index| format!("backend-{index}")),
+                    leader_preference: None,
                 }
             }
             Operation::Inspect(room_id) => ApiRequest::InspectRoom { room_id: *room_id },

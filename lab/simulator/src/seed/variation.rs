@@ -28,6 +28,7 @@ pub(super) struct Variation {
     pub episodes: Vec<Episode>,
     pub has_presses: bool,
     pub has_automatic_input_delay: bool,
+    pub has_leader_preferences: bool,
 }
 
 impl Variation {
@@ -47,6 +48,7 @@ impl Variation {
             episodes: (0..episode_count).map(|_| Episode::draw(random)).collect(),
             has_presses: random.draw_bool(0.5),
             has_automatic_input_delay: random.draw_bool(0.25),
+            has_leader_preferences: RandomStream::new(seed).derive("leader_preferences", 0).draw_bool(0.2),
             flush_threshold_bytes: RandomStream::new(seed).derive("flush_threshold", 0).choose(&[
                 None,
                 Some(0),
@@ -75,6 +77,7 @@ impl Variation {
             (self.archived_room_count > 0, "shape.full_archive"),
             (self.has_presses, "shape.presses"),
             (self.has_automatic_input_delay, "shape.automatic_input_delay"),
+            (self.has_leader_preferences, "shape.leader_preferences"),
         ];
         variations.into_iter().filter_map(|(is_on, name)| is_on.then_some(name))
     }
@@ -96,6 +99,9 @@ impl Variation {
             let random = &mut scenario.derive_stream("input_delay", 0);
             scenario.client.rollback_budget_frames = Some(random.choose(&[0, 2, 4, 8]));
             scenario.client.input_delay_frames = random.choose(&[1, 4, 8, 30]);
+        }
+        if self.has_leader_preferences {
+            scenario.rooms.leader_preference_probability = 0.8;
         }
         if self.has_distant_zones {
             let max_rtt_ms = draw_with_corners(random, 20, MAX_SERVER_RTT_MS as usize) as f64;
