@@ -1,22 +1,22 @@
 //! Runs consecutive windows on several threads.
 //!
-//! No thread coordinates. Whichever finishes the last actor of a window opens the next one, and idle threads block
-//! without yielding, so a thread that the scheduler has preempted delays the others only if it holds an actor.
-//! See journal/simulator.md.
+//! No thread coordinates. Whichever finishes the last actor of a window opens the next one, so a thread that the kernel
+//! has preempted delays the others only if it holds an actor. Each thread first runs the actors of its own group, whose
+//! state is in its core's cache, and then those that other threads have not reached. See journal/simulator.md.
 
-use std::ops::Range;
+mod window_signal;
+
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Condvar, Mutex};
+use std::sync::Mutex;
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
+use crossbeam_utils::CachePadded;
+
+use self::window_signal::WindowSignal;
 use crate::load_shard::LoadShard;
 use crate::network::Network;
 use crate::server::Server;
-
-/// A thread takes this fraction of its share of the remaining actors at a time, so that all finish together.
-const CHUNKS_PER_THREAD: usize = 4;
-const LOCK_EXPECTATION: &str = "no code panics while it holds the window";
 
 enum Actor<'a> {
     Server(&'a mut Server),
@@ -32,109 +32,127 @@ impl Actor<'_> {
     }
 }
 
-#[derive(Default)]
-struct Window {
-    end_us: u64,
-    /// The indices of the actors with events in this window that no thread has taken.
-    due_indices: Vec<usize>,
-    /// The number of threads that are running actors.
-    running_count: usize,
-    /// A process has exited or a thread has panicked, so no further window opens.
-    is_last: bool,
+struct ActorSlot<'a> {
+    actor: Mutex<Actor<'a>>,
+    /// The actor's next event when it last ran. Its mailbox may have an earlier one since.
+    next_event_us: AtomicU64,
 }
 
 struct Scheduler<'a> {
     network: &'a Network,
     api_servers: &'a [usize],
-    /// In the order of the network's mailboxes.
-    actors: Vec<Mutex<Actor<'a>>>,
-    /// Each actor's next event when it last ran. Its mailbox may have an earlier one since.
-    next_event_times_us: Vec<AtomicU64>,
-    window: Mutex<Window>,
-    window_changed: Condvar,
     limit_us: u64,
-    thread_count: usize,
+    /// In the order of the network's mailboxes.
+    slots: Vec<CachePadded<ActorSlot<'a>>>,
+    /// For each group, the actors with events in this window that no thread has taken. Bit `b` of group `g` is the
+    /// actor `b * due_masks.len() + g`.
+    due_masks: Vec<CachePadded<AtomicU64>>,
+    /// The actors of this window that are not yet reported as finished.
+    unfinished_count: CachePadded<AtomicUsize>,
+    end_us: CachePadded<AtomicU64>,
+    /// A process has exited, so no further window opens.
+    has_exit: AtomicBool,
+    signal: CachePadded<WindowSignal>,
 }
 
-/// Runs the windows of `time_range_us`, or those up to the first in which a process exits. Returns the end of the last.
+/// Runs the windows up to `limit_us`, or up to the first in which a process exits, on all threads of the
+/// current Rayon pool. Returns the end of the last window.
 pub(crate) fn run_windows(
     network: &Network,
     (servers, shards): (&mut [Server], &mut [LoadShard]),
     api_servers: &[usize],
-    time_range_us: Range<u64>,
-    thread_count: usize,
+    limit_us: u64,
 ) -> u64 {
-    let actors = Vec::from_iter(servers.iter_mut().map(Actor::Server).chain(shards.iter_mut().map(Actor::Shard)));
+    let actors = servers.iter_mut().map(Actor::Server).chain(shards.iter_mut().map(Actor::Shard));
+    let slots = Vec::from_iter(actors.map(|actor| {
+        CachePadded::new(ActorSlot { next_event_us: actor.get_next_event_us(network).into(), actor: actor.into() })
+    }));
+    let thread_count = rayon::current_num_threads();
+    let groups_per_thread = slots.len().div_ceil(thread_count * u64::BITS as usize);
     let scheduler = Scheduler {
         network,
         api_servers,
-        next_event_times_us: actors.iter().map(|actor| actor.get_next_event_us(network).into()).collect(),
-        actors: actors.into_iter().map(Mutex::new).collect(),
-        window: Mutex::new(Window { end_us: time_range_us.start, ..Window::default() }),
-        window_changed: Condvar::new(),
-        limit_us: time_range_us.end,
-        thread_count,
+        limit_us,
+        slots,
+        due_masks: (0..thread_count * groups_per_thread).map(|_| CachePadded::default()).collect(),
+        unfinished_count: CachePadded::default(),
+        end_us: CachePadded::default(),
+        has_exit: AtomicBool::new(false),
+        signal: CachePadded::default(),
     };
-    std::thread::scope(|scope| {
-        for _ in 1..thread_count {
-            scope.spawn(|| scheduler.run_worker());
+    scheduler.open_window();
+    rayon::broadcast(|context| {
+        let result = catch_unwind(AssertUnwindSafe(|| scheduler.run_worker(context.index() * groups_per_thread)));
+        if let Err(payload) = result {
+            scheduler.signal.close();
+            resume_unwind(payload);
         }
-        scheduler.run_worker();
     });
-    scheduler.window.into_inner().expect(LOCK_EXPECTATION).end_us
+    scheduler.end_us.load(Relaxed)
 }
 
 impl Scheduler<'_> {
-    fn run_worker(&self) {
-        let mut indices = Vec::new();
-        let mut window = self.window.lock().expect(LOCK_EXPECTATION);
-        loop {
-            let due_count = window.due_indices.len();
-            if due_count > 0 {
-                let chunk_length = due_count.div_ceil(CHUNKS_PER_THREAD * self.thread_count);
-                indices.extend(window.due_indices.drain(due_count - chunk_length..));
-                window.running_count += 1;
-                let end_us = window.end_us;
-                drop(window);
-                let run_actors = || indices.drain(..).filter(|index| self.run_actor(*index, end_us)).count() > 0;
-                let result = catch_unwind(AssertUnwindSafe(run_actors));
-                window = self.window.lock().expect(LOCK_EXPECTATION);
-                window.running_count -= 1;
-                window.is_last |= !matches!(result, Ok(false));
-                if let Err(payload) = result {
-                    drop(window);
-                    self.window_changed.notify_all();
-                    resume_unwind(payload);
-                }
-            } else if window.running_count > 0 {
-                window = self.window_changed.wait(window).expect(LOCK_EXPECTATION);
-            } else {
-                self.window_changed.notify_all();
-                if window.is_last || window.end_us >= self.limit_us {
-                    return;
-                }
-                self.open_window(&mut window);
+    fn run_worker(&self, first_group: usize) {
+        let mut window_number = 0;
+        while let Some(next_number) = self.signal.wait_for_window_after(window_number) {
+            window_number = next_number;
+            let groups = (first_group..self.due_masks.len()).chain(0..first_group);
+            let run_count: usize = groups.map(|group| self.run_group(group)).sum();
+            if run_count > 0 && self.unfinished_count.fetch_sub(run_count, AcqRel) == run_count {
+                self.open_window();
             }
         }
     }
 
-    fn open_window(&self, window: &mut Window) {
-        let get_next_event_us =
-            |index: usize| self.next_event_times_us[index].load(Relaxed).min(self.network.get_next_arrival_us(index));
-        let event_times_us = (0..self.actors.len()).map(get_next_event_us);
-        let end_us = self.network.get_window_end_us(event_times_us, self.limit_us);
-        window.end_us = end_us;
-        window.due_indices.extend((0..self.actors.len()).filter(|index| get_next_event_us(*index) < end_us));
+    /// Takes and runs the due actors of `group`, and returns their number. Shards take longest, so they go first.
+    fn run_group(&self, group: usize) -> usize {
+        let (due_mask, mut run_count) = (&self.due_masks[group], 0);
+        while let Some(bit) = due_mask.load(Relaxed).checked_ilog2() {
+            if due_mask.fetch_and(!(1 << bit), Acquire) & (1 << bit) != 0 {
+                self.run_actor(&self.slots[bit as usize * self.due_masks.len() + group]);
+                run_count += 1;
+            }
+        }
+        run_count
     }
 
-    /// Returns whether the actor is a server whose process has exited.
-    fn run_actor(&self, index: usize, end_us: u64) -> bool {
-        let mut actor = self.actors[index].lock().expect("no actor runs again after a panic");
+    /// Opens the next window, or ends the run. No actor may be due or running.
+    fn open_window(&self) {
+        let get_next_event_us = |(index, slot): (usize, &CachePadded<ActorSlot>)| {
+            slot.next_event_us.load(Relaxed).min(self.network.get_next_arrival_us(index))
+        };
+        if self.has_exit.load(Relaxed) {
+            return self.signal.close();
+        }
+        let event_times_us = Vec::from_iter(self.slots.iter().enumerate().map(get_next_event_us));
+        let end_us = self.network.get_window_end_us(event_times_us.iter().copied(), self.limit_us);
+        self.end_us.store(end_us, Relaxed);
+        let due_count = event_times_us.iter().filter(|time_us| **time_us < end_us).count();
+        if due_count == 0 {
+            return self.signal.close();
+        }
+        self.unfinished_count.store(due_count, Relaxed);
+        for (group, due_mask) in self.due_masks.iter().enumerate() {
+            let group_times_us = event_times_us.iter().skip(group).step_by(self.due_masks.len()).enumerate();
+            let mask = group_times_us.map(|(bit, time_us)| u64::from(*time_us < end_us) << bit).sum();
+            // After the last due actor is published, other threads may open the next window, whose masks must stay.
+            if mask != 0 {
+                due_mask.store(mask, Release);
+            }
+        }
+        self.signal.announce_window();
+    }
+
+    fn run_actor(&self, slot: &ActorSlot) {
+        let end_us = self.end_us.load(Relaxed);
+        let mut actor = slot.actor.lock().expect("no actor runs again after a panic");
         match &mut *actor {
             Actor::Server(server) => server.run_until(self.network, end_us, None),
             Actor::Shard(shard) => shard.run_until(self.network, self.api_servers, end_us),
         }
-        self.next_event_times_us[index].store(actor.get_next_event_us(self.network), Relaxed);
-        matches!(&*actor, Actor::Server(server) if server.exit.is_some())
+        slot.next_event_us.store(actor.get_next_event_us(self.network), Relaxed);
+        if matches!(&*actor, Actor::Server(server) if server.exit.is_some()) {
+            self.has_exit.store(true, Relaxed);
+        }
     }
 }

@@ -22,12 +22,22 @@ use crate::trace::set_trace_context;
 const BOOT_TIMEOUT_US: u64 = 30_000_000;
 const BOOT_POLL_INTERVAL_US: u64 = 10_000;
 const TRAFFIC_SAMPLE_INTERVAL_US: u64 = 100_000;
-/// The shard count follows from the scenario alone, so that the result does not depend on the machine.
-const ROOMS_PER_SHARD: usize = 500;
+const MAX_ROOMS_PER_SHARD: usize = 500;
+/// A window lasts as long as its slowest actor, so a run whose rooms justify several threads has this many shards.
+const MIN_PARALLEL_SHARD_COUNT: usize = 32;
+const DATAGRAMS_PER_ROOM_PER_S: usize = 500;
+const HEARTBEATS_PER_NODE_PER_S: usize = 3000;
 /// The white-box invariants visit every replica of a node after each of its turns, so only small runs afford them.
 const MAX_CHECKED_ROOM_COUNT: usize = 32;
 /// With fewer datagrams per second than about this, a window has too little work to repay waking other threads.
 const MIN_PARALLEL_DATAGRAMS_PER_S: usize = 800_000;
+
+/// The count follows from the scenario alone, so that the result does not depend on the machine.
+fn choose_shard_count(room_count: usize) -> usize {
+    let is_parallel = room_count * DATAGRAMS_PER_ROOM_PER_S >= MIN_PARALLEL_DATAGRAMS_PER_S;
+    let min_count = if is_parallel { MIN_PARALLEL_SHARD_COUNT } else { 1 };
+    room_count.div_ceil(MAX_ROOMS_PER_SHARD).clamp(min_count, MAX_SHARD_COUNT)
+}
 
 pub(crate) struct Simulation {
     pub scenario: Arc<Scenario>,
@@ -55,7 +65,7 @@ impl Simulation {
         settings: ServerSettings,
         record_directory: Option<&Path>,
     ) -> io::Result<Self> {
-        let shard_count = size.rooms.div_ceil(ROOMS_PER_SHARD).clamp(1, MAX_SHARD_COUNT);
+        let shard_count = choose_shard_count(size.rooms);
         let path_stream = scenario.derive_stream("server_paths", 0);
         let network = Network::new(&scenario.infrastructure, thread_counts.len(), shard_count, path_stream);
         let settings = Arc::new(settings);
@@ -87,8 +97,7 @@ impl Simulation {
             server.execute_action(&network, 0, ServerAction::Start { disk: RestartDisk::default() });
         }
         let is_checked = size.rooms <= MAX_CHECKED_ROOM_COUNT && servers.len() <= MAX_CHECKED_SERVER_COUNT;
-        // A room has about 500 datagrams per second, and a node about 3,000 heartbeats.
-        let datagrams_per_s = size.rooms * 500 + thread_counts.iter().sum::<usize>() * 3000;
+        let datagrams_per_s = size.rooms * DATAGRAMS_PER_ROOM_PER_S + thread_counts.iter().sum::<usize>() * HEARTBEATS_PER_NODE_PER_S;
         Ok(Self {
             plan: FaultPlan::new(&scenario, &size),
             scenario,
@@ -147,8 +156,7 @@ impl Simulation {
     fn run_window(&mut self, limit_us: u64) -> bool {
         let Self { network, servers, shards, api_servers, .. } = self;
         if self.is_parallel {
-            let thread_count = rayon::current_num_threads();
-            self.now_us = run_windows(network, (servers, shards), api_servers, self.now_us..limit_us, thread_count);
+            self.now_us = run_windows(network, (servers, shards), api_servers, limit_us);
         } else {
             let server_times_us = servers.iter().map(|server| server.get_next_event_us(network));
             let shard_times_us = shards.iter().map(|shard| shard.get_next_event_us(network));
