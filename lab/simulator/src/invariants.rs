@@ -35,13 +35,40 @@ struct ReplicaPhase {
     has_ended: bool,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 struct ObservedReplica {
-    member_id: MemberId,
     phase: ReplicaPhase,
     /// The commit length and its chain hash at the last check.
     commit: (u32, u64),
     log_length: u32,
+}
+
+impl ObservedReplica {
+    #[inline]
+    fn new(replica: &Replica, history: Option<&History>) -> Self {
+        let (commit_length, log) = (replica.get_commit_length(), replica.get_log());
+        Self {
+            phase: ReplicaPhase {
+                ballot: replica.get_ballot(),
+                is_leader: replica.is_leader(),
+                has_learner: replica.get_replacement().is_some(),
+                is_changing_membership: replica.is_leader() && replica.is_changing_membership(),
+                is_awaiting_witnesses: replica.get_witness_request().is_some(),
+                has_ended: history.is_some_and(History::has_ended),
+            },
+            commit: (commit_length, log.get_hash(commit_length).unwrap_or(0)),
+            log_length: log.get_length(),
+        }
+    }
+}
+
+/// The current boot of one node.
+#[derive(Debug)]
+struct ObservedNode {
+    member_id: MemberId,
+    /// The entries that await a sync.
+    pending_hashes: Vec<PendingHash>,
+    replicas: FxHashMap<RoomId, ObservedReplica>,
 }
 
 /// All that is known of one room.
@@ -54,7 +81,6 @@ pub(crate) struct ObservedRoom {
     leaders: BTreeMap<Ballot, MemberId>,
     /// A recovery by witnesses from an old disk may drop entries that were committed and reached no player.
     may_have_lost_entries: bool,
-    replicas: Vec<ObservedReplica>,
     /// The servers of the members that the newest leader last named.
     pub servers: Vec<usize>,
     /// One bit for each server that a replica has ever named as a member, or that has held one.
@@ -153,8 +179,7 @@ impl ObservedRoom {
 #[derive(Debug, Default)]
 pub(crate) struct Invariants {
     pub rooms: BTreeMap<RoomId, ObservedRoom>,
-    /// For each node, its current boot and the entries that await a sync.
-    nodes: FxHashMap<NodeId, (MemberId, Vec<PendingHash>)>,
+    nodes: FxHashMap<NodeId, ObservedNode>,
     /// Set once any disk has lost synchronized data.
     pub has_damaged_disk: bool,
     /// Collected only if it is `Some`.
@@ -170,21 +195,33 @@ type PendingHash = (u64, RoomId, u64);
 impl Invariants {
     /// Checks all replicas of `node` after a turn, in which it may have handed the batch `wal_sequence` to its disk.
     pub fn check_node(&mut self, now_us: u64, member_id: MemberId, node: &Node, wal_sequence: Option<u64>) {
-        if self.nodes.get(&member_id.node_id).is_none_or(|(known_id, _)| *known_id != member_id) {
+        if self.nodes.get(&member_id.node_id).is_none_or(|observed| observed.member_id != member_id) {
             // Opening a WAL makes all that it restores durable.
-            self.nodes.insert(member_id.node_id, (member_id, Vec::new()));
+            let observed = ObservedNode { member_id, pending_hashes: Vec::new(), replicas: FxHashMap::default() };
+            self.nodes.insert(member_id.node_id, observed);
             self.record_write(member_id, node, 0);
             self.record_sync(member_id, 0);
         }
         if let Some(sequence) = wal_sequence {
             self.record_write(member_id, node, sequence);
         }
+        let mut replicas = std::mem::take(&mut self.get_node(member_id).replicas);
         for (room_id, room) in node.get_rooms() {
-            if let Err(message) = self.check_replica(now_us, member_id, room_id, room.get_replica(), room.get_history())
-            {
+            let (replica, history) = (room.get_replica(), room.get_history());
+            let current = ObservedReplica::new(replica, history);
+            if replicas.get(&room_id) == Some(&current) {
+                continue;
+            }
+            let previous = replicas.insert(room_id, current).unwrap_or_default();
+            if let Err(message) = self.check_change(now_us, member_id, room_id, replica, history, (previous, current)) {
                 self.report_violation(room_id, &message);
             }
         }
+        self.get_node(member_id).replicas = replicas;
+    }
+
+    fn get_node(&mut self, member_id: MemberId) -> &mut ObservedNode {
+        self.nodes.get_mut(&member_id.node_id).expect("the node is registered")
     }
 
     /// Checks that the history that each client holds is committed, and therefore durable on a majority.
@@ -213,7 +250,8 @@ impl Invariants {
 
     /// Notes that the batches of `member_id` up to `sequence` are durable.
     pub fn record_sync(&mut self, member_id: MemberId, sequence: u64) {
-        let (_, pending_hashes) = self.nodes.get_mut(&member_id.node_id).expect("a turn precedes every sync");
+        let ObservedNode { pending_hashes, .. } =
+            self.nodes.get_mut(&member_id.node_id).expect("a turn precedes every sync");
         for (_, room_id, hash) in pending_hashes.extract_if(.., |pending| pending.0 <= sequence) {
             let servers = self.rooms.entry(room_id).or_default().durable_servers.entry(hash).or_default();
             *servers |= 1 << member_id.node_id.server_id.0;
@@ -222,7 +260,8 @@ impl Invariants {
 
     fn record_write(&mut self, member_id: MemberId, node: &Node, sequence: u64) {
         let server = member_id.node_id.server_id.0 as usize;
-        let (_, pending_hashes) = self.nodes.get_mut(&member_id.node_id).expect("the node is registered");
+        let ObservedNode { pending_hashes, .. } =
+            self.nodes.get_mut(&member_id.node_id).expect("the node is registered");
         for (room_id, room) in node.get_rooms() {
             let (observed, log) = (self.rooms.entry(room_id).or_default(), room.get_replica().get_log());
             let hashes =
@@ -236,13 +275,14 @@ impl Invariants {
         }
     }
 
-    fn check_replica(
+    fn check_change(
         &mut self,
         now_us: u64,
         member_id: MemberId,
         room_id: RoomId,
         replica: &Replica,
         history: Option<&History>,
+        (previous, current): (ObservedReplica, ObservedReplica),
     ) -> Result<(), String> {
         let room = self.rooms.entry(room_id).or_default();
         let (commit_length, log) = (replica.get_commit_length(), replica.get_log());
@@ -252,26 +292,6 @@ impl Invariants {
         {
             room.idempotency_hash = Some(creation.idempotency_hash);
         }
-        let current = ObservedReplica {
-            member_id,
-            phase: ReplicaPhase {
-                ballot: replica.get_ballot(),
-                is_leader: replica.is_leader(),
-                has_learner: replica.get_replacement().is_some(),
-                is_changing_membership: replica.is_leader() && replica.is_changing_membership(),
-                is_awaiting_witnesses: replica.get_witness_request().is_some(),
-                has_ended: history.is_some_and(History::has_ended),
-            },
-            commit: (commit_length, log.get_hash(commit_length).unwrap_or(0)),
-            log_length: log.get_length(),
-        };
-        let previous = match room.replicas.iter_mut().find(|observed| observed.member_id == member_id) {
-            Some(observed) => std::mem::replace(observed, current),
-            None => {
-                room.replicas.push(current);
-                ObservedReplica { phase: ReplicaPhase::default(), commit: (0, 0), log_length: 0, member_id }
-            }
-        };
         if current.phase != previous.phase || current.commit != previous.commit {
             let member_ids = replica.get_members().map(|member| member.id).chain([member_id]);
             room.involved_servers |= member_ids.fold(0, |servers, id| servers | 1 << id.node_id.server_id.0);

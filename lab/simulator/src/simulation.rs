@@ -97,7 +97,8 @@ impl Simulation {
             server.execute_action(&network, 0, ServerAction::Start { disk: RestartDisk::default() });
         }
         let is_checked = size.rooms <= MAX_CHECKED_ROOM_COUNT && servers.len() <= MAX_CHECKED_SERVER_COUNT;
-        let datagrams_per_s = size.rooms * DATAGRAMS_PER_ROOM_PER_S + thread_counts.iter().sum::<usize>() * HEARTBEATS_PER_NODE_PER_S;
+        let datagrams_per_s =
+            size.rooms * DATAGRAMS_PER_ROOM_PER_S + thread_counts.iter().sum::<usize>() * HEARTBEATS_PER_NODE_PER_S;
         Ok(Self {
             plan: FaultPlan::new(&scenario, &size),
             scenario,

@@ -1,7 +1,7 @@
 //! Tells idle threads that a window has opened, or that none will.
 
-use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::{Condvar, Mutex};
 use std::time::{Duration, Instant};
 
