@@ -35,7 +35,12 @@ pub(crate) struct PressLatch {
 
 /// Clears the bits of `mask` in each seat's part of `inputs`.
 pub(crate) fn clear_press_bits(inputs: &mut [u8], mask: &[u8]) {
-    inputs.iter_mut().zip(mask.iter().cycle()).for_each(|(byte, mask)| *byte &= !mask);
+    if mask.is_empty() {
+        return;
+    }
+    for input in inputs.chunks_mut(mask.len()) {
+        input.iter_mut().zip(mask).for_each(|(byte, mask)| *byte &= !mask);
+    }
 }
 
 impl PressLatch {

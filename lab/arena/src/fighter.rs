@@ -161,6 +161,7 @@ impl Fighter {
     }
 
     /// Returns every field in a byte order that is the same on all platforms.
+    #[inline]
     pub(crate) fn to_bytes(self) -> [u8; 22] {
         let words = [
             self.x as u16,
@@ -172,7 +173,9 @@ impl Fighter {
             self.fall_count,
         ];
         let mut bytes = [0; 22];
-        bytes[..14].copy_from_slice(words.map(u16::to_le_bytes).as_flattened());
+        for (chunk, word) in bytes.as_chunks_mut().0.iter_mut().zip(words) {
+            *chunk = word.to_le_bytes();
+        }
         bytes[14..].copy_from_slice(&[
             self.buttons,
             self.remaining_jumps,

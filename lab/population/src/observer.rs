@@ -17,7 +17,7 @@ pub(crate) struct ClientLog<'a> {
 }
 
 impl ClientLog<'_> {
-    #[inline]
+    #[inline(always)] // See `Recorder::record`.
     pub fn record(&mut self, event: ClientEvent) {
         if tracing::enabled!(tracing::Level::DEBUG) {
             self.trace_event(event);

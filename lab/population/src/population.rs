@@ -30,6 +30,8 @@ use crate::{PopulationIo, RoomRequest, SocketId};
 const FORCED_END_DELAY_US: u64 = 10_000_000;
 /// A datagram that leaves later than this after its arrival time is recorded again, because it lengthens a silence.
 const MAX_UNRECORDED_PACKET_LATENESS_US: u64 = 100_000;
+/// Timers are prefetched in slices of this much due time, so that the state of a backlog does not overflow the cache.
+const PREFETCH_SLICE_US: u64 = 300;
 /// How long a client with a forged token keeps trying to join.
 const INTRUSION_DURATION_US: u64 = 1_000_000;
 
@@ -123,10 +125,17 @@ impl Population {
     }
 
     /// Handles at most `timer_count` due timers, and returns whether more may be due. With it, a driver on real time
-    /// can read its clock and its sockets during a burst of work.
+    /// can read its clock and its sockets during a burst of work. It prefetches their state.
     pub fn advance_bounded(&mut self, now_us: u64, timer_count: usize, io: &mut impl PopulationIo) -> bool {
         self.now_us = now_us;
-        (0..timer_count).all(|_| self.handle_next_timer(io))
+        let mut prefetched_end_us = 0;
+        (0..timer_count).all(|_| {
+            if prefetched_end_us <= now_us && prefetched_end_us <= self.get_next_deadline_us() {
+                prefetched_end_us = self.get_next_deadline_us().saturating_add(PREFETCH_SLICE_US).min(now_us + 1);
+                self.prefetch(prefetched_end_us, std::iter::empty());
+            }
+            self.handle_next_timer(io)
+        })
     }
 
     pub fn get_next_deadline_us(&self) -> u64 {

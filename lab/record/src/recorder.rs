@@ -111,7 +111,7 @@ impl Recorder {
     }
 
     /// Records and checks one event. The events of a room must be recorded in the order in which they happened.
-    #[inline]
+    #[inline(always)] // Each caller passes one kind of event, so the dispatch on it disappears.
     pub fn record(&mut self, now_us: u64, client: ClientHandle, event: ClientEvent) {
         self.write_entry(now_us, || Entry::Client(client, event));
         self.open_rooms[client.room.0 as usize].handle_event(&mut self.context, now_us, client.index as usize, event);
@@ -125,6 +125,8 @@ impl Recorder {
         room.prefetch(client.index as usize, depth);
         if expects_frame {
             room.prefetch_for_frame(depth);
+        } else {
+            room.prefetch_for_tick(depth);
         }
     }
 

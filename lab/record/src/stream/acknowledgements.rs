@@ -11,6 +11,11 @@ pub(super) struct Acknowledgements(VecDeque<(u32, u64)>);
 
 impl Acknowledgements {
     #[inline]
+    pub fn prefetch(&self) {
+        self.0.back().into_iter().for_each(framelog_protocol::prefetch);
+    }
+
+    #[inline]
     pub fn record_arrival(&mut self, frame_count: u32, arrival_us: u64) {
         if frame_count > self.0.back().map_or(0, |(count, _)| *count) {
             if self.0.len() == MAX_ACKNOWLEDGEMENT_COUNT {

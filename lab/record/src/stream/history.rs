@@ -53,6 +53,7 @@ impl History {
     #[inline]
     pub fn prefetch_replay(&self) {
         prefetch(self.replay.get_fighters());
+        prefetch(self.newest_input_digests.as_slice());
     }
 
     #[inline]

@@ -30,7 +30,6 @@ const TIMERS_PER_TURN: usize = 512;
 /// A shard that is later than this reads a batch from each dedicated socket. It visits one less often than frames
 /// arrive, so a single read would leave the client ever further behind its room.
 const MAX_SINGLE_READ_LATENESS_US: u64 = 10_000;
-const MAX_PREFETCH_US: u64 = 2000;
 const PROGRESS_INTERVAL_US: u64 = 500_000;
 /// A shard that starts later than this would create its first rooms in a burst and misreport their times.
 const MAX_START_LATENESS_US: u64 = 2_000_000;
@@ -203,9 +202,7 @@ fn run_turn(population: &mut Population, io: &mut RealIo, clock: &ScenarioClock)
     while let Some((request_id, response)) = io.api_caller.poll_response() {
         population.handle_api_response(now_us, request_id, response);
     }
-    // A shard that is behind prefetches only what it will reach in this turn.
-    let prefetch_end_us = (now_us + 1).min(population.get_next_deadline_us().saturating_add(MAX_PREFETCH_US));
-    population.prefetch(prefetch_end_us, io.received.socket_ids.iter().copied());
+    population.prefetch(0, io.received.socket_ids.iter().copied());
     for (socket_id, (source, payload)) in io.received.socket_ids.iter().zip(io.received.datagrams.iter()) {
         io.remote_traffic.count_datagram(io.local_ip, source, payload);
         population.handle_datagram(now_us, *socket_id, source, payload);

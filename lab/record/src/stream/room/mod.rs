@@ -177,7 +177,7 @@ impl RoomChecker {
     }
 
     /// Handles an event of the client at `index`.
-    #[inline]
+    #[inline(always)] // See `Recorder::record`.
     pub fn handle_event(&mut self, context: &mut StreamContext, now_us: u64, index: usize, event: ClientEvent) {
         let client = &mut self.clients[index];
         let is_sampled = client.player.is_online() && context.measured_time.contains(now_us);
