@@ -68,3 +68,18 @@ Busy polling removes the receive thread and moves its work into the event loop, 
 round trip. The work is per packet, wherever it runs. The last row gains about 15%, but it changes the rig and not the product, and ENet
 gains 9% from it. veth also gives an AF_XDP socket no NAPI id, so the trial had to poll through a kernel socket, and the form that a
 real card needs could not be tested.
+
+## Where it would be deployed
+
+All of the above ran on veth at an MTU of 1500, with at most four queues. A cloud machine differs in four ways.
+
+| Fault | Cause | Change |
+|---|---|---|
+| "Numerical result out of range" at MTU 9001 | A packet can then span several buffers, and a driver refuses a program that has not declared that it accepts those. | The program is loaded with `BPF_F_XDP_HAS_FRAGS`. It reads only headers, and the kernel drops a redirected packet that exceeds a 2 KiB buffer. The tests now run at MTU 9001, and send datagrams of 3,000 and 8,900 bytes. |
+| ENA and gVNIC refuse the program | They need a free transmit queue for each one in use, and a small MTU unless their version has multi-buffer XDP. | The error has the `ip` and `ethtool` commands with this interface's numbers. Neither card was available: the limits come from the drivers' sources, and only the message is tested. |
+| 16 threads on 32 queues run out of files | They need 1,024 sockets, which is the usual soft limit. | The soft limit is raised by that number. Only a port's one sending socket now has transmit buffers: by calculation, that server locks 1.2 GiB instead of 3.1. |
+| No huge pages for the packet memory | `PR_SET_THP_DISABLE`, set for the heap (latency-tail.md), overrides `MADV_HUGEPAGE`. | They are enabled while the memory is registered, which allocates all of it. Its own gain was not measured. |
+
+Two options were not built. Attaching through netlink would return the driver's own error text, but only a BPF link detaches the
+program after `kill -9`, and ENA's text just refers to `dmesg`. Falling back to generic XDP would always start, but that mode allocates
+a socket buffer for each packet, so the operator would silently get less than was asked for.

@@ -7,5 +7,5 @@ mod xdp;
 
 pub use socket::{DatagramSocket, RECEIVE_BATCH_SIZE};
 pub use udp::BatchedUdpSocket;
-pub use wait::{Notifier, Poller, request_short_time_slice, set_timer_slack};
+pub use wait::{Notifier, request_short_time_slice, set_timer_slack};
 pub use xdp::{XdpError, XdpSocket, attach_xdp_sockets};

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::RawFd;
+use std::os::fd::BorrowedFd;
 use std::time::Instant;
 
 use framelog_protocol::DatagramQueue;
@@ -21,8 +21,8 @@ pub trait DatagramSocket: Send {
 
     fn get_local_address(&self) -> SocketAddr;
 
-    /// Returns the descriptors that become readable when a datagram arrives. They are constant.
-    fn get_poll_descriptors(&self) -> Vec<RawFd>;
+    /// Returns the descriptors that become readable when a datagram arrives.
+    fn get_poll_descriptors(&self) -> Vec<BorrowedFd<'_>>;
 
     /// Returns the time by which `receive` must be called even if no descriptor is readable.
     fn get_next_deadline(&self) -> Option<Instant> {

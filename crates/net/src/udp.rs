@@ -2,7 +2,7 @@
 #![allow(unsafe_code)]
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV6};
-use std::os::fd::{AsRawFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::{io, mem, ptr};
 
 use framelog_protocol::{DatagramQueue, MAX_DATAGRAM_BYTES};
@@ -194,8 +194,8 @@ impl DatagramSocket for BatchedUdpSocket {
         self.local_address
     }
 
-    fn get_poll_descriptors(&self) -> Vec<RawFd> {
-        vec![self.socket.as_raw_fd()]
+    fn get_poll_descriptors(&self) -> Vec<BorrowedFd<'_>> {
+        vec![self.socket.as_fd()]
     }
 }
 

@@ -4,7 +4,7 @@ use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use framelog_net::{BatchedUdpSocket, DatagramSocket, Poller, XdpError, XdpSocket, attach_xdp_sockets};
+use framelog_net::{BatchedUdpSocket, DatagramSocket, Notifier, XdpError, XdpSocket, attach_xdp_sockets};
 use framelog_protocol::{DatagramQueue, MAX_DATAGRAM_BYTES};
 use nix::sched::{CloneFlags, unshare};
 
@@ -17,11 +17,10 @@ fn bind_client(ip: IpAddr) -> UdpSocket {
 }
 
 fn receive_datagrams(server: &mut dyn DatagramSocket, count: usize) -> DatagramQueue {
-    let (mut poller, mut datagrams, start) =
-        (Poller::new(server.get_poll_descriptors()), DatagramQueue::default(), Instant::now());
+    let (notifier, mut datagrams, start) = (Notifier::new().unwrap(), DatagramQueue::default(), Instant::now());
     while datagrams.len() < count {
         assert!(start.elapsed() < TIMEOUT, "received {} of {count} datagrams", datagrams.len());
-        poller.wait(TIMEOUT).unwrap();
+        notifier.wait_for_input(&[server], TIMEOUT).unwrap();
         server.receive(&mut |source, payload| datagrams.push(source, payload)).unwrap();
     }
     datagrams
@@ -84,7 +83,7 @@ fn run_ip_commands(commands: &str) {
     }
 }
 
-/// Moves this thread to a new network namespace with a four-queue veth interface, and returns the result of
+/// Moves this thread to a new network namespace with a four-queue veth interface of MTU 9001, and returns the result of
 /// `create_clients`, which runs in the namespace at the other end. That end is also the gateway to its own loopback
 /// addresses.
 fn create_network<T: Send>(create_clients: impl FnOnce() -> T + Send) -> T {
@@ -94,7 +93,7 @@ fn create_network<T: Send>(create_clients: impl FnOnce() -> T + Send) -> T {
     let configure_clients = || {
         unshare(CloneFlags::CLONE_NEWNET).unwrap();
         run_ip_commands(&format!(
-            "link add client numrxqueues 4 numtxqueues 4 type veth peer name server numrxqueues 4 numtxqueues 4 netns {thread_id};
+            "link add client mtu 9001 numrxqueues 4 numtxqueues 4 type veth peer name server mtu 9001 numrxqueues 4 numtxqueues 4 netns {thread_id};
              address add 192.0.2.2/24 dev client; address add 2001:db8::2/64 dev client nodad; link set client up;
              address add 198.51.100.1/32 dev lo; address add 2001:db8:1::1/128 dev lo; link set lo up"
         ));
@@ -131,6 +130,10 @@ fn check_xdp([server_ip, other_server_ip, client_ip, routed_client_ip]: [IpAddr;
                 usize::from(server.count_bypassed_datagrams() - bypassed_count == 2 * clients.len() as u64);
         }
         check_echo(server, address, &[bind_client(server_ip)], 10);
+        for oversized_bytes in [MAX_DATAGRAM_BYTES + 1, 3000, 8900] {
+            clients[0].send_to(&vec![0; oversized_bytes], address).unwrap();
+            check_echo(server, address, &clients, 10);
+        }
     }
     for address in [(server_ip, 7702), (other_server_ip, 7700)].map(SocketAddr::from) {
         check_echo(&mut BatchedUdpSocket::bind(address).unwrap(), address, &clients, 10);
@@ -164,4 +167,28 @@ fn a_flooded_xdp_port_does_not_starve_another() {
         client.send_to(b"flood", addresses[0]).unwrap();
     }
     check_echo(&mut servers[1], addresses[1], &clients, 10);
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and transparent huge pages"]
+fn xdp_packet_memory_has_huge_pages_in_a_process_that_disabled_them() {
+    let _client = create_network(|| bind_client([192, 0, 2, 2].into()));
+    rustix::thread::disable_transparent_huge_pages(true).unwrap();
+    let _servers = attach_ports([192, 0, 2, 1].into(), &[7700]).unwrap();
+    let statistics = std::fs::read_to_string("/proc/self/smaps_rollup").unwrap();
+    let huge_page_size = statistics.lines().find_map(|line| line.strip_prefix("AnonHugePages:")).unwrap();
+    assert_ne!(huge_page_size.trim(), "0 kB");
+}
+
+#[test]
+fn a_notification_ends_exactly_one_wait() {
+    let (notifier, short_timeout) = (Notifier::new().unwrap(), Duration::from_millis(5));
+    let measure_wait = |timeout| {
+        let start = Instant::now();
+        notifier.wait_for_input(&[], timeout).unwrap();
+        start.elapsed()
+    };
+    notifier.notify();
+    assert!(measure_wait(TIMEOUT) < TIMEOUT);
+    assert!(measure_wait(short_timeout) >= short_timeout);
 }

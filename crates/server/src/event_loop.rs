@@ -1,14 +1,13 @@
 //! The thread that drives one node: it moves datagrams, WAL batches and commands in and out, in turns.
 
 use std::collections::HashMap;
-use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use framelog_cluster::ApiResponse;
 use framelog_file_queue::FileJob;
-use framelog_net::{DatagramSocket, Notifier, Poller, set_timer_slack};
+use framelog_net::{DatagramSocket, Notifier, set_timer_slack};
 use framelog_node::{DrainError, Node, Pacing};
 use framelog_protocol::{DatagramQueue, MAX_DATAGRAM_BYTES};
 use tokio::sync::{mpsc, oneshot};
@@ -61,7 +60,6 @@ pub(crate) struct LoopIo {
 pub(crate) struct EventLoop {
     node: Node,
     io: LoopIo,
-    poller: Poller,
     /// One batch from or to the client socket. It is empty between uses.
     datagram_batch: DatagramQueue,
     pacing: Pacing,
@@ -77,10 +75,8 @@ pub(crate) struct EventLoop {
 
 impl EventLoop {
     pub fn new(node: Node, io: LoopIo) -> Self {
-        let socket_descriptors = [&io.peer_socket, &io.client_socket].map(|socket| socket.get_poll_descriptors());
         Self {
             node,
-            poller: Poller::new([io.notifier.as_raw_fd()].into_iter().chain(socket_descriptors.concat())),
             io,
             datagram_batch: DatagramQueue::default(),
             pacing: Pacing::default(),
@@ -255,17 +251,13 @@ impl EventLoop {
         }
         let mut timeout =
             Duration::from_micros(self.node.get_next_deadline_us().saturating_sub(now_us).min(MAX_WAIT_US));
-        for deadline in
-            [&self.io.peer_socket, &self.io.client_socket].iter().filter_map(|socket| socket.get_next_deadline())
-        {
+        let sockets = [&*self.io.peer_socket, &*self.io.client_socket];
+        for deadline in sockets.iter().filter_map(|socket| socket.get_next_deadline()) {
             timeout = timeout.min(deadline.saturating_duration_since(Instant::now()));
         }
         self.io.wal.request_notification(true);
         if !self.io.wal.has_unreported_sync() && !timeout.is_zero() {
-            self.poller.wait(timeout).context("cannot wait for the sockets")?;
-            if self.poller.is_readable(0) {
-                self.io.notifier.clear();
-            }
+            self.io.notifier.wait_for_input(&sockets, timeout).context("cannot wait for the sockets")?;
         }
         self.io.wal.request_notification(false);
         Ok(())

@@ -4,7 +4,7 @@ mod common;
 
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::RawFd;
+use std::os::fd::BorrowedFd;
 use std::sync::{Arc, Mutex};
 
 use common::{TestServer, build_options, wait_until};
@@ -63,7 +63,7 @@ impl DatagramSocket for MockSocket {
         self.address
     }
 
-    fn get_poll_descriptors(&self) -> Vec<RawFd> {
+    fn get_poll_descriptors(&self) -> Vec<BorrowedFd<'_>> {
         Vec::new()
     }
 }

@@ -54,12 +54,13 @@ impl Namespace {
         String::from_utf8(output.stdout).unwrap()
     }
 
-    /// Returns the namespace of a server at `10.200.index.1`, for which this namespace is the router.
-    fn attach_server(&self, index: usize) -> Self {
-        let (server, queues) = (Self::create(), "numrxqueues 2 numtxqueues 2");
+    /// Returns the namespace of a server at `10.200.index.1`, for which this namespace is the router. The link has AWS's MTU.
+    fn attach_server(&self, index: usize, queue_count: usize) -> Self {
+        let (server, options) =
+            (Self::create(), format!("mtu 9001 numrxqueues {queue_count} numtxqueues {queue_count}"));
         self.run_script(&format!(
             "echo 1 > /proc/sys/net/ipv4/ip_forward
-             ip link add link{index} {queues} type veth peer name uplink {queues} netns {}
+             ip link add link{index} {options} type veth peer name uplink {options} netns {}
              ip address add 10.200.{index}.2/24 dev link{index}; ip link set link{index} up",
             server.0.get_pid()
         ));
@@ -79,7 +80,7 @@ fn get_unix_time_s() -> f64 {
 #[ignore = "needs root, util-linux and iproute2"]
 fn matches_over_xdp_survive_a_kill_a_cut_link_and_a_pause() {
     let router = Namespace::create();
-    let (directory, hosts) = (tempfile::tempdir().unwrap(), [0, 1, 2].map(|index| router.attach_server(index)));
+    let (directory, hosts) = (tempfile::tempdir().unwrap(), [0, 1, 2].map(|index| router.attach_server(index, 2)));
     let list_addresses = |port| [0, 1, 2].map(|index| format!("10.200.{index}.1:{port}")).join(",");
     let start_server = |index: usize| {
         let flags = format!(
@@ -101,7 +102,7 @@ fn matches_over_xdp_survive_a_kill_a_cut_link_and_a_pause() {
     let flags =
         format!("run scenario.toml --timeline=timeline.toml --report=report.json --api={}", list_addresses(7900));
     let mut command = router.build_command(PROGRAM, &flags);
-    command.current_dir(directory.path()).stdout(Stdio::null()).stderr(Stdio::null());
+    command.current_dir(directory.path()).stdout(Stdio::null());
     let mut run = ChildProcess::spawn(command, &[]).unwrap();
 
     let mut timeline = "clock_tolerance_ms = 50\n".to_owned();
@@ -148,7 +149,7 @@ fn matches_over_xdp_survive_a_kill_a_cut_link_and_a_pause() {
 #[ignore = "needs root, util-linux and iproute2"]
 fn xdp_names_the_missing_privilege() {
     let router = Namespace::create();
-    let (directory, host) = (tempfile::tempdir().unwrap(), router.attach_server(0));
+    let (directory, host) = (tempfile::tempdir().unwrap(), router.attach_server(0, 2));
     for (capabilities, expected) in
         [("-bpf,-sys_admin", "CAP_BPF"), ("-net_raw", "CAP_NET_RAW"), ("-ipc_lock", "CAP_IPC_LOCK")]
     {
@@ -164,4 +165,30 @@ fn xdp_names_the_missing_privilege() {
             "{message}"
         );
     }
+}
+
+#[test]
+#[ignore = "needs root, util-linux, iproute2 and 2 GiB of memory"]
+fn xdp_starts_16_threads_on_32_queues_or_names_the_file_limit() {
+    let router = Namespace::create();
+    let (directory, host) = (tempfile::tempdir().unwrap(), router.attach_server(0, 32));
+    let build_command = |file_limits: &str| {
+        let mut command = host.build_command("prlimit", &format!("--nofile={file_limits}"));
+        let flags = "serve --io=xdp --id=0 --threads=16 --listen=10.200.0.1:7700 --api-listen=10.200.0.1:7900";
+        command.arg(PROGRAM).args(flags.split(' ')).current_dir(directory.path());
+        command
+    };
+    let message = String::from_utf8(build_command("1024:1024").output().unwrap().stderr).unwrap();
+    assert!(message.contains("is 1024: set `LimitNOFILE` or `ulimit -n` to at least 1600"), "{message}");
+
+    let (mut command, log_path) = (build_command("1024:1600"), directory.path().join("server.log"));
+    command.stderr(std::fs::File::create(&log_path).unwrap());
+    let mut server = ChildProcess::spawn(command, &[]).unwrap();
+    wait_until("the server has started", || {
+        let log = std::fs::read_to_string(&log_path).unwrap();
+        assert!(server.poll_exit().is_none(), "{log}");
+        log.contains("started")
+    });
+    let resident_mib = server.read_usage().unwrap().resident_bytes >> 20;
+    assert!(resident_mib < 1500, "{resident_mib} MiB");
 }

@@ -7,6 +7,7 @@
 //! Each port also keeps its kernel UDP socket, for what the fast path leaves out: other interfaces, fragments, IP
 //! options, VLAN tags, and destinations whose next hop is not known yet.
 
+mod driver_limits;
 mod interface;
 mod next_hop;
 mod packet;
@@ -19,6 +20,8 @@ use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
 
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
 use self::interface::Interface;
 use self::next_hop::NextHopCache;
 use self::program::RedirectProgram;
@@ -29,6 +32,8 @@ use crate::{BatchedUdpSocket, DatagramSocket};
 /// How many received packets one port can hold, over all queues.
 const RECEIVE_CAPACITY: u32 = 8192;
 const MIN_RING_SIZE: u32 = 512;
+/// The descriptors that must remain for the process's files and connections.
+const MIN_FREE_DESCRIPTOR_COUNT: u64 = 512;
 
 #[derive(Debug, thiserror::Error)]
 pub enum XdpError {
@@ -38,6 +43,14 @@ pub enum XdpError {
     MissingPrivilege { operation: &'static str, privilege: &'static str },
     #[error("cannot {operation}: another XDP program or AF_XDP socket uses the interface")]
     InterfaceBusy { operation: &'static str },
+    #[error("the {driver} driver of {interface} refused the XDP program: {error}; {remedy}")]
+    DriverRefused { interface: String, driver: String, error: io::Error, remedy: String },
+    #[error(
+        "AF_XDP needs {descriptor_count} descriptors, one for each port and queue, but RLIMIT_NOFILE is {limit}: set \
+         `LimitNOFILE` or `ulimit -n` to at least {}, or use fewer queues (`ethtool -L`)",
+        descriptor_count + MIN_FREE_DESCRIPTOR_COUNT
+    )]
+    FileLimit { descriptor_count: u64, limit: u64 },
     #[error("cannot {operation}: {error}")]
     System { operation: &'static str, error: io::Error },
 }
@@ -57,6 +70,17 @@ fn check_result<T: PartialOrd + Default>(result: T) -> io::Result<T> {
     if result < T::default() { Err(io::Error::last_os_error()) } else { Ok(result) }
 }
 
+/// Raises the soft limit on open files by `descriptor_count`, so that the rest of the process keeps its share.
+fn reserve_descriptors(descriptor_count: u64) -> Result<(), XdpError> {
+    let Rlimit { current: Some(current), maximum } = getrlimit(Resource::Nofile) else { return Ok(()) };
+    let limit = (current + descriptor_count).min(maximum.unwrap_or(u64::MAX));
+    if limit < descriptor_count + MIN_FREE_DESCRIPTOR_COUNT {
+        return Err(XdpError::FileLimit { descriptor_count, limit });
+    }
+    setrlimit(Resource::Nofile, Rlimit { current: Some(limit), maximum })
+        .map_err(|error| XdpError::System { operation: "raise RLIMIT_NOFILE", error: error.into() })
+}
+
 /// Moves the traffic of `kernel_sockets` to AF_XDP, on the interface that has their IP address. The XDP program is
 /// detached when the last returned socket is dropped or the process ends.
 ///
@@ -67,13 +91,18 @@ pub fn attach_xdp_sockets(kernel_sockets: Vec<BatchedUdpSocket>) -> Result<Vec<X
     assert!(kernel_sockets.iter().all(|socket| socket.get_local_address().ip() == ip), "the sockets must share one IP");
     let ports: Vec<u16> = kernel_sockets.iter().map(|socket| socket.get_local_address().port()).collect();
     let interface = Interface::find(ip)?;
-    let ring_size = (RECEIVE_CAPACITY / interface.queue_count).next_power_of_two().max(MIN_RING_SIZE);
+    let queue_count = interface.get_queue_count();
+    // Each port also has its kernel socket and a netlink socket.
+    reserve_descriptors(ports.len() as u64 * (u64::from(queue_count) + 2))?;
+    let get_send_queue_index = |port_index| port_index % queue_count as usize;
+    let ring_size = (RECEIVE_CAPACITY / queue_count).next_power_of_two().max(MIN_RING_SIZE);
     let program = Arc::new(RedirectProgram::attach(&interface, ip, &ports)?);
     let mut queue_sockets_by_port: Vec<Vec<_>> = ports.iter().map(|_| Vec::new()).collect();
-    for queue_index in 0..interface.queue_count {
-        for (port_index, socket) in
-            open_queue(interface.index, queue_index, ports.len(), ring_size)?.into_iter().enumerate()
-        {
+    for queue_index in 0..queue_count {
+        let is_sender_by_port =
+            Vec::from_iter((0..ports.len()).map(|port_index| get_send_queue_index(port_index) == queue_index as usize));
+        let sockets = open_queue(interface.index, queue_index, &is_sender_by_port, ring_size)?;
+        for (port_index, socket) in sockets.into_iter().enumerate() {
             program.register_socket(queue_index, port_index, &socket)?;
             queue_sockets_by_port[port_index].push(socket);
         }
@@ -83,11 +112,10 @@ pub fn attach_xdp_sockets(kernel_sockets: Vec<BatchedUdpSocket>) -> Result<Vec<X
         .map(|(port_index, (kernel_socket, queue_sockets))| {
             let next_hops = NextHopCache::start(interface.index, ip)
                 .map_err(XdpError::describe("query routes", "netlink access"))?;
-            let send_queue_index = port_index % queue_sockets.len();
             Ok(XdpSocket::new(
                 kernel_socket,
                 queue_sockets,
-                send_queue_index,
+                get_send_queue_index(port_index),
                 interface.mac,
                 next_hops,
                 program.clone(),

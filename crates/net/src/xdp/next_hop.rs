@@ -5,12 +5,16 @@
 //! neighbor: it does not see AF_XDP traffic.
 
 use std::collections::HashMap;
-use std::io::{self, Read};
+use std::io;
 use std::net::IpAddr;
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::time::{Duration, Instant};
 
-use socket2::{Domain, Protocol, Socket, Type};
+use netlink_packet_core::{Emitable, NLM_F_REQUEST, NetlinkMessage, NetlinkPayload};
+use netlink_packet_route::RouteNetlinkMessage::{self, GetNeighbour, GetRoute, NewNeighbour, NewRoute};
+use netlink_packet_route::neighbour::{NeighbourAttribute, NeighbourMessage};
+use netlink_packet_route::route::{RouteAddress, RouteAttribute, RouteMessage, RouteType};
+use netlink_sys::Socket;
 
 use super::packet::MacAddress;
 
@@ -18,9 +22,6 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(3);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_ENTRY_COUNT: usize = 1 << 16;
 const MAX_PENDING_LOOKUP_COUNT: usize = 4096;
-const NETLINK_HEADER_BYTES: usize = 16;
-/// The size of both `struct rtmsg` and `struct ndmsg`.
-const MESSAGE_HEADER_BYTES: usize = 12;
 
 struct Entry {
     mac: Option<MacAddress>,
@@ -37,8 +38,7 @@ pub(super) struct NextHopCache {
 impl NextHopCache {
     /// Starts the lookup thread, which ends with the cache.
     pub fn start(interface_index: u32, local_ip: IpAddr) -> io::Result<Self> {
-        let socket =
-            Socket::new(Domain::from(libc::AF_NETLINK), Type::DGRAM, Some(Protocol::from(libc::NETLINK_ROUTE)))?;
+        let socket = Socket::new(libc::NETLINK_ROUTE)?;
         let (requests, request_receiver) = mpsc::sync_channel(MAX_PENDING_LOOKUP_COUNT);
         let (response_sender, responses) = mpsc::sync_channel(MAX_PENDING_LOOKUP_COUNT);
         std::thread::Builder::new().name("next-hop".into()).spawn(move || {
@@ -78,69 +78,48 @@ impl NextHopCache {
     }
 }
 
-fn get_octets(ip: IpAddr) -> Vec<u8> {
-    match ip {
-        IpAddr::V4(ip) => ip.octets().into(),
-        IpAddr::V6(ip) => ip.octets().into(),
-    }
-}
-
 /// Returns `None` if the route does not lead through the interface, or its neighbor is not resolved.
 fn look_up_next_hop(socket: &Socket, interface_index: u32, local_ip: IpAddr, ip: IpAddr) -> Option<MacAddress> {
+    let next_hop_ip = look_up_route(socket, interface_index, local_ip, ip)?;
+    let mut request = NeighbourMessage::default();
+    (request.header.family, request.header.ifindex) = (next_hop_ip.into(), interface_index);
+    request.attributes = vec![NeighbourAttribute::Destination(next_hop_ip.into())];
+    let NewNeighbour(neighbor) = exchange_message(socket, GetNeighbour(request))? else { return None };
+    // The kernel includes the address only while the neighbor's state is valid.
+    neighbor.attributes.into_iter().find_map(|attribute| match attribute {
+        NeighbourAttribute::LinkLayerAddress(address) => address.try_into().ok(),
+        _ => None,
+    })
+}
+
+/// Returns the gateway to `ip`, or `ip` itself if it is on the link.
+fn look_up_route(socket: &Socket, interface_index: u32, local_ip: IpAddr, ip: IpAddr) -> Option<IpAddr> {
     if ip.is_ipv4() != local_ip.is_ipv4() {
         return None;
     }
-    let (source, destination) = (get_octets(local_ip), get_octets(ip));
-    let (family, prefix_length) = if ip.is_ipv4() { (libc::AF_INET as u8, 32) } else { (libc::AF_INET6 as u8, 128) };
-    let mut header = [0; MESSAGE_HEADER_BYTES];
-    header[..3].copy_from_slice(&[family, prefix_length, prefix_length]);
-    let route = exchange_message(
-        socket,
-        libc::RTM_GETROUTE,
-        header,
-        &[(libc::RTA_DST, &destination), (libc::RTA_SRC, &source)],
-    )?;
-    let is_unicast = *route.get(7)? == libc::RTN_UNICAST;
-    if !is_unicast || find_attribute(&route, libc::RTA_OIF)? != interface_index.to_ne_bytes() {
-        return None;
-    }
-    let next_hop = find_attribute(&route, libc::RTA_GATEWAY).unwrap_or(&destination);
-    header[1..3].fill(0);
-    header[4..8].copy_from_slice(&interface_index.to_ne_bytes());
-    let neighbor = exchange_message(socket, libc::RTM_GETNEIGH, header, &[(libc::NDA_DST, next_hop)])?;
-    // The kernel includes the address only while the neighbor's state is valid.
-    find_attribute(&neighbor, libc::NDA_LLADDR)?.try_into().ok()
+    let (mut request, prefix_length) = (RouteMessage::default(), if ip.is_ipv4() { 32 } else { 128 });
+    request.header.address_family = ip.into();
+    (request.header.destination_prefix_length, request.header.source_prefix_length) = (prefix_length, prefix_length);
+    request.attributes = vec![RouteAttribute::Destination(ip.into()), RouteAttribute::Source(local_ip.into())];
+    let NewRoute(route) = exchange_message(socket, GetRoute(request))? else { return None };
+    let gateway_ip = route.attributes.iter().find_map(|attribute| match *attribute {
+        RouteAttribute::Gateway(RouteAddress::Inet(ip)) => Some(ip.into()),
+        RouteAttribute::Gateway(RouteAddress::Inet6(ip)) => Some(ip.into()),
+        _ => None,
+    });
+    let uses_interface = route.attributes.contains(&RouteAttribute::Oif(interface_index));
+    (route.header.kind == RouteType::Unicast && uses_interface).then_some(gateway_ip.unwrap_or(ip))
 }
 
-/// Sends one request and returns the reply after its netlink header, or `None` if the kernel reports an error.
-fn exchange_message(
-    mut socket: &Socket,
-    message_type: u16,
-    header: [u8; MESSAGE_HEADER_BYTES],
-    attributes: &[(u16, &[u8])],
-) -> Option<Vec<u8>> {
-    let mut body = header.to_vec();
-    for (attribute_type, value) in attributes {
-        body.extend([4 + value.len() as u16, *attribute_type].map(u16::to_ne_bytes).as_flattened());
-        body.extend(*value);
-    }
-    let length = ((NETLINK_HEADER_BYTES + body.len()) as u32).to_ne_bytes();
-    let type_and_flags = [message_type, libc::NLM_F_REQUEST as u16].map(u16::to_ne_bytes);
-    socket.send(&[&length, type_and_flags.as_flattened(), &[0; 8], &body].concat()).ok()?;
-    let mut reply = [0; 1024];
-    let byte_count = socket.read(&mut reply).ok()?;
-    let is_error = reply[4..6] == (libc::NLMSG_ERROR as u16).to_ne_bytes();
-    reply.get(NETLINK_HEADER_BYTES..byte_count).filter(|_| !is_error).map(<[u8]>::to_vec)
-}
-
-fn find_attribute(message: &[u8], attribute_type: u16) -> Option<&[u8]> {
-    let mut attributes = message.get(MESSAGE_HEADER_BYTES..)?;
-    loop {
-        let length = usize::from(u16::from_ne_bytes(*attributes.first_chunk()?));
-        let value = attributes.get(4..length)?;
-        if attributes[2..4] == attribute_type.to_ne_bytes() {
-            return Some(value);
-        }
-        attributes = attributes.get(length.next_multiple_of(4)..)?;
+/// Sends `request` and returns the reply, or `None` if the kernel reports an error.
+fn exchange_message(socket: &Socket, request: RouteNetlinkMessage) -> Option<RouteNetlinkMessage> {
+    let mut message = NetlinkMessage::from(request);
+    message.header.flags = NLM_F_REQUEST;
+    let mut bytes = Vec::new();
+    message.emit(&mut bytes).ok()?;
+    socket.send(&bytes, 0).ok()?;
+    match NetlinkMessage::deserialize(&socket.recv_from_full().ok()?.0).ok()?.payload {
+        NetlinkPayload::InnerMessage(reply) => Some(reply),
+        _ => None,
     }
 }

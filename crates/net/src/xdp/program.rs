@@ -3,8 +3,9 @@
 
 use std::io;
 use std::net::IpAddr;
-use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
 
+use super::driver_limits::describe_remedy;
 use super::interface::Interface;
 use super::packet::{ETHERNET_BYTES, IPV4_ETHER_TYPE, IPV6_ETHER_TYPE, UDP_BYTES, UDP_PROTOCOL, get_header_bytes};
 use super::{XdpError, check_result};
@@ -16,6 +17,8 @@ const BPF_LINK_CREATE: i32 = 28;
 const BPF_MAP_TYPE_XSKMAP: u32 = 17;
 const BPF_PROG_TYPE_XDP: u32 = 6;
 const BPF_XDP: u32 = 37;
+/// Declares, since Linux 5.18, that the program accepts packets in several buffers. Drivers require it at a large MTU.
+const BPF_F_XDP_HAS_FRAGS: u32 = 1 << 5;
 const BPF_PSEUDO_MAP_FD: u8 = 1;
 const BPF_FUNC_REDIRECT_MAP: i32 = 51;
 const XDP_PASS: i32 = 2;
@@ -137,6 +140,28 @@ unsafe fn call_bpf<T>(command: i32, attributes: &T) -> io::Result<i32> {
     check_result(unsafe { libc::syscall(libc::SYS_bpf, command, std::ptr::from_ref(attributes), size_of::<T>()) } as i32)
 }
 
+fn load_program(code: &[Instruction], flags: u32) -> io::Result<OwnedFd> {
+    /// The type, the instruction count, pointers to the instructions and the license, unused fields, and the flags.
+    #[repr(C)]
+    struct LoadAttributes(u32, u32, u64, u64, [u32; 5], u32);
+    let (instructions, license) = (code.as_ptr() as u64, c"MIT".as_ptr() as u64);
+    let attributes = LoadAttributes(BPF_PROG_TYPE_XDP, code.len() as u32, instructions, license, [0; 5], flags);
+    // SAFETY: the attributes follow `union bpf_attr`, and the command returns a new descriptor.
+    unsafe { call_bpf(BPF_PROG_LOAD, &attributes).map(|descriptor| OwnedFd::from_raw_fd(descriptor)) }
+}
+
+fn describe_attach_error(interface: &Interface, error: io::Error) -> XdpError {
+    match XdpError::describe("attach the XDP program", "CAP_NET_ADMIN")(error) {
+        XdpError::System { error, .. } => XdpError::DriverRefused {
+            interface: interface.name.clone(),
+            driver: interface.driver.clone(),
+            error,
+            remedy: describe_remedy(interface),
+        },
+        error => error,
+    }
+}
+
 /// An attached program. The kernel detaches it when the link's descriptor closes, also after a crash.
 pub(super) struct RedirectProgram {
     map: OwnedFd,
@@ -146,35 +171,29 @@ pub(super) struct RedirectProgram {
 
 impl RedirectProgram {
     pub fn attach(interface: &Interface, ip: IpAddr, ports: &[u16]) -> Result<Self, XdpError> {
-        /// The type, the instruction count, and pointers to the instructions and the license.
-        #[repr(C)]
-        struct LoadAttributes(u32, u32, u64, u64);
         let port_count = ports.len() as u32;
         // SAFETY: the attributes follow `union bpf_attr`, and each command returns a new descriptor.
         unsafe {
-            let map = call_bpf(BPF_MAP_CREATE, &[BPF_MAP_TYPE_XSKMAP, 4, 4, interface.queue_count * port_count]);
+            let map = call_bpf(BPF_MAP_CREATE, &[BPF_MAP_TYPE_XSKMAP, 4, 4, interface.get_queue_count() * port_count]);
             let map = OwnedFd::from_raw_fd(
                 map.map_err(XdpError::describe("create the XDP map", "CAP_BPF or CAP_NET_ADMIN"))?,
             );
             let code = assemble_program(&map, ip, ports);
-            let attributes =
-                LoadAttributes(BPF_PROG_TYPE_XDP, code.len() as u32, code.as_ptr() as u64, c"MIT".as_ptr() as u64);
-            let program = call_bpf(BPF_PROG_LOAD, &attributes);
-            let program = OwnedFd::from_raw_fd(
-                program.map_err(XdpError::describe("load the XDP program", "CAP_BPF or CAP_NET_ADMIN"))?,
-            );
+            // Older kernels reject the flag.
+            let program = load_program(&code, BPF_F_XDP_HAS_FRAGS)
+                .or_else(|_| load_program(&code, 0))
+                .map_err(XdpError::describe("load the XDP program", "CAP_BPF or CAP_NET_ADMIN"))?;
             let link = call_bpf(BPF_LINK_CREATE, &[program.as_raw_fd() as u32, interface.index, BPF_XDP, 0]);
-            let link =
-                OwnedFd::from_raw_fd(link.map_err(XdpError::describe("attach the XDP program", "CAP_NET_ADMIN"))?);
+            let link = OwnedFd::from_raw_fd(link.map_err(|error| describe_attach_error(interface, error))?);
             Ok(Self { map, port_count, _link: link })
         }
     }
 
-    pub fn register_socket(&self, queue_index: u32, port_index: usize, socket: &impl AsRawFd) -> Result<(), XdpError> {
+    pub fn register_socket(&self, queue_index: u32, port_index: usize, socket: &impl AsFd) -> Result<(), XdpError> {
         /// The map, padding, pointers to the key and the value, and flags.
         #[repr(C)]
         struct UpdateAttributes(i32, u32, u64, u64, u64);
-        let (key, value) = (queue_index * self.port_count + port_index as u32, socket.as_raw_fd());
+        let (key, value) = (queue_index * self.port_count + port_index as u32, socket.as_fd().as_raw_fd());
         let attributes = UpdateAttributes(self.map.as_raw_fd(), 0, &raw const key as u64, &raw const value as u64, 0);
         // SAFETY: the attributes follow `union bpf_attr`, and `key` and `value` have the map's sizes.
         let result = unsafe { call_bpf(BPF_MAP_UPDATE_ELEM, &attributes) };

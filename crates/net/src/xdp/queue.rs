@@ -4,11 +4,12 @@
 //! and back. Transmit buffers go from the free list to a transmit ring, then to the completion ring and back.
 #![allow(unsafe_code)]
 
-use std::os::fd::{AsRawFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use std::{io, ptr};
 
+use rustix::thread::{disable_transparent_huge_pages, transparent_huge_pages_are_disabled};
 use socket2::{Domain, Socket, Type};
 
 use super::ring::{Mapping, Ring, RingKind};
@@ -19,6 +20,8 @@ use crate::udp::set_socket_option;
 pub(super) const BUFFER_BYTES: usize = 2048;
 pub(super) const SEND_BATCH_SIZE: usize = 128;
 const TRANSMIT_RING_SIZE: u32 = 1024;
+/// The kernel aligns a mapping to huge pages only if its size is a multiple of theirs.
+const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// The socket option, since Linux 6.17, for the packets that one system call sends in copy mode. The default is 32.
 const XDP_MAX_TX_SKB_BUDGET: i32 = 9;
 /// The kernel releases the queue of a process that has ended in the background.
@@ -36,16 +39,18 @@ struct PacketMemory {
 }
 
 impl PacketMemory {
-    fn register(socket: &Socket, socket_count: u32, ring_size: u32) -> io::Result<Self> {
+    fn register(socket: &Socket, socket_count: u32, sender_count: u32, ring_size: u32) -> io::Result<Self> {
         // With enough buffers for every ring, a flooded port cannot starve another one.
         let receive_buffer_count = socket_count * (ring_size + RECEIVE_BATCH_SIZE as u32);
-        let transmit_buffer_count = socket_count * TRANSMIT_RING_SIZE;
-        let mapping = Mapping::create((receive_buffer_count + transmit_buffer_count) as usize * BUFFER_BYTES, None)?;
+        let transmit_buffer_count = sender_count * TRANSMIT_RING_SIZE;
+        let byte_count = (receive_buffer_count + transmit_buffer_count) as usize * BUFFER_BYTES;
+        let mapping = Mapping::create(byte_count.next_multiple_of(HUGE_PAGE_BYTES), None)?;
         /// The first fields of `struct xdp_umem_reg`: address, length, chunk size and headroom.
         #[repr(C)]
         struct Registration(u64, u64, u32, u32);
         let registration = Registration(mapping.address as u64, mapping.byte_count as u64, BUFFER_BYTES as u32, 0);
-        set_socket_option(socket, libc::SOL_XDP, libc::XDP_UMEM_REG, &registration)?;
+        // The registration allocates and locks all pages.
+        run_with_huge_pages(|| set_socket_option(socket, libc::SOL_XDP, libc::XDP_UMEM_REG, &registration))?;
         let mut fill_ring = Ring::create(socket, RingKind::Fill, receive_buffer_count.next_power_of_two())?;
         let completion_ring = Ring::create(socket, RingKind::Completion, transmit_buffer_count.next_power_of_two())?;
         let get_address = |index: u32| u64::from(index) * BUFFER_BYTES as u64;
@@ -63,6 +68,15 @@ impl PacketMemory {
     }
 }
 
+/// Runs `allocate` with transparent huge pages enabled, also in a process that has disabled them for its heap.
+fn run_with_huge_pages(allocate: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    let were_disabled = transparent_huge_pages_are_disabled()?;
+    disable_transparent_huge_pages(false)?;
+    let result = allocate();
+    disable_transparent_huge_pages(were_disabled)?;
+    result
+}
+
 /// One port's socket on one queue.
 pub(super) struct QueueSocket {
     socket: Socket,
@@ -75,14 +89,17 @@ pub(super) struct QueueSocket {
     reserved_addresses: Vec<u64>,
 }
 
-/// Opens `socket_count` sockets on a queue, each with a receive ring of `ring_size` packets.
+/// Opens a socket for each port on a queue, with a receive ring of `ring_size` packets. Only the ports that send on
+/// this queue get transmit buffers.
 pub(super) fn open_queue(
     interface_index: u32,
     queue_index: u32,
-    socket_count: usize,
+    is_sender_by_port: &[bool],
     ring_size: u32,
 ) -> Result<Vec<QueueSocket>, XdpError> {
     let mut sockets: Vec<QueueSocket> = Vec::new();
+    let socket_count = is_sender_by_port.len() as u32;
+    let sender_count = is_sender_by_port.iter().copied().map(u32::from).sum();
     for _ in 0..socket_count {
         let describe_error = XdpError::describe("create an AF_XDP socket", "CAP_NET_RAW");
         let socket =
@@ -90,7 +107,7 @@ pub(super) fn open_queue(
         let memory = match sockets.first() {
             Some(first) => first.memory.clone(),
             None => Arc::new(
-                PacketMemory::register(&socket, socket_count as u32, ring_size)
+                PacketMemory::register(&socket, socket_count, sender_count, ring_size)
                     .map_err(XdpError::describe("lock the packet memory", "CAP_IPC_LOCK or a higher RLIMIT_MEMLOCK"))?,
             ),
         };
@@ -104,7 +121,7 @@ pub(super) fn open_queue(
             sxdp_flags: if sockets.is_empty() { 0 } else { libc::XDP_SHARED_UMEM },
             sxdp_ifindex: interface_index,
             sxdp_queue_id: queue_index,
-            sxdp_shared_umem_fd: sockets.first().map_or(0, |first| first.as_raw_fd() as u32),
+            sxdp_shared_umem_fd: sockets.first().map_or(0, |first| first.socket.as_raw_fd() as u32),
         };
         bind_socket(&socket, &address).map_err(XdpError::describe("bind an AF_XDP socket", "CAP_NET_RAW"))?;
         sockets.push(QueueSocket {
@@ -196,8 +213,8 @@ impl QueueSocket {
     }
 }
 
-impl AsRawFd for QueueSocket {
-    fn as_raw_fd(&self) -> RawFd {
-        self.socket.as_raw_fd()
+impl AsFd for QueueSocket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
     }
 }

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::{AsRawFd, RawFd};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 
 use framelog_protocol::DatagramQueue;
@@ -92,7 +92,7 @@ impl DatagramSocket for XdpSocket {
         self.kernel_socket.get_local_address()
     }
 
-    fn get_poll_descriptors(&self) -> Vec<RawFd> {
-        self.queue_sockets.iter().map(AsRawFd::as_raw_fd).chain(self.kernel_socket.get_poll_descriptors()).collect()
+    fn get_poll_descriptors(&self) -> Vec<BorrowedFd<'_>> {
+        self.queue_sockets.iter().map(AsFd::as_fd).chain(self.kernel_socket.get_poll_descriptors()).collect()
     }
 }

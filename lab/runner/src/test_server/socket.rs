@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::RawFd;
+use std::os::fd::BorrowedFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -88,7 +88,7 @@ impl DatagramSocket for FaultySocket {
         self.socket.get_local_address()
     }
 
-    fn get_poll_descriptors(&self) -> Vec<RawFd> {
+    fn get_poll_descriptors(&self) -> Vec<BorrowedFd<'_>> {
         self.socket.get_poll_descriptors()
     }
 
