@@ -1,5 +1,6 @@
 //! Tests of the replicated log through its public API, on virtual time.
 
+mod append_batches;
 mod checker;
 mod checkpoints;
 mod distant_zones;

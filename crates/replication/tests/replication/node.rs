@@ -291,6 +291,7 @@ impl Node {
     pub fn restart(&mut self, record_count: usize) {
         let host = &mut self.host;
         host.local.id.boot_id.0 += 1;
+        (host.handles, host.batches, host.acknowledgements) = Default::default();
         if record_count < host.synced_count {
             let boot_count = host.disk_boots.1.partition_point(|&start_count| start_count < record_count);
             host.disk_boots.0.truncate(boot_count);
