@@ -98,7 +98,7 @@ fn measure_and_print(setup: &Setup, contender: Contender, rooms_per_thread: usiz
         usage.process_cores,
         usage.receive_cores,
         usage.disk_cores,
-        quality.added_latency_p99_ms,
+        quality.get_undeferred_latency_p99_ms(),
         100.0 * quality.missed_share,
         100.0 * usage.player_utilization,
         usage.stolen_cores,
@@ -149,7 +149,7 @@ fn format_table(setup: &Setup, rows: &mut [(Contender, usize, Vec<Measurement>)]
                 .zip(reference)
                 .map_or("      -".into(), |(median, reference)| format!(" {:6.2}", median / reference));
         }
-        table += &format!(" {:6.1} ms ", runs.iter().map(|run| run.quality.added_latency_p99_ms).fold(0.0, f64::max));
+        table += &format!(" {:6.1} ms ", runs.iter().map(|run| run.quality.get_undeferred_latency_p99_ms()).fold(0.0, f64::max));
         for run in runs {
             table += &format!(
                 " {:.0}{}",

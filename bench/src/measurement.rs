@@ -68,18 +68,26 @@ pub struct Quality {
     pub is_correct: bool,
     /// From sampling an input to receiving its frame, less the emulated round trip.
     pub added_latency_p99_ms: f64,
+    /// The same over the frames in which a roommate's input changed, if the contender defers the others.
+    pub added_change_latency_p99_ms: Option<f64>,
     pub missed_share: f64,
     pub tick_lateness_p99_ms: f64,
 }
 
 impl Quality {
+    /// Returns the added latency of the frames that are sent at once.
+    pub fn get_undeferred_latency_p99_ms(&self) -> f64 {
+        self.added_change_latency_p99_ms.unwrap_or(self.added_latency_p99_ms)
+    }
+
     /// Returns why the run does not count.
     pub fn find_defect(&self) -> Option<&'static str> {
         let checks = [
             (self.is_correct, "the checker failed"),
             (self.tick_lateness_p99_ms <= 2.0, "players' ticks were late"),
             (self.missed_share < 0.0001, "missed inputs"),
-            (self.added_latency_p99_ms <= 10.0, "latency"),
+            (self.get_undeferred_latency_p99_ms() <= 10.0, "latency"),
+(self.added_latency_p99_ms <= 30.0, "latency of deferred frames"),
         ];
         checks.into_iter().find_map(|(is_met, defect)| (!is_met).then_some(defect))
     }
@@ -271,6 +279,7 @@ impl Run<'_> {
                 / crate::relay::get_room_deliveries(self.setup.duration_s),
             is_correct: report["passed"] == true && report["violation_count"] == 0,
             added_latency_p99_ms: get_metric("probe_latency_p99_ms")? - SCENARIO_RTT_MS,
+added_change_latency_p99_ms: Some(get_metric("probe_change_latency_p99_ms")? - SCENARIO_RTT_MS),
             missed_share: get_metric("probe_missed_share_max")?,
             tick_lateness_p99_ms: get_metric("tick_lateness_p99_ms")?,
         })

@@ -92,7 +92,7 @@ pub fn measure_paths(arguments: &Arguments) -> Result<()> {
     ensure!(wait_for_exit(&mut players)?.success(), "the load failed its checks");
     let report: serde_json::Value = serde_json::from_slice(&std::fs::read(directory.get_path().join("report.json"))?)?;
     for name in
-        ["mean_live_rooms", "join_p99_ms", "probe_latency_p99_ms", "probe_missed_share_max", "tick_lateness_p99_ms"]
+        ["mean_live_rooms", "join_p99_ms", "probe_latency_p99_ms", "probe_change_latency_p99_ms", "probe_missed_share_max", "tick_lateness_p99_ms"]
     {
         println!(
             "{name}: {:.4}",

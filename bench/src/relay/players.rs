@@ -126,6 +126,7 @@ pub fn run_players(job: &PlayersJob) -> Result<()> {
         served_room_count,
         is_correct: checkers.iter().all(|checker| checker.wrong_frame_count == 0),
         added_latency_p99_ms: latencies_us.value_at_quantile(0.99) as f64 / 1e3,
+added_change_latency_p99_ms: None,
         missed_share: 1.0 - served_room_count / rooms.len() as f64,
         tick_lateness_p99_ms: tick_lateness_us.value_at_quantile(0.99) as f64 / 1e3,
     };

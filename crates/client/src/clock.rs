@@ -6,7 +6,7 @@
 //! client's own jitter. It moves earlier quickly, because a late input holds up the room, and later reluctantly,
 //! because every tick's worth of slowing is a frame that the player does not get. See `journal/time-sync.md`.
 
-use framelog_protocol::{RoomSettings, Timing};
+use framelog_protocol::{Cadence, RoomSettings, Timing};
 
 use crate::estimators::{MissedRunMargin, PercentileEstimate, RenderPace, WindowedMaximum};
 use crate::pacing::TickPacer;
@@ -28,7 +28,9 @@ const LATENCY_PERCENTILE: i64 = 90;
 const COMMIT_ALLOWANCE_US: i64 = 4000;
 /// This many consecutive datagrams, each delayed by this share of the margin, are a slower route and not jitter.
 const ROUTE_CHANGE_MARGIN_PERCENT: i64 = 120;
-const ROUTE_CHANGE_SAMPLE_COUNT: u32 = 10;
+const ROUTE_CHANGE_TICK_COUNT: u32 = 10;
+/// At least this many of them must have been reported.
+const MIN_ROUTE_CHANGE_SAMPLE_COUNT: u32 = 7;
 /// The clock does not slow down for an error below this plus a share of its lead.
 const SLOWDOWN_DEADBAND_US: i64 = 1000;
 const DEADBAND_LEAD_PERCENT: i64 = 50;
@@ -63,13 +65,14 @@ struct Schedule {
 #[derive(Clone, Copy, Debug)]
 struct LateRun {
     sample_count: u32,
+    tick_count: u32,
     first_origin_us: i64,
     latest_origin_us: i64,
 }
 
 impl Schedule {
     /// Adopts a higher base delay before the old one leaves its window. Falling delays are a queue that drains.
-    fn detect_route_change(&mut self, now_us: i64, origin_us: i64, margin_us: i64) {
+    fn detect_route_change(&mut self, now_us: i64, origin_us: i64, margin_us: i64, tick_count: u32) {
         if self.base_origin_us.get() - origin_us <= margin_us * ROUTE_CHANGE_MARGIN_PERCENT / 100 {
             self.late_run = None;
             return;
@@ -77,12 +80,16 @@ impl Schedule {
         self.late_run.take_if(|run| origin_us > run.first_origin_us + margin_us / 2);
         let run = self.late_run.get_or_insert(LateRun {
             sample_count: 0,
+            tick_count: 0,
             first_origin_us: origin_us,
             latest_origin_us: origin_us,
         });
         run.sample_count += 1;
+        run.tick_count += tick_count;
         run.latest_origin_us = run.latest_origin_us.max(origin_us);
-        if let Some(run) = self.late_run.take_if(|run| run.sample_count == ROUTE_CHANGE_SAMPLE_COUNT) {
+        if let Some(run) = self.late_run.take_if(|run| {
+            run.tick_count >= ROUTE_CHANGE_TICK_COUNT && run.sample_count >= MIN_ROUTE_CHANGE_SAMPLE_COUNT
+        }) {
             self.base_origin_us = WindowedMaximum::new(now_us, run.latest_origin_us);
         }
     }
@@ -183,6 +190,14 @@ impl TickClock {
         (self.latency_limit_us - latency_us - COMMIT_ALLOWANCE_US).max(0) as u64
     }
 
+    pub fn get_wait_tolerance_2ms(&self) -> u8 {
+        u8::try_from(self.get_wait_tolerance_us() / 2000).unwrap_or(u8::MAX)
+    }
+
+    pub fn get_cadence(&self) -> Cadence {
+        Cadence::new(&self.settings, self.get_wait_tolerance_2ms())
+    }
+
     /// Takes the server's report on the datagram sent at `sent_us`. On a new schedule the ticks continue from
     /// `next_input_frame`, because those that ran during a pause sampled no inputs. A leader whose clock was frozen
     /// reports such a step under the old schedule's id.
@@ -193,6 +208,7 @@ impl TickClock {
         let receipt_us = -(origin_us + rtt_us);
         self.smoothed_rtt_us = Some(self.smoothed_rtt_us.map_or(rtt_us, |old_us| old_us + (rtt_us - old_us) / 16));
         let margin_us = self.get_margin_us();
+        let max_interval_us = self.get_cadence().get_downstream_interval_us() as i64;
 
         let Some(schedule) = self.schedule.as_mut().filter(|schedule| {
             schedule.id == timing.schedule_id
@@ -210,15 +226,20 @@ impl TickClock {
             });
             return;
         };
-        if std::mem::replace(&mut schedule.sampled_sent_us, sent_us) == sent_us {
+        let interval_us = sent_us - std::mem::replace(&mut schedule.sampled_sent_us, sent_us);
+        if interval_us == 0 {
             return;
         }
         schedule.base_origin_us.update(now_us, origin_us);
         schedule.base_receipt_us.update(now_us, receipt_us);
         let excess_us = schedule.base_origin_us.get() - origin_us;
-        schedule.detect_route_change(now_us, origin_us, margin_us);
-        self.uplink_jitter_us.update(excess_us, MARGIN_PERCENTILE);
-        self.downlink_jitter_us.update(schedule.base_receipt_us.get() - receipt_us, LATENCY_PERCENTILE);
+        // A report also stands for the ticks of deferred frames, so that fewer datagrams do not slow the estimates.
+        let tick_count = ((interval_us.min(max_interval_us) + self.tick_us / 2) / self.tick_us).max(1) as u32;
+        schedule.detect_route_change(now_us, origin_us, margin_us, tick_count);
+        for _ in 0..tick_count {
+            self.uplink_jitter_us.update(excess_us, MARGIN_PERCENTILE);
+            self.downlink_jitter_us.update(schedule.base_receipt_us.get() - receipt_us, LATENCY_PERCENTILE);
+        }
         if self.tick_count == 0 {
             schedule.origin_us = schedule.base_origin_us.get() - margin_us;
         }

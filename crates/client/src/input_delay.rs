@@ -108,8 +108,16 @@ impl InputDelay {
     }
 
     /// Notes an `advance` that ran `tick_count` ticks, and that without a delay would take the game to `due_frame`.
-    pub fn handle_advance(&mut self, tick_count: u32, due_frame: u32, received_count: u32) {
+    /// `count_deferred_frames` returns how many of the new frames the server may have deferred. No rollback reaches those.
+    pub fn handle_advance(
+        &mut self,
+        tick_count: u32,
+        due_frame: u32,
+        received_count: u32,
+        count_deferred_frames: impl FnOnce() -> u32,
+    ) {
         if let Some(controller) = &mut self.controller {
+            controller.unconfirmed_count = controller.unconfirmed_count.saturating_sub(count_deferred_frames());
             let unconfirmed_count = due_frame.saturating_sub(received_count);
             self.target_frames =
                 controller.choose_target(self.target_frames, tick_count, received_count, unconfirmed_count);

@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 
 use framelog_protocol::{
     DecodeError, Entry, EntrySpan, GapRanges, GapReport, History, INITIAL_CHAIN_HASH, Phase, Reader, RoomSettings,
-    Writer, extend_chain_hash, split_entries,
+    SeatSet, Writer, count_predictable_frames, extend_chain_hash, split_entries,
 };
 
 use crate::held_spans::HeldSpans;
@@ -33,6 +33,11 @@ impl FrameQueue {
 
     pub fn get_history(&self) -> Option<&History> {
         self.history.as_ref()
+    }
+
+    /// Returns how many of the next `max_count` frames change nothing but the inputs of `local_seats`.
+    pub fn count_predictable_frames(&self, local_seats: SeatSet, max_count: u32) -> u32 {
+        count_predictable_frames(&self.stream[self.offset..], local_seats, max_count)
     }
 
     /// Consumes the entries up to and including the next frame.

@@ -3,6 +3,7 @@
 //! A client opens one [`Channel`] to each replica of its room with a [`Hello`], then exchanges [`Upstream`] and
 //! [`Downstream`] messages. Downstream messages carry spans of the room's log, which [`History`] decodes.
 
+mod cadence;
 mod chain;
 mod channel;
 mod cipher;
@@ -26,6 +27,7 @@ mod settings;
 mod token;
 mod upstream;
 
+pub use cadence::{Cadence, count_predictable_frames};
 pub use chain::{INITIAL_CHAIN_HASH, extend_chain_hash};
 pub use channel::{Channel, ConnectionId, MAX_MESSAGE_BYTES, PacketKind, UPSTREAM_OVERHEAD_BYTES, WIRE_VERSION};
 pub use cipher::OpenError;
@@ -43,7 +45,7 @@ pub use identity::{BootId, Grant, Member, MemberId, NodeId, RoomId, SeatSet, Ser
 pub use input_runs::{InputRun, InputRuns, InputRunsWriter};
 pub use key_ring::{KeyId, KeyRing, KeyRingError, MIN_SECRET_BYTES};
 pub use peer_link::{LinkId, MAX_PEER_MESSAGE_BYTES, PeerHeader, PeerOpener, PeerSealer};
-pub use prefetch::prefetch;
+pub use prefetch::*;
 pub use repetition::{LossRunEstimator, MAX_LOSS_RUN_LENGTH, RepeatCredit};
 pub use replay::{REPLAY_VERSION, Replay};
 pub use settings::*;

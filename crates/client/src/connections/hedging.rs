@@ -51,7 +51,10 @@ impl FrameMonitor {
 /// The silences of the primary, as seen at the start of each round.
 #[derive(Debug, Default)]
 pub(super) struct SilenceDetector {
-    peak_us: Option<u64>,
+    /// The silence timeout of the rounds since `measured_from_us`. Silences under another say nothing about it.
+    expected_us: u64,
+    measured_from_us: u64,
+    peak_us: u64,
     updated_us: u64,
     /// The timeout for the silence that began at this time.
     heard_us: u64,
@@ -59,15 +62,21 @@ pub(super) struct SilenceDetector {
 }
 
 impl SilenceDetector {
-    /// Records the silence since `heard_us`, and returns its timeout, which is at most `max_timeout_us`.
-    pub fn update_timeout_us(&mut self, now_us: u64, heard_us: u64, max_timeout_us: u64) -> u64 {
+    /// Records the silence since `heard_us`, and returns its timeout. That exceeds `expected_us` only after
+    /// longer silences, and by at most `round.deferral_us`.
+    pub fn update_timeout_us(&mut self, round: &Round, heard_us: u64, expected_us: u64) -> u64 {
+        let (now_us, max_timeout_us) = (round.now_us, expected_us + round.deferral_us);
         let elapsed_us = now_us.saturating_sub(std::mem::replace(&mut self.updated_us, now_us));
-        let peak_us = self.peak_us.unwrap_or(max_timeout_us);
-        let peak_us = peak_us - peak_us * elapsed_us.min(SILENCE_DECAY_US) / SILENCE_DECAY_US;
-        if std::mem::replace(&mut self.heard_us, heard_us) != heard_us || self.peak_us.is_none() {
-            self.timeout_us = peak_us + SILENCE_MARGIN_US;
+        self.peak_us -= self.peak_us * elapsed_us.min(SILENCE_DECAY_US) / SILENCE_DECAY_US;
+        if self.expected_us != expected_us {
+            self.expected_us = expected_us;
+            (self.peak_us, self.timeout_us) = (self.expected_us - SILENCE_MARGIN_US, self.expected_us);
+            self.measured_from_us = now_us;
         }
-        self.peak_us = Some(peak_us.max(now_us.saturating_sub(heard_us)).min(max_timeout_us));
+        if std::mem::replace(&mut self.heard_us, heard_us) != heard_us {
+            self.timeout_us = self.peak_us + SILENCE_MARGIN_US;
+        }
+        self.peak_us = self.peak_us.max(now_us.saturating_sub(heard_us.max(self.measured_from_us))).min(max_timeout_us);
         self.timeout_us.min(max_timeout_us)
     }
 }

@@ -42,6 +42,8 @@ pub(crate) struct Round {
     pub now_us: u64,
     /// The primary is expected to send something at least this often.
     pub silence_timeout_us: u64,
+    /// A leader that defers frames may be silent for this much longer.
+    pub deferral_us: u64,
     /// The chain hash at `Upstream::acknowledged_length`.
     pub log_hash: u64,
     /// The acknowledged frames.
@@ -211,7 +213,7 @@ impl Connections {
         let primary = self.get_primary();
         let max_timeout_us = if message.inputs.is_some() { MAX_PLAYER_SILENCE_US } else { u64::MAX };
         let measured_timeout_us = self.silence_detector.update_timeout_us(
-            now_us,
+            round,
             self.primary_heard_us,
             round.silence_timeout_us.min(max_timeout_us),
         );

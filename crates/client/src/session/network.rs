@@ -146,6 +146,7 @@ impl Session {
         let round = Round {
             now_us,
             silence_timeout_us: (2 * self.clock.get_tick_us()).clamp(min_silence_timeout_us, IDLE_SILENCE_TIMEOUT_US),
+            deferral_us: if is_live { self.clock.get_cadence().get_deferral_us() } else { 0 },
             log_hash: self.log.get_hash(),
             frame_count: self.log.get_frame_count(),
             next_input_frame: self.local_inputs.get_next_frame(),
@@ -190,7 +191,7 @@ impl Session {
             acknowledged_length: self.log.get_length(),
             gaps: self.log.build_gap_report(&mut gap_ranges),
             loss_run_length: self.downlink_loss.get_run_length(),
-            wait_tolerance_2ms: u8::try_from(self.clock.get_wait_tolerance_us() / 2000).unwrap_or(u8::MAX),
+            wait_tolerance_2ms: self.clock.get_wait_tolerance_2ms(),
             ..Upstream::default()
         };
         if self.log.has_all_frames() {

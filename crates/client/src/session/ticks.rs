@@ -110,7 +110,10 @@ impl Session {
         let due_frame = self.clock.get_due_frame().max(received_count);
         // The depth of a catch-up says nothing about the link's latency.
         if !self.has_backlog() {
-            self.input_delay.handle_advance(tick_count, due_frame, received_count);
+            let (seats, max_count) =
+                (self.local_inputs.get_seats(), self.clock.get_cadence().get_deferrable_frame_count());
+            let count_deferred_frames = || self.log.queue.count_predictable_frames(seats, max_count);
+            self.input_delay.handle_advance(tick_count, due_frame, received_count, count_deferred_frames);
             self.apply_input_delay();
         }
         due_frame.saturating_sub(self.input_delay.get_frames())

@@ -1,5 +1,6 @@
 //! Sessions against three production nodes, on virtual time.
 
+mod cadence;
 mod checksums;
 mod confirmed_end;
 mod features;

@@ -13,7 +13,7 @@ fn each_player_pays_only_for_its_own_round_trip() {
     world.measure_for_ms(5000);
     for (player, rtt_us) in world.players.iter().zip([20_000, 200_000]) {
         player.assert_plays_cleanly(300);
-        assert!(player.stats.max_latency_us < rtt_us + 8000, "{:?}", player.stats);
+        player.assert_latency_below(rtt_us + 8000);
     }
 }
 
@@ -24,12 +24,12 @@ fn latency_follows_a_route_change_in_both_directions() {
     world.measure_for_ms(1500);
     assert_eq!(world.players[0].stats.missed_count, 0);
     world.measure_for_ms(5000);
-    assert!(world.players[1].stats.max_latency_us < 30_000, "{:?}", world.players[1].stats);
+    world.players[1].assert_latency_below(30_000);
 
     world.players[0].set_rtt_ms(20);
     world.run_for_ms(10_000);
     world.measure_for_ms(1000);
-    assert!(world.players[0].stats.max_latency_us < 32_000, "{:?}", world.players[0].stats);
+    world.players[0].assert_latency_below(32_000);
 }
 
 #[test]
@@ -69,7 +69,11 @@ fn lag_switch_cannot_hold_a_roommate_in_deep_rollback() {
         }
         world.run_for_ms(500);
         world.players[1].assert_plays_cleanly(1830);
-        assert!(world.players[1].get_mean_latency_us() < 40_000, "{}", world.players[1].get_mean_latency_us());
+        assert!(
+            world.players[1].get_mean_change_latency_us() < 47_000,
+            "{}",
+            world.players[1].get_mean_change_latency_us()
+        );
     }
 }
 

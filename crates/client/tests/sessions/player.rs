@@ -5,7 +5,8 @@ use std::net::SocketAddr;
 
 use framelog_arena::{Arena, ArenaGame};
 use framelog_client::{
-    Checkpoint, DatagramQueue, Event, FrameInputs, Observer, Request, RequestSource, SeatInput, Session, SessionConfig,
+    Checkpoint, DatagramQueue, Event, FrameInputs, Observer, Request, RequestSource, SeatInput, SeatSet, Session,
+    SessionConfig,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -61,7 +62,11 @@ pub struct Stats {
     pub step_frames: Vec<u32>,
     pub max_rollback_frames: u32,
     pub max_latency_us: u64,
-    pub total_latency_us: u64,
+    /// The latency of the frames in which a roommate's slot changed, which are never deferred.
+    pub max_change_latency_us: u64,
+    total_change_latency_us: u64,
+    change_count: u64,
+    roommate_inputs: Vec<Option<Vec<u8>>>,
     pub max_receipt_gap_us: u64,
     pub first_receipt_us: Option<u64>,
     last_receipt_us: Option<u64>,
@@ -79,6 +84,7 @@ pub struct PressCounts {
 
 struct Recorder<'a> {
     now_us: u64,
+    local_seats: SeatSet,
     stats: &'a mut Stats,
     sample_times_us: &'a mut BTreeMap<u32, u64>,
 }
@@ -88,11 +94,21 @@ impl Observer for Recorder<'_> {
         self.sample_times_us.insert(frame, self.now_us);
     }
 
-    fn on_frame_received(&mut self, _source: SocketAddr, frame: u32, _inputs: FrameInputs<'_>) {
+    fn on_frame_received(&mut self, _source: SocketAddr, frame: u32, inputs: FrameInputs<'_>) {
         let latency_us = self.sample_times_us.remove(&frame).map_or(0, |sampled_us| self.now_us - sampled_us);
         let gap_us = self.stats.last_receipt_us.replace(self.now_us).map_or(0, |last_us| self.now_us - last_us);
         self.stats.max_latency_us = self.stats.max_latency_us.max(latency_us);
-        self.stats.total_latency_us += latency_us;
+        let roommate_seats = (0..inputs.get_seat_count()).filter(|seat| !self.local_seats.contains(*seat));
+        let roommate_inputs: Vec<_> = roommate_seats
+            .map(|seat| if let SeatInput::Input(bytes) = inputs.get_input(seat) { Some(bytes.to_vec()) } else { None })
+            .collect();
+        // The first frame after a reset of the statistics has nothing to be compared with.
+        if !self.stats.roommate_inputs.is_empty() && self.stats.roommate_inputs != roommate_inputs {
+            self.stats.max_change_latency_us = self.stats.max_change_latency_us.max(latency_us);
+            self.stats.total_change_latency_us += latency_us;
+            self.stats.change_count += 1;
+        }
+        self.stats.roommate_inputs = roommate_inputs;
         self.stats.max_receipt_gap_us = self.stats.max_receipt_gap_us.max(gap_us);
         self.stats.first_receipt_us.get_or_insert(self.now_us);
     }
@@ -231,8 +247,16 @@ impl Player {
         self.confirmed_state.get_frame()
     }
 
-    pub fn get_mean_latency_us(&self) -> u64 {
-        self.stats.total_latency_us / u64::from(self.stats.confirmed_frame_count)
+    /// Asserts that each frame with a roommate's change took less than `limit_us`, and no other was deferred for longer
+    /// than a 60 Hz tick beyond that.
+    #[track_caller]
+    pub fn assert_latency_below(&self, limit_us: u64) {
+        let stats = &self.stats;
+        assert!(stats.max_change_latency_us < limit_us && stats.max_latency_us < limit_us + 16_667, "{stats:?}");
+    }
+
+    pub fn get_mean_change_latency_us(&self) -> u64 {
+        self.stats.total_change_latency_us / self.stats.change_count
     }
 
     pub fn run(&mut self, now_us: u64, step_us: u64, datagrams: &mut DatagramQueue) {
@@ -244,7 +268,12 @@ impl Player {
         if self.execution != Execution::Running || !is_rendering || clock_us < self.busy_until_us {
             return;
         }
-        let mut recorder = Recorder { now_us, stats: &mut self.stats, sample_times_us: &mut self.sample_times_us };
+        let mut recorder = Recorder {
+            now_us,
+            local_seats: self.session.get_local_seats(),
+            stats: &mut self.stats,
+            sample_times_us: &mut self.sample_times_us,
+        };
         for (source, mut bytes) in self.socket_buffer.drain(..) {
             self.session.handle_datagram_observed(clock_us, source, &mut bytes, &mut recorder);
         }
@@ -273,7 +302,12 @@ impl Player {
                 self.session.add_local_input(seat, &self.input).unwrap();
             }
         }
-        let mut recorder = Recorder { now_us, stats: &mut self.stats, sample_times_us: &mut self.sample_times_us };
+        let mut recorder = Recorder {
+            now_us,
+            local_seats: self.session.get_local_seats(),
+            stats: &mut self.stats,
+            sample_times_us: &mut self.sample_times_us,
+        };
         let report = self.session.advance_observed(clock_us, &mut recorder);
         let stats = &mut self.stats;
         let was_window_full = self.game.get_state().get_frame() - self.confirmed_state.get_frame()

@@ -388,7 +388,7 @@ fn room_resumes_from_a_pause_of_any_length_without_misses_or_further_freezes() {
             world.measure_for_ms(1000);
             for (player, rtt_us) in world.players.iter().zip([20_000, 120_000]) {
                 player.assert_plays_cleanly(60);
-                assert!(player.stats.max_latency_us < rtt_us + 10_000, "{pause_ms} ms: {:?}", player.stats);
+                player.assert_latency_below(rtt_us + 10_000);
             }
         }
     }

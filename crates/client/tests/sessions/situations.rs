@@ -84,7 +84,7 @@ fn long_queue_of_incompressible_inputs_fits_datagrams_and_drains() {
         assert!((1000..=MAX_DATAGRAM_BYTES).contains(&player.uplink.max_datagram_bytes));
         assert!(player.downlink.max_datagram_bytes <= MAX_DATAGRAM_BYTES);
         player.assert_plays_cleanly(120);
-        assert!(player.stats.max_latency_us < 30_000, "{:?}", player.stats);
+        player.assert_latency_below(30_000);
         world.assert_histories_agree();
     }
 }
@@ -104,7 +104,7 @@ fn client_stalled_for_hundreds_of_frames_catches_up_in_bounded_steps() {
         assert!(world.players[0].get_confirmed_frame_count() + 2 >= world.players[1].get_confirmed_frame_count());
         world.measure_for_ms(2000);
         world.players[0].assert_plays_cleanly(120);
-        assert!(world.players[0].stats.max_latency_us < 30_000, "{:?}", world.players[0].stats);
+        world.players[0].assert_latency_below(30_000);
         world.assert_histories_agree();
     }
 }
@@ -120,7 +120,7 @@ fn nothing_changes_at_frame_65536() {
     for player in &world.players {
         assert!(player.get_confirmed_frame_count() > 65_800);
         player.assert_plays_cleanly(545 * 120);
-        assert!(player.stats.max_latency_us < 30_000, "{:?}", player.stats);
+        player.assert_latency_below(30_000);
     }
     world.assert_histories_agree();
 }
@@ -134,7 +134,7 @@ fn no_input_is_late_at_zero_round_trip_time() {
     for player in &world.players {
         assert!(player.stats.confirmed_frame_count > 560);
         assert_eq!((player.stats.missed_count, player.stats.frozen_count), (0, 0));
-        assert!(player.stats.max_latency_us < 10_000, "{:?}", player.stats);
+        player.assert_latency_below(10_000);
     }
 }
 
@@ -146,17 +146,17 @@ fn any_render_rate_holds_the_tick_rate_without_growing_latency() {
         world.players[0].render_interval_us = Some(interval_us);
         world.run_for_ms(8000);
         world.measure_for_ms(20_000);
-        let early_latency_us = world.players[0].get_mean_latency_us();
+        let early_latency_us = world.players[0].get_mean_change_latency_us();
         world.measure_for_ms(20_000);
 
         world.players.iter().for_each(|player| player.assert_plays_cleanly(1200));
-        let latency_us = world.players[0].get_mean_latency_us();
+        let latency_us = world.players[0].get_mean_change_latency_us();
         assert!(
             latency_us < early_latency_us + interval_us / 2,
             "{frames_per_s} fps: {early_latency_us} then {latency_us}"
         );
         assert!(latency_us < 30_000 + 2 * interval_us, "{frames_per_s} fps: {latency_us}");
-        assert!(world.players[1].get_mean_latency_us() < 30_000, "{frames_per_s} fps delays the roommate");
+        assert!(world.players[1].get_mean_change_latency_us() < 30_000, "{frames_per_s} fps delays the roommate");
     }
 }
 
@@ -174,16 +174,23 @@ fn game_rendering_at_the_tick_rate_simulates_one_frame_per_rendered_frame() {
 
 #[test]
 fn frames_follow_a_phone_to_its_new_address_at_once() {
-    let mut world = World::start_match();
-    world.players[0].change_address();
-    world.players[0].set_rtt_ms(60);
-    let switch_us = world.now_us;
-    world.measure_for_ms(3000);
+    let measure_delay_us = |offset_ms| {
+        let mut world = World::start_match();
+        world.run_for_ms(offset_ms);
+        world.players[0].change_address();
+        world.players[0].set_rtt_ms(60);
+        let switch_us = world.now_us;
+        world.measure_for_ms(3000);
 
-    let stats = &world.players[0].stats;
-    assert!(stats.first_receipt_us.unwrap() - switch_us <= 60_000 + 17_000, "{stats:?}");
-    assert_eq!((stats.missed_count, stats.frozen_count), (0, 0));
-    world.players[1].assert_plays_cleanly(180);
+        let stats = &world.players[0].stats;
+        assert_eq!((stats.missed_count, stats.frozen_count), (0, 0));
+        world.players[1].assert_plays_cleanly(180);
+        stats.first_receipt_us.unwrap() - switch_us - 60_000
+    };
+    // The new address gets no more bytes than it sent. A datagram with checksums, one in 15, pays for a frame at once.
+    // Otherwise the client pads its first datagram after the silence timeout.
+    let delays_us: Vec<u64> = (0..270).step_by(15).map(measure_delay_us).collect();
+    assert!(delays_us.iter().min() <= Some(&17_000) && delays_us.iter().max() <= Some(&46_000), "{delays_us:?}");
 }
 
 #[test]

@@ -3,8 +3,8 @@
 use std::net::SocketAddr;
 
 use framelog_protocol::{
-    Channel, ConnectionId, Downstream, EntrySpan, Grant, HandshakeNonce, Hello, HelloReply, OpenError, ReplicaRole,
-    RoomSettings, SessionId, Timing, Upstream,
+    Cadence, Channel, ConnectionId, Downstream, EntrySpan, Grant, HandshakeNonce, Hello, HelloReply, History,
+    OpenError, ReplicaRole, RoomSettings, SessionId, SlotKind, Timing, Upstream, count_predictable_frames,
 };
 use framelog_replication::Log;
 
@@ -15,8 +15,11 @@ use crate::sequencer::{Schedule, get_presence_timeout_us};
 use crate::{Host, TrafficClass};
 
 /// A message that arrives this long after the last datagram to its client is answered, even with nothing new. It
-/// exceeds a 60 Hz tick, so live frames suppress answers, and it keeps a waiting leader from looking dead.
+/// exceeds a 60 Hz tick, so live frames suppress answers, and it keeps a waiting leader from looking dead. A leader adds
+/// the time for which it may defer frames.
 const ANSWER_INTERVAL_US: u64 = 21_000;
+/// Deferred frames wait this much longer than the next frame takes on schedule, for the jitter of its commit.
+const DEFERRAL_MARGIN_US: u64 = 4000;
 /// Spectators get frames in batches, which saves two datagrams in three.
 const SPECTATOR_INTERVAL_US: u64 = 45_000;
 /// A silent player still gets live frames, this rarely and for this long. A link that holds packets during a spike
@@ -69,6 +72,13 @@ pub(super) struct Connection {
     /// The client counts as silent from this time. It is zero if the client wants no entries.
     silent_from_us: u64,
     last_sent_us: u64,
+    /// A message that arrives from this time on is answered.
+    next_answer_us: u64,
+    /// No frame is deferred past this time. It counts from the latest live span, so a frame that waited goes at once.
+    deferral_end_us: u64,
+    /// The length that includes the deferred frames.
+    deferred_length: u32,
+    cadence: Cadence,
     was_denied_budget: bool,
     /// Whether the budget or the history file has held entries back since the latest message.
     is_throttled: bool,
@@ -106,6 +116,10 @@ impl Connection {
             is_throttled: false,
             loss_report_count: 0,
             last_sent_us: 0,
+            next_answer_us: 0,
+            deferral_end_us: 0,
+            deferred_length: 0,
+            cadence: Cadence::default(),
             checksum_acknowledgement: None,
             window: SendWindow::new(),
             path: Path::new(source),
@@ -158,7 +172,7 @@ impl Connection {
         (self.silent_from_us, self.is_unsolicited) = (end_us, true);
         self.window.restart();
         let upstream = Upstream { acknowledged_length: start_index, ..Upstream::default() };
-        self.window.handle_acknowledgement(now_us, &upstream, 0);
+        self.window.handle_acknowledgement(now_us, &upstream, Cadence::default());
     }
 
     #[inline]
@@ -189,6 +203,29 @@ impl Connection {
     #[inline]
     pub fn has_work(&self, visible_length: u32) -> bool {
         self.needs_answer || self.window.has_due_entries(visible_length)
+    }
+
+    /// Lets the unsent entries of the committed `history` wait for the next frame if they may, and returns until when.
+    #[inline]
+    pub fn defer_frames(&mut self, now_us: u64, log: &Log, history: &History) -> Option<u64> {
+        let (start, seats) = (self.window.get_steady_sent_length()?, self.grant.get_seats());
+        let count = history.get_length().checked_sub(start)?;
+        let is_deferred = !self.needs_answer
+            && now_us < self.deferral_end_us
+            && count <= self.cadence.get_deferrable_frame_count()
+            && history.get_frame_count() < history.get_settings().frame_limit
+            // A client predicts its own input also after a missed one.
+            && seats.iter().all(|seat| history.get_slot_kinds().get(seat) == SlotKind::Input)
+            && count_predictable_frames(log.get_span(start, start + count, usize::MAX).1, seats, count) == count;
+        self.deferred_length = if is_deferred { history.get_length() } else { 0 };
+        is_deferred.then_some(self.deferral_end_us)
+    }
+
+    /// Like [`Self::has_work`], without the deferred frames, for which a timer runs.
+    #[inline]
+    pub fn needs_delivery(&self, visible_length: u32) -> bool {
+        let sent_length = self.window.get_steady_sent_length().filter(|_| visible_length == self.deferred_length);
+        self.has_work(sent_length.unwrap_or(visible_length))
     }
 
     /// Answers the connection's hello, or a copy of it, at `source`.
@@ -237,13 +274,9 @@ impl Connection {
             self.window.restart();
             self.is_unsolicited = false;
         }
-        self.window.handle_acknowledgement(
-            now_us,
-            upstream,
-            settings.map_or(0, |settings| settings.get_frame_time_us(1)),
-        );
-        let answer_interval_us = if self.is_spectator() { 2 * SPECTATOR_INTERVAL_US } else { ANSWER_INTERVAL_US };
-        let is_answer_due = !upstream.is_standby_copy() && now_us >= self.last_sent_us + answer_interval_us;
+        self.cadence = settings.map(|settings| Cadence::new(settings, upstream.wait_tolerance_2ms)).unwrap_or_default();
+        self.window.handle_acknowledgement(now_us, upstream, self.cadence);
+        let is_answer_due = !upstream.is_standby_copy() && now_us >= self.next_answer_us;
         self.needs_answer |= is_new_path || !self.is_established || is_answer_due;
         self.is_established = true;
         self.last_received_us = now_us;
@@ -340,11 +373,23 @@ impl Connection {
             ..status
         };
         let sequence = self.seal(message, host)?;
-        self.last_sent_us = now_us;
+        self.record_send_time(now_us, status.role, selection.is_some_and(|span| span.kind == SpanKind::Live));
         self.loss_report_count = self.loss_report_count.saturating_sub(1);
         selection.inspect(|span| self.window.handle_sent(now_us, log, span, sequence));
         let has_more = selection.is_some() && self.has_work(visible_length);
         retry_us.or(has_more.then_some(now_us + CATCH_UP_INTERVAL_US))
+    }
+
+    #[inline]
+    fn record_send_time(&mut self, now_us: u64, role: ReplicaRole, has_live_span: bool) {
+        let interval_us = if self.is_spectator() { 2 * SPECTATOR_INTERVAL_US } else { ANSWER_INTERVAL_US };
+        (self.last_sent_us, self.next_answer_us) = (now_us, now_us + interval_us);
+        if role == ReplicaRole::Leader {
+            self.next_answer_us += self.cadence.get_deferral_us();
+            if has_live_span {
+                self.deferral_end_us = now_us + self.cadence.get_downstream_interval_us() + DEFERRAL_MARGIN_US;
+            }
+        }
     }
 
     /// Queues `message` and returns its sequence number, unless the path lacks the credit.

@@ -148,7 +148,7 @@ impl Delivery {
             self.players_active_until_us = self.players_active_until_us.max(Some(now_us + timeout_us));
         }
         let needs_delivery =
-            connection.has_work(if upstream.wants_entries { committed.get_deliverable_length() } else { 0 });
+            connection.needs_delivery(if upstream.wants_entries { committed.get_deliverable_length() } else { 0 });
         Ok(Received { sender: connection.get_sender(), upstream, needs_delivery })
     }
 
@@ -237,6 +237,12 @@ impl Delivery {
                 continue;
             }
             let (history, sender) = (feed.committed.get_history(), connection.get_sender());
+            if let Some(end_us) =
+                history.and_then(|history| connection.defer_frames(now_us, feed.replica.get_log(), history))
+            {
+                deadline_us = deadline_us.into_iter().chain([end_us]).min();
+                continue;
+            }
             let access = history.map_or(Access::Pending, |history| {
                 match feed.presence.get_access(now_us, host.get_client_queue_delay_us(), history, sender) {
                     Access::Refused(refusal)

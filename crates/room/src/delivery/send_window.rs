@@ -11,7 +11,7 @@ mod tests;
 
 use std::ops::Range;
 
-use framelog_protocol::{MAX_DATAGRAM_BYTES, RepeatCredit, Upstream};
+use framelog_protocol::{Cadence, MAX_DATAGRAM_BYTES, RepeatCredit, Upstream};
 use framelog_replication::Log;
 
 use super::gap_repairs::GapRepairs;
@@ -148,16 +148,17 @@ impl SendWindow {
         };
     }
 
-    /// Takes in the acknowledgement of the client's newest message. `tick_us` is the room's frame period.
+    /// Takes in the acknowledgement of the client's newest message.
     #[inline]
-    pub fn handle_acknowledgement(&mut self, now_us: u64, upstream: &Upstream, tick_us: u64) {
+    pub fn handle_acknowledgement(&mut self, now_us: u64, upstream: &Upstream, cadence: Cadence) {
+        let tick_us = cadence.get_upstream_interval_us();
         let length = upstream.acknowledged_length;
         let reached_length = length.saturating_add(upstream.gaps.map_or(0, |report| report.reached_count));
         if reached_length < self.reached_length {
             self.restart();
         }
         if length > self.acknowledged_length || length >= self.sent_length {
-            self.progress_deadline_us = now_us + 2 * tick_us;
+            self.progress_deadline_us = now_us + tick_us + cadence.get_downstream_interval_us();
         }
         (self.acknowledged_length, self.reached_length) = (length, reached_length);
         self.sent_length = self.sent_length.max(reached_length);
@@ -216,6 +217,12 @@ impl SendWindow {
     #[inline]
     pub fn can_carry_second_stream(&self, min_length: u32) -> bool {
         !self.has_narrow_downlink && !self.has_due_entries(min_length)
+    }
+
+    /// Returns the number of entries sent, unless some are to be sent again.
+    #[inline]
+    pub fn get_steady_sent_length(&self) -> Option<u32> {
+        (self.repairs.is_empty() && self.get_due_overflow(u32::MAX).is_empty()).then_some(self.sent_length)
     }
 
     #[inline]

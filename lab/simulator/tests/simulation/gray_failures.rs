@@ -3,7 +3,7 @@
 use framelog_scenario::GilbertElliott;
 use framelog_simulator::{RunOptions, RunOutcome, run_scenario};
 
-use crate::{assert_metric_at_most, create_scenario, get_metric, simulate_faults, simulate_scenario};
+use crate::{assert_metric_at_most, create_scenario, disable_deferral, get_metric, simulate_faults, simulate_scenario};
 
 /// Impairs the busiest of four servers from 1 s until the measured time ends.
 fn simulate_impairment(fields: &str) -> RunOutcome {
@@ -100,10 +100,14 @@ fn one_false_alarm_does_not_slow_the_next_failover() {
         { at_s = 1, kind = "partition", target = "zone:0", expect = "pause", duration_s = 0.08 },
         { at_s = 1, kind = "partition", target = "zone:1", expect = "pause", duration_s = 0.08 },
         { at_s = 3, kind = "power_loss", target = "busiest", expect = "failover" }"#;
-    let outcome = simulate_faults(3, 5, faults);
-    assert!(outcome.coverage.get_count("node.false_suspicions") >= 4, "{:?}", outcome.coverage);
-    let stall_ms = outcome.report.faults[2].metrics.get("failover_stall_max_ms").unwrap();
-    assert!(stall_ms <= 70.0, "{}", outcome.report);
+    let scenario = create_scenario(3, 5, faults);
+    // A leader may die with a deferred frame, which adds its tick to the stall.
+    for (scenario, max_stall_ms) in [(disable_deferral(scenario.clone()), 70.0), (scenario, 86.7)] {
+        let outcome = simulate_scenario(&scenario);
+        assert!(outcome.coverage.get_count("node.false_suspicions") >= 4, "{:?}", outcome.coverage);
+        let stall_ms = outcome.report.faults[2].metrics.get("failover_stall_max_ms").unwrap();
+        assert!(stall_ms <= max_stall_ms, "{}", outcome.report);
+    }
 }
 
 #[test]
@@ -135,7 +139,7 @@ fn a_cluster_that_is_overloaded_everywhere_does_not_pass_its_rooms_around() {
     const ROOM_COUNT: usize = 400;
     let faults =
         r#"{ at_s = 1, target = "all", expect = "degraded", kind = "cpu_throttle", quota_ms = 2.8, period_ms = 30 }"#;
-    let mut scenario = create_scenario(6, 8, faults);
+    let mut scenario = disable_deferral(create_scenario(6, 8, faults));
     (scenario.infrastructure.zones, scenario.size.single_machine.rooms) = (3, ROOM_COUNT);
     let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
     let transfer_count = outcome.coverage.get_count("node.leadership_transfers");

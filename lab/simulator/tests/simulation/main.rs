@@ -44,6 +44,12 @@ fn create_scenario(server_count: usize, duration_s: u32, faults: &str) -> Scenar
     Scenario::parse(&text).unwrap()
 }
 
+/// Returns `scenario` with the largest prediction window that leaves too little slack for deferred frames.
+fn disable_deferral(mut scenario: Scenario) -> Scenario {
+    scenario.client.prediction_window_frames = 10;
+    scenario
+}
+
 fn simulate_faults(server_count: usize, duration_s: u32, faults: &str) -> RunOutcome {
     simulate_scenario(&create_scenario(server_count, duration_s, faults))
 }

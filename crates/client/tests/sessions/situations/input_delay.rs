@@ -25,7 +25,10 @@ fn changing_the_delay_misses_no_input_and_does_not_stall() {
             world.players[1].assert_plays_cleanly(270);
 
             world.measure_for_ms(500);
-            assert_eq!(world.players[0].stats.max_prediction_frames, 4u32.saturating_sub(delay_frames));
+            let (stats, deferred_count) =
+                (&world.players[0].stats, u32::from(prediction_window_frames + delay_frames > 13));
+            assert_eq!(stats.max_prediction_frames, (4 + deferred_count).saturating_sub(delay_frames));
+            assert_eq!(stats.max_rollback_frames, 4u32.saturating_sub(delay_frames));
         }
         world.assert_histories_agree();
     }

@@ -5,6 +5,7 @@ use framelog_protocol::{GapReport, MAX_LOSS_RUN_LENGTH};
 use super::*;
 use crate::test_support::create_leader;
 
+const SETTINGS: framelog_protocol::RoomSettings = framelog_protocol::RoomSettings::new(4, 60, 8);
 const TICK_US: u64 = 16_667;
 const CAPACITY_BYTES: usize = 1_100;
 
@@ -55,7 +56,7 @@ fn first_missing_entry_arrives_within_two_lossless_rounds() {
             if draw_below(20) == 0 {
                 window.restart();
             }
-            window.handle_acknowledgement(now_us, &upstream, TICK_US);
+            window.handle_acknowledgement(now_us, &upstream, Cadence::new(&SETTINGS, upstream.wait_tolerance_2ms));
             let loss_percent = [0, 0, 50, 100, 100][draw_below(5) as usize];
             while let Some(span) = window.select(now_us, &log, visible_length, CAPACITY_BYTES) {
                 sequence += 1;
@@ -94,7 +95,7 @@ fn arbitrary_acknowledgements_select_a_bounded_number_of_visible_spans() {
                 wants_duplicates: draw_below(2) == 0,
                 ..Upstream::default()
             };
-            window.handle_acknowledgement(now_us, &upstream, TICK_US);
+            window.handle_acknowledgement(now_us, &upstream, Cadence::new(&SETTINGS, upstream.wait_tolerance_2ms));
             let (visible_length, first_sequence) = (draw_below(400), sequence);
             while let Some(span) = window.select(now_us, &log, visible_length, CAPACITY_BYTES) {
                 sequence += 1;

@@ -1,0 +1,69 @@
+//! How many datagrams a player exchanges with its leader, and what that costs.
+
+use framelog_client::SessionConfig;
+
+use crate::world::{SETTINGS, World};
+
+/// Returns a match after 300 measured frames in which each seat's input changed with its `change_probabilities`.
+fn measure_match(prediction_window_frames: u32, change_probabilities: [f64; 2]) -> World {
+    let mut world = World::with_players(SETTINGS, SessionConfig { prediction_window_frames, ..Default::default() });
+    for (player, probability) in world.players.iter_mut().zip(change_probabilities) {
+        player.change_probability = probability;
+    }
+    world.run_for_ms(2000);
+    for player in &mut world.players {
+        for link in [&mut player.uplink, &mut player.downlink] {
+            (link.datagram_counts, link.byte_count) = Default::default();
+        }
+    }
+    world.measure_for_ms(5000);
+    world.players.iter().for_each(|player| player.assert_plays_cleanly(300));
+    world.assert_histories_agree();
+    world
+}
+
+#[test]
+fn only_a_player_with_slack_gets_frames_without_a_roommates_change_deferred() {
+    for (prediction_window_frames, expected_counts) in [(30, [150, 300]), (8, [300, 300])] {
+        let world = measure_match(prediction_window_frames, [1.0, 0.0]);
+        for (player, expected_count) in world.players.iter().zip(expected_counts) {
+            let count = player.downlink.datagram_counts[world.get_leader()];
+            assert!(count.abs_diff(expected_count) <= 2, "{count} datagrams at a window of {prediction_window_frames}");
+            let max_latency_us = if expected_count == 150 { 45_000 } else { 28_000 };
+            assert!(player.stats.max_latency_us <= max_latency_us, "{:?}", player.stats);
+        }
+    }
+}
+
+#[test]
+fn deferral_deepens_no_rollback_and_causes_no_hedge() {
+    let [deferred, immediate] = [30, 8].map(|window_frames| measure_match(window_frames, [0.2, 0.2]));
+    for (player, reference) in deferred.players.iter().zip(&immediate.players) {
+        assert_eq!(player.stats.max_rollback_frames, reference.stats.max_rollback_frames);
+        let counts = player.uplink.datagram_counts;
+        assert!(counts.iter().sum::<u32>() - counts[deferred.get_leader()] <= 4, "{counts:?}");
+    }
+}
+
+#[test]
+fn deferred_frame_is_sent_although_the_next_one_waits() {
+    for offset_ms in [0, 17] {
+        // Player 1 gets each frame at once, because its roommate's input always changes.
+        let mut world = measure_match(30, [1.0, 0.0]);
+        world.run_for_ms(offset_ms);
+        world.players[1].uplink.hold_until_us = world.now_us + 180_000;
+        world.run_for_ms(80);
+        assert_eq!(world.players[0].get_confirmed_frame_count(), world.players[1].get_confirmed_frame_count());
+    }
+}
+
+#[test]
+fn deferral_does_not_raise_the_automatic_input_delay() {
+    let delays_frames = [30, 8].map(|window_frames| {
+        let mut world = measure_match(window_frames, [0.2, 0.2]);
+        world.players[0].session.set_automatic_input_delay(1, 6).unwrap();
+        world.run_for_ms(3000);
+        world.players[0].session.get_input_delay()
+    });
+    assert_eq!(delays_frames, [1, 1]);
+}

@@ -1,0 +1,85 @@
+//! How often a player and its leader exchange datagrams. Both derive it from the room's settings and the player's slack.
+//!
+//! A frame in which no roommate's input changed was predicted rightly, so receiving it later deepens no rollback. It
+//! only uses up slack. See `journal/deferred-frames.md`.
+
+use crate::{Entry, RoomSettings, SeatSet, split_entries};
+
+/// The frames of this time may be deferred. With more, the latency of all frames exceeds the round trip by over 30 ms.
+const MAX_DEFERRAL_US: u32 = 20_000;
+/// After a deferral, this much slack still covers a failover and jitter.
+const MIN_DEFERRAL_SLACK_US: u32 = 150_000;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Cadence {
+    tick_us: u32,
+    deferrable_frame_count: u8,
+}
+
+impl Cadence {
+    /// `wait_tolerance_2ms` is the player's slack, as in [`Upstream`](crate::Upstream).
+    #[inline]
+    pub fn new(settings: &RoomSettings, wait_tolerance_2ms: u8) -> Self {
+        let has_slack = u32::from(wait_tolerance_2ms) * 2000 >= MIN_DEFERRAL_SLACK_US;
+        let frame_count = if has_slack { MAX_DEFERRAL_US * settings.tick_hz / 1_000_000 } else { 0 };
+        Self { tick_us: 1_000_000 / settings.tick_hz, deferrable_frame_count: frame_count as u8 }
+    }
+
+    /// Returns the time between two of the player's datagrams.
+    #[inline]
+    pub fn get_upstream_interval_us(self) -> u64 {
+        self.tick_us.into()
+    }
+
+    /// Returns the longest time between two of the leader's datagrams while frames close on schedule.
+    #[inline]
+    pub fn get_downstream_interval_us(self) -> u64 {
+        self.get_upstream_interval_us() + self.get_deferral_us()
+    }
+
+    /// Returns how many consecutive predictable frames may wait for the datagram of the next frame.
+    #[inline]
+    pub fn get_deferrable_frame_count(self) -> u32 {
+        self.deferrable_frame_count.into()
+    }
+
+    /// Returns the duration of those frames.
+    #[inline]
+    pub fn get_deferral_us(self) -> u64 {
+        u64::from(self.tick_us) * u64::from(self.deferrable_frame_count)
+    }
+}
+
+/// Returns how many of the first `max_count` entries of `stream` are frames that change nothing but the inputs of
+/// `local_seats`, up to the first that is not.
+#[inline]
+pub fn count_predictable_frames(stream: &[u8], local_seats: SeatSet, max_count: u32) -> u32 {
+    let entries = split_entries(stream).take(max_count as usize).map(|payload| payload.and_then(Entry::decode));
+    entries
+        .take_while(|entry| {
+            matches!(entry, Ok(Entry::Frame(delta)) if delta.kinds.is_none() && delta.changed_seats.is_subset(local_seats))
+        })
+        .count() as u32
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_slack_permits_deferral_and_the_tick_rate_limits_it() {
+        for (tick_hz, slack_ms, expected) in [(60, 150, 1), (60, 148, 0), (120, 510, 2), (49, 510, 0), (1, 510, 0)] {
+            let cadence = Cadence::new(&RoomSettings::new(2, tick_hz, 1), (slack_ms / 2) as u8);
+            assert_eq!(cadence.get_deferrable_frame_count(), expected, "{tick_hz} Hz with {slack_ms} ms of slack");
+        }
+    }
+
+    #[test]
+    fn a_roommates_change_a_missed_input_and_an_event_are_not_predictable() {
+        let (unchanged, local_change) = ([1, 1], [2, 0b101, 7]);
+        for other_entry in [&[2, 0b1001, 7][..], &[2, 0b11, 1], &[1, 4]] {
+            let stream = [&unchanged[..], &local_change, other_entry, &unchanged].concat();
+            assert_eq!([1, 4].map(|max_count| count_predictable_frames(&stream, SeatSet(1), max_count)), [1, 2]);
+        }
+    }
+}
