@@ -11,7 +11,6 @@ use framelog_protocol::MAX_DATAGRAM_BYTES;
 pub const BATCH_SIZE: usize = 64;
 
 pub struct Message<'a> {
-    /// The unspecified address stands for the socket's own.
     pub local_ip: Ipv4Addr,
     pub remote_address: SocketAddrV4,
     pub payload: &'a [u8],
@@ -87,9 +86,9 @@ impl MessageBatch {
         }
     }
 
-    /// Reads up to `max_count` datagrams, and at most [`BATCH_SIZE`], from a non-blocking socket.
-    pub fn receive(&mut self, socket: BorrowedFd, max_count: usize) -> impl ExactSizeIterator<Item = Message<'_>> {
-        let headers = &mut self.headers[..max_count.min(BATCH_SIZE)];
+    /// Reads up to [`BATCH_SIZE`] datagrams from a non-blocking socket.
+    pub fn receive(&mut self, socket: BorrowedFd) -> impl ExactSizeIterator<Item = Message<'_>> {
+        let headers = &mut self.headers;
         for ((header, arguments), buffer) in headers.iter_mut().zip(&mut self.arguments).zip(&mut self.receive_buffers)
         {
             arguments.vector = libc::iovec { iov_base: buffer.as_mut_ptr().cast(), iov_len: buffer.len() };

@@ -56,7 +56,11 @@ pub struct SharedSockets {
 
 /// Returns whether `address` is on this machine. The kernel finds no route from a loopback address to any other.
 pub fn is_local_address(address: SocketAddrV4) -> io::Result<bool> {
-    Ok(UdpSocket::bind((FIRST_SOURCE_IP, 0))?.connect(address).is_ok())
+    match UdpSocket::bind((FIRST_SOURCE_IP, 0)) {
+        // The loopback interface is down.
+        Err(error) if error.kind() == io::ErrorKind::AddrNotAvailable => Ok(false),
+        socket => Ok(socket?.connect(address).is_ok()),
+    }
 }
 
 impl SharedSockets {

@@ -5,18 +5,18 @@
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::OwnedFd;
 use std::time::Instant;
 
 use framelog_population::SocketId;
-use framelog_protocol::DatagramQueue;
+use framelog_protocol::{DatagramQueue, MAX_DATAGRAM_BYTES};
 use rustc_hash::FxHashMap;
 use rustix::buffer::spare_capacity;
 use rustix::event::{Timespec, epoll};
-use rustix::net::{AddressFamily, SendFlags, SocketFlags, SocketType, sockopt};
+use rustix::net::{AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType, sockopt};
 use rustix::process::{Resource, Rlimit};
 
-use super::message_batch::{BATCH_SIZE, Message, MessageBatch};
+use super::message_batch::{BATCH_SIZE, MessageBatch};
 use super::shared_sockets::{SharedAddress, SharedSockets, is_local_address};
 
 /// The most sockets read in one call of [`ClientSockets::receive`], so that a burst does not delay due ticks.
@@ -42,9 +42,9 @@ pub struct ReceivedDatagrams {
 }
 
 impl ReceivedDatagrams {
-    fn push(&mut self, socket_id: SocketId, message: Message) {
+    fn push(&mut self, socket_id: SocketId, source: SocketAddrV4, payload: &[u8]) {
         self.socket_ids.push(socket_id);
-        self.datagrams.push(message.remote_address.into(), message.payload);
+        self.datagrams.push(source.into(), payload);
     }
 }
 
@@ -139,13 +139,18 @@ impl ClientSockets {
             Err(error) => return Err(error.into()),
         }
         let mut has_backlog = self.events.len() >= MAX_EVENT_COUNT;
+        let mut buffer = [0; MAX_DATAGRAM_BYTES];
         for index in 0..self.events.len() {
             let key = self.events[index].data.u64();
             if key & SHARED_KEY_FLAG != 0 {
                 has_backlog |= (0..MAX_SHARED_BATCH_COUNT).all(|_| self.receive_shared_batch(key as u32, received));
             } else if let Some(socket) = &self.endpoints[key as usize].dedicated_socket {
-                let messages = self.batch.receive(socket.as_fd(), max_dedicated_count);
-                messages.for_each(|message| received.push(SocketId(key as u32), message));
+                for _ in 0..max_dedicated_count {
+                    let result = rustix::net::recvfrom(socket, &mut buffer, RecvFlags::empty());
+                    let Ok((byte_count, _, Some(source))) = result else { break };
+                    let source = source.try_into().expect("an IPv4 socket receives from IPv4 addresses");
+                    received.push(SocketId(key as u32), source, &buffer[..byte_count]);
+                }
             }
         }
         Ok(has_backlog)
@@ -153,11 +158,11 @@ impl ClientSockets {
 
     /// Returns whether the batch was full.
     fn receive_shared_batch(&mut self, socket_index: u32, received: &mut ReceivedDatagrams) -> bool {
-        let messages = self.batch.receive(self.shared_sockets.get_socket(socket_index), BATCH_SIZE);
+        let messages = self.batch.receive(self.shared_sockets.get_socket(socket_index));
         let is_full = messages.len() == BATCH_SIZE;
         for message in messages {
             if let Some(owner) = self.shared_sockets.find_owner(SharedAddress { ip: message.local_ip, socket_index }) {
-                received.push(owner, message);
+                received.push(owner, message.remote_address, message.payload);
             }
         }
         is_full
