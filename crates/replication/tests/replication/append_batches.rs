@@ -1,7 +1,7 @@
 //! Handles and batch acknowledgements while a second room takes over the slots of the first, in every order of events.
 //!
 //! Node 0 leads both rooms with the same ballot, and node 1 is its only reachable follower. Any packet may be delivered
-//! at any time or never. Within a budget, packets are delivered twice and nodes restart.
+//! at any time or never. Within a budget, packets are delivered twice, nodes restart and the follower retires.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -30,11 +30,12 @@ struct State {
     nodes: [Node; 2],
     /// The room in the slot of each node.
     room_indices: [u8; 2],
-    /// For each room, the longest log that the follower has synchronized.
+    /// For each room, the longest log that the follower has written, and that it has synchronized.
+    written_lengths: [u32; 2],
     durable_lengths: [u32; 2],
     packets: Vec<Packet>,
     proposal_budget: u8,
-    /// Duplications and restarts.
+    /// Duplications, restarts and retirements.
     fault_budget: u8,
 }
 
@@ -55,6 +56,9 @@ impl State {
     fn restart_node(&mut self, index: usize) {
         self.nodes[index].restart(self.nodes[index].host.synced_count);
         self.fault_budget -= 1;
+        if index == FOLLOWER {
+            self.written_lengths = self.durable_lengths;
+        }
         // The test host cannot restore the records of two rooms.
         self.nodes[index].slot = Slot::Empty;
     }
@@ -62,8 +66,7 @@ impl State {
     fn sync_follower(&mut self) {
         let follower = &mut self.nodes[FOLLOWER];
         follower.host.synced_count = follower.host.records.len();
-        let length = &mut self.durable_lengths[usize::from(self.room_indices[FOLLOWER])];
-        *length = follower.get_replica().map_or(0, |replica| replica.get_log().get_length()).max(*length);
+        self.durable_lengths = self.written_lengths;
     }
 
     fn deliver_packet(&mut self, packet: &Packet) {
@@ -75,6 +78,8 @@ impl State {
         if packet.room_index.is_none_or(|index| index == *room_index) {
             node.receive(&packet.sender, packet.recipient_id, &packet.bytes);
         }
+        let length = &mut self.written_lengths[usize::from(self.room_indices[FOLLOWER])];
+        *length = self.nodes[FOLLOWER].get_replica().map_or(0, |replica| replica.get_log().get_length()).max(*length);
     }
 
     /// Returns the state after `action`, in which the leader's disk is durable and both nodes have sent their packets.
@@ -114,6 +119,10 @@ impl State {
         add_action(self.proposal_budget > 0, &Self::propose_entry);
         add_action(self.nodes[FOLLOWER].host.has_unsynced_records(), &Self::sync_follower);
         add_action(can_fail, &|state| state.restart_node(FOLLOWER));
+        add_action(can_fail, &|state| {
+            state.fault_budget -= 1;
+            state.nodes[FOLLOWER].retire(false);
+        });
         add_action(has_first_room, &|state| state.create_room(1));
         add_action(has_first_room && can_fail, &|state| {
             state.restart_node(LEADER);
@@ -134,7 +143,15 @@ impl State {
 
 fn explore_states(proposal_budget: u8, fault_budget: u8) {
     let (nodes, packets) = ([LEADER, FOLLOWER].map(Node::new), Vec::new());
-    let start = State { nodes, room_indices: [0; 2], durable_lengths: [0; 2], packets, proposal_budget, fault_budget };
+    let start = State {
+        nodes,
+        room_indices: [0; 2],
+        written_lengths: [0; 2],
+        durable_lengths: [0; 2],
+        packets,
+        proposal_budget,
+        fault_budget,
+    };
     let (mut states, mut visited_hashes) = (vec![start.apply_action(|state| state.create_room(0))], HashSet::new());
     let mut acknowledgement_sizes = HashSet::new();
     while let Some(state) = states.pop() {
