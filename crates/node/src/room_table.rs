@@ -69,6 +69,24 @@ impl RoomTable {
         Some(&self.slots.get(index as usize)?.as_ref()?.room)
     }
 
+    /// Starts to load what `stage` uses of the rooms in the slots `indices`, so that their cache misses overlap.
+    #[inline(always)]
+    pub fn prefetch_rooms(&self, indices: impl Iterator<Item = SlotIndex> + Clone, stage: Stage) {
+        for index in indices.clone() {
+            self.prefetch_slot(index, stage);
+        }
+        for room in indices.filter_map(|index| self.get_room(index)) {
+            room.prefetch_heap(stage);
+        }
+    }
+
+    #[inline(always)]
+    pub fn prefetch_slot(&self, index: SlotIndex, stage: Stage) {
+        if let Some(room) = self.get_room(index) {
+            room.prefetch_fields(stage);
+        }
+    }
+
     /// Returns one more than the highest index in use.
     pub fn get_index_limit(&self) -> SlotIndex {
         self.slots.len() as SlotIndex

@@ -93,6 +93,7 @@ pub type Zone = ArrayString<32>;
 
 /// A member and how to reach it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[repr(C)] // Keeps `id`, which is all that a steady frame reads, first.
 pub struct Member {
     pub id: MemberId,
     pub zone: Zone,

@@ -8,7 +8,6 @@ use framelog_room::Stage;
 
 use super::Node;
 use crate::peer_message::PeerMessage;
-use crate::room_table::SlotIndex;
 
 impl Node {
     /// Takes in a datagram from the peer socket, which it decrypts in place.
@@ -83,7 +82,8 @@ impl Node {
 
     fn handle_append_batch(&mut self, now_us: u64, sender: &Member, bytes: &[u8]) -> Result<(), DecodeError> {
         let batch = AppendBatch::decode(bytes)?;
-        self.prefetch_rooms(batch.get_appends().iter().map(|append| append.handle.get_slot_index()));
+        self.rooms
+            .prefetch_rooms(batch.get_appends().iter().map(|append| append.handle.get_slot_index()), Stage::Replicate);
         let acknowledgement = batch.apply(|append| {
             let mut is_accepted = false;
             self.rooms.update_room(append.handle.get_slot_index(), &mut self.context, |room, host| {
@@ -104,7 +104,7 @@ impl Node {
         bytes: &[u8],
     ) -> Result<(), DecodeError> {
         let appends = self.context.batches.sender.handle_acknowledgement(sender_id, bytes)?;
-        self.prefetch_rooms(appends.iter().map(|append| append.slot_index));
+        self.rooms.prefetch_rooms(appends.iter().map(|append| append.slot_index), Stage::Replicate);
         for append in &appends {
             self.rooms.update_room(append.slot_index, &mut self.context, |room, host| {
                 room.update_replica(now_us, host, |replica, host| {
@@ -113,13 +113,6 @@ impl Node {
             });
         }
         Ok(())
-    }
-
-    /// Starts to load the rooms of a batch, so that their cache misses overlap.
-    fn prefetch_rooms(&self, indices: impl Iterator<Item = SlotIndex> + Clone) {
-        let rooms = indices.filter_map(|index| self.rooms.get_room(index));
-        rooms.clone().for_each(|room| room.prefetch_fields(Stage::Replicate));
-        rooms.for_each(|room| room.prefetch_heap(Stage::Replicate));
     }
 
     fn handle_log_message(&mut self, now_us: u64, room_id: RoomId, envelope: Envelope) {

@@ -1,6 +1,9 @@
-//! The order of a node's work within one turn.
+//! A node's turn: the clients' datagrams go to their rooms, and then each stage runs over the rooms in which it is due.
 
-use framelog_room::Stage;
+use std::net::SocketAddr;
+
+use framelog_protocol::{ConnectionId, DatagramQueue, OpenError, PacketKind};
+use framelog_room::{CONNECTION_SERIAL_BITS, Stage};
 
 use super::Node;
 
@@ -15,6 +18,54 @@ const MIN_DELIVERY_SHARE_DIVISOR: usize = 5;
 const PREFETCH_BATCH_COUNT: usize = 16;
 
 impl Node {
+    /// Takes in and clears a batch of datagrams, each with its source. Their cache misses overlap, so this is faster
+    /// than [`Node::handle_client_datagram`] for each.
+    pub fn handle_client_datagrams(&mut self, now_us: u64, datagrams: &mut DatagramQueue) {
+        let connection_ids = || datagrams.iter().filter_map(|(_, datagram)| ConnectionId::from_datagram(datagram).ok());
+        connection_ids().for_each(|id| self.rooms.prefetch_slot(id.0 >> CONNECTION_SERIAL_BITS, Stage::Sequence));
+        for id in connection_ids() {
+            self.rooms.get_room(id.0 >> CONNECTION_SERIAL_BITS).inspect(|room| room.prefetch_connection(id));
+        }
+        for index in 0..datagrams.len() {
+            let (source, datagram) = datagrams.get_mut(index).expect("the index is below the length");
+            self.handle_client_datagram(now_us, source, datagram);
+        }
+        datagrams.clear();
+    }
+
+    /// Takes in a datagram from the client socket, which it may decrypt in place.
+    #[inline]
+    pub fn handle_client_datagram(&mut self, now_us: u64, source: SocketAddr, datagram: &mut [u8]) {
+        self.begin_call(now_us);
+        self.context.client_queue.count_datagram();
+        let result = match PacketKind::from_datagram(datagram) {
+            Some(PacketKind::Hello) => self.handle_hello(now_us, source, datagram),
+            None if self.reachability.handle_probe(datagram) => Ok(()),
+            _ => self.handle_upstream(now_us, source, datagram),
+        };
+        if let Err(error) = result {
+            self.reject_client_datagram(source, datagram, error);
+        }
+    }
+
+    #[inline]
+    fn handle_upstream(&mut self, now_us: u64, source: SocketAddr, datagram: &mut [u8]) -> Result<(), OpenError> {
+        let connection_id = ConnectionId::from_datagram(datagram)?;
+        let index = connection_id.0 >> CONNECTION_SERIAL_BITS;
+        let slot = self.rooms.get_slot(index).ok_or(OpenError::UnknownKey)?;
+        let host = &mut self.context.get_host(slot.room_id);
+        let result = slot.room.handle_upstream(now_us, source, connection_id, datagram, host);
+        let stages = slot.room.take_due_stages();
+        self.rooms.scheduler.queue_stages(index, stages);
+        result.inspect(|()| self.reachability.record_client_message())
+    }
+
+    /// Notes whether the read that started at `now_us` left datagrams in the client socket. Call it after each read,
+    /// even one that found none: a seat expires only once the socket has been read up to the end of its window.
+    pub fn set_client_backlog(&mut self, now_us: u64, has_backlog: bool) {
+        self.context.client_queue.finish_read(now_us, has_backlog);
+    }
+
     /// Runs due timers and everything that the handlers have made due.
     pub fn advance(&mut self, now_us: u64) {
         self.advance_with(now_us, |_, run_stage| run_stage());
@@ -77,7 +128,9 @@ impl Node {
         let (now_us, mut prefetched_count) = (self.context.now_us, 0);
         while self.can_run_stage(stage, *delivered_count) {
             if prefetched_count == 0 {
-                prefetched_count = self.prefetch_queued_rooms(stage);
+                let indices = self.rooms.scheduler.get_queue(stage).iter().copied().take(PREFETCH_BATCH_COUNT);
+                prefetched_count = indices.len();
+                self.rooms.prefetch_rooms(indices, stage);
             }
             prefetched_count -= 1;
             let index = self.rooms.scheduler.pop_room(stage).expect("the queue is not empty");
@@ -94,19 +147,6 @@ impl Node {
                 _ => {}
             }
         }
-    }
-
-    /// Starts to load the first rooms in the queue of `stage`, and returns their count.
-    #[inline(always)]
-    fn prefetch_queued_rooms(&self, stage: Stage) -> usize {
-        let indices = self.rooms.scheduler.get_queue(stage).iter().take(PREFETCH_BATCH_COUNT);
-        for room in indices.clone().filter_map(|index| self.rooms.get_room(*index)) {
-            room.prefetch_fields(stage);
-        }
-        for room in indices.clone().filter_map(|index| self.rooms.get_room(*index)) {
-            room.prefetch_heap(stage);
-        }
-        indices.len()
     }
 
     #[inline]

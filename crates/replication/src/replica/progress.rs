@@ -36,7 +36,7 @@ pub(super) struct Source<'a> {
 }
 
 #[derive(Clone, Debug, Hash)]
-#[repr(C)] // Keeps the fields of the hot path together.
+#[repr(C, align(64))] // A steady frame uses the first cache line, which ends with the id of `member`.
 pub(super) struct Progress {
     /// The length of the leader's log that is durable at the peer.
     pub matched_length: u32,
@@ -45,6 +45,8 @@ pub(super) struct Progress {
     sent_length: u32,
     acknowledged_commit_length: u32,
     pub acknowledged_stable_length: u32,
+    /// That of `timeouts`.
+    reply_timeout_us: u32,
     pub deadline: Deadline,
     /// That of the peer's latest acknowledgement, until the peer rejects it.
     pub handle: Option<Handle>,
@@ -59,9 +61,11 @@ pub(super) struct Progress {
     /// `deadline` is for the catch-up budget, not for an acknowledgement.
     is_throttled: bool,
     timeout_count: u8,
-    timeouts: Timeouts,
     pub member: Member,
+    timeouts: Timeouts,
 }
+
+const _: () = assert!(std::mem::offset_of!(Progress, member.zone) <= 64);
 
 impl Progress {
     /// Returns the progress of a peer whose log is assumed to match up to `base_length`.
@@ -81,6 +85,7 @@ impl Progress {
             is_append_forced: true,
             is_throttled: false,
             timeout_count: 0,
+            reply_timeout_us: Timeouts::default().get_reply_timeout_us() as u32,
             timeouts: Timeouts::default(),
             member,
         }
@@ -88,6 +93,7 @@ impl Progress {
 
     pub fn update_timeouts(&mut self, host: &impl Host) {
         self.timeouts = Timeouts::measure([self.member.id], host);
+        self.reply_timeout_us = self.timeouts.get_reply_timeout_us().try_into().unwrap_or(u32::MAX);
     }
 
     pub fn get_timeouts(&self) -> Timeouts {
@@ -97,7 +103,7 @@ impl Progress {
     #[inline]
     fn get_retransmit_timeout_us(&self) -> u64 {
         let backoff_count = self.timeout_count.saturating_sub(if self.is_suspected { 0 } else { LOSS_TIMEOUT_COUNT });
-        apply_backoff(self.timeouts.get_reply_timeout_us(), backoff_count.min(MAX_BACKOFF_COUNT).into())
+        apply_backoff(self.reply_timeout_us.into(), backoff_count.min(MAX_BACKOFF_COUNT).into())
     }
 
     /// Returns whether the peer is live and lacks no more of the first `length` entries than can be in flight.
