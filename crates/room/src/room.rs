@@ -260,6 +260,7 @@ impl Room {
         let deadline_us = role.advance(&mut context, host);
         self.timers.set(Timer::Sequencer, deadline_us);
         if self.replica.get_log().get_length() != old_length {
+            self.release.advance(now_us, &mut self.replica);
             self.due_stages.insert(Stage::Replicate);
         }
         if let Role::Leader(leader) = &mut self.role
@@ -288,9 +289,6 @@ impl Room {
     fn replicate_entries(&mut self, now_us: u64, host: &mut impl Host) {
         if self.is_in_transition() {
             self.advance_transition(now_us, host);
-        }
-        if self.replica.is_leader() {
-            self.release.advance(now_us, &mut self.replica);
         }
         self.replica.advance(now_us, host);
         self.follow_log(now_us, host);

@@ -86,9 +86,15 @@ impl Replica {
     /// Returns whether [`Self::advance`] has something to do after a WAL sync.
     #[inline]
     pub fn is_waiting_for_sync(&self) -> bool {
-        let is_acknowledged =
-            matches!(&self.role, RoleState::Follower(follower) if !follower.has_unacknowledged_entries());
-        !(self.storage.pending_writes.is_empty() || is_acknowledged) || !self.storage.is_promise_durable()
+        let needs_durable_length = match &self.role {
+            RoleState::Follower(follower) => follower.has_unacknowledged_entries(),
+            // The leader's copy alone commits nothing, and the next acknowledgement reads the WAL's progress anyway.
+            RoleState::Leader(leader) if !leader.needs_administration => {
+                leader.peers.iter().any(|peer| peer.matched_length > self.storage.durable_length)
+            }
+            _ => true,
+        };
+        (needs_durable_length && !self.storage.pending_writes.is_empty()) || !self.storage.is_promise_durable()
     }
 
     /// Writes the replica, with its checkpoint and its tail, to the WAL again: about `max_bytes` and at least one

@@ -126,6 +126,7 @@ impl Room {
         if self.committed.has_withheld_end(&self.replica) {
             propose_confirmation(&mut self.replica, self.committed.get_length(), host);
         }
+        self.release.advance(now_us, &mut self.replica);
         let result_deadline_us = self.committed.get_result_deadline_us();
         self.timers.set(Timer::Result, result_deadline_us.filter(|deadline_us| now_us < *deadline_us));
         if result_deadline_us.is_some_and(|deadline_us| now_us >= deadline_us) {
