@@ -19,6 +19,13 @@ All figures here are from real processes on a 32-core AMD EPYC VM, otherwise idl
   all connections for each datagram: 172–187. Without those acknowledgements, and with 64 players an instance: 255–286.
 - **The players differ in two ways.** framelog's run the real client and checker behind an emulated 20 ms round trip,
   with rooms ending and starting. The relays' send smaller datagrams with no delay, and never resend. Both favour the relays.
+- **The players' sockets are the same.** On loopback a sender pays for the delivery, so when framelog's load generator began to
+  share a few warm sockets among its players, framelog alone would have gained. The relays' players use that code too. Figures from
+  before and after that change compare only as ratios.
+- **One datagram per frame** is measured with inputs that change on every frame, as the relays' do, and not with a switch for
+  deferral. That charges framelog for larger entries too.
+- **The fleet has 16 servers in 16 zones.** Twelve servers in three zones would give a thread only 8 peers, and two threads on each
+  would leave too few cores for the players.
 
 ## What it found: tick phases under a ramp
 

@@ -1,11 +1,14 @@
 //! Measures rooms per core of framelog and of plain room relays on the same cores. See docs/performance.md.
 
 mod comparison;
+mod costs;
 mod cpu_time;
+mod entry;
 mod measurement;
 mod paths;
 mod relay;
 mod rig;
+mod table;
 
 use clap::Parser;
 

@@ -1,4 +1,4 @@
-//! One run of one contender: three servers, their players, and the servers' CPU time.
+//! One run of one entry: its servers, their players, and the servers' CPU time.
 
 use std::fs::{self, File};
 use std::net::SocketAddr;
@@ -7,12 +7,14 @@ use std::process::{Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use framelog_runner::{ChildProcess, ScratchDirectory, check_interruption};
+use framelog_runner::{ApiClient, ChildProcess, ScratchDirectory, check_interruption};
 use serde::{Deserialize, Serialize};
 
-use crate::cpu_time::{CpuSample, CpuUsage};
-use crate::relay::{PlayersJob, ServerJob, Transport};
-use crate::rig::{CpuAssignment, Host, Rig, RigKind, SERVER_COUNT};
+use crate::costs::{Costs, MetricsSample};
+use crate::cpu_time::{CpuSample, CpuUsage, list_process_and_children};
+use crate::entry::{ClusterSize, Contender, Entry, Variant};
+use crate::relay::{PlayersJob, ServerJob, TICK_HZ, Transport};
+use crate::rig::{CpuAssignment, Host, Rig, RigKind};
 
 /// As in scenario.toml.
 pub const WARMUP: Duration = Duration::from_secs(4);
@@ -22,39 +24,13 @@ const SCENARIO: &str = include_str!("../scenario.toml");
 const START_MARGIN: Duration = Duration::from_secs(1);
 const READY_TIMEOUT: Duration = Duration::from_secs(20);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-pub enum Contender {
-    Echo,
-    Enet,
-    Renet,
-    RenetTuned,
-    Framelog,
-    EchoXdp,
-    FramelogXdp,
-}
-
-impl Contender {
-    pub fn uses_xdp(self) -> bool {
-        matches!(self, Self::EchoXdp | Self::FramelogXdp)
-    }
-
-    /// Returns `None` for framelog.
-    fn get_transport(self) -> Option<Transport> {
-        match self {
-            Self::Echo | Self::EchoXdp => Some(Transport::Echo),
-            Self::Enet => Some(Transport::Enet),
-            Self::Renet => Some(Transport::Renet { is_tuned: false }),
-            Self::RenetTuned => Some(Transport::Renet { is_tuned: true }),
-            Self::Framelog | Self::FramelogXdp => None,
-        }
-    }
-}
+const API_KEY: &str = "api-key-of-the-benchmark";
 
 pub struct Setup {
+    pub entry: Entry,
     pub rig_kind: RigKind,
     pub cpus: CpuAssignment,
-    pub thread_count: u16,
+    pub size: ClusterSize,
     pub duration_s: u64,
     pub framelog_path: PathBuf,
     pub profile_path: Option<PathBuf>,
@@ -68,26 +44,23 @@ pub struct Quality {
     pub is_correct: bool,
     /// From sampling an input to receiving its frame, less the emulated round trip.
     pub added_latency_p99_ms: f64,
-    /// The same over the frames in which a roommate's input changed, if the contender defers the others.
-    pub added_change_latency_p99_ms: Option<f64>,
+    /// The same over the frames that the contender never defers. With deferral, those in which a roommate's input changed.
+    pub undeferred_latency_p99_ms: f64,
+    /// How long the first frame of a pair waits for the second by design. It is 0 without pairs.
+    pub pair_delay_ms: f64,
     pub missed_share: f64,
     pub tick_lateness_p99_ms: f64,
 }
 
 impl Quality {
-    /// Returns the added latency of the frames that are sent at once.
-    pub fn get_undeferred_latency_p99_ms(&self) -> f64 {
-        self.added_change_latency_p99_ms.unwrap_or(self.added_latency_p99_ms)
-    }
-
     /// Returns why the run does not count.
     pub fn find_defect(&self) -> Option<&'static str> {
         let checks = [
-            (self.is_correct, "the checker failed"),
-            (self.tick_lateness_p99_ms <= 2.0, "players' ticks were late"),
+            (self.is_correct, "checker"),
+            (self.tick_lateness_p99_ms <= 2.0, "late ticks"),
             (self.missed_share < 0.0001, "missed inputs"),
-            (self.get_undeferred_latency_p99_ms() <= 10.0, "latency"),
-(self.added_latency_p99_ms <= 30.0, "latency of deferred frames"),
+            (self.undeferred_latency_p99_ms <= 10.0 + self.pair_delay_ms, "latency"),
+            (self.added_latency_p99_ms <= 30.0, "deferral"),
         ];
         checks.into_iter().find_map(|(is_met, defect)| (!is_met).then_some(defect))
     }
@@ -96,11 +69,13 @@ impl Quality {
 pub struct Measurement {
     pub usage: CpuUsage,
     pub quality: Quality,
+    /// `None` for the relays.
+    pub costs: Option<Costs>,
 }
 
 impl Measurement {
     pub fn get_rooms_per_core(&self) -> f64 {
-        self.quality.served_room_count / (self.usage.process_cores + self.usage.receive_cores + self.usage.disk_cores)
+        self.quality.served_room_count / self.usage.get_total_cores()
     }
 }
 
@@ -113,16 +88,11 @@ struct Run<'a> {
     seed: u64,
 }
 
-pub fn measure_contender(
-    setup: &Setup,
-    contender: Contender,
-    rooms_per_thread: usize,
-    seed: u64,
-) -> Result<Measurement> {
-    let rig = Rig::create(setup.rig_kind, setup.thread_count)?;
+pub fn measure_entry(setup: &Setup, rooms_per_thread: usize, seed: u64) -> Result<Measurement> {
+    let rig = Rig::create(setup.rig_kind, setup.size)?;
     let directory = ScratchDirectory::create()?;
-    let run = Run { setup, rig, directory, contender, rooms_per_thread, seed };
-    let mut servers = (0..SERVER_COUNT).map(|index| run.start_server(index)).collect::<Result<Vec<_>>>()?;
+    let run = Run { setup, rig, directory, contender: setup.entry.contender, rooms_per_thread, seed };
+    let mut servers = (0..setup.size.server_count).map(|index| run.start_server(index)).collect::<Result<Vec<_>>>()?;
     run.wait_for_servers(&mut servers)?;
     let receive_pids = run.rig.pin_receive_threads(&setup.cpus)?;
     let server_pids: Vec<u32> = servers.iter().map(ChildProcess::get_pid).collect();
@@ -135,15 +105,29 @@ pub fn measure_contender(
         .as_deref()
         .map(|path| start_profiler(path, setup.cpus.list_first_server_cpus(), window))
         .transpose()?;
-    let start = CpuSample::take(&server_pids, &receive_pids, &setup.cpus);
+    let generator_pids = list_process_and_children(players.get_pid());
+    let take_cpu_sample = || CpuSample::take(&server_pids, &receive_pids, &generator_pids, &setup.cpus);
+    let (start_metrics, start) = (run.fetch_metrics()?, take_cpu_sample());
     sleep_interruptibly(window)?;
-    let usage = CpuSample::take(&server_pids, &receive_pids, &setup.cpus).get_usage_since(&start);
+    let (usage, end_metrics) = (take_cpu_sample().get_usage_since(&start), run.fetch_metrics()?);
+    let resident_bytes =
+        servers.iter().filter_map(|server| Some(server.read_usage()?.resident_bytes)).fold(0, u64::max);
     profiler.map(|mut profiler| wait_for_exit(&mut profiler)).transpose()?;
     // Status 1 means that a check failed, which the report says too.
     let status = wait_for_exit(&mut players)?;
     ensure!(matches!(status.code(), Some(0 | 1)), "the players ended with {status}: {}", run.read_log("players"));
     run.check_servers(&mut servers)?;
-    Ok(Measurement { usage, quality: run.read_quality().with_context(|| run.read_log("players"))? })
+    let quality = run.read_quality().with_context(|| run.read_log("players"))?;
+    let costs = start_metrics.zip(end_metrics).map(|(start, end)| {
+        Costs::compute(
+            [&start, &end],
+            &usage,
+            quality.served_room_count,
+            setup.size.count_all_threads(),
+            resident_bytes,
+        )
+    });
+    Ok(Measurement { usage, quality, costs: costs.transpose()? })
 }
 
 impl Run<'_> {
@@ -162,12 +146,15 @@ impl Run<'_> {
     }
 
     fn join_addresses(&self, port: u16) -> String {
-        (0..SERVER_COUNT).map(|index| format!("{}:{port}", self.rig.get_server_ip(index))).collect::<Vec<_>>().join(",")
+        (0..self.setup.size.server_count)
+            .map(|index| format!("{}:{port}", self.rig.get_server_ip(index)))
+            .collect::<Vec<_>>()
+            .join(",")
     }
 
     fn build_framelog_command(&self, host: Host, subcommand: &str) -> Command {
         let mut command = self.rig.build_command(host, &self.setup.framelog_path);
-        command.arg(subcommand).env("FRAMELOG_API_KEY", "api-key-of-the-benchmark");
+        command.arg(subcommand).env("FRAMELOG_API_KEY", API_KEY);
         command.env("FRAMELOG_CLUSTER_SECRET", "cluster-secret-of-the-benchmark");
         command
     }
@@ -182,7 +169,7 @@ impl Run<'_> {
         ServerJob {
             transport,
             first_address: SocketAddr::from((self.rig.get_server_ip(index), 7700)),
-            thread_count: self.setup.thread_count.into(),
+            thread_count: self.setup.size.thread_count.into(),
             rooms_per_thread: self.rooms_per_thread,
             uses_xdp: self.contender.uses_xdp(),
         }
@@ -200,7 +187,7 @@ impl Run<'_> {
                     "--id={index} --zone=zone-{index} --listen={ip}:7700 --api-listen={ip}:7900 --seeds={} --threads={} \
                      --max-rooms-per-thread={} --io={} --data-directory",
                     self.join_addresses(7800),
-                    self.setup.thread_count,
+                    self.setup.size.thread_count,
                     2 * self.rooms_per_thread,
                     if self.contender.uses_xdp() { "xdp" } else { "socket" }
                 );
@@ -222,7 +209,7 @@ impl Run<'_> {
 
     fn wait_for_servers(&self, servers: &mut [ChildProcess]) -> Result<()> {
         let start = Instant::now();
-        for index in 0..SERVER_COUNT {
+        for index in 0..self.setup.size.server_count {
             while !self.is_server_ready(index)? {
                 self.check_servers(servers)?;
                 ensure!(start.elapsed() < READY_TIMEOUT, "server {index} is not ready after {READY_TIMEOUT:?}");
@@ -240,16 +227,31 @@ impl Run<'_> {
         let output = self.build_framelog_command(Host::Players, "status").args([&url, "--json"]).output()?;
         let status: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
         let node_count = status["nodes"].as_array().map_or(0, Vec::len);
-        Ok(output.status.success() && node_count == SERVER_COUNT * usize::from(self.setup.thread_count))
+        Ok(output.status.success() && node_count == self.setup.size.count_all_threads())
+    }
+
+    /// Returns `None` for the relays, which have no metrics.
+    fn fetch_metrics(&self) -> Result<Option<MetricsSample>> {
+        if self.contender.get_transport().is_some() {
+            return Ok(None);
+        }
+        let fetch_text = |index| {
+            let client = ApiClient::new((self.rig.get_server_ip(index), 7900).into(), API_KEY);
+            client.fetch_metrics().with_context(|| format!("cannot fetch the metrics of server {index}"))
+        };
+        let text: String =
+            self.rig.run_on_players_host(|| (0..self.setup.size.server_count).map(fetch_text).collect())?;
+        Ok(Some(MetricsSample::parse(&text)))
     }
 
     fn build_players_command(&self) -> Result<Command> {
         let (setup, report_path) = (self.setup, self.get_path("report.json"));
-        let room_count = SERVER_COUNT * usize::from(setup.thread_count) * self.rooms_per_thread;
+        let room_count = setup.size.count_all_threads() * self.rooms_per_thread;
         // One core stays free for the load generator's other threads.
         let shard_count = (setup.cpus.players.len() - 1).min(room_count.div_ceil(100));
         if let Some(transport) = self.contender.get_transport() {
-            let servers = (0..SERVER_COUNT).map(|index| self.build_server_job(index, transport)).collect();
+            let servers =
+                (0..self.setup.size.server_count).map(|index| self.build_server_job(index, transport)).collect();
             let job = PlayersJob { servers, shard_count, duration_s: setup.duration_s, seed: self.seed, report_path };
             return self.build_relay_command(Host::Players, "relay-players", &job);
         }
@@ -259,7 +261,7 @@ impl Run<'_> {
             ("rooms", room_count as u64),
             ("load_generator_cores", shard_count as u64),
         ];
-        fs::write(self.get_path("scenario.toml"), build_scenario(&values))?;
+        fs::write(self.get_path("scenario.toml"), build_scenario(&values, &setup.entry.variants))?;
         let mut command = self.build_framelog_command(Host::Players, "run");
         command
             .arg(self.get_path("scenario.toml"))
@@ -274,25 +276,34 @@ impl Run<'_> {
             return Ok(serde_json::from_value(report)?);
         }
         let get_metric = |name| report["metrics"][name].as_f64().with_context(|| format!("the report lacks {name}"));
+        let has_variant = |variant| self.setup.entry.variants.contains(&variant);
+        let undeferred_metric =
+            if has_variant(Variant::EveryFrame) { "probe_latency_p99_ms" } else { "probe_change_latency_p99_ms" };
         Ok(Quality {
+            undeferred_latency_p99_ms: get_metric(undeferred_metric)? - SCENARIO_RTT_MS,
+            pair_delay_ms: if has_variant(Variant::Pairs) { 1000.0 / TICK_HZ as f64 } else { 0.0 },
             served_room_count: get_metric("delivered_frames")?
                 / crate::relay::get_room_deliveries(self.setup.duration_s),
             is_correct: report["passed"] == true && report["violation_count"] == 0,
             added_latency_p99_ms: get_metric("probe_latency_p99_ms")? - SCENARIO_RTT_MS,
-added_change_latency_p99_ms: Some(get_metric("probe_change_latency_p99_ms")? - SCENARIO_RTT_MS),
             missed_share: get_metric("probe_missed_share_max")?,
             tick_lateness_p99_ms: get_metric("tick_lateness_p99_ms")?,
         })
     }
 }
 
-/// Returns scenario.toml with the values of some keys replaced.
-pub fn build_scenario(values: &[(&str, u64)]) -> String {
+/// Returns scenario.toml with the values of some keys replaced, and the room settings of `variants`.
+pub fn build_scenario(values: &[(&str, u64)], variants: &[Variant]) -> String {
     let replace_value = |line: &str| match values.iter().find(|(key, _)| line.split(' ').next() == Some(key)) {
         Some((key, value)) => format!("{key} = {value}\n"),
         None => format!("{line}\n"),
     };
-    SCENARIO.lines().map(replace_value).collect()
+    let apply_variant = |scenario: String, variant: &Variant| match variant {
+        Variant::EveryFrame => scenario.replace("input_changes_per_s = 10\n", "input_changes_per_s = 600\n"),
+        Variant::Pairs => scenario.replace("[[room_classes]]", "[[room_classes]]\nframes_per_datagram = 2"),
+        Variant::Analog => scenario.replace("[[room_classes]]", "[[room_classes]]\ninput_model = 'analog_stick'"),
+    };
+    variants.iter().fold(SCENARIO.lines().map(replace_value).collect(), apply_variant)
 }
 
 fn start_profiler(path: &Path, cpus: Vec<usize>, duration: Duration) -> Result<ChildProcess> {

@@ -11,8 +11,9 @@ use framelog_runner::{ApiCallError, ApiClient, ChildProcess, ClusterOptions, Loc
 use framelog_server::api::CreateRoomRequest;
 use hdrhistogram::Histogram;
 
+use crate::entry::ClusterSize;
 use crate::measurement::{WARMUP, build_scenario, sleep_interruptibly, wait_for_exit};
-use crate::rig::{CpuAssignment, RigKind, SERVER_COUNT, pin_thread};
+use crate::rig::{CpuAssignment, DEFAULT_SERVER_COUNT as SERVER_COUNT, RigKind, pin_thread};
 
 /// Ten times the rate of a server with 500 three-minute matches.
 const CREATIONS_PER_SERVER_S: u32 = 30;
@@ -42,7 +43,8 @@ fn format_quantiles(samples: &Histogram<u64>) -> String {
 pub fn measure_paths(arguments: &Arguments) -> Result<()> {
     framelog_runner::install_signal_handlers()?;
     let (program, directory) = (std::env::current_exe()?.with_file_name("framelog"), ScratchDirectory::create()?);
-    let mut cpus = CpuAssignment::from_allowed_cpus(arguments.threads.into(), RigKind::Loopback)?;
+    let size = ClusterSize { server_count: SERVER_COUNT, thread_count: arguments.threads };
+    let mut cpus = CpuAssignment::from_allowed_cpus(size, RigKind::Loopback)?;
     // The probes get a core of their own, so that their times do not include waiting for the load.
     pin_thread(None, cpus.players.pop().expect("the players have at least two cores"))?;
     let mut cluster = LocalCluster::start(ClusterOptions {
@@ -58,7 +60,7 @@ pub fn measure_paths(arguments: &Arguments) -> Result<()> {
         ("input_bytes", arguments.input_bytes),
         ("load_generator_cores", room_count.div_ceil(100).min(cpus.players.len() as u64 - 1).max(1)),
     ];
-    std::fs::write(directory.get_path().join("scenario.toml"), build_scenario(&values))?;
+    std::fs::write(directory.get_path().join("scenario.toml"), build_scenario(&values, &[]))?;
     let addresses: Vec<_> = (0..SERVER_COUNT).map(|index| cluster.get_api_address(index).to_string()).collect();
     let mut command = Command::new(program);
     command
@@ -91,9 +93,14 @@ pub fn measure_paths(arguments: &Arguments) -> Result<()> {
     println!("server 0: {core_count:.2} cores, {} MiB resident", resident_bytes >> 20);
     ensure!(wait_for_exit(&mut players)?.success(), "the load failed its checks");
     let report: serde_json::Value = serde_json::from_slice(&std::fs::read(directory.get_path().join("report.json"))?)?;
-    for name in
-        ["mean_live_rooms", "join_p99_ms", "probe_latency_p99_ms", "probe_change_latency_p99_ms", "probe_missed_share_max", "tick_lateness_p99_ms"]
-    {
+    for name in [
+        "mean_live_rooms",
+        "join_p99_ms",
+        "probe_latency_p99_ms",
+        "probe_change_latency_p99_ms",
+        "probe_missed_share_max",
+        "tick_lateness_p99_ms",
+    ] {
         println!(
             "{name}: {:.4}",
             report["metrics"][name].as_f64().with_context(|| format!("the report lacks {name}"))?

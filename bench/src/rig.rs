@@ -6,14 +6,16 @@
 
 use std::ffi::OsStr;
 use std::net::Ipv4Addr;
+use std::os::fd::AsFd;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
-use rustix::thread::{CpuSet, Pid, sched_setaffinity};
+use rustix::thread::{CpuSet, Pid, move_into_link_name_space, sched_setaffinity};
 
 use crate::cpu_time::{count_device_interrupts, find_tasks};
+use crate::entry::ClusterSize;
 
-pub const SERVER_COUNT: usize = 3;
+pub const DEFAULT_SERVER_COUNT: usize = 3;
 const MIN_PLAYER_CPU_COUNT: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -36,10 +38,10 @@ pub struct CpuAssignment {
 }
 
 impl CpuAssignment {
-    pub fn from_allowed_cpus(thread_count: usize, rig_kind: RigKind) -> Result<Self> {
+    pub fn from_allowed_cpus(size: ClusterSize, rig_kind: RigKind) -> Result<Self> {
         let mut players = framelog_runner::get_allowed_cpus()?;
-        let receive_count = if rig_kind == RigKind::Veth { SERVER_COUNT } else { 0 };
-        let required_count = SERVER_COUNT * thread_count + 2 * receive_count + 1 + MIN_PLAYER_CPU_COUNT;
+        let receive_count = if rig_kind == RigKind::Veth { size.server_count } else { 0 };
+        let required_count = size.count_all_threads() + 2 * receive_count + 1 + MIN_PLAYER_CPU_COUNT;
         ensure!(
             players.len() >= required_count,
             "the benchmark needs {required_count} cores, but has {}",
@@ -51,7 +53,7 @@ impl CpuAssignment {
         players.sort_unstable();
         // The last cores go to the servers, because the first ones get most of a machine's other work.
         let mut take_cpus = |count| players.split_off(players.len() - count);
-        let servers = (0..SERVER_COUNT).map(|_| take_cpus(thread_count)).collect();
+        let servers = (0..size.server_count).map(|_| take_cpus(size.thread_count.into())).collect();
         Ok(Self {
             servers,
             server_receive: take_cpus(receive_count),
@@ -77,19 +79,21 @@ pub enum Host {
 /// Its namespaces are deleted on drop.
 pub struct Rig {
     kind: RigKind,
+    server_count: usize,
     /// Keeps the names and addresses of concurrent benchmarks apart.
     id: u16,
 }
 
 impl Rig {
-    pub fn create(kind: RigKind, queue_count: u16) -> Result<Self> {
-        let rig = Self { kind, id: std::process::id() as u16 };
+    pub fn create(kind: RigKind, size: ClusterSize) -> Result<Self> {
+        let ClusterSize { server_count, thread_count: queue_count } = size;
+        let rig = Self { kind, server_count, id: std::process::id() as u16 };
         if kind == RigKind::Loopback {
             return Ok(rig);
         }
         let hub = rig.get_namespace(Host::Players);
         run_script(&format!("ip netns add {hub}; ip netns exec {hub} sh -c 'echo 1 > /proc/sys/net/ipv4/ip_forward'"))?;
-        for index in 0..SERVER_COUNT {
+        for index in 0..server_count {
             let (namespace, [server_end, hub_end]) =
                 (rig.get_namespace(Host::Server(index)), rig.get_interfaces(index));
             let queues = format!("numrxqueues {queue_count} numtxqueues {queue_count}");
@@ -130,6 +134,18 @@ impl Rig {
         command
     }
 
+    /// Returns the result of `function`, which runs in the players' network namespace.
+    pub fn run_on_players_host<T: Send>(&self, function: impl FnOnce() -> Result<T> + Send) -> Result<T> {
+        let run_in_namespace = || {
+            if self.kind == RigKind::Veth {
+                let namespace = std::fs::File::open(format!("/run/netns/{}", self.get_namespace(Host::Players)))?;
+                move_into_link_name_space(namespace.as_fd(), None)?;
+            }
+            function()
+        };
+        std::thread::scope(|scope| scope.spawn(run_in_namespace).join().expect("`function` does not panic"))
+    }
+
     /// Pins all receive threads, and returns those of the servers. Call it once the servers have started, because
     /// attaching an XDP program may replace the threads.
     pub fn pin_receive_threads(&self, cpus: &CpuAssignment) -> Result<Vec<u32>> {
@@ -151,14 +167,14 @@ impl Rig {
 
     /// Returns the server's and the players' end of a link. The names are short, so that thread names contain them.
     fn get_interfaces(&self, index: usize) -> [String; 2] {
-        ["s", "p"].map(|end| format!("{end}{index}{:04x}", self.id))
+        ["s", "p"].map(|end| format!("{end}{index:02x}{:04x}", self.id))
     }
 }
 
 impl Drop for Rig {
     fn drop(&mut self) {
         if self.kind == RigKind::Veth {
-            for host in (0..SERVER_COUNT).map(Host::Server).chain([Host::Players]) {
+            for host in (0..self.server_count).map(Host::Server).chain([Host::Players]) {
                 // Deleting the links first is synchronous, so their threads are gone before the next rig starts.
                 let namespace = self.get_namespace(host);
                 if let Host::Server(index) = host {

@@ -15,8 +15,8 @@ pub use players::{PlayersJob, run_players};
 use serde::{Deserialize, Serialize};
 pub use server::{ServerJob, run_server};
 
-const SEAT_COUNT: usize = 4;
-const TICK_HZ: u64 = 60;
+pub const SEAT_COUNT: usize = 4;
+pub const TICK_HZ: u64 = 60;
 const INPUT_BYTES: usize = 8;
 
 /// Returns how many frames the players of one room receive in `duration_s`.

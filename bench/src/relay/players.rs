@@ -1,17 +1,16 @@
-//! The relays' load generator. As in `framelog run`, each player has its own socket, and a shard polls its sockets
-//! through epoll at a fixed interval. Every received frame is compared with the inputs that were sent.
+//! The relays' load generator. Its players have the sockets of `framelog run`, because on loopback a server pays for the
+//! delivery to them. Every received frame is compared with the inputs that were sent.
 
-use std::net::UdpSocket;
 use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use framelog_protocol::{DatagramQueue, MAX_DATAGRAM_BYTES};
+use framelog_population::SocketId;
+use framelog_protocol::DatagramQueue;
+use framelog_runner::{ClientSockets, ReceivedDatagrams};
 use hdrhistogram::Histogram;
-use rustix::buffer::spare_capacity;
-use rustix::event::{Timespec, epoll};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -44,7 +43,7 @@ struct Seat {
 
 struct Player {
     seat: Seat,
-    socket: UdpSocket,
+    socket_id: SocketId,
     endpoint: Box<dyn Endpoint>,
 }
 
@@ -98,8 +97,6 @@ impl Checker {
 }
 
 pub fn run_players(job: &PlayersJob) -> Result<()> {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     let ports = job.servers.iter().flat_map(ServerJob::list_ports);
     let rooms: Vec<_> =
         ports.flat_map(|(address, room_count)| (0..room_count).map(move |index| (address, index))).collect();
@@ -122,11 +119,13 @@ pub fn run_players(job: &PlayersJob) -> Result<()> {
     let latencies_us: Histogram<u64> = checkers.iter().map(|checker| checker.latencies_us.clone()).sum();
     let tick_lateness_us: Histogram<u64> = checkers.iter().map(|checker| checker.tick_lateness_us.clone()).sum();
     let served_room_count = latencies_us.len() as f64 / get_room_deliveries(job.duration_s);
+    let added_latency_p99_ms = latencies_us.value_at_quantile(0.99) as f64 / 1e3;
     let quality = Quality {
         served_room_count,
         is_correct: checkers.iter().all(|checker| checker.wrong_frame_count == 0),
-        added_latency_p99_ms: latencies_us.value_at_quantile(0.99) as f64 / 1e3,
-added_change_latency_p99_ms: None,
+        added_latency_p99_ms,
+        undeferred_latency_p99_ms: added_latency_p99_ms,
+        pair_delay_ms: 0.0,
         missed_share: 1.0 - served_room_count / rooms.len() as f64,
         tick_lateness_p99_ms: tick_lateness_us.value_at_quantile(0.99) as f64 / 1e3,
     };
@@ -134,11 +133,19 @@ added_change_latency_p99_ms: None,
 }
 
 impl Player {
-    fn send_output(&mut self, output: &mut DatagramQueue) {
+    fn send_output(&self, sockets: &mut ClientSockets, output: &mut DatagramQueue) -> Result<()> {
         // A datagram that the kernel refuses shows as a missed frame.
-        output.iter().for_each(|(destination, datagram)| _ = self.socket.send_to(datagram, destination));
+        output.iter().try_for_each(|(destination, datagram)| sockets.send(self.socket_id, destination, datagram))?;
         output.clear();
+        Ok(())
     }
+}
+
+fn create_sockets() -> std::io::Result<ClientSockets> {
+    // Each call briefly takes the process's highest descriptor, so concurrent calls can fail.
+    static CREATION_LOCK: Mutex<()> = Mutex::new(());
+    let _guard = CREATION_LOCK.lock();
+    ClientSockets::new()
 }
 
 fn run_shard(job: &PlayersJob, seats: impl Iterator<Item = Seat>, start: Instant) -> Result<Checker> {
@@ -152,37 +159,36 @@ fn run_shard(job: &PlayersJob, seats: impl Iterator<Item = Seat>, start: Instant
         latencies_us: Histogram::new(3)?,
         tick_lateness_us: Histogram::new(3)?,
     };
-    let (poller, mut players) = (epoll::create(epoll::CreateFlags::CLOEXEC)?, Vec::new());
+    let (mut sockets, mut players) = (create_sockets()?, Vec::new());
     let mut indices_by_phase = vec![Vec::new(); PHASE_COUNT as usize];
     for (index, seat) in seats.enumerate() {
-        let socket = UdpSocket::bind((if seat.address.ip().is_loopback() { "127.0.0.1" } else { "0.0.0.0" }, 0))?;
-        socket.set_nonblocking(true)?;
-        epoll::add(&poller, &socket, epoll::EventData::new_u64(index as u64), epoll::EventFlags::IN)?;
+        let socket_id = SocketId(index as u32);
+        sockets.open(socket_id, (seat.room_index * SEAT_COUNT + index % SEAT_COUNT) as u64);
         indices_by_phase[seat.get_phase(job.shard_count) as usize].push(index);
         players.push(Player {
             seat,
-            socket,
+            socket_id,
             endpoint: transport.create_client(seat.address, seat.player_index.into()),
         });
     }
-    let (mut events, mut output, mut buffer) =
-        (Vec::with_capacity(256), DatagramQueue::default(), [0; MAX_DATAGRAM_BYTES]);
+    let (mut received, mut output) = (ReceivedDatagrams::default(), DatagramQueue::default());
     let ticks = (0..checker.measured_frames.end + DRAIN_FRAME_COUNT)
         .flat_map(|frame| (0..PHASE_COUNT).map(move |phase| (frame, phase)));
     // The ticks that passed while the sockets were opened are skipped.
     let setup_time = start.elapsed();
     for (frame, phase) in ticks.skip_while(|&(frame, phase)| get_due_time(frame, phase) < setup_time) {
         loop {
-            events.clear();
-            epoll::wait(&poller, spare_capacity(&mut events), Some(&Timespec::default()))?;
-            for player in events.iter().map(|event| event.data.u64() as usize) {
-                let player: &mut Player = &mut players[player];
-                let (seat, (byte_count, source)) = (player.seat, player.socket.recv_from(&mut buffer)?);
+            sockets.receive(1, &mut received)?;
+            for (index, socket_id) in received.socket_ids.iter().enumerate() {
+                let player: &mut Player = &mut players[socket_id.0 as usize];
+                let (source, datagram) = received.datagrams.get_mut(index).expect("each socket id has a datagram");
+                let seat = player.seat;
                 let check_frame =
                     &mut |_, message: &[u8]| checker.check_frame(seat, seat.get_phase(job.shard_count), message);
-                player.endpoint.handle_datagram(source, &mut buffer[..byte_count], &mut output, check_frame);
-                player.send_output(&mut output);
+                player.endpoint.handle_datagram(source, datagram, &mut output, check_frame);
+                player.send_output(&mut sockets, &mut output)?;
             }
+            sockets.flush();
             let Some(remaining) = get_due_time(frame, phase).checked_sub(start.elapsed()) else { break };
             std::thread::sleep(remaining.min(TURN_INTERVAL));
         }
@@ -194,8 +200,9 @@ fn run_shard(job: &PlayersJob, seats: impl Iterator<Item = Seat>, start: Instant
             let seat = player.seat;
             player.endpoint.send_message(0, &checker.encode_message(seat, frame), &mut output);
             player.endpoint.advance(&mut |_, message| checker.check_frame(seat, phase, message), &mut output);
-            player.send_output(&mut output);
+            player.send_output(&mut sockets, &mut output)?;
         }
+        sockets.flush();
     }
     Ok(checker)
 }
