@@ -163,9 +163,10 @@ impl Archive {
     }
 
     /// Returns the number of records that two servers that stay, or the only one, have not acknowledged since
-    /// [`Self::begin_drain`].
+    /// [`Self::begin_drain`]. One server suffices for a record that this node cannot upload.
     pub fn count_records_to_hand_over(&self, membership: &dyn Membership) -> usize {
-        self.tracker.count_not_handed_over(membership)
+        let unstored_ids = self.write_queue.get_failed_room_ids().union(self.store.get_damaged_room_ids());
+        self.tracker.count_not_handed_over(unstored_ids.copied(), membership)
     }
 
     /// Returns the number of records for which a deploy must wait before it counts `member_id` as restored: those that

@@ -52,6 +52,10 @@ impl WriteQueue {
         self.headers.contains_key(&room_id) && !self.failed_room_ids.contains(&room_id)
     }
 
+    pub fn get_failed_room_ids(&self) -> &BTreeSet<RoomId> {
+        &self.failed_room_ids
+    }
+
     pub fn is_writing(&self) -> bool {
         self.write.is_some()
     }

@@ -112,10 +112,17 @@ impl Tracker {
     }
 
     /// See [`crate::Archive::count_records_to_hand_over`].
-    pub fn count_not_handed_over(&self, membership: &dyn Membership) -> usize {
+    pub fn count_not_handed_over(
+        &self,
+        unstored_ids: impl Iterator<Item = RoomId>,
+        membership: &dyn Membership,
+    ) -> usize {
         let required_count = self.planner.count_possible_copies(membership).max(1);
-        let evidence = Evidence::AcknowledgedInDrain;
-        self.count_rooms(|holders| self.planner.count_copies(holders, evidence, membership) < required_count)
+        let count_copies =
+            |holders: &Holders| self.planner.count_copies(holders, Evidence::AcknowledgedInDrain, membership);
+        let unstored = unstored_ids.filter_map(|room_id| self.get_holders(room_id));
+        self.count_rooms(|holders| count_copies(holders) < required_count)
+            - unstored.filter(|holders| (1..required_count).contains(&count_copies(holders))).count()
     }
 
     /// See [`crate::Archive::count_records_awaiting`].

@@ -91,3 +91,20 @@ fn a_drain_is_never_complete_without_a_working_disk_that_stays() {
     network.view.0.clear();
     assert_eq!(network.get_archive(0).count_records_to_hand_over(&network.view), 10);
 }
+
+#[test]
+fn a_record_whose_replica_was_removed_before_its_write_needs_only_one_other_copy() {
+    for remaining_count in [1, 0] {
+        let mut network = Network::new(3, 23);
+        network.end_rooms(1, 1000);
+        network.nodes[0].host.entry_bytes.clear();
+        begin_drain(&mut network, 0);
+        network.remove_from_view(0);
+        for index in 1 + remaining_count..3 {
+            network.start_node_with_empty_disk(index);
+            network.nodes[index].has_hung_disk = true;
+        }
+        network.run_for_ms(2500);
+        assert_eq!(is_handed_over(&network, 0), remaining_count > 0);
+    }
+}

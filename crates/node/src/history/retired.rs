@@ -34,6 +34,11 @@ impl RetiredRoom {
     fn count_copies(&self) -> usize {
         self.replies.values().filter(|reply| reply.has_prefix).count()
     }
+
+    /// A member that has left fetches nothing, and an ended room does not replace it.
+    fn is_dependent(&self) -> bool {
+        self.count_copies() < self.replies.len() && self.count_copies() <= VOTER_COUNT / 2
+    }
 }
 
 #[derive(Default)]
@@ -55,9 +60,9 @@ impl RetiredFiles {
         generations.map(move |&generation| FileId { room_id, generation })
     }
 
-    /// Returns the number of rooms whose members have replied, and no majority of them with a complete prefix.
+    /// Returns the number of rooms in which a running member lacks the prefix, and no majority has it.
     pub fn count_dependent_rooms(&self) -> usize {
-        self.rooms.values().filter(|room| !room.replies.is_empty() && room.count_copies() <= VOTER_COUNT / 2).count()
+        self.rooms.values().filter(|room| room.is_dependent()).count()
     }
 
     pub fn handle_reply(&mut self, now_us: u64, room_id: RoomId, sender_id: NodeId, has_prefix: bool) {
@@ -109,5 +114,26 @@ pub(super) fn reply_to_offer(room_id: RoomId, sender: &Member, environment: &mut
     // A node without a replica fetches nothing, so it must not delay the sender's drain.
     if has_prefix || replica.is_some() {
         HistoryMessage::OfferReply { has_prefix }.send(room_id, sender, environment.context);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use framelog_protocol::ServerId;
+
+    use super::*;
+
+    #[test]
+    fn files_delay_a_drain_only_while_a_running_member_lacks_the_prefix() {
+        for (replies, expected_count) in
+            [(&[true][..], 0), (&[false], 1), (&[true, false], 1), (&[true, true, false], 0)]
+        {
+            let mut files = RetiredFiles::default();
+            files.insert_files(FileId { room_id: RoomId(1), generation: 0 });
+            for (server_id, &has_prefix) in (0..).map(ServerId).zip(replies) {
+                files.handle_reply(0, RoomId(1), NodeId { server_id, thread_index: 0 }, has_prefix);
+            }
+            assert_eq!(files.count_dependent_rooms(), expected_count, "{replies:?}");
+        }
     }
 }

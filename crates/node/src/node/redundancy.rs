@@ -123,6 +123,8 @@ impl Node {
         !replica.is_changing_membership()
             && replica.is_prefix_replicated()
             && !self.replacements.contains_room(slot.room_id)
+            // A new leader postpones its moves.
+            && !slot.room.is_taking_over(self.context.now_us)
             && replica.get_members().all(|voter| voter.id == leaving_id || is_staying(voter))
     }
 
