@@ -13,8 +13,11 @@ use crate::peer_message::{Condition, Heartbeat};
 use crate::peer_transport::{HEARTBEAT_INTERVAL_US, PeerTransport};
 use crate::suspicion_timeout::{MAX_SILENCE_US, SuspicionTimeout};
 
-/// The time that a newly monitored peer gets to start its echoes, besides the round trip of the most distant peer.
+/// The time that a newly monitored peer gets to start its echoes, besides two round trips: it may first have to
+/// learn that this node has restarted.
 const FIRST_CONTACT_GRACE_US: u64 = 100_000;
+/// If any peer is more distant, the measured round trips predict nothing about a new peer's.
+const MAX_NEARBY_ROUND_TRIP_US: u64 = 15_000;
 /// Longer than an overloaded node looks healthy after it has shed its rooms.
 const ILL_HEALTH_MEMORY_US: u64 = 15_000_000;
 /// How long heartbeats continue after a room last named the peer, or the peer last asked for them.
@@ -81,12 +84,21 @@ pub(crate) struct FailureDetector {
 }
 
 impl FailureDetector {
+    /// Returns an upper bound on the round trip to `member`, which has not echoed yet.
+    #[cold]
+    fn estimate_round_trip_us(&self, member: &Member) -> u64 {
+        let is_zone_measured = self.get_peers().any(|peer| peer.has_echoed && peer.member.zone == member.zone);
+        let is_applicable = |round_trip_us: &u64| is_zone_measured && *round_trip_us <= MAX_NEARBY_ROUND_TRIP_US;
+        self.max_round_trip_us.filter(is_applicable).unwrap_or(MAX_ROUND_TRIP_US)
+    }
+
     fn get_or_insert_peer(&mut self, now_us: u64, member: &Member) -> &mut Peer {
+        let round_trip_us = if self.peers.contains_key(&member.id) { 0 } else { self.estimate_round_trip_us(member) };
         self.peers.entry(member.id).or_insert_with(|| {
             self.next_deadline_us = Some(now_us);
             Peer {
                 member: *member,
-                last_live_us: now_us + FIRST_CONTACT_GRACE_US + self.max_round_trip_us.unwrap_or(MAX_ROUND_TRIP_US),
+                last_live_us: now_us + FIRST_CONTACT_GRACE_US + 2 * round_trip_us,
                 timeout: SuspicionTimeout::new(now_us),
                 suspected_since_us: None,
                 first_seen_us: now_us,
@@ -178,6 +190,10 @@ impl FailureDetector {
 
     /// Discounts a time in which this node did not run, and so could neither hear nor be echoed.
     pub fn handle_local_stall(&mut self, now_us: u64, stall_us: u64) {
+        // A peer that was dropped and added again would get the grace of a first contact.
+        for peer in self.peers.values_mut().filter(|peer| peer.is_monitored(now_us.saturating_sub(stall_us))) {
+            peer.monitored_until_us = (peer.monitored_until_us + stall_us).min(now_us + INTEREST_TIMEOUT_US);
+        }
         for peer in self.peers.values_mut().filter(|peer| peer.suspected_since_us.is_none()) {
             peer.last_live_us = (peer.last_live_us + stall_us).min(now_us).max(peer.last_live_us);
         }
@@ -226,5 +242,35 @@ impl FailureDetector {
 
     pub fn get_next_deadline_us(&self) -> u64 {
         self.next_deadline_us.unwrap_or(u64::MAX)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use framelog_protocol::{BootId, NodeId, ServerId, Zone};
+
+    use super::*;
+
+    fn create_member(server_id: u32, zone: &str) -> Member {
+        let id = MemberId { node_id: NodeId { server_id: ServerId(server_id), thread_index: 0 }, boot_id: BootId(1) };
+        let address = ([127, 0, 0, 1], 1).into();
+        Member { id, zone: Zone::from(zone).unwrap(), peer_address: address, client_address: address }
+    }
+
+    #[test]
+    fn a_new_peer_gets_a_short_grace_only_in_a_zone_that_is_known_to_be_nearby() {
+        for (zone, round_trip_us, expected_us) in [("a", 1000, 102_000), ("b", 1000, 600_000), ("a", 25_000, 600_000)] {
+            let mut detector = FailureDetector { max_round_trip_us: Some(round_trip_us), ..FailureDetector::default() };
+            detector.get_or_insert_peer(0, &create_member(1, "a")).has_echoed = true;
+            assert_eq!(detector.get_or_insert_peer(0, &create_member(2, zone)).last_live_us, expected_us);
+        }
+    }
+
+    #[test]
+    fn a_peer_stays_monitored_through_a_local_stall() {
+        let (mut detector, member) = (FailureDetector::default(), create_member(1, "a"));
+        detector.monitor(0, &member);
+        detector.handle_local_stall(30_000_000, 29_900_000);
+        assert!(detector.get_peer(member.id).unwrap().is_monitored(31_000_000));
     }
 }

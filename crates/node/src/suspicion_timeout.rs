@@ -3,8 +3,8 @@
 use crate::peer_transport::HEARTBEAT_INTERVAL_US;
 
 const MIN_TIMEOUT_US: u64 = 3 * HEARTBEAT_INTERVAL_US;
-/// With a tick and an election, this keeps a failover under 300 ms.
-const MAX_TIMEOUT_US: u64 = 150_000;
+/// With a tick, an election and two slow syncs, this keeps a failover under 300 ms.
+const MAX_TIMEOUT_US: u64 = 120_000;
 /// The timeout is this share of the longest recent silence, but exceeds the second longest by at most the margin:
 /// a single outlier predicts little, and a raised timeout delays the next real failover.
 const TIMEOUT_PERCENT: u64 = 250;
@@ -75,7 +75,7 @@ mod tests {
     #[test]
     fn timeout_follows_the_recent_silences() {
         for (silences_ms, expected_ms) in
-            [(&[10][..], 30), (&[16], 40), (&[120], 50), (&[40, 40], 79), (&[200, 200], 150), (&[2000, 2000], 30)]
+            [(&[10][..], 30), (&[16], 40), (&[120], 50), (&[40, 40], 79), (&[200, 200], 120), (&[2000, 2000], 30)]
         {
             let (mut timeout, mut now_us) = (SuspicionTimeout::new(0), 0);
             assert_eq!(timeout.get_timeout_us(now_us), 50_000);

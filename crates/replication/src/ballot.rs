@@ -40,9 +40,14 @@ impl Ballot {
         Some(Self { epoch: (self.epoch | mask).checked_add(1)? | random & mask, term: 0 })
     }
 
-    /// Returns how many elections and small steps lead from `earlier` to this ballot, not counting abandoned epochs' terms.
+    /// Returns how many elections and epochs lead from `earlier` to this ballot, not counting abandoned epochs' terms.
     pub(crate) fn count_attempts_since(self, earlier: Self) -> u32 {
-        let step_count = (self.epoch >> SMALL_STEP_BITS).saturating_sub(earlier.epoch >> SMALL_STEP_BITS);
+        let count_steps = |bit_count: u32| (self.epoch >> bit_count).saturating_sub(earlier.epoch >> bit_count);
+        let step_count = match count_steps(LARGE_STEP_BITS) {
+            0 => count_steps(SMALL_STEP_BITS),
+            // Each large step follows a small one.
+            large_step_count => 2 * large_step_count,
+        };
         let recovery_count = u32::try_from(step_count).unwrap_or(u32::MAX);
         let first_term = if self.epoch == earlier.epoch { earlier.term } else { 0 };
         recovery_count.saturating_add(self.term.saturating_sub(first_term))
@@ -99,5 +104,6 @@ mod tests {
         let second_recovery = committed.get_next_epoch(9).unwrap().get_next_epoch(3).unwrap();
         assert_eq!(second_recovery.count_attempts_since(committed), 2);
         assert_eq!(second_recovery.get_next_term().unwrap().count_attempts_since(committed), 3);
+        assert_eq!(committed.get_next_witnessed_epoch(9).unwrap().count_attempts_since(committed), 2);
     }
 }

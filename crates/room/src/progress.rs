@@ -16,12 +16,13 @@ pub(crate) fn send_progress_report(now_us: u64, schedule: Schedule, replica: &Re
     now_us + REPORT_INTERVAL_US
 }
 
-/// Returns the schedule for a follower that has lost its leader before any report: the next frame is due now. A
-/// successor without a schedule would take the room for paused, and wait for its players to return.
+/// Returns the schedule for a follower that has lost its leader before any report: the next frame is due a tick
+/// after the latest commit, or now if that is earlier. A successor without a schedule would take the room for paused.
 pub(crate) fn assume_schedule(now_us: u64, committed: &CommittedLog, host: &mut impl Host) -> Option<Schedule> {
     let history = committed.get_history().filter(|history| history.get_frame_count() > 0)?;
     let room_time_us = history.get_settings().get_frame_time_us(history.get_frame_count());
-    Some(Schedule { id: host.get_random() as u8, origin_us: now_us as i64 - room_time_us as i64 })
+    let due_us = now_us.min(committed.get_frame_commit_us() + history.get_settings().get_frame_time_us(1));
+    Some(Schedule { id: host.get_random() as u8, origin_us: due_us as i64 - room_time_us as i64 })
 }
 
 /// A follower's side.

@@ -11,6 +11,11 @@ use crate::Host;
 
 /// The longest gap between two frames from a tick, a wait and a failover. Loss and queues get the rest of 300 ms.
 const MAX_GAP_US: u64 = 270_000;
+/// Below 60 Hz a lost datagram is repeated later, by a tick or by the client's next round. This is the most that it adds.
+const MAX_ADDED_REPAIR_US: u64 = 33_000;
+const FAST_TICK_US: u64 = 17_000;
+/// Players who have not reached a new leader get its first frame from a follower, which takes this much longer.
+const TAKEOVER_DELIVERY_US: u64 = 30_000;
 /// The longest tick that counts toward the gap.
 const MAX_COUNTED_TICK_US: u64 = 100_000;
 /// How long after a takeover or a stall resends are awaited, whatever the slack and the budgets.
@@ -115,7 +120,8 @@ fn get_accrued_budget_us(tail: &History) -> u64 {
 
 /// Returns how long after its due time a frame must close, a failover included.
 fn get_max_delay_us(settings: &RoomSettings) -> u64 {
-    MAX_GAP_US - settings.get_frame_time_us(1).min(MAX_COUNTED_TICK_US)
+    let tick_us = settings.get_frame_time_us(1);
+    MAX_GAP_US - tick_us.min(MAX_COUNTED_TICK_US) - tick_us.saturating_sub(FAST_TICK_US).min(MAX_ADDED_REPAIR_US)
 }
 
 /// Returns a high estimate of a commit's time on the disks: the frame waits for a running sync, and its own may be slow.
@@ -189,7 +195,8 @@ impl DeadlinePolicy {
             return None;
         }
         self.late_seats.0 |= awaited.0;
-        let latest_us = due_us + get_max_delay_us(tail.get_settings()).saturating_sub(estimate_commit_us(host));
+        let delivery_us = estimate_commit_us(host) + TAKEOVER_DELIVERY_US;
+        let latest_us = due_us + get_max_delay_us(tail.get_settings()).saturating_sub(delivery_us);
         let grace_end_us = self.takeover_grace_end_us.min(latest_us).max(self.stall_grace_end_us);
         let (mut deadline_us, mut wake_us) = (0, u64::MAX);
         for player in self.players.iter_mut().filter(|player| player.seats.is_subset(awaited)) {
@@ -227,7 +234,7 @@ mod tests {
     #[test]
     fn wait_leaves_time_for_a_tick_and_a_failover() {
         for (tick_hz, max_wait_ms, failover_ms, expected_ms) in
-            [(60, 200, 53, 200), (60, 20, 500, 20), (60, 200, 153, 100), (10, 200, 33, 137), (1, 200, 500, 45)]
+            [(60, 200, 53, 200), (60, 20, 500, 20), (60, 200, 153, 100), (10, 200, 33, 104), (1, 200, 500, 45)]
         {
             let settings = RoomSettings::new(2, tick_hz, 1).with_max_wait_ms(max_wait_ms);
             assert_eq!(get_max_wait_us(&settings, failover_ms * 1000) / 1000, expected_ms);
