@@ -95,6 +95,7 @@ impl MeasuredLoad {
 pub struct NodeReport {
     pub measured_load: MeasuredLoad,
     pub is_slow: bool,
+    pub max_lateness_us: u32,
     pub client_address_state: ClientAddressState,
 }
 
@@ -107,6 +108,7 @@ impl NodeReport {
             ended_room_count,
             spectator_cost,
             is_slow: self.is_slow,
+            max_lateness_us: self.max_lateness_us,
             client_address_state: self.client_address_state,
             ..load
         }
@@ -124,9 +126,12 @@ pub struct NodeLoad {
     pub room_capacity: u32,
     /// False while the node is draining or overloaded, or its disk or its client address is unusable.
     pub is_accepting_rooms: bool,
-    /// Its disk or links are slower than its peers', so it gets only rooms that no other node can take.
+    /// Its event loop, disk or links are slower than its peers', so it gets only rooms that no other node can take.
     #[serde(default)]
     pub is_slow: bool,
+    /// The longest time by which its event loop missed a deadline in the last 4 to 5 s.
+    #[serde(default)]
+    pub max_lateness_us: u32,
     /// The replicas of ended rooms that are still in memory.
     #[serde(default)]
     pub ended_room_count: u32,

@@ -41,6 +41,7 @@ pub(crate) struct Health {
     pub is_low_on_disk_space: bool,
     window_end_us: u64,
     stalled_us: u64,
+    max_lateness_us: u64,
     /// Whether a stall has ended since the latest [`Health::advance`].
     has_stalled: bool,
     last_stall_us: u64,
@@ -61,8 +62,14 @@ impl Health {
     #[inline]
     pub fn add_lateness(&mut self, lateness_us: u64) -> u64 {
         self.stalled_us += if lateness_us > STALL_THRESHOLD_US { lateness_us } else { 0 };
+        self.max_lateness_us = self.max_lateness_us.max(lateness_us);
         self.has_stalled |= lateness_us > STALL_THRESHOLD_US;
         lateness_us.saturating_sub(STALL_THRESHOLD_US)
+    }
+
+    /// Returns the greatest lateness since the previous call.
+    pub fn take_max_lateness_us(&mut self) -> u64 {
+        std::mem::take(&mut self.max_lateness_us)
     }
 
     pub fn start_sync(&mut self, now_us: u64) {

@@ -24,6 +24,7 @@ mod scheduling;
 mod sessions;
 mod silent_dns;
 mod slow_downlink;
+mod slow_server;
 mod stalls;
 mod support;
 mod xdp;

@@ -62,6 +62,11 @@ impl Cluster {
         peer.is_some_and(|peer| !peer.load.has_usable_address())
     }
 
+    /// Iterates over the current load reports of the peers on other servers.
+    pub fn iter_peer_loads(&self, now_us: u64) -> impl Iterator<Item = &NodeLoad> + Clone {
+        self.state.copysets.peers.values().filter(move |peer| peer.is_reporting(now_us)).map(|peer| &peer.load)
+    }
+
     /// Notes that a node has fallen silent without a drain.
     pub fn record_outage(&mut self, now_us: u64, node_id: NodeId) {
         self.state.copysets.stability.record_outage(now_us, node_id);

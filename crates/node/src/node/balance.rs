@@ -6,10 +6,15 @@
 //!
 //! A room with a leader preference takes part only above the admission share, and otherwise returns to its preferred
 //! node, if that stays markedly below the share. See journal/leader-preferences.md.
+//!
+//! A node that is slower than its peers hands over rooms of both kinds, at any utilization.
+
+mod slowness;
 
 use framelog_cluster::get_room_cost;
 use framelog_protocol::MemberId;
 
+use self::slowness::{HoldDown, LatenessWindows};
 use super::Node;
 use crate::failure_detector::Peer;
 use crate::room_table::SlotIndex;
@@ -26,20 +31,36 @@ const MIN_AVAILABLE_US: u64 = 2_000_000;
 const STEPS_PER_SCAN: SlotIndex = 50;
 /// A node hands over its whole capacity in no less than this.
 const FULL_TRANSFER_DURATION_US: f32 = 5e6;
-/// Rooms return to a preferred node up to this part of its admission share.
-const MAX_RETURN_SHARE: f32 = 0.9;
+/// The same for a slow node, which keeps what it has left once it is no longer slow.
+const SLOW_TRANSFER_DURATION_US: f32 = 20e6;
+/// The utilization in the heartbeats of a node during a hold-down, which no rule accepts in a target.
+const HOLD_DOWN_UTILIZATION: u8 = u8::MAX;
+/// A node takes back rooms up to this part of its admission share, and a slow node's up to this part of its capacity.
+const MAX_TARGET_SHARE: f32 = 0.9;
 
 #[derive(Debug, Default)]
 pub(super) struct Balance {
     /// The slot that was considered last.
     index: SlotIndex,
     next_transfer_us: u64,
+    utilization: u8,
+    lateness: LatenessWindows,
+    is_slow: bool,
+    was_recently_slow: bool,
+    slowness_hold_down: HoldDown,
+    ill_health_hold_down: HoldDown,
+}
+
+impl Balance {
+    pub fn was_recently_slow(&self) -> bool {
+        self.was_recently_slow
+    }
 }
 
 impl Node {
     pub(super) fn balance_leadership(&mut self) {
         let now_us = self.context.now_us;
-        self.context.transport.utilization = (self.cluster.get_utilization() / UTILIZATION_UNIT) as u8;
+        self.measure_local_node();
         let index_limit = self.rooms.get_index_limit();
         if now_us < self.balance.next_transfer_us || index_limit == 0 {
             return;
@@ -50,16 +71,40 @@ impl Node {
             if let Some((target_id, room_share)) = self.choose_leader(self.balance.index, admission_share)
                 && self.transfer_room(self.balance.index, target_id)
             {
-                self.balance.next_transfer_us = now_us + (room_share * FULL_TRANSFER_DURATION_US) as u64;
+                let duration_us =
+                    if self.balance.is_slow { SLOW_TRANSFER_DURATION_US } else { FULL_TRANSFER_DURATION_US };
+                self.balance.next_transfer_us = now_us + (room_share * duration_us) as u64;
                 return;
             }
         }
     }
 
+    fn measure_local_node(&mut self) {
+        let Self { balance, cluster, context, .. } = self;
+        let now_us = context.now_us;
+        balance.lateness.add_lateness(now_us, context.health.take_max_lateness_us());
+        let max_lateness_us = balance.lateness.get_max_us();
+        cluster.get_node_report().max_lateness_us = max_lateness_us;
+        balance.is_slow =
+            balance.lateness.is_slower_than(cluster.iter_peer_loads(now_us).map(|load| load.max_lateness_us));
+        if balance.is_slow && !balance.was_recently_slow {
+            tracing::warn!(max_lateness_us, "this node is slower than its peers, and hands over rooms");
+        }
+        balance.was_recently_slow = balance.slowness_hold_down.update(now_us, balance.is_slow);
+        let was_recently_unhealthy =
+            balance.ill_health_hold_down.update(now_us, context.transport.condition.is_unhealthy);
+        balance.utilization = (cluster.get_utilization() / UTILIZATION_UNIT) as u8;
+        context.transport.utilization = if balance.was_recently_slow || was_recently_unhealthy {
+            HOLD_DOWN_UTILIZATION
+        } else {
+            balance.utilization
+        };
+    }
+
     /// Returns whether this node can take back rooms of `cost` that prefer it as their leader.
     pub(super) fn can_lead_returning_rooms(&mut self, cost: u32) -> bool {
         let (utilization, room_share) = (self.context.transport.utilization, self.cluster.get_capacity_share(cost));
-        has_return_capacity(utilization, room_share, self.get_admission_share())
+        has_spare_capacity(utilization, room_share, self.get_admission_share())
     }
 
     fn get_admission_share(&mut self) -> f32 {
@@ -69,7 +114,7 @@ impl Node {
 
     /// Returns the follower that should lead the room at `index`, if any, and the room's share of this node's capacity.
     fn choose_leader(&mut self, index: SlotIndex, admission_share: f32) -> Option<(MemberId, f32)> {
-        let (now_us, utilization) = (self.context.now_us, self.context.transport.utilization);
+        let (now_us, utilization) = (self.context.now_us, self.balance.utilization);
         let room = &self.rooms.get_slot(index)?.room;
         let replica = room.get_replica();
         if !replica.is_leader() || replica.is_changing_membership() || room.get_ended_us().is_some() {
@@ -85,12 +130,17 @@ impl Node {
             let target = iter_targets().filter(|peer| is_eligible(peer)).min_by_key(|peer| peer.utilization);
             target.map(|peer| (peer.member.id, room_share))
         };
+        if self.balance.is_slow {
+            return choose_target(&|peer| {
+                has_spare_capacity(peer.utilization, room_share, 1.0) && !room.is_taking_over(now_us)
+            });
+        }
         if let Some(preference) = &creation.leader_preference {
             let may_return = !preference.matches_member(self.context.get_local()) && !room.is_taking_over(now_us);
             let target = choose_target(&|peer| {
                 may_return
                     && preference.matches_member(&peer.member)
-                    && has_return_capacity(peer.utilization, room_share, admission_share)
+                    && has_spare_capacity(peer.utilization, room_share, admission_share)
                     && !self.cluster.is_unstable(peer.member.id.node_id)
             });
             if target.is_some() || f32::from(utilization) * UTILIZATION_UNIT <= admission_share {
@@ -107,6 +157,6 @@ impl Node {
     }
 }
 
-fn has_return_capacity(utilization: u8, room_share: f32, admission_share: f32) -> bool {
-    f32::from(utilization) * UTILIZATION_UNIT + room_share <= MAX_RETURN_SHARE * admission_share
+fn has_spare_capacity(utilization: u8, room_share: f32, capacity_share: f32) -> bool {
+    f32::from(utilization) * UTILIZATION_UNIT + room_share <= MAX_TARGET_SHARE * capacity_share
 }

@@ -159,7 +159,8 @@ impl Node {
         }
         // If all nodes are slow, that is the norm.
         let has_better_peers = context.detector.get_peers().filter(|peer| peer.is_available()).count() >= 2;
-        self.cluster.get_node_report().is_slow = context.health.is_unhealthy(context.now_us) && has_better_peers;
+        self.cluster.get_node_report().is_slow =
+            context.health.is_unhealthy(context.now_us) && has_better_peers || self.balance.was_recently_slow();
         // A node that hands its rooms away must say so, or two such nodes pass them back and forth.
         let is_unhealthy = context.health.is_unhealthy(context.now_us)
             || context.health.has_bad_links(context.now_us)

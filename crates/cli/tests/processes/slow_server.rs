@@ -1,0 +1,61 @@
+//! Servers that stop for 40 ms in every 290: too little for a suspicion or for ill health.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use framelog_runner::{ClusterOptions, LocalCluster};
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::leader_preferences::build_request;
+use crate::live_match::LiveMatch;
+use crate::support::PROGRAM;
+
+const STOP_DURATION: Duration = Duration::from_millis(40);
+const RUN_DURATION: Duration = Duration::from_millis(250);
+
+/// Stops and continues `server_indices` until `action` returns or panics.
+fn slow_servers_during(cluster: &LocalCluster, server_indices: &[usize], action: impl FnOnce()) {
+    let pids = Vec::from_iter(
+        server_indices.iter().map(|index| Pid::from_raw(cluster.get_pid(*index).unwrap() as i32).unwrap()),
+    );
+    let is_done = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_done.load(Ordering::Relaxed) {
+                for (signal, duration) in [(Signal::STOP, STOP_DURATION), (Signal::CONT, RUN_DURATION)] {
+                    pids.iter().for_each(|pid| kill_process(*pid, signal).unwrap());
+                    std::thread::sleep(duration);
+                }
+            }
+        });
+        let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(action));
+        is_done.store(true, Ordering::Relaxed);
+        result.unwrap();
+    });
+}
+
+#[test]
+#[ignore = "takes 30 s"]
+fn a_room_leaves_a_slow_server_once_and_stays_if_all_are_slow() {
+    let cluster = LocalCluster::start(ClusterOptions::new(PROGRAM, 3)).unwrap();
+    let room = cluster.get_api_client(0).create_room(&build_request(None, Some(2)), None).unwrap();
+    let mut live_match = LiveMatch::join(&room.tokens);
+    let count_transfers = || -> u64 {
+        let metrics: String = (0..3).map(|index| cluster.get_api_client(index).fetch_metrics().unwrap()).collect();
+        let lines = metrics.lines().filter(|line| line.starts_with("framelog_leadership_transfers_total"));
+        lines.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).sum()
+    };
+    slow_servers_during(&cluster, &[0, 1, 2], || live_match.play_for(Duration::from_secs(8)));
+    assert_eq!(count_transfers(), 0);
+
+    slow_servers_during(&cluster, &[2], || {
+        let start = Instant::now();
+        live_match.play_until("the slow server has handed the room over", || count_transfers() > 0);
+        println!("the room moved after {:?}", start.elapsed());
+        live_match.play_for(Duration::from_secs(6));
+    });
+    assert!(std::fs::read_to_string(cluster.get_log_path(2)).unwrap().contains("slower than its peers"));
+    assert_ne!(cluster.find_leader(&room.room_id), Some(2));
+    assert_eq!(count_transfers(), 1);
+    live_match.play_until("the leadership has returned", || cluster.find_leader(&room.room_id) == Some(2));
+}
