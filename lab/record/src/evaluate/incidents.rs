@@ -35,7 +35,10 @@ pub struct Incident {
 pub struct Incidents {
     pub healthy_room_count: u64,
     pub healthy_probe_room_count: u64,
-    /// The longest stall of each healthy room that had one of over 100 ms. A stop of the load generator is no excuse.
+    /// The healthy rooms without a stall in which a player waited over 100 ms, because of a roommate's link.
+    pub delayed_room_count: u64,
+    /// The longest stall of each healthy room that had one: a gap between frames with over 100 ms in which no player's
+    /// link lost or held packets. A stop of the load generator is no excuse.
     pub stalls: Vec<Incident>,
     /// The changes of leader, except those away from a fault's target and those back to it or to the first leader.
     pub failovers: Vec<Incident>,
@@ -45,6 +48,7 @@ impl Incidents {
     pub fn merge(&mut self, other: Self) {
         self.healthy_room_count += other.healthy_room_count;
         self.healthy_probe_room_count += other.healthy_probe_room_count;
+        self.delayed_room_count += other.delayed_room_count;
         self.stalls.extend(other.stalls);
         self.failovers.extend(other.failovers);
     }
@@ -67,7 +71,15 @@ impl ShardRecord {
                     let source = runs.max_by_key(|run| run.last.received_us.min(gap.start_us)).map(|run| run.source);
                     self.describe_incident(timeline, room, gap, source.and_then(|source| timeline.find_server(source)))
                 };
-                incidents.stalls.extend(find_longest_stall(room, counted_time).map(describe_stall));
+                let outages = Vec::from_iter(
+                    room.iter_measured_players().flat_map(|player| &player.stalls.link_outages).copied(),
+                );
+                match find_longest_stall(room, counted_time, &outages) {
+                    Some(gap) => incidents.stalls.push(describe_stall(gap)),
+                    None => {
+                        incidents.delayed_room_count += u64::from(find_longest_stall(room, counted_time, &[]).is_some())
+                    }
+                }
             }
             for (change_index, &(former_leader, learned_us)) in room.leader_changes.iter().enumerate() {
                 if counted_time.contains(learned_us) && !is_change_expected(timeline, room, change_index) {
@@ -107,10 +119,11 @@ impl ShardRecord {
     }
 }
 
-fn find_longest_stall(room: &RoomSummary, counted_time: Interval) -> Option<Interval> {
+fn find_longest_stall(room: &RoomSummary, counted_time: Interval, excused_times: &[Interval]) -> Option<Interval> {
     let stalls = room.iter_measured_players().flat_map(|player| &player.stalls.long);
     let stalls = stalls.filter(|stall| stall.gap.overlaps(counted_time));
-    let (duration_us, gap) = stalls.map(|stall| (stall.get_duration_us([]), stall.gap)).max()?;
+    let (duration_us, gap) =
+        stalls.map(|stall| (stall.get_duration_us(excused_times.iter().copied()), stall.gap)).max()?;
     (duration_us > MIN_KEPT_STALL_US).then_some(gap)
 }
 

@@ -134,6 +134,9 @@ impl StallTracker {
         let link_outages = self.link_outages.iter().copied().chain(open_losses);
         let link_outages = link_outages.filter(|outage| outage.overlaps(gap)).collect();
         let stall = Stall { gap, link_outages, acknowledged_us: self.acknowledged_us };
+        if gap.get_duration_us() >= MIN_KEPT_STALL_US {
+            self.stalls.link_outages.extend(&stall.link_outages);
+        }
         match stall.get_duration_us([]) {
             MIN_KEPT_STALL_US.. => self.stalls.long.push(stall),
             duration_us => self.stalls.longest_short_us = self.stalls.longest_short_us.max(duration_us),

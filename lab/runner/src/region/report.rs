@@ -75,6 +75,7 @@ impl MergedMachines {
             self.measurements.insert(machine_index, measurements).is_none(),
             "machine {machine_index} is given twice"
         );
+        self.totals.add("delayed_rooms", incidents.delayed_room_count);
         self.totals.add("healthy_rooms", incidents.healthy_room_count);
         self.totals.add("healthy_probe_rooms", incidents.healthy_probe_room_count);
         self.stalls.extend(incidents.stalls.into_iter().map(|stall| (machine_index, stall)));
@@ -211,6 +212,11 @@ impl RegionReport {
                 writeln!(formatter, "    the other {stalled_count}: {attribution}")?;
             }
         }
+        writeln!(
+            formatter,
+            "  healthy rooms that only waited over 100 ms for a player's link: {}",
+            totals.get("delayed_rooms")
+        )?;
         if let Some(stall_ms) = region.healthy_stall_max_ms {
             writeln!(formatter, "  longest gap of a healthy room: {stall_ms} ms")?;
         }

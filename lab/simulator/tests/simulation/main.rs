@@ -5,6 +5,7 @@ mod determinism;
 mod failover;
 mod gray_failures;
 mod history;
+mod leader_preferences;
 mod loss_recovery;
 mod operations;
 mod outages;
