@@ -10,6 +10,8 @@ const ERROR_CODES = [
   "systemError",
   "syncTestFailed",
   "internalError",
+  "queueFull",
+  "notPlaying",
 ] as const;
 
 /** Strings are passed as NUL-terminated UTF-8, and byte arrays as a pointer to a copy. */

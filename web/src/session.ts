@@ -7,7 +7,9 @@ import {
 } from "./abi.js";
 import type {
   AdvanceReport,
+  Command,
   SeatInput,
+  SeatStats,
   SessionEvent,
   SessionInfo,
   SessionRequest,
@@ -42,6 +44,11 @@ const EVENT_KINDS = [
   "ended",
   "desync",
   "failed",
+  "seatJoined",
+  "seatReady",
+  "seatDropped",
+  "seatReturned",
+  "seatLeft",
 ] as const;
 const FAILURES = [
   "seatExpired",
@@ -52,8 +59,12 @@ const FAILURES = [
   "timedOut",
   "versionMismatch",
   "downlinkTooSlow",
+  "kicked",
+  "replaced",
+  "unsupportedFeature",
 ] as const;
 const MAX_SEAT_COUNT = 16;
+const BACKEND_SEAT = 255;
 
 /**
  * A live session, a replay or a synctest. On each rendered frame, call `addLocalInput` and `advance`, perform every
@@ -148,6 +159,65 @@ export class Session {
     )[0];
   }
 
+  /** Tells the room that the game can play. A room with the `ready_signal` feature waits for this until its join timeout. */
+  setReady(): void {
+    this.#abi.callFunction("framelog_session_set_ready", this.#getHandle());
+  }
+
+  /**
+   * Queues a command of at most 512 bytes for a local seat. Unless the session or the match ends first, one confirmed
+   * frame carries it, after this session's earlier commands.
+   */
+  sendCommand(seat: number, payload: Uint8Array): void {
+    this.#abi.callFunction(
+      "framelog_session_send_command",
+      this.#getHandle(),
+      checkUint32("seat", seat),
+      payload,
+      payload.length,
+    );
+  }
+
+  /** Reports that the confirmed `frame` decided the match. The match ends once more than half of the players have. */
+  submitOutcome(frame: number, outcome: string): void {
+    if (outcome.includes("\0")) {
+      throw new FramelogError(
+        "invalidArgument",
+        "outcome must not contain U+0000",
+      );
+    }
+    this.#abi.callFunction(
+      "framelog_session_submit_outcome",
+      this.#getHandle(),
+      checkUint32("frame", frame),
+      outcome,
+    );
+  }
+
+  /** Returns the room's metadata once it has arrived, which is before the first frame. */
+  getMetadata(): string | undefined {
+    const words = this.#abi.pollOutput(
+      "framelog_session_get_metadata",
+      this.#getHandle(),
+    );
+    return (
+      words &&
+      new TextDecoder("utf-8", { ignoreBOM: true }).decode(
+        this.#abi.copyBytes(words[0], words[1]),
+      )
+    );
+  }
+
+  /** Returns the latest report of the player who holds `seat`, in a room with the `seat_stats` feature. */
+  getSeatStats(seat: number): SeatStats | undefined {
+    const words = this.#abi.pollOutput(
+      "framelog_session_get_seat_stats",
+      this.#getHandle(),
+      checkUint32("seat", seat),
+    );
+    return words && { rttMs: words[0], lossPercent: words[1] };
+  }
+
   /** Runs the ticks that are due and sends their inputs. It may be called at any rate. */
   advance(): AdvanceReport {
     this.#updateTime();
@@ -181,9 +251,20 @@ export class Session {
       const [kindValue, frame, slot] = words;
       const kind = decodeEnumerator(REQUEST_KINDS, kindValue);
       if (kind === "advanceFrame") {
-        yield { kind, frame, inputs: this.#decodeInputs(words) };
+        yield {
+          kind,
+          frame,
+          inputs: this.#decodeInputs(words),
+          commands: this.#readCommands(),
+        };
       } else if (kind === "confirmFrame") {
-        yield { kind, frame, slot, inputs: this.#decodeInputs(words) };
+        yield {
+          kind,
+          frame,
+          slot,
+          inputs: this.#decodeInputs(words),
+          commands: this.#readCommands(),
+        };
       } else {
         yield { kind, frame, slot };
       }
@@ -222,8 +303,15 @@ export class Session {
           failure: decodeEnumerator(FAILURES, failure - 1),
           message: this.#abi.readText(textPointer),
         };
-      } else {
+      } else if (
+        kind === "joined" ||
+        kind === "started" ||
+        kind === "interrupted" ||
+        kind === "resumed"
+      ) {
         yield { kind };
+      } else {
+        yield { kind, seat: 31 - Math.clz32(seats) };
       }
     }
   }
@@ -318,6 +406,25 @@ export class Session {
         this.#abi.copyBytes(pointer, byteCount),
       );
     }
+  }
+
+  #readCommands(): Command[] {
+    const commands: Command[] = [];
+    let words;
+    while (
+      (words = this.#abi.pollOutput(
+        "framelog_session_get_command",
+        this.#getHandle(),
+        commands.length,
+      ))
+    ) {
+      const [seat, pointer, byteCount] = words;
+      commands.push({
+        seat: seat === BACKEND_SEAT ? "backend" : seat,
+        payload: this.#abi.copyBytes(pointer, byteCount),
+      });
+    }
+    return commands;
   }
 
   #decodeInputs([

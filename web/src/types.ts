@@ -68,6 +68,18 @@ export interface AdvanceReport {
 /** A seat's bytes, or why it has none: they came too late, the player is not connected, or has left for good. */
 export type SeatInput = Uint8Array | "late" | "absent" | "left";
 
+/** A message from a player or the backend, which every client gets once, with the same frame and in the same order. */
+export interface Command {
+  seat: number | "backend";
+  payload: Uint8Array;
+}
+
+/** A player's measurements of its own connection. */
+export interface SeatStats {
+  rttMs: number;
+  lossPercent: number;
+}
+
 /** A step that the game must perform. */
 export type SessionRequest =
   /** Copy the current state into `slot`. */
@@ -75,9 +87,20 @@ export type SessionRequest =
   /** Replace the current state with the one in `slot`. */
   | { kind: "loadState"; frame: number; slot: number }
   /** Apply `inputs`, which may be predictions, to the current state. */
-  | { kind: "advanceFrame"; frame: number; inputs: SeatInput[] }
+  | {
+      kind: "advanceFrame";
+      frame: number;
+      inputs: SeatInput[];
+      commands: Command[];
+    }
   /** `inputs` are final for `frame`, and so is the resulting state in `slot`. Happens once per frame, in order. */
-  | { kind: "confirmFrame"; frame: number; inputs: SeatInput[]; slot: number }
+  | {
+      kind: "confirmFrame";
+      frame: number;
+      inputs: SeatInput[];
+      commands: Command[];
+      slot: number;
+    }
   /** Hash the state in `slot` and pass the hash to `reportChecksum`. */
   | { kind: "reportChecksum"; frame: number; slot: number };
 
@@ -89,12 +112,24 @@ export type Failure =
   | "tooManySessions"
   | "timedOut"
   | "versionMismatch"
-  | "downlinkTooSlow";
+  | "downlinkTooSlow"
+  | "kicked"
+  | "replaced"
+  | "unsupportedFeature";
 
 /** An advisory notification. */
 export type SessionEvent =
   | { kind: "joined" | "started" | "interrupted" | "resumed" }
   | { kind: "leaderChanged"; address: string }
+  | {
+      kind:
+        | "seatJoined"
+        | "seatReady"
+        | "seatDropped"
+        | "seatReturned"
+        | "seatLeft";
+      seat: number;
+    }
   | { kind: "ended"; frameCount: number }
   | { kind: "desync"; frame: number; minoritySeats: number[] }
   | { kind: "failed"; failure: Failure; message: string };

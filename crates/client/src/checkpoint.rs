@@ -2,7 +2,7 @@
 
 use framelog_protocol::{DecodeError, History, Reader, RoomId, Writer, extend_chain_hash};
 
-const CHECKPOINT_VERSION: u8 = 1;
+const CHECKPOINT_VERSION: u8 = 2;
 
 /// A position in the confirmed history. With the game's state at that frame, a relaunched app continues from it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -31,7 +31,7 @@ impl Checkpoint {
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
         let (content, checksum) = bytes.split_last_chunk().ok_or(DecodeError::Truncated)?;
         let reader = &mut Reader::new(content);
-        reader.read_version("checkpoint", CHECKPOINT_VERSION)?;
+        reader.read_stored_version("checkpoint", CHECKPOINT_VERSION)?;
         if extend_chain_hash(0, content) != u64::from_le_bytes(*checksum) {
             return Err(DecodeError::Invalid("checkpoint checksum: the data is corrupt or truncated"));
         }

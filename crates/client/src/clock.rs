@@ -110,7 +110,6 @@ pub(crate) struct TickClock {
     uplink_jitter_us: PercentileEstimate,
     downlink_jitter_us: PercentileEstimate,
     missed_run_margin_us: MissedRunMargin,
-    smoothed_rtt_us: Option<i64>,
     render_pace: RenderPace,
     pacer: TickPacer,
     /// The render lead in whole ticks, with hysteresis.
@@ -131,7 +130,6 @@ impl TickClock {
             uplink_jitter_us: PercentileEstimate::default(),
             downlink_jitter_us: PercentileEstimate::default(),
             missed_run_margin_us: MissedRunMargin::default(),
-            smoothed_rtt_us: None,
             render_pace: RenderPace::default(),
             pacer: TickPacer::default(),
             lead_frames: 0,
@@ -156,10 +154,6 @@ impl TickClock {
 
     pub fn set_latency_limit(&mut self, latency_limit_frames: u32) {
         self.latency_limit_us = self.settings.get_frame_time_us(latency_limit_frames) as i64;
-    }
-
-    pub fn get_rtt_us(&self) -> Option<u64> {
-        self.smoothed_rtt_us.map(|rtt_us| rtt_us as u64)
     }
 
     /// Returns how much earlier than the fastest datagram needs an input is sent.
@@ -206,7 +200,6 @@ impl TickClock {
         let rtt_us = (now_us - sent_us - timing.hold_time_us as i64).max(0);
         let origin_us = sent_us - timing.arrival_room_time_us.clamp(-(1 << 50), 1 << 50);
         let receipt_us = -(origin_us + rtt_us);
-        self.smoothed_rtt_us = Some(self.smoothed_rtt_us.map_or(rtt_us, |old_us| old_us + (rtt_us - old_us) / 16));
         let margin_us = self.get_margin_us();
         let max_interval_us = self.get_cadence().get_downstream_interval_us() as i64;
 

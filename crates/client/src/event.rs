@@ -4,6 +4,8 @@ use std::net::SocketAddr;
 
 use framelog_protocol::{Refusal, SeatSet, WIRE_VERSION};
 
+use crate::SeatChange;
+
 /// The phase of a session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SessionState {
@@ -41,6 +43,8 @@ pub enum Event {
     Ended { frame_count: u32 },
     /// The players' checksums first differ at `frame`. The event is repeated when further seats join `minority_seats`.
     Desync { frame: u32, minority_seats: SeatSet },
+    /// A seat, local or not, has changed. Changes between two polls, or during a catch-up, are merged.
+    SeatChanged { seat: usize, change: SeatChange },
     /// The session is over.
     Failed(SessionError),
 }

@@ -1,8 +1,8 @@
 //! The inputs of all seats for one frame.
 
-use framelog_protocol::{History, SeatSet, SlotKind, SlotKinds};
+use framelog_protocol::{History, SeatSet, SlotKind, SlotKinds, split_entries};
 
-use crate::{MissedReason, SeatInput};
+use crate::{Command, MissedReason, SeatInput};
 
 /// The seats without an input in one frame, by reason. The sets are disjoint.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -41,12 +41,24 @@ pub struct FrameInputs<'a> {
     bytes: &'a [u8],
     input_bytes: usize,
     missed: MissedSeats,
+    /// The length-prefixed entries of the frame's commands.
+    pub(crate) command_stream: &'a [u8],
 }
 
 impl<'a> FrameInputs<'a> {
     /// `bytes` holds `input_bytes` for each seat in order. The bytes of missed seats are ignored.
     pub fn new(bytes: &'a [u8], input_bytes: usize, missed: MissedSeats) -> Self {
-        Self { bytes, input_bytes, missed }
+        Self { bytes, input_bytes, missed, command_stream: &[] }
+    }
+
+    #[inline]
+    pub(crate) fn with_command_stream(self, command_stream: &'a [u8]) -> Self {
+        Self { command_stream, ..self }
+    }
+
+    /// Iterates over the frame's commands in their confirmed order. A predicted frame has none.
+    pub fn iter_commands(&self) -> impl Iterator<Item = Command<'a>> + use<'a> {
+        split_entries(self.command_stream).flatten().filter_map(Command::from_entry)
     }
 
     /// Returns the newest frame of `history`.
@@ -94,6 +106,8 @@ impl<'a> FrameInputs<'a> {
 
 impl PartialEq for FrameInputs<'_> {
     fn eq(&self, other: &Self) -> bool {
-        self.missed == other.missed && (self.bytes == other.bytes || self.iter().eq(other.iter()))
+        self.missed == other.missed
+            && self.command_stream.iter().eq(other.command_stream)
+            && (self.bytes == other.bytes || self.iter().eq(other.iter()))
     }
 }

@@ -7,6 +7,7 @@
 mod checkpoint;
 mod checksums;
 mod clock;
+mod commands;
 mod config;
 mod connections;
 mod downlink_monitor;
@@ -18,36 +19,43 @@ mod input_delay;
 mod input_repeats;
 mod inputs;
 mod link;
+mod link_quality;
 mod local_inputs;
 mod log;
 mod observer;
+mod outbox;
 mod pacing;
 mod presses;
 mod replay;
 mod request;
 mod rollback;
+mod seat_events;
 mod session;
 mod sync_test;
 #[cfg(feature = "udp")]
 mod udp;
 
 pub use checkpoint::Checkpoint;
+pub use commands::Command;
 pub use config::{ConfigError, SessionConfig};
 pub use event::{Event, SessionError, SessionState};
 #[cfg(feature = "tampering")]
 pub use framelog_protocol::Upstream;
 pub use framelog_protocol::{
-    DatagramQueue, DecodeError, EndReason, History, MAX_DATAGRAM_BYTES, MissReason as MissedReason, Phase, Refusal,
-    RoomId, RoomSettings, SeatSet, SettingsError, Slot as SeatInput,
+    DatagramQueue, DecodeError, EndReason, Feature, FeatureSet, History, MAX_COMMAND_BYTES, MAX_DATAGRAM_BYTES,
+    MAX_OUTCOME_BYTES, MissReason as MissedReason, Phase, Refusal, RoomId, RoomSettings, SeatSet, SeatStats,
+    SettingsError, Slot as SeatInput,
 };
 #[cfg(feature = "udp")]
 pub use getrandom::Error as RandomError;
 pub use inputs::{FrameInputs, MissedSeats};
 pub use local_inputs::InputError;
 pub use observer::Observer;
+pub use outbox::MAX_PENDING_COMMAND_COUNT;
 pub use replay::ReplaySession;
 pub use request::{AdvanceReport, Request, RequestSource};
-pub use session::{JoinError, NetworkStats, Session};
+pub use seat_events::SeatChange;
+pub use session::{ActionError, JoinError, NetworkStats, Session};
 pub use sync_test::{SyncTestError, SyncTestSession};
 #[cfg(feature = "udp")]
 pub use udp::{ConnectError, UdpSession};

@@ -11,7 +11,7 @@ use framelog_protocol::{
 };
 
 use crate::held_spans::HeldSpans;
-use crate::{FrameInputs, Observer};
+use crate::{Command, FrameInputs, Observer};
 
 /// The capacity that the stream keeps once a backlog is consumed.
 const RETAINED_STREAM_BYTES: usize = 2048;
@@ -23,12 +23,14 @@ pub(crate) struct FrameQueue {
     history: Option<History>,
     stream: Vec<u8>,
     offset: usize,
+    /// The command entries of the frame that was consumed last.
+    command_stream: Vec<u8>,
 }
 
 impl FrameQueue {
     /// `stream` must hold the valid entries that follow `history`.
     pub fn new(history: Option<History>, stream: Vec<u8>) -> Self {
-        Self { history, stream, offset: 0 }
+        Self { history, stream, offset: 0, command_stream: Vec::new() }
     }
 
     pub fn get_history(&self) -> Option<&History> {
@@ -44,10 +46,18 @@ impl FrameQueue {
     #[inline]
     pub fn pop_frame(&mut self) -> Option<FrameInputs<'_>> {
         let mut is_frame = false;
+        self.command_stream.clear();
         while !is_frame && self.offset < self.stream.len() {
             let mut reader = Reader::new(&self.stream[self.offset..]);
-            let result = reader.read_prefixed().and_then(|payload| apply_entry(&mut self.history, payload));
-            is_frame = result.expect("entries are validated before they are queued");
+            let payload = reader.read_prefixed().expect("only whole entries are queued");
+            if Command::from_entry(payload).is_some() {
+                // A command stays queued until its frame arrives, so that no checkpoint falls between the two.
+                if !split_entries(reader.get_remaining()).flatten().any(Entry::is_frame) {
+                    break;
+                }
+                self.command_stream.write_prefixed(payload);
+            }
+            is_frame = apply_entry(&mut self.history, payload).expect("entries are validated before they are queued");
             self.offset = self.stream.len() - reader.get_remaining().len();
         }
         // Compacting at the midpoint moves each byte at most once on average.
@@ -56,7 +66,8 @@ impl FrameQueue {
             self.stream.shrink_to(RETAINED_STREAM_BYTES.max(2 * self.stream.len()));
             self.offset = 0;
         }
-        self.history.as_ref().filter(|_| is_frame).map(FrameInputs::from_history)
+        let history = self.history.as_ref().filter(|_| is_frame)?;
+        Some(FrameInputs::from_history(history).with_command_stream(&self.command_stream))
     }
 }
 

@@ -17,6 +17,7 @@ pub struct ReplaySession {
     room_id: RoomId,
     settings: RoomSettings,
     frame_count: u32,
+    metadata: Box<str>,
     frames: FrameQueue,
     rollback: Rollback,
 }
@@ -30,6 +31,7 @@ impl ReplaySession {
             room_id: replay.room_id,
             settings,
             frame_count: replay.history.get_frame_count(),
+            metadata: replay.history.get_creation().metadata.clone(),
             frames: FrameQueue::new(None, replay.stream.to_vec()),
             rollback: Rollback::new(&settings, 0, 0, false),
         })
@@ -41,6 +43,11 @@ impl ReplaySession {
 
     pub fn get_settings(&self) -> &RoomSettings {
         &self.settings
+    }
+
+    /// Returns the `metadata` of the room's creation.
+    pub fn get_metadata(&self) -> &str {
+        &self.metadata
     }
 
     /// Returns the number of frames in the match.

@@ -67,8 +67,9 @@ struct QueuedRequest {
     kind: RequestKind,
     frame: u32,
     missed: MissedSeats,
-    /// Where the request's inputs end in `RequestQueue::bytes`.
+    /// Where the request's inputs end in `RequestQueue::bytes`, and where the commands that follow them do.
     bytes_end: u32,
+    commands_end: u32,
 }
 
 /// Requests and copies of their inputs, in buffers that are reused.
@@ -110,24 +111,32 @@ impl RequestQueue {
 
     #[inline]
     pub fn push(&mut self, kind: RequestKind, frame: u32) {
-        self.requests.push(QueuedRequest { kind, frame, missed: MissedSeats::default(), bytes_end: 0 });
+        self.requests.push(QueuedRequest {
+            kind,
+            frame,
+            missed: MissedSeats::default(),
+            bytes_end: 0,
+            commands_end: 0,
+        });
     }
 
     #[inline]
     pub fn push_with_inputs(&mut self, kind: RequestKind, frame: u32, inputs: FrameInputs<'_>) {
         self.bytes.extend_from_slice(inputs.get_bytes());
         let (missed, bytes_end) = (inputs.get_missed_seats(), self.bytes.len() as u32);
-        self.requests.push(QueuedRequest { kind, frame, missed, bytes_end });
+        self.bytes.extend_from_slice(inputs.command_stream);
+        self.requests.push(QueuedRequest { kind, frame, missed, bytes_end, commands_end: self.bytes.len() as u32 });
     }
 
     #[inline]
     pub fn poll(&mut self) -> Option<Request<'_>> {
-        let QueuedRequest { kind, frame, missed, bytes_end } = *self.requests.get(self.next_index)?;
+        let QueuedRequest { kind, frame, missed, bytes_end, commands_end } = *self.requests.get(self.next_index)?;
         self.next_index += 1;
         let get_slot = |state_frame: u32| (state_frame % self.slot_count) as usize;
         let get_inputs = || {
             let bytes_end = bytes_end as usize;
             FrameInputs::new(&self.bytes[bytes_end - self.frame_bytes..bytes_end], self.input_bytes, missed)
+                .with_command_stream(&self.bytes[bytes_end..commands_end as usize])
         };
         Some(match kind {
             RequestKind::Save => Request::SaveState { frame, slot: get_slot(frame) },

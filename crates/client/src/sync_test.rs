@@ -49,7 +49,7 @@ impl SyncTestSession {
         RoomSettings::new(seat_count, 1, input_bytes).validate()?;
         if !(1..=MAX_CHECK_DISTANCE_FRAMES).contains(&check_distance_frames) {
             let (value, maximum) = (check_distance_frames.into(), MAX_CHECK_DISTANCE_FRAMES.into());
-            return Err(SettingsError { field: "check_distance_frames", value, maximum });
+            return Err(SettingsError { field: "check_distance_frames", value, minimum: 1, maximum });
         }
         let slot_count = check_distance_frames + 1;
         Ok(Self {

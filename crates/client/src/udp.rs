@@ -1,5 +1,7 @@
 //! A session with its own UDP sockets, clock and random seed. It starts no thread.
 
+mod timestamps;
+
 use std::io::{self, ErrorKind};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::ops::{Deref, DerefMut};
@@ -104,8 +106,11 @@ impl UdpSession {
         let mut buffer = [0; MAX_DATAGRAM_BYTES];
         for socket in self.sockets.iter().flatten() {
             for _ in 0..MAX_RECEIVE_COUNT {
-                match socket.recv_from(&mut buffer) {
-                    Ok((byte_count, source)) => self.session.handle_datagram(now_us, source, &mut buffer[..byte_count]),
+                match timestamps::receive_datagram(socket, &mut buffer) {
+                    Ok((byte_count, source, queue_delay)) => {
+                        let queue_delay_us = queue_delay.as_micros() as u64;
+                        self.session.handle_queued_datagram(now_us, queue_delay_us, source, &mut buffer[..byte_count]);
+                    }
                     Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                     // Some systems report an ICMP error for an earlier datagram here.
                     Err(_) => {}
@@ -140,6 +145,7 @@ fn send_datagram(socket: &mut Option<UdpSocket>, destination: SocketAddr, datagr
             let ip = if destination.is_ipv6() { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
             let new_socket = UdpSocket::bind(SocketAddr::new(ip, 0))?;
             new_socket.set_nonblocking(true)?;
+            timestamps::enable_timestamps(&new_socket)?;
             socket.insert(new_socket)
         }
     };

@@ -1,9 +1,11 @@
 //! The requests that any node answers on behalf of the whole cluster, and their responses.
 
-use framelog_protocol::{EndReason, LeaderPreference, Member, MemberId, Phase, RoomId, RoomSettings, SeatSet};
+use framelog_protocol::{
+    ControlError, EndReason, LeaderPreference, Member, MemberId, Phase, RoomId, RoomSettings, SeatSet,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::NodeLoad;
+use crate::{NodeLoad, OutcomeTally};
 
 use crate::LocalRoom;
 use crate::verdict::StoredChecksums;
@@ -22,6 +24,7 @@ pub enum ApiRequest {
         idempotency_key: Option<String>,
         /// A repeated request may name another one, which has no effect.
         leader_preference: Option<LeaderPreference>,
+        metadata: String,
     },
     /// Answered with [`ApiResponse::Room`].
     InspectRoom { room_id: RoomId },
@@ -29,6 +32,12 @@ pub enum ApiRequest {
     EndRoom { room_id: RoomId },
     /// Answered with [`ApiResponse::SpectatorToken`].
     CreateSpectatorToken { room_id: RoomId, delay_ms: u32 },
+    /// Answered with [`ApiResponse::CommandConfirmed`]. Requests with one `idempotency_key` are one command.
+    SendCommand { room_id: RoomId, payload: Vec<u8>, idempotency_key: Option<String> },
+    /// Answered with [`ApiResponse::Room`] once `generation` of the seat, by default its current one, is closed.
+    KickSeat { room_id: RoomId, seat: usize, generation: Option<u8> },
+    /// Answered with [`ApiResponse::SeatToken`]. A backfill gives a closed seat to a new player.
+    CreateSeatToken { room_id: RoomId, seat: usize, is_backfill: bool },
     /// Answered with [`ApiResponse::ReplayChunk`]: the bytes of the replay file from `offset`.
     ReadReplay { room_id: RoomId, offset: u64 },
     /// Answered with [`ApiResponse::Status`].
@@ -40,6 +49,13 @@ pub enum ApiResponse {
     Created(CreatedRoom),
     Room(Box<RoomInfo>),
     SpectatorToken(String),
+    SeatToken {
+        token: String,
+        generation: u8,
+    },
+    CommandConfirmed {
+        frame: u32,
+    },
     /// `bytes` is empty only if the requested offset is at or past `total_bytes`.
     ReplayChunk {
         bytes: Vec<u8>,
@@ -63,6 +79,9 @@ pub enum ApiError {
     /// HTTP 409.
     #[error("the room has not ended, so it has no replay yet")]
     RoomNotEnded,
+    /// HTTP 409 or 429.
+    #[error(transparent)]
+    Control(#[from] ControlError),
     /// HTTP 503 with `Retry-After`.
     #[error("{reason}")]
     Unavailable { reason: UnavailableReason, retry_after_s: u32 },
@@ -122,6 +141,11 @@ pub struct RoomInfo {
     /// The voters; at most six. Empty once the room is archived.
     pub replicas: Vec<Member>,
     pub desync: Option<DesyncInfo>,
+    /// The number of backfills, indexed by seat.
+    pub generations: Vec<u8>,
+    /// The seats of each token. Results of version 1 and 2 have none.
+    pub seat_groups: Vec<SeatSet>,
+    pub outcomes: Option<OutcomeTally>,
 }
 
 /// What a node tells a client that asks for a room of which it has no replica.
@@ -158,6 +182,7 @@ impl RoomInfo {
             LoggedStatus::Claimed => SeatStatus::Claimed,
             LoggedStatus::Left => SeatStatus::Left,
             LoggedStatus::Expired => SeatStatus::Expired,
+            LoggedStatus::Kicked => SeatStatus::Kicked,
         });
         Self {
             room_id,
@@ -168,6 +193,9 @@ impl RoomInfo {
             leader: room.leader,
             replicas: room.replicas,
             desync,
+            generations: history.get_seats().iter().map(|seat| seat.generation).collect(),
+            seat_groups: history.get_creation().seat_groups.to_vec(),
+            outcomes: OutcomeTally::from_history(history),
         }
     }
 
@@ -192,6 +220,7 @@ pub enum SeatStatus {
     Claimed,
     Left,
     Expired,
+    Kicked,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

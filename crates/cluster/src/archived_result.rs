@@ -1,14 +1,14 @@
 //! What the archive stores of an ended room besides its replay: its result, and the request that created it.
 
 use framelog_archive::Archive;
-use framelog_protocol::{Creation, MAX_WAIT_MS, Member, RoomId};
+use framelog_protocol::{Creation, MAX_WAIT_MS, Member, RoomId, RoomSettings};
 use serde::{Deserialize, Serialize};
 
 use crate::directory::{KeyBinding, KeyEvidence};
 use crate::{LocalRoom, RoomInfo};
 
 /// The first byte of a stored result. [`RoomInfo`] and [`Origin`] follow in postcard's encoding.
-const RESULT_VERSION: u8 = 2;
+const RESULT_VERSION: u8 = 3;
 /// How long after a room's end its idempotency key must return it.
 const KEY_RETENTION_US: u64 = 300_000_000;
 
@@ -27,12 +27,30 @@ pub(crate) fn encode_result(room_id: RoomId, room: LocalRoom) -> Vec<u8> {
 pub(crate) fn decode_result(bytes: &[u8]) -> Option<RoomInfo> {
     match bytes.split_first()? {
         (&RESULT_VERSION, fields) => postcard::from_bytes(fields).ok(),
-        (1, fields) => {
-            // Version 1 lacks `max_wait_ms`, which follows the room id and five other settings.
-            let (first_fields, other_fields) = postcard::take_from_bytes::<(RoomId, [u32; 5])>(fields).ok()?;
-            let mut fields = postcard::to_stdvec(&(first_fields, MAX_WAIT_MS)).ok()?;
-            fields.extend_from_slice(other_fields);
-            postcard::from_bytes(&fields).ok()
+        (&version @ (1 | 2), fields) => {
+            let ((room_id, seat_count, tick_hz, input_bytes, join_timeout_ms, frame_limit), fields) =
+                postcard::take_from_bytes(fields).ok()?;
+            let (max_wait_ms, fields) =
+                if version == 1 { (MAX_WAIT_MS, fields) } else { postcard::take_from_bytes(fields).ok()? };
+            let settings = RoomSettings::new(seat_count, tick_hz, input_bytes)
+                .with_join_timeout_ms(join_timeout_ms)
+                .with_frame_limit(frame_limit)
+                .with_max_wait_ms(max_wait_ms);
+            let (state, seats, frame_count, leader, replicas, desync) = postcard::from_bytes(fields).ok()?;
+            let (generations, seat_groups) = (vec![0; Vec::len(&seats)], Vec::new());
+            Some(RoomInfo {
+                room_id,
+                settings,
+                state,
+                seats,
+                frame_count,
+                leader,
+                replicas,
+                desync,
+                generations,
+                seat_groups,
+                outcomes: None,
+            })
         }
         _ => None,
     }

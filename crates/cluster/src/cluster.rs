@@ -13,7 +13,7 @@ use rand::RngExt;
 use crate::cluster_identity::Handshake;
 use crate::member_file::{Annotations, decode_member_file};
 use crate::message::{Context, Message, Outbox};
-use crate::operation::{CreationRequest, QueryKind, RoomQuery, StatusQuery, validate_creation};
+use crate::operation::{ControlRequest, CreationRequest, QueryKind, RoomQuery, StatusQuery, validate_creation};
 use crate::state::{MAX_OPERATION_COUNT, State};
 use crate::{
     ApiError, ApiRequest, ApiResponse, ClusterConfig, ClusterStatus, Host, MAX_SPECTATOR_DELAY_MS, NodeLoad, NodeState,
@@ -366,8 +366,9 @@ impl State {
         }
         let bootstrap_address = self.config.bootstrap_address;
         let (room_id, kind) = match request {
-            ApiRequest::CreateRoom { settings, seat_groups, idempotency_key, leader_preference } => {
-                let creation = validate_creation(settings, seat_groups, idempotency_key.as_deref(), self.rng.random())?;
+            ApiRequest::CreateRoom { settings, seat_groups, idempotency_key, leader_preference, metadata } => {
+                let creation =
+                    validate_creation(settings, seat_groups, metadata, idempotency_key.as_deref(), self.rng.random())?;
                 self.start_operation(
                     context,
                     CreationRequest { request_id, creation, leader_preference, bootstrap_address },
@@ -383,6 +384,16 @@ impl State {
             }
             ApiRequest::InspectRoom { room_id } => (room_id, QueryKind::Inspect),
             ApiRequest::EndRoom { room_id } => (room_id, QueryKind::End),
+            ApiRequest::SendCommand { room_id, payload, idempotency_key } => {
+                let request = ControlRequest::from_command(payload, idempotency_key.as_deref(), self.rng.random())?;
+                (room_id, QueryKind::Control(request))
+            }
+            ApiRequest::KickSeat { room_id, seat, generation } => {
+                (room_id, QueryKind::Control(ControlRequest::Kick { seat, generation }))
+            }
+            ApiRequest::CreateSeatToken { room_id, seat, is_backfill } => {
+                (room_id, QueryKind::Control(ControlRequest::SeatToken { seat, is_backfill, bootstrap_address }))
+            }
             ApiRequest::ReadReplay { room_id, offset } => (room_id, QueryKind::Replay { offset }),
             ApiRequest::CreateSpectatorToken { delay_ms, .. } if delay_ms > MAX_SPECTATOR_DELAY_MS => {
                 let message = format!("delay_ms must be at most {MAX_SPECTATOR_DELAY_MS}, but is {delay_ms}");

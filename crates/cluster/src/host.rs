@@ -3,7 +3,9 @@
 use std::net::SocketAddr;
 
 use framelog_file_queue::{ChunkStream, FileQueue};
-use framelog_protocol::{BootId, Creation, Grant, History, Member, MemberId, RoomId, RoomSettings};
+use framelog_protocol::{
+    BootId, Control, ControlError, Creation, Grant, History, Member, MemberId, RoomId, RoomSettings,
+};
 
 /// The largest message that [`Host::send_message`] is given.
 pub const MAX_MESSAGE_BYTES: usize = 1100;
@@ -23,7 +25,7 @@ pub struct LocalRoom<'a> {
 impl LocalRoom<'_> {
     /// Returns whether a seat has been claimed, which shows that the room's tokens were handed out.
     pub(crate) fn has_players(&self) -> bool {
-        self.history.get_seats().iter().any(|seat| seat.claim_count > 0)
+        self.history.get_seats().iter().any(|seat| seat.claim_count > 0 || seat.generation > 0)
     }
 }
 
@@ -52,6 +54,9 @@ pub trait Host {
 
     /// Proposes the end of a room that the local node leads. It may be called repeatedly.
     fn end_room(&mut self, room_id: RoomId);
+
+    /// Advances `control` if the local node leads the room, and returns its frame once no recovery can undo it.
+    fn control_room(&mut self, room_id: RoomId, control: &Control) -> Result<Option<u32>, ControlError>;
 
     /// Returns the entries of an ended room from 0 to its end, or `None` if the local replica lacks any of them.
     fn open_entry_stream(&self, room_id: RoomId) -> Option<ChunkStream>;

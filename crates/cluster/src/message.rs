@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use arrayvec::ArrayVec;
-use framelog_protocol::{BootId, Creation, LeaderPreference, Member, NodeId, RoomId};
+use framelog_protocol::{BootId, Control, ControlError, Creation, LeaderPreference, Member, NodeId, RoomId};
 use serde::{Deserialize, Serialize};
 
 use crate::completeness::CompletenessMessage;
@@ -105,6 +105,8 @@ pub(crate) enum Request {
         offset: u64,
     },
     GetLoad,
+    /// To the room's leader.
+    ControlRoom(RoomId, Control),
 }
 
 impl Request {
@@ -174,6 +176,8 @@ pub(crate) enum Reply {
     /// The room's archive file cannot be read, or its replica does not know yet what is committed.
     Unreadable,
     Load(NodeLoad),
+    /// The result of [`Host::control_room`]. A frame comes with the state that shows the change.
+    Controlled(Result<Option<(u32, Box<RoomInfo>)>, ControlError>),
 }
 
 /// The sending state that outlives a [`Context`].

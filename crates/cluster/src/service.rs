@@ -109,6 +109,11 @@ impl State {
                     Err(promised) => Reply::Preempted(promised),
                 }
             }
+            Request::ControlRoom(room_id, control) => {
+                let result = context.host.control_room(room_id, &control);
+                let describe_room = || Some(Box::new(RoomInfo::new(room_id, context.host.get_room(room_id)?)));
+                Reply::Controlled(result.map(|frame| Some((frame?, describe_room()?))))
+            }
             Request::GetLoad => Reply::Load(self.get_load(context.host)),
         })
     }

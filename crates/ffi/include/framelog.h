@@ -10,6 +10,9 @@
 #include <stddef.h>
 #include <stdint.h>
 
+// The `seat` of a command from the backend.
+#define FRAMELOG_BACKEND_SEAT 255
+
 // Changes whenever a layout or a signature changes. Compare it with `framelog_get_abi_version`.
 #define FRAMELOG_ABI_VERSION 1
 
@@ -31,6 +34,10 @@ enum FramelogStatus
   FRAMELOG_STATUS_SYNC_TEST_FAILED = -4,
   // A defect in framelog. Only `framelog_session_destroy` may follow.
   FRAMELOG_STATUS_INTERNAL_ERROR = -5,
+  // Too many commands are waiting to be confirmed. Try again later.
+  FRAMELOG_STATUS_QUEUE_FULL = -6,
+  // The session holds no seat, or its match is over.
+  FRAMELOG_STATUS_NOT_PLAYING = -7,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -106,6 +113,15 @@ enum FramelogEventKind
   FRAMELOG_EVENT_KIND_DESYNC,
   // The session is over. `failure` is the reason and `text` describes it.
   FRAMELOG_EVENT_KIND_FAILED,
+  // A player has taken the seat whose bit is set in `seats`. The following kinds name their seat likewise.
+  FRAMELOG_EVENT_KIND_SEAT_JOINED,
+  // The seat's game has called `framelog_session_set_ready`.
+  FRAMELOG_EVENT_KIND_SEAT_READY,
+  // The seat's player is not heard, and may return.
+  FRAMELOG_EVENT_KIND_SEAT_DROPPED,
+  FRAMELOG_EVENT_KIND_SEAT_RETURNED,
+  // The seat's player left, expired or was kicked.
+  FRAMELOG_EVENT_KIND_SEAT_LEFT,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -129,6 +145,10 @@ enum FramelogFailure
   FRAMELOG_FAILURE_TIMED_OUT,
   FRAMELOG_FAILURE_VERSION_MISMATCH,
   FRAMELOG_FAILURE_DOWNLINK_TOO_SLOW,
+  FRAMELOG_FAILURE_KICKED,
+  // The seat was given to another player.
+  FRAMELOG_FAILURE_REPLACED,
+  FRAMELOG_FAILURE_UNSUPPORTED_FEATURE,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -140,6 +160,25 @@ typedef uint32_t FramelogFailure;
 
 // A live session, a replay or a synctest.
 typedef struct FramelogSession FramelogSession;
+
+// Bytes that the session owns, valid until the next call of the function that returned them.
+typedef struct FramelogBytes {
+  const uint8_t *bytes;
+  size_t byte_count;
+} FramelogBytes;
+
+// A message from a player or the backend, which every client gets once, with the same frame and in the same order.
+typedef struct FramelogCommand {
+  uint32_t seat;
+  // Valid until the next request is polled.
+  struct FramelogBytes payload;
+} FramelogCommand;
+
+// A player's measurements of its own connection.
+typedef struct FramelogSeatStats {
+  uint32_t rtt_ms;
+  uint32_t loss_percent;
+} FramelogSeatStats;
 
 // Start from `framelog_get_default_config`.
 typedef struct FramelogConfig {
@@ -221,12 +260,6 @@ typedef struct FramelogEvent {
   const char *text;
 } FramelogEvent;
 
-// Bytes that the session owns, valid until the next call of the function that returned them.
-typedef struct FramelogBytes {
-  const uint8_t *bytes;
-  size_t byte_count;
-} FramelogBytes;
-
 // A datagram to send, valid until the next one is polled.
 typedef struct FramelogDatagram {
   // `IP:PORT`, or `[IP]:PORT` for IPv6.
@@ -237,6 +270,35 @@ typedef struct FramelogDatagram {
 #ifdef __cplusplus
 extern "C" {
 #endif // __cplusplus
+
+// Tells the room that the game can play. A room with the `ready_signal` feature waits for this until its join timeout.
+FramelogStatus framelog_session_set_ready(struct FramelogSession *session);
+
+// Queues a command of at most 512 bytes for a local seat. Unless the session or the match ends first, one confirmed
+// frame carries it, after this session's earlier commands.
+FramelogStatus framelog_session_send_command(struct FramelogSession *session,
+                                             uint32_t seat,
+                                             const uint8_t *payload,
+                                             size_t byte_count);
+
+// Returns command `index` of the frame of the request last polled, or `FRAMELOG_STATUS_EMPTY` after its last one.
+FramelogStatus framelog_session_get_command(struct FramelogSession *session,
+                                            uint32_t index,
+                                            struct FramelogCommand *command);
+
+// Reports that the confirmed `frame` decided the match, with an `outcome` of at most 256 bytes of UTF-8. The match
+// ends once more than half of the players have.
+FramelogStatus framelog_session_submit_outcome(struct FramelogSession *session, uint32_t frame, const char *outcome);
+
+// Returns the room's metadata as UTF-8 without a terminator, or `FRAMELOG_STATUS_EMPTY` until it has arrived, which
+// is before the first frame. It is valid until the session is destroyed.
+FramelogStatus framelog_session_get_metadata(struct FramelogSession *session, struct FramelogBytes *metadata);
+
+// Returns the latest report of the player who holds `seat`, or `FRAMELOG_STATUS_EMPTY`. It needs a room with the
+// `seat_stats` feature.
+FramelogStatus framelog_session_get_seat_stats(struct FramelogSession *session,
+                                               uint32_t seat,
+                                               struct FramelogSeatStats *stats);
 
 // Returns the `FRAMELOG_ABI_VERSION` of the loaded library.
 uint32_t framelog_get_abi_version(void);

@@ -9,6 +9,8 @@
 #![allow(clippy::missing_safety_doc, reason = "one contract, stated above, holds for all functions")]
 
 #[allow(unsafe_code)]
+mod actions;
+#[allow(unsafe_code)]
 mod boundary;
 #[allow(unsafe_code)]
 mod functions;
@@ -18,6 +20,7 @@ mod memory;
 mod session;
 mod types;
 
+pub use actions::*;
 pub use functions::*;
 pub use session::FramelogSession;
 pub use types::*;

@@ -7,7 +7,8 @@ use std::net::SocketAddr;
 #[cfg(feature = "udp")]
 use framelog_client::UdpSession;
 use framelog_client::{
-    DatagramQueue, Event, MissedSeats, ReplaySession, Request, RequestSource, SeatSet, Session, SyncTestSession,
+    DatagramQueue, Event, MissedSeats, ReplaySession, Request, RequestSource, SeatChange, SeatSet, Session,
+    SyncTestSession,
 };
 
 use crate::boundary::{Error, Result, convert_to_c_string};
@@ -189,11 +190,20 @@ pub struct FramelogSession {
     inputs: Vec<u8>,
     event_text: CString,
     checkpoint: Vec<u8>,
+    /// The seat and the payload of each command of the request last polled.
+    pub(crate) commands: Vec<(Option<usize>, Box<[u8]>)>,
 }
 
 impl FramelogSession {
     pub(crate) fn new(core: Core) -> Self {
-        Self { core, is_poisoned: false, inputs: Vec::new(), event_text: CString::default(), checkpoint: Vec::new() }
+        Self {
+            core,
+            is_poisoned: false,
+            inputs: Vec::new(),
+            event_text: CString::default(),
+            checkpoint: Vec::new(),
+            commands: Vec::new(),
+        }
     }
 
     #[deny(clippy::wildcard_enum_match_arm, reason = "a new variant needs a C counterpart")]
@@ -208,6 +218,8 @@ impl FramelogSession {
             Request::ReportChecksum { frame, slot } => (FramelogRequestKind::ReportChecksum, frame, slot, None),
             request => unreachable!("{request:?} has no FramelogRequestKind"),
         };
+        let commands = inputs.iter().flat_map(|inputs| inputs.iter_commands());
+        self.commands = commands.map(|command| (command.seat, command.payload.into())).collect();
         let missed = inputs.map_or_else(MissedSeats::default, |inputs| inputs.get_missed_seats());
         if let Some(inputs) = inputs {
             // The bytes of a missed seat are unspecified in the core. Zeroing them keeps a game that reads them in sync.
@@ -240,6 +252,17 @@ impl FramelogSession {
             }
             Event::Desync { frame, minority_seats } => {
                 FramelogEvent { frame, seats: minority_seats.0.into(), ..build_event(FramelogEventKind::Desync) }
+            }
+            Event::SeatChanged { seat, change } => {
+                let kind = match change {
+                    SeatChange::Joined => FramelogEventKind::SeatJoined,
+                    SeatChange::Ready => FramelogEventKind::SeatReady,
+                    SeatChange::Dropped => FramelogEventKind::SeatDropped,
+                    SeatChange::Returned => FramelogEventKind::SeatReturned,
+                    SeatChange::Left => FramelogEventKind::SeatLeft,
+                    change => unreachable!("{change:?} has no FramelogEventKind"),
+                };
+                FramelogEvent { seats: 1 << seat, ..build_event(kind) }
             }
             Event::LeaderChanged { address } => {
                 self.event_text = convert_to_c_string(address);

@@ -23,6 +23,10 @@ pub enum FramelogStatus {
     SyncTestFailed = -4,
     /// A defect in framelog. Only `framelog_session_destroy` may follow.
     InternalError = -5,
+    /// Too many commands are waiting to be confirmed. Try again later.
+    QueueFull = -6,
+    /// The session holds no seat, or its match is over.
+    NotPlaying = -7,
 }
 
 /// Start from `framelog_get_default_config`.
@@ -202,6 +206,15 @@ pub enum FramelogEventKind {
     Desync,
     /// The session is over. `failure` is the reason and `text` describes it.
     Failed,
+    /// A player has taken the seat whose bit is set in `seats`. The following kinds name their seat likewise.
+    SeatJoined,
+    /// The seat's game has called `framelog_session_set_ready`.
+    SeatReady,
+    /// The seat's player is not heard, and may return.
+    SeatDropped,
+    SeatReturned,
+    /// The seat's player left, expired or was kicked.
+    SeatLeft,
 }
 
 #[repr(u32)]
@@ -216,6 +229,10 @@ pub enum FramelogFailure {
     TimedOut,
     VersionMismatch,
     DownlinkTooSlow,
+    Kicked,
+    /// The seat was given to another player.
+    Replaced,
+    UnsupportedFeature,
 }
 
 impl From<SessionError> for FramelogFailure {
@@ -226,6 +243,9 @@ impl From<SessionError> for FramelogFailure {
             SessionError::Refused(Refusal::Superseded) => Self::Superseded,
             SessionError::Refused(Refusal::RoomEnded) => Self::RoomEnded,
             SessionError::Refused(Refusal::TooManySessions) => Self::TooManySessions,
+            SessionError::Refused(Refusal::Kicked) => Self::Kicked,
+            SessionError::Refused(Refusal::Replaced) => Self::Replaced,
+            SessionError::Refused(Refusal::UnsupportedFeature) => Self::UnsupportedFeature,
             SessionError::TimedOut { .. } => Self::TimedOut,
             SessionError::VersionMismatch { .. } => Self::VersionMismatch,
             SessionError::DownlinkTooSlow { .. } => Self::DownlinkTooSlow,

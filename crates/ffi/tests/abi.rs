@@ -28,7 +28,7 @@ fn create_token() -> CString {
     let token = Token {
         key_id: KeyId(1),
         room_id: RoomId(7),
-        grant: Grant::Player { seats: SeatSet(0b110) },
+        grant: Grant::Player { seats: SeatSet(0b110), generation: 0 },
         settings: RoomSettings::new(4, 60, 2).with_join_timeout_ms(1000).with_frame_limit(60),
         client_key: ClientKey([0; 32]),
         addresses: AddressList::from_iter(["127.0.0.1:7700".parse().unwrap()]),

@@ -4,7 +4,9 @@ use std::net::SocketAddr;
 
 use framelog_cluster::LocalRoom;
 use framelog_file_queue::{ChunkStream, FileQueue};
-use framelog_protocol::{BootId, Creation, Entry, Grant, History, Member, MemberId, RoomId, RoomSettings};
+use framelog_protocol::{
+    BootId, Control, ControlError, Creation, Entry, Grant, History, Member, MemberId, RoomId, RoomSettings,
+};
 use framelog_replication::Replica;
 use framelog_room::Room;
 
@@ -92,6 +94,14 @@ impl framelog_cluster::Host for ClusterHost<'_> {
             slot.room.end(&mut self.context.get_host(room_id));
             self.rooms.mark_pending(index);
         }
+    }
+
+    fn control_room(&mut self, room_id: RoomId, control: &Control) -> Result<Option<u32>, ControlError> {
+        let Some(index) = self.rooms.find_index(room_id) else { return Ok(None) };
+        let Some(slot) = self.rooms.get_slot(index) else { return Ok(None) };
+        let result = slot.room.handle_control(control, &mut self.context.get_host(room_id));
+        self.rooms.mark_pending(index);
+        result
     }
 
     fn open_entry_stream(&self, room_id: RoomId) -> Option<ChunkStream> {

@@ -127,6 +127,14 @@ impl<'a> Reader<'a> {
         }
     }
 
+    /// Reads the version byte of a stored `format`, of which this build reads all versions up to `newest`.
+    pub fn read_stored_version(&mut self, format: &'static str, newest: u8) -> Result<u8, DecodeError> {
+        match self.read_u8()? {
+            found if (1..=newest).contains(&found) => Ok(found),
+            found => Err(DecodeError::UnsupportedVersion { format, found, supported: newest }),
+        }
+    }
+
     /// Reads an optional field with `read` if `is_present`.
     #[inline]
     pub fn read_if<T>(

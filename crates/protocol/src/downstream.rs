@@ -27,7 +27,7 @@ const HOLD_TIME_UNIT_US: u64 = 256;
 /// A final answer: this session will not play or watch this room. It follows from a committed entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
 pub enum Refusal {
-    #[error("the seat expired after 20 s without contact")]
+    #[error("the seat expired after the room's reconnect window without contact")]
     SeatExpired,
     #[error("the player left the seat")]
     SeatLeft,
@@ -37,11 +37,26 @@ pub enum Refusal {
     RoomEnded,
     #[error("the token has reached its limit of sessions")]
     TooManySessions,
+    #[error("the player was kicked from the seat")]
+    Kicked,
+    #[error("the seat was given to another player")]
+    Replaced,
+    #[error("the room requires a feature that this client does not support")]
+    UnsupportedFeature,
 }
 
 impl Refusal {
     pub(crate) fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        let refusals = [Self::SeatExpired, Self::SeatLeft, Self::Superseded, Self::RoomEnded, Self::TooManySessions];
+        let refusals = [
+            Self::SeatExpired,
+            Self::SeatLeft,
+            Self::Superseded,
+            Self::RoomEnded,
+            Self::TooManySessions,
+            Self::Kicked,
+            Self::Replaced,
+            Self::UnsupportedFeature,
+        ];
         refusals.get(usize::from(reader.read_u8()?)).copied().ok_or(DecodeError::Invalid("refusal"))
     }
 }

@@ -5,7 +5,11 @@
 
 use arrayvec::ArrayVec;
 
-use crate::{DecodeError, LeaderPreference, MAX_SEAT_COUNT, Reader, RoomSettings, SeatSet, SessionId, Writer};
+use crate::action::{read_bounded, read_text};
+use crate::{
+    Action, DecodeError, LeaderPreference, MAX_COMMAND_BYTES, MAX_METADATA_BYTES, MAX_SEAT_COUNT, Reader, RoomSettings,
+    SeatSet, SessionId, Writer,
+};
 
 // The first varint of a frame is odd; that of every other entry is one of these even tags.
 const CREATED: u32 = 0;
@@ -17,11 +21,17 @@ const DESYNC: u32 = 10;
 const ENDED: u32 = 12;
 const FINISHED: u32 = 16;
 const STOPPED: u32 = 18;
+const ACTION: u32 = 20;
+const BACKEND_COMMAND: u32 = 22;
+const KICKED: u32 = 24;
+const REOPENED: u32 = 26;
 
 /// The first byte of an [`Entry::Internal`]. The rest of its payload is opaque.
 pub const INTERNAL_ENTRY_TAG: u8 = 14;
 /// Set in a creation's encoded group count if a leader preference follows the groups.
 const LEADER_PREFERENCE_FLAG: u8 = 0x80;
+/// The same for metadata, which comes last.
+const METADATA_FLAG: u8 = 0x40;
 
 /// The content of entry 0.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
@@ -34,6 +44,8 @@ pub struct Creation {
     /// Only the log stores it: it is no part of what an idempotency key is bound to.
     #[serde(skip)]
     pub leader_preference: Option<Box<LeaderPreference>>,
+    /// The backend's text for the clients, of at most [`MAX_METADATA_BYTES`].
+    pub metadata: Box<str>,
 }
 
 impl Creation {
@@ -44,6 +56,7 @@ impl Creation {
             idempotency_hash,
             seat_groups: (0..settings.seat_count).map(SeatSet::from_seat).collect(),
             leader_preference: None,
+            metadata: Box::default(),
         }
     }
 
@@ -59,22 +72,28 @@ impl Creation {
         self.settings.encode(writer);
         writer.write_bytes(&self.idempotency_hash.to_le_bytes());
         let flag = if self.leader_preference.is_some() { LEADER_PREFERENCE_FLAG } else { 0 };
-        writer.write_u8(self.seat_groups.len() as u8 | flag);
+        writer.write_u8(self.seat_groups.len() as u8 | flag | if self.metadata.is_empty() { 0 } else { METADATA_FLAG });
         self.seat_groups.iter().for_each(|group| writer.write_u16(group.0));
         self.leader_preference.iter().for_each(|preference| preference.encode(writer));
+        if !self.metadata.is_empty() {
+            writer.write_prefixed(self.metadata.as_bytes());
+        }
     }
 
     pub fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         let settings = RoomSettings::decode(reader)?;
         let idempotency_hash = u128::from_le_bytes(reader.read_array()?);
-        let mut creation = Self { settings, idempotency_hash, seat_groups: ArrayVec::new(), leader_preference: None };
+        let mut creation = Self { seat_groups: ArrayVec::new(), ..Self::new(settings, idempotency_hash) };
         let count_field = reader.read_u8()?;
-        for _ in 0..count_field & !LEADER_PREFERENCE_FLAG {
+        for _ in 0..count_field & !(LEADER_PREFERENCE_FLAG | METADATA_FLAG) {
             let group = SeatSet(reader.read_u16()?);
             creation.seat_groups.try_push(group).map_err(|_| DecodeError::Invalid("seat group count"))?;
         }
         if count_field & LEADER_PREFERENCE_FLAG != 0 {
             creation.leader_preference = Some(Box::new(LeaderPreference::decode(reader)?));
+        }
+        if count_field & METADATA_FLAG != 0 {
+            creation.metadata = read_text(reader, MAX_METADATA_BYTES, "metadata")?.into();
         }
         creation.has_valid_seat_groups().then_some(creation).ok_or(DecodeError::Invalid("seat groups"))
     }
@@ -152,13 +171,15 @@ pub enum EndReason {
     FrameLimit,
     /// The room API ended it.
     Requested,
-    /// Every seat was left or expired.
+    /// Every seat was closed.
     Abandoned,
+    /// More than half of the players submitted an outcome.
+    Completed,
 }
 
 impl EndReason {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        let reasons = [Self::FrameLimit, Self::Requested, Self::Abandoned];
+        let reasons = [Self::FrameLimit, Self::Requested, Self::Abandoned, Self::Completed];
         reasons.get(usize::from(reader.read_u8()?)).copied().ok_or(DecodeError::Invalid("end reason"))
     }
 }
@@ -192,6 +213,23 @@ pub enum Entry<'a> {
     Expired {
         seats: SeatSet,
     },
+    Kicked {
+        seats: SeatSet,
+    },
+    /// The closed `seats` are unclaimed again, and only a token of their next generation opens them.
+    Reopened {
+        seats: SeatSet,
+    },
+    /// An action of the session that holds `seats`. A command belongs to the next frame.
+    Action {
+        seats: SeatSet,
+        action: Action<'a>,
+    },
+    /// A command for the next frame. `id` identifies the repetitions of its request.
+    BackendCommand {
+        id: u64,
+        payload: &'a [u8],
+    },
     Desync(Desync),
     /// No frame follows. The players report their checksums of the last frame, which `Ended` then sums up.
     Stopped(EndReason),
@@ -207,6 +245,11 @@ impl<'a> Entry<'a> {
     #[inline]
     pub fn is_end(payload: &[u8]) -> bool {
         Reader::new(payload).read_varint() == Ok(ENDED)
+    }
+
+    #[inline]
+    pub fn is_frame(payload: &[u8]) -> bool {
+        payload.first().is_some_and(|header| header & 1 == 1)
     }
 
     /// Writes the entry's payload.
@@ -243,6 +286,24 @@ impl<'a> Entry<'a> {
                 writer.write_varint(FINISHED);
                 writer.write_u16(seats.0);
             }
+            Self::Kicked { seats } => {
+                writer.write_varint(KICKED);
+                writer.write_u16(seats.0);
+            }
+            Self::Reopened { seats } => {
+                writer.write_varint(REOPENED);
+                writer.write_u16(seats.0);
+            }
+            Self::Action { seats, action } => {
+                writer.write_varint(ACTION);
+                writer.write_u16(seats.0);
+                action.encode(writer);
+            }
+            Self::BackendCommand { id, payload } => {
+                writer.write_varint(BACKEND_COMMAND);
+                writer.write_u64(*id);
+                writer.write_prefixed(payload);
+            }
             Self::Desync(desync) => {
                 writer.write_varint(DESYNC);
                 writer.write_varint(desync.frame);
@@ -272,7 +333,7 @@ impl<'a> Entry<'a> {
     }
 
     /// Decodes an entry that is not a frame.
-    fn decode_event(payload: &[u8]) -> Result<Self, DecodeError> {
+    fn decode_event(payload: &'a [u8]) -> Result<Self, DecodeError> {
         if payload.first().is_none_or(|tag| *tag == INTERNAL_ENTRY_TAG) {
             return Ok(Self::Internal);
         }
@@ -284,6 +345,13 @@ impl<'a> Entry<'a> {
             LEFT => Self::Left { seats: SeatSet(reader.read_u16()?) },
             EXPIRED => Self::Expired { seats: SeatSet(reader.read_u16()?) },
             FINISHED => Self::Finished { seats: SeatSet(reader.read_u16()?) },
+            KICKED => Self::Kicked { seats: SeatSet(reader.read_u16()?) },
+            REOPENED => Self::Reopened { seats: SeatSet(reader.read_u16()?) },
+            ACTION => Self::Action { seats: SeatSet(reader.read_u16()?), action: Action::decode(reader)? },
+            BACKEND_COMMAND => Self::BackendCommand {
+                id: reader.read_u64()?,
+                payload: read_bounded(reader, MAX_COMMAND_BYTES, "command size")?,
+            },
             DESYNC => Self::Desync(Desync { frame: reader.read_varint()?, minority: SeatSet(reader.read_u16()?) }),
             STOPPED => Self::Stopped(EndReason::decode(reader)?),
             ENDED => Self::Ended(End {

@@ -11,8 +11,8 @@
 
 use crate::cipher::{Cipher, Direction};
 use crate::{
-    AddressList, Channel, ClientKey, ConnectionId, DecodeError, Grant, KeyId, KeyRing, OpenError, PacketKind, Reader,
-    Refusal, RoomId, SessionId, Token, WIRE_VERSION, Writer,
+    AddressList, Channel, ClientKey, ConnectionId, DecodeError, FeatureSet, Grant, KeyId, KeyRing, OpenError,
+    PacketKind, Reader, Refusal, RoomId, SessionId, Token, WIRE_VERSION, Writer,
 };
 
 /// The size of every hello. The padding makes it larger than any reply, so a forged source address gains nothing.
@@ -34,6 +34,8 @@ pub struct Hello {
     pub sequence: u32,
     /// The hello only restarts the player's reconnect window, and a replica does not answer it.
     pub is_contact_only: bool,
+    /// The features that the client supports.
+    pub features: FeatureSet,
     client_key: ClientKey,
 }
 
@@ -53,7 +55,17 @@ pub enum HelloReply {
 impl Hello {
     pub fn new(token: &Token, session_id: SessionId, client_nonce: HandshakeNonce) -> Self {
         let Token { key_id, room_id, grant, client_key, .. } = *token;
-        Self { key_id, room_id, grant, session_id, client_nonce, sequence: 0, is_contact_only: false, client_key }
+        Self {
+            key_id,
+            room_id,
+            grant,
+            session_id,
+            client_nonce,
+            sequence: 0,
+            is_contact_only: false,
+            features: FeatureSet::ALL,
+            client_key,
+        }
     }
 
     /// Appends the hello datagram to `buffer`.
@@ -67,6 +79,7 @@ impl Hello {
         buffer.write_bytes(&self.client_nonce);
         buffer.write_u32(self.sequence);
         buffer.write_bool(self.is_contact_only);
+        buffer.write_u32(self.features.0);
         buffer.resize(start + SIGNED_BYTES, 0);
         let signature = blake3::keyed_hash(&self.client_key.0, &buffer[start..]);
         buffer.write_bytes(signature.as_bytes());
@@ -95,6 +108,7 @@ impl Hello {
             client_nonce,
             sequence,
             is_contact_only: reader.read_bool()?,
+            features: FeatureSet(reader.read_u32()?),
             client_key,
         })
     }

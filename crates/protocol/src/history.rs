@@ -1,10 +1,13 @@
 //! The state of a room after a prefix of its log. Servers, clients and replays all decode entries through it.
 
+mod activity;
 mod snapshot;
 
 use arrayvec::ArrayVec;
 use smallvec::{SmallVec, smallvec};
 
+use self::activity::Activity;
+pub use self::activity::{COMMAND_BURST_BYTES, COMMAND_BYTES_PER_S, Outcome};
 use crate::input_difference::{apply_difference, get_difference_size, write_difference};
 use crate::{
     Creation, DecodeError, Desync, End, EndReason, Entry, FrameDelta, INITIAL_CHAIN_HASH, MAX_FRAME_INPUT_BYTES,
@@ -13,6 +16,8 @@ use crate::{
 
 /// How often one token may claim its seats. Each relaunch of an app is one claim; a reconnect is none.
 pub const MAX_CLAIM_COUNT: u8 = 100;
+/// How often a seat may be given to a new player.
+pub const MAX_SEAT_GENERATION: u8 = 100;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum MissReason {
@@ -46,6 +51,7 @@ pub enum SeatStatus {
     Claimed,
     Left,
     Expired,
+    Kicked,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -54,15 +60,19 @@ pub struct SeatState {
     /// The session of the latest claim.
     pub session_id: Option<SessionId>,
     pub claim_count: u8,
+    /// The number of backfills. A token opens one generation of its seats.
+    pub generation: u8,
+    /// The session of the latest claim has signaled that its game can play.
+    pub is_ready: bool,
     /// The number of consecutive frames, up to the newest, in which the seat was `Absent`.
     pub absent_frame_count: u32,
 }
 
 impl SeatState {
-    /// Returns whether the seat was left or expired, which is permanent.
+    /// Returns whether the seat was left, expired or kicked, which is permanent for its generation.
     #[inline]
     pub fn is_closed(&self) -> bool {
-        matches!(self.status, SeatStatus::Left | SeatStatus::Expired)
+        matches!(self.status, SeatStatus::Left | SeatStatus::Expired | SeatStatus::Kicked)
     }
 }
 
@@ -96,6 +106,7 @@ struct ColdState {
     desync: Option<Desync>,
     /// The chain hash up to and including the `Ended` entry.
     end_hash: Option<u64>,
+    activity: Option<Box<Activity>>,
 }
 
 impl History {
@@ -124,7 +135,13 @@ impl History {
             settings,
             inputs: smallvec![0; settings.seat_count * settings.input_bytes],
             seats: smallvec![SeatState::default(); settings.seat_count],
-            cold: Box::new(ColdState { creation, superseded_sessions: Vec::new(), desync: None, end_hash: None }),
+            cold: Box::new(ColdState {
+                creation,
+                superseded_sessions: Vec::new(),
+                desync: None,
+                end_hash: None,
+                activity: None,
+            }),
         }
     }
 
@@ -159,6 +176,10 @@ impl History {
             (&Entry::Claimed { seats, session_id }, _) => self.apply_claim(seats, session_id)?,
             (&Entry::Left { seats }, _) => self.set_status(seats, SeatStatus::Left)?,
             (&Entry::Expired { seats }, _) => self.set_status(seats, SeatStatus::Expired)?,
+            (&Entry::Kicked { seats }, _) => self.set_status(seats, SeatStatus::Kicked)?,
+            (&Entry::Reopened { seats }, _) => self.reopen_seats(seats)?,
+            (Entry::Action { seats, action }, _) => self.apply_action(*seats, action)?,
+            (&Entry::BackendCommand { id, payload }, _) => self.apply_backend_command(id, payload)?,
             (&Entry::Desync(desync), _) => self.cold.desync.get_or_insert(desync).minority.0 |= desync.minority.0,
             (&Entry::Ended(end), _) => {
                 (self.phase, self.stop_reason) = (Phase::Ended(end), None);
@@ -238,7 +259,22 @@ impl History {
         for seat in seats.iter() {
             self.seats[seat].session_id = Some(session_id);
             self.seats[seat].claim_count = self.seats[seat].claim_count.saturating_add(1);
+            self.seats[seat].is_ready = false;
         }
+        self.reset_activity(seats, true);
+        Ok(())
+    }
+
+    fn reopen_seats(&mut self, seats: SeatSet) -> Result<(), DecodeError> {
+        let state = self.get_group_state(seats).filter(|state| {
+            self.cold.creation.seat_groups.contains(&seats)
+                && state.is_closed()
+                && state.generation < MAX_SEAT_GENERATION
+        });
+        let generation = state.ok_or(DecodeError::Invalid("seat group"))?.generation + 1;
+        seats.iter().for_each(|seat| self.seats[seat] = SeatState { generation, ..SeatState::default() });
+        self.cold.superseded_sessions.retain(|(other_seats, _)| *other_seats != seats);
+        self.reset_activity(seats, false);
         Ok(())
     }
 
@@ -363,15 +399,17 @@ impl History {
         }
     }
 
-    /// Returns why this history permanently bars `session_id` from `seats`, if it does.
+    /// Returns why this history permanently bars `session_id` from `generation` of `seats`, if it does.
     #[inline]
-    pub fn get_refusal(&self, seats: SeatSet, session_id: SessionId) -> Option<Refusal> {
+    pub fn get_refusal(&self, seats: SeatSet, generation: u8, session_id: SessionId) -> Option<Refusal> {
         let state = self.get_group_state(seats)?;
         match state.status {
+            _ if generation != state.generation => (generation < state.generation).then_some(Refusal::Replaced),
             SeatStatus::Claimed if state.session_id == Some(session_id) => None,
             _ if self.cold.superseded_sessions.contains(&(seats, session_id)) => Some(Refusal::Superseded),
             SeatStatus::Left => Some(Refusal::SeatLeft),
             SeatStatus::Expired => Some(Refusal::SeatExpired),
+            SeatStatus::Kicked => Some(Refusal::Kicked),
             _ => (state.claim_count >= MAX_CLAIM_COUNT).then_some(Refusal::TooManySessions),
         }
     }

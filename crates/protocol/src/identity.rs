@@ -176,8 +176,9 @@ impl FromIterator<usize> for SeatSet {
 /// What a token entitles its holder to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Grant {
-    /// Play these seats; more than one for couch play. The grants of one room are disjoint.
-    Player { seats: SeatSet },
+    /// Play these seats; more than one for couch play. The grants of one room are disjoint. `generation` counts
+    /// the backfills of the seats.
+    Player { seats: SeatSet, generation: u8 },
     /// Watch, at least `delay_ms` behind the players.
     Spectator { delay_ms: u32 },
 }
@@ -185,22 +186,41 @@ pub enum Grant {
 impl Grant {
     pub fn get_seats(self) -> SeatSet {
         match self {
-            Self::Player { seats } => seats,
+            Self::Player { seats, .. } => seats,
             Self::Spectator { .. } => SeatSet::EMPTY,
         }
     }
 
+    #[inline]
+    pub fn get_generation(self) -> u8 {
+        if let Self::Player { generation, .. } = self { generation } else { 0 }
+    }
+
     pub fn encode(&self, writer: &mut impl Writer) {
+        self.encode_without_generation(writer);
+        writer.write_u8(self.get_generation());
+    }
+
+    pub fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(match (Self::decode_without_generation(reader)?, reader.read_u8()?) {
+            (Self::Player { seats, .. }, generation) => Self::Player { seats, generation },
+            (grant, 0) => grant,
+            _ => return Err(DecodeError::Invalid("generation of a spectator")),
+        })
+    }
+
+    /// Writes the form in tokens of version 1.
+    pub(crate) fn encode_without_generation(&self, writer: &mut impl Writer) {
         writer.write_u16(self.get_seats().0);
         if let Self::Spectator { delay_ms } = self {
             writer.write_u32(*delay_ms);
         }
     }
 
-    pub fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+    pub(crate) fn decode_without_generation(reader: &mut Reader) -> Result<Self, DecodeError> {
         Ok(match reader.read_u16()? {
             0 => Self::Spectator { delay_ms: reader.read_u32()? },
-            bits => Self::Player { seats: SeatSet(bits) },
+            bits => Self::Player { seats: SeatSet(bits), generation: 0 },
         })
     }
 }

@@ -39,7 +39,11 @@ impl SecretKeys {
     fn derive_client_key(&self, room_id: RoomId, grant: Grant) -> ClientKey {
         let mut claims = Vec::with_capacity(16);
         claims.write_u64(room_id.0);
-        grant.encode(&mut claims);
+        // Stored tokens of version 1 hold the key of generation 0.
+        match grant.get_generation() {
+            0 => grant.encode_without_generation(&mut claims),
+            _ => grant.encode(&mut claims),
+        }
         ClientKey(blake3::keyed_hash(&self.token_key, &claims).into())
     }
 }

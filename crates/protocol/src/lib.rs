@@ -3,14 +3,17 @@
 //! A client opens one [`Channel`] to each replica of its room with a [`Hello`], then exchanges [`Upstream`] and
 //! [`Downstream`] messages. Downstream messages carry spans of the room's log, which [`History`] decodes.
 
+mod action;
 mod cadence;
 mod chain;
 mod channel;
 mod cipher;
 mod codec;
+mod control;
 mod datagram_queue;
 mod downstream;
 mod entry;
+mod features;
 mod gap_report;
 mod handshake;
 mod history;
@@ -27,19 +30,25 @@ mod settings;
 mod token;
 mod upstream;
 
+pub use action::{Action, MAX_COMMAND_BYTES, MAX_OUTCOME_BYTES, SeatStats};
 pub use cadence::{Cadence, count_predictable_frames};
 pub use chain::{INITIAL_CHAIN_HASH, extend_chain_hash};
 pub use channel::{Channel, ConnectionId, MAX_MESSAGE_BYTES, PacketKind, UPSTREAM_OVERHEAD_BYTES, WIRE_VERSION};
 pub use cipher::OpenError;
 pub use codec::{DecodeError, Reader, Writer, get_varint_size};
+pub use control::{Control, ControlError, ControlStep};
 pub use datagram_queue::{DatagramQueue, MAX_DATAGRAM_BYTES};
 pub use downstream::{Downstream, EntrySpan, Refusal, ReplicaList, ReplicaRole, Timing};
 pub use entry::{
     Creation, Desync, End, EndReason, Entry, FrameDelta, INTERNAL_ENTRY_TAG, SlotKind, SlotKinds, split_entries,
 };
+pub use features::{Feature, FeatureSet};
 pub use gap_report::{GapRanges, GapReport};
 pub use handshake::{HELLO_BYTES, HandshakeNonce, Hello, HelloReply, decode_version_mismatch, encode_version_mismatch};
-pub use history::{History, MAX_CLAIM_COUNT, MissReason, Phase, SeatState, SeatStatus, Slot};
+pub use history::{
+    COMMAND_BURST_BYTES, COMMAND_BYTES_PER_S, History, MAX_CLAIM_COUNT, MAX_SEAT_GENERATION, MissReason, Outcome,
+    Phase, SeatState, SeatStatus, Slot,
+};
 pub use history_checkpoint::HistoryCheckpoint;
 pub use identity::{BootId, Grant, Member, MemberId, NodeId, RoomId, SeatSet, ServerId, SessionId, Zone};
 pub use input_runs::{InputRun, InputRuns, InputRunsWriter};

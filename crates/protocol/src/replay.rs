@@ -1,8 +1,8 @@
 //! The replay file: a room's whole log between a versioned header and a BLAKE3 digest.
 
-use crate::{DecodeError, History, Reader, RoomId, Writer, split_entries};
+use crate::{DecodeError, FeatureSet, History, Reader, RoomId, Writer, split_entries};
 
-pub const REPLAY_VERSION: u8 = 1;
+pub const REPLAY_VERSION: u8 = 2;
 const MAGIC: &[u8; 8] = b"FLREPLAY";
 
 /// A verified replay file.
@@ -37,7 +37,7 @@ impl<'a> Replay<'a> {
         if reader.read_array()? != *MAGIC {
             return Err(DecodeError::Invalid("file signature: this is not a framelog replay"));
         }
-        reader.read_version("replay", REPLAY_VERSION)?;
+        reader.read_stored_version("replay", REPLAY_VERSION)?;
         let room_id = RoomId(reader.read_u64()?);
         let (stream, _) =
             reader.read_remaining().split_last_chunk::<{ blake3::OUT_LEN }>().ok_or(DecodeError::Truncated)?;
@@ -46,6 +46,9 @@ impl<'a> Replay<'a> {
         }
         let mut payloads = split_entries(stream);
         let mut history = History::from_first_entry(payloads.next().ok_or(DecodeError::Truncated)??)?;
+        if !history.get_settings().features.is_subset(FeatureSet::ALL) {
+            return Err(DecodeError::Invalid("replay: its room requires a feature that this build lacks"));
+        }
         for payload in payloads {
             history.apply(payload?)?;
         }

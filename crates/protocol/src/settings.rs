@@ -1,6 +1,6 @@
 //! The parameters of a room, fixed at its creation, and their limits.
 
-use crate::{DecodeError, Member, Reader, ServerId, Writer, Zone};
+use crate::{DecodeError, FeatureSet, Member, Reader, ServerId, Writer, Zone};
 
 pub const MAX_SEAT_COUNT: usize = 16;
 pub const MAX_TICK_HZ: u32 = 120;
@@ -11,8 +11,16 @@ pub const MAX_JOIN_TIMEOUT_MS: u32 = 600_000;
 pub const DEFAULT_JOIN_TIMEOUT_MS: u32 = 30_000;
 /// The longest match. Every replica keeps the whole history in memory.
 pub const MAX_MATCH_DURATION_S: u32 = 4 * 3600;
-/// How long a seat is kept for a player who is not heard, counted in confirmed frames.
+/// The default of `reconnect_window_ms`. Stored logs depend on it.
 pub const RECONNECT_WINDOW_MS: u32 = 20_000;
+/// At 1 Hz a player counts as absent only after 2.5 s.
+pub const MIN_RECONNECT_WINDOW_MS: u32 = 3000;
+pub const MAX_RECONNECT_WINDOW_MS: u32 = 600_000;
+/// The messages that create a room carry its metadata, and must fit one datagram.
+pub const MAX_METADATA_BYTES: usize = 256;
+/// Set in the encoded `seat_count` if a length-prefixed block of further settings follows. A decoder skips what it does
+/// not know at the end of that block.
+const EXTENSION_FLAG: usize = 0x40;
 /// The default and the limit of `max_wait_ms`. A tick, this wait and a failover take under 300 ms together.
 pub const MAX_WAIT_MS: u32 = 200;
 /// Set in the encoded `seat_count` if `max_wait_ms` is encoded, which release 0.1.0 never does.
@@ -34,14 +42,19 @@ pub struct RoomSettings {
     pub frame_limit: u32,
     /// The longest time after its due time for which a frame waits for a late input.
     pub max_wait_ms: u32,
+    /// How long a seat is kept for a player who is not heard, counted in confirmed frames.
+    pub reconnect_window_ms: u32,
+    /// The features that the room uses. A client that lacks one is refused.
+    pub features: FeatureSet,
 }
 
 /// A setting outside its range.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{field} must be between 1 and {maximum}, but is {value}")]
+#[error("{field} must be between {minimum} and {maximum}, but is {value}")]
 pub struct SettingsError {
     pub field: &'static str,
     pub value: u64,
+    pub minimum: u64,
     pub maximum: u64,
 }
 
@@ -55,6 +68,8 @@ impl RoomSettings {
             join_timeout_ms: DEFAULT_JOIN_TIMEOUT_MS,
             frame_limit: MAX_MATCH_DURATION_S.saturating_mul(tick_hz),
             max_wait_ms: MAX_WAIT_MS,
+            reconnect_window_ms: RECONNECT_WINDOW_MS,
+            features: FeatureSet::EMPTY,
         }
     }
 
@@ -82,11 +97,27 @@ impl RoomSettings {
         Self { max_wait_ms, ..self }
     }
 
+    pub const fn with_reconnect_window_ms(self, reconnect_window_ms: u32) -> Self {
+        Self { reconnect_window_ms, ..self }
+    }
+
+    pub const fn with_features(self, features: FeatureSet) -> Self {
+        Self { features, ..self }
+    }
+
+    #[inline]
+    pub fn get_reconnect_window_us(&self) -> u64 {
+        u64::from(self.reconnect_window_ms) * 1000
+    }
+
     pub fn validate(&self) -> Result<(), SettingsError> {
-        let check_range = |field, value, maximum| match (1..=maximum).contains(&value) {
+        let check_bounds = |field, value, minimum, maximum| match (minimum..=maximum).contains(&value) {
             true => Ok(()),
-            false => Err(SettingsError { field, value, maximum }),
+            false => Err(SettingsError { field, value, minimum, maximum }),
         };
+        let check_range = |field, value, maximum| check_bounds(field, value, 1, maximum);
+        let window_ms = self.reconnect_window_ms.into();
+        check_bounds("reconnect_window_ms", window_ms, MIN_RECONNECT_WINDOW_MS.into(), MAX_RECONNECT_WINDOW_MS.into())?;
         check_range("seat_count", self.seat_count as u64, MAX_SEAT_COUNT as u64)?;
         check_range("tick_hz", self.tick_hz.into(), MAX_TICK_HZ.into())?;
         let max_input_bytes = MAX_INPUT_BYTES.min(MAX_FRAME_INPUT_BYTES / self.seat_count);
@@ -110,7 +141,9 @@ impl RoomSettings {
 
     pub fn encode(&self, writer: &mut impl Writer) {
         let has_max_wait = self.max_wait_ms != IMPLIED_MAX_WAIT_MS;
-        writer.write_varint((self.seat_count | if has_max_wait { MAX_WAIT_FLAG } else { 0 }) as u64);
+        let has_extension = self.reconnect_window_ms != RECONNECT_WINDOW_MS || self.features != FeatureSet::EMPTY;
+        let flags = [(true, self.seat_count), (has_max_wait, MAX_WAIT_FLAG), (has_extension, EXTENSION_FLAG)];
+        writer.write_flags(flags.map(|(is_set, bits)| (is_set, bits as u32)));
         writer.write_varint(self.tick_hz);
         writer.write_varint(self.input_bytes as u64);
         writer.write_varint(self.join_timeout_ms);
@@ -118,18 +151,31 @@ impl RoomSettings {
         if has_max_wait {
             writer.write_varint(self.max_wait_ms);
         }
+        if has_extension {
+            let mut extension = Vec::new();
+            extension.write_varint(self.features.0);
+            extension.write_varint(self.reconnect_window_ms);
+            writer.write_prefixed(&extension);
+        }
     }
 
     pub fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         let first_field: usize = reader.read_varint()?;
-        let settings = Self {
-            seat_count: first_field & !MAX_WAIT_FLAG,
+        let mut settings = Self {
+            seat_count: first_field & !(MAX_WAIT_FLAG | EXTENSION_FLAG),
             tick_hz: reader.read_varint()?,
             input_bytes: reader.read_varint()?,
             join_timeout_ms: reader.read_varint()?,
             frame_limit: reader.read_varint()?,
             max_wait_ms: if first_field & MAX_WAIT_FLAG == 0 { IMPLIED_MAX_WAIT_MS } else { reader.read_varint()? },
+            reconnect_window_ms: RECONNECT_WINDOW_MS,
+            features: FeatureSet::EMPTY,
         };
+        if first_field & EXTENSION_FLAG != 0 {
+            let mut extension = Reader::new(reader.read_prefixed()?);
+            settings.features = FeatureSet(extension.read_varint()?);
+            settings.reconnect_window_ms = extension.read_varint()?;
+        }
         settings.validate().map_err(|error| DecodeError::Invalid(error.field))?;
         Ok(settings)
     }

@@ -14,7 +14,7 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 
 use crate::{DecodeError, Grant, KeyId, Reader, RoomId, RoomSettings, SeatSet, Writer};
 
-pub const TOKEN_VERSION: u8 = 1;
+pub const TOKEN_VERSION: u8 = 2;
 const MAX_ADDRESS_COUNT: usize = 4;
 /// Every token is longer, and a room id or an API key that is passed by mistake is not.
 const MIN_TOKEN_TEXT_BYTES: usize = 65;
@@ -108,11 +108,11 @@ impl FromStr for Token {
         }
         let bytes = URL_SAFE_NO_PAD.decode(text).map_err(|_| DecodeError::Invalid("token: not URL-safe Base64"))?;
         let reader = &mut Reader::new(&bytes);
-        reader.read_version("token", TOKEN_VERSION)?;
+        let version = reader.read_stored_version("token", TOKEN_VERSION)?;
         let token = Self {
             key_id: KeyId(reader.read_u32()?),
             room_id: RoomId(reader.read_u64()?),
-            grant: Grant::decode(reader)?,
+            grant: if version == 1 { Grant::decode_without_generation(reader)? } else { Grant::decode(reader)? },
             settings: RoomSettings::decode(reader)?,
             client_key: ClientKey(reader.read_array()?),
             addresses: AddressList::decode(reader)?,

@@ -22,6 +22,7 @@ const HAS_GAPS: u32 = 1 << 13;
 const HAS_PATH_RESPONSE: u32 = 1 << 14;
 const WANTS_DUPLICATES: u32 = 1 << 15;
 const HAS_NARROW_DOWNLINK: u32 = 1 << 16;
+const HAS_ACTIONS: u32 = 1 << 20;
 
 /// State checksums of confirmed frames: the state after simulating each.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -96,10 +97,12 @@ pub struct Upstream<'a> {
     pub checksums: Option<ChecksumBatch<'a>>,
     /// Inputs for unconfirmed frames. A long queue may be split over several messages.
     pub inputs: Option<InputRuns<'a>>,
+    /// Encoded [`Action`](crate::Action)s that the client's log does not show yet.
+    pub actions: &'a [u8],
 }
 
 impl<'a> Upstream<'a> {
-    /// An upper limit on the encoded size without `gaps` and the bytes of `checksums` and `inputs`.
+    /// An upper limit on the encoded size without `gaps`, `actions` and the bytes of `checksums` and `inputs`.
     pub const MAX_FIXED_BYTES: usize = 72;
 
     /// Returns whether this is a copy for the leader's successor, which gets no answer, and entries only after a takeover.
@@ -125,6 +128,7 @@ impl<'a> Upstream<'a> {
             (self.has_finished, HAS_FINISHED),
             (self.witness.is_some(), HAS_WITNESS),
             (self.gaps.is_some(), HAS_GAPS),
+            (!self.actions.is_empty(), HAS_ACTIONS),
             (true, u32::from(self.loss_run_length.min(MAX_LOSS_RUN_LENGTH)) << LOSS_RUN_LENGTH_SHIFT),
         ];
         writer.write_flags(flags);
@@ -153,6 +157,9 @@ impl<'a> Upstream<'a> {
             // Nearly all entries are frames, so the difference takes one byte.
             writer.write_signed_varint(runs.first_frame.wrapping_sub(self.acknowledged_length).cast_signed().into());
             writer.write_prefixed(runs.bytes);
+        }
+        if !self.actions.is_empty() {
+            writer.write_prefixed(self.actions);
         }
     }
 
@@ -192,6 +199,7 @@ impl<'a> Upstream<'a> {
                 let first_frame = acknowledged_length.wrapping_add(reader.read_signed_varint()? as u32);
                 Ok(InputRuns { first_frame, bytes: reader.read_prefixed()? })
             })?,
+            actions: reader.read_if(has_flag(HAS_ACTIONS), Reader::read_prefixed)?.unwrap_or_default(),
         })
     }
 }

@@ -81,7 +81,7 @@ fn an_invalid_entry_leaves_the_history_unchanged() {
 #[test]
 fn a_superseded_session_stays_refused() {
     let history = build_history(&[build_claim(1), build_claim(2)]);
-    let refusals = [1, 2, 3].map(|session| history.get_refusal(SEAT_0, SessionId(session)));
+    let refusals = [1, 2, 3].map(|session| history.get_refusal(SEAT_0, 0, SessionId(session)));
     assert_eq!(refusals, [Some(Refusal::Superseded), None, None]);
 }
 
@@ -89,8 +89,8 @@ fn a_superseded_session_stays_refused() {
 fn the_claim_limit_refuses_new_sessions_only() {
     let claims: Vec<Entry> = (1..=u64::from(MAX_CLAIM_COUNT)).map(build_claim).collect();
     let history = build_history(&claims);
-    assert_eq!(history.get_refusal(SEAT_0, SessionId(MAX_CLAIM_COUNT.into())), None);
-    assert_eq!(history.get_refusal(SEAT_0, SessionId(0)), Some(Refusal::TooManySessions));
+    assert_eq!(history.get_refusal(SEAT_0, 0, SessionId(MAX_CLAIM_COUNT.into())), None);
+    assert_eq!(history.get_refusal(SEAT_0, 0, SessionId(0)), Some(Refusal::TooManySessions));
 }
 
 #[test]

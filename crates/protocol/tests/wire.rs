@@ -13,7 +13,7 @@ fn build_addresses() -> AddressList {
 }
 
 fn issue_token(secret: &str) -> Token {
-    let grant = Grant::Player { seats: SeatSet::from_seat(1) };
+    let grant = Grant::Player { seats: SeatSet::from_seat(1), generation: 0 };
     KeyRing::new([secret]).unwrap().issue_token(RoomId(9), grant, SETTINGS, build_addresses().to_vec())
 }
 
@@ -55,7 +55,7 @@ fn a_room_id_in_place_of_a_token_is_not_taken_for_another_token_version() {
 #[test]
 fn a_token_opens_only_its_own_seat_and_room() {
     let token = issue_token(OLD_SECRET);
-    let other_seat = Token { grant: Grant::Player { seats: SeatSet::from_seat(2) }, ..token.clone() };
+    let other_seat = Token { grant: Grant::Player { seats: SeatSet::from_seat(2), generation: 0 }, ..token.clone() };
     let other_room = Token { room_id: RoomId(10), ..token };
     assert_eq!(open_hello(&other_seat, &[OLD_SECRET]), Err(OpenError::Forged));
     assert_eq!(open_hello(&other_room, &[OLD_SECRET]), Err(OpenError::Forged));

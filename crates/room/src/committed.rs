@@ -4,6 +4,7 @@ use framelog_protocol::{DecodeError, Entry, History, HistoryCheckpoint, SlotKind
 use framelog_replication::{Log, Replica};
 
 use crate::end_confirmation::has_confirmation;
+use crate::frame_index::FrameIndex;
 use crate::release::ACKNOWLEDGEMENT_TIMEOUT_US;
 use crate::stable_prefix::is_stable_without_acknowledgement;
 
@@ -57,6 +58,8 @@ pub(crate) struct CommittedLog {
     created_us: u64,
     /// Why an entry of the log does not decode. Only a faulty peer or disk can put one there.
     corruption: Option<Box<DecodeError>>,
+    /// Present once an entry other than a frame has followed a frame.
+    frame_index: Option<Box<FrameIndex>>,
     /// Present once entry 0 is committed.
     history: Option<History>,
 }
@@ -82,6 +85,7 @@ impl CommittedLog {
             history_before_end: None,
             created_us: now_us,
             corruption: None,
+            frame_index: None,
         }
     }
 
@@ -105,6 +109,11 @@ impl CommittedLog {
     #[inline]
     pub fn get_deliverable_length(&self) -> u32 {
         self.ending.as_ref().map_or(self.get_length(), |ending| ending.length)
+    }
+
+    /// Returns a length with at most `frame_count` frames, or `None` if no other entry is known to precede those.
+    pub fn find_frame_length(&self, frame_count: u32) -> Option<u32> {
+        self.frame_index.as_ref()?.find_length(frame_count)
     }
 
     pub fn get_started_length(&self) -> Option<u32> {
@@ -261,6 +270,10 @@ impl CommittedLog {
             }
             self.is_stable_without_acknowledgement = is_stable_without_acknowledgement(history);
             self.unsettled_length = history.get_length();
+            if history.get_frame_count() > 0 {
+                let (frame_count, tick_hz) = (history.get_frame_count(), history.get_settings().tick_hz);
+                self.frame_index.get_or_insert_default().insert_entry(frame_count, history.get_length(), tick_hz);
+            }
         }
         if history.has_all_frames() && !self.has_reported_stop {
             self.has_reported_stop = true;

@@ -3,10 +3,10 @@
 
 use std::collections::BTreeMap;
 
-use framelog_protocol::{ConnectionId, Grant, RECONNECT_WINDOW_MS};
+use framelog_protocol::{ConnectionId, Grant};
 
-/// The reconnect window, and the time until a client that returns at its end acknowledges new entries.
-const PROGRESS_TIMEOUT_US: u64 = RECONNECT_WINDOW_MS as u64 * 1000 + 2_000_000;
+/// The time until a client that returns at the end of the reconnect window acknowledges new entries.
+const PROGRESS_TIMEOUT_US: u64 = 2_000_000;
 
 #[derive(Debug, Default)]
 pub(crate) struct FinalDelivery {
@@ -33,8 +33,10 @@ impl FinalDelivery {
     }
 
     /// Returns when the wait ends without further progress, if the match ended at `ended_us`.
-    pub fn get_deadline_us(&self, ended_us: u64) -> u64 {
-        self.progress_us.max(ended_us + u64::from(self.max_spectator_delay_ms) * 1000) + PROGRESS_TIMEOUT_US
+    pub fn get_deadline_us(&self, ended_us: u64, reconnect_window_us: u64) -> u64 {
+        self.progress_us.max(ended_us + u64::from(self.max_spectator_delay_ms) * 1000)
+            + reconnect_window_us
+            + PROGRESS_TIMEOUT_US
     }
 }
 
@@ -47,9 +49,9 @@ mod tests {
         let mut delivery = FinalDelivery::default();
         for (now_us, id, length, expected_us) in [(20, 1, 5, 10), (30, 1, 6, 30), (40, 1, 6, 30), (50, 2, 7, 30)] {
             delivery.handle_acknowledgement(now_us, ConnectionId(id), length);
-            assert_eq!(delivery.get_deadline_us(10), expected_us + PROGRESS_TIMEOUT_US);
+            assert_eq!(delivery.get_deadline_us(10, 7), expected_us + 7 + PROGRESS_TIMEOUT_US);
         }
         delivery.handle_grant(Grant::Spectator { delay_ms: 2 });
-        assert_eq!(delivery.get_deadline_us(10), 2010 + PROGRESS_TIMEOUT_US);
+        assert_eq!(delivery.get_deadline_us(10, 7), 2017 + PROGRESS_TIMEOUT_US);
     }
 }

@@ -2,7 +2,7 @@
 
 use arrayvec::ArrayVec;
 use framelog_protocol::{
-    DecodeError, History, InputRuns, Member, Reader, SeatSet, SeatState, SessionId, Upstream, Writer,
+    DecodeError, History, InputRuns, Member, Reader, Refusal, SeatSet, SeatState, SessionId, Upstream, Writer,
 };
 use framelog_replication::Replica;
 
@@ -10,7 +10,7 @@ use crate::Host;
 
 const MAX_ROOM_MESSAGE_BYTES: usize = 1120;
 /// What a relayed message has room for beside its fixed fields.
-const MAX_RELAYED_BYTES: usize = MAX_ROOM_MESSAGE_BYTES - Upstream::MAX_FIXED_BYTES - 12;
+const MAX_RELAYED_BYTES: usize = MAX_ROOM_MESSAGE_BYTES - Upstream::MAX_FIXED_BYTES - 13;
 const _: () = assert!(MAX_RELAYED_BYTES > framelog_protocol::MAX_FRAME_INPUT_BYTES, "the largest input run must fit");
 
 /// The client's connection that a message came on.
@@ -18,6 +18,7 @@ const _: () = assert!(MAX_RELAYED_BYTES > framelog_protocol::MAX_FRAME_INPUT_BYT
 pub(crate) struct Sender {
     /// Empty for a spectator.
     pub seats: SeatSet,
+    pub generation: u8,
     pub session_id: SessionId,
     /// The number of claims of the seats that the connection's replica knew of at the hello.
     pub claim_count: u8,
@@ -27,18 +28,30 @@ impl Sender {
     /// Returns whether the latest claim of the seats in `history` is this session's.
     #[inline]
     pub fn is_holder(self, history: &History) -> bool {
-        history.get_group_state(self.seats).is_some_and(|state| state.session_id == Some(self.session_id))
+        history
+            .get_group_state(self.seats)
+            .is_some_and(|state| state.session_id == Some(self.session_id) && state.generation == self.generation)
     }
 
     /// Returns whether this session would displace one that claimed the seats after this session's handshake. Its
-    /// message may then be the delayed one of a dead app. A live app proves itself with a new handshake.
+    /// message may then be the delayed one of a dead app. A live app proves itself with a new handshake, at which a
+    /// token of an earlier generation is refused.
     #[inline]
     pub fn is_stale_claim(self, history: &History) -> bool {
         let is_displacing =
             |state: &SeatState| state.session_id != Some(self.session_id) && self.claim_count < state.claim_count;
-        history.get_group_state(self.seats).is_some_and(is_displacing)
-            && !history.has_ended()
-            && history.get_refusal(self.seats, self.session_id).is_none()
+        history.get_group_state(self.seats).is_some_and(|state| {
+            self.generation < state.generation
+                || (is_displacing(state)
+                    && self.generation == state.generation
+                    && !history.has_ended()
+                    && self.get_refusal(history).is_none())
+        })
+    }
+
+    #[inline]
+    pub fn get_refusal(self, history: &History) -> Option<Refusal> {
+        history.get_refusal(self.seats, self.generation, self.session_id)
     }
 }
 
@@ -105,6 +118,7 @@ impl<'a> RoomMessage<'a> {
             Self::Relay { sender, mut upstream } => {
                 writer.write_u8(2);
                 writer.write_u16(sender.seats.0);
+                writer.write_u8(sender.generation);
                 writer.write_u64(sender.session_id.0);
                 writer.write_u8(sender.claim_count);
                 // The leader ignores a run that is cut short, and the client repeats it.
@@ -115,6 +129,11 @@ impl<'a> RoomMessage<'a> {
                 (upstream.inputs, upstream.gaps) = (upstream.inputs.map(cut_runs), None);
                 let spare_bytes = MAX_RELAYED_BYTES - upstream.inputs.map_or(0, |runs| runs.bytes.len());
                 upstream.checksums.take_if(|batch| batch.checksums.as_flattened().len() > spare_bytes);
+                let checksum_bytes = upstream.checksums.map_or(0, |batch| batch.checksums.as_flattened().len());
+                // The length of the actions takes up to two bytes.
+                if checksum_bytes + upstream.actions.len() + 2 > spare_bytes {
+                    upstream.actions = &[];
+                }
                 upstream.encode(writer);
             }
         }
@@ -130,6 +149,7 @@ impl<'a> RoomMessage<'a> {
             2 => Self::Relay {
                 sender: Sender {
                     seats: SeatSet(reader.read_u16()?),
+                    generation: reader.read_u8()?,
                     session_id: SessionId(reader.read_u64()?),
                     claim_count: reader.read_u8()?,
                 },

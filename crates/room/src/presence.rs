@@ -1,6 +1,6 @@
 //! The reconnect window, and whether a session is served. See `journal/reconnect-window.md`.
 //!
-//! Each contact with a player starts a [`Window`] of 20 s on two clocks. *Room time* counts confirmed frames: it stops
+//! Each contact with a player starts a [`Window`] on two clocks. *Room time* counts confirmed frames: it stops
 //! in a pause, and means the same on every replica and after a restart. *Local time* goes on where there are no frames.
 //! Windows merge by their maximum, whether they come from the log, a datagram, another replica or this replica's disk.
 //! A seat expires when the merged window has passed on both clocks, and the client socket has been read up to its end.
@@ -8,7 +8,7 @@
 #[cfg(test)]
 mod tests;
 
-use framelog_protocol::{Entry, Hello, History, MAX_CLAIM_COUNT, RECONNECT_WINDOW_MS, Refusal, SeatSet, SessionId};
+use framelog_protocol::{Entry, Hello, History, MAX_CLAIM_COUNT, Refusal, SeatSet, SessionId};
 use framelog_replication::Replica;
 use smallvec::SmallVec;
 
@@ -18,7 +18,6 @@ use crate::message::{ContactReport, RoomMessage, Sender};
 use crate::sequencer::get_presence_timeout_us;
 use crate::timers::{Timer, Timers};
 
-const WINDOW_US: u64 = RECONNECT_WINDOW_MS as u64 * 1000;
 const REPORT_INTERVAL_US: u64 = 250_000;
 /// A return is accepted until this long before the window's end, on any replica.
 const MAX_SHORTFALL_US: u64 = 500_000;
@@ -86,8 +85,8 @@ impl Window {
             frame_count => settings.get_frame_time_us(frame_count - 1) + get_presence_timeout_us(settings),
         };
         Self {
-            end_room_time_us: (get_room_time_us(history) + WINDOW_US).saturating_sub(absence_us),
-            end_us: (frame_us + WINDOW_US).saturating_sub(absence_us),
+            end_room_time_us: (get_room_time_us(history) + get_window_us(history)).saturating_sub(absence_us),
+            end_us: (frame_us + get_window_us(history)).saturating_sub(absence_us),
         }
     }
 
@@ -114,9 +113,14 @@ impl ClockReading {
     }
 
     /// Returns the local end of the window that ends at `end_room_time_us`, and started no later than this reading.
-    fn convert_window_end(self, end_room_time_us: u64) -> u64 {
-        self.time_us + end_room_time_us.saturating_sub(self.room_time_us).min(WINDOW_US)
+    fn convert_window_end(self, end_room_time_us: u64, history: &History) -> u64 {
+        self.time_us + end_room_time_us.saturating_sub(self.room_time_us).min(get_window_us(history))
     }
+}
+
+#[inline]
+fn get_window_us(history: &History) -> u64 {
+    history.get_settings().get_reconnect_window_us()
 }
 
 #[inline]
@@ -141,7 +145,7 @@ fn is_absent(history: &History, seats: SeatSet) -> bool {
 
 /// Limits the end of a window from another log, which a recovery may have shortened, to what a contact could start now.
 fn limit_window_end(end_room_time_us: u64, history: &History) -> u64 {
-    end_room_time_us.min(get_room_time_us(history) + PAUSE_ALLOWANCE_US + WINDOW_US)
+    end_room_time_us.min(get_room_time_us(history) + PAUSE_ALLOWANCE_US + get_window_us(history))
 }
 
 /// The windows of one token's holder.
@@ -195,7 +199,7 @@ impl Presence {
     /// relaunched app. So a token stays valid within its reconnect window, until one session's game has had the end.
     #[inline]
     pub fn get_access(&self, now_us: u64, queue_delay_us: u64, history: &History, sender: Sender) -> Access {
-        if let Some(refusal) = history.get_refusal(sender.seats, sender.session_id) {
+        if let Some(refusal) = sender.get_refusal(history) {
             return Access::Refused(refusal);
         }
         if !history.has_ended() {
@@ -229,7 +233,7 @@ impl Presence {
     /// Returns when the window of `seats` ends if room time has run no faster than local time since `reading`.
     pub fn get_end_since_us(&self, reading: ClockReading, tail: &History, seats: SeatSet) -> u64 {
         let window = self.find_player(seats).map(Player::get_window).unwrap_or_default();
-        reading.convert_window_end(window.merge(Window::from_log(tail, seats, 0)).end_room_time_us)
+        reading.convert_window_end(window.merge(Window::from_log(tail, seats, 0)).end_room_time_us, tail)
     }
 
     fn is_unfinished(&self, seats: SeatSet, history: &History) -> bool {
@@ -267,7 +271,7 @@ impl Presence {
         let (seats, session_id) = (hello.grant.get_seats(), hello.session_id);
         self.cold.hello_seats.0 |= seats.0;
         let Some(history) = committed.get_history().filter(|_| self.find_player(seats).is_some()) else { return };
-        let sender = Sender { seats, session_id, claim_count: 0 };
+        let sender = Sender { seats, generation: hello.grant.get_generation(), session_id, claim_count: 0 };
         if matches!(self.get_access(arrival.now_us, arrival.queue_delay_us, history, sender), Access::Refused(_)) {
             return;
         }
@@ -288,9 +292,11 @@ impl Presence {
         let Some(player) = self.players.iter_mut().find(|player| player.seats == seats) else { return };
         let (time_us, frame_us) = (arrival.get_time_us(), committed.get_frame_commit_us());
         let max_lead_us = if history.get_frame_count() == 0 { 0 } else { PAUSE_ALLOWANCE_US };
-        let end_room_time_us = get_room_time_us(history) + WINDOW_US + time_us.min(frame_us + max_lead_us);
-        let window =
-            Window { end_room_time_us: end_room_time_us.saturating_sub(frame_us), end_us: time_us + WINDOW_US };
+        let end_room_time_us = get_room_time_us(history) + get_window_us(history) + time_us.min(frame_us + max_lead_us);
+        let window = Window {
+            end_room_time_us: end_room_time_us.saturating_sub(frame_us),
+            end_us: time_us + get_window_us(history),
+        };
         player.direct = player.direct.merge(window);
         // If a leader was stalled for long, either the room was paused or the frame that records this does not commit.
         self.unrecorded_seats.0 |= if arrival.is_recent() || arrival.is_at_leader { seats.0 } else { 0 };
@@ -307,12 +313,12 @@ impl Presence {
         let Some(player) = self.players.iter_mut().find(|player| player.seats == report.seats) else { return };
         let end_room_time_us = limit_window_end(report.end_room_time_us, history);
         let end_us = match report.remaining_us {
-            0 => self.cold.recovery.map_or(0, |recovery| recovery.convert_window_end(end_room_time_us)),
-            remaining_us => now_us + remaining_us.min(WINDOW_US),
+            0 => self.cold.recovery.map_or(0, |recovery| recovery.convert_window_end(end_room_time_us, history)),
+            remaining_us => now_us + remaining_us.min(get_window_us(history)),
         };
         player.indirect = player.indirect.merge(Window { end_room_time_us, end_us });
         self.unrecorded_seats.0 |=
-            if report.remaining_us > WINDOW_US - REPORT_INTERVAL_US { report.seats.0 } else { 0 };
+            if report.remaining_us > get_window_us(history) - REPORT_INTERVAL_US { report.seats.0 } else { 0 };
     }
 
     /// Writes each window that outlasts the log's to the disk and to the other replicas. Returns when to repeat that.
@@ -336,7 +342,7 @@ impl Presence {
                 && !history.has_all_frames()
                 && end_room_time_us > get_room_time_us(history).max(logged.end_room_time_us + tolerance_us);
             if is_later_in_room_time {
-                let frame_count = settings.count_frames(end_room_time_us.saturating_sub(WINDOW_US) + 1);
+                let frame_count = settings.count_frames(end_room_time_us.saturating_sub(get_window_us(history)) + 1);
                 replica.set_note(index, frame_count.max(replica.get_note(index)), host);
             }
             let is_later = is_later_in_room_time || end_us > now_us.max(logged.end_us + tolerance_us);
@@ -390,9 +396,11 @@ impl Presence {
             player.direct = player.direct.merge(Window::from_log(history, player.seats, now.time_us));
         }
         for (index, player) in self.players.iter_mut().enumerate().filter(|(index, _)| replica.get_note(*index) > 0) {
-            let noted_end_us = history.get_settings().get_frame_time_us(replica.get_note(index)) + WINDOW_US;
+            let noted_end_us =
+                history.get_settings().get_frame_time_us(replica.get_note(index)) + get_window_us(history);
             let end_room_time_us = limit_window_end(noted_end_us, history);
-            let end_us = self.cold.recovery.map_or(0, |recovery| recovery.convert_window_end(end_room_time_us));
+            let end_us =
+                self.cold.recovery.map_or(0, |recovery| recovery.convert_window_end(end_room_time_us, history));
             player.direct = player.direct.merge(Window { end_room_time_us, end_us: 0 });
             player.indirect = player.indirect.merge(Window { end_room_time_us, end_us });
         }
@@ -408,7 +416,7 @@ impl Presence {
                 }
                 StopAge::Unknown => u64::MAX,
             };
-            player.indirect.end_us = player.indirect.end_us.max(now.convert_window_end(end_room_time_us));
+            player.indirect.end_us = player.indirect.end_us.max(now.convert_window_end(end_room_time_us, history));
         }
     }
 

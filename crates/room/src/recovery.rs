@@ -98,7 +98,7 @@ impl Recovery {
         let report = WitnessReport { length, chain_hash: hash, highest_epoch: upstream.epoch };
         let (seats, log, is_check) = (sender.seats, replica.get_log(), replica.get_history_check().is_some());
         let Ok(history) = committed.decode_log(log) else { return false };
-        let (session_id, refusal) = (sender.session_id, history.get_refusal(seats, sender.session_id));
+        let (session_id, refusal) = (sender.session_id, sender.get_refusal(&history));
         let is_possible_holder = match is_check {
             // A newer session may report a mismatch: its claim may be among the missing entries.
             true => refusal.is_none() && is_prefix_mismatch(&report, log),

@@ -1,5 +1,6 @@
 //! One replica's components, and the order in which they run: receive, sequence, replicate, deliver.
 
+mod control;
 mod messages;
 mod prefetch;
 mod status;

@@ -3,7 +3,7 @@
 //! A recovery from two logs keeps only what its witnesses have. So everyone else gets only the stable prefix:
 //! spectators, the room API, and a session that an old log does not name. The model check drives these functions too.
 
-use framelog_protocol::{Entry, History, Refusal, SeatSet, SessionId};
+use framelog_protocol::{Entry, History, Refusal, SeatSet, SeatState, SeatStatus, SessionId};
 use framelog_replication::{Log, Replica, WitnessReport};
 
 /// Iterates over the claims of `seats` among the entries `start..end`, each with the log length that includes it.
@@ -21,7 +21,8 @@ pub fn get_visible_length(replica: &Replica, history: &History, seats: SeatSet, 
     // A log without a seat's first claim has an unclaimed seat, which blocks its recovery.
     let is_witness = history.get_group_state(seats).is_some_and(|state| {
         state.session_id == Some(session_id)
-            && (state.claim_count == 1 || find_claims(replica.get_log(), stable_length, length, seats).next().is_none())
+            && ((state.claim_count, state.generation) == (1, 0)
+                || find_claims(replica.get_log(), stable_length, length, seats).next().is_none())
     });
     if is_witness { length } else { stable_length }
 }
@@ -35,7 +36,9 @@ pub(crate) fn is_refusal_final(replica: &Replica, refusal: Refusal, seats: SeatS
     replica.get_leader().is_some()
         || !unstable_payloads.any(|payload| match (refusal, Entry::decode(payload)) {
             (Refusal::RoomEnded, Ok(Entry::Ended(_))) => true,
-            (Refusal::SeatExpired, Ok(Entry::Expired { seats: expired_seats })) => seats.is_subset(expired_seats),
+            (Refusal::SeatExpired, Ok(Entry::Expired { seats: closed_seats }))
+            | (Refusal::Kicked, Ok(Entry::Kicked { seats: closed_seats }))
+            | (Refusal::Replaced, Ok(Entry::Reopened { seats: closed_seats })) => seats.is_subset(closed_seats),
             _ => false,
         })
 }
@@ -54,14 +57,16 @@ pub fn handle_acknowledgement(replica: &mut Replica, epoch: u64, length: u32) ->
 #[inline]
 pub fn is_stable_without_acknowledgement(history: &History) -> bool {
     let seats = history.get_seats();
-    seats.iter().any(|state| state.session_id.is_none() && !state.is_closed())
+    seats.iter().any(|state| state.status == SeatStatus::Unclaimed && state.generation == 0)
         || seats.iter().all(|state| state.is_closed())
         || (history.has_ended() && (0..seats.len()).any(|seat| history.has_finished(SeatSet::from_seat(seat))))
 }
 
 /// Returns whether a recovery of a log with the `committed` history goes ahead without the report of `seats`.
+/// A backfilled seat has no witness before its claim: a shorter log shows it as closed, so that claim must be stable.
 pub(crate) fn is_report_optional(committed: &History, seats: SeatSet) -> bool {
-    committed.has_ended() || committed.get_group_state(seats).is_some_and(|state| state.is_closed())
+    let is_vacant = |state: &SeatState| state.is_closed() || (state.generation > 0 && state.session_id.is_none());
+    committed.has_ended() || committed.get_group_state(seats).is_some_and(is_vacant)
 }
 
 /// Returns the reports that a recovery of `log` from two nodes needs, or `None` if `find_report` lacks one.
@@ -75,12 +80,16 @@ pub fn select_reports(
 ) -> Option<Vec<WitnessReport>> {
     // Each possible holder's report, with the length that includes the claim that supersedes it.
     let mut holders = Vec::new();
-    for &seats in committed.get_creation().seat_groups.iter().filter(|seats| !is_report_optional(committed, **seats)) {
+    for &seats in committed.get_creation().seat_groups.iter().filter(|_| !committed.has_ended()) {
+        let first_index = holders.len();
         let mut report = committed.get_group_state(seats)?.session_id.and_then(|id| find_report(seats, id));
         for (length, session_id) in find_claims(log, committed.get_length(), log.get_length(), seats) {
             holders.push((std::mem::replace(&mut report, find_report(seats, session_id)), Some(length)));
         }
         holders.push((report, None));
+        if is_report_optional(committed, seats) {
+            holders.remove(first_index);
+        }
     }
     let reports = holders.iter().filter_map(|(report, _)| *report);
     let matching_reports = reports.filter(|report| log.get_hash(report.length) == Some(report.chain_hash));

@@ -142,7 +142,7 @@ pub fn create_leader() -> (Replica, TestHost) {
 
 /// Returns the session that [`start_match`] seats.
 pub fn create_sender(seat: usize) -> Sender {
-    Sender { seats: SeatSet::from_seat(seat), session_id: SessionId(seat as u64 + 1), claim_count: 0 }
+    Sender { seats: SeatSet::from_seat(seat), generation: 0, session_id: SessionId(seat as u64 + 1), claim_count: 0 }
 }
 
 pub fn commit_entry(committed: &mut CommittedLog, now_us: u64, entry: Entry) -> LogChanges {

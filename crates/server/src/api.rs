@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use framelog_cluster::{ChecksumAgreement, ClusterStatus, CreatedRoom, RoomInfo, RoomState};
 pub use framelog_cluster::{ClientAddressState, NodeLoad, NodeState, SeatStatus};
+pub use framelog_protocol::{EndReason, Feature};
 use framelog_protocol::{Member, RoomSettings};
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +30,13 @@ pub struct CreateRoomRequest {
     /// The server that should lead the room.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub preferred_server_id: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reconnect_window_ms: Option<u32>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub features: Vec<Feature>,
+    /// Text that reaches the clients and the replay.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub metadata: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +64,51 @@ pub struct SpectatorTokenRequest {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SpectatorTokenResponse {
     pub token: String,
+}
+
+/// The body of `POST /v1/rooms/{room_id}/commands`. Exactly one field is required.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a JSON object")]
+pub struct CommandRequest {
+    pub payload: Option<String>,
+    pub payload_base64: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommandResponse {
+    /// The frame that carries the command.
+    pub frame: u32,
+}
+
+/// The body of `POST /v1/rooms/{room_id}/seats/{seat}/kick`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a JSON object")]
+pub struct KickRequest {
+    /// Keeps a repeated request from kicking the player of a later backfill.
+    pub generation: Option<u8>,
+}
+
+/// The body of `POST /v1/rooms/{room_id}/seats/{seat}/tokens`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields, expecting = "a JSON object")]
+pub struct SeatTokenRequest {
+    pub backfill: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SeatTokenResponse {
+    pub token: String,
+    pub generation: u8,
+}
+
+/// The outcome that more tokens submitted than any other. `frame` and `text` are `None` after a tie.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OutcomeResponse {
+    pub frame: Option<u32>,
+    pub text: Option<String>,
+    pub agreeing_seats: Vec<usize>,
+    pub differing_seats: Vec<usize>,
+    pub silent_seats: Vec<usize>,
 }
 
 /// One thread of one server.
@@ -95,10 +148,12 @@ pub struct RoomResponse {
     #[serde(flatten)]
     pub settings: RoomSettings,
     pub seats: Vec<SeatStatus>,
+    pub seat_generations: Vec<u8>,
     pub frame_count: u32,
     pub leader: Option<NodeDescription>,
     pub replicas: Vec<NodeDescription>,
     pub desync: Option<Desync>,
+    pub outcome: Option<OutcomeResponse>,
     pub result: Option<ResultResponse>,
 }
 
@@ -112,6 +167,8 @@ pub struct Desync {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResultResponse {
     pub last_frame: Option<u32>,
+    pub end_reason: EndReason,
+    pub outcome: Option<OutcomeResponse>,
     /// 16 hexadecimal digits, because JavaScript numbers cannot hold 64 bits.
     pub history_hash: String,
     pub checksum_agreement: ChecksumAgreement,
@@ -127,6 +184,13 @@ impl From<RoomInfo> for RoomResponse {
         let desync = room
             .desync
             .map(|desync| Desync { frame: desync.frame, minority_seats: desync.minority_seats.iter().collect() });
+        let outcome = room.outcomes.as_ref().map(|tally| OutcomeResponse {
+            frame: tally.outcome.as_ref().map(|outcome| outcome.frame),
+            text: tally.outcome.as_ref().map(|outcome| outcome.text.clone()),
+            agreeing_seats: tally.agreeing_seats.iter().collect(),
+            differing_seats: tally.differing_seats.iter().collect(),
+            silent_seats: tally.silent_seats.iter().collect(),
+        });
         let (state, result) = match room.state {
             RoomState::Waiting => (RoomPhase::Waiting, None),
             RoomState::Running => (RoomPhase::Running, None),
@@ -134,6 +198,8 @@ impl From<RoomInfo> for RoomResponse {
         };
         let result = result.zip(room.get_checksum_verdict()).map(|(result, verdict)| ResultResponse {
             last_frame: result.last_frame,
+            end_reason: result.reason,
+            outcome: outcome.clone(),
             history_hash: format!("{:016x}", result.history_hash),
             checksum_agreement: verdict.agreement,
             differing_seats: verdict.differing_seats.iter().collect(),
@@ -146,10 +212,12 @@ impl From<RoomInfo> for RoomResponse {
             state,
             settings: room.settings,
             seats: room.seats,
+            seat_generations: room.generations,
             frame_count: room.frame_count,
             leader: room.replicas.iter().find(|member| Some(member.id) == room.leader).map(NodeDescription::from),
             replicas: room.replicas.iter().map(NodeDescription::from).collect(),
             desync,
+            outcome,
             result,
         }
     }

@@ -194,6 +194,7 @@ impl TestCluster {
     /// Returns the tokens of a new room.
     pub fn create_room(&mut self) -> Vec<Token> {
         match self.call_api(ApiRequest::CreateRoom {
+            metadata: String::new(),
             settings: SETTINGS,
             seat_groups: Vec::new(),
             idempotency_key: None,

@@ -94,6 +94,7 @@ impl Room {
         request.retry_interval_us = (request.retry_interval_us * 2).min(MAX_RETRY_INTERVAL_US);
         Some(match request.need {
             Need::Creation => ApiRequest::CreateRoom {
+                metadata: String::new(),
                 settings: self.plan.settings,
                 seat_groups: Vec::new(),
                 idempotency_key: Some(format!("load-{run_id:x}-{:x}", self.plan.arrival.room_index)),

@@ -80,7 +80,7 @@ impl Tampering {
 pub(crate) fn forge_other_seat_token(token: &Token) -> Option<Token> {
     let seat = token.grant.get_seats().iter().next()?;
     let seats = SeatSet::from_seat((seat + 1) % token.settings.seat_count);
-    (seats != token.grant.get_seats()).then(|| Token { grant: Grant::Player { seats }, ..token.clone() })
+    (seats != token.grant.get_seats()).then(|| Token { grant: Grant::Player { seats, generation: 0 }, ..token.clone() })
 }
 
 /// Returns `token` with the key of an ended match, or with an arbitrary key if no match has ended yet.

@@ -134,6 +134,10 @@ impl Connections {
         &self.token
     }
 
+    pub fn get_session_id(&self) -> SessionId {
+        self.session_id
+    }
+
     pub fn get_leader(&self) -> Option<SocketAddr> {
         self.leader
     }

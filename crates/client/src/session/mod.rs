@@ -1,5 +1,6 @@
 //! A live session: the public face of the connections, the clock, the log and the rollback state.
 
+mod actions;
 mod input;
 mod network;
 mod prefetch;
@@ -11,6 +12,7 @@ use framelog_protocol::{
     DecodeError, History, InputRunsWriter, LossRunEstimator, Phase, RoomId, RoomSettings, SeatSet, Token,
 };
 
+pub use self::actions::ActionError;
 use crate::checksums::ChecksumQueue;
 use crate::clock::TickClock;
 use crate::config::MAX_INPUT_DELAY_FRAMES;
@@ -20,11 +22,14 @@ use crate::downlink_queue::DownlinkQueue;
 use crate::event::EventFacts;
 use crate::input_delay::InputDelay;
 use crate::input_repeats::InputRepeats;
+use crate::link_quality::LinkQuality;
 use crate::local_inputs::LocalInputs;
 use crate::log::ReceivedLog;
+use crate::outbox::Outbox;
 use crate::pacing::Playback;
 use crate::presses::PressLatch;
 use crate::rollback::Rollback;
+use crate::seat_events::SeatEvents;
 use crate::{Checkpoint, ConfigError, Event, Request, RequestSource, SessionConfig, SessionError, SessionState};
 
 /// Inputs are sampled this far past the newest confirmed frame even when the prediction window is shorter, so that a
@@ -45,7 +50,7 @@ pub enum JoinError {
 /// Measurements of a session's connection, for display.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct NetworkStats {
-    /// The smoothed round-trip time, once the match has a schedule.
+    /// The smoothed round-trip time without the wait for the next rendered frame, once the match has a schedule.
     pub rtt_us: Option<u64>,
     /// How much earlier than necessary inputs are sent, to cover jitter.
     pub margin_us: u64,
@@ -100,6 +105,9 @@ pub struct Session {
     downlink_monitor: DownlinkMonitor,
     downlink_queue: DownlinkQueue,
     reported_facts: EventFacts,
+    seat_events: SeatEvents,
+    link_quality: LinkQuality,
+    outbox: Option<Box<Outbox>>,
     log: ReceivedLog,
 }
 
@@ -162,6 +170,9 @@ impl Session {
             downlink_monitor: DownlinkMonitor::default(),
             downlink_queue: DownlinkQueue::default(),
             reported_facts: EventFacts::default(),
+            seat_events: SeatEvents::default(),
+            link_quality: LinkQuality::default(),
+            outbox: None,
             log,
         })
     }
@@ -203,7 +214,7 @@ impl Session {
 
     pub fn get_network_stats(&self) -> NetworkStats {
         NetworkStats {
-            rtt_us: self.clock.get_rtt_us(),
+            rtt_us: self.link_quality.get_rtt_us(),
             margin_us: self.clock.get_margin_us() as u64,
             leader: self.connections.get_leader(),
             is_relayed: self.connections.is_relayed(),
@@ -234,6 +245,14 @@ impl Session {
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {
+        if self.reported_facts.has_joined
+            && self.reported_facts.outcome.is_none()
+            && !self.has_backlog()
+            && let Some((seat, change)) =
+                self.log.get_history().and_then(|history| self.seat_events.poll_change(history))
+        {
+            return Some(Event::SeatChanged { seat, change });
+        }
         let desync = self.log.get_history().and_then(History::get_desync);
         let current = EventFacts {
             has_joined: self.is_seated,

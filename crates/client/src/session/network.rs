@@ -35,6 +35,19 @@ impl Session {
         self.handle_datagram_observed(now_us, source, datagram, &mut ());
     }
 
+    /// Like [`Self::handle_datagram`], for a datagram that arrived `queue_delay_us` ago. That time is no part of `rtt_us`.
+    pub fn handle_queued_datagram(
+        &mut self,
+        now_us: u64,
+        queue_delay_us: u64,
+        source: SocketAddr,
+        datagram: &mut [u8],
+    ) {
+        self.link_quality.queue_delay_us = queue_delay_us;
+        self.handle_datagram(now_us, source, datagram);
+        self.link_quality.queue_delay_us = 0;
+    }
+
     pub fn handle_datagram_observed(
         &mut self,
         now_us: u64,
@@ -56,6 +69,7 @@ impl Session {
         }
         self.is_seated |= message.is_seated;
         self.downlink_loss.handle_arrival(lost_count);
+        self.link_quality.handle_arrival(lost_count);
         if self.connections.get_leader() != previous_leader {
             self.checksums.set_acknowledged(0);
             self.input_repeats.start_repair();
@@ -66,6 +80,7 @@ impl Session {
         if let Some((sent_us, timing)) = sent_us.zip(message.timing) {
             self.clock.handle_timing(now_us, sent_us, &timing, self.local_inputs.get_next_frame());
             let round_trip_start_us = sent_us.saturating_add(timing.hold_time_us).min(now_us);
+            self.link_quality.handle_round_trip(now_us - round_trip_start_us);
             let downlink_delay_us = self.downlink_queue.handle_timing(now_us, &timing);
             self.input_repeats.handle_report(
                 now_us,
@@ -181,6 +196,11 @@ impl Session {
     fn send_round(&mut self, round: &Round, datagrams: &mut DatagramQueue, observer: &mut impl Observer) {
         let is_active = self.lifecycle == Lifecycle::Active;
         let next_input_frame = self.local_inputs.get_next_frame();
+        let actions = if round.is_reply_only && !self.log.has_all_frames() {
+            Vec::new()
+        } else {
+            self.poll_actions(round.now_us)
+        };
         let mut gap_ranges = GapRanges::new();
         let base_message = Upstream {
             wants_entries: is_active && !self.log.has_ended(),
@@ -196,7 +216,15 @@ impl Session {
         };
         if self.log.has_all_frames() {
             let checksums = (is_active && self.rollback.has_all_checksums()).then(|| self.checksums.get_final_batch());
-            return self.connections.send(round, &Upstream { checksums, ..base_message }, datagrams, observer);
+            return self.connections.send(
+                round,
+                &Upstream { checksums, actions: &actions, ..base_message },
+                datagrams,
+                observer,
+            );
+        }
+        if !actions.is_empty() {
+            self.connections.send(round, &Upstream { actions: &actions, ..base_message }, datagrams, observer);
         }
         self.send_inputs(round, base_message, datagrams, observer);
     }

@@ -20,7 +20,7 @@ fn match_reports_its_events_in_order() {
     let mut world = World::with_players(SETTINGS.with_frame_limit(100), SessionConfig::default());
     world.run_for_ms(3000);
     for player in &mut world.players {
-        player.events.retain(|event| !matches!(event, Event::LeaderChanged { .. }));
+        player.events.retain(|event| !matches!(event, Event::LeaderChanged { .. } | Event::SeatChanged { .. }));
         assert_eq!(player.events, [Event::Joined, Event::Started, Event::Ended { frame_count: 100 }]);
         assert_eq!((player.stats.confirmed_frame_count, player.stats.missed_count), (100, 0));
         assert_eq!(player.session.get_next_deadline_us(), u64::MAX);

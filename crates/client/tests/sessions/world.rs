@@ -90,6 +90,7 @@ impl World {
         };
         world.run_for_ms(3000);
         match world.call_api(ApiRequest::CreateRoom {
+            metadata: String::new(),
             settings,
             seat_groups,
             idempotency_key: None,

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use framelog_protocol::{Creation, Grant, LeaderPreference, Member, RoomSettings, SeatSet};
+use framelog_protocol::{Creation, Grant, LeaderPreference, MAX_METADATA_BYTES, Member, RoomSettings, SeatSet};
 
 use super::{JOIN_TIMEOUT_US, Operation, Outcome, Round, SILENCE_TIMEOUT_US};
 use crate::directory::{KEYLESS_HASH_MASK, KeyBinding};
@@ -17,10 +17,20 @@ const SECOND_COORDINATOR_DELAY_US: u64 = 450_000;
 /// The request itself, both phases of Paxos, a search, and the creation with its commit.
 const COORDINATION_ROUND_TRIP_COUNT: u64 = 6;
 
+pub(super) fn hash_idempotency_key(key: &str) -> Result<u128, ApiError> {
+    if !(1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&key.len()) {
+        let message =
+            format!("idempotency_key must have 1 to {MAX_IDEMPOTENCY_KEY_BYTES} bytes, but has {}", key.len());
+        return Err(ApiError::InvalidRequest { field: "idempotency_key", message });
+    }
+    Ok(xxhash_rust::xxh3::xxh3_128(key.as_bytes()))
+}
+
 /// Returns entry 0 for a request, in a canonical form. `random_hash` stands in for a missing key.
 pub(crate) fn validate_creation(
     settings: RoomSettings,
     mut seat_groups: Vec<SeatSet>,
+    metadata: String,
     idempotency_key: Option<&str>,
     random_hash: u128,
 ) -> Result<Creation, ApiError> {
@@ -28,9 +38,10 @@ pub(crate) fn validate_creation(
     if let Err(error) = settings.validate() {
         return reject(error.field, error.to_string());
     }
-    if let Some(length) = idempotency_key.map(str::len).filter(|n| !(1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(n)) {
-        let message = format!("idempotency_key must have 1 to {MAX_IDEMPOTENCY_KEY_BYTES} bytes, but has {length}");
-        return reject("idempotency_key", message);
+    let idempotency_hash = idempotency_key.map_or(Ok(random_hash & !KEYLESS_HASH_MASK), hash_idempotency_key)?;
+    if metadata.len() > MAX_METADATA_BYTES {
+        let message = format!("metadata must have at most {MAX_METADATA_BYTES} bytes, but has {}", metadata.len());
+        return reject("metadata", message);
     }
     let mut grouped_seats = SeatSet::EMPTY;
     for group in &seat_groups {
@@ -50,9 +61,8 @@ pub(crate) fn validate_creation(
     }
     seat_groups.extend((0..settings.seat_count).filter(|&seat| !grouped_seats.contains(seat)).map(SeatSet::from_seat));
     seat_groups.sort_unstable_by_key(|group| group.iter().next());
-    let idempotency_hash =
-        idempotency_key.map_or(random_hash & !KEYLESS_HASH_MASK, |key| xxhash_rust::xxh3::xxh3_128(key.as_bytes()));
-    Ok(Creation { settings, idempotency_hash, seat_groups: seat_groups.into_iter().collect(), leader_preference: None })
+    let (seat_groups, metadata) = (seat_groups.into_iter().collect(), metadata.into());
+    Ok(Creation { settings, idempotency_hash, seat_groups, leader_preference: None, metadata })
 }
 
 pub(crate) struct CreationRequest {
@@ -72,7 +82,7 @@ impl CreationRequest {
             binding.client_addresses.iter().copied().take(3).chain(self.bootstrap_address).collect();
         let tokens = self.creation.seat_groups.iter().map(|&seats| SeatToken {
             seats,
-            token: context.host.issue_token(room_id, Grant::Player { seats }, &settings, &addresses),
+            token: context.host.issue_token(room_id, Grant::Player { seats, generation: 0 }, &settings, &addresses),
         });
         Ok(ApiResponse::Created(CreatedRoom { room_id, settings, tokens: tokens.collect() }))
     }

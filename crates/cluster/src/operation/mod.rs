@@ -1,12 +1,14 @@
 //! Multi-step exchanges with other nodes. An operation is a state machine that sends a round of requests and is polled
 //! whenever a reply arrives or a tick passes.
 
+mod control;
 mod coordination;
 mod creation;
 mod query;
 mod search;
 mod status;
 
+pub(crate) use control::ControlRequest;
 pub(crate) use coordination::Coordination;
 pub(crate) use creation::{CreationRequest, validate_creation};
 use framelog_protocol::{Member, RoomId};

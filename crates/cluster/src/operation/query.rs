@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
-use framelog_protocol::{Grant, Member, MemberId, RoomId};
+use framelog_protocol::{Control, Grant, Member, MemberId, RoomId};
 
-use super::{Operation, Outcome, Round, SILENCE_TIMEOUT_US, STRAGGLER_TIMEOUT_US};
+use super::{ControlRequest, Operation, Outcome, Round, SILENCE_TIMEOUT_US, STRAGGLER_TIMEOUT_US};
 use crate::host::list_client_addresses;
 use crate::message::{Context, REPLAY_PIECE_BYTES, Reply, Request};
 use crate::view::{Shard, View};
@@ -18,10 +18,11 @@ const NOT_FOUND_DELAY_US: u64 = 100_000;
 const READ_TIMEOUT_US: u64 = 1_000_000;
 const REPLAY_CHUNK_BYTES: u64 = 32 * REPLAY_PIECE_BYTES as u64;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(PartialEq, Eq)]
 pub(crate) enum QueryKind {
     Inspect,
     End,
+    Control(ControlRequest),
     SpectatorToken {
         delay_ms: u32,
         bootstrap_address: Option<SocketAddr>,
@@ -38,6 +39,7 @@ enum Step {
         until_us: u64,
     },
     FindHolders,
+    Control,
     /// `is_exhaustive`: the directory's answer was complete and all of the holders in it were asked.
     Describe {
         is_exhaustive: bool,
@@ -58,6 +60,8 @@ pub(crate) struct RoomQuery {
     failed_holders: Vec<MemberId>,
     /// Whether an owner has reported unconfirmed nodes in the latest round.
     has_unconfirmed_nodes: bool,
+    /// What a [`QueryKind::Control`] asks of each leader, from the first current description on.
+    control: Option<Control>,
 }
 
 impl RoomQuery {
@@ -71,6 +75,7 @@ impl RoomQuery {
             step,
             failed_holders: Vec::new(),
             has_unconfirmed_nodes: false,
+            control: None,
         }
     }
 
@@ -159,7 +164,23 @@ impl RoomQuery {
         }
         let info = info.clone();
         let client_addresses = list_client_addresses(&info.replicas, info.leader);
-        match (self.kind, replay_size) {
+        match (&self.kind, replay_size) {
+            (QueryKind::Control(request), _) => match self
+                .control
+                .take()
+                .map_or_else(|| request.plan_control(&info), |control| Ok(Some(control)))
+            {
+                Err(error) => self.respond(Err(error)),
+                Ok(_) if info.has_ended() && info.replicas.is_empty() => {
+                    self.respond(Err(framelog_protocol::ControlError::RoomEnded.into()))
+                }
+                Ok(None) => self.respond(Ok(request.build_response(None, 0, info, context.host))),
+                Ok(Some(control)) => {
+                    round.broadcast_request(context, &[holder], Request::ControlRoom(self.room_id, control.clone()));
+                    (self.step, self.control) = (Step::Control, Some(control));
+                    None
+                }
+            },
             (QueryKind::End, _) if !info.has_ended() => self.retry_later(round, context),
             (QueryKind::Inspect | QueryKind::End, _) => self.respond(Ok(ApiResponse::Room(info))),
             (QueryKind::Locate, _) => {
@@ -173,7 +194,7 @@ impl RoomQuery {
                 field: "room_id",
                 message: format!("room_id {} names a room that has ended; download its replay", self.room_id),
             })),
-            (QueryKind::SpectatorToken { delay_ms, bootstrap_address }, _) => {
+            (&QueryKind::SpectatorToken { delay_ms, bootstrap_address }, _) => {
                 let addresses: Vec<_> = client_addresses.into_iter().take(3).chain(bootstrap_address).collect();
                 let grant = Grant::Spectator { delay_ms };
                 let token = context.host.issue_token(self.room_id, grant, &info.settings, &addresses);
@@ -183,7 +204,7 @@ impl RoomQuery {
             (QueryKind::Replay { .. }, None) => {
                 round.is_settled(context, SILENCE_TIMEOUT_US).then(|| self.retry_later(round, context)).flatten()
             }
-            (QueryKind::Replay { offset }, Some(total_bytes)) => {
+            (&QueryKind::Replay { offset }, Some(total_bytes)) => {
                 let chunk_bytes = total_bytes.saturating_sub(offset).min(REPLAY_CHUNK_BYTES);
                 self.step = Step::ReadReplay { chunk_bytes, total_bytes };
                 round.restart(context.now_us);
@@ -192,6 +213,17 @@ impl RoomQuery {
                 }
                 None
             }
+        }
+    }
+
+    fn poll_control(&mut self, round: &mut Round, context: &Context) -> Option<Outcome> {
+        let reply = round.iter_replies().next().map(|(_, reply)| reply.clone());
+        match (reply, &self.kind) {
+            (Some(Reply::Controlled(Ok(Some((frame, info))))), QueryKind::Control(request)) => {
+                self.respond(Ok(request.build_response(self.control.as_ref(), frame, info, context.host)))
+            }
+            (Some(Reply::Controlled(Err(error))), _) => self.respond(Err(error.into())),
+            _ => round.is_settled(context, SILENCE_TIMEOUT_US).then(|| self.retry_later(round, context)).flatten(),
         }
     }
 
@@ -250,6 +282,7 @@ impl Operation for RoomQuery {
                 }
                 None
             }
+            Step::Control => self.poll_control(round, context),
             Step::FindHolders => self.poll_holders(round, context, view),
             Step::Describe { is_exhaustive } => self.poll_descriptions(round, context, is_exhaustive),
             Step::ReadReplay { chunk_bytes, total_bytes } => self.poll_pieces(round, context, chunk_bytes, total_bytes),

@@ -11,8 +11,8 @@ use framelog_cluster::{
 use framelog_file_queue::{ChunkStream, FileQueue};
 use framelog_fs::MemoryFileSystem;
 use framelog_protocol::{
-    BootId, Creation, End, EndReason, Entry, Grant, History, Member, MemberId, NodeId, Replay, RoomId, RoomSettings,
-    ServerId, Zone,
+    BootId, Control, ControlError, Creation, End, EndReason, Entry, Grant, History, Member, MemberId, NodeId, Replay,
+    RoomId, RoomSettings, ServerId, Zone,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -24,7 +24,13 @@ const FIRST_PORT: u16 = 10_000;
 
 pub fn build_create_request(idempotency_key: Option<&str>) -> ApiRequest {
     let idempotency_key = idempotency_key.map(str::to_owned);
-    ApiRequest::CreateRoom { settings: SETTINGS, seat_groups: Vec::new(), idempotency_key, leader_preference: None }
+    ApiRequest::CreateRoom {
+        metadata: String::new(),
+        settings: SETTINGS,
+        seat_groups: Vec::new(),
+        idempotency_key,
+        leader_preference: None,
+    }
 }
 
 fn build_entries(room_id: RoomId) -> Vec<u8> {
@@ -156,6 +162,10 @@ impl Host for TestHost<'_> {
 
     fn end_room(&mut self, room_id: RoomId) {
         self.world.uncommitted_rooms.insert(room_id);
+    }
+
+    fn control_room(&mut self, _: RoomId, _: &Control) -> Result<Option<u32>, ControlError> {
+        unreachable!("the client's tests cover controls, on real rooms")
     }
 
     fn open_entry_stream(&self, room_id: RoomId) -> Option<ChunkStream> {

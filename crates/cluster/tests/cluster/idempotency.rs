@@ -21,14 +21,19 @@ fn concurrent_requests_on_all_servers_make_one_room() {
 fn a_key_with_other_settings_or_groups_conflicts() {
     let mut network = Network::new(21).with_servers(3);
     let room = network.create_room(0, Some("key"));
-    let mut create_room =
-        |settings, seat_groups| {
-            let idempotency_key = Some("key".to_owned());
-            unwrap_creation(network.call_api(
-                1,
-                ApiRequest::CreateRoom { settings, seat_groups, idempotency_key, leader_preference: None },
-            ))
-        };
+    let mut create_room = |settings, seat_groups| {
+        let idempotency_key = Some("key".to_owned());
+        unwrap_creation(network.call_api(
+            1,
+            ApiRequest::CreateRoom {
+                metadata: String::new(),
+                settings,
+                seat_groups,
+                idempotency_key,
+                leader_preference: None,
+            },
+        ))
+    };
     assert_eq!(create_room(SETTINGS.with_tick_hz(30), vec![]), Err(ApiError::IdempotencyConflict));
     assert_eq!(create_room(SETTINGS, vec![SeatSet(0b11)]), Err(ApiError::IdempotencyConflict));
     assert_eq!(create_room(SETTINGS, vec![SeatSet(0b100)]), room, "a group of one seat is the default");

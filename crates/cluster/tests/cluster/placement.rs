@@ -178,8 +178,13 @@ fn a_large_room_costs_more_capacity() {
     network.config.room_capacity = 120;
     let mut network = network.with_servers(3);
     let settings = SETTINGS.with_seat_count(16).with_tick_hz(120);
-    let request =
-        ApiRequest::CreateRoom { settings, seat_groups: Vec::new(), idempotency_key: None, leader_preference: None };
+    let request = ApiRequest::CreateRoom {
+        metadata: String::new(),
+        settings,
+        seat_groups: Vec::new(),
+        idempotency_key: None,
+        leader_preference: None,
+    };
     let admitted_count = (0..60).filter(|_| unwrap_creation(network.call_api(0, request.clone())).is_ok()).count();
     assert!((27..=31).contains(&admitted_count), "{admitted_count} of 3 * 80 / 8 rooms");
 }

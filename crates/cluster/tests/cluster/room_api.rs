@@ -103,6 +103,7 @@ fn every_server_inspects_locates_and_ends_any_room() {
 fn invalid_requests_name_the_field() {
     let mut network = Network::new(31).with_servers(3);
     let build_request = |settings, groups: &[u16], key: &str| ApiRequest::CreateRoom {
+        metadata: String::new(),
         settings,
         seat_groups: groups.iter().copied().map(SeatSet).collect(),
         idempotency_key: Some(key.to_owned()),

@@ -33,12 +33,13 @@ impl History {
             writer.write_prefixed(&payload);
         }
         self.cold.end_hash.inspect(|end_hash| writer.write_u64(*end_hash));
+        self.encode_activity(writer);
     }
 
     pub fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         const KINDS: [SlotKind; 4] = [SlotKind::Input, SlotKind::Late, SlotKind::Absent, SlotKind::Left];
-        const STATUSES: [SeatStatus; 4] =
-            [SeatStatus::Unclaimed, SeatStatus::Claimed, SeatStatus::Left, SeatStatus::Expired];
+        const STATUSES: [SeatStatus; 5] =
+            [SeatStatus::Unclaimed, SeatStatus::Claimed, SeatStatus::Left, SeatStatus::Expired, SeatStatus::Kicked];
         let invalid = DecodeError::Invalid("history snapshot");
 
         let creation = Creation::decode(reader)?;
@@ -59,6 +60,7 @@ impl History {
                 claim_count,
                 session_id: if reader.read_bool()? { Some(SessionId(reader.read_u64()?)) } else { None },
                 absent_frame_count: reader.read_varint::<u32>()?.min(history.frame_count),
+                ..SeatState::default()
             });
         }
         for _ in 0..reader.read_varint::<u16>()? {
@@ -77,6 +79,7 @@ impl History {
         if history.has_ended() {
             history.cold.end_hash = Some(reader.read_u64()?);
         }
+        history.decode_activity(reader)?;
         Ok(history)
     }
 }

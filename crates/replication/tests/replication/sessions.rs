@@ -86,7 +86,7 @@ impl Sessions {
                 && replica.get_committed_epoch() >= report.highest_epoch
                 && replica.get_commit_length() > report.length;
             let history = can_receive.then(|| decode_history(replica, replica.get_commit_length()))??;
-            let is_seated = history.get_refusal(seats, session_id).is_none()
+            let is_seated = history.get_refusal(seats, 0, session_id).is_none()
                 && (history.has_ended() || history.get_group_state(seats)?.session_id == Some(session_id));
             let length = stable_prefix::get_visible_length(replica, &history, seats, session_id);
             let length = limit_to_end(replica, length);

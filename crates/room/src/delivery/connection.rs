@@ -135,7 +135,12 @@ impl Connection {
 
     #[inline]
     pub fn get_sender(&self) -> Sender {
-        Sender { seats: self.grant.get_seats(), session_id: self.session_id, claim_count: self.claim_count }
+        Sender {
+            seats: self.grant.get_seats(),
+            generation: self.grant.get_generation(),
+            session_id: self.session_id,
+            claim_count: self.claim_count,
+        }
     }
 
     pub fn get_last_received_us(&self) -> u64 {

@@ -12,10 +12,10 @@ pub(super) fn get_visible_length(now_us: u64, committed: &CommittedLog, stable_l
     let delay_us = (u64::from(delay_ms) * 1000).saturating_sub(ended_duration_us);
     match committed.get_started_length() {
         Some(started_length) if delay_us > 0 => {
-            // At most this many of the withheld entries are not frames.
-            let other_entry_count = length - started_length - history.get_frame_count();
-            let withheld_count = history.get_settings().count_frames(delay_us).saturating_add(other_entry_count + 1);
-            released_length.saturating_sub(withheld_count).max(started_length.min(released_length))
+            let withheld_count =
+                history.get_settings().count_frames(delay_us).saturating_add(length - released_length + 1);
+            let frame_count = history.get_frame_count().saturating_sub(withheld_count);
+            committed.find_frame_length(frame_count).unwrap_or(started_length + frame_count).min(released_length)
         }
         _ => released_length,
     }

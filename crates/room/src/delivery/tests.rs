@@ -3,7 +3,7 @@ use framelog_protocol::{Channel, KeyRing, RoomId, SeatSet, SessionId, SlotKind, 
 use super::*;
 use crate::test_support::*;
 
-const PLAYER: Grant = Grant::Player { seats: SeatSet(1) };
+const PLAYER: Grant = Grant::Player { seats: SeatSet(1), generation: 0 };
 
 /// One client's connection to a replica of a started match, whose log holds entry 0.
 struct Fixture {

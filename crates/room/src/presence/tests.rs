@@ -3,6 +3,8 @@ use framelog_protocol::{End, EndReason, SlotKind};
 use super::*;
 use crate::test_support::*;
 
+const WINDOW_US: u64 = SETTINGS.reconnect_window_ms as u64 * 1000;
+
 const SEATS: SeatSet = SeatSet(1);
 /// When the newest frame was committed.
 const FRAME_US: u64 = 15 * SECOND_US;

@@ -20,6 +20,9 @@ impl Room {
         id_prefix: u32,
         host: &mut impl Host,
     ) {
+        if !self.admit_hello(source, hello, host) {
+            return;
+        }
         self.replica.note_client_contact();
         self.cold.final_delivery.handle_grant(hello.grant);
         let claim_count =

@@ -75,9 +75,10 @@ impl Room {
     /// Returns whether the match has ended, and a spectator or a player who may still return lacks its last frames.
     /// Clients that keep sending and get no further count only for one reconnect window.
     pub fn has_undelivered_frames(&self, now_us: u64) -> bool {
+        let window_us = self.get_history().map_or(0, |history| history.get_settings().get_reconnect_window_us());
         self.committed
             .get_ended_us()
-            .is_some_and(|ended_us| now_us < self.cold.final_delivery.get_deadline_us(ended_us))
+            .is_some_and(|ended_us| now_us < self.cold.final_delivery.get_deadline_us(ended_us, window_us))
             && (self.has_active_spectators() || self.has_unfinished_players(now_us))
     }
 

@@ -3,6 +3,7 @@
 //! A [`Sequencer`] works on the history at the end of the log, committed or not, and lives for one term. This file has
 //! the course of a match: claims, the start, expiries and the end. `frames` closes the frames between them.
 
+mod actions;
 mod checksums;
 mod deadline;
 mod frames;
@@ -15,7 +16,7 @@ mod tail;
 mod tests;
 
 use framelog_protocol::{
-    ChecksumBatch, EndReason, Entry, History, Phase, SeatSet, SeatState, SeatStatus, SlotKinds, Upstream,
+    ChecksumBatch, EndReason, Entry, Feature, History, Phase, SeatSet, SeatState, SeatStatus, SlotKinds, Upstream,
 };
 use framelog_replication::Replica;
 
@@ -106,19 +107,26 @@ impl Sequencer {
         host: &mut impl Host,
     ) -> bool {
         let (Sender { seats, session_id, .. }, tail) = (sender, &mut self.tail);
-        if tail.has_ended() || tail.get_refusal(seats, session_id).is_some() || !context.inputs.has_player(seats) {
+        if tail.has_ended() || sender.get_refusal(tail).is_some() || !context.inputs.has_player(seats) {
             return false;
         }
         let old_length = tail.get_length();
-        if !sender.is_holder(tail) && (upstream.wants_entries || upstream.is_leaving) {
+        let is_current_generation = |state: &SeatState| state.generation == sender.generation;
+        if !sender.is_holder(tail)
+            && (upstream.wants_entries || upstream.is_leaving)
+            && tail.get_group_state(seats).is_some_and(is_current_generation)
+        {
             tail.propose(context.replica, Entry::Claimed { seats, session_id }, host);
         }
         if sender.is_holder(tail) {
             context.inputs.handle_upstream(context.now_us, tail, sender, upstream);
             self.frames.handle_message(seats);
+            if !upstream.actions.is_empty() {
+                self.append_actions(context.replica, seats, upstream.actions, host);
+            }
             // A client that has seen the last frame must not escape the comparison of its checksum.
-            if upstream.is_leaving && !tail.has_all_frames() {
-                tail.propose(context.replica, Entry::Left { seats }, host);
+            if upstream.is_leaving && !self.tail.has_all_frames() {
+                self.tail.propose(context.replica, Entry::Left { seats }, host);
             }
             if let Some(batch) = upstream.checksums {
                 self.compare_checksums(context, seats, batch, host);
@@ -151,7 +159,10 @@ impl Sequencer {
     #[inline]
     fn append_next_entry(&mut self, context: &mut SequencerContext, host: &mut impl Host) -> Option<u64> {
         let (now_us, seat_states) = (context.now_us, self.tail.get_seats());
-        let has_unclaimed_seat = || seat_states.iter().any(|state| state.status == SeatStatus::Unclaimed);
+        let is_awaited = |state: &SeatState| match state.status {
+            SeatStatus::Claimed => !state.is_ready && self.tail.get_settings().features.contains(Feature::ReadySignal),
+            status => status == SeatStatus::Unclaimed,
+        };
         match (self.tail.get_phase(), self.tail.get_stop_reason()) {
             (Phase::Ended(_), _) => {}
             (_, Some(reason)) => {
@@ -161,11 +172,14 @@ impl Sequencer {
                 }
                 self.end(context.replica, reason, host);
             }
-            (Phase::Waiting, _) if now_us < self.join_deadline_us && has_unclaimed_seat() => {
+            (Phase::Waiting, _) if now_us < self.join_deadline_us && seat_states.iter().any(is_awaited) => {
                 return Some(self.join_deadline_us);
             }
             _ if seat_states.iter().all(SeatState::is_closed) => self.stop(context.replica, EndReason::Abandoned, host),
             (Phase::Waiting, _) => frames::start_match(context, &mut self.tail, host),
+            (Phase::Running, _) if self.tail.has_outcome_majority() => {
+                self.stop(context.replica, EndReason::Completed, host)
+            }
             (Phase::Running, _) if self.tail.get_frame_count() >= self.tail.get_settings().frame_limit => {
                 self.stop(context.replica, EndReason::FrameLimit, host);
             }

@@ -6,6 +6,7 @@ use axum::extract::rejection::BytesRejection;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use framelog_cluster::{ApiError, UnavailableReason};
+use framelog_protocol::ControlError;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
@@ -44,6 +45,24 @@ impl From<ApiError> for HttpError {
             ApiError::RoomNotFound => Self::new(StatusCode::NOT_FOUND, "room_not_found", error),
             ApiError::IdempotencyConflict => Self::new(StatusCode::CONFLICT, "idempotency_conflict", error),
             ApiError::RoomNotEnded => Self::new(StatusCode::CONFLICT, "room_not_ended", error),
+            ApiError::Control(control_error) => {
+                let code = match control_error {
+                    ControlError::RateLimited => {
+                        return Self {
+                            retry_after_s: Some(1),
+                            ..Self::new(StatusCode::TOO_MANY_REQUESTS, "rate_limited", error)
+                        };
+                    }
+                    ControlError::UnknownSeat => return Self::from_invalid_field("generation", error),
+                    ControlError::FeatureDisabled(_) => "feature_disabled",
+                    ControlError::RoomEnded => "room_ended",
+                    ControlError::SeatOpen => "seat_open",
+                    ControlError::SeatClosed => "seat_closed",
+                    ControlError::TooManyBackfills => "too_many_backfills",
+                    ControlError::CommandConflict => "idempotency_conflict",
+                };
+                Self::new(StatusCode::CONFLICT, code, error)
+            }
             ApiError::Unavailable { reason, retry_after_s } => {
                 let code = match reason {
                     UnavailableReason::AtCapacity | UnavailableReason::NotAcceptingRooms => "at_capacity",

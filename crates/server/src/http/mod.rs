@@ -1,6 +1,7 @@
 //! The HTTP API: routes, authentication, and the endpoints for monitoring.
 
 mod connections;
+mod controls;
 mod error;
 mod rooms;
 
@@ -66,6 +67,9 @@ pub(crate) fn build_router(threads: Vec<ThreadHandle>, api_keys: Vec<Secret>, di
         .route("/v1/rooms/{room_id}", get(rooms::inspect_room))
         .route("/v1/rooms/{room_id}/end", post(rooms::end_room))
         .route("/v1/rooms/{room_id}/spectator-tokens", post(rooms::create_spectator_token))
+        .route("/v1/rooms/{room_id}/commands", post(controls::send_command))
+        .route("/v1/rooms/{room_id}/seats/{seat}/kick", post(controls::kick_seat))
+        .route("/v1/rooms/{room_id}/seats/{seat}/tokens", post(controls::create_seat_token))
         .route("/v1/rooms/{room_id}/result", get(rooms::get_result))
         .route("/v1/rooms/{room_id}/replay", get(rooms::download_replay))
         .route("/v1/status", get(rooms::get_status))

@@ -19,14 +19,14 @@ use crate::api::{
     StatusResponse,
 };
 
-type RoomPath = Result<Path<String>, PathRejection>;
+pub(super) type RoomPath = Result<Path<String>, PathRejection>;
 
-fn parse_room_id(path: RoomPath) -> Result<RoomId, HttpError> {
+pub(super) fn parse_room_id(path: RoomPath) -> Result<RoomId, HttpError> {
     let room_id = path.ok().and_then(|Path(text)| text.parse().ok());
     room_id.ok_or_else(|| HttpError::from_invalid_field("room_id", "room_id must be 16 hexadecimal digits"))
 }
 
-fn convert_to_error(response: ApiResponse) -> HttpError {
+pub(super) fn convert_to_error(response: ApiResponse) -> HttpError {
     match response {
         ApiResponse::Error(error) => error.into(),
         _ => HttpError::new(
@@ -35,6 +35,11 @@ fn convert_to_error(response: ApiResponse) -> HttpError {
             "the node's response does not match the request",
         ),
     }
+}
+
+pub(super) fn parse_idempotency_key(headers: &HeaderMap) -> Result<Option<String>, HttpError> {
+    let key = headers.get("idempotency-key").map(|value| String::from_utf8(value.as_bytes().to_vec())).transpose();
+    key.map_err(|_| HttpError::from_invalid_field("idempotency_key", "the Idempotency-Key header must be UTF-8"))
 }
 
 fn parse_seat_groups(groups: &[Vec<usize>], seat_count: usize) -> Result<Vec<SeatSet>, String> {
@@ -75,17 +80,22 @@ pub(super) async fn create_room(
     let settings = defaults
         .with_join_timeout_ms(request.join_timeout_ms.unwrap_or(defaults.join_timeout_ms))
         .with_frame_limit(request.frame_limit.unwrap_or(defaults.frame_limit))
-        .with_max_wait_ms(request.max_wait_ms.unwrap_or(defaults.max_wait_ms));
+        .with_max_wait_ms(request.max_wait_ms.unwrap_or(defaults.max_wait_ms))
+        .with_reconnect_window_ms(request.reconnect_window_ms.unwrap_or(defaults.reconnect_window_ms))
+        .with_features(request.features.iter().copied().into());
     settings.validate().map_err(|error| HttpError::from_invalid_field(error.field, error))?;
     let seat_groups = parse_seat_groups(&request.seat_groups, settings.seat_count)
         .map_err(|message| HttpError::from_invalid_field("seat_groups", message))?;
-    let idempotency_key = headers.get("idempotency-key").map(|value| String::from_utf8(value.as_bytes().to_vec()));
-    let idempotency_key = idempotency_key
-        .transpose()
-        .map_err(|_| HttpError::from_invalid_field("idempotency_key", "the Idempotency-Key header must be UTF-8"))?;
+    let idempotency_key = parse_idempotency_key(&headers)?;
     let leader_preference = parse_leader_preference(&request)
         .map_err(|message| HttpError::from_invalid_field("preferred_zone", message))?;
-    let request = ApiRequest::CreateRoom { settings, seat_groups, idempotency_key, leader_preference };
+    let request = ApiRequest::CreateRoom {
+        settings,
+        seat_groups,
+        idempotency_key,
+        leader_preference,
+        metadata: request.metadata,
+    };
     match state.choose_thread().call_api(request).await {
         ApiResponse::Created(room) => {
             let location = [(header::LOCATION, format!("/v1/rooms/{}", room.room_id))];
@@ -95,7 +105,7 @@ pub(super) async fn create_room(
     }
 }
 
-async fn request_room(state: &ApiState, request: ApiRequest) -> Result<Json<RoomResponse>, HttpError> {
+pub(super) async fn request_room(state: &ApiState, request: ApiRequest) -> Result<Json<RoomResponse>, HttpError> {
     match state.choose_thread().call_api(request).await {
         ApiResponse::Room(room) => Ok(Json((*room).into())),
         response => Err(convert_to_error(response)),

@@ -13,7 +13,7 @@ use crate::test_cluster::{SETTINGS, create_key_ring};
 use crate::{INPUT_BYTES, Player, RawClient, TestCluster, encode_upstream, get_client_address};
 
 pub(super) fn create_token() -> Token {
-    let grant = Grant::Player { seats: SeatSet::from_seat(0) };
+    let grant = Grant::Player { seats: SeatSet::from_seat(0), generation: 0 };
     create_key_ring().issue_token(RoomId(1), grant, SETTINGS, (10..13).map(get_client_address))
 }
 

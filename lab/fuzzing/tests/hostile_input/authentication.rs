@@ -57,7 +57,7 @@ fn an_edited_token_opens_nothing() {
     let foreign = foreign_ring.issue_token(own.room_id, own.grant, own.settings, own.addresses.iter().copied());
     let tokens = [
         Token { grant: cluster.tokens[0].grant, ..own.clone() },
-        Token { grant: Grant::Player { seats: SeatSet::from_count(3) }, ..own.clone() },
+        Token { grant: Grant::Player { seats: SeatSet::from_count(3), generation: 0 }, ..own.clone() },
         Token { grant: Grant::Spectator { delay_ms: 0 }, ..own.clone() },
         Token { grant: own.grant, ..cluster.create_spectator_token() },
         Token { room_id: own.room_id, ..other_room },

@@ -40,7 +40,7 @@ impl ApiCaller {
 
 fn call_api(client: &ApiClient, request: ApiRequest) -> Option<ApiResponse> {
     let result = match request {
-        ApiRequest::CreateRoom { settings, seat_groups, idempotency_key, leader_preference } => {
+        ApiRequest::CreateRoom { settings, seat_groups, idempotency_key, leader_preference, metadata } => {
             let (preferred_zone, preferred_server_id) = match leader_preference {
                 Some(LeaderPreference::Zone(zone)) => (Some(zone.to_string()), None),
                 Some(LeaderPreference::Server(server_id)) => (None, Some(server_id.0)),
@@ -56,6 +56,9 @@ fn call_api(client: &ApiClient, request: ApiRequest) -> Option<ApiResponse> {
                 seat_groups: seat_groups.iter().map(|seats| seats.iter().collect()).collect(),
                 preferred_zone,
                 preferred_server_id,
+                reconnect_window_ms: Some(settings.reconnect_window_ms),
+                features: settings.features.into(),
+                metadata,
             };
             client.create_room(&body, idempotency_key.as_deref()).map(|room| convert_created_room(settings, room))
         }

@@ -199,6 +199,7 @@ impl Backend {
                 *must_succeed = is_decidable && !self.healthy_servers.is_empty();
                 let join_timeout_ms = MAX_JOIN_TIMEOUT_MS;
                 ApiRequest::CreateRoom {
+                    metadata: String::new(),
                     settings: RoomSettings::new(4, 60, 8).with_join_timeout_ms(join_timeout_ms).with_frame_limit(60),
                     seat_groups: Vec::new(),
                     idempotency_key: key_index.map(|index| format!("backend-{index}")),

@@ -1,0 +1,39 @@
+//! The round-trip time and the loss that a HUD shows. Unlike the tick clock's, this time excludes the game's own delays.
+
+use framelog_protocol::SeatStats;
+
+/// About two seconds of datagrams at 60 Hz.
+const LOSS_SMOOTHING_COUNT: f32 = 128.0;
+const RTT_SMOOTHING_COUNT: u64 = 16;
+
+#[derive(Debug, Default)]
+pub(crate) struct LinkQuality {
+    /// How long the datagram that is being handled has waited in the socket.
+    pub queue_delay_us: u64,
+    rtt_us: Option<u64>,
+    loss_share: f32,
+}
+
+impl LinkQuality {
+    pub fn get_rtt_us(&self) -> Option<u64> {
+        self.rtt_us
+    }
+
+    pub fn get_stats(&self) -> Option<SeatStats> {
+        let rtt_ms = u16::try_from((self.rtt_us? + 500) / 1000).unwrap_or(u16::MAX);
+        Some(SeatStats { rtt_ms, loss_percent: (self.loss_share * 100.0).round() as u8 })
+    }
+
+    /// Takes in a round trip that ended when its answer was read from the socket.
+    pub fn handle_round_trip(&mut self, duration_us: u64) {
+        let sample_us = duration_us.saturating_sub(self.queue_delay_us);
+        let smooth_rtt = |rtt_us: u64| (rtt_us * (RTT_SMOOTHING_COUNT - 1) + sample_us) / RTT_SMOOTHING_COUNT;
+        self.rtt_us = Some(self.rtt_us.map_or(sample_us, smooth_rtt));
+    }
+
+    /// Takes in a datagram that follows `lost_count` missing ones.
+    pub fn handle_arrival(&mut self, lost_count: u32) {
+        let decay = 1.0 - 1.0 / LOSS_SMOOTHING_COUNT;
+        self.loss_share = (1.0 - (1.0 - self.loss_share) * decay.powi(lost_count.min(1024) as i32)) * decay;
+    }
+}

@@ -1,0 +1,84 @@
+//! The actions that the log does not show yet. They are repeated until it does, so no acknowledgement is needed.
+
+use std::collections::VecDeque;
+
+use framelog_protocol::{Action, History, Outcome, SeatSet, SeatStats};
+
+pub const MAX_PENDING_COMMAND_COUNT: usize = 64;
+/// The largest outcome and the largest command fit together, and so does the message that relays them.
+const MAX_ACTION_BYTES: usize = 800;
+const STATS_INTERVAL_US: u64 = 2_000_000;
+
+#[derive(Debug, Default)]
+pub(crate) struct Outbox {
+    is_ready: bool,
+    outcome: Option<Outcome>,
+    /// Each command's seat and payload.
+    commands: VecDeque<(u8, Box<[u8]>)>,
+    /// The sequence of the first of `commands`.
+    logged_command_count: u32,
+    next_send_us: u64,
+    next_stats_us: u64,
+}
+
+impl Outbox {
+    pub fn set_ready(&mut self) {
+        self.is_ready = true;
+    }
+
+    /// Returns false if the session already has another outcome.
+    pub fn set_outcome(&mut self, outcome: Outcome) -> bool {
+        *self.outcome.get_or_insert_with(|| outcome.clone()) == outcome
+    }
+
+    pub fn get_command_count(&self) -> usize {
+        self.commands.len()
+    }
+
+    pub fn push_command(&mut self, seat: u8, payload: &[u8]) {
+        self.commands.push_back((seat, payload.into()));
+        self.next_send_us = 0;
+    }
+
+    /// Forgets the commands in `history`, in which this session holds `seats`.
+    pub fn remove_logged_commands(&mut self, history: &History, seats: SeatSet) {
+        let new_count = history.get_command_count(seats).saturating_sub(self.logged_command_count);
+        self.commands.drain(..self.commands.len().min(new_count as usize));
+        self.logged_command_count += new_count;
+    }
+
+    /// Returns the encoded actions that are due and that `history` would accept next. They are due again after
+    /// `repeat_interval_us`, except that an outcome accompanies every final checksum, which can end the match.
+    pub fn poll_actions(
+        &mut self,
+        now_us: u64,
+        repeat_interval_us: u64,
+        (history, seats): (&History, SeatSet),
+        stats: Option<SeatStats>,
+    ) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        if now_us < self.next_send_us && !history.has_all_frames() {
+            return bytes;
+        }
+        let is_acceptable = |action: &Action| history.can_accept_action(seats, action);
+        let stats = stats.filter(|stats| now_us >= self.next_stats_us && history.get_seat_stats(seats) != Some(*stats));
+        if stats.is_some() {
+            self.next_stats_us = now_us + STATS_INTERVAL_US;
+        }
+        let outcome = self.outcome.as_ref().map(|Outcome { frame, text }| Action::Outcome { frame: *frame, text });
+        let actions = [self.is_ready.then_some(Action::Ready), stats.map(Action::Stats), outcome];
+        actions.into_iter().flatten().filter(is_acceptable).for_each(|action| action.encode(&mut bytes));
+        for (sequence, (seat, payload)) in (self.logged_command_count..).zip(&self.commands) {
+            let (action, start) = (Action::Command { seat: *seat, sequence, payload }, bytes.len());
+            action.encode(&mut bytes);
+            if bytes.len() > MAX_ACTION_BYTES || (sequence == self.logged_command_count && !is_acceptable(&action)) {
+                bytes.truncate(start);
+                break;
+            }
+        }
+        if !bytes.is_empty() {
+            self.next_send_us = now_us + repeat_interval_us;
+        }
+        bytes
+    }
+}

@@ -1,0 +1,117 @@
+//! What the game tells the room besides inputs: readiness, commands and the outcome.
+
+use framelog_protocol::{
+    Feature, History, MAX_COMMAND_BYTES, MAX_OUTCOME_BYTES, Outcome, SeatSet, SeatStats, SeatStatus,
+};
+
+use super::{Lifecycle, Session};
+use crate::MAX_PENDING_COMMAND_COUNT;
+
+/// Why a session does not take a command or an outcome.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum ActionError {
+    #[error("the room was created without \"{}\" in its features", .0.get_name())]
+    FeatureDisabled(Feature),
+    #[error("the session holds no seat, or its match is over")]
+    NotPlaying,
+    #[error("seat {seat} is not one of this session's seats")]
+    NotLocalSeat { seat: usize },
+    #[error("{field} must have at most {maximum} bytes, but has {byte_count}")]
+    TooLarge { field: &'static str, byte_count: usize, maximum: usize },
+    #[error("{MAX_PENDING_COMMAND_COUNT} commands are waiting to be confirmed, which is the limit")]
+    QueueFull,
+    #[error("frame {frame} is not confirmed")]
+    UnconfirmedFrame { frame: u32 },
+    #[error("the session has already submitted another outcome")]
+    OutcomeChanged,
+}
+
+impl Session {
+    /// Returns the `metadata` of the room's creation, once the log's first entry has arrived.
+    pub fn get_metadata(&self) -> Option<&str> {
+        Some(&self.get_history()?.get_creation().metadata)
+    }
+
+    /// Returns the latest report of the player who holds `seat`, in a room with [`Feature::SeatStats`].
+    pub fn get_seat_stats(&self, seat: usize) -> Option<SeatStats> {
+        let history = self.get_history()?;
+        history.get_seats().get(seat).filter(|state| state.status == SeatStatus::Claimed)?;
+        history.get_seat_stats(SeatSet::from_seat(seat))
+    }
+
+    /// Tells the room that the game can play. A room with [`Feature::ReadySignal`] waits for this until its join timeout.
+    pub fn set_ready(&mut self) {
+        self.outbox.get_or_insert_default().set_ready();
+    }
+
+    /// Queues a command of a local `seat`. Unless the session or the match ends first, one confirmed frame carries it,
+    /// after this session's earlier commands.
+    pub fn send_command(&mut self, seat: usize, payload: &[u8]) -> Result<(), ActionError> {
+        self.check_action(Feature::Commands, "payload", payload.len(), MAX_COMMAND_BYTES)?;
+        if self.log.has_all_frames() {
+            return Err(ActionError::NotPlaying);
+        }
+        if !self.get_local_seats().contains(seat) {
+            return Err(ActionError::NotLocalSeat { seat });
+        }
+        if self.get_pending_command_count() == MAX_PENDING_COMMAND_COUNT {
+            return Err(ActionError::QueueFull);
+        }
+        self.outbox.get_or_insert_default().push_command(seat as u8, payload);
+        Ok(())
+    }
+
+    /// Returns how many of this session's commands the room is not known to have.
+    pub fn get_pending_command_count(&self) -> usize {
+        self.outbox.as_ref().map_or(0, |outbox| outbox.get_command_count())
+    }
+
+    /// Reports that the confirmed `frame` decided the match. The match ends once more than half of the players have.
+    pub fn submit_outcome(&mut self, frame: u32, outcome: &str) -> Result<(), ActionError> {
+        self.check_action(Feature::Outcomes, "outcome", outcome.len(), MAX_OUTCOME_BYTES)?;
+        if frame >= self.rollback.get_confirmed_frame_count() {
+            return Err(ActionError::UnconfirmedFrame { frame });
+        }
+        let is_set = self.outbox.get_or_insert_default().set_outcome(Outcome { frame, text: outcome.to_owned() });
+        is_set.then_some(()).ok_or(ActionError::OutcomeChanged)
+    }
+
+    fn check_action(
+        &self,
+        feature: Feature,
+        field: &'static str,
+        byte_count: usize,
+        maximum: usize,
+    ) -> Result<(), ActionError> {
+        if !self.settings.features.contains(feature) {
+            Err(ActionError::FeatureDisabled(feature))
+        } else if byte_count > maximum {
+            Err(ActionError::TooLarge { field, byte_count, maximum })
+        } else if self.is_spectator() || self.lifecycle != Lifecycle::Active {
+            Err(ActionError::NotPlaying)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Returns the encoded actions that are due at `now_us`.
+    #[inline]
+    pub(super) fn poll_actions(&mut self, now_us: u64) -> Vec<u8> {
+        /// Before the start no round trip is measured.
+        const DEFAULT_RTT_US: u64 = 100_000;
+        const REPEAT_MARGIN_US: u64 = 30_000;
+        if self.outbox.is_none() && !self.settings.features.contains(Feature::SeatStats) {
+            return Vec::new();
+        }
+        let (seats, session_id) = (self.get_local_seats(), self.connections.get_session_id());
+        let is_holder = |history: &&History| {
+            history.get_group_state(seats).is_some_and(|state| state.session_id == Some(session_id))
+        };
+        let Some(history) = self.log.get_history().filter(is_holder) else { return Vec::new() };
+        let repeat_interval_us = self.link_quality.get_rtt_us().unwrap_or(DEFAULT_RTT_US) + REPEAT_MARGIN_US;
+        let outbox = self.outbox.get_or_insert_default();
+        outbox.remove_logged_commands(history, seats);
+        outbox.poll_actions(now_us, repeat_interval_us, (history, seats), self.link_quality.get_stats())
+    }
+}
