@@ -214,9 +214,9 @@ pub(crate) struct ClientStalls {
     pub long: Vec<Stall>,
     /// The duration of the longest other one.
     pub longest_short_us: u64,
-    /// The link's outages in all gaps of at least `MIN_KEPT_STALL_US`, in which the room may have waited for this client.
+    /// The long times in which the uplink lost or held packets, so that the room may have waited for this client.
     #[serde(default)]
-    pub link_outages: Vec<Interval>,
+    pub uplink_outages: Vec<Interval>,
 }
 
 /// What became of one client's packets.

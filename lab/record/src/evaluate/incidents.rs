@@ -38,7 +38,7 @@ pub struct Incidents {
     /// The healthy rooms without a stall in which a player waited over 100 ms, because of a roommate's link.
     pub delayed_room_count: u64,
     /// The longest stall of each healthy room that had one: a gap between frames with over 100 ms in which no player's
-    /// link lost or held packets. A stop of the load generator is no excuse.
+    /// uplink lost or held packets. A stop of the load generator is no excuse.
     pub stalls: Vec<Incident>,
     /// The changes of leader, except those away from a fault's target and those back to it or to the first leader.
     pub failovers: Vec<Incident>,
@@ -72,7 +72,7 @@ impl ShardRecord {
                     self.describe_incident(timeline, room, gap, source.and_then(|source| timeline.find_server(source)))
                 };
                 let outages = Vec::from_iter(
-                    room.iter_measured_players().flat_map(|player| &player.stalls.link_outages).copied(),
+                    room.iter_measured_players().flat_map(|player| &player.stalls.uplink_outages).copied(),
                 );
                 match find_longest_stall(room, counted_time, &outages) {
                     Some(gap) => incidents.stalls.push(describe_stall(gap)),

@@ -11,6 +11,8 @@ const MAX_RESEND_INTERVAL_US: u64 = 120_000;
 const MAX_REPAIR_DURATION_US: u64 = 1_000_000;
 /// The part of a tick period above this is no stall, so that rooms under 10 Hz can meet the same limit.
 const MAX_COUNTED_PERIOD_US: u64 = 100_000;
+/// Shorter uplink outages, such as one lost packet at 60 Hz, are too many to keep.
+const MIN_KEPT_UPLINK_OUTAGE_US: u64 = 30_000;
 /// A packet is held if its delay exceeds that of the previous packet by more than this.
 pub const MAX_UNRECORDED_JITTER_US: u64 = 10_000;
 
@@ -53,10 +55,10 @@ impl StallTracker {
         let Some(delay_us) = delay_us else { return self.handle_loss(Direction::Uplink, expected_us) };
         self.handle_delivery(Direction::Uplink, expected_us);
         if let Some(rebind_us) = self.rebind_us.take() {
-            self.add_link_outage(Interval::new(rebind_us, now_us + delay_us));
+            self.add_directed_outage(Direction::Uplink, Interval::new(rebind_us, now_us + delay_us));
         }
         if delay_us > self.uplink_delay_us + MAX_UNRECORDED_JITTER_US {
-            self.add_link_outage(Interval::new(expected_us, now_us + delay_us));
+            self.add_directed_outage(Direction::Uplink, Interval::new(expected_us, now_us + delay_us));
         }
         self.uplink_delay_us = delay_us;
     }
@@ -73,7 +75,10 @@ impl StallTracker {
     #[inline]
     pub fn handle_delivery(&mut self, direction: Direction, time_us: u64) {
         if let Some(loss) = self.losses[direction as usize].take_if(|loss| loss.end_us <= time_us) {
-            self.add_link_outage(Interval::new(loss.start_us, time_us.min(loss.end_us + MAX_RESEND_INTERVAL_US)));
+            self.add_directed_outage(
+                direction,
+                Interval::new(loss.start_us, time_us.min(loss.end_us + MAX_RESEND_INTERVAL_US)),
+            );
         }
     }
 
@@ -102,6 +107,13 @@ impl StallTracker {
 
     pub fn set_acknowledged_us(&mut self, acknowledged_us: Option<u64>) {
         self.acknowledged_us = acknowledged_us;
+    }
+
+    fn add_directed_outage(&mut self, direction: Direction, outage: Interval) {
+        if matches!(direction, Direction::Uplink) && outage.get_duration_us() >= MIN_KEPT_UPLINK_OUTAGE_US {
+            self.stalls.uplink_outages.push(outage);
+        }
+        self.add_link_outage(outage);
     }
 
     pub fn add_link_outage(&mut self, outage: Interval) {
@@ -134,9 +146,6 @@ impl StallTracker {
         let link_outages = self.link_outages.iter().copied().chain(open_losses);
         let link_outages = link_outages.filter(|outage| outage.overlaps(gap)).collect();
         let stall = Stall { gap, link_outages, acknowledged_us: self.acknowledged_us };
-        if gap.get_duration_us() >= MIN_KEPT_STALL_US {
-            self.stalls.link_outages.extend(&stall.link_outages);
-        }
         match stall.get_duration_us([]) {
             MIN_KEPT_STALL_US.. => self.stalls.long.push(stall),
             duration_us => self.stalls.longest_short_us = self.stalls.longest_short_us.max(duration_us),
