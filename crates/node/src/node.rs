@@ -175,6 +175,7 @@ impl Node {
         let deadlines_us = [
             self.rooms.scheduler.get_next_deadline_us(),
             self.context.detector.get_next_deadline_us(),
+            self.context.batches.deadline_us.unwrap_or(u64::MAX),
             self.cluster.get_next_deadline_us(),
             self.maintenance.get_next_deadline_us(),
             self.history.get_next_deadline_us().unwrap_or(u64::MAX),

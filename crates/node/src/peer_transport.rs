@@ -305,6 +305,10 @@ impl PeerTransport {
         self.outbound.get_mut(&address).into_iter().for_each(|link| link.is_monitoring = false);
     }
 
+    pub fn has_open_datagram(&self, address: SocketAddr) -> bool {
+        self.open_addresses.contains(&address)
+    }
+
     /// Seals every open datagram.
     pub fn flush(&mut self) {
         for address in self.open_addresses.drain(..) {

@@ -24,6 +24,10 @@ const MAX_UNACKNOWLEDGED_COUNT: usize = 1024;
 /// A batch that this many later ones have overtaken is forgotten.
 const MAX_REORDERING_COUNT: usize = 16;
 
+/// A smaller batch may wait until this long after the previous one to its peer. See journal/small-batches.md.
+const MIN_URGENT_APPEND_COUNT: usize = 6;
+const SMALL_BATCH_INTERVAL_US: u64 = 2500;
+
 const _: () = assert!(MAX_APPEND_COUNT <= u8::MAX as usize);
 
 #[derive(Clone, Debug, Hash)]
@@ -31,6 +35,8 @@ struct PeerBatches {
     open_bytes: Vec<u8>,
     open_appends: Vec<SentAppend>,
     open_number: u64,
+    /// Until when a small batch may wait.
+    due_us: u64,
     /// Each with its number, oldest first.
     unacknowledged: VecDeque<(u64, Vec<SentAppend>)>,
     /// Whether a batch was sent since [`BatchSender::remove_idle_peers`].
@@ -42,11 +48,15 @@ impl PeerBatches {
     fn send_open_batch(&mut self, mut send: impl FnMut(&Member, &[u8])) {
         if !self.open_appends.is_empty() {
             send(&self.member, &self.open_bytes);
-            self.unacknowledged.drain(..self.unacknowledged.len().saturating_sub(MAX_UNACKNOWLEDGED_COUNT));
-            self.unacknowledged.push_back((self.open_number, self.open_appends.clone()));
-            self.open_appends.clear();
-            self.is_active = true;
+            self.close_batch();
         }
+    }
+
+    fn close_batch(&mut self) {
+        self.unacknowledged.drain(..self.unacknowledged.len().saturating_sub(MAX_UNACKNOWLEDGED_COUNT));
+        self.unacknowledged.push_back((self.open_number, self.open_appends.clone()));
+        self.open_appends.clear();
+        self.is_active = true;
     }
 }
 
@@ -72,6 +82,7 @@ impl BatchSender {
             open_bytes: Vec::new(),
             open_appends: Vec::new(),
             open_number: 0,
+            due_us: 0,
             unacknowledged: VecDeque::new(),
             is_active: true,
             member: *member,
@@ -116,8 +127,19 @@ impl BatchSender {
         });
     }
 
-    pub fn flush(&mut self, mut send: impl FnMut(&Member, &[u8])) {
-        self.peers.iter_mut().for_each(|peer| peer.send_open_batch(&mut send));
+    /// Offers each open batch to `try_send`, which may refuse it only if its last argument, `may_wait`, is true. Returns
+    /// when the first refused batch is due.
+    pub fn flush(&mut self, now_us: u64, mut try_send: impl FnMut(&Member, &[u8], bool) -> bool) -> Option<u64> {
+        let flush_peer = |peer: &mut PeerBatches| {
+            let may_wait = now_us < peer.due_us && peer.open_appends.len() < MIN_URGENT_APPEND_COUNT;
+            if !try_send(&peer.member, &peer.open_bytes, may_wait) {
+                return Some(peer.due_us);
+            }
+            peer.close_batch();
+            peer.due_us = now_us + SMALL_BATCH_INTERVAL_US;
+            None
+        };
+        self.peers.iter_mut().filter(|peer| !peer.open_appends.is_empty()).filter_map(flush_peer).min()
     }
 
     /// Sends the open batch for `recipient_id`, so that a later message does not overtake it.
@@ -206,5 +228,59 @@ impl AcknowledgementQueue {
     pub fn send_durable(&mut self, synced_sequence: u64, mut send: impl FnMut(&Member, &[u8])) {
         let durable_count = self.0.partition_point(|(wal_sequence, ..)| *wal_sequence <= synced_sequence);
         self.0.drain(..durable_count).for_each(|(_, recipient, bytes)| send(&recipient, &bytes));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use framelog_protocol::{BootId, NodeId, ServerId, Zone};
+
+    use super::*;
+    use crate::HandleIssuer;
+    use crate::segment::Segment;
+
+    fn create_peer() -> Member {
+        let id = MemberId { node_id: NodeId { server_id: ServerId(1), thread_index: 0 }, boot_id: BootId(1) };
+        let address = ([127, 0, 0, 1], 7000).into();
+        Member { id, zone: Zone::new(), peer_address: address, client_address: address }
+    }
+
+    fn add_appends(sender: &mut BatchSender, append_count: u32, mut send: impl FnMut(&Member, &[u8])) {
+        let segment = &Segment { start: 1, end: 2, commit_length: 1, control: None, bytes: &[1, 7] };
+        for slot_index in 0..append_count {
+            let handle = HandleIssuer::default().issue_handle(slot_index).unwrap();
+            sender.add_append(
+                &create_peer(),
+                slot_index,
+                &ShortAppend { handle, segment, unstable_count: 0 },
+                &mut send,
+            );
+        }
+    }
+
+    #[test]
+    fn rejections_reach_their_rooms_across_full_and_reordered_batches_and_only_once() {
+        let (mut sender, mut batches, mut results) = (BatchSender::default(), Vec::new(), Vec::new());
+        add_appends(&mut sender, 500, |_, bytes| batches.push(bytes.to_vec()));
+        sender.flush_peer(create_peer().id, |_, bytes| batches.push(bytes.to_vec()));
+        assert!(batches.len() == 4 && batches.iter().all(|batch| batch.len() <= MAX_BATCH_BYTES));
+        for batch in batches.iter().rev().chain(&batches) {
+            let bytes = AppendBatch::decode(batch).unwrap().apply(|append| append.handle.get_slot_index() % 3 > 0);
+            let appends = sender.handle_acknowledgement(create_peer().id, &bytes).unwrap();
+            results.extend(appends.iter().map(|append| (append.slot_index, append.is_rejected)));
+        }
+        results.sort_unstable();
+        assert!(results.into_iter().eq((0..500).map(|index| (index, index % 3 == 0))));
+    }
+
+    #[test]
+    fn only_a_small_batch_soon_after_another_may_wait() {
+        let mut sender = BatchSender::default();
+        let deadlines_us =
+            [(0, 1), (1000, 1), (2000, 4), (2100, 1), (3000, 1), (4600, 0), (9000, 1)].map(|(now_us, append_count)| {
+                add_appends(&mut sender, append_count, |_, _| unreachable!());
+                sender.flush(now_us, |_, _, may_wait| !may_wait)
+            });
+        assert_eq!(deadlines_us, [None, Some(2500), Some(2500), None, Some(4600), None, None]);
     }
 }

@@ -86,9 +86,8 @@ impl TestHost {
         }
     }
 
-    /// Sends the batches and their acknowledgements, as a node does at the end of a turn.
+    /// Sends the acknowledgements of the durable batches, as a node does at the end of a turn.
     pub fn flush_batches(&mut self) {
-        self.batches.flush(create_tagged_sender(&mut self.outbox, APPEND_BATCH_TAG));
         let send = create_tagged_sender(&mut self.outbox, BATCH_ACKNOWLEDGEMENT_TAG);
         self.acknowledgements.send_durable(self.synced_count as u64, send);
     }
@@ -110,7 +109,7 @@ impl Host for TestHost {
 
     fn send_short_append(&mut self, recipient: &Member, append: &ShortAppend) -> bool {
         self.batches.add_append(recipient, 0, append, |_, _| unreachable!("a batch of one room is not full"));
-        self.flush_batches();
+        self.batches.flush_peer(recipient.id, create_tagged_sender(&mut self.outbox, APPEND_BATCH_TAG));
         true
     }
 
