@@ -1,4 +1,4 @@
-//! Copysets: the triples of nodes on which rooms are placed. Each node is in six to eight, and so has 12 to 16 peers at
+//! Copysets: the triples of nodes on which rooms are placed. Each node is in three to eight, and so has 6 to 16 peers at
 //! any cluster size.
 //!
 //! Triples are negotiated, not computed from the member list, so a membership change alters only those that contain the
@@ -18,7 +18,12 @@ use crate::zone_health::ZoneHealth;
 use crate::{Host, NodeLoad, ZONE_WAIT_US};
 
 const MIN_COPYSET_COUNT: usize = 6;
-const MAX_COPYSET_COUNT: usize = 8;
+/// The minimum for each of a server's several threads, which together spread its crash as widely. See journal/small-batches.md.
+const MIN_THREAD_COPYSET_COUNT: usize = 3;
+/// In a smaller cluster, so few copysets would often all contain the same other server.
+const MIN_SERVER_COUNT_FOR_FEWER_COPYSETS: usize = 7;
+/// A node accepts this many copysets beyond its minimum.
+const EXTRA_COPYSET_COUNT: usize = 2;
 /// The limit for proposals from nodes that can find no other copyset, as when thread counts differ widely.
 const MAX_FORCED_COPYSET_COUNT: usize = 64;
 /// After this many failed proposals in a row, a node with few copysets also tries triples that span one zone less.
@@ -106,11 +111,16 @@ pub(crate) struct Copysets {
     open_proposal: Option<u64>,
     failure_count: u32,
     view_fingerprint: u64,
+    needs_fewer_copysets: bool,
 }
 
 impl Copysets {
     pub fn get_copyset_count(&self) -> usize {
         self.copysets.len()
+    }
+
+    fn get_min_count(&self) -> usize {
+        if self.needs_fewer_copysets { MIN_THREAD_COPYSET_COUNT } else { MIN_COPYSET_COUNT }
     }
 
     /// Returns the other two members of each copyset that both have confirmed recently.
@@ -157,10 +167,11 @@ impl Copysets {
         match message {
             CopysetMessage::Propose { members, failure_count, is_isolated } => {
                 // The last slot is kept for nodes that have tried elsewhere, so that a new server still finds free ones.
+                let max_count = self.get_min_count() + EXTRA_COPYSET_COUNT;
                 let limit = match failure_count {
-                    ..FAILURE_COUNT_FOR_LAST_SLOT => MAX_COPYSET_COUNT - 1,
+                    ..FAILURE_COUNT_FOR_LAST_SLOT => max_count - 1,
                     FAILURE_COUNT_FOR_FORCE.. if is_isolated => MAX_FORCED_COPYSET_COUNT,
-                    _ => MAX_COPYSET_COUNT,
+                    _ => max_count,
                 };
                 self.handle_proposal(context, &members, limit, load);
             }
@@ -260,6 +271,9 @@ impl Copysets {
         if std::mem::replace(&mut self.view_fingerprint, view.fingerprint) != view.fingerprint {
             self.next_proposal_us = self.next_proposal_us.min(now_us + PROPOSAL_INTERVAL_US);
             self.stability.record_restarts(now_us, view);
+            let thread_count = view.iter_alive().filter(|member| !is_on_other_server(member, &[context.local])).count();
+            self.needs_fewer_copysets =
+                thread_count > 1 && view.alive_server_count >= MIN_SERVER_COUNT_FOR_FEWER_COPYSETS;
         }
         self.stability.advance(now_us, view);
         for peer in self.peers.values().filter(|peer| peer.is_reporting(now_us) && peer.load.is_fit()) {
@@ -287,13 +301,13 @@ impl Copysets {
     /// Proposes a copyset if the node has too few that span all available zones. Returns the delay until the next call.
     fn propose_copyset(&mut self, context: &mut Context, view: &View, salt: u64, load: NodeLoad) -> u64 {
         let max_zone_count = view.alive_zone_count.min(3);
-        if self.copysets.iter().filter(|copyset| copyset.zone_count >= max_zone_count).count() >= MIN_COPYSET_COUNT {
+        if self.copysets.iter().filter(|copyset| copyset.zone_count >= max_zone_count).count() >= self.get_min_count() {
             if let Some(index) = self.copysets.iter().position(|copyset| copyset.zone_count < max_zone_count) {
                 self.dissolve_copyset(context, index);
             }
             return PROPOSAL_INTERVAL_US;
         }
-        let has_few_copysets = self.copysets.len() < MIN_COPYSET_COUNT / 2;
+        let has_few_copysets = self.copysets.len() < self.get_min_count().div_ceil(2);
         let is_odd_attempt = self.failure_count % 2 == 1;
         let accepts_fewer_zones =
             has_few_copysets && is_odd_attempt && self.failure_count > FAILURE_COUNT_FOR_FEWER_ZONES;
@@ -301,7 +315,7 @@ impl Copysets {
             return if view.alive_server_count < 3 { IDLE_PROPOSAL_INTERVAL_US } else { 2 * PROPOSAL_INTERVAL_US };
         };
         let members = [context.local, peers[0], peers[1]];
-        if self.copysets.len() >= MAX_COPYSET_COUNT {
+        if self.copysets.len() >= self.get_min_count() + EXTRA_COPYSET_COUNT {
             let Some(index) = self.copysets.iter().position(|copyset| copyset.zone_count < count_zones(&members))
             else {
                 return IDLE_PROPOSAL_INTERVAL_US;

@@ -56,6 +56,22 @@ fn large_clusters_have_few_peers_and_even_load() {
 }
 
 #[test]
+fn threads_of_one_server_have_fewer_peers_and_even_load() {
+    let mut network = Network::new(5);
+    (0..24).for_each(|index| network.add_server(index % 3, 3));
+    network.run_for_ms(10_000);
+    let (node_count, metrics) = (network.nodes.len(), network.get_metrics());
+    let mean_peer_count = metrics.iter().map(|metrics| metrics.peer_count).sum::<usize>() as f64 / node_count as f64;
+    assert_eq!(network.create_rooms(4, node_count * 100, node_count * 10), node_count * 100);
+    let mut replica_counts = vec![0; node_count];
+    let members = network.world.rooms.values().flat_map(|room| &room.members);
+    members.for_each(|member| replica_counts[get_node_index(member)] += 1);
+    let imbalances = [network.count_led_rooms(), replica_counts].map(|counts| get_imbalance(&counts));
+    println!("{mean_peer_count:.1} peers; the most led rooms and replicas are {imbalances:.3?} of the mean");
+    assert!(mean_peer_count < 9.0 && imbalances.iter().all(|imbalance| *imbalance <= 1.2));
+}
+
+#[test]
 fn new_servers_catch_up_with_the_others() {
     let mut network = Network::new(6).with_servers(12);
     assert_eq!(network.create_rooms(0, 1200, 200), 1200);

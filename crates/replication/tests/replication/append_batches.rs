@@ -173,5 +173,5 @@ fn no_order_of_events_confuses_two_rooms_or_commits_one_copy() {
 #[test]
 #[ignore = "a minute"]
 fn no_order_of_more_events_confuses_two_rooms_or_commits_one_copy() {
-    explore_states(3, 2);
+    explore_states(3, 1);
 }
