@@ -201,7 +201,8 @@ impl TickClock {
         let origin_us = sent_us - timing.arrival_room_time_us.clamp(-(1 << 50), 1 << 50);
         let receipt_us = -(origin_us + rtt_us);
         let margin_us = self.get_margin_us();
-        let max_interval_us = self.get_cadence().get_downstream_interval_us() as i64;
+        let cadence = self.get_cadence();
+        let max_interval_us = (cadence.get_timing_interval_us() + cadence.get_downstream_interval_us()) as i64;
 
         let Some(schedule) = self.schedule.as_mut().filter(|schedule| {
             schedule.id == timing.schedule_id

@@ -20,6 +20,7 @@ mod input_repeats;
 mod inputs;
 mod link;
 mod link_quality;
+mod link_state_reports;
 mod local_inputs;
 mod log;
 mod observer;

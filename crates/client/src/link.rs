@@ -2,9 +2,10 @@
 
 use std::net::SocketAddr;
 
-use framelog_protocol::{Channel, DatagramQueue, GapReport, Hello, MAX_MESSAGE_BYTES, RoomSettings, Upstream};
+use framelog_protocol::{Channel, DatagramQueue, GapReport, Hello, MAX_MESSAGE_BYTES, RoomSettings, Timing, Upstream};
 
 use crate::Observer;
+use crate::link_state_reports::LinkStateReports;
 
 const MIN_HELLO_INTERVAL_US: u64 = 100_000;
 const MAX_HELLO_INTERVAL_US: u64 = 250_000;
@@ -20,6 +21,8 @@ const PADDED_MESSAGE_BYTES: usize = 100;
 const FRAME_ANSWER_OVERHEAD_BYTES: usize = 64;
 /// A message is padded to the size of such an answer at most this often, so that large frames do not fill the uplink.
 const FRAME_PADDING_INTERVAL_US: u64 = 75_000;
+/// A datagram that the replica has held for less is new, whatever the previous report echoed.
+const MAX_NEW_ECHO_HOLD_US: u64 = 25_000;
 /// Timing reports for older datagrams are ignored.
 const SEND_TIME_COUNT: usize = 64;
 
@@ -50,6 +53,7 @@ pub(crate) struct Link {
     /// The replica has said, without authentication, that it does not know the channel.
     is_channel_unknown: bool,
     next_frame_padding_us: u64,
+    link_state_reports: LinkStateReports,
     next_hello_us: u64,
     hello_interval_us: u64,
     /// The hello in flight. It is discarded with its first accepted reply, so that it opens at most one channel.
@@ -71,6 +75,7 @@ impl Link {
             unanswered_since_us: None,
             is_channel_unknown: false,
             next_frame_padding_us: 0,
+            link_state_reports: LinkStateReports::default(),
             next_hello_us: 0,
             hello_interval_us: MIN_HELLO_INTERVAL_US,
             hello: None,
@@ -97,6 +102,11 @@ impl Link {
     pub fn handle_unknown_notice(&mut self, datagram: &[u8]) {
         let is_named = |open: &OpenChannel| open.channel.get_connection_id().encode_unknown_notice() == datagram;
         self.is_channel_unknown |= self.unanswered_since_us.is_some() && self.channel.as_deref().is_some_and(is_named);
+    }
+
+    /// Returns whether the replica waits for a message or owes an answer, as after a change of the client's address.
+    pub fn is_unconfirmed(&self) -> bool {
+        self.is_reply_due || self.unanswered_since_us.is_some()
     }
 
     pub fn is_keepalive_due(&self, now_us: u64) -> bool {
@@ -136,7 +146,7 @@ impl Link {
             .clamp(PADDED_MESSAGE_BYTES, MAX_MESSAGE_BYTES)
     }
 
-    /// Sends `message`, padded to at least `padded_bytes`.
+    /// Sends `message`, padded to at least `padded_bytes`. It omits its link state only if the replica has that.
     pub fn send(
         &mut self,
         now_us: u64,
@@ -147,8 +157,13 @@ impl Link {
     ) {
         let Some(open) = &mut self.channel else { return };
         let echoed_sequence = open.channel.get_highest_received_sequence() as u16;
-        let message =
-            &Upstream { gaps: message.gaps.map(|report| GapReport { echoed_sequence, ..report }), ..*message };
+        let is_steady = message.omits_link_state && message.checksums.is_none() && padded_bytes == 0;
+        let omits_link_state = self.link_state_reports.take_omission(message.get_link_state(), is_steady);
+        let message = &Upstream {
+            gaps: message.gaps.map(|report| GapReport { echoed_sequence, ..report }),
+            omits_link_state,
+            ..*message
+        };
         datagrams.push_with(self.address, |buffer| {
             open.sent_sequence = open.channel.seal(buffer, |buffer| {
                 let start = buffer.len();
@@ -181,9 +196,14 @@ impl Link {
         Some((message, (sequence > previous_sequence).then(|| sequence - previous_sequence - 1)))
     }
 
-    /// Records `echoed_sequence`, and returns whether the replica has received a datagram since its previous report.
-    pub fn update_echo(&mut self, echoed_sequence: u16) -> bool {
-        self.channel.as_mut().is_some_and(|open| open.echoed_sequence.replace(echoed_sequence) != Some(echoed_sequence))
+    /// Records a message's `timing`, and returns whether the replica has received a datagram since its previous message.
+    pub fn update_echo(&mut self, timing: Option<Timing>) -> bool {
+        let Some(open) = &mut self.channel else { return false };
+        match (std::mem::replace(&mut open.echoed_sequence, timing.map(|timing| timing.echoed_sequence)), timing) {
+            (Some(previous_sequence), Some(timing)) => timing.echoed_sequence != previous_sequence,
+            (None, Some(timing)) => timing.hold_time_us < MAX_NEW_ECHO_HOLD_US,
+            (_, None) => true,
+        }
     }
 
     /// Returns the send time of the datagram with `echoed_sequence`, if it is recent.

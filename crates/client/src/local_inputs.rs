@@ -1,6 +1,6 @@
 //! The local seats' inputs: the current one, and those bound to frames that may be unconfirmed.
 
-use framelog_protocol::{InputRunsWriter, SeatSet};
+use framelog_protocol::{History, InputRunsWriter, SeatSet};
 
 use crate::Observer;
 
@@ -83,6 +83,13 @@ impl LocalInputs {
         (self.first_frame..self.next_frame)
             .contains(&frame)
             .then(|| &self.ring[(frame % self.capacity_frames) as usize * self.current.len()..][..self.current.len()])
+    }
+
+    /// Returns whether the frame after `history` has the same local input as the latest one in `history`.
+    pub fn repeats_latest_input(&self, history: &History) -> bool {
+        self.get_input(history.get_frame_count()).is_some_and(|inputs| {
+            inputs.chunks_exact(self.input_bytes).eq(self.seats.iter().map(|seat| history.get_latest_input(seat)))
+        })
     }
 
     /// Binds the current input to the frames below `end_frame` that have none.

@@ -9,6 +9,8 @@ use crate::{Entry, RoomSettings, SeatSet, split_entries};
 const MAX_DEFERRAL_US: u32 = 20_000;
 /// After a deferral, this much slack still covers a failover and jitter.
 const MIN_DEFERRAL_SLACK_US: u32 = 150_000;
+/// A player with slack needs a timing report only this often. With fewer, its clock follows a route change late.
+const TIMING_INTERVAL_US: u32 = 25_000;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Cadence {
@@ -35,6 +37,12 @@ impl Cadence {
     #[inline]
     pub fn get_downstream_interval_us(self) -> u64 {
         self.get_upstream_interval_us() + self.get_deferral_us()
+    }
+
+    /// Returns the time after a timing report in which the leader's datagrams need none.
+    #[inline]
+    pub fn get_timing_interval_us(self) -> u64 {
+        if self.deferrable_frame_count > 0 { TIMING_INTERVAL_US.into() } else { 0 }
     }
 
     /// Returns how many consecutive predictable frames may wait for the datagram of the next frame.

@@ -8,33 +8,38 @@ use crate::{DecodeError, MAX_DATAGRAM_BYTES, OpenError, Reader, Writer};
 /// The version of the client and peer wire formats.
 pub const WIRE_VERSION: u8 = 2;
 /// The kind, connection id, sequence number and tag around an upstream message.
-pub const UPSTREAM_OVERHEAD_BYTES: usize = 9 + TAG_BYTES;
+pub const UPSTREAM_OVERHEAD_BYTES: usize = 6 + TAG_BYTES;
 /// The largest encoded upstream or downstream message.
 pub const MAX_MESSAGE_BYTES: usize = MAX_DATAGRAM_BYTES - UPSTREAM_OVERHEAD_BYTES;
 
-/// The first byte of a datagram between a client and a server.
+/// A datagram has this many low bits of its sequence number. The receiver takes the nearest number to its highest.
+/// A client opens a new connection long before half that range is lost in a row.
+const SEQUENCE_BITS: u32 = 14;
+const SEQUENCE_MASK: u16 = (1 << SEQUENCE_BITS) - 1;
+
+/// The first byte of a datagram between a client and a server. That of a channel's datagram also has sequence bits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PacketKind {
     Hello = 1,
     HelloReply = 2,
     VersionMismatch = 3,
-    Upstream = 4,
-    Downstream = 5,
+    Upstream = 0x80,
+    Downstream = 0xc0,
     UnknownConnection = 6,
 }
 
 impl PacketKind {
     #[inline]
     pub fn from_datagram(datagram: &[u8]) -> Option<Self> {
-        let kinds = [
-            Self::Hello,
-            Self::HelloReply,
-            Self::VersionMismatch,
-            Self::Upstream,
-            Self::Downstream,
-            Self::UnknownConnection,
-        ];
-        kinds.get(usize::from(datagram.first()?.checked_sub(1)?)).copied()
+        match datagram.first()? {
+            1 => Some(Self::Hello),
+            2 => Some(Self::HelloReply),
+            3 => Some(Self::VersionMismatch),
+            6 => Some(Self::UnknownConnection),
+            0x80..0xc0 => Some(Self::Upstream),
+            0xc0.. => Some(Self::Downstream),
+            _ => None,
+        }
     }
 
     /// Returns a reader positioned after the first byte of `datagram`, which must be of this kind.
@@ -43,6 +48,28 @@ impl PacketKind {
         let mut reader = Reader::new(datagram);
         (reader.read_u8()? == self as u8).then_some(reader).ok_or(DecodeError::Invalid("packet kind"))
     }
+
+    /// Like [`Self::read_header`] for a channel's datagram. It also returns the low bits of the sequence number.
+    #[inline]
+    fn read_sequence_header(self, datagram: &[u8]) -> Result<(u16, Reader<'_>), DecodeError> {
+        let mut reader = Reader::new(datagram);
+        let header = u16::from_be_bytes(reader.read_array()?);
+        let has_kind = header & !SEQUENCE_MASK == (self as u16) << u8::BITS;
+        has_kind.then_some((header & SEQUENCE_MASK, reader)).ok_or(DecodeError::Invalid("packet kind"))
+    }
+
+    #[inline]
+    fn write_sequence_header(self, sequence: u32, buffer: &mut Vec<u8>) {
+        buffer.write_bytes(&((self as u16) << u8::BITS | sequence as u16 & SEQUENCE_MASK).to_be_bytes());
+    }
+}
+
+/// Returns the sequence number with `low_bits` that is nearest to `highest_sequence`.
+#[inline]
+fn expand_sequence(low_bits: u16, highest_sequence: u32) -> u32 {
+    let shift = u32::BITS - SEQUENCE_BITS;
+    let distance = (u32::from(low_bits).wrapping_sub(highest_sequence) << shift).cast_signed() >> shift;
+    highest_sequence.checked_add_signed(distance).unwrap_or(low_bits.into())
 }
 
 /// A server's handle for a connection. It identifies the client whatever its address.
@@ -53,7 +80,7 @@ impl ConnectionId {
     /// Returns the id in an upstream datagram's header.
     #[inline]
     pub fn from_datagram(datagram: &[u8]) -> Result<Self, DecodeError> {
-        PacketKind::Upstream.read_header(datagram)?.read_u32().map(Self)
+        PacketKind::Upstream.read_sequence_header(datagram)?.1.read_u32().map(Self)
     }
 
     /// Returns a server's answer to an upstream datagram of a connection that it does not have, as after a restart.
@@ -105,12 +132,11 @@ impl Channel {
         self.send_sequence = sequence;
         match self.send_direction {
             Direction::FromInitiator => {
-                buffer.write_u8(PacketKind::Upstream as u8);
+                PacketKind::Upstream.write_sequence_header(sequence, buffer);
                 buffer.write_u32(self.connection_id.0);
             }
-            Direction::FromResponder => buffer.write_u8(PacketKind::Downstream as u8),
+            Direction::FromResponder => PacketKind::Downstream.write_sequence_header(sequence, buffer),
         }
-        buffer.write_u32(sequence);
         let body_start = buffer.len();
         encode(buffer);
         self.cipher.seal(self.send_direction, sequence, buffer, body_start);
@@ -121,14 +147,18 @@ impl Channel {
     /// A rejected datagram is left unchanged, so it can be tried on another channel.
     #[inline]
     pub fn open<'a>(&mut self, datagram: &'a mut [u8]) -> Result<(u32, &'a [u8]), OpenError> {
-        let (direction, mut reader) = match self.send_direction {
-            Direction::FromInitiator => (Direction::FromResponder, PacketKind::Downstream.read_header(datagram)?),
-            Direction::FromResponder => (Direction::FromInitiator, PacketKind::Upstream.read_header(datagram)?),
+        let (direction, (low_bits, mut reader)) = match self.send_direction {
+            Direction::FromInitiator => {
+                (Direction::FromResponder, PacketKind::Downstream.read_sequence_header(datagram)?)
+            }
+            Direction::FromResponder => {
+                (Direction::FromInitiator, PacketKind::Upstream.read_sequence_header(datagram)?)
+            }
         };
         if direction == Direction::FromInitiator && reader.read_u32()? != self.connection_id.0 {
             return Err(OpenError::Forged);
         }
-        let sequence = reader.read_u32()?;
+        let sequence = expand_sequence(low_bits, self.replay_window.highest_sequence);
         let body_start = datagram.len() - reader.get_remaining().len();
         Ok((sequence, self.replay_window.open(&self.cipher, direction, sequence, &mut datagram[body_start..])?))
     }

@@ -205,7 +205,7 @@ pub trait Writer {
     /// Writes the union of the flags that are set as a varint.
     #[inline]
     fn write_flags<const N: usize>(&mut self, flags: [(bool, u32); N]) {
-        self.write_varint(flags.into_iter().fold(0, |bits, (is_set, flag)| if is_set { bits | flag } else { bits }));
+        self.write_varint(combine_flags(flags));
     }
 
     fn write_address(&mut self, address: SocketAddr) {
@@ -246,6 +246,12 @@ impl<const CAPACITY: usize> Writer for ArrayVec<u8, CAPACITY> {
     fn write_u8(&mut self, value: u8) {
         self.push(value);
     }
+}
+
+/// Returns the union of the flags that are set.
+#[inline]
+pub(crate) fn combine_flags<const N: usize>(flags: [(bool, u32); N]) -> u32 {
+    flags.iter().fold(0, |bits, &(is_set, flag)| if is_set { bits | flag } else { bits })
 }
 
 /// Returns the number of bytes that `value` takes as a varint.

@@ -4,22 +4,27 @@
 //! starts at or before its own length and its hash matches the client's own chain. It keeps a later one, and reports
 //! the gap.
 
+mod steady;
+
+use crate::codec::combine_flags;
 use crate::{AddressList, DecodeError, MAX_MESSAGE_BYTES, Reader, Writer};
 
-const IS_LEADER: u32 = 1;
-const HAS_LIVE_LEADER: u32 = 1 << 1;
-const IS_SEATED: u32 = 1 << 2;
-const HAS_TIMING: u32 = 1 << 3;
-const HAS_ENTRIES: u32 = 1 << 4;
-const HAS_CHECKSUM_ACKNOWLEDGEMENT: u32 = 1 << 5;
-const HAS_UPSTREAM_LOSS: u32 = 1 << 6;
-const HAS_REPLICAS: u32 = 1 << 7;
-const HAS_PATH_CHALLENGE: u32 = 1 << 8;
-const HAS_WITNESS_REQUEST: u32 = 1 << 9;
-const HAS_REFUSAL: u32 = 1 << 10;
-const HAS_UNAVAILABLE_TIME: u32 = 1 << 11;
-const HAS_EPOCH: u32 = 1 << 12;
-const IS_THROTTLED: u32 = 1 << 13;
+/// The message has the form of [`steady`], and no other flags.
+const IS_STEADY: u32 = 1;
+const IS_LEADER: u32 = 1 << 1;
+const HAS_LIVE_LEADER: u32 = 1 << 2;
+const IS_SEATED: u32 = 1 << 3;
+const HAS_TIMING: u32 = 1 << 4;
+const HAS_ENTRIES: u32 = 1 << 5;
+const HAS_CHECKSUM_ACKNOWLEDGEMENT: u32 = 1 << 6;
+const HAS_UPSTREAM_LOSS: u32 = 1 << 7;
+const HAS_REPLICAS: u32 = 1 << 8;
+const HAS_PATH_CHALLENGE: u32 = 1 << 9;
+const HAS_WITNESS_REQUEST: u32 = 1 << 10;
+const HAS_REFUSAL: u32 = 1 << 11;
+const HAS_UNAVAILABLE_TIME: u32 = 1 << 12;
+const HAS_EPOCH: u32 = 1 << 13;
+const IS_THROTTLED: u32 = 1 << 14;
 
 const ROOM_TIME_UNIT_US: i64 = 32;
 const HOLD_TIME_UNIT_US: u64 = 256;
@@ -89,6 +94,27 @@ pub struct Timing {
     pub hold_time_us: u64,
 }
 
+impl Timing {
+    #[inline]
+    fn encode(self, writer: &mut impl Writer) {
+        writer.write_u16(self.echoed_sequence);
+        writer.write_u8(self.schedule_id);
+        writer.write_signed_varint(self.arrival_room_time_us / ROOM_TIME_UNIT_US);
+        writer.write_varint(u32::try_from(self.hold_time_us / HOLD_TIME_UNIT_US).unwrap_or(u32::MAX));
+    }
+
+    #[inline]
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self {
+            echoed_sequence: reader.read_u16()?,
+            schedule_id: reader.read_u8()?,
+            arrival_room_time_us: (reader.read_signed_varint()?.checked_mul(ROOM_TIME_UNIT_US))
+                .ok_or(DecodeError::Invalid("room time"))?,
+            hold_time_us: u64::from(reader.read_varint::<u32>()?) * HOLD_TIME_UNIT_US,
+        })
+    }
+}
+
 /// Where the room's replicas are.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ReplicaList {
@@ -120,7 +146,7 @@ pub struct Downstream<'a> {
     pub epoch: u64,
     /// Of two replicas that claim to lead in one epoch, the one with the higher term is right.
     pub term: u32,
-    /// Present once the match has a schedule.
+    /// Absent before the match has a schedule. Afterwards it may be omitted if a new upstream datagram has arrived.
     pub timing: Option<Timing>,
     /// [`Channel::get_loss_mask`](crate::Channel::get_loss_mask) of the sender, or zero if it has no recent loss to report.
     pub upstream_loss_mask: u16,
@@ -168,16 +194,17 @@ impl<'a> Downstream<'a> {
             (self.upstream_loss_mask != 0, HAS_UPSTREAM_LOSS),
             (self.is_throttled, IS_THROTTLED),
         ];
-        writer.write_flags(flags);
+        let flags = combine_flags(flags);
+        if flags & !(HAS_TIMING | HAS_ENTRIES) == IS_LEADER | IS_SEATED && steady::encode(self, writer) {
+            return;
+        }
+        writer.write_varint(flags);
         if self.epoch != 0 {
             writer.write_varint(self.epoch);
         }
         writer.write_varint(self.term);
         if let Some(timing) = self.timing {
-            writer.write_u16(timing.echoed_sequence);
-            writer.write_u8(timing.schedule_id);
-            writer.write_signed_varint(timing.arrival_room_time_us / ROOM_TIME_UNIT_US);
-            writer.write_varint(u32::try_from(timing.hold_time_us / HOLD_TIME_UNIT_US).unwrap_or(u32::MAX));
+            timing.encode(writer);
         }
         if self.upstream_loss_mask != 0 {
             writer.write_varint(self.upstream_loss_mask);
@@ -205,14 +232,22 @@ impl<'a> Downstream<'a> {
             writer.write_varint(span.first_index);
             writer.write_varint(span.backlog_count);
             writer.write_u32(span.end_hash);
-            writer.write_bytes(span.stream);
+            writer.write_prefixed(span.stream);
         }
     }
 
     #[inline]
     pub fn decode(message: &'a [u8]) -> Result<Self, DecodeError> {
+        match message.first() {
+            Some(byte) if byte & IS_STEADY as u8 != 0 => steady::decode(message),
+            _ => Self::decode_full_form(message),
+        }
+    }
+
+    /// Ignores unknown flags, and the bytes after the known fields, where later versions put their optional ones.
+    fn decode_full_form(message: &'a [u8]) -> Result<Self, DecodeError> {
         let reader = &mut Reader::new(message);
-        let flags: u32 = reader.read_varint()?;
+        let flags = reader.read_varint::<u64>()? as u32;
         let has_flag = |flag| flags & flag != 0;
         Ok(Self {
             role: match (has_flag(IS_LEADER), has_flag(HAS_LIVE_LEADER)) {
@@ -223,15 +258,7 @@ impl<'a> Downstream<'a> {
             is_seated: has_flag(IS_SEATED),
             epoch: reader.read_if(has_flag(HAS_EPOCH), Reader::read_varint)?.unwrap_or(0),
             term: reader.read_varint()?,
-            timing: reader.read_if(has_flag(HAS_TIMING), |reader| {
-                Ok(Timing {
-                    echoed_sequence: reader.read_u16()?,
-                    schedule_id: reader.read_u8()?,
-                    arrival_room_time_us: (reader.read_signed_varint()?.checked_mul(ROOM_TIME_UNIT_US))
-                        .ok_or(DecodeError::Invalid("room time"))?,
-                    hold_time_us: u64::from(reader.read_varint::<u32>()?) * HOLD_TIME_UNIT_US,
-                })
-            })?,
+            timing: reader.read_if(has_flag(HAS_TIMING), Timing::decode)?,
             upstream_loss_mask: reader.read_if(has_flag(HAS_UPSTREAM_LOSS), Reader::read_varint)?.unwrap_or(0),
             is_throttled: has_flag(IS_THROTTLED),
             checksum_acknowledgement: reader.read_if(has_flag(HAS_CHECKSUM_ACKNOWLEDGEMENT), Reader::read_varint)?,
@@ -250,7 +277,7 @@ impl<'a> Downstream<'a> {
                     first_index: reader.read_varint()?,
                     backlog_count: reader.read_varint()?,
                     end_hash: reader.read_u32()?,
-                    stream: reader.read_remaining(),
+                    stream: reader.read_prefixed()?,
                 })
             })?,
         })

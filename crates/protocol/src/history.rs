@@ -1,6 +1,7 @@
 //! The state of a room after a prefix of its log. Servers, clients and replays all decode entries through it.
 
 mod activity;
+mod input_ages;
 mod snapshot;
 
 use arrayvec::ArrayVec;
@@ -8,6 +9,7 @@ use smallvec::{SmallVec, smallvec};
 
 use self::activity::Activity;
 pub use self::activity::{COMMAND_BURST_BYTES, COMMAND_BYTES_PER_S, Outcome};
+use self::input_ages::InputAges;
 use crate::input_difference::{apply_difference, get_difference_size, write_difference};
 use crate::{
     Creation, DecodeError, Desync, End, EndReason, Entry, FrameDelta, INITIAL_CHAIN_HASH, MAX_FRAME_INPUT_BYTES,
@@ -92,6 +94,7 @@ pub struct History {
     finished_seats: SeatSet,
     /// A copy of the creation's.
     settings: RoomSettings,
+    input_ages: InputAges,
     /// Each seat's latest input, `input_bytes` each.
     inputs: SmallVec<[u8; 32]>,
     seats: SmallVec<[SeatState; 4]>,
@@ -126,6 +129,7 @@ impl History {
         let settings = creation.settings;
         Self {
             length: 1,
+            input_ages: InputAges::default(),
             frame_count: 0,
             hash,
             phase: Phase::Waiting,
@@ -202,6 +206,7 @@ impl History {
                 state.absent_frame_count = if is_absent { state.absent_frame_count + 1 } else { 0 };
             }
         }
+        self.input_ages.add_frame(delta.changed_seats);
         self.frame_count += 1;
         Ok(())
     }
@@ -284,6 +289,12 @@ impl History {
         }
         seats.iter().for_each(|seat| self.seats[seat].status = status);
         Ok(())
+    }
+
+    /// Returns whether the latest inputs of `seats` are known to be the same as after the first `frame_count` frames.
+    #[inline]
+    pub fn has_same_inputs_since(&self, seats: SeatSet, frame_count: u32) -> bool {
+        self.frame_count.checked_sub(frame_count).is_some_and(|count| self.input_ages.is_unchanged(seats, count))
     }
 
     /// Returns the number of entries applied.

@@ -29,6 +29,15 @@ pub struct InputRuns<'a> {
 }
 
 impl InputRuns<'_> {
+    /// Returns the frame count of the first run and the runs after it, if it has an input and they decode without it.
+    #[inline]
+    pub(crate) fn split_first_run(self, input_bytes: usize) -> Option<(u8, Self)> {
+        let (header, bytes) = (self.bytes.first()?, self.bytes.get(1 + input_bytes..)?);
+        let frame_count = (header & FRAME_COUNT_MASK) / FRAME_COUNT_UNIT;
+        (header & HAS_INPUT != 0 && bytes.first().is_none_or(|next_header| next_header & HAS_INPUT != 0))
+            .then_some((frame_count, Self { first_frame: self.first_frame + u32::from(frame_count), bytes }))
+    }
+
     /// Calls `handle_run` for each run before the first malformed one. `input_bytes` is the size of the inputs of all of
     /// the token's seats together.
     #[inline]

@@ -59,4 +59,4 @@ pub use repetition::{LossRunEstimator, MAX_LOSS_RUN_LENGTH, RepeatCredit};
 pub use replay::{REPLAY_VERSION, Replay};
 pub use settings::*;
 pub use token::{AddressList, ClientKey, TOKEN_VERSION, Token};
-pub use upstream::{ChecksumBatch, Upstream, Witness};
+pub use upstream::{ChecksumBatch, LinkState, Upstream, Witness};

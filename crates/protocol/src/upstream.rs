@@ -1,28 +1,45 @@
-//! The message from a client to a replica. Each one carries the client's whole state, so any may be lost.
+//! The message from a client to a replica. Any may be lost: each has the client's whole state, except that a
+//! steady one omits the [`LinkState`].
 //!
 //! A client sends one per tick to the leader, and a keepalive to the other replicas every few seconds. The leader
 //! may die with inputs that it has received, so a client keeps each input until its frame is confirmed. A replica keeps
 //! the first value that it gets for a frame.
 
+mod steady;
+
+use crate::codec::combine_flags;
 use crate::{DecodeError, GapReport, InputRuns, MAX_LOSS_RUN_LENGTH, Reader, Writer};
 
-const WANTS_ENTRIES: u32 = 1;
-const IS_PLAYING: u32 = 1 << 1;
-const HAS_INPUTS: u32 = 1 << 2;
-const HAS_CHECKSUMS: u32 = 1 << 3;
-/// `loss_run_length` takes three bits, which keeps the flags of a steady message in one byte.
-const LOSS_RUN_LENGTH_SHIFT: u32 = 4;
-const IS_LEAVING: u32 = 1 << 7;
-const HAS_WITNESS: u32 = 1 << 8;
-const HAS_FINISHED: u32 = 1 << 9;
-const HAS_FINAL_CHECKSUMS: u32 = 1 << 10;
-const HAS_EPOCH: u32 = 1 << 11;
-const WANTS_RELAY: u32 = 1 << 12;
-const HAS_GAPS: u32 = 1 << 13;
-const HAS_PATH_RESPONSE: u32 = 1 << 14;
-const WANTS_DUPLICATES: u32 = 1 << 15;
-const HAS_NARROW_DOWNLINK: u32 = 1 << 16;
-const HAS_ACTIONS: u32 = 1 << 20;
+/// The message has the form of [`steady`], and no other flags.
+const IS_STEADY: u32 = 1;
+const WANTS_ENTRIES: u32 = 1 << 1;
+const IS_PLAYING: u32 = 1 << 2;
+const HAS_INPUTS: u32 = 1 << 3;
+const HAS_CHECKSUMS: u32 = 1 << 4;
+/// `loss_run_length` takes three bits.
+const LOSS_RUN_LENGTH_SHIFT: u32 = 5;
+const IS_LEAVING: u32 = 1 << 8;
+const HAS_WITNESS: u32 = 1 << 9;
+const HAS_FINISHED: u32 = 1 << 10;
+const HAS_FINAL_CHECKSUMS: u32 = 1 << 11;
+const HAS_EPOCH: u32 = 1 << 12;
+const WANTS_RELAY: u32 = 1 << 13;
+const HAS_GAPS: u32 = 1 << 14;
+const HAS_PATH_RESPONSE: u32 = 1 << 15;
+const WANTS_DUPLICATES: u32 = 1 << 16;
+const HAS_NARROW_DOWNLINK: u32 = 1 << 17;
+const HAS_ACTIONS: u32 = 1 << 21;
+const STEADY_FLAGS: u32 = WANTS_ENTRIES | IS_PLAYING | HAS_INPUTS;
+const LINK_STATE_FLAGS: u32 = WANTS_DUPLICATES | (MAX_LOSS_RUN_LENGTH as u32) << LOSS_RUN_LENGTH_SHIFT;
+
+/// The fields of an [`Upstream`] that seldom change.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LinkState {
+    pub wants_duplicates: bool,
+    pub loss_run_length: u8,
+    pub replica_list_version: u8,
+    pub wait_tolerance_2ms: u8,
+}
 
 /// State checksums of confirmed frames: the state after simulating each.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -95,6 +112,10 @@ pub struct Upstream<'a> {
     pub witness: Option<Witness>,
     /// Checksums not yet acknowledged. They are best sent a few frames at a time, and again to a new leader.
     pub checksums: Option<ChecksumBatch<'a>>,
+    /// The receiver is to use the [`LinkState`] of an earlier message. Only a steady message is encoded so.
+    pub omits_link_state: bool,
+    /// This many frames directly before `inputs` repeat the latest input that is confirmed before them.
+    pub unchanged_frame_count: u8,
     /// Inputs for unconfirmed frames. A long queue may be split over several messages.
     pub inputs: Option<InputRuns<'a>>,
     /// Encoded [`Action`](crate::Action)s that the client's log does not show yet.
@@ -103,12 +124,37 @@ pub struct Upstream<'a> {
 
 impl<'a> Upstream<'a> {
     /// An upper limit on the encoded size without `gaps`, `actions` and the bytes of `checksums` and `inputs`.
-    pub const MAX_FIXED_BYTES: usize = 72;
+    pub const MAX_FIXED_BYTES: usize = 75;
 
     /// Returns whether this is a copy for the leader's successor, which gets no answer, and entries only after a takeover.
     #[inline]
     pub fn is_standby_copy(&self) -> bool {
         self.inputs.is_some() && !self.wants_entries
+    }
+
+    #[inline]
+    pub fn get_link_state(&self) -> LinkState {
+        let Self { wants_duplicates, loss_run_length, replica_list_version, wait_tolerance_2ms, .. } = *self;
+        LinkState { wants_duplicates, loss_run_length, replica_list_version, wait_tolerance_2ms }
+    }
+
+    /// Fills in `state` if the message omits its own.
+    #[inline]
+    pub fn restore_link_state(&mut self, state: LinkState) {
+        if std::mem::take(&mut self.omits_link_state) {
+            (self.wants_duplicates, self.loss_run_length) = (state.wants_duplicates, state.loss_run_length);
+            (self.replica_list_version, self.wait_tolerance_2ms) =
+                (state.replica_list_version, state.wait_tolerance_2ms);
+        }
+    }
+
+    /// Moves the first run of `inputs` into `unchanged_frame_count`, unless a later run depends on it. That run must
+    /// repeat the latest confirmed input, of `input_bytes`.
+    #[inline]
+    pub fn omit_first_input(&mut self, input_bytes: usize) {
+        if let Some((frame_count, later_runs)) = self.inputs.and_then(|runs| runs.split_first_run(input_bytes)) {
+            (self.unchanged_frame_count, self.inputs) = (frame_count, Some(later_runs));
+        }
     }
 
     #[inline]
@@ -131,7 +177,14 @@ impl<'a> Upstream<'a> {
             (!self.actions.is_empty(), HAS_ACTIONS),
             (true, u32::from(self.loss_run_length.min(MAX_LOSS_RUN_LENGTH)) << LOSS_RUN_LENGTH_SHIFT),
         ];
-        writer.write_flags(flags);
+        let flags = combine_flags(flags);
+        if self.omits_link_state
+            && flags & !LINK_STATE_FLAGS == STEADY_FLAGS
+            && self.inputs.is_some_and(|runs| steady::encode(self, runs, writer))
+        {
+            return;
+        }
+        writer.write_varint(flags);
         writer.write_varint(self.acknowledged_length);
         writer.write_bytes(&[self.replica_list_version, self.wait_tolerance_2ms]);
         if self.epoch != 0 {
@@ -154,6 +207,7 @@ impl<'a> Upstream<'a> {
             writer.write_prefixed(batch.checksums.as_flattened());
         }
         if let Some(runs) = self.inputs {
+            writer.write_u8(self.unchanged_frame_count);
             // Nearly all entries are frames, so the difference takes one byte.
             writer.write_signed_varint(runs.first_frame.wrapping_sub(self.acknowledged_length).cast_signed().into());
             writer.write_prefixed(runs.bytes);
@@ -165,8 +219,16 @@ impl<'a> Upstream<'a> {
 
     #[inline]
     pub fn decode(message: &'a [u8]) -> Result<Self, DecodeError> {
+        match message.first() {
+            Some(byte) if byte & IS_STEADY as u8 != 0 => steady::decode(message),
+            _ => Self::decode_full_form(message),
+        }
+    }
+
+    /// Ignores unknown flags, and the bytes after the known fields, where later versions put their optional ones.
+    fn decode_full_form(message: &'a [u8]) -> Result<Self, DecodeError> {
         let reader = &mut Reader::new(message);
-        let flags: u32 = reader.read_varint()?;
+        let flags = reader.read_varint::<u64>()? as u32;
         let has_flag = |flag| flags & flag != 0;
         let acknowledged_length: u32 = reader.read_varint()?;
         Ok(Self {
@@ -195,6 +257,8 @@ impl<'a> Upstream<'a> {
                     is_final: has_flag(HAS_FINAL_CHECKSUMS),
                 })
             })?,
+            omits_link_state: false,
+            unchanged_frame_count: reader.read_if(has_flag(HAS_INPUTS), Reader::read_u8)?.unwrap_or(0),
             inputs: reader.read_if(has_flag(HAS_INPUTS), |reader| {
                 let first_frame = acknowledged_length.wrapping_add(reader.read_signed_varint()? as u32);
                 Ok(InputRuns { first_frame, bytes: reader.read_prefixed()? })

@@ -162,3 +162,69 @@ fn a_full_downstream_message_fits_one_datagram() {
         assert_eq!(Downstream::decode(&message), Ok(downstream));
     }
 }
+
+#[test]
+fn a_channel_recovers_long_sequence_numbers_and_rejects_an_old_datagram_with_the_same_low_bits() {
+    let (mut client, mut server) = connect([2; 16]);
+    let first_datagram = seal_text(&mut client);
+    for sequence in 2..=70_000 {
+        let mut datagram = seal_text(&mut client);
+        if sequence % 8000 == 0 {
+            assert_eq!(server.open(&mut datagram), Ok((sequence, b"text".as_slice())));
+            assert!(server.open(&mut first_datagram.clone()).is_err());
+        }
+    }
+}
+
+#[test]
+fn a_steady_upstream_message_takes_four_bytes_unless_a_position_does_not_fit() {
+    for (acknowledged_length, first_frame, is_steady) in [
+        (500, 500, true),
+        (1_048_575, 1_048_560, true),
+        (1_048_576, 1_048_560, false),
+        (500, 400, false),
+        (500, 600, false),
+    ] {
+        let expected = Upstream {
+            wants_entries: true,
+            is_playing: true,
+            acknowledged_length,
+            loss_run_length: 7,
+            wait_tolerance_2ms: 9,
+            unchanged_frame_count: 31,
+            inputs: Some(InputRuns { first_frame, bytes: &[] }),
+            ..Upstream::default()
+        };
+        let message = collect_bytes(|buffer| Upstream { omits_link_state: true, ..expected }.encode(buffer));
+        let mut decoded = Upstream::decode(&message).unwrap();
+        decoded.restore_link_state(if is_steady { expected.get_link_state() } else { LinkState::default() });
+        assert_eq!((decoded, message.len() == 4), (expected, is_steady));
+    }
+}
+
+#[test]
+fn a_steady_downstream_message_has_seven_bytes_beside_its_entries() {
+    for (term, backlog_count, expected_bytes) in [(63, 0, 9), (64, 0, 12), (1, 1, 12)] {
+        let entries = Some(EntrySpan { first_index: 500, backlog_count, end_hash: 5, stream: &[1, 1] });
+        let expected =
+            Downstream { role: ReplicaRole::Leader, is_seated: true, term, entries, ..Downstream::default() };
+        let message = collect_bytes(|buffer| expected.encode(buffer));
+        assert_eq!((Downstream::decode(&message), message.len()), (Ok(expected), expected_bytes));
+    }
+}
+
+#[test]
+fn optional_fields_of_a_later_version_are_skipped() {
+    let add_field = |message: Vec<u8>| {
+        let mut reader = Reader::new(&message);
+        let flags: u64 = reader.read_varint().unwrap();
+        [&collect_bytes(|buffer| buffer.write_varint(flags | 1 << 31 | 1 << 60)), reader.read_remaining(), b"field"]
+            .concat()
+    };
+    let entries = Some(EntrySpan { first_index: 500, backlog_count: 0, end_hash: 5, stream: &[1, 1] });
+    let downstream = Downstream { entries, ..Downstream::default() };
+    let message = add_field(collect_bytes(|buffer| downstream.encode(buffer)));
+    assert_eq!(Downstream::decode(&message), Ok(downstream));
+    let upstream = Upstream { inputs: Some(InputRuns { first_frame: 4, bytes: &[3, 7] }), ..Upstream::default() };
+    assert_eq!(Upstream::decode(&add_field(collect_bytes(|buffer| upstream.encode(buffer)))), Ok(upstream));
+}

@@ -48,6 +48,8 @@ pub(crate) struct Round {
     pub log_hash: u64,
     /// The acknowledged frames.
     pub frame_count: u32,
+    /// The local input of frame `frame_count` is the same as the latest confirmed one.
+    pub has_unchanged_input: bool,
     /// The first frame that has no local input yet.
     pub next_input_frame: u32,
     /// The server has reported entries that this client lacks.
@@ -290,7 +292,7 @@ impl Connections {
                 continue;
             }
             let is_full = is_primary || is_hedge;
-            let message = Upstream {
+            let mut message = Upstream {
                 wants_entries: is_full && message.wants_entries,
                 // A spectator that reaches no follower asks the leader to serve it.
                 wants_relay: if self.is_spectator {
@@ -311,8 +313,16 @@ impl Connections {
                 inputs: message.inputs.filter(|_| is_full),
                 ..*message
             };
+            // Any other replica may lack the confirmed input.
+            if is_primary && is_regular_round {
+                message.omits_link_state = true;
+                if round.has_unchanged_input && message.inputs.is_some_and(|runs| runs.first_frame == round.frame_count)
+                {
+                    message.omit_first_input(self.token.grant.get_seats().len() * self.token.settings.input_bytes);
+                }
+            }
             let is_padded = is_interrupted
-                || !is_full
+                || (!is_full && (self.is_spectator || link.is_unconfirmed()))
                 || (is_primary_silent && (is_primary || unreached_us >= HEDGE_TO_ALL_US))
                 || link.path_challenge.is_some();
             let padded_bytes =

@@ -113,7 +113,7 @@ impl Connections {
         link.path_challenge = message.path_challenge;
         link.witness_request = witness_request;
         link.unavailable_s = Some(message.unavailable_s);
-        let is_reached = message.timing.is_none_or(|timing| link.update_echo(timing.echoed_sequence));
+        let is_reached = link.update_echo(message.timing);
         let sent_us = message.timing.and_then(|timing| link.get_send_time_us(now_us, timing.echoed_sequence));
         if let Some(replicas) = &message.replicas {
             let has_changed =

@@ -164,6 +164,10 @@ impl Session {
             deferral_us: if is_live { self.clock.get_cadence().get_deferral_us() } else { 0 },
             log_hash: self.log.get_hash(),
             frame_count: self.log.get_frame_count(),
+            has_unchanged_input: self
+                .log
+                .get_history()
+                .is_some_and(|history| self.local_inputs.repeats_latest_input(history)),
             next_input_frame: self.local_inputs.get_next_frame(),
             has_backlog,
             has_narrow_downlink: self.downlink_queue.is_narrow(now_us),

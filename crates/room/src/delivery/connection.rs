@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use framelog_protocol::{
     Cadence, Channel, ConnectionId, Downstream, EntrySpan, Grant, HandshakeNonce, Hello, HelloReply, History,
-    OpenError, ReplicaRole, RoomSettings, SessionId, SlotKind, Timing, Upstream, count_predictable_frames,
+    LinkState, OpenError, ReplicaRole, RoomSettings, SessionId, SlotKind, Timing, Upstream, count_predictable_frames,
 };
 use framelog_replication::Log;
 
@@ -31,7 +31,7 @@ const CATCH_UP_INTERVAL_US: u64 = 500;
 /// The pause after the thread's budget has refused a datagram.
 const BUDGET_RETRY_US: u64 = 4000;
 /// The bytes of a typical datagram that are not entries. An unvalidated path's credit must cover them too.
-const DOWNSTREAM_OVERHEAD_BYTES: usize = 52;
+const DOWNSTREAM_OVERHEAD_BYTES: usize = 44;
 /// A lost upstream datagram is reported in this many messages, in case some of them are lost too.
 const LOSS_REPORT_COUNT: u8 = 3;
 /// A client that lacks more entries is catching up, and a second stream would only congest its link.
@@ -66,7 +66,9 @@ pub(super) struct Connection {
     needs_answer: bool,
     /// The stream began without a request, at an estimate of the client's length.
     is_unsolicited: bool,
-    replica_list_version: u8,
+    link_state: LinkState,
+    /// A message that is sent from this time on has a timing report.
+    next_timing_us: u64,
     /// When the newest message, or else the hello, arrived.
     last_received_us: u64,
     /// The client counts as silent from this time. It is zero if the client wants no entries.
@@ -109,7 +111,8 @@ impl Connection {
             wants_relay: false,
             needs_answer: false,
             is_unsolicited: false,
-            replica_list_version: 0,
+            link_state: LinkState::default(),
+            next_timing_us: 0,
             last_received_us: now_us,
             silent_from_us: 0,
             was_denied_budget: false,
@@ -252,7 +255,8 @@ impl Connection {
     ) -> Result<Upstream<'a>, OpenError> {
         let (byte_count, previous_sequence) = (datagram.len(), self.channel.get_highest_received_sequence());
         let (sequence, message) = self.channel.open(datagram)?;
-        let upstream = Upstream::decode(message)?;
+        let mut upstream = Upstream::decode(message)?;
+        upstream.restore_link_state(self.link_state);
         if sequence.saturating_sub(previous_sequence) > 1 {
             self.loss_report_count = LOSS_REPORT_COUNT;
         }
@@ -286,7 +290,7 @@ impl Connection {
         self.is_established = true;
         self.last_received_us = now_us;
         self.wants_relay = upstream.wants_relay;
-        self.replica_list_version = upstream.replica_list_version;
+        self.link_state = upstream.get_link_state();
         let streamed_settings = settings.filter(|_| upstream.wants_entries || upstream.is_standby_copy());
         self.silent_from_us = streamed_settings.map_or(0, |settings| now_us + get_presence_timeout_us(settings));
         if let Some((frame, _)) = upstream.checksums.and_then(|batch| batch.iter().last()) {
@@ -364,7 +368,7 @@ impl Connection {
             }),
         };
         let message = Downstream {
-            timing: schedule.map(|schedule| Timing {
+            timing: schedule.filter(|_| self.is_timing_due(now_us)).map(|schedule| Timing {
                 echoed_sequence: self.channel.get_highest_received_sequence() as u16,
                 schedule_id: schedule.id,
                 arrival_room_time_us: schedule.get_room_time_us(self.last_received_us),
@@ -377,12 +381,22 @@ impl Connection {
             entries,
             ..status
         };
+        let has_timing = message.timing.is_some();
         let sequence = self.seal(message, host)?;
+        if has_timing {
+            self.next_timing_us = now_us + self.cadence.get_timing_interval_us();
+        }
         self.record_send_time(now_us, status.role, selection.is_some_and(|span| span.kind == SpanKind::Live));
         self.loss_report_count = self.loss_report_count.saturating_sub(1);
         selection.inspect(|span| self.window.handle_sent(now_us, log, span, sequence));
         let has_more = selection.is_some() && self.has_work(visible_length);
         retry_us.or(has_more.then_some(now_us + CATCH_UP_INTERVAL_US))
+    }
+
+    /// Returns whether the next message needs a timing report. Without one it says that the uplink works.
+    #[inline]
+    fn is_timing_due(&self, now_us: u64) -> bool {
+        now_us >= self.next_timing_us || self.loss_report_count > 0 || self.last_received_us <= self.last_sent_us
     }
 
     #[inline]
@@ -414,6 +428,6 @@ impl Connection {
     /// Returns whether the client lacks `version` of the list, which fits the credit of a validated address only.
     #[inline]
     pub fn needs_replica_list(&self, version: u8) -> bool {
-        self.replica_list_version != version && self.path.get_challenge().is_none()
+        self.link_state.replica_list_version != version && self.path.get_challenge().is_none()
     }
 }

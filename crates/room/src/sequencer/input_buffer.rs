@@ -1,6 +1,8 @@
 //! Inputs that wait for their frame to close, in a ring indexed by frame.
 
-use framelog_protocol::{InputRuns, RoomSettings, SeatSet, prefetch};
+use std::ops::Range;
+
+use framelog_protocol::{History, InputRuns, RoomSettings, SeatSet, prefetch};
 
 /// How far ahead of the next frame an input is kept. A client repeats later ones until they fit.
 const FRAME_CAPACITY: u32 = 64;
@@ -33,31 +35,51 @@ impl InputBuffer {
         }
     }
 
-    /// Stores the first value that `seats` send for each frame from `next_frame` on. A malformed run ends the list.
+    /// Stores the first value that `seats` send for each frame after `history`. A malformed run ends the list.
     #[inline]
-    pub fn insert(&mut self, seats: SeatSet, runs: InputRuns, next_frame: u32) {
-        _ = runs.decode(seats.len() * self.input_bytes, |run| {
-            let end_frame = (run.first_frame + run.frame_count).min(next_frame + FRAME_CAPACITY);
-            for frame in run.first_frame.max(next_frame)..end_frame {
-                let index = (frame % FRAME_CAPACITY) as usize;
-                let arrivals = &mut self.arrivals[index];
-                if arrivals.frame != frame {
-                    *arrivals = FrameArrivals { frame, ..FrameArrivals::default() };
-                }
-                match run.input {
-                    _ if seats.is_subset(arrivals.received) => {}
-                    None => arrivals.skipped.0 |= seats.0,
-                    Some(inputs) => {
-                        arrivals.received.0 |= seats.0;
-                        for (ordinal, seat) in seats.iter().enumerate() {
-                            let input = &inputs[ordinal * self.input_bytes..][..self.input_bytes];
-                            let offset = index * self.frame_bytes + seat * self.input_bytes;
-                            self.inputs[offset..][..input.len()].copy_from_slice(input);
-                        }
+    pub fn insert(&mut self, seats: SeatSet, unchanged_frame_count: u8, runs: InputRuns, history: &History) {
+        let (input_bytes, next_frame) = (self.input_bytes, history.get_frame_count());
+        // If the input has changed since, those frames have closed, or the client has sent two values for one.
+        if let Some(first_frame) = runs.first_frame.checked_sub(unchanged_frame_count.into())
+            && history.has_same_inputs_since(seats, first_frame)
+        {
+            let get_input = |_, seat| history.get_latest_input(seat);
+            self.insert_run(seats, first_frame..runs.first_frame, next_frame, Some(get_input));
+        }
+        _ = runs.decode(seats.len() * input_bytes, |run| {
+            let get_input =
+                run.input.map(|inputs| move |ordinal: usize, _| &inputs[ordinal * input_bytes..][..input_bytes]);
+            self.insert_run(seats, run.first_frame..run.first_frame + run.frame_count, next_frame, get_input);
+        });
+    }
+
+    /// `get_input` takes a seat's ordinal among `seats`, and the seat. Without it, `frames` are skipped.
+    #[inline]
+    fn insert_run<'a>(
+        &mut self,
+        seats: SeatSet,
+        frames: Range<u32>,
+        next_frame: u32,
+        get_input: Option<impl Fn(usize, usize) -> &'a [u8]>,
+    ) {
+        for frame in frames.start.max(next_frame)..frames.end.min(next_frame + FRAME_CAPACITY) {
+            let index = (frame % FRAME_CAPACITY) as usize;
+            let arrivals = &mut self.arrivals[index];
+            if arrivals.frame != frame {
+                *arrivals = FrameArrivals { frame, ..FrameArrivals::default() };
+            }
+            match &get_input {
+                _ if seats.is_subset(arrivals.received) => {}
+                None => arrivals.skipped.0 |= seats.0,
+                Some(get_input) => {
+                    arrivals.received.0 |= seats.0;
+                    for (ordinal, seat) in seats.iter().enumerate() {
+                        let offset = index * self.frame_bytes + seat * self.input_bytes;
+                        self.inputs[offset..][..self.input_bytes].copy_from_slice(get_input(ordinal, seat));
                     }
                 }
             }
-        });
+        }
     }
 
     #[inline]
@@ -83,5 +105,30 @@ impl InputBuffer {
     #[inline]
     pub fn get_inputs(&self, frame: u32) -> &[u8] {
         &self.inputs[(frame % FRAME_CAPACITY) as usize * self.frame_bytes..][..self.frame_bytes]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use framelog_protocol::{Entry, FrameDelta};
+
+    use super::*;
+    use crate::test_support::*;
+
+    #[test]
+    fn unchanged_frames_get_only_the_input_that_was_confirmed_before_them() {
+        let (mut committed, seats) = (start_match(), SeatSet::from_seat(0));
+        for (changed_seats, changed_inputs) in [(seats, &[5][..]), (seats, &[7]), (SeatSet::EMPTY, &[])] {
+            commit_entry(&mut committed, 0, Entry::Frame(FrameDelta { kinds: None, changed_seats, changed_inputs }));
+        }
+        let history = committed.get_history().unwrap();
+        // This history has replaced the input before frame 1, and lacks the one before frame 4.
+        for (first_frame, expected) in [(1, None), (2, Some(7)), (3, Some(7)), (4, None)] {
+            let mut buffer = InputBuffer::new(&SETTINGS);
+            buffer.insert(seats, 6 - first_frame, InputRuns { first_frame: 6, bytes: &[] }, history);
+            let inputs = [5, 6]
+                .map(|frame| buffer.get_arrivals(frame).received.contains(0).then(|| buffer.get_inputs(frame)[0]));
+            assert_eq!(inputs, [expected, None], "unchanged from frame {first_frame}");
+        }
     }
 }

@@ -92,7 +92,7 @@ impl Inputs {
         }
         if let Some(runs) = upstream.inputs {
             let buffer = self.buffer.get_or_insert_with(|| InputBuffer::new(settings));
-            buffer.insert(seats, runs, history.get_frame_count());
+            buffer.insert(seats, upstream.unchanged_frame_count, runs, history);
         }
     }
 

@@ -280,9 +280,9 @@ fn no_key_and_nonce_pair_repeats_across_failover_restart_and_an_old_disk() {
                 None => *welcome_counts.entry((source, destination)).or_insert(0) += 1,
             },
             PacketKind::Upstream => {
-                assert!(client_nonces.insert((destination, bytes[1..9].to_vec())), "an upstream nonce repeats")
+                assert!(client_nonces.insert((destination, bytes[..6].to_vec())), "an upstream nonce repeats")
             }
-            PacketKind::Downstream if bytes[1..5] == 1u32.to_le_bytes() => {
+            PacketKind::Downstream if bytes[..2] == [PacketKind::Downstream as u8, 1] => {
                 let welcome_count = welcome_counts.entry((source, destination)).or_insert(0);
                 *welcome_count -= 1;
                 assert!(*welcome_count >= 0, "downstream sequence numbers restarted without a new key");

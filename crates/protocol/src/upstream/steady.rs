@@ -1,0 +1,43 @@
+//! The short form of a playing client's message: a 32-bit header, and then the input runs.
+
+use super::{IS_STEADY, Upstream};
+use crate::{DecodeError, InputRuns, Reader, Writer};
+
+const UNCHANGED_COUNT_SHIFT: u32 = 1;
+const OFFSET_SHIFT: u32 = 6;
+const LENGTH_SHIFT: u32 = 12;
+const UNCHANGED_COUNT_LIMIT: u32 = 1 << (OFFSET_SHIFT - UNCHANGED_COUNT_SHIFT);
+/// The offset is the acknowledged length less the first frame, plus `OFFSET_BIAS`. Nearly all entries are frames.
+const OFFSET_LIMIT: u32 = 1 << (LENGTH_SHIFT - OFFSET_SHIFT);
+const OFFSET_BIAS: u32 = 8;
+const LENGTH_LIMIT: u32 = 1 << (u32::BITS - LENGTH_SHIFT);
+
+/// Returns `false`, with nothing written, if the positions of `message` do not fit the header.
+#[inline]
+pub(super) fn encode(message: &Upstream, runs: InputRuns, writer: &mut impl Writer) -> bool {
+    let (length, count) = (message.acknowledged_length, u32::from(message.unchanged_frame_count));
+    let offset = length.wrapping_sub(runs.first_frame).wrapping_add(count + OFFSET_BIAS);
+    let fits = count < UNCHANGED_COUNT_LIMIT && offset < OFFSET_LIMIT && length < LENGTH_LIMIT;
+    if fits {
+        writer.write_u32(IS_STEADY | count << UNCHANGED_COUNT_SHIFT | offset << OFFSET_SHIFT | length << LENGTH_SHIFT);
+        writer.write_bytes(runs.bytes);
+    }
+    fits
+}
+
+#[inline]
+pub(super) fn decode(message: &[u8]) -> Result<Upstream<'_>, DecodeError> {
+    let mut reader = Reader::new(message);
+    let header = reader.read_u32()?;
+    let (count, length) = ((header >> UNCHANGED_COUNT_SHIFT) % UNCHANGED_COUNT_LIMIT, header >> LENGTH_SHIFT);
+    let first_frame = (length + count + OFFSET_BIAS).wrapping_sub((header >> OFFSET_SHIFT) % OFFSET_LIMIT);
+    Ok(Upstream {
+        wants_entries: true,
+        is_playing: true,
+        omits_link_state: true,
+        acknowledged_length: length,
+        unchanged_frame_count: count as u8,
+        inputs: Some(InputRuns { first_frame, bytes: reader.read_remaining() }),
+        ..Upstream::default()
+    })
+}
