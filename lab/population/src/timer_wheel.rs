@@ -3,8 +3,8 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-const BUCKET_WIDTH_US: u64 = 128;
-const BUCKET_COUNT: usize = 2048;
+const BUCKET_WIDTH_US: u64 = 512;
+const BUCKET_COUNT: usize = 512;
 const WORD_COUNT: usize = BUCKET_COUNT / 64;
 
 /// Ordered by deadline, then by insertion.

@@ -7,12 +7,14 @@
 use std::cmp::Ordering;
 use std::collections::{BinaryHeap, VecDeque};
 use std::net::SocketAddrV4;
+use std::ops::{Deref, DerefMut};
 use std::sync::Mutex;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use framelog_cluster::{ApiRequest, ApiResponse};
 use framelog_scenario::{IP_UDP_HEADER_BYTES, Infrastructure, RandomStream, convert_ms_to_us};
+use smallvec::SmallVec;
 
 use crate::address::Owner;
 
@@ -22,11 +24,36 @@ const MIN_LOOKAHEAD_US: u64 = 50;
 const MAX_LOOKAHEAD_US: u64 = 250;
 const SENDER_SHIFT: u32 = 44;
 
+/// Most payloads are inline, so that the receiving thread need not free the sender's memory.
+#[derive(Clone, Debug)]
+pub(crate) struct Payload(SmallVec<[u8; 96]>);
+
+impl From<&[u8]> for Payload {
+    fn from(bytes: &[u8]) -> Self {
+        // `SmallVec::from` would copy one byte at a time.
+        Self(SmallVec::from_slice(bytes))
+    }
+}
+
+impl Deref for Payload {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl DerefMut for Payload {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        &mut self.0
+    }
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct Datagram {
     pub source: SocketAddrV4,
     pub destination: SocketAddrV4,
-    pub payload: Box<[u8]>,
+    pub payload: Payload,
 }
 
 impl Datagram {

@@ -27,6 +27,7 @@ impl Session {
         self.prefetch_for_datagram(depth);
         if depth == 1 {
             self.local_inputs.prefetch(self.log.get_frame_count());
+            prefetch(&self.connections.get_token().settings);
             self.rollback.prefetch();
             self.checksums.prefetch();
             self.runs_writer.get_runs().iter().for_each(|runs| prefetch(runs.bytes));
