@@ -1,10 +1,12 @@
 //! Sockets, NAT filtering and the packets that emulated links hold in flight.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use framelog_protocol::prefetch;
 use framelog_scenario::{Delivery, Direction};
 use slab::Slab;
+use smallvec::SmallVec;
 
 use crate::timer_wheel::TimerWheel;
 use crate::{PopulationIo, SocketId};
@@ -39,6 +41,15 @@ struct Packet {
     enqueued_us: u64,
 }
 
+/// A datagram that was read from a socket, and has not entered the downlink.
+#[derive(Debug)]
+pub(crate) struct Arrival {
+    pub time_us: u64,
+    pub socket_id: SocketId,
+    pub source: SocketAddr,
+    pub payload: SmallVec<[u8; 128]>,
+}
+
 /// A packet that has crossed a client's downlink and NAT.
 pub(crate) struct ReceivedPacket<'a> {
     pub client_index: u32,
@@ -59,11 +70,18 @@ pub(crate) struct Network {
     /// A pool: free packets keep their buffers.
     packets: Vec<Packet>,
     free_packet_indices: Vec<u32>,
+    arrivals: VecDeque<Arrival>,
 }
 
 impl Network {
     pub fn new() -> Self {
-        Self { timers: TimerWheel::new(), sockets: Slab::new(), packets: Vec::new(), free_packet_indices: Vec::new() }
+        Self {
+            timers: TimerWheel::new(),
+            sockets: Slab::new(),
+            packets: Vec::new(),
+            free_packet_indices: Vec::new(),
+            arrivals: VecDeque::new(),
+        }
     }
 
     pub fn open_socket(&mut self, client_index: u32, public_ip_key: u64, io: &mut impl PopulationIo) -> SocketId {
@@ -83,8 +101,21 @@ impl Network {
         let socket = &self.sockets[socket_id.0 as usize];
         if socket.client_index.is_none() && socket.in_flight_count == 0 {
             self.sockets.remove(socket_id.0 as usize);
+            self.arrivals.retain(|arrival| arrival.socket_id != socket_id);
             io.close_socket(socket_id);
         }
+    }
+
+    #[inline]
+    pub fn queue_arrival(&mut self, time_us: u64, socket_id: SocketId, source: SocketAddr, payload: &[u8]) {
+        self.arrivals.push_back(Arrival { time_us, socket_id, source, payload: SmallVec::from_slice(payload) });
+    }
+
+    /// Removes the oldest arrival if it was read by `time_us`.
+    #[inline]
+    pub fn pop_arrival(&mut self, time_us: u64) -> Option<Arrival> {
+        self.arrivals.front().filter(|arrival| arrival.time_us <= time_us)?;
+        self.arrivals.pop_front()
     }
 
     pub fn has_open_sockets(&self) -> bool {

@@ -1,6 +1,7 @@
 //! One shard of the load: starts rooms and clients when they are due, and dispatches timers, datagrams and responses.
 
 mod prefetch;
+mod real_time;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -30,8 +31,6 @@ use crate::{PopulationIo, RoomRequest, SocketId};
 const FORCED_END_DELAY_US: u64 = 10_000_000;
 /// A datagram that leaves later than this after its arrival time is recorded again, because it lengthens a silence.
 const MAX_UNRECORDED_PACKET_LATENESS_US: u64 = 100_000;
-/// Timers are prefetched in slices of this much due time, so that the state of a backlog does not overflow the cache.
-const PREFETCH_SLICE_US: u64 = 300;
 /// How long a client with a forged token keeps trying to join.
 const INTRUSION_DURATION_US: u64 = 1_000_000;
 
@@ -121,21 +120,7 @@ impl Population {
     /// Does everything that is due at `now_us`.
     pub fn advance(&mut self, now_us: u64, io: &mut impl PopulationIo) {
         self.now_us = now_us;
-        while self.handle_next_timer(io) {}
-    }
-
-    /// Handles at most `timer_count` due timers, and returns whether more may be due. With it, a driver on real time
-    /// can read its clock and its sockets during a burst of work. It prefetches their state.
-    pub fn advance_bounded(&mut self, now_us: u64, timer_count: usize, io: &mut impl PopulationIo) -> bool {
-        self.now_us = now_us;
-        let mut prefetched_end_us = 0;
-        (0..timer_count).all(|_| {
-            if prefetched_end_us <= now_us && prefetched_end_us <= self.get_next_deadline_us() {
-                prefetched_end_us = self.get_next_deadline_us().saturating_add(PREFETCH_SLICE_US).min(now_us + 1);
-                self.prefetch(prefetched_end_us, std::iter::empty());
-            }
-            self.handle_next_timer(io)
-        })
+        while self.handle_next_timer(now_us, io) {}
     }
 
     pub fn get_next_deadline_us(&self) -> u64 {
@@ -207,16 +192,17 @@ impl Population {
         self.context.recorder.finish(now_us)
     }
 
+    /// Lateness is recorded against `real_us`, which is at least the clients' time.
     #[inline]
-    fn handle_next_timer(&mut self, io: &mut impl PopulationIo) -> bool {
+    fn handle_next_timer(&mut self, real_us: u64, io: &mut impl PopulationIo) -> bool {
         let now_us = self.now_us;
         let Some((due_us, timer)) = self.context.network.timers.pop_due(now_us) else { return false };
         match timer {
             Timer::Packet { packet_index } => {
-                if now_us - due_us > MAX_UNRECORDED_PACKET_LATENESS_US
+                if real_us - due_us > MAX_UNRECORDED_PACKET_LATENESS_US
                     && let Some(client_index) = self.context.network.find_sender(packet_index)
                 {
-                    let event = ClientEvent::PacketDelayed { lateness_us: now_us - due_us };
+                    let event = ClientEvent::PacketDelayed { lateness_us: real_us - due_us };
                     self.context.recorder.record(now_us, self.clients[client_index as usize].identity.handle, event);
                 }
                 if let Some(packet) = self.context.network.complete_packet(now_us, packet_index, io) {
@@ -227,7 +213,7 @@ impl Population {
             }
             Timer::Client { client_index } => {
                 if self.clients.get(client_index as usize).is_some_and(|client| client.wake_us == due_us) {
-                    self.context.recorder.record_tick_lateness(now_us, now_us - due_us);
+                    self.context.recorder.record_tick_lateness(real_us, real_us - due_us);
                     self.wake_client(client_index, io);
                 }
             }

@@ -24,7 +24,7 @@ use crate::{ApiClient, RegionPlan, RunDescription, ShardFile};
 
 /// The shard never waits on its sockets. It polls them at this interval, so that no server pays for waking it, and
 /// each wake-up serves many clients. See journal/load-generator.md.
-const TURN_INTERVAL_US: u64 = 250;
+const TURN_INTERVAL_US: u64 = 500;
 /// Bounds a turn, so that the clock and the sockets are read often even when the shard is behind.
 const TIMERS_PER_TURN: usize = 512;
 /// A shard that is later than this reads a batch from each dedicated socket. It visits one less often than frames
@@ -205,7 +205,7 @@ fn run_turn(population: &mut Population, io: &mut RealIo, clock: &ScenarioClock)
     population.prefetch(0, io.received.socket_ids.iter().copied());
     for (socket_id, (source, payload)) in io.received.socket_ids.iter().zip(io.received.datagrams.iter()) {
         io.remote_traffic.count_datagram(io.local_ip, source, payload);
-        population.handle_datagram(now_us, *socket_id, source, payload);
+        population.queue_datagram(now_us, *socket_id, source, payload);
     }
     has_backlog |= population.advance_bounded(now_us, TIMERS_PER_TURN, io);
     io.sockets.flush();
