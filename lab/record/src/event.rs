@@ -53,12 +53,22 @@ pub enum Role {
     Spectator,
     /// Holds no valid token for this room, and must get neither a seat nor frames.
     Intruder,
+    /// The new player of a seat that the backend has kicked.
+    Backfill {
+        seat: usize,
+    },
+    /// A session that starts on the old token of `seat` after its backfill.
+    Replaced {
+        seat: usize,
+    },
 }
 
 impl Role {
     pub(crate) fn get_seat(self) -> Option<usize> {
         match self {
-            Self::Player { seat } | Self::Duplicate { seat } => Some(seat),
+            Self::Player { seat } | Self::Duplicate { seat } | Self::Backfill { seat } | Self::Replaced { seat } => {
+                Some(seat)
+            }
             Self::Spectator | Self::Intruder => None,
         }
     }
@@ -130,6 +140,29 @@ pub enum RefusalReason {
     /// A newer session took the seat.
     Superseded,
     Other,
+    /// The seat was kicked, and perhaps given to another player.
+    Kicked,
+}
+
+/// Something that a room's backend did or was told.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BackendEvent<'a> {
+    CommandSent {
+        #[serde(with = "crate::hex_bytes")]
+        payload: &'a [u8],
+    },
+    CommandConfirmed {
+        frame: u32,
+        #[serde(with = "crate::hex_bytes")]
+        payload: &'a [u8],
+    },
+    KickRequested {
+        seat: usize,
+    },
+    KickConfirmed {
+        seat: usize,
+    },
 }
 
 /// Something that one client did or observed.
@@ -250,5 +283,16 @@ pub enum ClientEvent<'a> {
     /// A packet showed that the server has sent the first `length` entries, of which the client lacks earlier ones.
     GapDetected {
         length: u32,
+    },
+    /// The game sent a command, whose payload is unique in the room.
+    CommandSent {
+        #[serde(with = "crate::hex_bytes")]
+        payload: &'a [u8],
+    },
+    /// The next `FrameDelivered` carries this command. `seat` is `None` for the backend.
+    CommandDelivered {
+        seat: Option<usize>,
+        #[serde(with = "crate::hex_bytes")]
+        payload: &'a [u8],
     },
 }

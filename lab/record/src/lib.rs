@@ -24,7 +24,9 @@ mod violation;
 pub use evaluate::get_stall_limit_us;
 pub use evaluate::incidents::{Incident, Incidents};
 pub use evaluate::result::{LongStall, ShardResult};
-pub use event::{AbsenceKind, ClientEvent, ClientInfo, CreationReply, FrameInputs, RefusalReason, Role, RoomInfo};
+pub use event::{
+    AbsenceKind, BackendEvent, ClientEvent, ClientInfo, CreationReply, FrameInputs, RefusalReason, Role, RoomInfo,
+};
 pub use framelog_scenario::Expectation;
 pub use recorder::{ClientHandle, Recorder, RoomHandle};
 pub use report::{DisturbanceReport, MAX_STALL_US, Metrics, MissedLimit, Report};

@@ -11,7 +11,7 @@ use crate::event_file::EventWriter;
 use crate::series::Interval;
 use crate::stream::{RoomChecker, StreamContext};
 use crate::summary::RoomSummary;
-use crate::{ClientEvent, ClientInfo, CreationReply, RoomInfo, ShardRecord};
+use crate::{BackendEvent, ClientEvent, ClientInfo, CreationReply, RoomInfo, ShardRecord};
 
 /// Shorter times in which the load generator did not run are not kept.
 const MIN_HARNESS_STALL_US: u64 = 50_000;
@@ -39,6 +39,7 @@ pub(crate) enum Entry<'a> {
     CloseRoom(RoomHandle),
     TickLateness(u64),
     Finish,
+    Backend(RoomHandle, #[serde(borrow)] BackendEvent<'a>),
 }
 
 /// Records and checks the rooms of one shard. A room and all its clients belong to one recorder.
@@ -99,6 +100,11 @@ impl Recorder {
     pub fn record_end_request(&mut self, now_us: u64, room: RoomHandle) {
         self.write_entry(now_us, || Entry::EndRequest(room));
         self.open_rooms[room.0 as usize].handle_end_request(now_us);
+    }
+
+    pub fn record_backend_event(&mut self, now_us: u64, room: RoomHandle, event: BackendEvent) {
+        self.write_entry(now_us, || Entry::Backend(room, event));
+        self.open_rooms[room.0 as usize].handle_backend_event(&mut self.context, now_us, event);
     }
 
     /// Records a client's first attempt to join.

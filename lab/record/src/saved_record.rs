@@ -104,6 +104,7 @@ impl SavedRecord {
                 Entry::OpenRoom(info) => _ = recorder.open_room(now_us, info),
                 Entry::CreationReply(room, reply) => recorder.record_creation_reply(now_us, room, reply),
                 Entry::EndRequest(room) => recorder.record_end_request(now_us, room),
+                Entry::Backend(room, event) => recorder.record_backend_event(now_us, room, event),
                 Entry::AddClient(room, info) => _ = recorder.add_client(now_us, room, info),
                 Entry::Client(client, event) => recorder.record(now_us, client, event),
                 Entry::CloseRoom(room) => recorder.close_room(now_us, room),
@@ -123,9 +124,10 @@ impl SavedRecord {
                     && info.seat_count <= MAX_RECORDED_SEAT_COUNT
                     && info.frame_limit <= MAX_MATCH_DURATION_S * MAX_TICK_HZ
             }
-            Entry::CreationReply(room, _) | Entry::EndRequest(room) | Entry::CloseRoom(room) => {
-                recorder.find_room(*room).is_some()
-            }
+            Entry::CreationReply(room, _)
+            | Entry::EndRequest(room)
+            | Entry::Backend(room, _)
+            | Entry::CloseRoom(room) => recorder.find_room(*room).is_some(),
             Entry::AddClient(room, info) => recorder
                 .find_room(*room)
                 .is_some_and(|room| info.role.get_seat().is_none_or(|seat| seat < room.get_seat_count())),
@@ -195,6 +197,7 @@ fn export_entry(
             build_line(info.arrival.room_index, json!({"room_requested": info}))
         }
         Entry::CreationReply(room, reply) => build_line(find_room(rooms, room)?.0, json!({"creation_reply": reply})),
+        Entry::Backend(room, event) => build_line(find_room(rooms, room)?.0, json!({"backend": event})),
         Entry::EndRequest(room) => build_line(find_room(rooms, room)?.0, json!("end_requested")),
         Entry::AddClient(room, info) => {
             let (room, roles) = find_room(rooms, room)?;

@@ -147,6 +147,8 @@ impl fmt::Display for Label {
         }
         match self.role {
             Some(Role::Player { seat }) => write!(formatter, ", seat {seat}"),
+            Some(Role::Backfill { seat }) => write!(formatter, ", new player of seat {seat}"),
+            Some(Role::Replaced { seat }) => write!(formatter, ", replaced token of seat {seat}"),
             Some(Role::Duplicate { seat }) => write!(formatter, ", second session of seat {seat}"),
             Some(Role::Spectator) => write!(formatter, ", spectator"),
             Some(Role::Intruder) => write!(formatter, ", client without a valid token"),

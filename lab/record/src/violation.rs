@@ -24,11 +24,12 @@ pub enum ViolationKind {
     UnansweredJoins,
     UnplannedServerExits,
     HarnessFailures,
+    CommandViolations,
 }
 
 impl ViolationKind {
     /// Each kind and the name of its metric.
-    pub(crate) const TABLE: [(Self, &str); 12] = [
+    pub(crate) const TABLE: [(Self, &str); 13] = [
         (Self::ConflictingFrames, "conflicting_frames"),
         (Self::AlteredInputs, "altered_inputs"),
         (Self::GapsOrReorders, "gaps_or_reorders"),
@@ -37,6 +38,7 @@ impl ViolationKind {
         (Self::StateHashMismatches, "state_hash_mismatches"),
         (Self::PredictionWindowViolations, "prediction_window_violations"),
         (Self::SeatViolations, "seat_violations"),
+        (Self::CommandViolations, "command_violations"),
         (Self::UnexplainedRoomLosses, "unexplained_room_losses"),
         (Self::UnansweredJoins, "unanswered_joins"),
         (Self::UnplannedServerExits, "unplanned_server_exits"),

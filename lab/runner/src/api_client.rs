@@ -3,10 +3,12 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
 use framelog_protocol::RoomId;
 use framelog_server::api::{
-    CreateRoomRequest, CreateRoomResponse, ErrorDetail, ErrorResponse, RoomResponse, SpectatorTokenRequest,
-    SpectatorTokenResponse, StatusResponse,
+    CommandRequest, CommandResponse, CreateRoomRequest, CreateRoomResponse, ErrorDetail, ErrorResponse, KickRequest,
+    RoomResponse, SeatTokenRequest, SeatTokenResponse, SpectatorTokenRequest, SpectatorTokenResponse, StatusResponse,
 };
 use serde::de::DeserializeOwned;
 use ureq::http::Response;
@@ -63,6 +65,37 @@ impl ApiClient {
         let builder = self.build_post(&format!("/v1/rooms/{room_id}/spectator-tokens"));
         let response: SpectatorTokenResponse = parse_response(builder.send_json(SpectatorTokenRequest { delay_ms })?)?;
         Ok(response.token)
+    }
+
+    /// Returns the frame that carries the command.
+    pub fn send_command(&self, room_id: RoomId, payload: &[u8], idempotency_key: &str) -> Result<u32, ApiCallError> {
+        let builder =
+            self.build_post(&format!("/v1/rooms/{room_id}/commands")).header("Idempotency-Key", idempotency_key);
+        let request = CommandRequest { payload: None, payload_base64: Some(STANDARD.encode(payload)) };
+        Ok(parse_response::<CommandResponse>(builder.send_json(request)?)?.frame)
+    }
+
+    pub fn kick_seat(
+        &self,
+        room_id: RoomId,
+        seat: usize,
+        generation: Option<u8>,
+    ) -> Result<RoomResponse, ApiCallError> {
+        parse_response(
+            self.build_post(&format!("/v1/rooms/{room_id}/seats/{seat}/kick")).send_json(KickRequest { generation })?,
+        )
+    }
+
+    pub fn create_seat_token(
+        &self,
+        room_id: RoomId,
+        seat: usize,
+        backfill: bool,
+    ) -> Result<SeatTokenResponse, ApiCallError> {
+        parse_response(
+            self.build_post(&format!("/v1/rooms/{room_id}/seats/{seat}/tokens"))
+                .send_json(SeatTokenRequest { backfill })?,
+        )
     }
 
     pub fn inspect_room(&self, room_id: &str) -> Result<RoomResponse, ApiCallError> {

@@ -134,6 +134,10 @@ pub struct Rooms {
     pub requeue_after_s: Option<Distribution>,
     pub create_retry_probability: f64,
     pub leader_preference_probability: f64,
+    /// From each player and from the backend.
+    pub commands_per_s: f64,
+    /// That the backend kicks one player of a room, and backfills the seat.
+    pub kick_probability: f64,
 }
 
 /// How a player's input changes.

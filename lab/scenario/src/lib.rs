@@ -31,7 +31,7 @@ pub use faults::{DiskState, Errno, Expectation, Fault, FaultDirection, FaultKind
 pub use link::{Delivery, Direction, IP_UDP_HEADER_BYTES, Link};
 pub use pass::{METRIC_NAMES, Pass};
 pub use random::RandomStream;
-pub use room_plan::{ClientPlan, ClientRole, JOIN_TIMEOUT_MARGIN_US, Quit, RoomPlan};
+pub use room_plan::{ClientPlan, ClientRole, JOIN_TIMEOUT_MARGIN_US, Kick, Quit, RoomPlan};
 pub use scenario::{DRAIN_US, PROBE_PROFILE, SCHEMA_VERSION, Scenario, ScenarioError};
 
 /// Converts seconds to microseconds. Negative values become 0.

@@ -1,6 +1,6 @@
 //! Everything that is scripted for one room, as a pure function of the scenario and the room's arrival.
 
-use framelog_protocol::{MAX_JOIN_TIMEOUT_MS, MAX_MATCH_DURATION_S, MAX_WAIT_MS, RoomSettings};
+use framelog_protocol::{Feature, MAX_JOIN_TIMEOUT_MS, MAX_MATCH_DURATION_S, MAX_WAIT_MS, RoomSettings};
 
 use crate::actions::{draw_actions, find_spectator_join_us};
 use crate::{Action, InputModel, PROBE_PROFILE, RandomStream, RoomArrival, Scenario};
@@ -9,6 +9,8 @@ use crate::{Action, InputModel, PROBE_PROFILE, RandomStream, RoomArrival, Scenar
 pub const JOIN_TIMEOUT_MARGIN_US: u64 = 5_000_000;
 /// Matches are shortened so that they end this long after the measured time.
 const END_MARGIN_US: u64 = 1_000_000;
+/// A kick comes at most this long after the start, so that it meets the faults of a short run.
+const MAX_KICK_DELAY_US: u64 = 10_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ClientRole {
@@ -21,6 +23,13 @@ pub struct Quit {
     pub time_us: u64,
     /// The client sends no goodbye.
     pub is_silent: bool,
+}
+
+/// The backend kicks the player of `seat`, and gives the seat to a new one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Kick {
+    pub time_us: u64,
+    pub seat: usize,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -55,6 +64,8 @@ pub struct RoomPlan {
     pub is_creation_repeated: bool,
     /// The players in seat order, then the spectators.
     pub clients: Vec<ClientPlan>,
+    pub commands_per_s: f64,
+    pub kick: Option<Kick>,
 }
 
 impl RoomPlan {
@@ -87,7 +98,17 @@ impl RoomPlan {
         }
         let frame_limit =
             (length_us * u64::from(tick_hz) / 1_000_000).clamp(1, u64::from(MAX_MATCH_DURATION_S * tick_hz));
+        let (mut kick_stream, commands_per_s) =
+            (scenario.derive_stream("kick", arrival.room_index), scenario.rooms.commands_per_s);
+        let kick = kick_stream.draw_bool(scenario.rooms.kick_probability).then(|| Kick {
+            time_us: arrival.time_us
+                + kick_stream.draw_below(start_us - arrival.time_us + length_us.clamp(1, MAX_KICK_DELAY_US)),
+            seat: kick_stream.draw_below(seat_count as u64) as usize,
+        });
+        let command_features =
+            [Feature::Commands, Feature::ReadySignal, Feature::SeatStats].into_iter().filter(|_| commands_per_s > 0.0);
         let settings = RoomSettings::new(seat_count, tick_hz, input_bytes)
+            .with_features(command_features.chain(kick.map(|_| Feature::Backfill)).into())
             .with_join_timeout_ms((join_timeout_us / 1000) as u32)
             .with_frame_limit(frame_limit as u32)
             .with_max_wait_ms(class.max_wait_ms.unwrap_or(MAX_WAIT_MS));
@@ -96,6 +117,8 @@ impl RoomPlan {
             settings,
             is_creation_repeated: stream.draw_bool(scenario.rooms.create_retry_probability),
             clients,
+            commands_per_s,
+            kick,
         }
     }
 }

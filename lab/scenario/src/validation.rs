@@ -201,6 +201,8 @@ impl Scenario {
         table.check_number("silent_quit_fraction", rooms.silent_quit_fraction, FRACTION)?;
         table.check_duration("requeue_after_s", &rooms.requeue_after_s)?;
         table.check_number("leader_preference_probability", rooms.leader_preference_probability, FRACTION)?;
+        table.check_number("commands_per_s", rooms.commands_per_s, 0.0..=100.0)?;
+        table.check_number("kick_probability", rooms.kick_probability, FRACTION)?;
         table.check_number("create_retry_probability", rooms.create_retry_probability, FRACTION)
     }
 

@@ -177,6 +177,10 @@ impl LivenessChecker<'_> {
     /// P5, P19: a client with a valid token is refused only after the reconnect window, or for a newer session.
     fn check_refusal(&mut self, client: &ClientSummary) {
         let Some((refused_us, Outcome::Refused(reason))) = client.outcome else { return };
+        // The stream checker has matched this refusal with its request.
+        if reason == RefusalReason::Kicked {
+            return;
+        }
         let outage_us = self.get_longest_outage_us(client);
         let is_superseded =
             |rival: &ClientSummary| matches!(rival.outcome, Some((_, Outcome::Refused(RefusalReason::Superseded))));

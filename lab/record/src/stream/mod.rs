@@ -2,6 +2,7 @@
 
 mod acknowledgements;
 mod attempts;
+mod commands;
 mod history;
 mod player;
 mod room;

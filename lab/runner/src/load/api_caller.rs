@@ -2,9 +2,11 @@
 
 use std::sync::mpsc::{Receiver, Sender, channel};
 
-use framelog_cluster::{ApiError, ApiRequest, ApiResponse, CreatedRoom, SeatToken, UnavailableReason};
+use framelog_cluster::{
+    ApiError, ApiRequest, ApiResponse, CreatedRoom, RoomInfo, RoomState, SeatToken, UnavailableReason,
+};
 use framelog_protocol::{LeaderPreference, RoomSettings, SeatSet};
-use framelog_server::api::{CreateRoomRequest, CreateRoomResponse};
+use framelog_server::api::{CreateRoomRequest, CreateRoomResponse, RoomResponse};
 
 use crate::api_client::{ApiCallError, ApiClient};
 
@@ -67,6 +69,15 @@ fn call_api(client: &ApiClient, request: ApiRequest) -> Option<ApiResponse> {
         }
         // Without an answer, the population repeats this idempotent request until its clients see the end.
         ApiRequest::EndRoom { room_id } => client.end_room(&room_id.to_string()).map(|_| None),
+        ApiRequest::SendCommand { room_id, payload, idempotency_key: Some(key) } => {
+            client.send_command(room_id, &payload, &key).map(|frame| Some(ApiResponse::CommandConfirmed { frame }))
+        }
+        ApiRequest::KickSeat { room_id, seat, generation } => {
+            client.kick_seat(room_id, seat, generation).map(convert_kick_response)
+        }
+        ApiRequest::CreateSeatToken { room_id, seat, is_backfill } => client
+            .create_seat_token(room_id, seat, is_backfill)
+            .map(|response| Some(ApiResponse::SeatToken { token: response.token, generation: response.generation })),
         request => unreachable!("a population does not send {request:?}"),
     };
     result.unwrap_or_else(|error| convert_error(error).map(ApiResponse::Error))
@@ -81,6 +92,27 @@ fn convert_created_room(settings: RoomSettings, room: CreateRoomResponse) -> Opt
         }
     }
     Some(ApiResponse::Created(CreatedRoom { room_id: room.room_id.parse().ok()?, settings, tokens }))
+}
+
+/// Keeps only the settings and the seats, because a population reads no more of it.
+fn convert_kick_response(room: RoomResponse) -> Option<ApiResponse> {
+    let RoomResponse { settings, seats, seat_generations: generations, frame_count, .. } = room;
+    let (room_id, state) = (room.room_id.parse().ok()?, RoomState::Running);
+    let (leader, replicas, desync, seat_groups, outcomes) = Default::default();
+    let info = RoomInfo {
+        room_id,
+        settings,
+        state,
+        seats,
+        frame_count,
+        leader,
+        replicas,
+        desync,
+        generations,
+        seat_groups,
+        outcomes,
+    };
+    Some(ApiResponse::Room(Box::new(info)))
 }
 
 fn convert_error(error: ApiCallError) -> Option<ApiError> {

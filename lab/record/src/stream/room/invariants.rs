@@ -112,7 +112,10 @@ impl RoomChecker {
         summary.confirmed_input_times.get_or_insert(Interval::new(sent_us, sent_us)).end_us = sent_us;
         let was_refused = matches!(summary.outcome, Some((refused_us, Outcome::Refused(_))) if sent_us > refused_us);
         let displaced_us = self.clients[sender].displaced_us;
-        if was_refused || displaced_us.is_some_and(|displaced_us| sent_us > displaced_us) {
+        if was_refused
+            || self.was_kicked_before(sender, sent_us)
+            || displaced_us.is_some_and(|displaced_us| sent_us > displaced_us)
+        {
             let detail = format_args!("frame {frame} holds an input that was sent after the session lost its seat");
             self.report(context, now_us, sender, SeatViolations, detail);
         }

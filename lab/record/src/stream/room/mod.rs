@@ -1,5 +1,6 @@
 //! Checks one room's events against the promises that need no fault timeline, and builds its summary.
 
+mod backend;
 mod invariants;
 mod prefetch;
 
@@ -7,6 +8,7 @@ use std::fmt::Arguments;
 use std::net::SocketAddr;
 
 use super::acknowledgements::Acknowledgements;
+use super::commands::{CommandChecker, SessionCommands};
 use super::history::History;
 use super::player::PlayerTracker;
 use super::sent_inputs::SentInputs;
@@ -14,7 +16,7 @@ use super::sources::SourceTracker;
 use crate::ViolationKind::{self, *};
 use crate::series::Interval;
 use crate::summary::{Outcome, ProfileSamples, Receipt, RoomSummary, Seconds, StreamTotals};
-use crate::{ClientEvent, ClientInfo, CreationReply, FrameInputs, Role, RoomInfo};
+use crate::{ClientEvent, ClientInfo, CreationReply, FrameInputs, RefusalReason, Role, RoomInfo};
 
 /// A client has caught up when it has every frame that a roommate had this long ago.
 const CATCH_UP_SLACK_US: u64 = 200_000;
@@ -45,6 +47,7 @@ struct Client {
     restarted_us: u64,
     leader: Option<SocketAddr>,
     player: PlayerTracker,
+    commands: SessionCommands,
 }
 
 impl Client {
@@ -80,6 +83,8 @@ pub(crate) struct RoomChecker {
     /// confirmed this much more than any client has received.
     unobserved_us: u64,
     unobserved_since_us: Option<u64>,
+    commands: CommandChecker,
+    kicks: Vec<backend::Kick>,
 }
 
 impl RoomChecker {
@@ -114,6 +119,8 @@ impl RoomChecker {
             waiting_since_us: None,
             unobserved_us: 0,
             unobserved_since_us: None,
+            commands: CommandChecker::default(),
+            kicks: Vec::new(),
             summary,
         }
     }
@@ -172,6 +179,7 @@ impl RoomChecker {
             restarted_us: 0,
             leader: None,
             player,
+            commands: SessionCommands::default(),
         });
         self.clients.len() - 1
     }
@@ -222,6 +230,7 @@ impl RoomChecker {
                 self.handle_frame_received(context, now_us, index, frame, &inputs, source);
             }
             ClientEvent::FrameDelivered { frame, inputs } => {
+                self.check_commands(context, now_us, index, frame, &inputs);
                 self.check_delivery(context, now_us, index, frame, &inputs)
             }
             ClientEvent::StateHashed { frame, hash } => {
@@ -251,6 +260,10 @@ impl RoomChecker {
                     if let ClientEvent::PacketReceived { delay_us, .. } = event { Some(delay_us) } else { None };
                 client.player.handle_packet_received(now_us, wire_bytes, delay_us);
             }
+            ClientEvent::CommandSent { payload } => {
+                self.commands.add_sent(client.role.get_seat().map(|seat| (seat, &mut client.commands)), payload)
+            }
+            ClientEvent::CommandDelivered { seat, payload } => client.commands.add_delivered(seat, payload),
             ClientEvent::DownlinkDropped => client.player.handle_downlink_drop(now_us),
             ClientEvent::DownlinkHeld { added_us } => client.player.handle_downlink_hold(now_us, added_us),
             ClientEvent::GapDetected { length } => {
@@ -287,6 +300,7 @@ impl RoomChecker {
             ClientEvent::Restarted { next_frame } => {
                 player.summary.delivered_frame_count = next_frame;
                 client.received_frame_count = next_frame;
+                client.commands = SessionCommands::default();
                 // A restarted app is a new session, which may take the seat from any other.
                 (client.displaced_us, client.restarted_us) = (None, now_us);
                 for holder in &mut self.seat_holders {
@@ -307,6 +321,9 @@ impl RoomChecker {
                 player.finish(now_us, Some(Outcome::Refused(reason)));
                 // The service has ignored this session's latest packets. Those of the other players repeat theirs.
                 self.acknowledgements = Acknowledgements::default();
+                if reason == RefusalReason::Kicked {
+                    self.check_kick_refusal(context, now_us, index);
+                }
             }
             ClientEvent::Quit => player.finish(now_us, Some(Outcome::Quit)),
             ClientEvent::Aborted => player.finish(now_us, Some(Outcome::Aborted)),
