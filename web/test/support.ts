@@ -1,3 +1,4 @@
+import assert from "node:assert/strict";
 import { type ChildProcess, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { createInterface } from "node:readline";
@@ -5,6 +6,9 @@ import { fileURLToPath } from "node:url";
 import { type Browser, type Page, chromium } from "playwright-core";
 
 export const WEB_DIRECTORY = fileURLToPath(new URL("../../", import.meta.url));
+
+const PROGRAM =
+  process.env.FRAMELOG ?? `${WEB_DIRECTORY}../target/debug/framelog`;
 
 export interface Demo {
   url: string;
@@ -25,15 +29,13 @@ export async function startDemo(matchDurationS: number): Promise<Demo> {
       process.env.CHROMIUM ??
       execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
   });
-  const program =
-    process.env.FRAMELOG ?? `${WEB_DIRECTORY}../target/debug/framelog`;
   const flags = [
     "--site",
     `${WEB_DIRECTORY}site`,
     "--port=0",
     `--match-duration-s=${matchDurationS}`,
   ];
-  const child = spawn(program, ["play", ...flags], {
+  const child = spawn(PROGRAM, ["play", ...flags], {
     stdio: ["ignore", "pipe", "inherit"],
   });
   const stop = async (): Promise<void> => {
@@ -58,4 +60,64 @@ export async function openBlankPage(demo: Demo): Promise<Page> {
   );
   await page.goto(demo.url);
   return page;
+}
+
+export interface Cluster {
+  /** By client address. */
+  gatewayUrls: Record<string, string>;
+  /** Calls a path under /v1/rooms on a server that was not killed, and repeats it while that answers 503. */
+  callApi<Reply>(path: string, body?: object): Promise<Reply>;
+  killServer(serverId: number): void;
+  stop(): Promise<void>;
+}
+
+/** Starts `framelog cluster` with gateways. */
+export async function startCluster(): Promise<Cluster> {
+  const child = spawn(PROGRAM, ["cluster", "--gateways"], {
+    stdio: ["ignore", "pipe", "inherit"],
+  });
+  const gatewayUrls: Record<string, string> = {};
+  const servers = new Map<number, { pid: number; url: string }>();
+  let apiKey = "";
+  for await (const line of createInterface(child.stdout)) {
+    const [, address, gatewayUrl] =
+      /gateway URL for (\S+) is (\S+)/.exec(line) ?? [];
+    const [, serverId, pid, url] = /^(\d+) +(\d+) +(\S+)/.exec(line) ?? [];
+    apiKey = /Bearer (\w+)/.exec(line)?.[1] ?? apiKey;
+    if (address && gatewayUrl) {
+      gatewayUrls[address] = gatewayUrl;
+    } else if (url) {
+      servers.set(Number(serverId), { pid: Number(pid), url });
+    } else if (line.includes("Ctrl-C")) {
+      break;
+    }
+  }
+  return {
+    gatewayUrls,
+    async callApi<Reply>(path: string, body?: object): Promise<Reply> {
+      const [server] = servers.values();
+      assert.ok(server, "framelog cluster printed no server");
+      for (let attemptCount = 1; ; attemptCount++) {
+        const response = await fetch(`${server.url}/v1/rooms${path}`, {
+          headers: {
+            Authorization: `Bearer ${apiKey}`,
+            "Idempotency-Key": "key",
+          },
+          ...(body && { method: "POST", body: JSON.stringify(body) }),
+        });
+        const text = await response.text();
+        if (response.status !== 503 || attemptCount === 10) {
+          assert.ok(response.ok, text);
+          return JSON.parse(text) as Reply;
+        }
+      }
+    },
+    killServer(serverId) {
+      const server = servers.get(serverId);
+      assert.ok(server);
+      servers.delete(serverId);
+      process.kill(server.pid, "SIGKILL");
+    },
+    stop: () => stopProcess(child),
+  };
 }

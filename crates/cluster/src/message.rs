@@ -217,3 +217,42 @@ impl Context<'_> {
         self.send_message(caller.destination, Message::Reply(caller.call_id, reply));
     }
 }
+
+#[cfg(test)]
+mod size_tests {
+    use framelog_protocol::*;
+
+    use super::{Reply, *};
+    use crate::{LocalRoom, OutcomeTally};
+
+    #[test]
+    fn replies_with_the_largest_metadata_and_outcome_fit_one_message() {
+        let address = "[2001:db8::1]:65535".parse().unwrap();
+        let id = MemberId {
+            node_id: NodeId { server_id: ServerId(u32::MAX), thread_index: u16::MAX },
+            boot_id: BootId(u64::MAX),
+        };
+        let member =
+            Member { id, zone: Zone::from(&"z".repeat(32)).unwrap(), peer_address: address, client_address: address };
+        let settings = RoomSettings::new(MAX_SEAT_COUNT, MAX_TICK_HZ, 64).with_features(FeatureSet::ALL);
+        let creation =
+            Creation { metadata: "m".repeat(MAX_METADATA_BYTES).into(), ..Creation::new(settings, u128::MAX) };
+        let mut payload = Vec::new();
+        Entry::Created(creation).encode(&mut payload);
+        let history = &History::from_first_entry(&payload).unwrap();
+        let room = LocalRoom { history, replicas: vec![member; 6], leader: Some(id), is_current: true };
+        let binding = KeyBinding::new(RoomId(u64::MAX), &room);
+        let (outcome, seats) =
+            (Some(Outcome { frame: u32::MAX, text: "o".repeat(MAX_OUTCOME_BYTES) }), SeatSet(u16::MAX));
+        let outcomes =
+            Some(OutcomeTally { outcome, agreeing_seats: seats, differing_seats: seats, silent_seats: seats });
+        let info = Box::new(RoomInfo { outcomes, ..RoomInfo::new(RoomId(u64::MAX), room) });
+        let room_bytes = postcard::to_stdvec(&Reply::Room { info, replay_size: Some(u64::MAX), is_current: true });
+        // `Reply::Promised` has a binding, a placement, a ballot and three owners.
+        let promise_bytes = postcard::to_stdvec(&(binding, [member; 3], u64::MAX, id, [id.node_id; 3]));
+        for bytes in [room_bytes.unwrap(), promise_bytes.unwrap()] {
+            // The margin covers the call id, a result and the remaining small fields.
+            assert!(bytes.len() + 80 <= crate::MAX_MESSAGE_BYTES, "{} bytes", bytes.len());
+        }
+    }
+}

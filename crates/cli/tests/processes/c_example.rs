@@ -11,7 +11,8 @@ use crate::support::{PROGRAM, wait_until};
 
 const FRAME_LIMIT: u32 = 360;
 
-fn compile_example(program: &Path) {
+/// Compiles the example that has the file name of `program`.
+pub fn compile_example(program: &Path) {
     let ffi_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../ffi");
     // Cargo builds the library, a dev-dependency, beside the test executable.
     let library_directory = std::env::current_exe().unwrap().parent().unwrap().display().to_string();
@@ -25,7 +26,7 @@ fn compile_example(program: &Path) {
             "-Werror",
             "-pedantic",
             "-Iinclude",
-            "examples/play_match.c",
+            &format!("examples/{}.c", program.file_name().unwrap().display()),
         ])
         .args([format!("-L{library_directory}"), format!("-Wl,-rpath,{library_directory}")])
         .args(["-lframelog_ffi", "-o"])
@@ -34,13 +35,13 @@ fn compile_example(program: &Path) {
     assert!(status.unwrap().success());
 }
 
-fn spawn_example(program: &Path, arguments: &[&str]) -> ChildProcess {
+pub fn spawn_example(program: &Path, arguments: &[&str]) -> ChildProcess {
     let mut command = Command::new(program);
     command.args(arguments).env_remove("LD_LIBRARY_PATH").stdout(Stdio::piped());
     ChildProcess::spawn(command, &[]).unwrap()
 }
 
-fn collect_output(mut process: ChildProcess) -> String {
+pub fn collect_output(mut process: ChildProcess) -> String {
     wait_until("the C example exits", || process.poll_exit().is_some());
     let output = read_to_string(process.take_stdout().unwrap()).unwrap();
     assert!(process.poll_exit().unwrap().success(), "{output}");

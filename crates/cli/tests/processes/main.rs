@@ -16,6 +16,7 @@ mod hostile_input;
 mod identity;
 mod leader_preferences;
 mod live_match;
+mod match_features;
 mod recovery;
 mod redundancy;
 mod region;

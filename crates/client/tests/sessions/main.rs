@@ -6,6 +6,7 @@ mod confirmed_end;
 mod features;
 mod history_files;
 mod match_end;
+mod match_features;
 mod netcode;
 mod offline;
 mod player;

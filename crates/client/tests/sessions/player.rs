@@ -116,13 +116,22 @@ impl Observer for Recorder<'_> {
 
 struct DesyncedSession<'a> {
     session: &'a mut Session,
+    simulated_command_counts: &'a mut BTreeMap<u32, usize>,
     desync_frame: Option<u32>,
     has_checksum: fn(u32) -> bool,
 }
 
 impl RequestSource for DesyncedSession<'_> {
     fn poll_request(&mut self) -> Option<Request<'_>> {
-        self.session.poll_request()
+        self.session.poll_request().inspect(|request| match *request {
+            Request::AdvanceFrame { frame, inputs } => {
+                _ = self.simulated_command_counts.insert(frame, inputs.iter_commands().count())
+            }
+            Request::ConfirmFrame { frame, inputs, .. } => {
+                assert_eq!(self.simulated_command_counts.remove(&frame), Some(inputs.iter_commands().count()))
+            }
+            _ => {}
+        })
     }
 
     fn report_checksum(&mut self, frame: u32, checksum: u64) {
@@ -171,6 +180,10 @@ pub struct Player {
     pub has_checksum: fn(u32) -> bool,
     pub stats: Stats,
     pub events: Vec<Event>,
+    /// The frame, the seat and the payload of each confirmed command.
+    pub commands: Vec<(u32, Option<usize>, Vec<u8>)>,
+    /// The number of commands in the latest simulation of each unconfirmed frame.
+    simulated_command_counts: BTreeMap<u32, usize>,
     /// The state hash after each confirmed frame.
     pub confirmed_hashes: Vec<(u32, u64)>,
     pub confirmed_state: Arena,
@@ -219,6 +232,8 @@ impl Player {
             has_checksum: |_| true,
             stats: Stats::default(),
             events: Vec::new(),
+            commands: Vec::new(),
+            simulated_command_counts: BTreeMap::new(),
             confirmed_hashes: Vec::new(),
             confirmed_state: state,
             clock_ns: 0,
@@ -314,6 +329,7 @@ impl Player {
             == self.session.get_config().prediction_window_frames;
         let mut source = DesyncedSession {
             session: &mut self.session,
+            simulated_command_counts: &mut self.simulated_command_counts,
             desync_frame: self.desync_frame,
             has_checksum: self.has_checksum,
         };
@@ -322,6 +338,7 @@ impl Player {
             self.confirmed_state.advance(inputs);
             assert_eq!(*state, self.confirmed_state, "the state after frame {frame} differs from an offline replay");
             self.confirmed_hashes.push((frame, state.compute_hash()));
+            self.commands.extend(inputs.iter_commands().map(|command| (frame, command.seat, command.payload.to_vec())));
             for (count, input) in self.press_counts.confirmed.iter_mut().zip(inputs.iter()) {
                 *count += u32::from(matches!(input, SeatInput::Input(bytes) if bytes[0] & PRESS_BIT != 0));
             }
