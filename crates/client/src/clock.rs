@@ -181,7 +181,8 @@ impl TickClock {
     pub fn get_wait_tolerance_us(&self) -> u64 {
         let Some(schedule) = &self.schedule else { return 0 };
         let latency_us = -schedule.base_receipt_us.get() - schedule.origin_us + self.downlink_jitter_us.get();
-        (self.latency_limit_us - latency_us - COMMIT_ALLOWANCE_US).max(0) as u64
+        let pairing_us = i64::from(self.settings.frames_per_datagram - 1) * self.tick_us;
+        (self.latency_limit_us - latency_us - pairing_us - COMMIT_ALLOWANCE_US).max(0) as u64
     }
 
     pub fn get_wait_tolerance_2ms(&self) -> u8 {

@@ -15,6 +15,7 @@ const TIMING_INTERVAL_US: u32 = 25_000;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Cadence {
     tick_us: u32,
+    frames_per_datagram: u8,
     deferrable_frame_count: u8,
 }
 
@@ -24,19 +25,23 @@ impl Cadence {
     pub fn new(settings: &RoomSettings, wait_tolerance_2ms: u8) -> Self {
         let has_slack = u32::from(wait_tolerance_2ms) * 2000 >= MIN_DEFERRAL_SLACK_US;
         let frame_count = if has_slack { MAX_DEFERRAL_US * settings.tick_hz / 1_000_000 } else { 0 };
-        Self { tick_us: 1_000_000 / settings.tick_hz, deferrable_frame_count: frame_count as u8 }
+        Self {
+            tick_us: 1_000_000 / settings.tick_hz,
+            frames_per_datagram: settings.frames_per_datagram as u8,
+            deferrable_frame_count: (frame_count - frame_count % settings.frames_per_datagram) as u8,
+        }
     }
 
     /// Returns the time between two of the player's datagrams.
     #[inline]
     pub fn get_upstream_interval_us(self) -> u64 {
-        self.tick_us.into()
+        u64::from(self.tick_us) * u64::from(self.frames_per_datagram)
     }
 
     /// Returns the longest time between two of the leader's datagrams while frames close on schedule.
     #[inline]
     pub fn get_downstream_interval_us(self) -> u64 {
-        self.get_upstream_interval_us() + self.get_deferral_us()
+        u64::from(self.tick_us) * u64::from(self.frames_per_datagram + self.deferrable_frame_count)
     }
 
     /// Returns the time after a timing report in which the leader's datagrams need none.
@@ -51,10 +56,10 @@ impl Cadence {
         self.deferrable_frame_count.into()
     }
 
-    /// Returns the duration of those frames.
+    /// Returns how long a frame may wait for the datagram of a later one.
     #[inline]
     pub fn get_deferral_us(self) -> u64 {
-        u64::from(self.tick_us) * u64::from(self.deferrable_frame_count)
+        self.get_downstream_interval_us() - u64::from(self.tick_us)
     }
 }
 

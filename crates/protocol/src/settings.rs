@@ -4,6 +4,8 @@ use crate::{DecodeError, FeatureSet, Member, Reader, ServerId, Writer, Zone};
 
 pub const MAX_SEAT_COUNT: usize = 16;
 pub const MAX_TICK_HZ: u32 = 120;
+/// Below this tick rate, a pair of frames lasts so long that a client would send a message in between.
+pub const MIN_PAIRED_TICK_HZ: u32 = 50;
 pub const MAX_INPUT_BYTES: usize = 128;
 /// The limit on `seat_count * input_bytes`, which lets one frame fit one datagram.
 pub const MAX_FRAME_INPUT_BYTES: usize = 1024;
@@ -42,6 +44,9 @@ pub struct RoomSettings {
     pub frame_limit: u32,
     /// The longest time after its due time for which a frame waits for a late input.
     pub max_wait_ms: u32,
+    /// With 2, frames are due in pairs. That halves the datagrams, and is off by default because it deepens the mean
+    /// rollback by half a frame. Use it where a match's cost matters more. See `journal/frames-in-pairs.md`.
+    pub frames_per_datagram: u32,
     /// How long a seat is kept for a player who is not heard, counted in confirmed frames.
     pub reconnect_window_ms: u32,
     /// The features that the room uses. A client that lacks one is refused.
@@ -68,6 +73,7 @@ impl RoomSettings {
             join_timeout_ms: DEFAULT_JOIN_TIMEOUT_MS,
             frame_limit: MAX_MATCH_DURATION_S.saturating_mul(tick_hz),
             max_wait_ms: MAX_WAIT_MS,
+            frames_per_datagram: 1,
             reconnect_window_ms: RECONNECT_WINDOW_MS,
             features: FeatureSet::EMPTY,
         }
@@ -91,6 +97,10 @@ impl RoomSettings {
 
     pub const fn with_frame_limit(self, frame_limit: u32) -> Self {
         Self { frame_limit, ..self }
+    }
+
+    pub const fn with_frames_per_datagram(self, frames_per_datagram: u32) -> Self {
+        Self { frames_per_datagram, ..self }
     }
 
     pub const fn with_max_wait_ms(self, max_wait_ms: u32) -> Self {
@@ -123,6 +133,11 @@ impl RoomSettings {
         let max_input_bytes = MAX_INPUT_BYTES.min(MAX_FRAME_INPUT_BYTES / self.seat_count);
         check_range("input_bytes", self.input_bytes as u64, max_input_bytes as u64)?;
         check_range("join_timeout_ms", self.join_timeout_ms.into(), MAX_JOIN_TIMEOUT_MS.into())?;
+        check_range(
+            "frames_per_datagram",
+            self.frames_per_datagram.into(),
+            if self.tick_hz >= MIN_PAIRED_TICK_HZ { 2 } else { 1 },
+        )?;
         check_range("max_wait_ms", self.max_wait_ms.into(), MAX_WAIT_MS.into())?;
         check_range("frame_limit", self.frame_limit.into(), (MAX_MATCH_DURATION_S * self.tick_hz).into())
     }
@@ -133,6 +148,12 @@ impl RoomSettings {
         u64::from(frame) * 1_000_000 / u64::from(self.tick_hz)
     }
 
+    /// Returns the time between two of a player's datagrams, and so between two moments at which frames are due.
+    #[inline]
+    pub fn get_round_us(&self) -> u64 {
+        self.get_frame_time_us(self.frames_per_datagram)
+    }
+
     /// Returns the number of whole frames in `duration_us`.
     #[inline]
     pub fn count_frames(&self, duration_us: u64) -> u32 {
@@ -141,7 +162,9 @@ impl RoomSettings {
 
     pub fn encode(&self, writer: &mut impl Writer) {
         let has_max_wait = self.max_wait_ms != IMPLIED_MAX_WAIT_MS;
-        let has_extension = self.reconnect_window_ms != RECONNECT_WINDOW_MS || self.features != FeatureSet::EMPTY;
+        let has_extension = self.frames_per_datagram != 1
+            || self.reconnect_window_ms != RECONNECT_WINDOW_MS
+            || self.features != FeatureSet::EMPTY;
         let flags = [(true, self.seat_count), (has_max_wait, MAX_WAIT_FLAG), (has_extension, EXTENSION_FLAG)];
         writer.write_flags(flags.map(|(is_set, bits)| (is_set, bits as u32)));
         writer.write_varint(self.tick_hz);
@@ -155,6 +178,9 @@ impl RoomSettings {
             let mut extension = Vec::new();
             extension.write_varint(self.features.0);
             extension.write_varint(self.reconnect_window_ms);
+            if self.frames_per_datagram != 1 {
+                extension.write_varint(self.frames_per_datagram);
+            }
             writer.write_prefixed(&extension);
         }
     }
@@ -168,6 +194,7 @@ impl RoomSettings {
             join_timeout_ms: reader.read_varint()?,
             frame_limit: reader.read_varint()?,
             max_wait_ms: if first_field & MAX_WAIT_FLAG == 0 { IMPLIED_MAX_WAIT_MS } else { reader.read_varint()? },
+            frames_per_datagram: 1,
             reconnect_window_ms: RECONNECT_WINDOW_MS,
             features: FeatureSet::EMPTY,
         };
@@ -175,6 +202,7 @@ impl RoomSettings {
             let mut extension = Reader::new(reader.read_prefixed()?);
             settings.features = FeatureSet(extension.read_varint()?);
             settings.reconnect_window_ms = extension.read_varint()?;
+            settings.frames_per_datagram = extension.read_if(!extension.is_empty(), Reader::read_varint)?.unwrap_or(1);
         }
         settings.validate().map_err(|error| DecodeError::Invalid(error.field))?;
         Ok(settings)

@@ -21,6 +21,8 @@ pub struct CreateRoomRequest {
     pub frame_limit: Option<u32>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_wait_ms: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub frames_per_datagram: Option<u32>,
     /// Disjoint lists of seat indices that share one token.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub seat_groups: Vec<Vec<usize>>,

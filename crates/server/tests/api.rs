@@ -90,6 +90,8 @@ fn invalid_requests_are_refused_with_their_cause() {
         ("input_bytes", json!(null)),
         ("join_timeout_ms", json!(1.5)),
         ("frame_limit", json!(0)),
+        ("frames_per_datagram", json!(0)),
+        ("frames_per_datagram", json!(3)),
         ("max_wait_ms", json!(0)),
         ("max_wait_ms", json!(201)),
         ("seat_groups", json!([[0, 1], [1]])),

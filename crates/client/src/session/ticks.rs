@@ -39,7 +39,10 @@ impl Session {
         } else {
             if tick_count > 0 {
                 skipped_frame_count = self.sample_inputs(observer);
-                self.next_round_us = now_us;
+                // The first input of a pair waits for the second.
+                if self.clock.get_tick_count() % self.settings.frames_per_datagram < tick_count {
+                    self.next_round_us = now_us;
+                }
             }
             self.next_playback_us = now_us + self.clock.get_tick_us();
             let due_frame = self.choose_player_target(tick_count);

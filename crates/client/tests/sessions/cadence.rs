@@ -1,12 +1,16 @@
 //! How many datagrams a player exchanges with its leader, and what that costs.
 
-use framelog_client::SessionConfig;
+use framelog_client::{RoomSettings, SessionConfig};
 
 use crate::world::{SETTINGS, World};
 
-/// Returns a match after 300 measured frames in which each seat's input changed with its `change_probabilities`.
 fn measure_match(prediction_window_frames: u32, change_probabilities: [f64; 2]) -> World {
-    let mut world = World::with_players(SETTINGS, SessionConfig { prediction_window_frames, ..Default::default() });
+    measure_room(SETTINGS, prediction_window_frames, change_probabilities)
+}
+
+/// Returns a match after 300 measured frames in which each seat's input changed with its `change_probabilities`.
+fn measure_room(settings: RoomSettings, prediction_window_frames: u32, change_probabilities: [f64; 2]) -> World {
+    let mut world = World::with_players(settings, SessionConfig { prediction_window_frames, ..Default::default() });
     for (player, probability) in world.players.iter_mut().zip(change_probabilities) {
         player.change_probability = probability;
     }
@@ -66,4 +70,25 @@ fn deferral_does_not_raise_the_automatic_input_delay() {
         world.players[0].session.get_input_delay()
     });
     assert_eq!(delays_frames, [1, 1]);
+}
+
+#[test]
+fn pairs_halve_the_datagrams_and_survive_a_failover_and_an_odd_frame_limit() {
+    let mut world = measure_room(SETTINGS.with_frames_per_datagram(2).with_frame_limit(501), 30, [1.0, 1.0]);
+    for player in &world.players {
+        let counts = [&player.uplink, &player.downlink].map(|link| link.datagram_counts.iter().sum::<u32>());
+        assert!(counts.iter().all(|count| (149..=155).contains(count)), "{counts:?}");
+        player.assert_latency_below(45_000);
+    }
+    let leader = world.get_leader();
+    world.is_running[leader] = false;
+    world.measure_for_ms(4000);
+    for player in &world.players {
+        assert_eq!(
+            (player.get_confirmed_frame_count(), player.stats.missed_count, player.stats.frozen_count),
+            (501, 0, 0)
+        );
+        assert!(player.stats.max_receipt_gap_us < 130_000, "{:?}", player.stats);
+    }
+    world.assert_histories_agree();
 }

@@ -75,7 +75,7 @@ impl PlayerWaits {
     fn get_wait_us(&self, now_us: u64, tail: &History, inputs: &Inputs, host: &impl Host) -> u64 {
         let slack_us = inputs.get_roommate_tolerance_us(now_us, self.seats).unwrap_or(u64::MAX);
         let min_wait_us =
-            if self.has_spikes { MIN_WAIT_US } else { MIN_WAIT_US.min(tail.get_settings().get_frame_time_us(1)) };
+            if self.has_spikes { MIN_WAIT_US } else { MIN_WAIT_US.min(tail.get_settings().get_round_us()) };
         get_max_wait_us(tail.get_settings(), host.estimate_failover_us() + estimate_commit_us(host))
             .min(slack_us.max(min_wait_us))
             .min(self.get_affordable_wait_us(tail))
@@ -95,10 +95,14 @@ impl PlayerWaits {
             Silence::Short { since_us } => since_us,
             Silence::Isolated | Silence::RoomWide => return None,
         };
-        let end_us = since_us.max(grace_end_us) + tail.get_settings().get_frame_time_us(1);
+        let end_us = since_us.max(grace_end_us) + tail.get_settings().get_round_us();
         self.silence = if now_us < end_us {
             Silence::Short { since_us }
-        } else if inputs.get_arrivals(tail.get_frame_count() + 1).received.is_empty() {
+        } else if inputs
+            .get_arrivals(tail.get_frame_count() + tail.get_settings().frames_per_datagram)
+            .received
+            .is_empty()
+        {
             Silence::RoomWide
         } else {
             host.record_player_silence();
@@ -120,7 +124,7 @@ fn get_accrued_budget_us(tail: &History) -> u64 {
 
 /// Returns how long after its due time a frame must close, a failover included.
 fn get_max_delay_us(settings: &RoomSettings) -> u64 {
-    let tick_us = settings.get_frame_time_us(1);
+    let tick_us = settings.get_round_us();
     MAX_GAP_US - tick_us.min(MAX_COUNTED_TICK_US) - tick_us.saturating_sub(FAST_TICK_US).min(MAX_ADDED_REPAIR_US)
 }
 

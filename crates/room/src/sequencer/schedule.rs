@@ -23,9 +23,10 @@ impl Schedule {
         Self { id, origin_us: due_us as i64 - settings.get_frame_time_us(frame) as i64 }
     }
 
+    /// The first frame of a pair is due with the second.
     #[inline]
     pub fn get_due_us(&self, settings: &RoomSettings, frame: u32) -> u64 {
-        settings.get_frame_time_us(frame).saturating_add_signed(self.origin_us)
+        settings.get_frame_time_us(frame | (settings.frames_per_datagram - 1)).saturating_add_signed(self.origin_us)
     }
 
     #[inline]

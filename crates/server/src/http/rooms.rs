@@ -80,6 +80,7 @@ pub(super) async fn create_room(
     let settings = defaults
         .with_join_timeout_ms(request.join_timeout_ms.unwrap_or(defaults.join_timeout_ms))
         .with_frame_limit(request.frame_limit.unwrap_or(defaults.frame_limit))
+        .with_frames_per_datagram(request.frames_per_datagram.unwrap_or(defaults.frames_per_datagram))
         .with_max_wait_ms(request.max_wait_ms.unwrap_or(defaults.max_wait_ms))
         .with_reconnect_window_ms(request.reconnect_window_ms.unwrap_or(defaults.reconnect_window_ms))
         .with_features(request.features.iter().copied().into());
