@@ -23,8 +23,11 @@ const FRAME_ANSWER_OVERHEAD_BYTES: usize = 64;
 const FRAME_PADDING_INTERVAL_US: u64 = 75_000;
 /// A datagram that the replica has held for less is new, whatever the previous report echoed.
 const MAX_NEW_ECHO_HOLD_US: u64 = 25_000;
-/// Timing reports for older datagrams are ignored.
 const SEND_TIME_COUNT: usize = 64;
+/// The send times of some older datagrams are kept too, because a full queue must not hide itself from the estimates.
+/// The stride is a prime, so that rounds of several datagrams also end on its multiples.
+const SPARSE_SEND_TIME_COUNT: usize = 64;
+const SPARSE_STRIDE: usize = 7;
 
 #[derive(Debug)]
 struct OpenChannel {
@@ -32,6 +35,7 @@ struct OpenChannel {
     sent_sequence: u32,
     /// The low 32 bits of each recent datagram's send time, indexed by sequence number.
     send_times_us: [u32; SEND_TIME_COUNT],
+    sparse_send_times_us: Box<[u32; SPARSE_SEND_TIME_COUNT]>,
     echoed_sequence: Option<u16>,
 }
 
@@ -93,8 +97,13 @@ impl Link {
 
     /// Replaces the channel, and with it all that the server knew about this client.
     pub fn open_channel(&mut self, channel: Channel) {
-        let channel =
-            OpenChannel { channel, sent_sequence: 0, send_times_us: [0; SEND_TIME_COUNT], echoed_sequence: None };
+        let channel = OpenChannel {
+            channel,
+            sent_sequence: 0,
+            send_times_us: [0; SEND_TIME_COUNT],
+            sparse_send_times_us: Box::new([0; _]),
+            echoed_sequence: None,
+        };
         *self = Self { channel: Some(Box::new(channel)), is_reply_due: true, ..Self::new(self.address) };
     }
 
@@ -176,7 +185,11 @@ impl Link {
                 buffer.truncate(start + observer.choose_message_size(buffer.len() - start));
             });
         });
-        open.send_times_us[open.sent_sequence as usize % SEND_TIME_COUNT] = now_us as u32;
+        let sequence = open.sent_sequence as usize;
+        open.send_times_us[sequence % SEND_TIME_COUNT] = now_us as u32;
+        if sequence.is_multiple_of(SPARSE_STRIDE) {
+            open.sparse_send_times_us[sequence / SPARSE_STRIDE % SPARSE_SEND_TIME_COUNT] = now_us as u32;
+        }
         if !message.is_standby_copy() {
             self.last_sent_us = now_us;
             self.is_reply_due = false;
@@ -209,12 +222,16 @@ impl Link {
     /// Returns the send time of the datagram with `echoed_sequence`, if it is recent.
     pub fn get_send_time_us(&self, now_us: u64, echoed_sequence: u16) -> Option<u64> {
         let open = self.channel.as_ref()?;
-        let age = (open.sent_sequence as u16).wrapping_sub(echoed_sequence);
-        if usize::from(age) >= SEND_TIME_COUNT || u32::from(age) >= open.sent_sequence {
+        let age = usize::from((open.sent_sequence as u16).wrapping_sub(echoed_sequence));
+        let sequence = (open.sent_sequence as usize).checked_sub(age).filter(|sequence| *sequence > 0)?;
+        let sent_us = if age < SEND_TIME_COUNT {
+            open.send_times_us[sequence % SEND_TIME_COUNT]
+        } else if age < SPARSE_SEND_TIME_COUNT * SPARSE_STRIDE && sequence.is_multiple_of(SPARSE_STRIDE) {
+            open.sparse_send_times_us[sequence / SPARSE_STRIDE % SPARSE_SEND_TIME_COUNT]
+        } else {
             return None;
-        }
-        let elapsed_us =
-            (now_us as u32).wrapping_sub(open.send_times_us[usize::from(echoed_sequence) % SEND_TIME_COUNT]);
+        };
+        let elapsed_us = (now_us as u32).wrapping_sub(sent_us);
         now_us.checked_sub(elapsed_us.into())
     }
 }

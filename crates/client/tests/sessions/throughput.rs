@@ -41,3 +41,13 @@ fn backlog_from_the_games_own_stalls_is_not_blamed_on_the_downlink() {
     }
     assert_eq!(world.players[0].session.get_state(), SessionState::CatchingUp);
 }
+
+#[test]
+fn round_trip_is_measured_however_many_datagrams_are_in_flight() {
+    let mut world = World::with_players(RoomSettings::new(2, 120, 8), SessionConfig::default());
+    world.run_for_ms(1500);
+    world.players[0].uplink.delay_us = 690_000;
+    world.run_for_ms(8000);
+    let rtt_us = world.players[0].session.get_network_stats().rtt_us;
+    assert!(rtt_us > Some(600_000), "{rtt_us:?}");
+}
