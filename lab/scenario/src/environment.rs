@@ -167,6 +167,8 @@ pub struct RoomClass {
     pub match_length_s: Distribution,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_wait_ms: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub frames_per_datagram: Option<u32>,
     pub profile: Option<String>,
     #[serde(default)]
     pub shared_link: bool,

@@ -111,6 +111,7 @@ impl RoomPlan {
             .with_features(command_features.chain(kick.map(|_| Feature::Backfill)).into())
             .with_join_timeout_ms((join_timeout_us / 1000) as u32)
             .with_frame_limit(frame_limit as u32)
+            .with_frames_per_datagram(class.frames_per_datagram.unwrap_or(1))
             .with_max_wait_ms(class.max_wait_ms.unwrap_or(MAX_WAIT_MS));
         Self {
             arrival,

@@ -216,6 +216,7 @@ impl Scenario {
         table.check_distribution("input_bytes", &class.input_bytes, 1.0..=65_536.0)?;
         table.check_distribution("input_changes_per_s", &class.input_changes_per_s, NON_NEGATIVE)?;
         table.check_interval("match_length_s", &class.match_length_s)?;
+        table.check_number("frames_per_datagram", f64::from(class.frames_per_datagram.unwrap_or(1)), 1.0..=2.0)?;
         if let Some(max_wait_ms) = class.max_wait_ms {
             table.check_number(
                 "max_wait_ms",

@@ -128,3 +128,13 @@ fn shards_merge_against_a_timeline_that_is_given_afterwards() {
     run_command(path, "merge shard-0.json shard-1.json --timeline timeline.toml --report report.json", 1);
     assert!(read_report(&path.join("report.json")).metrics.get("minority_confirmations") > Some(0.0));
 }
+
+#[test]
+fn frames_in_pairs_take_fewer_bytes_than_a_datagram_per_frame() {
+    let directory = create_directory_with_scenario(1.0, "frames_per_datagram = 2");
+    run_command(directory.path(), "run test.toml --report run.json", 0);
+    let report = read_report(&directory.path().join("run.json"));
+    assert_all_matches_completed(&report);
+    // The headers alone of 60 datagrams take 3,000 bytes.
+    assert!(report.metrics.get("uplink_bytes_per_player_s").unwrap() < 2900.0, "{report}");
+}

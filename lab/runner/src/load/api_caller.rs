@@ -54,6 +54,7 @@ fn call_api(client: &ApiClient, request: ApiRequest) -> Option<ApiResponse> {
                 input_bytes: settings.input_bytes,
                 join_timeout_ms: Some(settings.join_timeout_ms),
                 max_wait_ms: Some(settings.max_wait_ms),
+                frames_per_datagram: Some(settings.frames_per_datagram).filter(|count| *count != 1),
                 frame_limit: Some(settings.frame_limit),
                 seat_groups: seat_groups.iter().map(|seats| seats.iter().collect()).collect(),
                 preferred_zone,
