@@ -83,6 +83,7 @@ impl RoomTable {
     #[inline(always)]
     pub fn prefetch_slot(&self, index: SlotIndex, stage: Stage) {
         if let Some(room) = self.get_room(index) {
+            self.scheduler.prefetch_slot(index);
             room.prefetch_fields(stage);
         }
     }
@@ -187,7 +188,7 @@ impl RoomTable {
         }
         scheduler.set_deadline(index, room.get_next_deadline_us().max(context.now_us + 1));
         if room.get_replica().is_waiting_for_sync() {
-            scheduler.wait_for_sync(index);
+            scheduler.wait_for_sync(index, room.get_replica().get_awaited_sequence());
         }
         if scheduler.is_background(index) && is_serving_clients(context.now_us, room) {
             scheduler.set_background(index, false);

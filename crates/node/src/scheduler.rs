@@ -15,7 +15,8 @@ struct Wakeup {
     /// The earliest time for which `timers` holds this room. It is at most `deadline_us`.
     timer_us: u64,
     queued_stages: StageSet,
-    is_waiting_for_sync: bool,
+    /// The WAL batch that the room waits for, or `u64::MAX` if `waiting_for_sync` does not hold the room.
+    awaited_sequence: u64,
     /// Timers and changes of liveness reach the room only through [`Scheduler::pop_deferred_room`].
     is_background: bool,
     is_deferred: bool,
@@ -27,7 +28,7 @@ impl Default for Wakeup {
             deadline_us: u64::MAX,
             timer_us: u64::MAX,
             queued_stages: StageSet::default(),
-            is_waiting_for_sync: false,
+            awaited_sequence: u64::MAX,
             is_background: false,
             is_deferred: false,
         }
@@ -55,6 +56,11 @@ impl Scheduler {
         self.wakeups[index as usize] = Wakeup::default();
     }
 
+    #[inline]
+    pub fn prefetch_slot(&self, index: SlotIndex) {
+        framelog_protocol::prefetch(&self.wakeups[index as usize]);
+    }
+
     /// Queues the room for `stages`, and returns all stages for which it is queued.
     #[inline]
     pub fn queue_stages(&mut self, index: SlotIndex, stages: impl Into<StageSet>) -> StageSet {
@@ -75,20 +81,24 @@ impl Scheduler {
         Some(index)
     }
 
-    /// Queues the room for [`Stage::Replicate`] after the next sync.
+    /// Queues the room for [`Stage::Replicate`] once the WAL batch `sequence` is durable.
     #[inline]
-    pub fn wait_for_sync(&mut self, index: SlotIndex) {
-        if !std::mem::replace(&mut self.wakeups[index as usize].is_waiting_for_sync, true) {
+    pub fn wait_for_sync(&mut self, index: SlotIndex, sequence: u64) {
+        if std::mem::replace(&mut self.wakeups[index as usize].awaited_sequence, sequence) == u64::MAX {
             self.waiting_for_sync.push(index);
         }
     }
 
-    pub fn handle_wal_synced(&mut self) {
-        while let Some(index) = self.waiting_for_sync.pop() {
-            if std::mem::take(&mut self.wakeups[index as usize].is_waiting_for_sync) {
+    pub fn handle_wal_synced(&mut self, sequence: u64) {
+        let mut indices = std::mem::take(&mut self.waiting_for_sync);
+        indices.retain(|&index| {
+            if self.wakeups[index as usize].awaited_sequence <= sequence {
+                self.wakeups[index as usize].awaited_sequence = u64::MAX;
                 self.queue_stages(index, Stage::Replicate);
             }
-        }
+            self.wakeups[index as usize].awaited_sequence != u64::MAX
+        });
+        self.waiting_for_sync = indices;
     }
 
     /// Queues the room for [`Stage::Timeout`] at `deadline_us`, instead of its previous deadline.
@@ -179,12 +189,25 @@ mod tests {
         let mut scheduler = create_scheduler();
         scheduler.queue_stages(2, Stage::Deliver);
         [0, 2].into_iter().for_each(|index| _ = scheduler.queue_stages(index, StageSet::ALL_WORK));
-        [0, 1, 1].into_iter().for_each(|index| scheduler.wait_for_sync(index));
-        scheduler.handle_wal_synced();
         assert_eq!(scheduler.get_next_deadline_us(), 0);
-        let expected: [&[_]; _] = [&[], &[0, 2], &[0, 2, 1], &[2, 0], &[0, 2]];
+        let expected: [&[_]; _] = [&[], &[0, 2], &[0, 2], &[2, 0], &[0, 2]];
         assert_eq!(Stage::ALL.map(|stage| pop_rooms(&mut scheduler, stage)), expected);
         assert_eq!(scheduler.get_next_deadline_us(), u64::MAX);
+    }
+
+    #[test]
+    fn sync_wakes_only_the_rooms_whose_batch_is_durable() {
+        let mut scheduler = create_scheduler();
+        for (index, sequence) in [(0, 6), (1, 5), (1, 5), (2, 5)] {
+            scheduler.wait_for_sync(index, sequence);
+        }
+        scheduler.reset_slot(2);
+        let woken_indices = [4, 5, 7, 8].map(|sequence| {
+            scheduler.handle_wal_synced(sequence);
+            pop_rooms(&mut scheduler, Stage::Replicate)
+        });
+        assert_eq!(woken_indices, [vec![], vec![1], vec![0], vec![]]);
+        assert!(scheduler.waiting_for_sync.is_empty());
     }
 
     #[test]

@@ -8,7 +8,7 @@ mod prefix;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use framelog_protocol::{INITIAL_CHAIN_HASH, MemberId, Reader, Writer, extend_chain_hash};
+use framelog_protocol::{INITIAL_CHAIN_HASH, MemberId, Reader, Writer, extend_chain_hash, prefetch, prefetch_prefix};
 
 use self::prefix::Prefix;
 pub use self::prefix::PrefixStatus;
@@ -82,9 +82,10 @@ impl Log {
     /// Starts to load the newest entries into the cache.
     #[inline]
     pub(crate) fn prefetch_tail(&self) {
-        framelog_protocol::prefetch(&self.tail.bytes[self.tail.bytes.len().saturating_sub(48)..]);
+        // The range includes the bytes that the next entry is written to.
+        prefetch_prefix(&self.tail.bytes[self.tail.bytes.len().saturating_sub(32)..], 48);
         for length in [self.get_length().wrapping_sub(3), self.get_length() + 1] {
-            framelog_protocol::prefetch(&self.recent[(length % RECENT_COUNT) as usize]);
+            prefetch(&self.recent[(length % RECENT_COUNT) as usize]);
         }
     }
 

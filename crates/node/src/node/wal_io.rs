@@ -17,7 +17,7 @@ impl Node {
         if self.context.wal.has_unsynced_batch() {
             self.context.health.start_sync(now_us);
         }
-        self.rooms.scheduler.handle_wal_synced();
+        self.rooms.scheduler.handle_wal_synced(sequence);
     }
 
     /// Returns the sequence below which WAL batches may be deleted.

@@ -16,7 +16,7 @@ mod stable_prefix;
 mod storage;
 mod voting;
 
-use framelog_protocol::{Member, MemberId, prefetch};
+use framelog_protocol::{Member, MemberId, prefetch, prefetch_prefix};
 
 pub use self::candidate::Recoverability;
 use self::candidate::{Candidate, CandidateState};
@@ -78,9 +78,9 @@ pub struct Replica {
     /// The shortest length that the log was truncated to since `take_truncated_length`.
     truncated_length: Option<u32>,
     storage: Storage,
-    role: RoleState,
     log: Log,
     state: PersistentState,
+    role: RoleState,
     /// The candidate that has this replica's vote in `state.ballot`.
     voted_for: Option<MemberId>,
     /// The highest ballot that another node or a witness has reported. This replica's next campaign exceeds it.
@@ -254,13 +254,20 @@ impl Replica {
         deadline.get_time_us()
     }
 
+    /// Starts to load the fields that a steady frame uses, without reading any.
+    #[inline]
+    pub fn prefetch_fields(&self) {
+        prefetch_prefix(self, std::mem::offset_of!(Self, state.removal));
+        // Of a follower's `leader`, only the id.
+        prefetch_prefix(&self.role, size_of::<RoleState>() - size_of::<Member>() + size_of::<MemberId>());
+    }
+
     /// Starts to load what a step reads outside the `Replica` itself into the cache.
     #[inline]
     pub fn prefetch(&self) {
         self.log.prefetch_tail();
         if let RoleState::Leader(leader) = &self.role {
-            prefetch(leader.peers.as_slice());
-            prefetch(&leader.get_local().id);
+            leader.peers.iter().for_each(|peer| prefetch(&peer.half_mask));
         }
     }
 

@@ -97,6 +97,14 @@ impl Replica {
         (needs_durable_length && !self.storage.pending_writes.is_empty()) || !self.storage.is_promise_durable()
     }
 
+    /// Returns the first WAL batch whose sync changes anything, if [`Self::is_waiting_for_sync`].
+    #[inline]
+    pub fn get_awaited_sequence(&self) -> u64 {
+        let Storage { pending_writes, promise_sequence, .. } = &self.storage;
+        let promise_sequence = Some(*promise_sequence).filter(|_| !self.storage.is_promise_durable());
+        pending_writes.first().map(|write| write.sequence).into_iter().chain(promise_sequence).min().unwrap_or(0)
+    }
+
     /// Writes the replica, with its checkpoint and its tail, to the WAL again: about `max_bytes` and at least one
     /// record in each call.
     ///

@@ -23,7 +23,11 @@ impl Room {
         if !self.admit_hello(source, hello, host) {
             return;
         }
-        self.replica.note_client_contact();
+        if !self.replica.has_client_contact() {
+            // A recovery may be waiting for it.
+            self.replica.note_client_contact();
+            self.due_stages.insert(StageSet::ALL_WORK);
+        }
         self.cold.final_delivery.handle_grant(hello.grant);
         let claim_count =
             self.get_newest_history().map_or(0, |history| history.get_claim_count(hello.grant.get_seats()));
@@ -94,5 +98,27 @@ impl Room {
             self.due_stages.insert(StageSet::ALL_WORK);
         }
         has_new_epoch
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use framelog_protocol::{Grant, KeyRing, RoomId, SessionId};
+
+    use super::*;
+    use crate::test_support::*;
+
+    #[test]
+    fn only_the_first_hello_advances_the_log() {
+        let (replica, mut host) = create_leader();
+        let mut room = Room::new(0, replica);
+        let token =
+            KeyRing::new([[7; 32]]).unwrap().issue_token(RoomId(1), Grant::Spectator { delay_ms: 0 }, SETTINGS, []);
+        let due_stages = [1, 2].map(|session_id| {
+            let hello = Hello::new(&token, SessionId(session_id), [0; 16]);
+            room.handle_hello(0, create_member(9).client_address, &hello, 0, &mut host);
+            room.take_due_stages()
+        });
+        assert_eq!(due_stages, [StageSet::ALL_WORK, StageSet::default()]);
     }
 }
