@@ -87,3 +87,26 @@ it needs an asynchronous storage trait.
 The last profile: kernel 69%, user space 22%, WAL thread 8%. In user space, a third is still waiting for memory and
 a fifth is AES-GCM; no other function exceeds 1%. The ratio to the echo is about 0.64. Reaching 0.7 needs 3.5 µs less per
 room-frame, which is the whole WAL thread, or half of user space.
+
+## Another look, after the frame path's redesign
+
+One profile of a server with 300 rooms, on a machine so busy that only shares mean anything:
+
+| Share of the server | |
+|---|---|
+| `sendmmsg`, with the loopback delivery | 47% |
+| `recvmmsg` | 10% |
+| The WAL thread | 4% |
+| Waking that thread | 0.5% |
+| The own code of the event loop, the socket and the datagram queues | under 1% |
+| All of `memmove`, also that of logs and messages | 2% |
+
+The system calls' time is nearly all below `sock_sendmsg` and `sock_recvmsg`, so it is per datagram and not per call. Three changes were
+therefore not built:
+
+- **Decrypting in the receive buffers, and sending from the queue without moving its front.** Both look wasteful in the source. Together they are a part of the last two rows.
+- **GSO and GRO between peers.** They combine datagrams that go to one address in one call. Peers got 0.11 datagrams a room-frame beside
+  the players' seven, which is one datagram for each peer and turn, and a thread with more peers sends fewer to each.
+- **Fewer wake-ups.** A loaded loop already wakes once a millisecond and polls nothing. batches-before-overload.md has the price of waking less often.
+
+What is left on sockets is to send fewer datagrams: deferred-frames.md.

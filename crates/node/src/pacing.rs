@@ -2,24 +2,36 @@
 //!
 //! Every turn has a fixed cost: a wake-up, a system call per socket, a datagram per peer and an `fdatasync`. An idle
 //! loop pays it per event, for the lowest latency. A busy loop spreads it over all the datagrams of a millisecond.
-//! See journal/socket-path.md.
+//! A saturated loop takes larger batches still, and is overloaded only if the largest do not help. See
+//! journal/socket-path.md and journal/batches-before-overload.md.
 
 const WINDOW_US: u64 = 100_000;
-const MAX_TURN_INTERVAL_US: u64 = 1000;
-/// The datagram rate at which the interval reaches its maximum.
+const BUSY_TURN_INTERVAL_US: u64 = 1000;
+/// The datagram rate at which the interval reaches `BUSY_TURN_INTERVAL_US`.
 const FULL_COALESCING_DATAGRAMS_PER_S: u64 = 20_000;
 /// A shorter sleep costs more than the wake-ups that it saves.
 const MIN_TURN_INTERVAL_US: u64 = 200;
 /// The weight of one window in the utilization, which so follows the last second or two.
 const UTILIZATION_WEIGHT: f64 = 0.1;
-const OVERLOAD_ENTRY_UTILIZATION: f64 = 0.9;
-const OVERLOAD_EXIT_UTILIZATION: f64 = 0.8;
+/// Saturation adds at most this to the interval. A frame waits for about four turns, so this costs about half a tick.
+const MAX_EXTRA_INTERVAL_US: u64 = 2000;
+/// A window with a higher utilization lengthens the interval by `MIN_TURN_INTERVAL_US`.
+const BATCH_GROWTH_UTILIZATION: f64 = 0.9;
+const BATCH_SHRINK_UTILIZATION: f64 = 0.85;
+const OVERLOAD_ENTRY_UTILIZATION: f64 = BATCH_GROWTH_UTILIZATION;
+/// Shrinking batches keep the utilization near `BATCH_SHRINK_UTILIZATION`, so overload has to end above that.
+const OVERLOAD_EXIT_UTILIZATION: f64 = (BATCH_SHRINK_UTILIZATION + OVERLOAD_ENTRY_UTILIZATION) / 2.0;
+/// About a fifth of `BUSY_TURN_INTERVAL_US` in work, after which the peers and the WAL are served again: other rooms'
+/// commits wait for them.
+const BUSY_CLIENT_SEND_COUNT: u64 = 48;
 
 #[derive(Debug, Default)]
 pub struct Pacing {
     window_start_us: u64,
     window_datagram_count: u64,
     window_busy_us: u64,
+    /// The part of `turn_interval_us` that saturation has added.
+    extra_interval_us: u64,
     /// The least time between two reads of the client socket. With 0, every event starts a turn.
     pub turn_interval_us: u64,
     /// The share of recent time spent in turns, including time without a CPU.
@@ -36,14 +48,33 @@ impl Pacing {
             return;
         }
         let datagrams_per_s = self.window_datagram_count * 1_000_000 / window_us;
-        self.turn_interval_us = match MAX_TURN_INTERVAL_US * datagrams_per_s / FULL_COALESCING_DATAGRAMS_PER_S {
+        let base_interval_us = match BUSY_TURN_INTERVAL_US * datagrams_per_s / FULL_COALESCING_DATAGRAMS_PER_S {
             ..MIN_TURN_INTERVAL_US => 0,
-            interval_us => interval_us.min(MAX_TURN_INTERVAL_US),
+            interval_us => interval_us.min(BUSY_TURN_INTERVAL_US),
         };
-        self.utilization += UTILIZATION_WEIGHT * (self.window_busy_us as f64 / window_us as f64 - self.utilization);
-        self.is_overloaded =
-            self.utilization > if self.is_overloaded { OVERLOAD_EXIT_UTILIZATION } else { OVERLOAD_ENTRY_UTILIZATION };
+        let window_utilization = self.window_busy_us as f64 / window_us as f64;
+        if window_utilization > BATCH_GROWTH_UTILIZATION {
+            self.extra_interval_us = (self.extra_interval_us + MIN_TURN_INTERVAL_US).min(MAX_EXTRA_INTERVAL_US);
+        } else if window_utilization < BATCH_SHRINK_UTILIZATION {
+            self.extra_interval_us = self.extra_interval_us.saturating_sub(MIN_TURN_INTERVAL_US);
+        }
+        self.turn_interval_us = base_interval_us + self.extra_interval_us;
+        self.utilization += UTILIZATION_WEIGHT * (window_utilization - self.utilization);
+        self.is_overloaded = match self.is_overloaded {
+            true => self.utilization > OVERLOAD_EXIT_UTILIZATION,
+            false => self.utilization > OVERLOAD_ENTRY_UTILIZATION && self.extra_interval_us == MAX_EXTRA_INTERVAL_US,
+        };
         (self.window_start_us, self.window_datagram_count, self.window_busy_us) = (end_us, 0, 0);
+    }
+
+    /// Returns the least time between two syncs of the WAL.
+    pub fn get_sync_interval_us(&self) -> u64 {
+        self.turn_interval_us.min(BUSY_TURN_INTERVAL_US) * 5 / 2
+    }
+
+    /// Returns how many datagrams a turn sends to clients, if that many wait. Each further turn costs peer datagrams.
+    pub fn get_client_send_count(&self) -> usize {
+        (BUSY_CLIENT_SEND_COUNT * self.turn_interval_us.max(BUSY_TURN_INTERVAL_US) / BUSY_TURN_INTERVAL_US) as usize
     }
 }
 
@@ -62,9 +93,33 @@ mod tests {
         run_turns(&mut pacing, 0..300, 10, 1);
         assert_eq!(pacing.turn_interval_us, 0);
         run_turns(&mut pacing, 300..600, 500, 100);
-        assert_eq!(pacing.turn_interval_us, MAX_TURN_INTERVAL_US);
+        assert_eq!(pacing.turn_interval_us, BUSY_TURN_INTERVAL_US);
         run_turns(&mut pacing, 600..900, 10, 1);
         assert_eq!(pacing.turn_interval_us, 0);
+    }
+
+    /// Runs 10 s of turns that cost 300 µs each, plus `load_percent` of their time. Returns whether any was overloaded.
+    fn run_load(pacing: &mut Pacing, now_us: &mut u64, load_percent: u64) -> bool {
+        let (end_us, mut was_overloaded) = (*now_us + 10_000_000, false);
+        while *now_us < end_us {
+            let period_us = pacing.turn_interval_us.max(300 * 100 / (100 - load_percent));
+            pacing.record_turn(*now_us, *now_us + 300 + period_us * load_percent / 100, period_us / 10);
+            *now_us += period_us;
+            was_overloaded |= pacing.is_overloaded;
+        }
+        was_overloaded
+    }
+
+    #[test]
+    fn a_loop_is_overloaded_only_if_the_largest_batches_saturate_it() {
+        let (pacing, now_us) = (&mut Pacing::default(), &mut 0);
+        assert!(!run_load(pacing, now_us, 70));
+        assert!((1500..=2200).contains(&pacing.turn_interval_us), "{pacing:?}");
+        assert!(run_load(pacing, now_us, 85));
+        run_load(pacing, now_us, 70);
+        assert!(!pacing.is_overloaded);
+        assert!(!run_load(pacing, now_us, 50));
+        assert_eq!((pacing.turn_interval_us, pacing.get_client_send_count()), (BUSY_TURN_INTERVAL_US, 48));
     }
 
     #[test]

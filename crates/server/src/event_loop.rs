@@ -21,8 +21,6 @@ use crate::wal_writer::WalHandle;
 const MAX_PEER_BATCHES_PER_TURN: usize = 256;
 /// About 1 ms of work, so that players' traffic cannot delay heartbeats and replication by more.
 const MAX_CLIENT_BATCHES_PER_TURN: usize = 16;
-/// About 0.2 ms of work, after which the peers and the WAL are served again: other rooms' commits wait for them.
-const MAX_CLIENT_SENDS_PER_TURN: usize = 48;
 /// A turn sends at least the queue's length divided by this, so that the queue stays bounded under overload.
 const CLIENT_QUEUE_DIVISOR: usize = 3;
 /// The client socket's buffer holds about this many turns' worth of datagrams.
@@ -150,7 +148,7 @@ impl EventLoop {
         self.io.wal.exchange_progress(now_us, &mut self.node);
         self.node.advance(now_us);
         self.emit_output(now_us);
-        has_backlog |= self.send_client_datagrams(MAX_CLIENT_SENDS_PER_TURN);
+        has_backlog |= self.send_client_datagrams(self.pacing.get_client_send_count());
         Ok(has_backlog)
     }
 
@@ -220,7 +218,7 @@ impl EventLoop {
     fn emit_output(&mut self, now_us: u64) {
         let node = &mut self.node;
         self.metrics.peer.send_and_record(&mut *self.io.peer_socket, node.get_peer_datagrams());
-        self.io.wal.submit_batch(now_us, self.pacing.turn_interval_us * 5 / 2, |buffer| node.poll_wal_batch(buffer));
+        self.io.wal.submit_batch(now_us, self.pacing.get_sync_interval_us(), |buffer| node.poll_wal_batch(buffer));
         if let Some(job) = node.poll_file_job() {
             // This fails only if the file thread has panicked, which ends the server.
             _ = self.io.file_jobs.send(job);
