@@ -234,9 +234,10 @@ impl Replica {
         let mut deletion = Deletion::Excluded;
         for Answer { member, status, .. } in self.get_answers() {
             for voter in self.get_members().filter(|voter| voter.id.node_id == member.id.node_id) {
-                if status.position.length > 0 {
+                // Without a committed admission, the log may be one that this replica gave out as a deposed leader.
+                if status.position.length > 0 && status.has_joined {
                     return Deletion::Excluded;
-                } else if status.covers(voter.id) {
+                } else if status.position.length == 0 && status.covers(voter.id) {
                     deletion = deletion.max(Deletion::from_status(status, voter.id, &self.log));
                 }
             }

@@ -83,11 +83,17 @@ impl Replica {
     /// room while this node was paused, and only a later election shows that the room still exists.
     fn needs_reelection(&self, sender_id: MemberId, status: &Status) -> bool {
         let is_first_voter = || self.log.get_creation_times().any(|(member_id, _)| member_id == sender_id);
-        status.position.length == 0
-            && self.get_peer_lag(sender_id) == Some(self.log.get_length())
+        let is_voting_peer = || {
+            self.get_peer_lag(sender_id).is_some()
+                && (self.is_voter(sender_id) || (self.state.ballot == Ballot::FIRST && is_first_voter()))
+        };
+        let may_have_deleted = |voter_id| Deletion::from_status(status, voter_id, &self.log) == Deletion::Possible;
+        let is_earlier_boot = |id: &MemberId| id.node_id == sender_id.node_id && *id != sender_id && status.covers(*id);
+        let mut earlier_ids = self.get_members().map(|voter| voter.id).filter(is_earlier_boot);
+        self.is_leader()
+            && status.position.length == 0
             && self.empty_voter_id != Some(sender_id)
-            && (self.is_voter(sender_id) || (self.state.ballot == Ballot::FIRST && is_first_voter()))
-            && Deletion::from_status(status, sender_id, &self.log) == Deletion::Possible
+            && ((is_voting_peer() && may_have_deleted(sender_id)) || earlier_ids.any(may_have_deleted))
     }
 
     pub(super) fn handle_status(&mut self, now_us: u64, sender: &Member, status: Status, host: &mut impl Host) {

@@ -98,3 +98,22 @@ fn a_log_stays_unrecoverable_when_the_other_nodes_fall_silent() {
     simulation.run_for(500);
     assert_eq!(simulation.get_replica(0).get_recoverability(), Some(Recoverability::Unrecoverable));
 }
+
+#[test]
+fn a_paused_leader_does_not_revive_a_deleted_room_on_nodes_that_have_restarted() {
+    for (restarted_nodes, is_wiped) in [(1..2, false), (1..3, false), (0..0, true), (2..3, true)] {
+        let mut simulation = Simulation::start(3);
+        simulation.is_paused[0] = true;
+        simulation.isolate(0);
+        simulation.run_for(500);
+        (1..3).for_each(|index| delete_tombstone(&mut simulation, index, CREATION_TIME));
+        restarted_nodes.for_each(|index| simulation.cut_power(index));
+        if is_wiped {
+            simulation.restart(1, 0);
+        }
+        (simulation.is_paused[0], simulation.is_player_connected) = (false, false);
+        simulation.reconnect(0);
+        simulation.run_for(3000);
+        assert_eq!(simulation.world.get_leaders().count(), 0, "is_wiped = {is_wiped}");
+    }
+}
