@@ -18,6 +18,8 @@ const CAMPAIGN_MARGIN_US: u64 = 100_000;
 const WITNESS_MARGIN_US: u64 = 2_000_000;
 /// Exceeds a tick at 30 Hz, so that a running room's commit length travels with its next entry.
 const REPLY_MARGIN_US: u64 = 40_000;
+/// The same while commits depend on one follower. It exceeds a tick at 60 Hz.
+const DEGRADED_REPLY_MARGIN_US: u64 = 20_000;
 /// How many entries a peer that counts as caught up may lack, besides those in flight.
 const LAG_MARGIN: u32 = 16;
 const MIN_WINDOW_BYTES: usize = 16 * 1024;
@@ -77,6 +79,11 @@ impl Timeouts {
     /// Returns how long a leader waits for an acknowledgement, or for the vote request of a transfer's target.
     pub fn get_reply_timeout_us(self) -> u64 {
         REPLY_MARGIN_US + self.get_exchange_us()
+    }
+
+    /// Returns how long a leader waits for an acknowledgement without which nothing commits.
+    pub fn get_degraded_reply_timeout_us(self) -> u64 {
+        DEGRADED_REPLY_MARGIN_US + self.get_exchange_us()
     }
 
     /// Returns how long a replica waits for another's campaign, which takes a poll and a vote, or for a third answer.

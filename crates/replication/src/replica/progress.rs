@@ -1,7 +1,8 @@
 //! The leader's record of one follower or learner, and the choice of what to send it.
 //!
 //! While little is unacknowledged, each append repeats all of it, so a lost datagram costs one tick. Beyond that,
-//! appends are pipelined within a window. After a rejection or a timeout one append probes until it is acknowledged.
+//! appends are pipelined within a window. After a rejection or a timeout one append probes until it is acknowledged,
+//! unless commits wait for the peer.
 //! A peer that is far behind the tail gets the checkpoint instead of the entries before it.
 
 use framelog_protocol::Member;
@@ -101,9 +102,18 @@ impl Progress {
     }
 
     #[inline]
-    fn get_retransmit_timeout_us(&self) -> u64 {
+    fn get_retransmit_timeout_us(&self, source: &Source) -> u64 {
+        if self.is_needed(source) && self.timeout_count < LOSS_TIMEOUT_COUNT {
+            return self.timeouts.get_degraded_reply_timeout_us();
+        }
         let backoff_count = self.timeout_count.saturating_sub(if self.is_suspected { 0 } else { LOSS_TIMEOUT_COUNT });
         apply_backoff(self.reply_timeout_us.into(), backoff_count.min(MAX_BACKOFF_COUNT).into())
+    }
+
+    /// Returns whether commits wait for this peer, because another voter is suspected.
+    #[inline]
+    fn is_needed(&self, source: &Source) -> bool {
+        source.is_degraded && self.half_mask != 0 && !self.is_suspected
     }
 
     /// Returns whether the peer is live and lacks no more of the first `length` entries than can be in flight.
@@ -183,12 +193,12 @@ impl Progress {
         if self.base_length < source.log.get_tail_start() {
             self.replicate_prefix(now_us, source, host);
         } else {
-            while let Some(start) = self.choose_start(source.log) {
+            while let Some(start) = self.choose_start(source) {
                 self.send_append(now_us, start, source, host);
             }
         }
         if !is_current && !self.deadline.is_armed() {
-            self.deadline = Deadline::after(now_us, self.get_retransmit_timeout_us());
+            self.deadline = Deadline::after(now_us, self.get_retransmit_timeout_us(source));
         }
     }
 
@@ -229,7 +239,7 @@ impl Progress {
         source.log.encode_checkpoint(&mut bytes);
         if self.take_catch_up_budget(now_us, bytes.len(), source, host) {
             self.is_probing = true;
-            self.handle_sent(now_us, source.log.get_tail_start());
+            self.handle_sent(now_us, source, source.log.get_tail_start());
             for fragment in FragmentedValue::new(bytes).get_fragments(&Receipt::default()) {
                 Message::Checkpoint { ballot: source.ballot, fragment }.send(&self.member, host);
             }
@@ -237,7 +247,8 @@ impl Progress {
     }
 
     #[inline]
-    fn choose_start(&self, log: &Log) -> Option<u32> {
+    fn choose_start(&self, source: &Source) -> Option<u32> {
+        let log = source.log;
         if !self.has_work(log) {
             return None;
         }
@@ -249,8 +260,8 @@ impl Progress {
         {
             return Some(self.base_length);
         }
-        let is_window_open =
-            !self.is_probing && log.get_tail_offset(self.sent_length) - base_offset < self.timeouts.get_window_bytes();
+        let is_window_open = (!self.is_probing || self.is_needed(source))
+            && log.get_tail_offset(self.sent_length) - base_offset < self.timeouts.get_window_bytes();
         is_window_open.then_some(self.sent_length)
     }
 
@@ -277,7 +288,7 @@ impl Progress {
             && start == self.matched_length
             && segment.control.is_none()
             && (1..=MAX_REPEATED_BYTES).contains(&segment.bytes.len());
-        self.handle_sent(now_us, segment.end);
+        self.handle_sent(now_us, source, segment.end);
         let previous_ballot = source.log.get_ballot(start);
         let unstable_count = segment.commit_length.saturating_sub(source.stable_length);
         if let Some(handle) = self.handle.filter(|_| is_steady && self.has_prefix && previous_ballot == source.ballot)
@@ -290,8 +301,7 @@ impl Progress {
 
     /// Returns whether `byte_count` may be sent now, and otherwise schedules a retry. A needed voter is not charged.
     fn take_catch_up_budget(&mut self, now_us: u64, byte_count: usize, source: &Source, host: &mut impl Host) -> bool {
-        let is_needed = self.half_mask != 0 && source.is_degraded;
-        self.is_throttled = !is_needed && !host.take_catch_up_budget(&self.member, byte_count);
+        self.is_throttled = !self.is_needed(source) && !host.take_catch_up_budget(&self.member, byte_count);
         if self.is_throttled {
             self.deadline = Deadline::after(now_us, BUDGET_RETRY_US);
         }
@@ -299,9 +309,9 @@ impl Progress {
     }
 
     #[inline]
-    fn handle_sent(&mut self, now_us: u64, end: u32) {
+    fn handle_sent(&mut self, now_us: u64, source: &Source, end: u32) {
         self.sent_length = self.sent_length.max(end);
         self.is_append_forced = false;
-        self.deadline = Deadline::after(now_us, self.get_retransmit_timeout_us());
+        self.deadline = Deadline::after(now_us, self.get_retransmit_timeout_us(source));
     }
 }

@@ -46,3 +46,22 @@ fn a_follower_of_the_largest_room_catches_up_despite_loss_and_reordering() {
     println!("{durations_ms:?} ms");
     assert!(durations_ms.iter().zip(cases).all(|(duration_ms, (.., max_ms))| *duration_ms <= max_ms));
 }
+
+#[test]
+fn a_lost_append_to_the_only_follower_costs_one_short_timeout_and_one_round_trip() {
+    for (round_trip_ms, frame_count) in [(2, 1), (200, 4)] {
+        let mut simulation = Simulation::start(3);
+        (simulation.link_delay_ms[0][1], simulation.link_delay_ms[1][0]) =
+            (round_trip_ms / 2 - 1, round_trip_ms / 2 - 1);
+        simulation.world.update_node(0, |node| node.host.round_trips_us.fill(round_trip_ms * 1000));
+        simulation.isolate(2);
+        simulation.run_for(1000);
+        simulation.is_link_down[0][1] = true;
+        (0..frame_count).for_each(|_| simulation.propose_frame(MAX_PAYLOAD_BYTES));
+        simulation.run_for(1);
+        simulation.is_link_down[0][1] = false;
+        let length = simulation.get_replica(0).get_log().get_length();
+        let elapsed_ms = simulation.wait_until(|simulation| simulation.get_replica(0).get_commit_length() == length);
+        assert!(elapsed_ms <= 25 + round_trip_ms * 5 / 2, "{elapsed_ms} ms at round_trip_ms = {round_trip_ms}");
+    }
+}
