@@ -156,10 +156,20 @@ impl Completeness {
         };
         if round.confirmed_members.insert(sender_id) {
             round.exclusions.pending_shards.extend(&pending_shards);
-            match pending_shards.is_empty() {
+            let earlier_shards = match pending_shards.is_empty() {
                 true => self.reported_shards.remove(&sender_id.node_id),
                 false => self.reported_shards.insert(sender_id.node_id, pending_shards),
             };
+            // The other nodes have confirmed such a shard before, so one that is silent now must not hold it back.
+            if let Some(shards) = &mut self.never_confirmed_shards {
+                let is_reported =
+                    |shard: &Shard| self.reported_shards.values().any(|reported| reported.contains(shard));
+                earlier_shards
+                    .iter()
+                    .flatten()
+                    .filter(|shard| !is_reported(shard))
+                    .for_each(|shard| _ = shards.remove(shard));
+            }
         }
     }
 
@@ -267,5 +277,29 @@ impl ConfirmationRound {
             self.send_request(context, view, &entry.member, page_request);
             self.last_asked_id = Some(entry.member.id);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use framelog_protocol::{BootId, ServerId};
+
+    use super::*;
+
+    #[test]
+    fn a_shard_is_caught_up_once_every_node_that_excluded_it_has_confirmed_it() {
+        let shard = Shard::from_idempotency_hash(1);
+        let node_ids = [1, 2].map(|id| NodeId { server_id: ServerId(id), thread_index: 0 });
+        let mut completeness = Completeness {
+            never_confirmed_shards: Some([shard].into()),
+            reported_shards: node_ids.map(|node_id| (node_id, vec![shard])).into(),
+            round: Some(ConfirmationRound::default()),
+            ..Completeness::new(0)
+        };
+        for node_id in node_ids {
+            assert!(!completeness.has_caught_up(shard));
+            completeness.handle_reply(MemberId { node_id, boot_id: BootId(1) }, 0, Some(Vec::new()), false);
+        }
+        assert!(completeness.has_caught_up(shard));
     }
 }

@@ -110,3 +110,17 @@ fn coordinators_do_not_preempt_each_other_until_the_timeout_while_the_round_trip
     network.delay_us = 124_000;
     assert_creation_within(&mut network, 3500, |_, _| {});
 }
+
+#[test]
+fn a_distant_server_in_a_crash_loop_fails_no_creation() {
+    for seed in 0..3 {
+        let mut network = Network::new(seed);
+        network.delay_us = 93_000;
+        let mut network = network.with_servers(4);
+        assert_creation_within(&mut network, 3500, |network, step| match step % 19 {
+            0 => network.stop_node(3),
+            2 => network.start_node(3),
+            _ => {}
+        });
+    }
+}
