@@ -95,6 +95,10 @@ pub(crate) struct RelayedPlayers {
 }
 
 impl RelayedPlayers {
+    pub fn is_empty(&self) -> bool {
+        self.players.is_empty()
+    }
+
     /// Takes in a seated player's message, direct or from the follower `relay_id`.
     #[inline]
     pub fn handle_message(&mut self, now_us: u64, seats: SeatSet, upstream: &Upstream, relay_id: Option<MemberId>) {

@@ -232,8 +232,15 @@ mod tests {
                 commit_entry(&mut committed, 0, Entry::Stopped(framelog_protocol::EndReason::Requested));
             }
             let (replica, inputs, presence, schedule) = (&mut replica, &mut inputs, &mut presence, &mut None);
-            let mut context =
-                SequencerContext { now_us: 0, replica, inputs, presence, schedule, committed_frame_count: 0 };
+            let mut context = SequencerContext {
+                now_us: 0,
+                replica,
+                inputs,
+                presence,
+                schedule,
+                committed_frame_count: 0,
+                frame_commit_us: 0,
+            };
             let sequencer = Sequencer::new(&mut context, committed.get_history().unwrap().clone(), 0);
             assert_eq!(Leader::new(0, sequencer).plan_transfer(0, target_id), !is_stopped);
         }

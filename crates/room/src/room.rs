@@ -282,8 +282,8 @@ impl Room {
     #[inline]
     fn split_role(&mut self, now_us: u64) -> (&mut Role, SequencerContext<'_>) {
         let Self { role, replica, inputs, presence, schedule, committed, .. } = self;
-        let committed_frame_count = committed.get_frame_count();
-        (role, SequencerContext { now_us, replica, inputs, presence, schedule, committed_frame_count })
+        let (committed_frame_count, frame_commit_us) = (committed.get_frame_count(), committed.get_frame_commit_us());
+        (role, SequencerContext { now_us, replica, inputs, presence, schedule, committed_frame_count, frame_commit_us })
     }
 
     #[inline]

@@ -10,8 +10,9 @@ const SILENCE_MARGIN_US: u64 = 4000;
 const SILENCE_DECAY_US: u64 = 16_000_000;
 /// The part of the slack that is kept for a failover and for jitter.
 const FAILOVER_RESERVE_US: u64 = 100_000;
-/// With any slack, the successor has an input before the longest wait for its frame ends.
-const MAX_COPY_DELAY_US: u64 = 170_000;
+/// With any slack, the successor has an input before the longest wait for its frame ends. That wait is
+/// shorter at slow ticks, so three ticks are subtracted from this.
+const MAX_COPY_DELAY_US: u64 = 220_000;
 /// Every third input at 60 Hz: the successor needs the next one no sooner than it has taken over.
 const MIN_COPY_DELAY_US: u64 = 34_000;
 /// With less slack than those three ticks, every second input is copied.
@@ -95,7 +96,8 @@ impl StandbyCopies {
         let first_frame = self.next_frame.max(round.frame_count);
         let slack_us = u64::from(message.wait_tolerance_2ms) * 2000;
         let min_delay_us = if slack_us >= MIN_DELAYED_COPY_SLACK_US { MIN_COPY_DELAY_US } else { 0 };
-        let delay_us = slack_us.saturating_sub(FAILOVER_RESERVE_US).clamp(min_delay_us, MAX_COPY_DELAY_US);
+        let max_delay_us = MAX_COPY_DELAY_US.saturating_sub(settings.get_frame_time_us(3));
+        let delay_us = slack_us.saturating_sub(FAILOVER_RESERVE_US).min(max_delay_us).max(min_delay_us);
         (round.can_afford_copy
             && round.next_input_frame.saturating_sub(first_frame) > settings.count_frames(delay_us).max(1))
         .then_some(first_frame)

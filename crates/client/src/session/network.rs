@@ -156,6 +156,8 @@ impl Session {
         let min_silence_timeout_us = match self.is_spectator() {
             true if self.log.get_phase() == Phase::Running && !has_backlog => SPECTATOR_SILENCE_TIMEOUT_US,
             false if is_live => MIN_SILENCE_TIMEOUT_US,
+            // Spectators may be waiting for the acknowledgement of the last frames.
+            false if self.log.has_all_frames() => SPECTATOR_SILENCE_TIMEOUT_US,
             _ => IDLE_SILENCE_TIMEOUT_US,
         };
         let round = Round {

@@ -3,7 +3,7 @@
 use framelog_client::{Event, SessionConfig, SessionState};
 use framelog_cluster::{ApiRequest, ApiResponse};
 
-use crate::player::Player;
+use crate::player::{Execution, Player};
 use crate::world::{SETTINGS, World};
 
 /// Returns a running match and its nodes, the leader first.
@@ -217,4 +217,25 @@ fn players_who_keep_their_seats_but_receive_nothing_delay_the_stable_prefix_by_a
     assert!(world.players[spectator].get_confirmed_frame_count() < 100);
     world.run_for_ms(4000);
     assert!(world.players[spectator].get_confirmed_frame_count() > 1000);
+}
+
+#[test]
+fn a_followers_death_starts_no_stream_to_a_suspended_player_whose_room_then_recovers() {
+    for lagging_offset in [1, 2] {
+        let (mut world, nodes) = start_match(1);
+        let (leader, lagging, follower) = (nodes[0], nodes[lagging_offset], nodes[3 - lagging_offset]);
+        world.players[0].execution = Execution::Suspended;
+        world.run_for_ms(2000);
+        let (batch_count, datagram_count) =
+            (world.get_batch_count(leader), world.players[0].downlink.datagram_counts[leader]);
+        world.is_running[lagging] = false;
+        assert_eq!(end_room(&mut world), None);
+        assert_eq!(world.players[0].downlink.datagram_counts[leader], datagram_count);
+
+        (world.is_running[lagging], world.is_running[follower]) = (true, false);
+        world.restart_node_with_old_disk(leader, batch_count);
+        world.players[0].execution = Execution::Running;
+        world.measure_for_ms(3000);
+        assert!(world.players[0].stats.confirmed_frame_count > 200);
+    }
 }

@@ -196,7 +196,11 @@ impl Connection {
 
     #[inline]
     pub fn wants_entries(&self, now_us: u64) -> bool {
-        let extra_us = if self.is_spectator() || self.silent_from_us == 0 { 0 } else { SILENT_STREAM_DURATION_US };
+        let extra_us = if self.is_spectator() || self.is_unsolicited || self.silent_from_us == 0 {
+            0
+        } else {
+            SILENT_STREAM_DURATION_US
+        };
         now_us < self.silent_from_us + extra_us
     }
 

@@ -180,6 +180,10 @@ impl Delivery {
         self.schedule_takeover(now_us, end_us, timers);
     }
 
+    pub fn has_pending_handshakes(&self, now_us: u64) -> bool {
+        self.takeover.has_pending_handshakes(now_us)
+    }
+
     fn schedule_takeover(&mut self, now_us: u64, end_us: u64, timers: &mut Timers) {
         self.players_active_until_us = self.players_active_until_us.max(Some(end_us));
         if self.connections.get_spectators().next().is_some() {
@@ -260,6 +264,9 @@ impl Delivery {
             deadline_us = deadline_us.into_iter().chain(connection.send(now_us, offer, host)).min();
         }
         self.players_active_until_us.take_if(|until_us| now_us >= *until_us);
+        if heard_us.is_some() && !feed.replica.is_leader() {
+            self.takeover.check_disk(now_us, ClientKind::Player, feed.replica, host);
+        }
         let silence_us = self.takeover.check_silence(now_us, (ClientKind::Player, heard_us), feed.replica, host);
         deadline_us.into_iter().chain(silence_us).min().filter(|_| self.players_active_until_us.is_some())
     }
@@ -287,8 +294,8 @@ impl Delivery {
             deadline_us = [deadline_us, next_round_us, retry_us].into_iter().flatten().min();
         }
         self.takeover.check_silence(now_us, (ClientKind::Spectator, heard_us), feed.replica, host);
-        if heard_us.is_some() && takeover::has_sync_backlog(feed.replica) {
-            self.takeover.send_request(now_us, ClientKind::Spectator, feed.replica, host);
+        if heard_us.is_some() {
+            self.takeover.check_disk(now_us, ClientKind::Spectator, feed.replica, host);
         }
         deadline_us
     }

@@ -22,9 +22,11 @@ const CLIENT_SILENCE_TIMEOUTS_US: [u64; 2] = [110_000, 170_000];
 const REQUEST_INTERVAL_US: u64 = TAKEOVER_DURATION_US / 2;
 /// Half of the leader's smallest window, at whose end a follower with a hung disk gets no more entries.
 const MAX_UNSYNCED_BYTES: usize = 8 * 1024;
+/// The leader also stops sending new entries at its first reply timeout.
+const MAX_SYNC_DELAY_US: u64 = 100_000;
 
 /// Returns whether so many entries wait for the disk that a follower may soon have none to serve.
-pub(super) fn has_sync_backlog(replica: &Replica) -> bool {
+fn has_sync_backlog(replica: &Replica) -> bool {
     let log = replica.get_log();
     log.get_span(replica.get_durable_length(), log.get_length(), MAX_UNSYNCED_BYTES).0 < log.get_length()
 }
@@ -38,13 +40,15 @@ pub(super) struct Takeover {
     next_request_us: [u64; 2],
     handshakes_end_us: u64,
     member_ids: Box<[MemberId]>,
+    /// The durable length while entries are unsynced, and since when it has had that value.
+    pending_sync: Option<(u32, u64)>,
 }
 
 impl Takeover {
     /// Starts or prolongs the streams, and returns their end.
     pub fn start_streams(&mut self, now_us: u64) -> u64 {
         self.end_us = now_us + TAKEOVER_DURATION_US;
-        if now_us < self.handshakes_end_us {
+        if self.has_pending_handshakes(now_us) {
             self.any_role_end_us = [self.end_us; 2];
         }
         self.end_us
@@ -87,6 +91,21 @@ impl Takeover {
         }
         self.send_request(now_us, kind, replica, host);
         None
+    }
+
+    /// Has a follower that serves clients of `kind` send a request if its disk may hang.
+    pub fn check_disk(&mut self, now_us: u64, kind: ClientKind, replica: &Replica, host: &mut impl Host) {
+        let length = replica.get_durable_length();
+        let (_, since_us) =
+            self.pending_sync.filter(|(old_length, _)| *old_length == length).unwrap_or((length, now_us));
+        self.pending_sync = (length < replica.get_log().get_length()).then_some((length, since_us));
+        if now_us >= since_us + MAX_SYNC_DELAY_US || has_sync_backlog(replica) {
+            self.send_request(now_us, kind, replica, host);
+        }
+    }
+
+    pub fn has_pending_handshakes(&self, now_us: u64) -> bool {
+        now_us < self.handshakes_end_us
     }
 
     pub fn has_new_member(&self, replica: &Replica) -> bool {

@@ -16,7 +16,11 @@ impl Room {
     /// Takes in that a member has become suspected or live. Run all stages afterwards.
     pub fn handle_liveness_change(&mut self, now_us: u64, host: &mut impl Host) {
         self.update_replica(now_us, host, |replica, host| replica.handle_liveness_change(now_us, host));
-        if self.replica.get_members().any(|member| host.is_suspected(member.id)) {
+        // A leader gains clients only if they are relayed, have not yet switched, or do not know the other follower.
+        let keeps_its_clients = matches!(&self.role, Role::Leader(leader) if leader.relayed_players.is_empty())
+            && !self.is_taking_over(now_us)
+            && !self.delivery.has_pending_handshakes(now_us);
+        if !keeps_its_clients && self.replica.get_members().any(|member| host.is_suspected(member.id)) {
             self.delivery.take_over_clients(now_us, &mut self.timers);
         }
     }

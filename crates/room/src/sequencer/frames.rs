@@ -96,7 +96,12 @@ impl FrameCloser {
             Some(due_us) => now_us.saturating_sub(due_us),
             None => u64::MAX,
         };
-        if let Some(return_deadline_us) = self.resumption.detect_pause(now_us, overdue_us) {
+        // A replica without a schedule has restarted, and has only just applied its old frames.
+        let get_idle_us = || {
+            let expected_us = context.frame_commit_us + tail.get_settings().get_frame_time_us(1);
+            context.schedule.map_or(u64::MAX, |_| now_us.saturating_sub(expected_us + host.estimate_failover_us()))
+        };
+        if let Some(return_deadline_us) = self.resumption.detect_pause(now_us, overdue_us, get_idle_us) {
             if frame == 0 {
                 self.resumption = Resumption::default();
                 return Some(self.rebase(context, tail, START_LEAD_US, host));

@@ -45,6 +45,8 @@ pub(crate) struct SequencerContext<'a> {
     pub presence: &'a mut Presence,
     pub schedule: &'a mut Option<Schedule>,
     pub committed_frame_count: u32,
+    /// When the newest frame was committed here.
+    pub frame_commit_us: u64,
 }
 
 /// A pending look at the absent seats.

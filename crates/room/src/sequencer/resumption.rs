@@ -11,6 +11,8 @@ use framelog_protocol::SeatSet;
 const PAUSE_THRESHOLD_US: u64 = 400_000;
 /// How long the players get to reconnect, which after a restart takes a handshake.
 const RETURN_TIMEOUT_US: u64 = 450_000;
+/// The same if only the schedule is behind, and the players have had frames. It covers the interval of their probes.
+const RESEND_TIMEOUT_US: u64 = 100_000;
 /// The old schedule is kept if the queued inputs bring the room this close to it.
 const MAX_REMAINING_DELAY_US: u64 = 100_000;
 
@@ -39,10 +41,12 @@ pub(super) enum Resumption {
 
 impl Resumption {
     /// Notes a pause if the next frame is far overdue. Returns the time until which its players count as present.
+    /// `get_idle_us` returns how long the room has committed no frame, besides a tick and a failover.
     #[inline]
-    pub fn detect_pause(&mut self, now_us: u64, overdue_us: u64) -> Option<u64> {
-        let deadline_us = now_us + RETURN_TIMEOUT_US;
+    pub fn detect_pause(&mut self, now_us: u64, overdue_us: u64, get_idle_us: impl FnOnce() -> u64) -> Option<u64> {
         (overdue_us > PAUSE_THRESHOLD_US && *self == Self::Running).then(|| {
+            let deadline_us =
+                now_us + if get_idle_us() > PAUSE_THRESHOLD_US { RETURN_TIMEOUT_US } else { RESEND_TIMEOUT_US };
             *self = Self::AwaitingPlayers { deadline_us };
             deadline_us
         })

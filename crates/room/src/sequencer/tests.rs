@@ -6,6 +6,7 @@ use crate::test_support::*;
 /// A leader whose entries commit at once.
 struct Fixture {
     now_us: u64,
+    frame_commit_us: u64,
     sequencer: Option<Sequencer>,
     replica: Replica,
     inputs: Inputs,
@@ -18,7 +19,8 @@ impl Fixture {
     /// Returns a leader whose first `player_count` seats are claimed.
     fn new(player_count: usize) -> Self {
         let ((replica, host), (inputs, presence)) = (create_leader(), Default::default());
-        let mut fixture = Self { now_us: 0, sequencer: None, replica, inputs, presence, schedule: None, host };
+        let mut fixture =
+            Self { now_us: 0, frame_commit_us: 0, sequencer: None, replica, inputs, presence, schedule: None, host };
         (0..player_count).for_each(|seat| fixture.send(create_sender(seat), Upstream::default()));
         fixture
     }
@@ -39,6 +41,7 @@ impl Fixture {
             presence,
             schedule,
             committed_frame_count: u32::MAX,
+            frame_commit_us: self.frame_commit_us,
         };
         let create_sequencer = || Sequencer::new(context, History::from_first_entry(&encode_first_entry()).unwrap(), 0);
         call(sequencer.get_or_insert_with(create_sequencer), context, host)
@@ -134,6 +137,26 @@ fn pause_moves_the_schedule_instead_of_closing_missed_frames() {
     fixture.now_us += 10 * SECOND_US;
     fixture.advance();
     assert_eq!((fixture.get_tail().get_frame_count(), fixture.host.counters.rebase_total), (5, 1));
+}
+
+#[test]
+fn players_get_time_to_reconnect_only_if_frames_have_stopped() {
+    for (idle_us, expected_us) in [(50_000, 100_000), (SECOND_US, 450_000)] {
+        let mut fixture = Fixture::start_match();
+        fixture.run_until(|tail| tail.get_frame_count() == 5);
+        fixture.now_us += 10 * SECOND_US;
+        fixture.frame_commit_us = fixture.now_us - idle_us;
+        let start_us = fixture.now_us;
+        loop {
+            fixture.send_inputs(0);
+            fixture.advance();
+            if fixture.host.counters.rebase_total > 0 {
+                break;
+            }
+            fixture.now_us += 10_000;
+        }
+        assert_eq!(fixture.now_us - start_us, expected_us);
+    }
 }
 
 #[test]

@@ -113,3 +113,12 @@ fn the_leader_serves_spectators_that_reach_no_follower() {
     scenario.profiles.get_mut("probe").unwrap().base_rtt_ms = 60.0.into();
     assert_stall_limit(&scenario);
 }
+
+#[test]
+fn a_follower_whose_disk_hangs_asks_for_a_takeover_before_its_window_is_half_full() {
+    let mut scenario =
+        create_distant_scenario(&["at_s = 1, target = 'zone:1', kind = 'slow_disk', fsync_ms = 5000, duration_s = 4"]);
+    enlarge_frames(&mut scenario, 1.0);
+    scenario.room_classes[0].tick_hz = 20.0.into();
+    assert_metric_at_most(&simulate_scenario(&scenario), "spectator_stall_max_ms", 300.0);
+}
