@@ -73,6 +73,9 @@ fn decode_checkpoint(log: &Log) -> Result<HistoryCheckpoint, DecodeError> {
 }
 
 impl CommittedLog {
+    /// The size of the prefix of this type that the commit of a steady frame touches.
+    pub const FRAME_STATE_BYTES: usize = std::mem::offset_of!(Self, history) + History::FRAME_STATE_BYTES;
+
     pub fn new(now_us: u64) -> Self {
         Self {
             history: None,

@@ -1,27 +1,29 @@
 //! Cache hints. Each kind of work uses a prefix of the [`Room`], and a few lines that this prefix points to.
 
-use framelog_protocol::{ConnectionId, prefetch};
+use std::mem::offset_of;
+
+use framelog_protocol::{ConnectionId, prefetch_prefix};
 
 use super::Room;
 use crate::Stage;
+use crate::committed::CommittedLog;
 
 impl Room {
     /// Starts to load the fields that `stage` uses, without reading any. A client's datagram uses those of
     /// [`Stage::Sequence`], and a message of the log those of [`Stage::Replicate`].
-    #[inline]
+    #[inline(always)]
     pub fn prefetch_fields(&self, stage: Stage) {
-        if stage == Stage::Replicate {
-            prefetch(&self.replica);
-            prefetch(&self.timers);
-            prefetch(&self.leadership);
-            prefetch(&self.committed);
-        } else {
-            prefetch(self);
-        }
+        let end_offset = match stage {
+            Stage::Timeout | Stage::Replicate => offset_of!(Self, committed) + CommittedLog::FRAME_STATE_BYTES,
+            Stage::Deliver => offset_of!(Self, role) + 2 * size_of::<u64>(),
+            Stage::Sequence | Stage::Report => size_of::<Self>(),
+        };
+        self.replica.prefetch_fields();
+        prefetch_prefix(&self.delivery, end_offset - offset_of!(Self, delivery));
     }
 
     /// Starts to load what `stage` uses outside the room. It follows [`Room::prefetch_fields`].
-    #[inline]
+    #[inline(always)]
     pub fn prefetch_heap(&self, stage: Stage) {
         match stage {
             Stage::Sequence | Stage::Replicate => self.replica.prefetch(),
