@@ -36,8 +36,9 @@ In the full simulator, with 9 servers of two threads and 500 rooms, the same lin
 | Small batches wait | 0.50 | 77 | 26.6 and 27.1 | 4.319 | 0.040% and 0.033% |
 | Also fewer copysets | 0.35 | 63 | 26.6 and 27.0 | 4.322 | 0.048% and 0.030% |
 
-The last column counts about 200 inputs that are missed in runs of up to 25, and other copysets give other tick phases. I take its rise for noise, but did not
-repeat the run with other seeds.
+The last column counts about 200 inputs that are missed in runs of up to 25, and other copysets give other tick phases. With two more seeds it fell instead,
+from 0.035% to 0.024% and from 0.026% to 0.022%, and the datagrams from 0.65 and 0.62 to 0.36. With the faults of `region.toml` and 1,200 rooms, fewer copysets
+moved the p99 of the three failover stalls from 69, 82 and 74 ms to 67, 87 and 73.
 
 **What remains.** A repair adds links between followers that share no copyset: after faults, real threads had 20 peers until those matches ended. The rooms
 that a real thread carries with many peers, against one with two, were not measured for these changes.

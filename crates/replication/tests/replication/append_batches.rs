@@ -171,7 +171,7 @@ fn no_order_of_events_confuses_two_rooms_or_commits_one_copy() {
 }
 
 #[test]
-#[ignore = "a minute"]
+#[ignore = "minutes"]
 fn no_order_of_more_events_confuses_two_rooms_or_commits_one_copy() {
     explore_states(3, 1);
 }
