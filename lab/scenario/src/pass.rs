@@ -13,6 +13,7 @@ pub const METRIC_NAMES: &[&str] = &[
     "lost_confirmed_frames",
     "state_hash_mismatches",
     "seat_violations",
+    "command_violations",
     "unexplained_room_losses",
     "unanswered_joins",
     "unplanned_server_exits",
