@@ -1,5 +1,6 @@
 //! The `framelog` binary. Each subcommand has one file in `commands`.
 
+mod allocator;
 mod commands;
 mod options;
 mod progress;
@@ -7,10 +8,6 @@ mod progress;
 use std::process::ExitCode;
 
 use clap::Parser;
-
-/// It puts the heap of a simulation on huge pages. Servers and load shards turn them off: see journal/latency-tail.md.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Exit status of a command that returns an error. Status 1 is reserved for a check that ran and failed.
 const ERROR_EXIT_STATUS: u8 = 2;

@@ -16,7 +16,10 @@ pub enum Command {
 
 pub fn execute_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
-        Command::TestServer(options) => framelog_runner::run_test_server(*options)?,
+        Command::TestServer(options) => {
+            crate::allocator::configure_for_small_pages();
+            framelog_runner::run_test_server(*options)?;
+        }
         Command::TestShard => framelog_runner::run_child_shard()?,
     }
     Ok(ExitCode::SUCCESS)
