@@ -75,3 +75,62 @@ Each shard now gets a CPU of its own when fewer than two a shard are spare. The 
 
 This corrects the measurement and is no gain in the product. Rejected on paper: one socket for all the players of a shard, which
 would spare the servers nothing but would no longer look like real clients.
+
+## Shared sockets (d1a7acf): the target of 9 µs is missed
+
+Over half of the 18 µs was the kernel's, and I blamed the two system calls a frame on a cold socket. The objection above
+does not hold on loopback: with `IP_PKTINFO`, one socket sends from and receives on its own address of `127.64.0.0/10` for
+each player, with `sendmmsg` and `recvmmsg`. That works towards every address of the machine, so the choice is made for each
+destination, and a player has a dedicated socket only for servers elsewhere.
+
+**Wrong guess.** The calls were not the cost. A C loop on one core, with warm caches, batches of 32 and the modes alternating:
+
+| Real, busy VM, µs a datagram | Three runs |
+|---|---|
+| `sendto` on 600 sockets | 4.1, 5.1, 4.5 |
+| `send` on 600 connected sockets | 3.9, 4.8, 4.2 |
+| `sendmmsg` with `IP_PKTINFO` | 3.9, 4.6, 4.1 |
+| `recvmmsg` | 0.5, 0.7, 0.6 |
+
+A loopback send runs the whole transmit and receive path, and no function in it takes over 2% of the generator. This kernel
+has the safe-RET mitigation, which presumably makes each of those calls expensive. So 4.5 to 5 µs is the floor for any player
+whose datagrams cross the kernel singly, and a real session with its game and checker does not fit in the other 4.
+
+All the following figures are from real processes on a 32-core VM with a load average of 80 to 120, where two equal shards
+differ by 20% and every run is void as a speed measurement. Starved shards also take larger batches, which hides the cost of waking.
+
+| Shards of one run, 120 rooms each; median of six runs, µs a player-frame | User | Kernel |
+|---|---|---|
+| Dedicated sockets, turns of 250 µs | 6.6 | 8.0 |
+| Shared sockets, 250 µs | 6.4 | 7.8 |
+| Shared sockets, 500 µs | 6.7 | 7.5 |
+| Shared sockets, 1,000 µs | 6.1 | 7.5 |
+| The same with huge pages | 5.2 | 6.5 |
+
+None of these differences exceeds the noise. The shared sockets stay because they give players on their server's machine distinct
+IP addresses even when it listens on the machine's own, and receive a whole turn in one call.
+Huge pages stay off for their stalls (`latency-tail.md`), but deserve a measurement on an idle machine.
+Segmentation offload needs one source address for a batch, and a packet ring needs privileges and a route for loopback sources; neither was built.
+
+Prefetching in slices of 300 µs and inlining the recorder's dispatch (c5ce20d) took user space from 6.9 and 7.8 µs to 6.2 and 7.1, in
+two alternating pairs. They were not timed apart. On twelve 8-core machines with 603 rooms each, at 503ba48, the generator still took **17.8 µs**, 53% of it in the kernel.
+
+## Lateness counted several times (4134776)
+
+In that run, three shards were 85% busy and their ticks 27 ms late at p99, and a probe on a 20 ms link had a median latency of 79 ms.
+At that utilization a shard needs almost seven times the length of a preemption to work it off. Each event also ran at the time when the shard
+reached it, so the lateness of a tick, of its uplink and of the downlink added up, and the client raised its margin against that jitter.
+
+The clients' time now trails real time: an event runs at its due time, and a datagram enters the downlink at the time when it was read.
+Only the send is late. Lateness and stops are still recorded against real time, so the same runs are void.
+
+| Two concurrent runs of 150 rooms on the same cores, three times | Without the lag | With it |
+|---|---|---|
+| Ticks late at p99, ms | 15.5, 13.1, 12.7 | 18.2, 16.6, 21.8 |
+| Probe latency p50, ms | 65, 71, 72 | 57, 57, 57 |
+| Probe latency p99, ms | 107, 105, 97 | 146, 90, 89 |
+
+The lag is at most 10 ms. A saturated shard sheds load only when its clients miss ticks, so the lag adds to its standing queue, as
+the first row shows. A turn now delays a round trip twice and not three times, and turns went from 250 to 500 µs: 0.5 ms on average, against 0.375.
+This corrects the measurement and is no gain in the product. Rejected on paper: sending before all other work. A send can lead its tick by
+at most the shortest uplink, 7.5 ms, and sends are under half of the work, so it gains under 4 ms.

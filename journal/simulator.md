@@ -70,3 +70,40 @@ The aim of "several times cheaper" was missed: the gain is 1.3 times on one thre
 is now flat. Prefetch passes take 10%, mailboxes and their allocations about 9%, and no other harness function over 4%.
 The remainder is the production code under test, with a cold cache. Sharing one game among a room's clients, or
 skipping the encryption, would be cheaper and would check less.
+
+## 50 servers and 5,000 rooms on 32 cores
+
+**Problem.** That run used about 4 cores. Its ten shards held over half of the work, and every window woke each thread through one lock.
+
+A run of 1,600 rooms or more now has at least 32 shards. Each thread prefers the same actors in every window, takes others' with
+one atomic operation, and spins for up to 500 µs before it blocks. The report is the same on 1 and 4 threads.
+
+No idle machine was available, so I timed every actor in every window on one thread (`steady.toml` at that size, 2 s of warm-up and 1 s
+measured; 22,183 windows; 0.2% of the samples dropped as preempted).
+
+| Real time on a busy VM | s |
+|---|---|
+| All actors | 50.0, of which shards 27.2 |
+| Each window's slowest shard | 1.9 |
+| Each window's slowest server | 2.9 |
+| The critical path on 32 cores | 3.05 |
+
+So 6% is serial, and 32 cores gain at most 16 times, before the cost of synchronization. A server now sets the limit, and it cannot be split. Not built:
+letting shards trail the servers by the shortest uplink, which would not shorten the servers' path.
+
+The CPU time rose. On 4 threads of the busy VM, one run each: 54 s at 402d2b3, 54 s before this change and 66 s after it. Spinning is 14% of
+that profile, because a preempted thread keeps the others waiting, and small shards have fewer events to prefetch together. Inline payloads,
+which no other thread has to free, and timer buckets of 512 µs then gave 72 → 68 s side by side, across a few unrelated commits.
+
+## The cost of a seed
+
+The profile is flat: the invariants took 9%, the allocator 5%, the mailboxes 4%, and most of the rest is the production code. Two binaries that shared
+three cores differed by up to 20% in either direction, which twice made me believe in a gain that was not there. These shared one core, and printed identical summaries.
+
+| 40 seeds, release profile, one run | CPU time, s |
+|---|---|
+| Before | 7.09 |
+| Checking a replica only when its observed state has changed, with the load generator's inlining | 6.84 |
+| Profile-guided optimization alone, trained on other seeds (`lab/build-with-pgo`) | 6.06 |
+
+Every check on a replica already depended on a change of that state, so none is dropped. Reading the state is most of what is left.
