@@ -88,6 +88,7 @@ impl Cipher {
 
 /// Which of the latest 128 sequence numbers were received.
 #[derive(Clone, Copy, Debug, Default)]
+#[repr(C, packed(4))]
 pub(crate) struct ReplayWindow {
     pub highest_sequence: u32,
     /// Bit `n` is set if `highest_sequence - n` was received.

@@ -93,7 +93,7 @@ impl Session {
             .entries
             .is_some_and(|span| self.log.receive_span((source, message.epoch), &span, &self.settings, observer));
         if has_grown {
-            self.input_repeats.handle_progress(now_us, self.clock.get_tick_us());
+            self.input_repeats.handle_progress(now_us, self.settings.get_round_us());
         }
         self.check_downlink(now_us, &message, lost_count);
         // Before the start, and during a spectator's delay, a healthy room has no entries to send.

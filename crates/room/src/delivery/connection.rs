@@ -39,8 +39,8 @@ const MAX_HEDGE_LAG_COUNT: u32 = 48;
 
 /// What a connection may be sent now.
 pub(super) struct Offer<'a> {
-    /// The fields that depend on the room and on the client's access to it.
-    pub status: Downstream<'static>,
+    /// The fields that depend on the room and on the client's access to it. [`Connection::send`] sets all others.
+    pub status: Downstream<'a>,
     pub log: &'a Log,
     /// The entries that this client may see; zero unless this replica streams to it.
     pub visible_length: u32,
@@ -55,6 +55,7 @@ struct Nonces {
 }
 
 #[derive(Debug)]
+#[repr(align(64))]
 pub(super) struct Connection {
     grant: Grant,
     session_id: SessionId,
@@ -92,6 +93,8 @@ pub(super) struct Connection {
     channel: Channel,
     nonces: Box<Nonces>,
 }
+
+const _: () = assert!(size_of::<Connection>() <= 320, "each datagram loads the whole connection");
 
 impl Connection {
     pub fn new(
@@ -287,7 +290,11 @@ impl Connection {
             self.window.restart();
             self.is_unsolicited = false;
         }
-        self.cadence = settings.map(|settings| Cadence::new(settings, upstream.wait_tolerance_2ms)).unwrap_or_default();
+        if let Some(settings) = settings
+            && (upstream.wait_tolerance_2ms != self.link_state.wait_tolerance_2ms || self.cadence == Cadence::default())
+        {
+            self.cadence = Cadence::new(settings, upstream.wait_tolerance_2ms);
+        }
         self.window.handle_acknowledgement(now_us, upstream, self.cadence);
         let is_answer_due = !upstream.is_standby_copy() && now_us >= self.next_answer_us;
         self.needs_answer |= is_new_path || !self.is_established || is_answer_due;
@@ -309,18 +316,18 @@ impl Connection {
 
     /// Sends at most one datagram, and returns when to try again if entries remain that time alone holds back.
     #[inline]
-    pub fn send(&mut self, now_us: u64, offer: Offer, host: &mut impl Host) -> Option<u64> {
-        let Offer { mut status, log, visible_length, schedule } = offer;
+    pub fn send(&mut self, now_us: u64, offer: &mut Offer, host: &mut impl Host) -> Option<u64> {
+        let Offer { ref mut status, log, visible_length, schedule } = *offer;
         let credit_bytes = self.path.get_credit_bytes().saturating_sub(DOWNSTREAM_OVERHEAD_BYTES);
         let select_entries = |status: &Downstream| {
             self.window.select(now_us, log, visible_length, status.get_stream_capacity().min(credit_bytes))
         };
-        let mut selection = select_entries(&status);
+        let mut selection = select_entries(status);
         // The largest entries do not fit beside the replica list, which then follows in a datagram of its own.
         let mut deferred_replicas = None;
         if selection.is_none() && status.replicas.is_some() {
             deferred_replicas = status.replicas.take();
-            selection = select_entries(&status);
+            selection = select_entries(status);
         }
         if self.is_silent(now_us) {
             selection.take_if(|span| span.kind != SpanKind::Live || now_us < self.last_sent_us + SILENT_INTERVAL_US);
@@ -353,11 +360,11 @@ impl Connection {
         if !std::mem::take(&mut self.needs_answer) && selection.is_none() {
             return retry_us;
         }
-        if selection.is_none() {
-            status.replicas = status.replicas.or(deferred_replicas.take());
+        if selection.is_none() && deferred_replicas.is_some() {
+            status.replicas = deferred_replicas.take();
         }
         self.needs_answer = deferred_replicas.is_some();
-        let entries = match selection {
+        status.entries = match selection {
             Some(span) => log.get_hash(span.end).map(|hash| EntrySpan {
                 first_index: span.start,
                 backlog_count: visible_length - span.end,
@@ -371,23 +378,18 @@ impl Connection {
                 stream: &[],
             }),
         };
-        let message = Downstream {
-            timing: schedule.filter(|_| self.is_timing_due(now_us)).map(|schedule| Timing {
-                echoed_sequence: self.channel.get_highest_received_sequence() as u16,
-                schedule_id: schedule.id,
-                arrival_room_time_us: schedule.get_room_time_us(self.last_received_us),
-                hold_time_us: now_us - self.last_received_us,
-            }),
-            upstream_loss_mask: if self.loss_report_count > 0 { self.channel.get_loss_mask() } else { 0 },
-            is_throttled: std::mem::take(&mut self.is_throttled),
-            checksum_acknowledgement: self.checksum_acknowledgement.take(),
-            path_challenge: self.path.get_challenge(),
-            entries,
-            ..status
-        };
-        let has_timing = message.timing.is_some();
-        let sequence = self.seal(message, host)?;
-        if has_timing {
+        status.timing = schedule.filter(|_| self.is_timing_due(now_us)).map(|schedule| Timing {
+            echoed_sequence: self.channel.get_highest_received_sequence() as u16,
+            schedule_id: schedule.id,
+            arrival_room_time_us: schedule.get_room_time_us(self.last_received_us),
+            hold_time_us: now_us - self.last_received_us,
+        });
+        status.upstream_loss_mask = if self.loss_report_count > 0 { self.channel.get_loss_mask() } else { 0 };
+        status.is_throttled = std::mem::take(&mut self.is_throttled);
+        status.checksum_acknowledgement = self.checksum_acknowledgement.take();
+        status.path_challenge = self.path.get_challenge();
+        let sequence = self.seal(status, host)?;
+        if status.timing.is_some() {
             self.next_timing_us = now_us + self.cadence.get_timing_interval_us();
         }
         self.record_send_time(now_us, status.role, selection.is_some_and(|span| span.kind == SpanKind::Live));
@@ -417,7 +419,7 @@ impl Connection {
 
     /// Queues `message` and returns its sequence number, unless the path lacks the credit.
     #[inline]
-    fn seal(&mut self, message: Downstream, host: &mut impl Host) -> Option<u32> {
+    fn seal(&mut self, message: &Downstream, host: &mut impl Host) -> Option<u32> {
         let (channel, path, mut sequence) = (&mut self.channel, &mut self.path, 0);
         let byte_count = host.get_client_datagrams().push_with(path.address, |buffer| {
             let start = buffer.len();

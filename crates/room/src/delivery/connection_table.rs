@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use framelog_protocol::{ConnectionId, Grant, Hello, prefetch};
+use smallvec::SmallVec;
 
 use super::connection::Connection;
 use crate::Host;
@@ -20,7 +21,7 @@ const IDLE_TIMEOUT_US: u64 = 30_000_000;
 #[derive(Debug, Default)]
 pub(super) struct ConnectionTable {
     /// The id of each connection, apart from it so that a search reads few cache lines.
-    ids: Vec<ConnectionId>,
+    ids: SmallVec<[ConnectionId; 4]>,
     /// Players first, then spectators.
     connections: Vec<Connection>,
     player_count: usize,
@@ -63,13 +64,8 @@ impl ConnectionTable {
     }
 
     #[inline]
-    pub fn prefetch_ids(&self) {
-        prefetch(&self.ids[..self.player_count]);
-    }
-
-    #[inline]
     pub fn prefetch_players(&self) {
-        prefetch(&self.connections[..self.player_count]);
+        self.connections[..self.player_count].iter().for_each(prefetch);
     }
 
     #[inline]

@@ -49,29 +49,43 @@ pub(crate) struct Feed<'a> {
 }
 
 impl Feed<'_> {
+    /// Returns the part of an offer that is the same for all clients.
     #[inline]
-    fn build_offer(&self, connection: &Connection, access: Access, visible_length: u32) -> Offer<'_> {
-        let (replica, version) = (self.replica, (self.status_version % 255) as u8 + 1);
+    fn build_offer(&self) -> Offer<'_> {
+        let replica = self.replica;
         let status = Downstream {
             role: match replica.get_role() {
                 Role::Leader => ReplicaRole::Leader,
                 Role::Follower => ReplicaRole::Follower,
                 Role::Candidate | Role::Removed => ReplicaRole::Leaderless,
             },
-            is_seated: access == Access::Seated,
-            refusal: if let Access::Refused(refusal) = access { Some(refusal) } else { None },
             epoch: replica.get_committed_epoch(),
             term: replica.get_ballot().term,
-            witness_request: replica.get_witness_request().filter(|_| !connection.is_spectator()),
             unavailable_s: self.unavailable_s,
-            replicas: connection.needs_replica_list(version).then(|| {
-                let members =
-                    replica.get_leader().into_iter().chain(replica.get_successor()).chain(replica.get_members());
-                ReplicaList { version, addresses: members.map(|member| member.client_address).collect() }
-            }),
             ..Downstream::default()
         };
-        Offer { status, log: replica.get_log(), visible_length, schedule: self.schedule }
+        Offer { status, log: replica.get_log(), visible_length: 0, schedule: self.schedule }
+    }
+
+    /// Sets the part of `offer` that depends on the client.
+    #[inline]
+    fn address_offer(&self, offer: &mut Offer, connection: &Connection, access: Access, visible_length: u32) {
+        let version = (self.status_version % 255) as u8 + 1;
+        offer.visible_length = visible_length;
+        offer.status.is_seated = access == Access::Seated;
+        offer.status.refusal = if let Access::Refused(refusal) = access { Some(refusal) } else { None };
+        offer.status.witness_request = self.replica.get_witness_request().filter(|_| !connection.is_spectator());
+        offer.status.replicas = None;
+        if connection.needs_replica_list(version) {
+            offer.status.replicas = Some(self.build_replica_list(version));
+        }
+    }
+
+    #[cold]
+    fn build_replica_list(&self, version: u8) -> ReplicaList {
+        let replica = self.replica;
+        let members = replica.get_leader().into_iter().chain(replica.get_successor()).chain(replica.get_members());
+        ReplicaList { version, addresses: members.map(|member| member.client_address).collect() }
     }
 }
 
@@ -94,11 +108,6 @@ pub(crate) struct Delivery {
 impl Delivery {
     pub fn get_connection_count(&self) -> usize {
         self.connections.get_count()
-    }
-
-    #[inline]
-    pub fn prefetch_ids(&self) {
-        self.connections.prefetch_ids();
     }
 
     #[inline]
@@ -220,7 +229,7 @@ impl Delivery {
     #[inline]
     fn deliver_to_players(&mut self, now_us: u64, feed: &Feed, host: &mut impl Host) -> Option<u64> {
         let deliverable_length = feed.committed.get_deliverable_length();
-        let mut deadline_us = None;
+        let (mut deadline_us, mut offer) = (None, feed.build_offer());
         // A new leader may be one that no player reaches.
         let mut heard_us =
             self.takeover.get_start_us(now_us).filter(|_| feed.replica.is_leader() && !feed.committed.has_ended());
@@ -260,8 +269,8 @@ impl Delivery {
             let visible_length = history.filter(|_| access == Access::Seated).map_or(0, |history| {
                 stable_prefix::get_visible_length(feed.replica, history, sender.seats, sender.session_id)
             });
-            let offer = feed.build_offer(connection, access, visible_length.min(streamed_length));
-            deadline_us = deadline_us.into_iter().chain(connection.send(now_us, offer, host)).min();
+            feed.address_offer(&mut offer, connection, access, visible_length.min(streamed_length));
+            deadline_us = deadline_us.into_iter().chain(connection.send(now_us, &mut offer, host)).min();
         }
         self.players_active_until_us.take_if(|until_us| now_us >= *until_us);
         if heard_us.is_some() && !feed.replica.is_leader() {
@@ -273,7 +282,7 @@ impl Delivery {
 
     /// Returns when the spectators are next served, unless none wants entries.
     fn deliver_to_spectators(&mut self, now_us: u64, feed: &Feed, host: &mut impl Host) -> Option<u64> {
-        let (mut deadline_us, mut heard_us) = (None, None);
+        let (mut deadline_us, mut heard_us, mut offer) = (None, None, feed.build_offer());
         for connection in self.connections.get_spectators() {
             let Grant::Spectator { delay_ms } = connection.get_grant() else { continue };
             let get_visible_length =
@@ -289,7 +298,8 @@ impl Delivery {
             heard_us = heard_us.max(connection.get_request_us(now_us).filter(|_| !feed.replica.is_leader()));
             let mut retry_us = None;
             if connection.has_work(visible_length) {
-                retry_us = connection.send(now_us, feed.build_offer(connection, Access::Seated, visible_length), host);
+                feed.address_offer(&mut offer, connection, Access::Seated, visible_length);
+                retry_us = connection.send(now_us, &mut offer, host);
             }
             deadline_us = [deadline_us, next_round_us, retry_us].into_iter().flatten().min();
         }

@@ -15,7 +15,7 @@ struct Validation {
 pub(super) struct Path {
     pub address: SocketAddr,
     /// Present while `address` is not validated.
-    validation: Option<Validation>,
+    validation: Option<Box<Validation>>,
 }
 
 impl Path {
@@ -28,7 +28,7 @@ impl Path {
     /// Notes that the welcome also goes to `destination`. If that is another address, a message proves neither.
     pub fn handle_welcome(&mut self, destination: SocketAddr, draw_challenge: impl FnOnce() -> u32) {
         if destination != self.address {
-            self.validation = Some(Validation { challenge: draw_challenge(), credit_bytes: 0 });
+            self.validation = Some(Box::new(Validation { challenge: draw_challenge(), credit_bytes: 0 }));
         }
     }
 
@@ -43,7 +43,7 @@ impl Path {
     ) -> bool {
         if source != self.address {
             self.address = source;
-            self.validation = Some(Validation { challenge: draw_challenge(), credit_bytes: byte_count });
+            self.validation = Some(Box::new(Validation { challenge: draw_challenge(), credit_bytes: byte_count }));
             return true;
         }
         let Some(validation) = &mut self.validation else { return false };
@@ -53,12 +53,12 @@ impl Path {
 
     #[inline]
     pub fn get_challenge(&self) -> Option<u32> {
-        self.validation.map(|validation| validation.challenge)
+        self.validation.as_ref().map(|validation| validation.challenge)
     }
 
     #[inline]
     pub fn get_credit_bytes(&self) -> usize {
-        self.validation.map_or(usize::MAX, |validation| validation.credit_bytes)
+        self.validation.as_ref().map_or(usize::MAX, |validation| validation.credit_bytes)
     }
 
     /// Returns whether a datagram of `byte_count` bytes may be sent, and counts it if so.

@@ -349,7 +349,10 @@ impl SendWindow {
             SpanKind::Overflow => self.overflow_indices.start = selection.end,
             SpanKind::Backlog => self.handle_new_entries(now_us, selection.end, byte_count),
             SpanKind::Live => {
-                let repeat_bytes = log.get_span(selection.start, self.sent_length, usize::MAX).1.len();
+                let repeat_bytes = match selection.start < self.sent_length {
+                    true => log.get_span(selection.start, self.sent_length, usize::MAX).1.len(),
+                    false => 0,
+                };
                 let overflow_bytes = self.schedule_overflow(log, selection);
                 self.credit.charge_bytes(repeat_bytes + overflow_bytes);
                 self.credit.add_allowance(selection.stream.len() - repeat_bytes);

@@ -35,7 +35,6 @@ impl Room {
     /// Like [`Room::prefetch_heap`], for a datagram on `connection_id`.
     #[inline]
     pub fn prefetch_connection(&self, connection_id: ConnectionId) {
-        self.delivery.prefetch_ids();
         self.delivery.prefetch_connection(connection_id);
         if let Some(tail) = self.role.get_tail() {
             self.inputs.prefetch_frame(tail.get_frame_count());
