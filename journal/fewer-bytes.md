@@ -19,8 +19,10 @@
 | `mixed-networks` | 3,345, 3,096 | 4,748, 3,985 | 0.021, 0.020 | 0.076, 0.081 | 4.57, 4.57 |
 | `analog-sticks` | 6,712, 6,295 | 6,856, 6,489 | 0.049, 0.053 | 0.097, 0.161 | 4.51, 4.52 |
 
+The upstream goal is met without a margin: the seeds 71 and 72 alone give 4,012.
+
 The analog misses are one player's, who lost 10 s of inputs. It sent duplicates into a full uplink queue, so each timing report was of a datagram more than 64 back,
-whose send time it had forgotten. Without samples it never saw the queue. A client now keeps every seventh send time for longer.
+whose send time it had forgotten. Without samples it never saw the queue. A client now keeps every seventh send time for longer, and the same seeds miss 0.112%.
 
 **The unchanged input** must not let a server invent one. A first design took the leader's latest input on trust, which is right for an honest client,
 but would have repeated the other value of a client that sends two for a frame. The history now counts for how long each input has been the same, and the run is

@@ -45,7 +45,7 @@ pub struct RoomSettings {
     /// The longest time after its due time for which a frame waits for a late input.
     pub max_wait_ms: u32,
     /// With 2, frames are due in pairs. That halves the datagrams, and is off by default because it deepens the mean
-    /// rollback by half a frame. Use it where a match's cost matters more. See `journal/frames-in-pairs.md`.
+    /// rollback by about a frame. Use it where a match's cost matters more. See `journal/frames-in-pairs.md`.
     pub frames_per_datagram: u32,
     /// How long a seat is kept for a player who is not heard, counted in confirmed frames.
     pub reconnect_window_ms: u32,

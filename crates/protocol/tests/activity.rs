@@ -62,7 +62,8 @@ fn settings_skip_unknown_fields_and_keep_unknown_features() {
     let (settings, mut bytes) = (RoomSettings::new(2, 60, 1).with_features(FeatureSet(0x40)), Vec::new());
     settings.encode(&mut bytes);
     let length_index = bytes.len() - 5;
-    bytes[length_index] += 1;
-    bytes.push(9);
+    bytes[length_index] += 2;
+    // The default of `frames_per_datagram`, which is otherwise omitted, and then an unknown field.
+    bytes.extend([1, 9]);
     assert_eq!(RoomSettings::decode(&mut Reader::new(&bytes)), Ok(settings));
 }
