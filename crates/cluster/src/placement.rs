@@ -278,6 +278,7 @@ impl Planner<'_> {
                 && self.get_suitability(member, demand) <= Suitability::Unverified
                 && !(request.is_excluded)(member.id)
         });
+        let waited_us = waited_us.max(self.copysets.stability.get_failing_duration_us(self.now_us, leaving.id.node_id));
         let may_lose_zone = waited_us.max(self.copysets.get_zone_outage_us(self.now_us, leaving.zone)) >= ZONE_WAIT_US;
         let min_zone_count = if may_lose_zone { 0 } else { count_zones(request.members) };
         restarted.or_else(|| self.choose_substitute(request, leaving, demand, min_zone_count))

@@ -18,6 +18,7 @@ const COMMON_CAUSE_DURATION_US: u64 = 5_000_000;
 struct Failures {
     restart_count: u32,
     outage_count: u32,
+    first_us: u64,
     latest_us: u64,
 }
 
@@ -39,6 +40,12 @@ pub(crate) struct Stability {
 impl Stability {
     pub fn is_unstable(&self, node_id: NodeId) -> bool {
         self.unstable_nodes.contains(&node_id)
+    }
+
+    /// Returns the time since the first failure of an unstable node, and 0 for any other.
+    pub fn get_failing_duration_us(&self, now_us: u64, node_id: NodeId) -> u64 {
+        let failures = self.failures.get(&node_id).filter(|_| self.is_unstable(node_id));
+        failures.map_or(0, |failures| now_us.saturating_sub(failures.first_us))
     }
 
     /// Returns the share of the alive nodes that are stable.
@@ -69,7 +76,7 @@ impl Stability {
     }
 
     fn record_failure(&mut self, now_us: u64, node_id: NodeId) -> &mut Failures {
-        let failures = self.failures.entry(node_id).or_default();
+        let failures = self.failures.entry(node_id).or_insert(Failures { first_us: now_us, ..Failures::default() });
         failures.latest_us = now_us;
         failures
     }

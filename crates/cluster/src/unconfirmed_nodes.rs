@@ -66,6 +66,11 @@ impl UnconfirmedNodes {
         server_ids().next() != server_ids().next_back() || self.since_us.values().any(|since_us| *since_us > oldest_us)
     }
 
+    /// Returns whether the node does not run, and has handed its rooms over or outlived them.
+    pub fn has_departed(&self, view: &View, node_id: NodeId) -> bool {
+        view.get_entry(node_id).is_none_or(|entry| entry.has_handed_over) && !self.since_us.contains_key(&node_id)
+    }
+
     pub fn has_running_nodes(&self, view: &View) -> bool {
         self.since_us.keys().any(|node_id| is_running(view, *node_id))
     }

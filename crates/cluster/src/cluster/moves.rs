@@ -77,6 +77,15 @@ impl Cluster {
         self.state.copysets.stability.is_unstable(node_id)
     }
 
+    /// Returns whether a node has completed a drain and not started again, as far as the running nodes know.
+    pub fn has_node_departed(&self, node_id: NodeId) -> bool {
+        let view = self.state.membership.get_view();
+        view.is_settled
+            && view.has_majority
+            && !self.is_catching_up()
+            && self.state.completeness.get_unconfirmed_nodes().has_departed(view, node_id)
+    }
+
     /// Iterates over the nodes that gossip reports as alive or draining, the local one included.
     pub fn iter_running_members(&self) -> impl Iterator<Item = &Member> + Clone {
         let entries = self.state.membership.get_view().get_entries().iter();

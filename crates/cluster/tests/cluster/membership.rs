@@ -100,3 +100,20 @@ fn corrupt_messages_cause_no_panic() {
         assert!(isolated.world.rooms.is_empty());
     }
 }
+
+#[test]
+fn a_restarted_node_tells_a_drained_server_from_a_dead_one() {
+    let mut network = Network::new(70).with_servers(7);
+    let [drained_id, dead_id] = [5, 6].map(|index| network.nodes[index].member.id.node_id);
+    network.call_node(5, |cluster, _, _| cluster.begin_drain());
+    network.run_for_ms(500);
+    network.call_node(5, |cluster, now_us, host| cluster.leave(now_us, host, true));
+    [5, 6].into_iter().for_each(|index| network.stop_node(index));
+    network.run_for_ms(1000);
+    network.start_node(0);
+    for _ in 0..100 {
+        network.run_for_ms(100);
+        assert!(!network.call_node(0, |cluster, _, _| cluster.has_node_departed(dead_id)));
+    }
+    assert!(network.call_node(0, |cluster, _, _| cluster.has_node_departed(drained_id)));
+}

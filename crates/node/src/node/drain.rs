@@ -205,10 +205,12 @@ impl Node {
             return !self.is_replica_handed_over(room_id, replica);
         };
         let node_id = self.context.get_local().id.node_id;
+        let is_unrecoverable = || {
+            replica.get_recoverability() == Some(Recoverability::Unrecoverable)
+                || replica.is_last_log(node_id, |other_id| self.cluster.has_node_departed(other_id))
+        };
         let is_in_use = replica.get_members().any(|member| member.id.node_id == node_id)
-            && (replica.get_commit_length() > 0
-                || replica.has_client_contact()
-                || replica.get_recoverability() != Some(Recoverability::Unrecoverable));
+            && (replica.get_commit_length() > 0 || replica.has_client_contact() || !is_unrecoverable());
         !self.cluster.has_result(room_id) && (is_in_use || self.context.now_us <= since_us + MAX_AWAITED_RECOVERY_US)
     }
 

@@ -176,7 +176,7 @@ impl Node {
             if !peer.has_echoed && now_us < peer.first_seen_us + REPLY_TIMEOUT_US / 2 {
                 return;
             }
-            is_granted = peer.suspected_since_us.is_none();
+            is_granted = peer.has_echoed && peer.suspected_since_us.is_none();
         }
         if is_granted {
             self.replacements.reservations.insert(room_id, (cost, now_us + RESERVATION_LIFETIME_US));

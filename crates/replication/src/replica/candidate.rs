@@ -4,7 +4,7 @@
 //! campaigns. A node with a newer configuration has a better log, so it always takes precedence.
 
 use arrayvec::ArrayVec;
-use framelog_protocol::{Member, MemberId};
+use framelog_protocol::{Member, MemberId, NodeId};
 
 use super::recovery::{RecoveryPhase, WitnessRequest};
 use super::voting::GrantedVote;
@@ -248,6 +248,17 @@ impl Replica {
     /// Returns whether this replica has no leader, and has a status from `member_id`.
     pub fn has_answer(&self, member_id: MemberId) -> bool {
         self.get_answers().iter().any(|answer| answer.member.id == member_id)
+    }
+
+    /// Returns whether some member's node `has_departed`, and all others but the local one have reported no entries.
+    pub fn is_last_log(&self, local_id: NodeId, has_departed: impl Fn(NodeId) -> bool) -> bool {
+        let is_empty = |node_id| {
+            self.get_answers()
+                .iter()
+                .any(|answer| answer.member.id.node_id == node_id && answer.status.position.length == 0)
+        };
+        let node_ids = || self.get_members().map(|member| member.id.node_id).filter(|node_id| *node_id != local_id);
+        node_ids().any(&has_departed) && node_ids().all(|node_id| has_departed(node_id) || is_empty(node_id))
     }
 
     /// Returns `None` while this replica has a leader.

@@ -117,3 +117,19 @@ fn a_paused_leader_does_not_revive_a_deleted_room_on_nodes_that_have_restarted()
         assert_eq!(simulation.world.get_leaders().count(), 0, "is_wiped = {is_wiped}");
     }
 }
+
+#[test]
+fn a_restarted_node_has_the_last_log_if_one_member_has_departed_and_the_other_is_empty() {
+    for is_wiped in [true, false] {
+        let mut simulation = Simulation::start(3);
+        simulation.is_player_connected = false;
+        simulation.isolate(2);
+        simulation.restart(1, if is_wiped { 0 } else { simulation.get_record_count(1) });
+        simulation.cut_power(0);
+        simulation.run_for(500);
+        let [local_id, departed_id] = [0, 2].map(|index| simulation.world.get_node(index).host.local.id.node_id);
+        let replica = simulation.get_replica(0);
+        assert_eq!(replica.is_last_log(local_id, |node_id| node_id == departed_id), is_wiped);
+        assert!(!replica.is_last_log(local_id, |_| false));
+    }
+}

@@ -3,7 +3,7 @@
 use framelog_scenario::Scenario;
 use framelog_simulator::{RunOptions, run_scenario};
 
-use crate::{create_scenario, get_metric};
+use crate::{create_scenario, get_metric, simulate_scenario};
 
 /// Runs a shipped scenario with small rooms, and without its time after `duration_s`. With short matches, rooms also start
 /// during the faults.
@@ -41,6 +41,18 @@ fn a_learner_whose_disk_hangs_is_abandoned() {
 #[test]
 fn a_server_that_keeps_crashing_loses_its_replicas() {
     assert_scenario_passes("crash-loop", 12, 38.0, 40.0);
+}
+
+#[test]
+fn the_wait_for_a_zone_runs_from_the_first_of_several_short_crashes() {
+    let faults = r#"
+        { at_s = 1, kind = "power_loss", target = "zone:1", expect = "failover", restart_after_s = 0.1, repeat_count = 4, repeat_interval_s = 7 },
+        { at_s = 30.5, kind = "power_loss", target = "zone:1", expect = "failover" },
+        { at_s = 31, kind = "power_loss", target = "zone:2", expect = "failover" }"#;
+    let mut scenario = create_scenario(4, 33, faults);
+    scenario.infrastructure.zones = 3;
+    (scenario.room_classes[0].players, scenario.room_classes[0].tick_hz) = (1.0.into(), 20.0.into());
+    simulate_scenario(&scenario);
 }
 
 #[test]
