@@ -26,13 +26,21 @@ tombstone that it has deleted. If that precedes the creation, the disk has never
 **Leaders need the rule too.** One that was paused before its first acknowledgement gave both empty voters its log. It now steps down on the status of a voter that may have
 deleted the room, and the election decides. A live room pays one election, and only after a voter has been cut off for the 30 minutes of a tombstone.
 
+**The first version of that rule had three gaps,** which a review found by reading. It looked only at the boot that the configuration names, so a voter that had
+also restarted rejoined as a learner in the 50 ms before the woken leader stepped down, and the ended room ran again. A wiped voter rejoins the same way, and the copy that it got
+counted as evidence that the room exists. And a leader whose empty voter had acknowledged entries before the pause stayed leader for good. The rule now covers every boot of a voter's node,
+and only a log with a committed admission is evidence. `a_paused_leader_does_not_revive_a_deleted_room_on_nodes_that_have_restarted` failed for the first and the third, on virtual time;
+the second was closed before its case first ran. No seed lasts the 30 minutes, and it was not run on real processes.
+
 **What remains.** A voter that the creator had not heard has no date, nor has a room of an earlier release. If its disk has deleted tombstones, a client still decides.
 
 ## Readiness and drains
 
 Both gave up on a log without clients 5 s after it lost its leader, which could be before the other servers had even started. They now read what the polls show.
 `/readyz` waits until the asking node has answered, and then for as long as a recovery is possible, or for 60 s if that needs a client. A drain drops a log without a committed entry
-only once all its nodes have answered and too few of them can have a log. The seeds no longer skip their episodes for such a room.
+only once all its nodes have answered and too few of them can have a log. After a restart a member that has drained away never answers, so it counts as empty once it is
+neither in the member list nor [unconfirmed](unconfirmed-nodes.md). Writing the verdict to disk was rejected: two servers that were started on the wrong volumes would then lose the room for good.
+The seeds no longer skip their episodes for such a room.
 
 ## Refusals from a log that a recovery left behind
 

@@ -60,4 +60,33 @@ The seeds also lacked two kinds of gray failure: a wrong advertised address, and
 
 - Without a bootstrap address a drain outlasted 30 s (seeds 5034504 and 5035792 at `2f7d0f9`). The traces suggest that an ended room's
   expiry counted as a move, and restarted the wait for absent players.
-- In 1 of 150 further scale-ins at capacity, one replay stayed on a draining server for 30 s.
+- In 1 of 150 further scale-ins at capacity, one replay stayed on a draining server for 30 s ([rare failures](rare-failures.md#drains)).
+
+## Changes since `f15d712`
+
+Another reviewer judged these, by reading them and the traces of some 25 failing seeds. No bug was planted for them.
+
+| Check | Verdict |
+|---|---|
+| The limit 160 ms + max(tick, 100 ms) + 4 × max(round trip, 10 ms) | **Weaker than P9** below 10 Hz and above 10 ms between zones. A tick of 1 s or a round trip of 250 ms cannot meet 300 ms, and the guarantees say so. It is not slack: it failed three seeds with distant zones |
+| A spectator's gap counts from a player's acknowledgement | **Weaker than P9,** and the argument that P1, P9 and P23 conflict holds. It is also too strict: a packet to a dead leader counts as an acknowledgement |
+| New entries behind a lost one end a stall | Follows P9, which measures before the downlink. But any loss in the last second enables it, on the uplink too, so on a lossy link only the freeze limits would notice a slow repair. The seeds have none |
+| A client's gap across a heal is part of the pause | Sound: P23 gives a pause no limit in milliseconds, and the seeds still require a frame within 5 s |
+| A pause lasts until a new input is confirmed; a client is owed frames only until the end is requested, and its catch-up ends only while a player is online | Sound. The first moves time into `resume_max_ms`, and the others exclude times in which the record cannot tell whether a frame exists |
+| A downlink outage of over 19.5 s excuses a give-up for 1 s more | Sound: P6 permits a refusal there. The outage itself must still have that length |
+| The last loss spares the bootstrap server | Sound. The fault moves to another replica of the same room, so no seed loses it |
+| A reboot waits for the other server's readiness (`01e5844`) | Sound: two restarted voters may pause a room (P23). It applies to one of ten kinds of sick server |
+| `iter_excused_pauses` | Stricter than before: a subset of the earlier intervals |
+| `has_competing_room` | **Weaker than P35,** for a key that started two rooms in an earlier phase. A second room still fails the seed. It exempts the key even while a server knows the winner, which is more than its reason needs |
+| `is_dormant` | Exempts nothing: it needs a deleted tombstone, and no seed lasts 30 minutes. So the seeds do not test that rule either |
+| A lone late input is awaited for 100 ms, not 18 | Follows a change of the product, and is as exact. 100 ms is the slack that the roommates report in it, and a new test keeps the short wait in an outage |
+| The replaced `RepeatCredit` tests | Stricter: they require 85% of a narrow link and under 5% of delayed round trips, where the old one required a halving |
+
+| Safety rule | Verdict |
+|---|---|
+| [Lone logs](lone-logs.md), `deletion.rs` | **A fork,** now closed: a paused leader revived a deleted room on a restarted voter. The comparison of watermarks is right, also for boots that a disk no longer lists |
+| [Forgotten epochs](forgotten-epochs.md), `recovery.rs` | No unsafe execution found beyond the stated 2^-24. The backoff took a large step for millions of failed attempts, which stalled recoveries for up to 2 s; fixed |
+| [The confirmed end](confirmed-end.md) | None found. A log with a confirmation that a recovery has discarded can win only if one disk is restored twice, which the guarantees exclude |
+| `release.rs` | None beyond the documented release without a witness. A deposed leader can still release in the 80 to 170 ms before it steps down, but only when that timeout expires just then, and a result also needs a peer's acknowledgement |
+| [Unconfirmed nodes](unconfirmed-nodes.md), `is_unbound` | None found. An exhaustive search overlaps every quorum, and an equal hash shows that no acceptor has restarted |
+| [Retired files](retired-history-files.md) | No loss found. They blocked a drain for good once two members of an ended room had left; fixed |

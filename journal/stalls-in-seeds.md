@@ -80,17 +80,8 @@ acknowledgement of the awaited frame, but only if the frame followed within half
 whole gap counts. This was the most frequent kind, and **the product is unchanged for it**. It includes one player's round trip at the
 start of a fault: the hung disk's 181 ms above leave out such gaps of 345 ms.
 
-## What remains
+## What remained
 
-P9 does not hold in every seed. At `802f019`, 17 of 21,000 untried seeds failed the gate. Six were a client's gap across a heal, which now
+At `802f019`, 17 of 21,000 untried seeds failed the gate. Six were a client's gap across a heal, which now
 counts as its pause; in the one such seed traced, earlier, a recovery took one more epoch for each witness.
-Three were rebinds at a slow tick, which the earlier hedge should shorten. The other eight:
-
-| Cause | Seeds at `802f019` | Possible change |
-|---|---|---|
-| A new node gives a distant peer only the grace of a nearby one, suspects it, and spoils a handover | 5062480 | Measure the grace by zone |
-| After a jump of its clock a node probably drops its peers, and adds a dead one again with the grace of a first contact | 5065595 | A stall prolongs the monitoring |
-| A follower's clock jumps, so as the successor it takes the room for paused | 5073702 | Discard the estimated schedule at a stall |
-| Loss between servers adds retransmissions to the longest wait | 5061548, 5075398 | A wait that follows the loss |
-| All three replicas move during the client's own outage | 5061655 | A departing replica lingers |
-| A leader steps down just after a recovery; a spectator waits after a failover | 5064037, 5071241 | Not diagnosed |
+Three were rebinds at a slow tick, which the earlier hedge should shorten. [Rare failures](rare-failures.md) has the others.

@@ -119,6 +119,6 @@ fn a_follower_whose_disk_hangs_asks_for_a_takeover_before_its_window_is_half_ful
     let mut scenario =
         create_distant_scenario(&["at_s = 1, target = 'zone:1', kind = 'slow_disk', fsync_ms = 5000, duration_s = 4"]);
     enlarge_frames(&mut scenario, 1.0);
-    scenario.room_classes[0].tick_hz = 20.0.into();
-    assert_metric_at_most(&simulate_scenario(&scenario), "spectator_stall_max_ms", 300.0);
+    // Without the request, the stall is 170 ms.
+    assert_metric_at_most(&simulate_scenario(&scenario), "spectator_stall_max_ms", 150.0);
 }

@@ -1,0 +1,55 @@
+# Failures that one seed in thousands finds
+
+**Problem.** With P9 gated, 44 of about 80,000 untried seeds failed, from `d46103d` to `eb4668c`. A seed's trace changes with every commit, so each was read on
+its own commit, as a timeline of the room's elections and of each client's new entries. Figures are simulated unless marked.
+
+## Stalls
+
+Most were sums. The waits were sized to leave 30 ms of the 300, and one lost datagram costs 45 to 50 ms below 60 Hz. So the first four changes add slack to every case.
+They were not measured apart.
+
+| Cause | Seeds | Change |
+|---|---|---|
+| The longest wait, and then a loss or a rebind | 5055037, 5060146, 5075398 | The wait leaves up to 33 ms more at slow ticks. At 60 Hz it is unchanged |
+| A new leader's grace, and then delivery through a follower or a second failover | 5042159, 5099177, 5104930, 5106836 | The grace ends 30 ms earlier, and clients of slow rooms copy their inputs sooner. A crash still costs no input at 150 ms RTT, at 10 to 60 Hz and four phases of the tick |
+| A lost append to the only follower | 5061548, 5088942 | Its timeout's margin is 20 ms, not 40, and the whole window is repeated without a probe |
+| A suspicion timeout of 150 ms, a tick of 100 and slow syncs | 5086764 | At most 120 ms |
+| A successor with an outdated schedule waited 450 ms for players who had never left | 5046589, 5073702, 5114763 | 100 ms, unless frames had stopped. This replaces a rule for each way in which a schedule becomes outdated |
+| A large epoch step counted as millions of failed attempts, so the next backoff was the longest | 5064037, 5106686 | It counts as two |
+| A new peer in a distant zone got a nearby peer's grace | 5062480 | Two round trips, of 250 ms unless the zone is known to be near |
+| A clock jump dropped all peers, and a dead one got that grace again (inferred) | 5065595 | A stall prolongs the monitoring |
+| A follower with a hung disk got no more entries after one reply timeout, long before its window was half full | 5098396, and probably a relayed player in 5100610 | It asks the others to stream after 100 ms without a sync. In a directed case at 10 Hz: 170 → 146 ms; at 20 and 30 Hz mostly no gain |
+| A drained server exited just as another's disk hung, although a spare was free | 5079671 | A new leader confirms no exit before it has looked for a replacement |
+| A spectator waited for the only player's acknowledgement, which had gone to the dead leader | 5071241, 5102697 | A player who has all frames hedges after 110 ms, not 300. **The kind remains** |
+
+| Rejected without a trial | Why |
+|---|---|
+| A shorter wait at 60 Hz too | It costs missed inputs in the rooms that matter most, and no traced sum was at 60 Hz |
+| Duplicate all datagrams on a lossy link between servers | An overloaded socket looks lossy, and the copies would count as replayed datagrams |
+| A short retransmission timeout for all followers | A timer would fire for each frame below 50 Hz |
+
+## Drains
+
+| Cause | Seeds | Change |
+|---|---|---|
+| Retired history files waited for two members of an ended room, which had left | 5087933, 5105984 | They wait only while a running member lacks the prefix |
+| A record whose replica was removed before its write could get no second copy from this server | Found by reading, for 3100048, whose trace fits either row | One acknowledgement suffices for a record that cannot be uploaded |
+| An uncommitted log waited for members that had drained away | 5040897, 5047864, 5053303 | See [lone logs](lone-logs.md#readiness-and-drains) |
+
+On real processes, six of nine servers with 40,000 results drained in 4.8 and 7.7 s on a busy machine. One earlier run had taken over 60 s, and was not reproduced.
+
+## Creation and repair
+
+| Cause | Seeds | Change |
+|---|---|---|
+| Each boot of a crash loop took up a retransmitted request, and preempted the healthy coordinator | 5069067 | A request is not repeated to a later boot |
+| A node had not caught up on one shard, and a silent server kept the round that would end that from finishing (inferred) | 5068211 | A shard is caught up once those who excluded it have confirmed it |
+| The 20 s wait for a zone began only when a crash loop was recognized | 5118022 | It runs from the first failure. The stall at a death after 30 s: over 2,000 → 147 ms, and → 222 ms in one noisy real run |
+
+**Open.** A move waits for a zone and then for players who have stopped acknowledging (5097047). A shorter wait would [permit a fork](waits-that-add-up.md).
+
+## A suspended player got an end that a recovery then lacked
+
+A test on real processes began to fail in every run. **My first two guesses were wrong:** the new rules for epochs, and the leader's stream after a follower's death,
+which was real but not the whole cause. The same steps on virtual time showed one datagram from the follower. Its unsolicited stream had kept the 1.5 s for which a silent player stays subscribed, and an ended room
+serves all subscribers. The recovery then rightly refused a log without that end. Such a stream now ends on time.
