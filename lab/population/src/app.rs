@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use framelog_arena::{Arena, ArenaGame};
-use framelog_client::{Checkpoint, DatagramQueue, Event, Refusal, SeatInput, Session, SessionConfig, SessionError};
+use framelog_client::{
+    Checkpoint, DatagramQueue, Event, Feature, Refusal, SeatInput, Session, SessionConfig, SessionError,
+};
 use framelog_protocol::prefetch;
 use framelog_record::{ClientEvent, RefusalReason};
 use framelog_scenario::{IP_UDP_HEADER_BYTES, InputModel, RandomStream};
@@ -11,6 +13,7 @@ use rand::RngCore;
 
 use crate::Progress;
 use crate::analog_stick::AnalogStick;
+use crate::backend::CommandSource;
 use crate::network::Datagram;
 use crate::observer::{ClientLog, SessionObserver, convert_inputs};
 use crate::presses::{PressChecker, PressCounts, has_press_bit, set_press_bit};
@@ -49,6 +52,7 @@ pub(crate) struct AppConfig {
     /// Makes the input delay automatic, from 0 up to that of `session_config`.
     pub rollback_budget_frames: Option<u32>,
     pub has_presses: bool,
+    pub commands_per_s: f64,
     pub input_changes_per_s: f64,
     pub input_model: InputModel,
     /// Keeps a copy of the last confirmed state, which `save_game` needs.
@@ -67,6 +71,7 @@ pub(crate) struct App {
     change_probability: f64,
     analog_stick: Option<AnalogStick>,
     press_checker: Option<Box<PressChecker>>,
+    commands: Option<Box<CommandSource>>,
     confirmed_state: Option<Box<Arena>>,
     knockout_count: u32,
     pub outcome: Option<Outcome>,
@@ -101,6 +106,9 @@ impl App {
             set_press_bit(&mut mask, true);
             session.set_press_mask(&mask).expect("the mask size comes from the session");
         }
+        if settings.features.contains(Feature::ReadySignal) {
+            session.set_ready();
+        }
         let state = saved_game.map_or_else(|| Arena::new(settings.seat_count), |saved| saved.state.clone());
         let mut app = Self {
             seat: session.get_local_seats().iter().next(),
@@ -110,6 +118,8 @@ impl App {
             change_probability: config.input_changes_per_s / f64::from(settings.tick_hz),
             analog_stick: (config.input_model == InputModel::AnalogStick).then(AnalogStick::default),
             press_checker: config.has_presses.then(|| Box::new(PressChecker::new(settings.get_frame_time_us(1)))),
+            commands: CommandSource::new(local_us, config.commands_per_s, session_stream.derive("commands", 0))
+                .map(Box::new),
             confirmed_state: config.is_saving_enabled.then(|| Box::new(state.clone())),
             knockout_count: state.count_knockouts(),
             game: ArenaGame::new(state, config.session_config.get_slot_count()),
@@ -189,10 +199,20 @@ impl App {
         log: &mut ClientLog,
     ) {
         self.generate_presses(local_us, &mut progress.presses);
+        if let Some(payload) = self.commands.as_mut().and_then(|source| source.poll_command(local_us))
+            && let Some(seat) = self.seat
+            && self.session.send_command(seat, &payload).is_ok()
+        {
+            log.record(ClientEvent::CommandSent { payload: &payload });
+        }
         let mut observer = SessionObserver::new(log, tampering);
         observer.press_checker = self.press_checker.as_deref_mut().map(|checker| (checker, local_us));
         let report = self.session.advance_observed(local_us, &mut observer);
         self.game.handle_requests(&mut self.session, |frame, inputs, state| {
+            for command in inputs.iter_commands() {
+                observer.log.record(ClientEvent::CommandDelivered { seat: command.seat, payload: command.payload });
+                progress.delivered_command_count += 1;
+            }
             observer.log.record(ClientEvent::FrameDelivered { frame, inputs: convert_inputs(inputs) });
             observer.log.record(ClientEvent::StateHashed { frame, hash: state.compute_hash() });
             progress.delivered_frame_count += 1;
@@ -236,6 +256,7 @@ impl App {
                         Refusal::SeatExpired => RefusalReason::SeatExpired,
                         Refusal::SeatLeft => RefusalReason::SeatLeft,
                         Refusal::Superseded => RefusalReason::Superseded,
+                        Refusal::Kicked | Refusal::Replaced => RefusalReason::Kicked,
                         _ => RefusalReason::Other,
                     };
                     (ClientEvent::Refused { reason }, Some(Outcome::Refused(reason)))

@@ -20,7 +20,7 @@ pub trait PopulationIo {
     /// Sends a datagram now: the emulated uplink has already delayed it.
     fn send_datagram(&mut self, socket_id: SocketId, destination: SocketAddr, payload: &[u8]);
 
-    /// Sends a `CreateRoom`, `CreateSpectatorToken` or `EndRoom` request to any server, and later passes the
+    /// Sends a request to any server, and later passes the
     /// result to `Population::handle_api_response`. The driver never retries and need not time out: the population
     /// repeats an unanswered request under a new `request_id`, so consecutive requests should go to different servers.
     fn send_api_request(&mut self, request_id: u64, request: ApiRequest);

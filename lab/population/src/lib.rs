@@ -5,6 +5,7 @@
 
 mod analog_stick;
 mod app;
+mod backend;
 mod client;
 mod clock;
 mod io;

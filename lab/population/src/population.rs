@@ -1,5 +1,6 @@
 //! One shard of the load: starts rooms and clients when they are due, and dispatches timers, datagrams and responses.
 
+mod backends;
 mod prefetch;
 mod real_time;
 
@@ -57,6 +58,9 @@ pub struct Progress {
     /// Knockouts in the finished rooms whose match reached its end.
     pub knockout_count: u64,
     pub presses: crate::PressCounts,
+    /// Commands handed to a game, summed over clients.
+    pub delivered_command_count: u64,
+    pub backfill_count: u64,
 }
 
 /// One shard's rooms (see [`Arrivals::select_shard`]), and their clients.
@@ -144,7 +148,11 @@ impl Population {
     /// `None` is a transport failure.
     pub fn handle_api_response(&mut self, now_us: u64, request_id: u64, response: Option<ApiResponse>) {
         if let Some(room_index) = self.request_room_indices.remove(&request_id) {
-            self.rooms[room_index as usize].handle_response(now_us, response, &mut self.context.recorder);
+            if request_id & backends::BACKEND_REQUEST_FLAG == 0 {
+                self.rooms[room_index as usize].handle_response(now_us, response, &mut self.context.recorder);
+            } else if let Some(response) = response {
+                self.handle_backend_response(now_us, room_index, request_id, response);
+            }
             self.schedule_room_wake(room_index, now_us);
         }
     }
@@ -279,6 +287,7 @@ impl Population {
             }
             self.send_request(room_index, request, io);
         }
+        self.advance_backend(room_index, io);
         while let Some(plan_index) = self.rooms[room_index as usize].poll_join(self.now_us) {
             let room = &self.rooms[room_index as usize];
             let plan = room.plan.clients[plan_index].clone();
@@ -343,6 +352,7 @@ impl Population {
             },
             rollback_budget_frames: self.scenario.client.rollback_budget_frames,
             has_presses: self.scenario.client.has_presses,
+            commands_per_s: self.scenario.rooms.commands_per_s,
             input_changes_per_s: plan.input_changes_per_s,
             input_model: plan.input_model,
             is_saving_enabled: plan.actions.iter().any(|action| matches!(action.kind, ActionKind::AppRestart { .. })),
@@ -398,10 +408,25 @@ impl Population {
                 (Role::Intruder, token, room.next_intrusion_us)
             }
         };
-        let parent_plan = &room.plan.clients[seat];
-        let mut stream = parent_plan.stream.derive("spawn", end_us);
+        let quit = Quit { time_us: end_us, is_silent: true };
+        self.start_other_device(parent.room_index, seat, role, &token, Some(quit), io);
+        Some(())
+    }
+
+    /// Starts a client with the network profile of the first player of `seat`, and without its actions.
+    fn start_other_device(
+        &mut self,
+        room_index: u32,
+        seat: usize,
+        role: Role,
+        token: &Token,
+        quit: Option<Quit>,
+        io: &mut impl PopulationIo,
+    ) {
+        let parent_plan = &self.rooms[room_index as usize].plan.clients[seat];
+        let mut stream = parent_plan.stream.derive("spawn", quit.map_or(0, |quit| quit.time_us));
         let plan = ClientPlan {
-            quit: Some(Quit { time_us: end_us, is_silent: true }),
+            quit,
             public_ip_key: stream.draw_u64(),
             actions: Vec::new(),
             stream,
@@ -409,8 +434,7 @@ impl Population {
             link_start_us: self.now_us,
             ..*parent_plan
         };
-        self.start_client(parent.room_index, None, &plan, role, &token, io);
-        Some(())
+        self.start_client(room_index, None, &plan, role, token, io);
     }
 
     fn remove_client(&mut self, identity: ClientIdentity, outcome: Outcome, io: &mut impl PopulationIo) {

@@ -5,6 +5,8 @@ use framelog_protocol::{LeaderPreference, RoomId, Token};
 use framelog_record::{CreationReply, Recorder, RoomHandle};
 use framelog_scenario::{ClientRole, RoomPlan};
 
+use crate::backend::Backend;
+
 /// An unanswered request is repeated after this long, and then at doubling intervals.
 const MIN_RETRY_INTERVAL_US: u64 = 250_000;
 const MAX_RETRY_INTERVAL_US: u64 = 2_000_000;
@@ -50,6 +52,10 @@ pub(crate) struct Room {
     /// When the match is ended through the API if it is still running.
     pub forced_end_us: u64,
     pub leader_preference: Option<LeaderPreference>,
+    /// Present from the creation until the end is requested.
+    pub backend: Option<Backend>,
+    /// The seat and the token of a new player who has yet to start.
+    pub backfill: Option<(usize, String)>,
 }
 
 impl Room {
@@ -70,6 +76,8 @@ impl Room {
             pending_joins: Vec::new(),
             forced_end_us,
             leader_preference: None,
+            backend: None,
+            backfill: None,
         };
         room.begin_request(now_us, Need::Creation);
         room
@@ -83,6 +91,7 @@ impl Room {
     pub fn poll_request(&mut self, now_us: u64, run_id: u64, recorder: &mut Recorder) -> Option<ApiRequest> {
         if let Some(room_id) = self.room_id.filter(|_| now_us >= self.forced_end_us) {
             self.forced_end_us = u64::MAX;
+            self.backend = None;
             self.pending_joins.clear();
             if self.knockout_count.is_none() && self.client_count > 0 {
                 recorder.record_end_request(now_us, self.handle);
@@ -146,6 +155,7 @@ impl Room {
 
     fn admit(&mut self, now_us: u64, created: CreatedRoom) {
         self.room_id = Some(created.room_id);
+        self.backend = Some(Backend::new(now_us, created.room_id, &self.plan));
         self.seat_tokens = created.tokens.iter().map(|seat| parse_token(&seat.token)).collect();
         self.pending_request = None;
         self.schedule_joins(now_us, false);
@@ -179,7 +189,8 @@ impl Room {
     pub fn get_next_deadline_us(&self) -> u64 {
         let request_us = self.pending_request.map_or(u64::MAX, |request| request.send_us);
         let join_us = self.pending_joins.last().map_or(u64::MAX, |join| join.0);
-        request_us.min(join_us).min(self.room_id.map_or(u64::MAX, |_| self.forced_end_us))
+        let backend_us = self.backend.as_ref().map_or(u64::MAX, Backend::get_next_deadline_us);
+        request_us.min(join_us).min(backend_us).min(self.room_id.map_or(u64::MAX, |_| self.forced_end_us))
     }
 
     pub fn is_finished(&self) -> bool {
@@ -188,6 +199,6 @@ impl Room {
     }
 }
 
-fn parse_token(text: &str) -> Token {
+pub(crate) fn parse_token(text: &str) -> Token {
     text.parse().unwrap_or_else(|error| panic!("the room API returned an invalid token: {error}"))
 }

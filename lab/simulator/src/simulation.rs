@@ -218,7 +218,10 @@ impl Simulation {
     pub fn get_coverage(&self) -> Coverage {
         let mut coverage = self.invariants.as_ref().map(|invariants| invariants.coverage.clone()).unwrap_or_default();
         self.servers.iter().for_each(|server| coverage.merge(&server.get_coverage()));
-        for presses in self.shards.iter().map(|shard| shard.population.get_progress().presses) {
+        for progress in self.shards.iter().map(|shard| shard.population.get_progress()) {
+            let presses = progress.presses;
+            coverage.add_count("client.delivered_commands", progress.delivered_command_count);
+            coverage.add_count("client.backfills", progress.backfill_count);
             coverage.add_count("client.confirmed_presses", presses.confirmed_count);
             coverage.add_count("client.missed_presses", presses.missed_count);
             coverage.add_count("client.expired_presses", presses.expired_count);

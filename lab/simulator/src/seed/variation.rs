@@ -29,6 +29,8 @@ pub(super) struct Variation {
     pub has_presses: bool,
     pub has_automatic_input_delay: bool,
     pub has_leader_preferences: bool,
+    pub has_commands: bool,
+    pub has_kicks: bool,
 }
 
 impl Variation {
@@ -49,6 +51,8 @@ impl Variation {
             has_presses: random.draw_bool(0.5),
             has_automatic_input_delay: random.draw_bool(0.25),
             has_leader_preferences: RandomStream::new(seed).derive("leader_preferences", 0).draw_bool(0.2),
+            has_commands: RandomStream::new(seed).derive("commands", 0).draw_bool(0.3),
+            has_kicks: RandomStream::new(seed).derive("kicks", 0).draw_bool(0.25),
             flush_threshold_bytes: RandomStream::new(seed).derive("flush_threshold", 0).choose(&[
                 None,
                 Some(0),
@@ -75,6 +79,8 @@ impl Variation {
             (self.has_distant_zones, "shape.distant_zones"),
             (self.is_at_capacity, "shape.at_capacity"),
             (self.archived_room_count > 0, "shape.full_archive"),
+            (self.has_commands, "shape.commands"),
+            (self.has_kicks, "shape.kicks"),
             (self.has_presses, "shape.presses"),
             (self.has_automatic_input_delay, "shape.automatic_input_delay"),
             (self.has_leader_preferences, "shape.leader_preferences"),
@@ -99,6 +105,12 @@ impl Variation {
             let random = &mut scenario.derive_stream("input_delay", 0);
             scenario.client.rollback_budget_frames = Some(random.choose(&[0, 2, 4, 8]));
             scenario.client.input_delay_frames = random.choose(&[1, 4, 8, 30]);
+        }
+        if self.has_commands {
+            scenario.rooms.commands_per_s = scenario.derive_stream("commands", 0).choose(&[0.5, 3.0, 12.0]);
+        }
+        if self.has_kicks {
+            scenario.rooms.kick_probability = 0.8;
         }
         if self.has_leader_preferences {
             scenario.rooms.leader_preference_probability = 0.8;

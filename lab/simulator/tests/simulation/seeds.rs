@@ -25,7 +25,13 @@ fn the_first_seeds_pass_and_reach_every_recovery_rule() {
 fn the_first_varied_seeds_pass_and_check_their_presses() {
     let summary = run_seeds(FIRST_VARIED_SEED..FIRST_VARIED_SEED + 16, 2, 3, |_, _| {});
     assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
-    for event in ["client.confirmed_presses", "client.missed_presses", "shape.automatic_input_delay"] {
+    for event in [
+        "client.confirmed_presses",
+        "client.missed_presses",
+        "shape.automatic_input_delay",
+        "client.delivered_commands",
+        "client.backfills",
+    ] {
         assert!(summary.covering_seed_counts.get_count(event) > 0, "no seed reaches {event}:\n{summary}");
     }
 }
