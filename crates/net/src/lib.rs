@@ -1,10 +1,12 @@
 //! Batched, non-blocking datagram I/O for Linux.
 
+mod reply_source;
 mod socket;
 mod udp;
 mod wait;
 mod xdp;
 
+pub use reply_source::has_several_source_addresses;
 pub use socket::{DatagramSocket, RECEIVE_BATCH_SIZE};
 pub use udp::BatchedUdpSocket;
 pub use wait::{Notifier, request_short_time_slice, set_timer_slack};

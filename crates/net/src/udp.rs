@@ -8,6 +8,7 @@ use std::{io, mem, ptr};
 use framelog_protocol::{DatagramQueue, MAX_DATAGRAM_BYTES};
 use socket2::{Domain, Protocol, Socket, Type};
 
+use crate::reply_source::ReplySources;
 use crate::{DatagramSocket, RECEIVE_BATCH_SIZE};
 
 const SEND_BATCH_SIZE: usize = 64;
@@ -99,6 +100,7 @@ pub struct BatchedUdpSocket {
     receive_messages: Box<MessageArray<RECEIVE_BATCH_SIZE>>,
     receive_buffers: Vec<[u8; MAX_DATAGRAM_BYTES]>,
     send_messages: Box<MessageArray<SEND_BATCH_SIZE>>,
+    reply_sources: Option<ReplySources>,
 }
 
 impl BatchedUdpSocket {
@@ -125,7 +127,27 @@ impl BatchedUdpSocket {
         for (vector, buffer) in receive_messages.vectors.iter_mut().zip(&mut receive_buffers) {
             *vector = libc::iovec { iov_base: buffer.as_mut_ptr().cast(), iov_len: buffer.len() };
         }
-        Ok(Self { socket, local_address, receive_messages, receive_buffers, send_messages: MessageArray::allocate() })
+        Ok(Self {
+            socket,
+            local_address,
+            receive_messages,
+            receive_buffers,
+            send_messages: MessageArray::allocate(),
+            reply_sources: None,
+        })
+    }
+
+    /// Makes a wildcard socket answer each source from the local address that it sent to. The sources are then opaque:
+    /// they serve as destinations, and differ between local addresses. A socket with a specific address is unchanged.
+    pub fn enable_reply_sources(&mut self) -> io::Result<()> {
+        if self.local_address.ip().is_unspecified() {
+            match self.local_address {
+                SocketAddr::V4(_) => set_socket_option(&self.socket, libc::IPPROTO_IP, libc::IP_PKTINFO, &1)?,
+                SocketAddr::V6(_) => set_socket_option(&self.socket, libc::IPPROTO_IPV6, libc::IPV6_RECVPKTINFO, &1)?,
+            }
+            self.reply_sources = Some(ReplySources::new(&mut self.receive_messages.headers));
+        }
+        Ok(())
     }
 
     /// Returns the capacity that the kernel granted, which `net.core.rmem_max` limits.
@@ -164,10 +186,13 @@ impl DatagramSocket for BatchedUdpSocket {
             };
         };
         for index in 0..message_count {
-            let header = &messages.headers[index];
+            let header = &mut messages.headers[index];
+            // SAFETY: the array was zeroed, and only the kernel has written to it since.
+            let mut source = unsafe { messages.addresses[index].decode() };
+            if let Some(reply_sources) = &mut self.reply_sources {
+                source = reply_sources.tag_source(index, &mut header.msg_hdr, source);
+            }
             if header.msg_hdr.msg_flags & libc::MSG_TRUNC == 0 {
-                // SAFETY: the array was zeroed, and only the kernel has written to it since.
-                let source = unsafe { messages.addresses[index].decode() };
                 handle_datagram(source, &mut self.receive_buffers[index][..header.msg_len as usize]);
             }
         }
@@ -176,8 +201,11 @@ impl DatagramSocket for BatchedUdpSocket {
 
     fn send(&mut self, datagrams: &DatagramQueue) -> usize {
         let (mut message_count, mut dropped_count) = (0, 0);
-        for (destination, payload) in datagrams.iter() {
+        for (mut destination, payload) in datagrams.iter() {
             let messages = &mut *self.send_messages;
+            if let Some(reply_sources) = &mut self.reply_sources {
+                destination = reply_sources.apply_tag(&mut messages.headers[message_count].msg_hdr, destination);
+            }
             (messages.addresses[message_count], messages.headers[message_count].msg_hdr.msg_namelen) =
                 RawAddress::encode(destination, self.local_address.is_ipv6());
             messages.vectors[message_count] =

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use framelog_cluster::ClusterConfig;
 use framelog_file_queue::FileJob;
 use framelog_fs::UnreservedSpace;
-use framelog_net::{BatchedUdpSocket, DatagramSocket, attach_xdp_sockets};
+use framelog_net::{BatchedUdpSocket, DatagramSocket, attach_xdp_sockets, has_several_source_addresses};
 use framelog_node::{HistoryConfig, Node, NodeConfig};
 use framelog_protocol::{BootId, KeyRing, Member, MemberId, NodeId};
 use rand::{TryRngCore, rngs::OsRng};
@@ -60,6 +60,11 @@ impl ServerContext {
                 .collect::<Result<Vec<_>>>()
         };
         let mut kernel_sockets = bind_ports("listen", config.client_listen_address)?;
+        // A sandbox may forbid listing the addresses. Choosing the source is always correct, and only costs time.
+        let (listen_ip, advertised_ip) = (config.client_listen_address.ip(), config.client_advertised_address.ip());
+        if has_several_source_addresses(listen_ip, advertised_ip).unwrap_or(true) {
+            kernel_sockets.iter_mut().try_for_each(BatchedUdpSocket::enable_reply_sources)?;
+        }
         kernel_sockets.extend(bind_ports("peer-listen", config.peer_listen_address)?);
         let mut sockets: Vec<Box<dyn DatagramSocket>> = Vec::new();
         if config.io_backend == IoBackend::Xdp {
