@@ -8,6 +8,7 @@ import {
 import type {
   AdvanceReport,
   Command,
+  InputPredictor,
   SeatInput,
   SeatStats,
   SessionEvent,
@@ -34,6 +35,9 @@ const REQUEST_KINDS = [
   "advanceFrame",
   "confirmFrame",
   "reportChecksum",
+  "serializeState",
+  "restoreSnapshot",
+  "predictInputs",
 ] as const;
 const EVENT_KINDS = [
   "joined",
@@ -49,6 +53,8 @@ const EVENT_KINDS = [
   "seatDropped",
   "seatReturned",
   "seatLeft",
+  "seatCatchingUp",
+  "seatCaughtUp",
 ] as const;
 const FAILURES = [
   "seatExpired",
@@ -76,6 +82,7 @@ export class Session {
   readonly #transport: Transport | undefined;
   readonly #startTimeMs = performance.now();
   #handle: number | undefined;
+  #predictInput: InputPredictor | undefined;
 
   /** @internal */
   constructor(abi: Abi, handle: number, transport?: Transport) {
@@ -157,6 +164,58 @@ export class Session {
       "framelog_session_get_input_delay",
       this.#getHandle(),
     )[0];
+  }
+
+  /** Declares that the game performs `serializeState` and `restoreSnapshot`. Call it directly after `connect`. */
+  enableSnapshots(): void {
+    this.#abi.callFunction(
+      "framelog_session_enable_snapshots",
+      this.#getHandle(),
+    );
+  }
+
+  /** Answers a `serializeState` request with at most 512 KiB. */
+  supplySnapshot(frame: number, state: Uint8Array): void {
+    this.#abi.callFunction(
+      "framelog_session_supply_snapshot",
+      this.#getHandle(),
+      checkUint32("frame", frame),
+      state,
+      state.length,
+    );
+  }
+
+  /** Makes `pollRequests` call `predictInput` for each roommate's seat, before each predicted frame. */
+  setInputPredictor(predictInput: InputPredictor): void {
+    this.#abi.callFunction(
+      "framelog_session_enable_custom_prediction",
+      this.#getHandle(),
+    );
+    this.#predictInput = predictInput;
+  }
+
+  /**
+   * Saves only one state in `intervalFrames`, from 1 to 60. The slot of a `confirmFrame` then holds the newest saved
+   * state up to its result. Call it before the first `advance`.
+   */
+  setSaveInterval(intervalFrames: number): void {
+    this.#abi.callFunction(
+      "framelog_session_set_save_interval",
+      this.#getHandle(),
+      checkUint32("intervalFrames", intervalFrames),
+    );
+  }
+
+  /**
+   * Sizes each `advance` so that its requests take about `budgetMs`, at most 100. A catch-up then saves only the last
+   * state of each `advance`, so only the slot of its last `confirmFrame` is valid.
+   */
+  setCatchUpBudget(budgetMs: number): void {
+    this.#abi.callFunction(
+      "framelog_session_set_catch_up_budget",
+      this.#getHandle(),
+      checkUint32("budgetMs * 1000", Math.round(budgetMs * 1000)),
+    );
   }
 
   /** Tells the room that the game can play. A room with the `ready_signal` feature waits for this until its join timeout. */
@@ -241,6 +300,7 @@ export class Session {
   }
 
   *pollRequests(): Generator<SessionRequest, void> {
+    const startTimeMs = performance.now();
     let words;
     while (
       (words = this.#abi.pollOutput(
@@ -255,6 +315,7 @@ export class Session {
           kind,
           frame,
           inputs: this.#decodeInputs(words),
+          predictedSeats: this.#readPredictedSeats(),
           commands: this.#readCommands(),
         };
       } else if (kind === "confirmFrame") {
@@ -265,9 +326,24 @@ export class Session {
           inputs: this.#decodeInputs(words),
           commands: this.#readCommands(),
         };
+      } else if (kind === "restoreSnapshot") {
+        const [pointer, byteCount] = this.#abi.getOutput(
+          "framelog_session_get_snapshot",
+          this.#getHandle(),
+        );
+        yield { kind, frame, state: this.#abi.copyBytes(pointer, byteCount) };
+      } else if (kind === "predictInputs") {
+        this.#replacePredictions(frame, this.#decodeInputs(words));
       } else {
         yield { kind, frame, slot };
       }
+    }
+    if (this.#transport) {
+      this.#abi.callFunction(
+        "framelog_session_report_request_time",
+        this.#getHandle(),
+        Math.round((performance.now() - startTimeMs) * 1000),
+      );
     }
   }
 
@@ -405,6 +481,33 @@ export class Session {
         this.#abi.readText(destination),
         this.#abi.copyBytes(pointer, byteCount),
       );
+    }
+  }
+
+  #readPredictedSeats(): number[] {
+    return listSeats(
+      this.#abi.getOutput(
+        "framelog_session_get_predicted_seats",
+        this.#getHandle(),
+      )[0],
+    );
+  }
+
+  #replacePredictions(frame: number, inputs: SeatInput[]): void {
+    const predictedSeats = this.#readPredictedSeats();
+    for (const [seat, defaultInput] of inputs.entries()) {
+      const input =
+        predictedSeats.includes(seat) &&
+        this.#predictInput?.(seat, frame, defaultInput);
+      if (input) {
+        this.#abi.callFunction(
+          "framelog_session_set_predicted_input",
+          this.#getHandle(),
+          seat,
+          input,
+          input.length,
+        );
+      }
     }
   }
 

@@ -91,6 +91,8 @@ export type SessionRequest =
       kind: "advanceFrame";
       frame: number;
       inputs: SeatInput[];
+      /** The seats whose input or marker is a prediction. */
+      predictedSeats: number[];
       commands: Command[];
     }
   /** `inputs` are final for `frame`, and so is the resulting state in `slot`. Happens once per frame, in order. */
@@ -102,7 +104,18 @@ export type SessionRequest =
       slot: number;
     }
   /** Hash the state in `slot` and pass the hash to `reportChecksum`. */
-  | { kind: "reportChecksum"; frame: number; slot: number };
+  | { kind: "reportChecksum"; frame: number; slot: number }
+  /** Serialize the state in `slot` and pass the bytes to `supplySnapshot`. */
+  | { kind: "serializeState"; frame: number; slot: number }
+  /** Replace the current state with the serialized `state`. */
+  | { kind: "restoreSnapshot"; frame: number; state: Uint8Array };
+
+/** Returns the input to assume for `seat` at `frame`, or undefined to keep `defaultInput`. */
+export type InputPredictor = (
+  seat: number,
+  frame: number,
+  defaultInput: SeatInput,
+) => Uint8Array | undefined;
 
 export type Failure =
   | "seatExpired"
@@ -127,7 +140,9 @@ export type SessionEvent =
         | "seatReady"
         | "seatDropped"
         | "seatReturned"
-        | "seatLeft";
+        | "seatLeft"
+        | "seatCatchingUp"
+        | "seatCaughtUp";
       seat: number;
     }
   | { kind: "ended"; frameCount: number }

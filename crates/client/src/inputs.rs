@@ -41,6 +41,7 @@ pub struct FrameInputs<'a> {
     bytes: &'a [u8],
     input_bytes: usize,
     missed: MissedSeats,
+    predicted_seats: SeatSet,
     /// The length-prefixed entries of the frame's commands.
     pub(crate) command_stream: &'a [u8],
 }
@@ -48,12 +49,26 @@ pub struct FrameInputs<'a> {
 impl<'a> FrameInputs<'a> {
     /// `bytes` holds `input_bytes` for each seat in order. The bytes of missed seats are ignored.
     pub fn new(bytes: &'a [u8], input_bytes: usize, missed: MissedSeats) -> Self {
-        Self { bytes, input_bytes, missed, command_stream: &[] }
+        Self { bytes, input_bytes, missed, predicted_seats: SeatSet::EMPTY, command_stream: &[] }
     }
 
     #[inline]
     pub(crate) fn with_command_stream(self, command_stream: &'a [u8]) -> Self {
         Self { command_stream, ..self }
+    }
+
+    #[inline]
+    pub(crate) fn with_predicted_seats(self, predicted_seats: SeatSet) -> Self {
+        Self { predicted_seats, ..self }
+    }
+
+    /// Returns the seats whose input or marker is a prediction: in an unconfirmed frame, those of the roommates.
+    pub fn get_predicted_seats(&self) -> SeatSet {
+        self.predicted_seats
+    }
+
+    pub fn is_predicted(&self, seat: usize) -> bool {
+        self.predicted_seats.contains(seat)
     }
 
     /// Iterates over the frame's commands in their confirmed order. A predicted frame has none.

@@ -4,6 +4,7 @@
 //! `UdpSession` (feature `udp`, on by default) adds a socket and a clock. [`ReplaySession`] and [`SyncTestSession`]
 //! drive a game through the same [`Request`]s offline.
 
+mod catch_up_budget;
 mod checkpoint;
 mod checksums;
 mod clock;
@@ -30,8 +31,10 @@ mod presses;
 mod replay;
 mod request;
 mod rollback;
+mod save_schedule;
 mod seat_events;
 mod session;
+mod snapshots;
 mod sync_test;
 #[cfg(feature = "udp")]
 mod udp;
@@ -44,8 +47,8 @@ pub use event::{Event, SessionError, SessionState};
 pub use framelog_protocol::Upstream;
 pub use framelog_protocol::{
     DatagramQueue, DecodeError, EndReason, Feature, FeatureSet, History, MAX_COMMAND_BYTES, MAX_DATAGRAM_BYTES,
-    MAX_OUTCOME_BYTES, MissReason as MissedReason, Phase, Refusal, RoomId, RoomSettings, SeatSet, SeatStats,
-    SettingsError, Slot as SeatInput,
+    MAX_OUTCOME_BYTES, MAX_SNAPSHOT_STATE_BYTES, MissReason as MissedReason, Phase, Refusal, RoomId, RoomSettings,
+    SeatSet, SeatStats, SettingsError, Slot as SeatInput,
 };
 #[cfg(feature = "udp")]
 pub use getrandom::Error as RandomError;

@@ -39,6 +39,17 @@ struct OpenChannel {
     echoed_sequence: Option<u16>,
 }
 
+impl OpenChannel {
+    #[inline]
+    fn record_send_time(&mut self, now_us: u64) {
+        let sequence = self.sent_sequence as usize;
+        self.send_times_us[sequence % SEND_TIME_COUNT] = now_us as u32;
+        if sequence.is_multiple_of(SPARSE_STRIDE) {
+            self.sparse_send_times_us[sequence / SPARSE_STRIDE % SPARSE_SEND_TIME_COUNT] = now_us as u32;
+        }
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct Link {
     pub address: SocketAddr,
@@ -185,16 +196,22 @@ impl Link {
                 buffer.truncate(start + observer.choose_message_size(buffer.len() - start));
             });
         });
-        let sequence = open.sent_sequence as usize;
-        open.send_times_us[sequence % SEND_TIME_COUNT] = now_us as u32;
-        if sequence.is_multiple_of(SPARSE_STRIDE) {
-            open.sparse_send_times_us[sequence / SPARSE_STRIDE % SPARSE_SEND_TIME_COUNT] = now_us as u32;
-        }
+        open.record_send_time(now_us);
         if !message.is_standby_copy() {
             self.last_sent_us = now_us;
             self.is_reply_due = false;
             self.unanswered_since_us.get_or_insert(now_us);
         }
+    }
+
+    /// Sends an encoded transfer. It has none of the client's state, so it counts as no reply or keepalive.
+    pub fn send_transfer(&mut self, now_us: u64, transfer: &[u8], datagrams: &mut DatagramQueue) {
+        let Some(open) = &mut self.channel else { return };
+        let message = Upstream { transfer, ..Upstream::default() };
+        datagrams.push_with(self.address, |buffer| {
+            open.sent_sequence = open.channel.seal(buffer, |buffer| message.encode(buffer))
+        });
+        open.record_send_time(now_us);
     }
 
     /// Decrypts a datagram in place. Returns its message and, if it is the newest one received, the number of datagrams

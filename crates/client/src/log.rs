@@ -89,6 +89,8 @@ pub(crate) struct ReceivedLog {
     history: Option<History>,
     /// The number of entries that the server had beyond the ones received, when it sent its latest span.
     backlog_count: u32,
+    /// The session has waited for a snapshot, and no span has arrived since.
+    is_backlog_unknown: bool,
     held_spans: HeldSpans,
     pub queue: FrameQueue,
 }
@@ -99,6 +101,7 @@ impl ReceivedLog {
             queue: FrameQueue::new(history.clone(), Vec::new()),
             history,
             backlog_count: 0,
+            is_backlog_unknown: false,
             held_spans: HeldSpans::default(),
         }
     }
@@ -138,6 +141,14 @@ impl ReceivedLog {
         self.history.as_ref().is_some_and(History::has_all_frames)
     }
 
+    pub fn mark_backlog_unknown(&mut self) {
+        self.is_backlog_unknown = true;
+    }
+
+    pub fn is_backlog_unknown(&self) -> bool {
+        self.is_backlog_unknown
+    }
+
     pub fn get_backlog_count(&self) -> u32 {
         self.backlog_count
     }
@@ -172,6 +183,7 @@ impl ReceivedLog {
             self.held_spans.insert_span(source, span, end_index);
         }
         let available_length = end_index.saturating_add(span.backlog_count);
+        self.is_backlog_unknown = false;
         self.backlog_count = available_length.saturating_sub(self.get_length());
         self.get_length() > old_length
     }

@@ -19,6 +19,9 @@ pub trait Observer {
     /// An entry extended the session's history by a confirmed frame.
     fn on_frame_received(&mut self, source: SocketAddr, frame: u32, inputs: FrameInputs<'_>) {}
 
+    /// The session continues from a snapshot, and receives no frame before `frame`.
+    fn on_snapshot_restored(&mut self, frame: u32) {}
+
     /// A datagram acknowledged the first `frame_count` frames.
     fn on_acknowledgement_sent(&mut self, destination: SocketAddr, frame_count: u32) {}
 
@@ -34,6 +37,10 @@ pub trait Observer {
     fn encode_upstream(&mut self, message: &crate::Upstream<'_>, buffer: &mut Vec<u8>) {
         message.encode(buffer);
     }
+
+    /// Sees an encoded message about a snapshot before it is sent. Only a misbehaving client edits it.
+    #[cfg(feature = "tampering")]
+    fn edit_transfer(&mut self, transfer: &mut [u8]) {}
 
     /// Returns how much of the encoded and padded message is sent. Only a misbehaving client truncates it.
     #[cfg(feature = "tampering")]

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use framelog_protocol::{Action, History, Outcome, SeatSet, SeatStats};
+use framelog_protocol::{Action, History, Outcome, SeatSet, SeatStats, SnapshotDigest};
 
 pub const MAX_PENDING_COMMAND_COUNT: usize = 64;
 /// The largest outcome and the largest command fit together, and so does the message that relays them.
@@ -12,6 +12,9 @@ const STATS_INTERVAL_US: u64 = 2_000_000;
 #[derive(Debug, Default)]
 pub(crate) struct Outbox {
     is_ready: bool,
+    has_caught_up: bool,
+    /// The digest of the newest snapshot.
+    digest: Option<SnapshotDigest>,
     outcome: Option<Outcome>,
     /// Each command's seat and payload.
     commands: VecDeque<(u8, Box<[u8]>)>,
@@ -24,6 +27,14 @@ pub(crate) struct Outbox {
 impl Outbox {
     pub fn set_ready(&mut self) {
         self.is_ready = true;
+    }
+
+    pub fn set_caught_up(&mut self) {
+        self.has_caught_up = true;
+    }
+
+    pub fn set_digest(&mut self, digest: SnapshotDigest) {
+        self.digest = Some(digest);
     }
 
     /// Returns false if the session already has another outcome.
@@ -66,7 +77,13 @@ impl Outbox {
             self.next_stats_us = now_us + STATS_INTERVAL_US;
         }
         let outcome = self.outcome.as_ref().map(|Outcome { frame, text }| Action::Outcome { frame: *frame, text });
-        let actions = [self.is_ready.then_some(Action::Ready), stats.map(Action::Stats), outcome];
+        let actions = [
+            self.is_ready.then_some(Action::Ready),
+            stats.map(Action::Stats),
+            outcome,
+            self.digest.map(Action::Digest),
+            self.has_caught_up.then_some(Action::CaughtUp),
+        ];
         actions.into_iter().flatten().filter(is_acceptable).for_each(|action| action.encode(&mut bytes));
         for (sequence, (seat, payload)) in (self.logged_command_count..).zip(&self.commands) {
             let (action, start) = (Action::Command { seat: *seat, sequence, payload }, bytes.len());

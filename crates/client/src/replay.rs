@@ -62,7 +62,7 @@ impl ReplaySession {
     /// Queues the requests for the next `frame_count` frames, at most 10,000. The caller sets the pace.
     pub fn advance(&mut self, frame_count: u32) -> AdvanceReport {
         let confirmed_end = self.rollback.get_frame() + frame_count.min(MAX_STEP_FRAME_COUNT);
-        let limits = StepLimits { confirmed_end, predicted_end: 0, match_end: self.frame_count };
+        let limits = StepLimits { confirmed_end, predicted_end: 0, match_end: self.frame_count, unsaved_end: 0 };
         let local_inputs = LocalInputs::new(SeatSet::EMPTY, self.settings.input_bytes, 0);
         self.rollback.step(&mut self.frames, &local_inputs, &mut PressLatch::default(), limits)
     }

@@ -1,6 +1,6 @@
 //! Reports how the seats have changed since the game last asked.
 
-use framelog_protocol::{History, SeatState, SeatStatus};
+use framelog_protocol::{History, SeatSet, SeatState, SeatStatus};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[non_exhaustive]
@@ -14,6 +14,10 @@ pub enum SeatChange {
     Returned,
     /// The player left, expired or was kicked.
     Left,
+    /// In a room with snapshots: a new session holds the seat, and its game does not play yet.
+    CatchingUp,
+    /// That game has reached the live frames.
+    CaughtUp,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -21,6 +25,7 @@ struct ReportedPlayer {
     generation: u8,
     is_ready: bool,
     is_absent: bool,
+    is_catching_up: bool,
     /// The frames up to here may precede the claim, so their absence is no drop.
     join_frame_count: u32,
 }
@@ -36,7 +41,16 @@ impl SeatEvents {
         self.players.resize(history.get_seats().len(), None);
         let mut seats = self.players.iter_mut().zip(history.get_seats()).enumerate();
         seats.find_map(|(seat, (reported, state))| {
-            Some((seat, update_player(reported, state, history.get_frame_count())?))
+            let change = update_player(reported, state, history.get_frame_count()).or_else(|| {
+                let is_catching_up = history.is_catching_up(SeatSet::from_seat(seat));
+                let was_catching_up = std::mem::replace(&mut reported.as_mut()?.is_catching_up, is_catching_up);
+                (is_catching_up != was_catching_up).then_some(if is_catching_up {
+                    SeatChange::CatchingUp
+                } else {
+                    SeatChange::CaughtUp
+                })
+            });
+            Some((seat, change?))
         })
     }
 }

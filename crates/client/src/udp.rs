@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use framelog_protocol::{DatagramQueue, MAX_DATAGRAM_BYTES};
 
-use crate::{AdvanceReport, Checkpoint, JoinError, Request, RequestSource, Session, SessionConfig};
+use crate::{ActionError, AdvanceReport, Checkpoint, JoinError, Request, RequestSource, Session, SessionConfig};
 
 /// The most datagrams that one call reads from a socket, which bounds its duration under a flood.
 const MAX_RECEIVE_COUNT: usize = 1024;
@@ -32,6 +32,8 @@ pub enum ConnectError {
 pub struct UdpSession {
     session: Session,
     start_time: Instant,
+    /// When the latest `advance` returned, until the game has polled all its requests.
+    request_start_time: Option<Instant>,
     /// The IPv4 and the IPv6 socket, each opened when it is first needed.
     sockets: [Option<UdpSocket>; 2],
     datagrams: DatagramQueue,
@@ -52,8 +54,13 @@ impl UdpSession {
         let mut seed = [0; 32];
         getrandom::fill(&mut seed).map_err(ConnectError::Random)?;
         let session = create_session(seed)?;
-        let mut client =
-            Self { session, start_time: Instant::now(), sockets: [None, None], datagrams: DatagramQueue::default() };
+        let mut client = Self {
+            session,
+            start_time: Instant::now(),
+            request_start_time: None,
+            sockets: [None, None],
+            datagrams: DatagramQueue::default(),
+        };
         match client.send_datagrams() {
             Err(error) if client.sockets.iter().all(Option::is_none) => Err(ConnectError::Socket(error)),
             _ => Ok(client),
@@ -78,6 +85,7 @@ impl UdpSession {
         let result = step(&mut self.session, now_us);
         // A failed send is a lost datagram: phones have no route while they change networks.
         let _ = self.send_datagrams();
+        self.request_start_time = self.session.has_requests().then(Instant::now);
         result
     }
 
@@ -168,7 +176,14 @@ impl DerefMut for UdpSession {
 
 impl RequestSource for UdpSession {
     fn poll_request(&mut self) -> Option<Request<'_>> {
+        if let Some(start_time) = self.request_start_time.take_if(|_| !self.session.has_requests()) {
+            self.session.report_request_time(start_time.elapsed().as_micros().try_into().unwrap_or(u32::MAX));
+        }
         self.session.poll_request()
+    }
+
+    fn supply_snapshot(&mut self, frame: u32, state: &[u8]) -> Result<(), ActionError> {
+        self.session.supply_snapshot(frame, state)
     }
 
     fn report_checksum(&mut self, frame: u32, checksum: u64) {

@@ -87,6 +87,12 @@ enum FramelogRequestKind
   FRAMELOG_REQUEST_KIND_CONFIRM_FRAME,
   // Hash the state in `slot` and pass the hash to `framelog_session_report_checksum`.
   FRAMELOG_REQUEST_KIND_REPORT_CHECKSUM,
+  // Serialize the state in `slot` and pass the bytes to `framelog_session_supply_snapshot`.
+  FRAMELOG_REQUEST_KIND_SERIALIZE_STATE,
+  // Replace the current state with the serialized one from `framelog_session_get_snapshot`.
+  FRAMELOG_REQUEST_KIND_RESTORE_SNAPSHOT,
+  // The next request advances with these inputs, unless `framelog_session_set_predicted_input` replaces some now.
+  FRAMELOG_REQUEST_KIND_PREDICT_INPUTS,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -122,6 +128,9 @@ enum FramelogEventKind
   FRAMELOG_EVENT_KIND_SEAT_RETURNED,
   // The seat's player left, expired or was kicked.
   FRAMELOG_EVENT_KIND_SEAT_LEFT,
+  // In a room with snapshots: a new session holds the seat, and its game does not play yet.
+  FRAMELOG_EVENT_KIND_SEAT_CATCHING_UP,
+  FRAMELOG_EVENT_KIND_SEAT_CAUGHT_UP,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -404,6 +413,46 @@ FramelogStatus framelog_session_handle_datagram(struct FramelogSession *session,
 // Returns the next datagram that a session from `framelog_session_create` sends, or `FRAMELOG_STATUS_EMPTY`.
 // Poll all of them after each advance.
 FramelogStatus framelog_session_poll_datagram(struct FramelogSession *session, struct FramelogDatagram *datagram);
+
+// Declares that the game performs the requests to serialize a state and to restore a snapshot, which only a room with
+// the `snapshots` feature causes. Call it before the first advance.
+FramelogStatus framelog_session_enable_snapshots(struct FramelogSession *session);
+
+// Answers a request to serialize the state at `frame`, with at most 512 KiB.
+FramelogStatus framelog_session_supply_snapshot(struct FramelogSession *session,
+                                                uint32_t frame,
+                                                const uint8_t *state,
+                                                size_t byte_count);
+
+// Returns the serialized state of the request last polled, or `FRAMELOG_STATUS_EMPTY` if that restores no snapshot. It is
+// valid until the next request is polled.
+FramelogStatus framelog_session_get_snapshot(struct FramelogSession *session,
+                                             struct FramelogBytes *state);
+
+// Makes a request to predict inputs precede each predicted frame.
+FramelogStatus framelog_session_enable_custom_prediction(struct FramelogSession *session);
+
+// Replaces the prediction for `seat`. The request last polled must be one to predict inputs.
+FramelogStatus framelog_session_set_predicted_input(struct FramelogSession *session,
+                                                    uint32_t seat,
+                                                    const uint8_t *input,
+                                                    size_t byte_count);
+
+// Sets bit `n` of `seats` if the input or marker of seat `n` in the request last polled is a prediction.
+FramelogStatus framelog_session_get_predicted_seats(struct FramelogSession *session, uint32_t *seats);
+
+// Saves only one state in `interval_frames`, from 1 to 60. The slot of a confirmed frame then holds the newest saved
+// state up to its result. Call it before the first advance.
+FramelogStatus framelog_session_set_save_interval(struct FramelogSession *session, uint32_t interval_frames);
+
+// Sizes each advance so that its requests take about `budget_us`, from 1 to 100,000. A catch-up then saves only the last
+// state of each advance, so only the slot of its last confirmed frame is valid.
+FramelogStatus framelog_session_set_catch_up_budget(struct FramelogSession *session,
+                                                    uint32_t budget_us);
+
+// Reports how long the game took for the requests of the latest advance. A session from `framelog_session_create` needs
+// this for its catch-up budget.
+FramelogStatus framelog_session_report_request_time(struct FramelogSession *session, uint32_t duration_us);
 
 #ifdef __cplusplus
 }  // extern "C"

@@ -18,9 +18,12 @@ mod functions;
 #[allow(unsafe_code)]
 mod memory;
 mod session;
+#[allow(unsafe_code)]
+mod simulation;
 mod types;
 
 pub use actions::*;
 pub use functions::*;
 pub use session::FramelogSession;
+pub use simulation::*;
 pub use types::*;

@@ -192,6 +192,9 @@ pub struct FramelogSession {
     checkpoint: Vec<u8>,
     /// The seat and the payload of each command of the request last polled.
     pub(crate) commands: Vec<(Option<usize>, Box<[u8]>)>,
+    /// The state and the predicted seats of that request.
+    pub(crate) snapshot: Option<Box<[u8]>>,
+    pub(crate) predicted_seats: SeatSet,
 }
 
 impl FramelogSession {
@@ -203,11 +206,14 @@ impl FramelogSession {
             event_text: CString::default(),
             checkpoint: Vec::new(),
             commands: Vec::new(),
+            snapshot: None,
+            predicted_seats: SeatSet::EMPTY,
         }
     }
 
     #[deny(clippy::wildcard_enum_match_arm, reason = "a new variant needs a C counterpart")]
     pub(crate) fn poll_request(&mut self) -> Option<FramelogRequest> {
+        self.snapshot = None;
         let (kind, frame, slot, inputs) = match self.core.get_request_source().poll_request()? {
             Request::SaveState { frame, slot } => (FramelogRequestKind::SaveState, frame, slot, None),
             Request::LoadState { frame, slot } => (FramelogRequestKind::LoadState, frame, slot, None),
@@ -216,10 +222,17 @@ impl FramelogSession {
                 (FramelogRequestKind::ConfirmFrame, frame, slot, Some(inputs))
             }
             Request::ReportChecksum { frame, slot } => (FramelogRequestKind::ReportChecksum, frame, slot, None),
+            Request::SerializeState { frame, slot } => (FramelogRequestKind::SerializeState, frame, slot, None),
+            Request::RestoreSnapshot { frame, state } => {
+                self.snapshot = Some(state.into());
+                (FramelogRequestKind::RestoreSnapshot, frame, 0, None)
+            }
+            Request::PredictInputs { frame, inputs } => (FramelogRequestKind::PredictInputs, frame, 0, Some(inputs)),
             request => unreachable!("{request:?} has no FramelogRequestKind"),
         };
         let commands = inputs.iter().flat_map(|inputs| inputs.iter_commands());
         self.commands = commands.map(|command| (command.seat, command.payload.into())).collect();
+        self.predicted_seats = inputs.map_or(SeatSet::EMPTY, |inputs| inputs.get_predicted_seats());
         let missed = inputs.map_or_else(MissedSeats::default, |inputs| inputs.get_missed_seats());
         if let Some(inputs) = inputs {
             // The bytes of a missed seat are unspecified in the core. Zeroing them keeps a game that reads them in sync.
@@ -260,6 +273,8 @@ impl FramelogSession {
                     SeatChange::Dropped => FramelogEventKind::SeatDropped,
                     SeatChange::Returned => FramelogEventKind::SeatReturned,
                     SeatChange::Left => FramelogEventKind::SeatLeft,
+                    SeatChange::CatchingUp => FramelogEventKind::SeatCatchingUp,
+                    SeatChange::CaughtUp => FramelogEventKind::SeatCaughtUp,
                     change => unreachable!("{change:?} has no FramelogEventKind"),
                 };
                 FramelogEvent { seats: 1 << seat, ..build_event(kind) }

@@ -171,6 +171,12 @@ pub enum FramelogRequestKind {
     ConfirmFrame,
     /// Hash the state in `slot` and pass the hash to `framelog_session_report_checksum`.
     ReportChecksum,
+    /// Serialize the state in `slot` and pass the bytes to `framelog_session_supply_snapshot`.
+    SerializeState,
+    /// Replace the current state with the serialized one from `framelog_session_get_snapshot`.
+    RestoreSnapshot,
+    /// The next request advances with these inputs, unless `framelog_session_set_predicted_input` replaces some now.
+    PredictInputs,
 }
 
 /// A step that the game must perform.
@@ -215,6 +221,9 @@ pub enum FramelogEventKind {
     SeatReturned,
     /// The seat's player left, expired or was kicked.
     SeatLeft,
+    /// In a room with snapshots: a new session holds the seat, and its game does not play yet.
+    SeatCatchingUp,
+    SeatCaughtUp,
 }
 
 #[repr(u32)]

@@ -6,7 +6,7 @@ mod client_queue;
 use framelog_file_queue::FileQueue;
 use framelog_protocol::{BootId, DatagramQueue, KeyRing, Member, MemberId, RoomId};
 use framelog_replication::ShortAppend;
-use framelog_room::{RoomCounters, TrafficClass};
+use framelog_room::{RoomCounters, SnapshotMemory, TrafficClass};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -54,6 +54,7 @@ pub(crate) struct Context {
     /// Separate, so that a long prefix cannot starve the catch-up that lets a replacement vote.
     prefix_budget: TokenBucket,
     client_catch_up_budget: TokenBucket,
+    snapshot_memory: SnapshotMemory,
     spectator_budget: TokenBucket,
     notice_budget: TokenBucket,
     outage_detector: OutageDetector,
@@ -82,6 +83,7 @@ impl Context {
             history_counters: HistoryCounters::default(),
             replica_catch_up_budget: TokenBucket::new(room_count * REPLICA_CATCH_UP_BYTES_PER_ROOM_S),
             prefix_budget: TokenBucket::new(room_count * REPLICA_CATCH_UP_BYTES_PER_ROOM_S),
+            snapshot_memory: SnapshotMemory::default(),
             client_catch_up_budget: TokenBucket::new(room_count * BACKGROUND_DATAGRAMS_PER_ROOM_S),
             notice_budget: TokenBucket::with_burst(room_count * BACKGROUND_DATAGRAMS_PER_ROOM_S, NOTICE_BURST_US),
             outage_detector: OutageDetector::default(),
@@ -203,12 +205,16 @@ impl framelog_room::Host for RoomHost<'_> {
         self.context.client_queue.get_delay_us(self.context.now_us)
     }
 
-    fn take_datagram_budget(&mut self, class: TrafficClass) -> bool {
+    fn take_burst_budget(&mut self, class: TrafficClass, datagram_count: u32) -> bool {
         let budget = match class {
             TrafficClass::CatchUp => &mut self.context.client_catch_up_budget,
             TrafficClass::Spectator => &mut self.context.spectator_budget,
         };
-        budget.take(self.context.now_us, 1)
+        budget.take(self.context.now_us, datagram_count.into())
+    }
+
+    fn get_snapshot_memory(&mut self) -> &mut SnapshotMemory {
+        &mut self.context.snapshot_memory
     }
 
     fn estimate_failover_us(&self) -> u64 {

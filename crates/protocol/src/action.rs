@@ -1,7 +1,7 @@
 //! What a player asks the leader to log besides inputs. A client repeats an action until its own log shows it, so a
 //! failover needs no state outside the log.
 
-use crate::{DecodeError, Reader, Writer};
+use crate::{DecodeError, Reader, SnapshotDigest, Writer};
 
 pub const MAX_COMMAND_BYTES: usize = 512;
 pub const MAX_OUTCOME_BYTES: usize = 256;
@@ -30,6 +30,10 @@ pub enum Action<'a> {
         text: &'a str,
     },
     Stats(SeatStats),
+    /// The player retains a snapshot with this digest.
+    Digest(SnapshotDigest),
+    /// The game of a session that joined a running match has reached the live frames.
+    CaughtUp,
 }
 
 impl<'a> Action<'a> {
@@ -50,6 +54,11 @@ impl<'a> Action<'a> {
                 writer.write_bytes(&[3, stats.loss_percent]);
                 writer.write_varint(stats.rtt_ms);
             }
+            Self::Digest(digest) => {
+                writer.write_u8(4);
+                digest.encode(writer);
+            }
+            Self::CaughtUp => writer.write_u8(5),
         }
     }
 
@@ -63,6 +72,8 @@ impl<'a> Action<'a> {
             },
             2 => Self::Outcome { frame: reader.read_varint()?, text: read_text(reader, MAX_OUTCOME_BYTES, "outcome")? },
             3 => Self::Stats(SeatStats { loss_percent: reader.read_u8()?.min(100), rtt_ms: reader.read_varint()? }),
+            4 => Self::Digest(SnapshotDigest::decode(reader)?),
+            5 => Self::CaughtUp,
             _ => return Err(DecodeError::Invalid("action kind")),
         })
     }

@@ -25,6 +25,7 @@ const HAS_REFUSAL: u32 = 1 << 11;
 const HAS_UNAVAILABLE_TIME: u32 = 1 << 12;
 const HAS_EPOCH: u32 = 1 << 13;
 const IS_THROTTLED: u32 = 1 << 14;
+const HAS_TRANSFER: u32 = 1 << 20;
 
 const ROOM_TIME_UNIT_US: i64 = 32;
 const HOLD_TIME_UNIT_US: u64 = 256;
@@ -165,6 +166,8 @@ pub struct Downstream<'a> {
     /// For how many whole seconds the replica has had no leader. It is not sent together with `entries`.
     pub unavailable_s: u32,
     pub entries: Option<EntrySpan<'a>>,
+    /// An encoded [`Transfer`](crate::Transfer). If there is one, the other fields have no meaning.
+    pub transfer: &'a [u8],
 }
 
 impl<'a> Downstream<'a> {
@@ -193,6 +196,7 @@ impl<'a> Downstream<'a> {
             (has_unavailable_time, HAS_UNAVAILABLE_TIME),
             (self.upstream_loss_mask != 0, HAS_UPSTREAM_LOSS),
             (self.is_throttled, IS_THROTTLED),
+            (!self.transfer.is_empty(), HAS_TRANSFER),
         ];
         let flags = combine_flags(flags);
         if flags & !(HAS_TIMING | HAS_ENTRIES) == IS_LEADER | IS_SEATED && steady::encode(self, writer) {
@@ -233,6 +237,9 @@ impl<'a> Downstream<'a> {
             writer.write_varint(span.backlog_count);
             writer.write_u32(span.end_hash);
             writer.write_prefixed(span.stream);
+        }
+        if !self.transfer.is_empty() {
+            writer.write_prefixed(self.transfer);
         }
     }
 
@@ -280,6 +287,7 @@ impl<'a> Downstream<'a> {
                     stream: reader.read_prefixed()?,
                 })
             })?,
+            transfer: reader.read_if(has_flag(HAS_TRANSFER), Reader::read_prefixed)?.unwrap_or_default(),
         })
     }
 }

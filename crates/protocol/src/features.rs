@@ -17,14 +17,17 @@ pub enum Feature {
     Outcomes,
     /// Each player publishes its round-trip time and loss.
     SeatStats,
+    /// Players commit digests of their state, and a joiner starts from a snapshot.
+    Snapshots,
 }
 
 impl Feature {
-    const ALL: [Self; 5] = [Self::Commands, Self::ReadySignal, Self::Backfill, Self::Outcomes, Self::SeatStats];
+    const ALL: [Self; 6] =
+        [Self::Commands, Self::ReadySignal, Self::Backfill, Self::Outcomes, Self::SeatStats, Self::Snapshots];
 
     /// Returns the name in the room API.
     pub fn get_name(self) -> &'static str {
-        ["commands", "ready_signal", "backfill", "outcomes", "seat_stats"][self as usize]
+        ["commands", "ready_signal", "backfill", "outcomes", "seat_stats", "snapshots"][self as usize]
     }
 }
 

@@ -27,6 +27,7 @@ mod prefetch;
 mod repetition;
 mod replay;
 mod settings;
+mod snapshot;
 mod token;
 mod upstream;
 
@@ -58,5 +59,6 @@ pub use prefetch::*;
 pub use repetition::{LossRunEstimator, MAX_LOSS_RUN_LENGTH, RepeatCredit};
 pub use replay::{REPLAY_VERSION, Replay};
 pub use settings::*;
+pub use snapshot::{ChunkRequest, MAX_SNAPSHOT_STATE_BYTES, SnapshotDigest, SnapshotDownload, SnapshotKey, Transfer};
 pub use token::{AddressList, ClientKey, TOKEN_VERSION, Token};
 pub use upstream::{ChecksumBatch, LinkState, Upstream, Witness};

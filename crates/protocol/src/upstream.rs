@@ -29,6 +29,8 @@ const HAS_PATH_RESPONSE: u32 = 1 << 15;
 const WANTS_DUPLICATES: u32 = 1 << 16;
 const HAS_NARROW_DOWNLINK: u32 = 1 << 17;
 const HAS_ACTIONS: u32 = 1 << 21;
+const AWAITS_SNAPSHOT: u32 = 1 << 22;
+const HAS_TRANSFER: u32 = 1 << 23;
 const STEADY_FLAGS: u32 = WANTS_ENTRIES | IS_PLAYING | HAS_INPUTS;
 const LINK_STATE_FLAGS: u32 = WANTS_DUPLICATES | (MAX_LOSS_RUN_LENGTH as u32) << LOSS_RUN_LENGTH_SHIFT;
 
@@ -120,6 +122,10 @@ pub struct Upstream<'a> {
     pub inputs: Option<InputRuns<'a>>,
     /// Encoded [`Action`](crate::Action)s that the client's log does not show yet.
     pub actions: &'a [u8],
+    /// The client expects to join from a snapshot, so a replica that knows of any sends no entries yet.
+    pub awaits_snapshot: bool,
+    /// An encoded [`Transfer`](crate::Transfer). If there is one, the other fields have no meaning.
+    pub transfer: &'a [u8],
 }
 
 impl<'a> Upstream<'a> {
@@ -175,6 +181,8 @@ impl<'a> Upstream<'a> {
             (self.witness.is_some(), HAS_WITNESS),
             (self.gaps.is_some(), HAS_GAPS),
             (!self.actions.is_empty(), HAS_ACTIONS),
+            (self.awaits_snapshot, AWAITS_SNAPSHOT),
+            (!self.transfer.is_empty(), HAS_TRANSFER),
             (true, u32::from(self.loss_run_length.min(MAX_LOSS_RUN_LENGTH)) << LOSS_RUN_LENGTH_SHIFT),
         ];
         let flags = combine_flags(flags);
@@ -214,6 +222,9 @@ impl<'a> Upstream<'a> {
         }
         if !self.actions.is_empty() {
             writer.write_prefixed(self.actions);
+        }
+        if !self.transfer.is_empty() {
+            writer.write_prefixed(self.transfer);
         }
     }
 
@@ -264,6 +275,8 @@ impl<'a> Upstream<'a> {
                 Ok(InputRuns { first_frame, bytes: reader.read_prefixed()? })
             })?,
             actions: reader.read_if(has_flag(HAS_ACTIONS), Reader::read_prefixed)?.unwrap_or_default(),
+            awaits_snapshot: has_flag(AWAITS_SNAPSHOT),
+            transfer: reader.read_if(has_flag(HAS_TRANSFER), Reader::read_prefixed)?.unwrap_or_default(),
         })
     }
 }

@@ -1,11 +1,12 @@
 //! The state of the match after the entries that this replica knows to be committed.
 
-use framelog_protocol::{DecodeError, Entry, History, HistoryCheckpoint, SlotKinds};
+use framelog_protocol::{Action, DecodeError, Entry, History, HistoryCheckpoint, SlotKinds};
 use framelog_replication::{Log, Replica};
 
 use crate::end_confirmation::has_confirmation;
 use crate::frame_index::FrameIndex;
 use crate::release::ACKNOWLEDGEMENT_TIMEOUT_US;
+use crate::snapshot_index::SnapshotIndex;
 use crate::stable_prefix::is_stable_without_acknowledgement;
 
 /// For this long a new or restored replica applies old entries rather than following the match.
@@ -60,6 +61,8 @@ pub(crate) struct CommittedLog {
     corruption: Option<Box<DecodeError>>,
     /// Present once an entry other than a frame has followed a frame.
     frame_index: Option<Box<FrameIndex>>,
+    /// Present once a digest is committed.
+    snapshot_index: Option<Box<SnapshotIndex>>,
     /// Present once entry 0 is committed.
     history: Option<History>,
 }
@@ -89,6 +92,7 @@ impl CommittedLog {
             created_us: now_us,
             corruption: None,
             frame_index: None,
+            snapshot_index: None,
         }
     }
 
@@ -117,6 +121,10 @@ impl CommittedLog {
     /// Returns a length with at most `frame_count` frames, or `None` if no other entry is known to precede those.
     pub fn find_frame_length(&self, frame_count: u32) -> Option<u32> {
         self.frame_index.as_ref()?.find_length(frame_count)
+    }
+
+    pub fn get_snapshot_index(&self) -> Option<&SnapshotIndex> {
+        self.snapshot_index.as_deref()
     }
 
     pub fn get_started_length(&self) -> Option<u32> {
@@ -182,7 +190,7 @@ impl CommittedLog {
     pub fn update(&mut self, now_us: u64, replica: &mut Replica) -> LogChanges {
         let mut changes = LogChanges::default();
         if replica.take_truncated_length().is_some_and(|length| length < self.get_length()) {
-            (self.history, self.started_length, self.ending) = (None, None, None);
+            (self.history, self.started_length, self.ending, self.snapshot_index) = (None, None, None, None);
             (self.history_before_end, self.has_reported_stop, changes.has_new_status) = (None, false, true);
         }
         let (old_length, length) = (self.get_length(), replica.get_commit_length());
@@ -264,6 +272,9 @@ impl CommittedLog {
                     continue;
                 }
                 Entry::Internal => changes.has_new_status = true,
+                Entry::Action { seats, action: Action::Digest(digest) } => {
+                    self.snapshot_index.get_or_insert_default().insert_digest(history, seats, digest);
+                }
                 Entry::Started => self.started_length = Some(history.get_length()),
                 Entry::Ended(_) => {
                     changes.has_new_status = true;

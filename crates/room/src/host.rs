@@ -2,6 +2,8 @@
 
 use framelog_protocol::{DatagramQueue, Member};
 
+use crate::SnapshotMemory;
+
 /// Downstream traffic that yields to live frames, each kind under its own per-thread budget.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TrafficClass {
@@ -39,7 +41,12 @@ pub trait Host: framelog_replication::Host {
     fn get_client_queue_delay_us(&self) -> u64;
 
     /// Returns whether one more datagram of `class` may be sent now, and counts it if so.
-    fn take_datagram_budget(&mut self, class: TrafficClass) -> bool;
+    fn take_datagram_budget(&mut self, class: TrafficClass) -> bool {
+        self.take_burst_budget(class, 1)
+    }
+
+    /// The same for `datagram_count` datagrams, all or none.
+    fn take_burst_budget(&mut self, class: TrafficClass, datagram_count: u32) -> bool;
 
     /// Returns how long a successor would take to replace this node after a crash.
     fn estimate_failover_us(&self) -> u64;
@@ -52,6 +59,8 @@ pub trait Host: framelog_replication::Host {
 
     /// Returns the tick phase for a new schedule on a replica set, below [`TICK_PHASE_COUNT`](crate::TICK_PHASE_COUNT).
     fn choose_tick_phase(&mut self, members: &[Member]) -> u32;
+
+    fn get_snapshot_memory(&mut self) -> &mut SnapshotMemory;
 
     fn get_counters(&mut self) -> &mut RoomCounters;
 }

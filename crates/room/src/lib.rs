@@ -11,6 +11,7 @@
 //! | `committed` | Decodes the committed entries |
 //! | `end_confirmation` | Withholds the end until two disks show that it is committed |
 //! | `delivery` | Keeps the clients' connections, and sends them committed entries |
+//! | `snapshot_index` | Decides which snapshots a joiner can trust; `snapshot_memory` bounds the cached ones |
 //! | `role` | Holds what only a leader, a follower or an ended room has |
 //! | `presence` | Decides the reconnect window, and who is served |
 //! | `relay` | Forwards the players who cannot reach the leader |
@@ -33,6 +34,8 @@ mod release;
 mod role;
 mod room;
 mod sequencer;
+mod snapshot_index;
+mod snapshot_memory;
 pub mod stable_prefix;
 mod stage;
 #[cfg(test)]
@@ -43,4 +46,5 @@ pub use delivery::CONNECTION_SERIAL_BITS;
 pub use host::{Host, RoomCounters, TrafficClass};
 pub use room::Room;
 pub use sequencer::TICK_PHASE_COUNT;
+pub use snapshot_memory::SnapshotMemory;
 pub use stage::{Stage, StageSet};

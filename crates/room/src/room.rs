@@ -12,7 +12,7 @@ use framelog_protocol::{ConnectionId, History, MemberId, OpenError, Upstream};
 use framelog_replication::Replica;
 
 use crate::committed::{CommittedLog, LogChanges};
-use crate::delivery::{Delivery, Feed, Received};
+use crate::delivery::{Delivery, Feed, Received, SnapshotCache};
 use crate::final_delivery::FinalDelivery;
 use crate::message::Sender;
 use crate::presence::{Access, Arrival, Presence};
@@ -50,6 +50,7 @@ struct ColdComponents {
     relay: Relay,
     recovery: Recovery,
     final_delivery: FinalDelivery,
+    snapshots: SnapshotCache,
 }
 
 impl Room {
@@ -97,6 +98,10 @@ impl Room {
             self.delivery.receive(now_us, (source, connection_id), datagram, &self.committed, &mut self.timers, host);
         // A borrow spares the copy of the message.
         let &Received { sender, ref upstream, needs_delivery } = received.as_ref().map_err(|error| *error)?;
+        if !upstream.transfer.is_empty() {
+            self.handle_transfer(now_us, (connection_id, sender), upstream.transfer, host);
+            return Ok(());
+        }
         if let Some(end_length) = self.get_end_length() {
             let length = upstream.acknowledged_length.min(end_length);
             self.cold.final_delivery.handle_acknowledgement(now_us, connection_id, length);

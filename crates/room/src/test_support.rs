@@ -34,6 +34,7 @@ pub struct TestHost {
     pub room_messages: Vec<Vec<u8>>,
     pub client_datagrams: DatagramQueue,
     pub counters: RoomCounters,
+    snapshot_memory: crate::SnapshotMemory,
     pub has_player_outage: bool,
 }
 
@@ -93,7 +94,7 @@ impl crate::Host for TestHost {
         0
     }
 
-    fn take_datagram_budget(&mut self, _: TrafficClass) -> bool {
+    fn take_burst_budget(&mut self, _: TrafficClass, _: u32) -> bool {
         true
     }
 
@@ -109,6 +110,10 @@ impl crate::Host for TestHost {
 
     fn choose_tick_phase(&mut self, _: &[Member]) -> u32 {
         0
+    }
+
+    fn get_snapshot_memory(&mut self) -> &mut crate::SnapshotMemory {
+        &mut self.snapshot_memory
     }
 
     fn get_counters(&mut self) -> &mut RoomCounters {
@@ -130,6 +135,7 @@ pub fn encode_first_entry() -> Vec<u8> {
 pub fn create_leader() -> (Replica, TestHost) {
     let (room_messages, client_datagrams, counters) = Default::default();
     let mut host = TestHost {
+        snapshot_memory: Default::default(),
         local: create_member(0),
         random_state: 0,
         room_messages,

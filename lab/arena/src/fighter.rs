@@ -189,3 +189,26 @@ impl Fighter {
         bytes
     }
 }
+
+impl Fighter {
+    pub(crate) fn from_bytes(bytes: &[u8; 22]) -> Self {
+        let read_word = |index: usize| u16::from_le_bytes(bytes.as_chunks().0[index]);
+        Self {
+            x: read_word(0) as i16,
+            y: read_word(1) as i16,
+            velocity_x: read_word(2) as i16,
+            velocity_y: read_word(3) as i16,
+            damage: read_word(4),
+            knockout_count: read_word(5),
+            fall_count: read_word(6),
+            buttons: bytes[14],
+            remaining_jumps: bytes[15],
+            attack_frames: bytes[16],
+            stun_frames: bytes[17],
+            protection_frames: bytes[18],
+            last_attacker: Some(bytes[19]).filter(|seat| *seat != u8::MAX),
+            is_facing_left: bytes[20] != 0,
+            has_left: bytes[21] != 0,
+        }
+    }
+}

@@ -43,6 +43,15 @@ impl ArenaGame {
                 Request::ReportChecksum { frame, slot } => {
                     source.report_checksum(frame, self.saved_states[slot].compute_hash());
                 }
+                Request::SerializeState { frame, slot } => {
+                    source
+                        .supply_snapshot(frame, &self.saved_states[slot].to_bytes())
+                        .expect("the state is requested and small");
+                }
+                Request::RestoreSnapshot { state, .. } => {
+                    self.state = Arena::from_bytes(state, self.state.get_fighters().len())
+                        .expect("a verified snapshot is an arena");
+                }
                 _ => {}
             }
         }

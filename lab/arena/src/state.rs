@@ -38,6 +38,19 @@ impl Arena {
         Self { frame: 0, input_hash: 0, fighters }
     }
 
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let header = self.frame.to_le_bytes().into_iter().chain(self.input_hash.to_le_bytes());
+        header.chain(self.fighters.iter().flat_map(|fighter| fighter.to_bytes())).collect()
+    }
+
+    /// Reads the result of [`Self::to_bytes`], and ignores any bytes after it.
+    pub fn from_bytes(bytes: &[u8], seat_count: usize) -> Option<Self> {
+        let (frame, bytes) = bytes.split_first_chunk()?;
+        let (input_hash, bytes) = bytes.split_first_chunk()?;
+        let fighters = bytes.as_chunks().0.get(..seat_count)?.iter().map(Fighter::from_bytes).collect();
+        Some(Self { frame: u32::from_le_bytes(*frame), input_hash: u64::from_le_bytes(*input_hash), fighters })
+    }
+
     /// Returns the number of frames applied so far.
     pub fn get_frame(&self) -> u32 {
         self.frame

@@ -1,67 +1,15 @@
 //! Games with a render loop of their own, at 60 ms RTT. `--nocapture` prints the measurements.
 
-use std::collections::VecDeque;
-use std::net::{SocketAddr, UdpSocket};
-use std::time::{Duration, Instant};
-
 use framelog_client::{
-    AdvanceReport, DatagramQueue, MAX_DATAGRAM_BYTES, MissedReason, Request, RequestSource, SeatInput, Session,
-    SessionConfig, SessionState, UdpSession,
+    AdvanceReport, MissedReason, Request, RequestSource, SeatInput, Session, SessionConfig, SessionState, UdpSession,
 };
 use framelog_runner::{ClusterOptions, LocalCluster};
 
+use crate::delayed_session::DelayedSession;
 use crate::support::{PROGRAM, wait_until};
 
-const ONE_WAY_DELAY_US: u64 = 30_000;
 /// Presses and measurements leave out this many frames at each end of the match.
 const MARGIN_FRAMES: u32 = 90;
-
-/// A session whose datagrams are delayed in both directions.
-struct DelayedSession {
-    session: Session,
-    socket: UdpSocket,
-    start_time: Instant,
-    /// The due time, whether the datagram is outgoing, its peer and its payload.
-    queue: VecDeque<(u64, bool, SocketAddr, Vec<u8>)>,
-    received: Vec<(SocketAddr, Vec<u8>)>,
-}
-
-impl DelayedSession {
-    fn get_now_us(&self) -> u64 {
-        self.start_time.elapsed().as_micros() as u64
-    }
-
-    /// Moves datagrams over the link until `end_us`, while the game is busy.
-    fn run_link_until(&mut self, end_us: u64) {
-        let mut buffer = [0; MAX_DATAGRAM_BYTES];
-        while self.get_now_us() < end_us {
-            std::thread::sleep(Duration::from_micros(500));
-            let now_us = self.get_now_us();
-            while let Ok((byte_count, source)) = self.socket.recv_from(&mut buffer) {
-                self.queue.push_back((now_us + ONE_WAY_DELAY_US, false, source, buffer[..byte_count].to_vec()));
-            }
-            let due_count = self.queue.partition_point(|datagram| datagram.0 <= now_us);
-            for (_, is_outgoing, address, payload) in self.queue.drain(..due_count) {
-                match is_outgoing {
-                    true => _ = self.socket.send_to(&payload, address).unwrap(),
-                    false => self.received.push((address, payload)),
-                }
-            }
-        }
-    }
-
-    fn advance(&mut self) -> AdvanceReport {
-        let (now_us, mut datagrams) = (self.get_now_us(), DatagramQueue::default());
-        for (source, mut payload) in self.received.drain(..) {
-            self.session.handle_datagram(now_us, source, &mut payload);
-        }
-        let report = self.session.advance(now_us);
-        self.session.transmit(now_us, &mut datagrams);
-        let due_us = now_us + ONE_WAY_DELAY_US;
-        self.queue.extend(datagrams.iter().map(|(destination, payload)| (due_us, true, destination, payload.to_vec())));
-        report
-    }
-}
 
 #[derive(Clone, Copy)]
 struct Game {
@@ -88,9 +36,7 @@ struct Outcome {
 fn play_game(game: Game, seat: usize, token: &str, frame_limit: u32) -> Outcome {
     let mut session = Session::new(token, SessionConfig::default(), [seat as u8; 32], 0).unwrap();
     session.set_press_mask(&[1, 0]).unwrap();
-    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
-    socket.set_nonblocking(true).unwrap();
-    let mut client = DelayedSession { session, socket, start_time: Instant::now(), queue: [].into(), received: vec![] };
+    let mut client = DelayedSession::new(session);
     let measured_frames = MARGIN_FRAMES..frame_limit - MARGIN_FRAMES;
     let (mut outcome, mut report) = (Outcome::default(), AdvanceReport::default());
     while !client.session.is_closed() {
@@ -98,7 +44,7 @@ fn play_game(game: Game, seat: usize, token: &str, frame_limit: u32) -> Outcome 
         let is_pressed = is_measured && outcome.step_count % 5 == 0;
         client.session.add_local_input(seat, &[is_pressed.into(), report.frame as u8]).unwrap();
         (game.choose_delay)(&mut client.session, report.frame);
-        let previous_report = std::mem::replace(&mut report, client.advance());
+        let previous_report = std::mem::replace(&mut report, client.advance(&mut ()));
         while let Some(request) = client.session.poll_request() {
             if let Request::ConfirmFrame { frame, inputs, .. } = request {
                 match inputs.get_input(seat) {

@@ -168,7 +168,7 @@ impl Connections {
         reports.min().unwrap_or(0)
     }
 
-    fn get_primary(&self) -> Option<SocketAddr> {
+    pub fn get_primary(&self) -> Option<SocketAddr> {
         self.serving_follower.or(self.leader.filter(|_| !self.is_spectator))
     }
 
@@ -180,6 +180,12 @@ impl Connections {
     /// Makes the next round go to every replica.
     pub fn broadcast_next_round(&mut self) {
         self.links.iter_mut().for_each(|link| link.is_reply_due = true);
+    }
+
+    pub fn send_transfer(&mut self, now_us: u64, address: SocketAddr, transfer: &[u8], datagrams: &mut DatagramQueue) {
+        if let Some(index) = self.find_link(address) {
+            self.links[index].send_transfer(now_us, transfer, datagrams);
+        }
     }
 
     fn find_link(&self, address: SocketAddr) -> Option<usize> {

@@ -57,6 +57,9 @@ impl Connections {
                 let (message, lost_count) = self.links[index].receive(now_us, datagram)?;
                 observer.on_datagram_received(source);
                 let mut message = Downstream::decode(message).ok()?;
+                if !message.transfer.is_empty() {
+                    return Some(Received { message, sent_us: None, lost_count: 0 });
+                }
                 if now_us >= previous_received_us + 2 * LEADER_PROBE_INTERVAL_US && Some(source) == self.leader {
                     self.leader_answer_count = 0;
                 }

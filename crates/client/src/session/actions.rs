@@ -5,9 +5,9 @@ use framelog_protocol::{
 };
 
 use super::{Lifecycle, Session};
-use crate::MAX_PENDING_COMMAND_COUNT;
+use crate::{ConfigError, MAX_PENDING_COMMAND_COUNT};
 
-/// Why a session does not take a command or an outcome.
+/// Why a session does not take a command, an outcome, a snapshot, a prediction or a setting.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
 pub enum ActionError {
@@ -25,6 +25,16 @@ pub enum ActionError {
     UnconfirmedFrame { frame: u32 },
     #[error("the session has already submitted another outcome")]
     OutcomeChanged,
+    #[error("no SerializeState request for frame {frame} awaits an answer")]
+    UnrequestedSnapshot { frame: u32 },
+    #[error("the request that was polled last asks for no prediction for seat {seat}")]
+    UnrequestedPrediction { seat: usize },
+    #[error("input must have input_bytes = {input_bytes} bytes, but has {byte_count}")]
+    WrongInputSize { byte_count: usize, input_bytes: usize },
+    #[error("the save interval must be set before the first SaveState request")]
+    StateAlreadySaved,
+    #[error(transparent)]
+    OutOfRange(#[from] ConfigError),
 }
 
 impl Session {

@@ -4,6 +4,8 @@ mod actions;
 mod input;
 mod network;
 mod prefetch;
+mod simulation;
+mod snapshots;
 mod ticks;
 
 use std::net::SocketAddr;
@@ -13,6 +15,7 @@ use framelog_protocol::{
 };
 
 pub use self::actions::ActionError;
+use crate::catch_up_budget::CatchUpBudget;
 use crate::checksums::ChecksumQueue;
 use crate::clock::TickClock;
 use crate::config::MAX_INPUT_DELAY_FRAMES;
@@ -30,6 +33,7 @@ use crate::pacing::Playback;
 use crate::presses::PressLatch;
 use crate::rollback::Rollback;
 use crate::seat_events::SeatEvents;
+use crate::snapshots::Snapshots;
 use crate::{Checkpoint, ConfigError, Event, Request, RequestSource, SessionConfig, SessionError, SessionState};
 
 /// Inputs are sampled this far past the newest confirmed frame even when the prediction window is shorter, so that a
@@ -108,6 +112,10 @@ pub struct Session {
     seat_events: SeatEvents,
     link_quality: LinkQuality,
     outbox: Option<Box<Outbox>>,
+    snapshots: Option<Box<Snapshots>>,
+    catch_up_budget: Option<CatchUpBudget>,
+    /// The latest `advance` may have left due frames for the next.
+    is_step_limited: bool,
     log: ReceivedLog,
 }
 
@@ -173,6 +181,9 @@ impl Session {
             seat_events: SeatEvents::default(),
             link_quality: LinkQuality::default(),
             outbox: None,
+            snapshots: None,
+            catch_up_budget: None,
+            is_step_limited: false,
             log,
         })
     }
@@ -239,7 +250,9 @@ impl Session {
         match self.lifecycle {
             _ if self.is_closed() => u64::MAX,
             _ if self.connections.is_reply_due() => self.now_us,
-            Lifecycle::Active => self.next_round_us.min(self.get_next_step_us()).max(self.now_us),
+            Lifecycle::Active => {
+                self.next_round_us.min(self.get_next_step_us()).min(self.get_next_transfer_us()).max(self.now_us)
+            }
             _ => self.next_round_us,
         }
     }
@@ -272,9 +285,9 @@ impl Session {
         self.reported_facts.poll_difference(&current)
     }
 
-    /// Returns the position after the last [`Request::ConfirmFrame`]. Call it when no request is pending.
+    /// Returns the position of the state in the last [`Request::ConfirmFrame`]'s slot. Call it when no request is pending.
     pub fn create_checkpoint(&self) -> Checkpoint {
-        Checkpoint { room_id: self.get_room_id(), history: self.log.queue.get_history().cloned() }
+        Checkpoint { room_id: self.get_room_id(), history: self.rollback.get_saved_history(&self.log.queue).cloned() }
     }
 
     /// Gives up the local seats for good. Keep calling `transmit` until `is_closed`.
@@ -293,6 +306,10 @@ impl RequestSource for Session {
     #[inline]
     fn poll_request(&mut self) -> Option<Request<'_>> {
         self.rollback.requests.poll()
+    }
+
+    fn supply_snapshot(&mut self, frame: u32, state: &[u8]) -> Result<(), ActionError> {
+        self.store_snapshot(frame, state)
     }
 
     fn report_checksum(&mut self, frame: u32, checksum: u64) {

@@ -64,6 +64,9 @@ impl Session {
         else {
             return;
         };
+        if !message.transfer.is_empty() {
+            return self.handle_transfer(now_us, source, message.transfer);
+        }
         if let Some(refusal) = message.refusal {
             return self.handle_refusal(refusal);
         }
@@ -123,7 +126,7 @@ impl Session {
 
     /// Returns whether so many entries are missing that predicting is useless. Fewer are a gap under repair.
     pub(super) fn has_backlog(&self) -> bool {
-        self.log.get_backlog_count() > self.config.prediction_window_frames
+        self.log.get_backlog_count() > self.config.prediction_window_frames || self.log.is_backlog_unknown()
     }
 
     /// Returns for how many ticks a frame may be late without freezing this client.
@@ -147,6 +150,11 @@ impl Session {
     }
 
     pub fn transmit_observed(&mut self, now_us: u64, datagrams: &mut DatagramQueue, observer: &mut impl Observer) {
+        self.transmit_round(now_us, datagrams, observer);
+        self.send_transfers(now_us, datagrams, observer);
+    }
+
+    fn transmit_round(&mut self, now_us: u64, datagrams: &mut DatagramQueue, observer: &mut impl Observer) {
         let is_round_due = now_us >= self.next_round_us;
         if self.is_closed() || !(is_round_due || self.connections.is_reply_due()) {
             return;
@@ -210,10 +218,15 @@ impl Session {
         let mut gap_ranges = GapRanges::new();
         let base_message = Upstream {
             wants_entries: is_active && !self.log.has_ended(),
-            is_playing: is_active && self.is_seated && !self.is_spectator() && next_input_frame >= round.frame_count,
+            is_playing: is_active
+                && self.is_seated
+                && !self.is_spectator()
+                && next_input_frame >= round.frame_count
+                && !self.is_awaiting_snapshot(),
             is_leaving: matches!(self.lifecycle, Lifecycle::Leaving { .. }),
             has_finished: self.lifecycle == Lifecycle::Ending,
             wants_duplicates: self.downlink_loss.needs_duplicates(self.count_slack_ticks()),
+            awaits_snapshot: self.is_awaiting_snapshot(),
             acknowledged_length: self.log.get_length(),
             gaps: self.log.build_gap_report(&mut gap_ranges),
             loss_run_length: self.downlink_loss.get_run_length(),

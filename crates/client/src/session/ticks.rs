@@ -1,5 +1,7 @@
 //! The game's side of a session: which frames get a local input, and how far the game simulates.
 
+use framelog_protocol::Feature;
+
 use super::{Lifecycle, Session};
 use crate::config::MAX_INPUT_DELAY_FRAMES;
 use crate::rollback::StepLimits;
@@ -21,8 +23,9 @@ impl Session {
     pub fn advance_observed(&mut self, now_us: u64, observer: &mut impl Observer) -> AdvanceReport {
         self.check_timeout(now_us);
         self.presses.expire_presses(now_us, self.clock.get_tick_us());
+        self.advance_snapshot_join(now_us, observer);
         let frame = self.rollback.get_frame();
-        if self.lifecycle != Lifecycle::Active || !self.is_seated {
+        if self.lifecycle != Lifecycle::Active || !self.is_seated || self.is_awaiting_snapshot() {
             let confirmed_frame_count = self.rollback.get_confirmed_frame_count();
             return AdvanceReport { frame, confirmed_frame_count, ..AdvanceReport::default() };
         }
@@ -49,15 +52,28 @@ impl Session {
             if self.log.has_all_frames() { received_count } else { due_frame }
         };
 
-        let confirmed_end = target_frame.min(frame.saturating_add(self.config.catch_up_frames_per_advance));
-        let has_backlog = confirmed_end < target_frame.min(received_count) || self.has_backlog();
+        let confirmed_end = target_frame.min(frame.saturating_add(self.update_frame_limit(tick_count)));
+        self.is_step_limited = confirmed_end < target_frame.min(received_count) || self.log.is_backlog_unknown();
+        let has_backlog = self.is_step_limited || self.has_backlog();
         let limits = StepLimits {
             confirmed_end,
             predicted_end: if has_backlog { 0 } else { confirmed_end },
             match_end: if self.log.has_all_frames() { received_count } else { self.settings.frame_limit },
+            unsaved_end: if self.catch_up_budget.is_some() && self.is_catching_up() {
+                confirmed_end.min(received_count)
+            } else {
+                0
+            },
         };
         let report = self.rollback.step(&mut self.log.queue, &self.local_inputs, &mut self.presses, limits);
         self.clock.handle_missed_runs(self.rollback.take_missed_run_count());
+        if self.settings.features.contains(Feature::Snapshots)
+            && tick_count > 0
+            && !has_backlog
+            && report.frame >= target_frame
+        {
+            self.outbox.get_or_insert_default().set_caught_up();
+        }
         let has_game_finished = self.log.has_all_frames()
             && (report.confirmed_frame_count, report.frame) == (received_count, received_count);
         if has_game_finished && self.log.has_ended() {
@@ -124,7 +140,7 @@ impl Session {
 
     fn choose_spectator_target(&mut self, tick_count: u32) -> u32 {
         let (frame, received_count) = (self.rollback.get_frame(), self.log.get_frame_count());
-        if self.is_catching_up() {
+        if self.is_catching_up() || self.is_step_limited {
             return received_count;
         }
         frame + self.playback.choose_frame_count(&self.settings, self.now_us, tick_count, received_count - frame)
@@ -134,11 +150,13 @@ impl Session {
         let pending_count = self.log.get_frame_count() - self.rollback.get_confirmed_frame_count();
         let threshold_count = self.settings.count_frames(CATCH_UP_THRESHOLD_US) + 1 + self.input_delay.get_frames();
         pending_count.saturating_add(self.log.get_backlog_count()) > threshold_count
+            || self.log.is_backlog_unknown()
+            || self.is_awaiting_snapshot()
     }
 
     /// Returns when `advance` next has a tick to run or confirmed frames to hand over.
     pub(super) fn get_next_step_us(&self) -> u64 {
-        if !self.is_seated {
+        if !self.is_seated || self.is_awaiting_snapshot() {
             return u64::MAX;
         }
         let has_pending_frames = self.log.get_frame_count() > self.rollback.get_confirmed_frame_count();

@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 
 use framelog_arena::{Arena, ArenaGame};
 use framelog_client::{
-    Checkpoint, DatagramQueue, Event, FrameInputs, Observer, Request, RequestSource, SeatInput, SeatSet, Session,
-    SessionConfig,
+    ActionError, Checkpoint, DatagramQueue, Event, FrameInputs, Observer, Request, RequestSource, SeatInput, SeatSet,
+    Session, SessionConfig,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -52,6 +52,9 @@ pub struct Stats {
     pub missed_count: u32,
     pub frozen_count: u32,
     pub rollback_count: u32,
+    pub save_count: u32,
+    pub simulated_frame_count: u32,
+    pub predicted_frame_count: u32,
     /// Rollbacks while the prediction window was full.
     pub frozen_rollback_count: u32,
     pub max_prediction_frames: u32,
@@ -117,21 +120,48 @@ impl Observer for Recorder<'_> {
 struct DesyncedSession<'a> {
     session: &'a mut Session,
     simulated_command_counts: &'a mut BTreeMap<u32, usize>,
+    restored_state: Option<Arena>,
+    predicted_input: Option<[u8; 8]>,
+    unpredicted_seats: SeatSet,
+    /// The numbers of saves and of simulated and predicted frames.
+    stats: Stats,
+    edit_snapshot: fn(&mut Vec<u8>),
     desync_frame: Option<u32>,
     has_checksum: fn(u32) -> bool,
 }
 
 impl RequestSource for DesyncedSession<'_> {
     fn poll_request(&mut self) -> Option<Request<'_>> {
+        for seat in std::mem::take(&mut self.unpredicted_seats).iter() {
+            self.session.set_predicted_input(seat, &self.predicted_input.unwrap()).unwrap();
+        }
+        let (seat_count, local_seats) = (self.session.get_settings().seat_count, self.session.get_local_seats());
         self.session.poll_request().inspect(|request| match *request {
             Request::AdvanceFrame { frame, inputs } => {
+                self.stats.simulated_frame_count += 1;
+                self.stats.predicted_frame_count += u32::from(!inputs.get_predicted_seats().is_empty());
+                for seat in (0..seat_count).filter(|seat| inputs.is_predicted(*seat)) {
+                    assert!(!local_seats.contains(seat));
+                    assert!(
+                        self.predicted_input.is_none_or(|input| inputs.get_input(seat) == SeatInput::Input(&input))
+                    );
+                }
                 _ = self.simulated_command_counts.insert(frame, inputs.iter_commands().count())
             }
             Request::ConfirmFrame { frame, inputs, .. } => {
                 assert_eq!(self.simulated_command_counts.remove(&frame), Some(inputs.iter_commands().count()))
             }
+            Request::RestoreSnapshot { state, .. } => self.restored_state = Arena::from_bytes(state, seat_count),
+            Request::SaveState { .. } => self.stats.save_count += 1,
+            Request::PredictInputs { inputs, .. } => self.unpredicted_seats = inputs.get_predicted_seats(),
             _ => {}
         })
+    }
+
+    fn supply_snapshot(&mut self, frame: u32, state: &[u8]) -> Result<(), ActionError> {
+        let mut state = state.to_vec();
+        (self.edit_snapshot)(&mut state);
+        self.session.supply_snapshot(frame, &state)
     }
 
     fn report_checksum(&mut self, frame: u32, checksum: u64) {
@@ -178,6 +208,8 @@ pub struct Player {
     pub desync_frame: Option<u32>,
     /// Whether the game answers the request for a frame's checksum.
     pub has_checksum: fn(u32) -> bool,
+    /// Pads or falsifies each serialized state.
+    pub edit_snapshot: fn(&mut Vec<u8>),
     pub stats: Stats,
     pub events: Vec<Event>,
     /// The frame, the seat and the payload of each confirmed command.
@@ -187,6 +219,11 @@ pub struct Player {
     /// The state hash after each confirmed frame.
     pub confirmed_hashes: Vec<(u32, u64)>,
     pub confirmed_state: Arena,
+    /// The state in the slot of the latest confirmed frame.
+    pub saved_confirmed_state: Arena,
+    /// The answer to each request for a prediction.
+    pub predicted_input: Option<[u8; 8]>,
+    saves_every_state: bool,
     clock_ns: u64,
     next_render_us: u64,
     render_delay_us: u64,
@@ -230,11 +267,15 @@ impl Player {
             press_counts: PressCounts::default(),
             desync_frame: None,
             has_checksum: |_| true,
+            edit_snapshot: |_| {},
             stats: Stats::default(),
             events: Vec::new(),
             commands: Vec::new(),
             simulated_command_counts: BTreeMap::new(),
             confirmed_hashes: Vec::new(),
+            saved_confirmed_state: state.clone(),
+            predicted_input: None,
+            saves_every_state: true,
             confirmed_state: state,
             clock_ns: 0,
             next_render_us: 0,
@@ -244,6 +285,16 @@ impl Player {
             sample_times_us: BTreeMap::new(),
             rng,
         }
+    }
+
+    pub fn set_save_interval(&mut self, interval_frames: u32) {
+        self.session.set_save_interval(interval_frames).unwrap();
+        self.saves_every_state = false;
+    }
+
+    pub fn set_catch_up_budget(&mut self, budget_us: u32) {
+        self.session.set_catch_up_budget(budget_us).unwrap();
+        self.saves_every_state = false;
     }
 
     pub fn set_rtt_ms(&mut self, rtt_ms: u64) {
@@ -328,6 +379,11 @@ impl Player {
         let was_window_full = self.game.get_state().get_frame() - self.confirmed_state.get_frame()
             == self.session.get_config().prediction_window_frames;
         let mut source = DesyncedSession {
+            restored_state: None,
+            predicted_input: self.predicted_input,
+            unpredicted_seats: SeatSet::EMPTY,
+            stats: Stats::default(),
+            edit_snapshot: self.edit_snapshot,
             session: &mut self.session,
             simulated_command_counts: &mut self.simulated_command_counts,
             desync_frame: self.desync_frame,
@@ -336,8 +392,14 @@ impl Player {
         self.game.handle_requests(&mut source, |frame, inputs, state| {
             assert_eq!(frame, self.confirmed_state.get_frame(), "confirmed frames must be consecutive");
             self.confirmed_state.advance(inputs);
-            assert_eq!(*state, self.confirmed_state, "the state after frame {frame} differs from an offline replay");
-            self.confirmed_hashes.push((frame, state.compute_hash()));
+            self.saved_confirmed_state.clone_from(state);
+            if self.saves_every_state || state.get_frame() == frame + 1 {
+                assert_eq!(
+                    *state, self.confirmed_state,
+                    "the state after frame {frame} differs from an offline replay"
+                );
+                self.confirmed_hashes.push((frame, state.compute_hash()));
+            }
             self.commands.extend(inputs.iter_commands().map(|command| (frame, command.seat, command.payload.to_vec())));
             for (count, input) in self.press_counts.confirmed.iter_mut().zip(inputs.iter()) {
                 *count += u32::from(matches!(input, SeatInput::Input(bytes) if bytes[0] & PRESS_BIT != 0));
@@ -346,6 +408,13 @@ impl Player {
             stats.missed_count +=
                 u32::from(local_seats.iter().any(|seat| matches!(inputs.get_input(seat), SeatInput::Missed(_))));
         });
+        stats.save_count += source.stats.save_count;
+        stats.simulated_frame_count += source.stats.simulated_frame_count;
+        stats.predicted_frame_count += source.stats.predicted_frame_count;
+        source.session.report_request_time(self.frame_cost_us as u32 * source.stats.simulated_frame_count);
+        if let Some(state) = source.restored_state {
+            self.confirmed_state = state;
+        }
         assert_eq!(report.frame, self.game.get_state().get_frame());
         let prediction_frames = report.frame - report.confirmed_frame_count;
         assert!(prediction_frames <= self.session.get_config().prediction_window_frames);

@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 
 use super::{History, SeatStatus};
-use crate::{Action, DecodeError, Feature, Reader, SeatSet, SeatStats, Writer, extend_chain_hash};
+use crate::{Action, DecodeError, Feature, Reader, SeatSet, SeatStats, SnapshotDigest, Writer, extend_chain_hash};
 
 /// The command bytes of one token, or of the backend, for each second of frames.
 pub const COMMAND_BYTES_PER_S: u64 = 1024;
@@ -48,6 +48,8 @@ struct PlayerActivity {
     next_stats_room_time_us: u64,
     stats: Option<SeatStats>,
     outcome: Option<Outcome>,
+    digest: Option<SnapshotDigest>,
+    has_caught_up: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -110,6 +112,12 @@ impl History {
         self.find_player(seats)?.stats
     }
 
+    /// Returns whether the session that holds `seats` does not play yet. Only a room with snapshots logs that.
+    pub fn is_catching_up(&self, seats: SeatSet) -> bool {
+        self.settings.features.contains(Feature::Snapshots)
+            && self.find_player(seats).is_some_and(|player| !player.has_caught_up)
+    }
+
     pub fn find_backend_command(&self, id: u64) -> Option<BackendCommandRecord> {
         self.cold.activity.as_ref()?.backend_commands.iter().copied().find(|record| record.id == id)
     }
@@ -153,6 +161,14 @@ impl History {
             Action::Outcome { frame, .. } => {
                 features.contains(Feature::Outcomes) && frame < self.frame_count && self.get_outcome(seats).is_none()
             }
+            Action::Digest(SnapshotDigest { frame, .. }) => {
+                let previous_frame = player.and_then(|player| player.digest).map_or(0, |digest| digest.frame);
+                features.contains(Feature::Snapshots)
+                    && previous_frame < frame
+                    && frame <= self.frame_count
+                    && frame.is_multiple_of(self.settings.get_snapshot_interval_frames())
+            }
+            Action::CaughtUp => self.is_catching_up(seats),
             Action::Stats(_) => {
                 features.contains(Feature::SeatStats)
                     && player.is_none_or(|player| player.next_stats_room_time_us <= self.get_room_time_us())
@@ -172,6 +188,8 @@ impl History {
                 player.command_budget = budget.expect("the budget of an accepted command covers it");
             }
             Action::Outcome { frame, text } => player.outcome = Some(Outcome { frame, text: text.to_owned() }),
+            Action::Digest(digest) => player.digest = Some(digest),
+            Action::CaughtUp => player.has_caught_up = true,
             Action::Stats(stats) => {
                 (player.stats, player.next_stats_room_time_us) = (Some(stats), room_time_us + MIN_STATS_INTERVAL_US);
             }
@@ -197,6 +215,11 @@ impl History {
 
     /// Forgets what belongs to the previous session of `seats`. The budgets stay, and so does the same player's outcome.
     pub(super) fn reset_activity(&mut self, seats: SeatSet, is_same_player: bool) {
+        if let Some(index) =
+            self.find_group_index(seats).filter(|_| self.settings.features.contains(Feature::Snapshots))
+        {
+            self.get_or_insert_activity().players[index].has_caught_up = self.frame_count == 0;
+        }
         if let Some((index, activity)) = self.find_group_index(seats).zip(self.cold.activity.as_mut()) {
             let player = &mut activity.players[index];
             (player.command_count, player.stats) = (0, None);
@@ -218,6 +241,9 @@ impl History {
                 player.outcome.as_ref().map(|Outcome { frame, text }| Action::Outcome { frame: *frame, text });
             let mut actions = Vec::new();
             player.stats.map(Action::Stats).into_iter().chain(outcome).for_each(|action| action.encode(&mut actions));
+            let snapshot_actions =
+                [player.digest.map(Action::Digest), player.has_caught_up.then_some(Action::CaughtUp)];
+            snapshot_actions.into_iter().flatten().for_each(|action| action.encode(&mut actions));
             writer.write_prefixed(&actions);
         }
         writer.write_varint(activity.backend_budget.full_room_time_us);
@@ -246,6 +272,8 @@ impl History {
             for action in Action::decode_all(reader.read_prefixed()?) {
                 match action {
                     Action::Stats(stats) => player.stats = Some(stats),
+                    Action::Digest(digest) => player.digest = Some(digest),
+                    Action::CaughtUp => player.has_caught_up = true,
                     Action::Outcome { frame, text } => player.outcome = Some(Outcome { frame, text: text.to_owned() }),
                     Action::Ready | Action::Command { .. } => return Err(DecodeError::Invalid("history snapshot")),
                 }

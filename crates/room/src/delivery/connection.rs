@@ -1,10 +1,12 @@
 //! One client's connection to this replica: what it last said, and the datagrams that answer it.
 
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 
 use framelog_protocol::{
     Cadence, Channel, ConnectionId, Downstream, EntrySpan, Grant, HandshakeNonce, Hello, HelloReply, History,
-    LinkState, OpenError, ReplicaRole, RoomSettings, SessionId, SlotKind, Timing, Upstream, count_predictable_frames,
+    LinkState, OpenError, ReplicaRole, RoomSettings, SessionId, SlotKind, Timing, Transfer, Upstream,
+    count_predictable_frames,
 };
 use framelog_replication::Log;
 
@@ -64,6 +66,7 @@ pub(super) struct Connection {
     /// Whether an upstream message has proved that the hello was not a replay.
     is_established: bool,
     wants_relay: bool,
+    awaits_snapshot: bool,
     needs_answer: bool,
     /// The stream began without a request, at an estimate of the client's length.
     is_unsolicited: bool,
@@ -87,7 +90,7 @@ pub(super) struct Connection {
     is_throttled: bool,
     /// The number of further messages that report which upstream datagrams were lost.
     loss_report_count: u8,
-    checksum_acknowledgement: Option<u32>,
+    checksum_acknowledgement: Option<NonZeroU32>,
     window: SendWindow,
     path: Path,
     channel: Channel,
@@ -112,6 +115,7 @@ impl Connection {
             claim_count,
             is_established: false,
             wants_relay: false,
+            awaits_snapshot: false,
             needs_answer: false,
             is_unsolicited: false,
             link_state: LinkState::default(),
@@ -171,6 +175,16 @@ impl Connection {
     #[inline]
     pub fn wants_relay(&self) -> bool {
         self.wants_relay
+    }
+
+    #[inline]
+    pub fn is_awaiting_snapshot(&self) -> bool {
+        self.awaits_snapshot
+    }
+
+    #[cold]
+    pub fn send_transfer(&mut self, message: Transfer, host: &mut impl Host) {
+        self.seal(&Downstream { transfer: &message.to_bytes(), ..Downstream::default() }, host);
     }
 
     /// Makes the client hear from this replica, even with nothing new.
@@ -284,6 +298,11 @@ impl Connection {
         settings: Option<&RoomSettings>,
         host: &mut impl Host,
     ) {
+        if !upstream.transfer.is_empty() {
+            // A timing report describes the newest datagram, whatever it holds.
+            self.last_received_us = now_us;
+            return;
+        }
         let draw_challenge = || host.get_random() as u32;
         let is_new_path = self.path.handle_datagram(source, byte_count, upstream.path_response, draw_challenge);
         if is_new_path || self.is_unsolicited || self.is_silent(now_us) {
@@ -301,11 +320,12 @@ impl Connection {
         self.is_established = true;
         self.last_received_us = now_us;
         self.wants_relay = upstream.wants_relay;
+        self.awaits_snapshot = upstream.awaits_snapshot;
         self.link_state = upstream.get_link_state();
         let streamed_settings = settings.filter(|_| upstream.wants_entries || upstream.is_standby_copy());
         self.silent_from_us = streamed_settings.map_or(0, |settings| now_us + get_presence_timeout_us(settings));
         if let Some((frame, _)) = upstream.checksums.and_then(|batch| batch.iter().last()) {
-            self.checksum_acknowledgement = Some(frame.saturating_add(1));
+            self.checksum_acknowledgement = NonZeroU32::new(frame.saturating_add(1));
         }
     }
 
@@ -386,7 +406,7 @@ impl Connection {
         });
         status.upstream_loss_mask = if self.loss_report_count > 0 { self.channel.get_loss_mask() } else { 0 };
         status.is_throttled = std::mem::take(&mut self.is_throttled);
-        status.checksum_acknowledgement = self.checksum_acknowledgement.take();
+        status.checksum_acknowledgement = self.checksum_acknowledgement.take().map(NonZeroU32::get);
         status.path_challenge = self.path.get_challenge();
         let sequence = self.seal(status, host)?;
         if status.timing.is_some() {

@@ -5,6 +5,7 @@ mod connection_table;
 mod gap_repairs;
 mod path;
 mod send_window;
+mod snapshots;
 mod spectators;
 mod takeover;
 #[cfg(test)]
@@ -20,6 +21,7 @@ use framelog_replication::{Replica, Role};
 use self::connection::{Connection, Offer};
 pub use self::connection_table::CONNECTION_SERIAL_BITS;
 use self::connection_table::ConnectionTable;
+pub(crate) use self::snapshots::SnapshotCache;
 use self::takeover::Takeover;
 use crate::Host;
 use crate::committed::CommittedLog;
@@ -71,7 +73,8 @@ impl Feed<'_> {
     #[inline]
     fn address_offer(&self, offer: &mut Offer, connection: &Connection, access: Access, visible_length: u32) {
         let version = (self.status_version % 255) as u8 + 1;
-        offer.visible_length = visible_length;
+        let is_withheld = connection.is_awaiting_snapshot() && self.committed.get_snapshot_index().is_some();
+        offer.visible_length = if is_withheld { 0 } else { visible_length };
         offer.status.is_seated = access == Access::Seated;
         offer.status.refusal = if let Access::Refused(refusal) = access { Some(refusal) } else { None };
         offer.status.witness_request = self.replica.get_witness_request().filter(|_| !connection.is_spectator());

@@ -2,10 +2,11 @@
 
 use std::net::SocketAddr;
 
-use framelog_protocol::{DecodeError, Hello, Member, MemberId, Upstream};
+use framelog_protocol::{ConnectionId, DecodeError, Hello, Member, MemberId, Transfer, Upstream};
 
 use super::Room;
 use crate::message::{RoomMessage, Sender};
+use crate::presence::Access;
 use crate::recovery::is_witness;
 use crate::role::Role;
 use crate::{Host, StageSet};
@@ -62,6 +63,24 @@ impl Room {
             (RoomMessage::Progress(_), _) => {}
         }
         Ok(())
+    }
+
+    /// Takes in a client's message about a snapshot.
+    #[cold]
+    pub(super) fn handle_transfer(
+        &mut self,
+        now_us: u64,
+        (id, sender): (ConnectionId, Sender),
+        bytes: &[u8],
+        host: &mut impl Host,
+    ) {
+        let (Some(history), Ok(message)) = (self.committed.get_history(), Transfer::decode(bytes)) else { return };
+        if sender.seats.is_empty()
+            || self.presence.get_access(now_us, host.get_client_queue_delay_us(), history, sender) == Access::Seated
+        {
+            let log = (&self.replica, &self.committed);
+            self.cold.snapshots.handle_transfer(now_us, (id, message), &mut self.delivery, log, host);
+        }
     }
 
     fn handle_relayed_message(

@@ -42,6 +42,7 @@ impl Room {
 
     pub fn remove_idle_connections(&mut self, now_us: u64) {
         self.delivery.remove_idle_connections(now_us);
+        self.cold.snapshots.remove_idle_snapshots(now_us);
     }
 
     /// Postpones the timeouts that lead to a final refusal by `stall_us`, in which this node could not hear players.
