@@ -1,7 +1,7 @@
 //! What a room costs, and the two limits of a node: on what it leads, and on the replicas that it holds.
 //! See journal/admission-costs.md.
 
-use framelog_protocol::{History, RoomSettings};
+use framelog_protocol::{COMMAND_BYTES_PER_S, Feature, History, RoomSettings};
 use serde::{Deserialize, Serialize};
 
 /// The cost of a four-seat 60 Hz room with small inputs, which is the unit of `room_capacity`.
@@ -23,7 +23,10 @@ pub(crate) const FOLLOWER_WEIGHT: f32 = (1.0 - LEADER_WEIGHT) / 2.0;
 /// Returns the cost of the resource that the room uses most, so that a limit on the sum bounds every resource.
 pub fn get_room_cost(settings: &RoomSettings) -> u32 {
     let inputs_per_s = settings.seat_count as u32 * settings.tick_hz;
-    let byte_cost = inputs_per_s * settings.input_bytes as u32 / MAX_SMALL_INPUT_BYTES;
+    let command_sender_count =
+        if settings.features.contains(Feature::Commands) { settings.seat_count as u32 + 1 } else { 0 };
+    let bytes_per_s = inputs_per_s * settings.input_bytes as u32 + command_sender_count * COMMAND_BYTES_PER_S as u32;
+    let byte_cost = bytes_per_s / MAX_SMALL_INPUT_BYTES;
     inputs_per_s.max(byte_cost).max(MIN_ROOM_COST)
 }
 

@@ -111,6 +111,10 @@ fn write_frame(output: &mut impl Write, frame: u32, inputs: FrameInputs<'_>) -> 
             SeatInput::Missed(MissedReason::Left) => output.write_all(br#"{"missed":"left"}"#)?,
         }
     }
+    for (index, command) in inputs.iter_commands().enumerate() {
+        let separator = if index == 0 { r#"],"commands":["# } else { "," };
+        write!(output, "{separator}{}", json!({ "seat": command.seat, "payload": hex::encode(command.payload) }))?;
+    }
     output.write_all(b"]}\n")
 }
 
@@ -142,6 +146,7 @@ fn summarize_replay(file: &[u8], simulates_arena: bool) -> anyhow::Result<serde_
         "seat_count": settings.seat_count,
         "tick_hz": settings.tick_hz,
         "input_bytes": settings.input_bytes,
+        "metadata": history.get_creation().metadata,
         "frame_count": history.get_frame_count(),
         "end_reason": end.reason,
         "history_hash": format!("{:016x}", history.get_hash()),

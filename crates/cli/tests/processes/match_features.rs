@@ -119,6 +119,14 @@ fn play_until(players: &mut [Player], description: &str, mut is_done: impl FnMut
     });
 }
 
+/// Returns the first JSON value that `framelog replay ACTION` prints for `file`.
+fn run_replay_command(action: &str, file: &[u8]) -> Value {
+    let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
+    std::fs::write(&path, file).unwrap();
+    let output = std::process::Command::new(PROGRAM).args(["replay", action]).arg(&path).output().unwrap();
+    serde_json::Deserializer::from_slice(&output.stdout).into_iter().next().unwrap().unwrap()
+}
+
 fn is_refused(player: &Player, refusal: Refusal) -> bool {
     player.session.get_state() == SessionState::Failed(SessionError::Refused(refusal))
 }
@@ -173,8 +181,10 @@ fn ready_signal_commands_a_backfill_and_the_outcome_each_survive_a_failover() {
     assert!(inputs_after_kick.iter().flatten().all(|input| *input == 2), "{inputs_after_kick:?}");
     assert_eq!((commands.len(), &commands[0]), (7, &(0, Some(1), b"pick".to_vec())));
     assert!(commands.contains(&(response.1["frame"].as_u64().unwrap() as u32, None, b"storm".to_vec())));
-    let mut replay =
-        ReplaySession::new(&call_api(&game.cluster, &format!("/{}/replay", game.room_id), None).1).unwrap();
+    let file = call_api(&game.cluster, &format!("/{}/replay", game.room_id), None).1;
+    assert_eq!(run_replay_command("inspect", &file)["metadata"], metadata);
+    assert_eq!(run_replay_command("frames", &file)["commands"], json!([{"seat": 1, "payload": "7069636b"}]));
+    let mut replay = ReplaySession::new(&file).unwrap();
     let mut replayed_commands = Vec::new();
     replay.advance(10_000);
     collect_confirmations(&mut replay, &mut replayed_commands);
