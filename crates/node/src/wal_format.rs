@@ -12,7 +12,8 @@
 use framelog_protocol::{DecodeError, Reader, RoomId, Writer};
 use rustc_hash::FxHashMap;
 
-const BATCH_VERSION: u8 = 2;
+/// The records of version 2 have no dual-stack address.
+const BATCH_VERSION: u8 = 3;
 const FULL_ID_BATCH_VERSION: u8 = 1;
 
 pub(crate) type ShortId = u16;
@@ -57,8 +58,8 @@ impl BatchCodec {
         batch: &[u8],
         mut visit_record: impl FnMut(Result<RoomId, ShortId>, &[u8]) -> Result<(), DecodeError>,
     ) -> Result<(), DecodeError> {
-        let (mut reader, has_full_ids) = (Reader::new(batch), batch.first() == Some(&FULL_ID_BATCH_VERSION));
-        reader.read_version("WAL batch", if has_full_ids { FULL_ID_BATCH_VERSION } else { BATCH_VERSION })?;
+        let mut reader = Reader::new(batch);
+        let has_full_ids = reader.read_stored_version("WAL batch", BATCH_VERSION)? == FULL_ID_BATCH_VERSION;
         while !reader.is_empty() {
             if has_full_ids {
                 visit_record(Ok(RoomId(reader.read_u64()?)), reader.read_prefixed()?)?;
