@@ -130,6 +130,10 @@ impl Progress {
         self.acknowledged_stable_length = self.acknowledged_stable_length.max(stable_length);
         self.matched_length = self.matched_length.max(length);
         if length >= self.base_length {
+            if (self.base_length + 1..self.sent_length).contains(&length) && !self.is_throttled {
+                // `replicate` starts a new timeout for the rest.
+                self.deadline = Deadline::NEVER;
+            }
             self.base_length = length;
             self.sent_length = self.sent_length.max(length);
             self.is_probing = false;
@@ -239,7 +243,7 @@ impl Progress {
         source.log.encode_checkpoint(&mut bytes);
         if self.take_catch_up_budget(now_us, bytes.len(), source, host) {
             self.is_probing = true;
-            self.handle_sent(now_us, source, source.log.get_tail_start());
+            self.handle_sent(now_us, source, self.base_length, source.log.get_tail_start());
             for fragment in FragmentedValue::new(bytes).get_fragments(&Receipt::default()) {
                 Message::Checkpoint { ballot: source.ballot, fragment }.send(&self.member, host);
             }
@@ -288,7 +292,7 @@ impl Progress {
             && start == self.matched_length
             && segment.control.is_none()
             && (1..=MAX_REPEATED_BYTES).contains(&segment.bytes.len());
-        self.handle_sent(now_us, source, segment.end);
+        self.handle_sent(now_us, source, start, segment.end);
         let previous_ballot = source.log.get_ballot(start);
         let unstable_count = segment.commit_length.saturating_sub(source.stable_length);
         if let Some(handle) = self.handle.filter(|_| is_steady && self.has_prefix && previous_ballot == source.ballot)
@@ -309,9 +313,12 @@ impl Progress {
     }
 
     #[inline]
-    fn handle_sent(&mut self, now_us: u64, source: &Source, end: u32) {
+    fn handle_sent(&mut self, now_us: u64, source: &Source, start: u32, end: u32) {
         self.sent_length = self.sent_length.max(end);
         self.is_append_forced = false;
-        self.deadline = Deadline::after(now_us, self.get_retransmit_timeout_us(source));
+        // A pipelined append repairs no loss before it, so it does not postpone the timeout.
+        if start <= self.base_length || self.is_suspected {
+            self.deadline = Deadline::after(now_us, self.get_retransmit_timeout_us(source));
+        }
     }
 }

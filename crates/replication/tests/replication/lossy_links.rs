@@ -65,3 +65,20 @@ fn a_lost_append_to_the_only_follower_costs_one_short_timeout_and_one_round_trip
         assert!(elapsed_ms <= 25 + round_trip_ms * 5 / 2, "{elapsed_ms} ms at round_trip_ms = {round_trip_ms}");
     }
 }
+
+#[test]
+fn commits_with_one_follower_pause_for_under_100_ms_despite_loss_and_reordering() {
+    let mut simulation = Simulation::start(3);
+    simulation.isolate(2);
+    simulation.run_for(100);
+    (simulation.max_latency_ms, simulation.loss_probability) = (4, 0.05);
+    let (mut commit_length, mut commit_ms) = (0, simulation.now_ms);
+    for _ in 0..MAX_TICK_COUNT {
+        play_tick(&mut simulation);
+        let new_length = simulation.get_replica(0).get_commit_length();
+        if std::mem::replace(&mut commit_length, new_length) < new_length {
+            commit_ms = simulation.now_ms;
+        }
+        assert!(simulation.now_ms < commit_ms + 100, "nothing has committed since {commit_ms} ms");
+    }
+}
