@@ -153,11 +153,13 @@ pub(super) struct DeadlinePolicy {
 }
 
 impl DeadlinePolicy {
-    /// Returns the policy of a leader that takes over `tail` at `now_us`.
-    pub fn new(now_us: u64, tail: &History) -> Self {
+    /// Returns the policy of a leader that takes over `tail` at `now_us`. Its next frame is due by `latest_due_us`, even if a
+    /// delayed report has made the inherited schedule later.
+    pub fn new(now_us: u64, latest_due_us: u64, tail: &History) -> Self {
         let groups = tail.get_creation().seat_groups.iter();
         Self {
-            takeover_grace_end_us: now_us + TAKEOVER_GRACE_US,
+            takeover_grace_end_us: (now_us + TAKEOVER_GRACE_US)
+                .min(latest_due_us + get_max_delay_us(tail.get_settings()) - TAKEOVER_DELIVERY_US),
             stall_grace_end_us: 0,
             charged_seats: SeatSet::EMPTY,
             late_seats: SeatSet::EMPTY,

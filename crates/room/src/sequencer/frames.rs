@@ -41,11 +41,14 @@ impl FrameCloser {
         let latest_due_us = now_us + if tail.get_frame_count() == 0 { START_LEAD_US } else { MAX_SCHEDULE_LEAD_US };
         let previous_frame = tail.get_frame_count().saturating_sub(1);
         context.schedule.take_if(|schedule| schedule.get_due_us(tail.get_settings(), previous_frame) > latest_due_us);
+        let frame_count = tail.get_frame_count().saturating_sub(context.committed_frame_count) + 1;
+        let next_due_us = context.frame_commit_us + tail.get_settings().get_frame_time_us(frame_count);
+        let next_due_us = next_due_us + if context.committed_frame_count == 0 { START_LEAD_US } else { 0 };
         Self {
             is_waiting: false,
             is_stalled: false,
             wake_us: None,
-            deadline_policy: DeadlinePolicy::new(now_us, tail),
+            deadline_policy: DeadlinePolicy::new(now_us, next_due_us, tail),
             resumption: Resumption::default(),
         }
     }
