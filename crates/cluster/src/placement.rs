@@ -334,7 +334,12 @@ impl Planner<'_> {
         let is_usable = self.get_suitability(leaving, demand) == Suitability::LastResort;
         let is_optional = is_usable || demand.priority != ReplicaPriority::Repair;
         let worst_suitability = if is_optional { Suitability::Unverified } else { Suitability::LastResort };
-        if suitability > worst_suitability || count_zones(remaining.iter().chain([&substitute])) < min_zone_count {
+        let is_needless_risk =
+            is_optional && self.copysets.stability.is_in_crash_loop(self.now_us, substitute.id.node_id);
+        if is_needless_risk
+            || suitability > worst_suitability
+            || count_zones(remaining.iter().chain([&substitute])) < min_zone_count
+        {
             return None;
         }
         self.add_expected_cost(&substitute, 0, demand.cost);

@@ -12,6 +12,8 @@ const STABLE_DURATION_US: u64 = 60_000_000;
 const UNSTABLE_FAILURE_COUNT: u32 = 3;
 /// Failures this close together, as in a power loss, do not show which node is worse.
 const COMMON_CAUSE_DURATION_US: u64 = 5_000_000;
+/// A node that keeps failing gets no optional replica for this long, even if too many others fail for it to be unstable.
+const CRASH_LOOP_TIMEOUT_US: u64 = 10_000_000;
 
 /// One crash can show as both kinds, so they are counted apart.
 #[derive(Default)]
@@ -20,6 +22,12 @@ struct Failures {
     outage_count: u32,
     first_us: u64,
     latest_us: u64,
+}
+
+impl Failures {
+    fn are_repeated(&self) -> bool {
+        self.restart_count.max(self.outage_count) >= UNSTABLE_FAILURE_COUNT
+    }
 }
 
 /// The run of a node in the previous view.
@@ -40,6 +48,11 @@ pub(crate) struct Stability {
 impl Stability {
     pub fn is_unstable(&self, node_id: NodeId) -> bool {
         self.unstable_nodes.contains(&node_id)
+    }
+
+    pub fn is_in_crash_loop(&self, now_us: u64, node_id: NodeId) -> bool {
+        let failures = self.failures.get(&node_id).filter(|failures| failures.are_repeated());
+        failures.is_some_and(|failures| now_us < failures.latest_us + CRASH_LOOP_TIMEOUT_US)
     }
 
     /// Returns the time since the first failure of an unstable node, and 0 for any other.
@@ -85,9 +98,7 @@ impl Stability {
     /// many have failed, those that have run for the longest since are trusted first.
     pub fn advance(&mut self, now_us: u64, view: &View) {
         self.failures.retain(|_, failures| now_us < failures.latest_us + STABLE_DURATION_US);
-        let is_failing =
-            |failures: &Failures| failures.restart_count.max(failures.outage_count) >= UNSTABLE_FAILURE_COUNT;
-        let failing = self.failures.iter().filter(|(_, failures)| is_failing(failures));
+        let failing = self.failures.iter().filter(|(_, failures)| failures.are_repeated());
         let mut failure_times_us =
             BTreeMap::from_iter(failing.map(|(node_id, failures)| (*node_id, failures.latest_us)));
         while let Some(&oldest_us) = failure_times_us.values().min() {
