@@ -110,3 +110,13 @@ therefore not built:
 - **Fewer wake-ups.** A loaded loop already wakes once a millisecond and polls nothing. batches-before-overload.md has the price of waking less often.
 
 What is left on sockets is to send fewer datagrams: deferred-frames.md.
+
+## The fixed cost
+
+On the idle machine, at `63a5a57` with one run each, a server took 0.49, 0.58, 0.65 and 0.88 cores for 250, 350, 400 and 560 rooms. By
+extrapolation, 0.15 to 0.2 cores do not depend on the rooms. The profile above hides this, because its loop was saturated and never slept.
+The largest part is the WAL's 333 syncs a second: in a script on the busy machine, each took 160 to 220 µs of CPU time and waited for the disk
+three times. One of those writes the inode, which this machine's ext4 without a journal does even for `fdatasync`.
+
+That cost also explains how threads scale. With one WAL for all of them, four threads with 350 rooms each were valid, at 531 rooms per
+core against one thread's 599, which is 3.55 times the rooms for four cores. Their p99 was 9.7 ms, so there is no slack.
