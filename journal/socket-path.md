@@ -111,12 +111,24 @@ therefore not built:
 
 What is left on sockets is to send fewer datagrams: deferred-frames.md.
 
-## The fixed cost
+## A fixed cost that was not there
 
-On the idle machine, at `63a5a57` with one run each, a server took 0.49, 0.58, 0.65 and 0.88 cores for 250, 350, 400 and 560 rooms. By
-extrapolation, 0.15 to 0.2 cores do not depend on the rooms. The profile above hides this, because its loop was saturated and never slept.
-The largest part is the WAL's 333 syncs a second: in a script on the busy machine, each took 160 to 220 µs of CPU time and waited for the disk
-three times. One of those writes the inode, which this machine's ext4 without a journal does even for `fdatasync`.
+On the idle machine, at `63a5a57` with one run each, a server took 0.49, 0.58, 0.65 and 0.88 cores for 250, 350, 400 and 560 rooms. That
+line starts at 0.15 to 0.2 cores, which I took for the cost of syncs and wake-ups. A trial refuted this. Real processes on the idle machine,
+470 rooms a server, one run each, so differences under 5% are noise:
 
-That cost also explains how threads scale. With one WAL for all of them, four threads with 350 rooms each were valid, at 531 rooms per
-core against one thread's 599, which is 3.55 times the rooms for four cores. Their p99 was 9.7 ms, so there is no slack.
+| Variant | Rooms per core | p99 above the round trip |
+|---|---|---|
+| Turns of 1 ms, syncs 2.5 turns apart, 48 sends a turn (kept) | 648 | 7.3 ms |
+| Syncs 3.5 turns apart | 616 | 9.2 ms |
+| Turns of 1.5 ms | 630 | 9.1 ms |
+| Turns of 2 ms, a sync in every second | 649 | 11.6 ms |
+| 256 sends a turn | 645 | 8.9 ms |
+| The heap on huge pages | 627 | 11.2 ms |
+
+None gains, and all cost latency. In a profile of the first variant, a core spent 41% in `sendmmsg`, 11% in `recvmmsg`, 28% in user
+space and 3% in the WAL thread, and was idle for 14%. Why a room is cheaper at a higher load is not known.
+
+With one WAL for all of them, four threads with 350 rooms each were valid in one run, at 531 rooms per core against one thread's 599.
+That is 3.55 times the rooms for four cores. Their p99 was 9.7 ms, and one thread was valid up to 470 rooms, so the highest valid loads
+that were measured differ by only 3.0.
