@@ -88,6 +88,11 @@ impl RoomTable {
         }
     }
 
+    #[inline]
+    pub fn get_room_ids(&self, indices: impl Iterator<Item = SlotIndex>) -> impl Iterator<Item = RoomId> {
+        indices.filter_map(|index| Some(self.slots.get(index as usize)?.as_ref()?.room_id))
+    }
+
     /// Returns one more than the highest index in use.
     pub fn get_index_limit(&self) -> SlotIndex {
         self.slots.len() as SlotIndex

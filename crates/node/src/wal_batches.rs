@@ -152,6 +152,12 @@ impl WalBatches {
         }
     }
 
+    /// Loads what [`Self::write_record`] reads for each of `room_ids` into the cache.
+    #[inline]
+    pub fn load_short_ids(&self, room_ids: impl Iterator<Item = RoomId>) {
+        room_ids.for_each(|room_id| self.codec.load_short_id(room_id));
+    }
+
     /// Adds a record to the open batch, and returns that batch's sequence.
     #[inline]
     pub fn write_record(&mut self, room_id: RoomId, record: &[u8]) -> u64 {

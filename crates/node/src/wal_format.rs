@@ -35,6 +35,12 @@ impl BatchCodec {
         self.room_ids.clear();
     }
 
+    /// Loads what [`Self::encode_record`] looks up. A map has no prefetch, but the misses of consecutive lookups overlap.
+    #[inline]
+    pub fn load_short_id(&self, room_id: RoomId) {
+        std::hint::black_box(self.room_ids.contains_key(&get_short_id(room_id)));
+    }
+
     #[inline]
     pub fn encode_record(&mut self, batch: &mut Vec<u8>, room_id: RoomId, record: &[u8], allows_short_id: bool) {
         if batch.is_empty() {

@@ -35,6 +35,7 @@ pub struct Room {
     status_version: u32,
     leadership: Leadership,
     committed: CommittedLog,
+    relay: Relay,
     /// The leader's schedule, or a follower's estimate of it.
     schedule: Option<Schedule>,
     role: Role,
@@ -47,7 +48,6 @@ pub struct Room {
 /// The components that a steady frame does not read.
 #[derive(Default)]
 struct ColdComponents {
-    relay: Relay,
     recovery: Recovery,
     final_delivery: FinalDelivery,
     snapshots: SnapshotCache,
@@ -61,6 +61,7 @@ impl Room {
             leadership: Leadership::default(),
             role: Role::default(),
             inputs: Inputs::default(),
+            relay: Relay::default(),
             schedule: None,
             presence: Presence::default(),
             delivery: Delivery::default(),
@@ -169,7 +170,7 @@ impl Room {
             && relay_id.is_none()
             && let Some(history) = self.committed.get_history()
         {
-            self.cold.relay.forward_message(arrival, sender, upstream, history, &self.replica, host);
+            self.relay.forward_message(arrival, sender, upstream, history, &self.replica, host);
         }
         if is_seated {
             self.handle_acknowledgement(now_us, sender, upstream);
@@ -330,7 +331,7 @@ impl Room {
             committed: &self.committed,
             presence: &self.presence,
             schedule: self.schedule,
-            serves_players: !matches!(self.role, Role::Follower(_)) || self.cold.relay.is_handing_over(now_us),
+            serves_players: !matches!(self.role, Role::Follower(_)) || self.relay.is_handing_over(now_us),
             serves_spectators: !self.role.is_leader() || self.is_taking_over(now_us),
             status_version: self.status_version,
             unavailable_s: self.leadership.get_unavailable_s(now_us),

@@ -82,8 +82,9 @@ impl Node {
 
     fn handle_append_batch(&mut self, now_us: u64, sender: &Member, bytes: &[u8]) -> Result<(), DecodeError> {
         let batch = AppendBatch::decode(bytes)?;
-        self.rooms
-            .prefetch_rooms(batch.get_appends().iter().map(|append| append.handle.get_slot_index()), Stage::Replicate);
+        let indices = batch.get_appends().iter().map(|append| append.handle.get_slot_index());
+        self.rooms.prefetch_rooms(indices.clone(), Stage::Replicate);
+        self.context.wal.load_short_ids(self.rooms.get_room_ids(indices));
         let acknowledgement = batch.apply(|append| {
             let mut is_accepted = false;
             self.rooms.update_room(append.handle.get_slot_index(), &mut self.context, |room, host| {

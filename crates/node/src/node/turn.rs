@@ -130,7 +130,10 @@ impl Node {
             if prefetched_count == 0 {
                 let indices = self.rooms.scheduler.get_queue(stage).iter().copied().take(PREFETCH_BATCH_COUNT);
                 prefetched_count = indices.len();
-                self.rooms.prefetch_rooms(indices, stage);
+                self.rooms.prefetch_rooms(indices.clone(), stage);
+                if stage == Stage::Sequence {
+                    self.context.wal.load_short_ids(self.rooms.get_room_ids(indices));
+                }
             }
             prefetched_count -= 1;
             let index = self.rooms.scheduler.pop_room(stage).expect("the queue is not empty");

@@ -26,9 +26,13 @@ impl Room {
     #[inline(always)]
     pub fn prefetch_heap(&self, stage: Stage) {
         match stage {
-            Stage::Sequence | Stage::Replicate => self.replica.prefetch(),
+            Stage::Timeout | Stage::Replicate => self.replica.prefetch(),
+            Stage::Sequence => {
+                self.replica.prefetch();
+                self.prefetch_inputs();
+            }
             Stage::Deliver => self.delivery.prefetch_players(),
-            Stage::Timeout | Stage::Report => {}
+            Stage::Report => {}
         }
     }
 
@@ -36,6 +40,11 @@ impl Room {
     #[inline]
     pub fn prefetch_connection(&self, connection_id: ConnectionId) {
         self.delivery.prefetch_connection(connection_id);
+        self.prefetch_inputs();
+    }
+
+    #[inline]
+    fn prefetch_inputs(&self) {
         if let Some(tail) = self.role.get_tail() {
             self.inputs.prefetch_frame(tail.get_frame_count());
         }

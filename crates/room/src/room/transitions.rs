@@ -83,7 +83,7 @@ impl Room {
         }
         if has_new_leadership || self.committed.has_ended() != matches!(self.role, Role::Ended(_)) {
             if self.role.is_leader() {
-                self.cold.relay.start_handover(now_us, None);
+                self.relay.start_handover(now_us, None);
             }
             self.role = self.create_role(now_us);
         }
@@ -143,7 +143,7 @@ impl Room {
 
     #[cold]
     pub(super) fn start_transfer(&mut self, now_us: u64, target_id: MemberId, host: &mut impl Host) {
-        self.cold.relay.start_handover(now_us, Some(target_id));
+        self.relay.start_handover(now_us, Some(target_id));
         // If the target has fallen behind since, the node plans another transfer.
         _ = self.replica.transfer_leadership(now_us, Some(target_id), host);
         self.due_stages.insert(StageSet::ALL_WORK);
