@@ -239,3 +239,12 @@ fn a_followers_death_starts_no_stream_to_a_suspended_player_whose_room_then_reco
         assert!(world.players[0].stats.confirmed_frame_count > 200);
     }
 }
+
+#[test]
+fn a_session_that_loses_its_seat_is_told_in_place_of_its_next_frame() {
+    let (mut world, _) = start_match(2);
+    world.players[0].uplink.is_blocked = [true; 3];
+    world.add_player(&world.get_token(0), SessionConfig::default());
+    world.run_for_ms(250);
+    assert!(world.players[0].session.is_closed());
+}

@@ -269,6 +269,10 @@ impl Delivery {
                     access => access,
                 }
             });
+            if matches!(access, Access::Refused(_)) {
+                // The refusal takes the place of the entries that are due.
+                connection.request_answer();
+            }
             let visible_length = history.filter(|_| access == Access::Seated).map_or(0, |history| {
                 stable_prefix::get_visible_length(feed.replica, history, sender.seats, sender.session_id)
             });
