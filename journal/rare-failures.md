@@ -46,7 +46,30 @@ On real processes, six of nine servers with 40,000 results drained in 4.8 and 7.
 | A node had not caught up on one shard, and a silent server kept the round that would end that from finishing (inferred) | 5068211 | A shard is caught up once those who excluded it have confirmed it |
 | The 20 s wait for a zone began only when a crash loop was recognized | 5118022 | It runs from the first failure. The stall at a death after 30 s: over 2,000 → 147 ms, and → 222 ms in one noisy real run |
 
-**Open.** A move waits for a zone and then for players who have stopped acknowledging (5097047). A shorter wait would [permit a fork](waits-that-add-up.md).
+## A second sweep
+
+At `aa96a6f`, 16 of 48,000 seeds failed.
+
+**Six were caused by one of these changes.** With the window open during a probe, each new frame postponed the timeout of a lost probe. The longest stall of large rooms with one follower and 2% loss
+went from 86 to 339 ms; my test had lost only one append. Now no pipelined append postpones the timeout: 79 ms. That also lets a fast room's timeout start the probe for a size limit (6045719; no gain in a directed case).
+
+| Cause | Seeds | Change |
+|---|---|---|
+| The inherited schedule was late, and with it the end of the grace (inferred) | 6042583 | The grace also ends by the time of the latest commit |
+| A kicked player heard nothing until its next message reached the new leader | 5915638 at `f2122e2` | The refusal is sent in place of the next frame |
+| A replica moved back into a zone whose two servers still crashed | An existing test, which had passed by chance: 1 of 12 seeds of its scenario failed before | No optional move to a node within 10 s of its repeated failures |
+
+## Open
+
+| Kind | Seeds | Why it is open |
+|---|---|---|
+| A second room for a key, after two wiped disks, or one damaged disk and a server that had been dead for 13 s | 6047213, 6047231 | Both are [outside the guarantees](indistinguishable-executions.md). The seeds' exemption is narrower, and was left so |
+| A move waits for a zone, and then for players who have stopped acknowledging | 5097047 | A shorter wait would [permit a fork](waits-that-add-up.md) |
+| A spectator waits for a player who is cut off, and whose last acknowledgement probably reached only a dead server | 6007963 | The checker counts that packet. The servers cannot |
+| A rebind at 5 Hz or less, with frames of several hundred bytes, adds a round trip to a wait | 6010816, 6025224 | The new address gets no more bytes than it sent. Padding every message would cost over 10 KB a second |
+| A size limit on the leader's links takes longer to detect than a crash, and follows a wait | 6025180 | The wait would have to be shorter in all rooms |
+| A leader's first request for a new epoch is lost while the third disk hangs | 6032224 | It is repeated only after a timeout and a backoff |
+| Two attempts at a recovery, at 250 ms between zones, take over 5 s to the first frame | 6047232 | Each step is within its timeout |
 
 ## A suspended player got an end that a recovery then lacked
 
