@@ -5,13 +5,15 @@ use framelog_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeLoad, OutcomeTally};
+use crate::{FeedCursor, NodeLoad, OutcomeTally};
 
 use crate::LocalRoom;
 use crate::verdict::StoredChecksums;
 
 pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 256;
 pub const MAX_SPECTATOR_DELAY_MS: u32 = 3_600_000;
+/// The most rooms or results in one page.
+pub const MAX_PAGE_LIMIT: usize = 10_000;
 
 /// A request of the room API. Each gets exactly one [`ApiResponse`], within 4 s.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,6 +44,10 @@ pub enum ApiRequest {
     ReadReplay { room_id: RoomId, offset: u64 },
     /// Answered with [`ApiResponse::Status`].
     GetStatus,
+    /// Answered with [`ApiResponse::Rooms`]: up to `limit` rooms with an id above `previous_room_id`.
+    ListRooms { previous_room_id: Option<RoomId>, phase: Option<RoomPhase>, limit: usize },
+    /// Answered with [`ApiResponse::Results`]. Without a `cursor`, the feed starts at the oldest retained result.
+    ReadResults { cursor: Option<FeedCursor>, limit: usize },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -62,7 +68,40 @@ pub enum ApiResponse {
         total_bytes: u64,
     },
     Status(Box<ClusterStatus>),
+    Rooms(RoomPage),
+    Results(ResultPage),
     Error(ApiError),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RoomPhase {
+    Waiting,
+    Running,
+    Ended,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RoomPage {
+    /// Ordered by room id. A room whose phase no leader or result has shown has none, and passes every filter.
+    pub rooms: Vec<(RoomId, Option<RoomPhase>)>,
+    /// The `previous_room_id` of the next page, or `None` on the last.
+    pub last_room_id: Option<RoomId>,
+    /// Every node that may hold a room has answered.
+    pub is_complete: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ResultPage {
+    /// Ended rooms. One may also be in other pages.
+    pub rooms: Vec<RoomInfo>,
+    pub cursor: FeedCursor,
+    /// A node has further entries.
+    pub has_more: bool,
+    /// Every result that was archived before the request, and is still retained, is in this page or an earlier one.
+    pub is_complete: bool,
+    /// A node's result has expired before this cursor reached it.
+    pub has_gap: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

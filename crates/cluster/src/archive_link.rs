@@ -65,9 +65,10 @@ impl State {
         self.local_rooms.insert_ended_room(room_id, expiry_us);
     }
 
-    pub fn archive_room(&mut self, room_id: RoomId, room: LocalRoom) {
+    pub fn archive_room(&mut self, room_id: RoomId, room: LocalRoom, expiry_us: u64) {
+        let position = self.result_log.append_original(&self.archive, room_id, expiry_us);
         let replica_ids = Vec::from_iter(room.replicas.iter().map(|member| member.id));
-        self.archive.insert_room(self.now_us, room_id, encode_result(room_id, room), &replica_ids);
+        self.archive.insert_room(self.now_us, room_id, encode_result(room_id, room, position), &replica_ids);
     }
 
     pub fn advance_archive(&mut self, context: &mut Context) {
@@ -76,6 +77,7 @@ impl State {
         }
         self.archive.advance(context.now_us, context, self.membership.get_view());
         while let Some(room_id) = self.archive.poll_copied_room() {
+            self.result_log.append_copy(&self.archive, room_id);
             self.index_archived_room(room_id);
         }
         for ((room_id, offset, _), caller) in std::mem::take(&mut self.pending_reads) {

@@ -5,9 +5,11 @@ use framelog_protocol::{Creation, MAX_WAIT_MS, Member, RoomId, RoomSettings};
 use serde::{Deserialize, Serialize};
 
 use crate::directory::{KeyBinding, KeyEvidence};
+use crate::feed_cursor::LogPosition;
 use crate::{LocalRoom, RoomInfo};
 
-/// The first byte of a stored result. [`RoomInfo`] and [`Origin`] follow in postcard's encoding.
+/// The first byte of a stored result. [`RoomInfo`], [`Origin`] and an optional [`LogPosition`] follow in postcard's
+/// encoding.
 const RESULT_VERSION: u8 = 3;
 /// How long after a room's end its idempotency key must return it.
 const KEY_RETENTION_US: u64 = 300_000_000;
@@ -18,10 +20,15 @@ struct Origin {
     has_players: bool,
 }
 
-pub(crate) fn encode_result(room_id: RoomId, room: LocalRoom) -> Vec<u8> {
+pub(crate) fn encode_result(room_id: RoomId, room: LocalRoom, position: Option<LogPosition>) -> Vec<u8> {
     let origin = Origin { creation: room.history.get_creation().clone(), has_players: room.has_players() };
     let info = RoomInfo { leader: None, replicas: Vec::new(), ..RoomInfo::new(room_id, room) };
-    postcard::to_stdvec(&(RESULT_VERSION, info, origin)).expect("a result is serializable")
+    postcard::to_stdvec(&(RESULT_VERSION, info, origin, position)).expect("a result is serializable")
+}
+
+/// Returns the position in a result log that [`encode_result`] was given.
+pub(crate) fn decode_log_position(bytes: &[u8]) -> Option<LogPosition> {
+    postcard::from_bytes::<(RoomInfo, Origin, _)>(bytes.strip_prefix(&[RESULT_VERSION])?).ok()?.2
 }
 
 pub(crate) fn decode_result(bytes: &[u8]) -> Option<RoomInfo> {

@@ -13,11 +13,14 @@ use rand::RngExt;
 use crate::cluster_identity::Handshake;
 use crate::member_file::{Annotations, decode_member_file};
 use crate::message::{Context, Message, Outbox};
-use crate::operation::{ControlRequest, CreationRequest, QueryKind, RoomQuery, StatusQuery, validate_creation};
+use crate::operation::{
+    ControlRequest, CreationRequest, QueryKind, ResultPageBuilder, RoomPageBuilder, RoomQuery, Scan, StatusQuery,
+    validate_creation,
+};
 use crate::state::{MAX_OPERATION_COUNT, State};
 use crate::{
-    ApiError, ApiRequest, ApiResponse, ClusterConfig, ClusterStatus, Host, MAX_SPECTATOR_DELAY_MS, NodeLoad, NodeState,
-    NodeStatus, RoomLocation, UnavailableReason,
+    ApiError, ApiRequest, ApiResponse, ClusterConfig, ClusterStatus, Host, MAX_PAGE_LIMIT, MAX_SPECTATOR_DELAY_MS,
+    NodeLoad, NodeState, NodeStatus, RoomLocation, UnavailableReason,
 };
 
 const MAX_LOCATING_ROOM_COUNT: usize = 256;
@@ -380,6 +383,22 @@ impl State {
                 let nodes = entries.map(|entry| NodeStatus { member: *entry.member, state: entry.state, load: None });
                 let status = ClusterStatus { local: self.local, is_ready: self.is_ready(), nodes: nodes.collect() };
                 self.start_operation(context, StatusQuery::new(request_id, status));
+                return Ok(());
+            }
+            ApiRequest::ListRooms { limit, .. } | ApiRequest::ReadResults { limit, .. }
+                if !(1..=MAX_PAGE_LIMIT).contains(&limit) =>
+            {
+                let message = format!("limit must be between 1 and {MAX_PAGE_LIMIT}, but is {limit}");
+                return Err(ApiError::InvalidRequest { field: "limit", message });
+            }
+            ApiRequest::ListRooms { previous_room_id, phase, limit } => {
+                let builder = RoomPageBuilder::new(previous_room_id, phase, limit, self.membership.get_view());
+                self.start_operation(context, Scan::new(self.now_us, request_id, self.membership.get_view(), builder));
+                return Ok(());
+            }
+            ApiRequest::ReadResults { cursor, limit } => {
+                let builder = ResultPageBuilder::new(cursor, limit);
+                self.start_operation(context, Scan::new(self.now_us, request_id, self.membership.get_view(), builder));
                 return Ok(());
             }
             ApiRequest::InspectRoom { room_id } => (room_id, QueryKind::Inspect),

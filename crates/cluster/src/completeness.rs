@@ -114,6 +114,11 @@ impl Completeness {
             && !view.get_entries().iter().filter(|entry| entry.state != NodeState::Down).all(is_confirmed)
     }
 
+    /// Returns whether every room is on a node that the view lists as running.
+    pub fn knows_all_holders(&self, now_us: u64) -> bool {
+        self.exclusions.is_some() && !self.is_awaiting_arrivals() && !self.unconfirmed_nodes.may_hold_rooms(now_us)
+    }
+
     pub fn get_unconfirmed_nodes(&self) -> &UnconfirmedNodes {
         &self.unconfirmed_nodes
     }

@@ -1,6 +1,7 @@
 //! The rooms that the local node holds, live or archived: their load, and when each must be published again.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeBounds;
 
 use framelog_archive::Archive;
 use framelog_protocol::{Member, MemberId, RoomId};
@@ -10,7 +11,6 @@ use crate::directory::{KeyBinding, PUBLICATION_LIFETIME_S};
 use crate::load::get_room_cost;
 use crate::owner_scan::OwnerScan;
 use crate::publisher::RecordId;
-use crate::view::Shard;
 use crate::{Host, LocalRoom, NodeLoad};
 
 const RENEWAL_INTERVAL_US: u64 = PUBLICATION_LIFETIME_S as u64 * 500_000;
@@ -100,8 +100,18 @@ impl LocalRoomIndex {
         is_new
     }
 
-    pub fn iter_ended_rooms(&self, shard: Shard) -> impl Iterator<Item = RoomId> {
-        self.ended_rooms.range(shard.mint_room_id(0)..=shard.mint_room_id(u64::MAX)).map(|(room_id, _)| *room_id)
+    pub fn iter_live_rooms(&self, range: impl RangeBounds<RoomId>) -> impl Iterator<Item = RoomId> {
+        self.live_rooms.range(range).map(|(room_id, _)| *room_id)
+    }
+
+    pub fn iter_ended_rooms(&self, range: impl RangeBounds<RoomId>) -> impl Iterator<Item = RoomId> {
+        self.ended_rooms.range(range).map(|(room_id, _)| *room_id)
+    }
+
+    pub fn list_ended_rooms_by_expiry(&self) -> Vec<RoomId> {
+        let mut rooms = Vec::from_iter(self.ended_rooms.iter().map(|(room_id, room)| (room.expiry_us, *room_id)));
+        rooms.sort_unstable();
+        rooms.into_iter().map(|(_, room_id)| room_id).collect()
     }
 
     pub fn insert_ended_room(&mut self, room_id: RoomId, expiry_us: u64) {

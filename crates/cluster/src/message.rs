@@ -11,9 +11,12 @@ use crate::completeness::CompletenessMessage;
 use crate::copysets::CopysetMessage;
 use crate::directory::{Ballot, KeyBinding, KeyEvidence, MAX_HOLDER_COUNT};
 use crate::duplicate_id::DuplicateIdMessage;
+use crate::feed_cursor::RunId;
 use crate::membership::MembershipMessage;
 use crate::placement::Placement;
 use crate::publisher::PublicationMessage;
+use crate::result_log::{ReadPositions, ResultBatch};
+use crate::room_listing::{RoomBatch, RoomBatchRequest};
 use crate::{Host, MAX_MESSAGE_BYTES, NodeLoad, RoomInfo, UnavailableReason};
 
 pub(crate) const REPLAY_PIECE_BYTES: usize = 1024;
@@ -107,6 +110,8 @@ pub(crate) enum Request {
     GetLoad,
     /// To the room's leader.
     ControlRoom(RoomId, Control),
+    ListRooms(RoomBatchRequest),
+    ReadResults(Box<ReadPositions>),
 }
 
 impl Request {
@@ -178,6 +183,19 @@ pub(crate) enum Reply {
     Load(NodeLoad),
     /// The result of [`Host::control_room`]. A frame comes with the state that shows the change.
     Controlled(Result<Option<(u32, Box<RoomInfo>)>, ControlError>),
+    Scanned {
+        run_id: RunId,
+        /// That of the sender's view, or `None` while a room may be on a node that it does not list as running.
+        running_fingerprint: Option<u64>,
+        batch: Batch,
+    },
+}
+
+/// One node's next entries for a page.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Batch {
+    Rooms(RoomBatch),
+    Results(ResultBatch),
 }
 
 /// The sending state that outlives a [`Context`].

@@ -8,7 +8,7 @@ use rand::Rng;
 use crate::archived_result::find_archived_evidence;
 use crate::directory::{Ballot, KeyBinding, KeyEvidence};
 use crate::load::get_room_cost;
-use crate::message::{Caller, Context, OwnerDetails, Reply, Request, SearchDetails};
+use crate::message::{Batch, Caller, Context, OwnerDetails, Reply, Request, SearchDetails};
 use crate::operation::Coordination;
 use crate::state::{MAX_OPERATION_COUNT, State};
 use crate::view::Shard;
@@ -44,6 +44,12 @@ impl RecentCreations {
                 context.send_reply(caller, Reply::Bound(binding.clone()));
             }
         }
+    }
+
+    /// Returns whether the local node has minted `room_id` and awaits the commit of its entry 0.
+    pub fn is_creating(&self, room_id: RoomId) -> bool {
+        let mut creations = self.creations.range(Shard::from_room_id(room_id).get_hash_range());
+        creations.any(|(_, creation)| creation.room_id == room_id && creation.uncommitted.is_some())
     }
 
     pub fn remove_expired(&mut self, now_us: u64) {
@@ -115,7 +121,20 @@ impl State {
                 Reply::Controlled(result.map(|frame| Some((frame?, describe_room()?))))
             }
             Request::GetLoad => Reply::Load(self.get_load(context.host)),
+            Request::ListRooms(request) => {
+                self.build_scan_reply(Batch::Rooms(self.list_local_rooms(context.host, request)))
+            }
+            Request::ReadResults(positions) => {
+                let batch = self.result_log.read_batch(now_us, &self.archive, &self.local_rooms, &positions);
+                self.build_scan_reply(Batch::Results(batch))
+            }
         })
+    }
+
+    fn build_scan_reply(&self, batch: Batch) -> Reply {
+        let knows_all_holders = self.completeness.knows_all_holders(self.now_us);
+        let running_fingerprint = knows_all_holders.then_some(self.membership.get_view().running_fingerprint);
+        Reply::Scanned { run_id: self.local.id.into(), running_fingerprint, batch }
     }
 
     fn has_all_records(&self, shard: Shard) -> bool {
@@ -182,7 +201,8 @@ impl State {
             }
         };
         let mut room_ids = BTreeSet::from_iter(host.find_rooms(idempotency_hash));
-        let ended_room_ids = self.local_rooms.iter_ended_rooms(Shard::from_idempotency_hash(idempotency_hash));
+        let shard = Shard::from_idempotency_hash(idempotency_hash);
+        let ended_room_ids = self.local_rooms.iter_ended_rooms(shard.mint_room_id(0)..=shard.mint_room_id(u64::MAX));
         let has_same_hash = |binding: &KeyBinding| binding.creation.idempotency_hash == idempotency_hash;
         let archived = ended_room_ids.filter_map(|room_id| find_archived_evidence(&self.archive, &self.local, room_id));
         let archived = Vec::from_iter(archived.filter(|evidence| evidence.get_binding().is_some_and(has_same_hash)));
@@ -197,7 +217,7 @@ impl State {
             room_ids: room_ids.into_iter().take(2).collect(),
             proposal_age_us: self.directory.get_proposal_age_us(self.now_us, idempotency_hash),
             acceptors_hash: self.recent_creations.creations.get(&idempotency_hash).map(|recent| recent.acceptors_hash),
-            is_catching_up: !self.completeness.has_caught_up(Shard::from_idempotency_hash(idempotency_hash)),
+            is_catching_up: !self.completeness.has_caught_up(shard),
             node_count: view.recent_node_count,
             voter_count: view.voter_count,
         };

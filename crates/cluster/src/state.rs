@@ -21,6 +21,8 @@ use crate::message::{Caller, Context, Message, Reply};
 use crate::operation::{Operation, Outcome, QueryKind, RoomQuery, Round};
 use crate::placement::Planner;
 use crate::publisher::Publisher;
+use crate::result_log::ResultLog;
+use crate::room_listing::RecentRemovals;
 use crate::service::RecentCreations;
 use crate::{ApiResponse, ClusterConfig, Host, NodeLoad};
 
@@ -53,6 +55,8 @@ pub(crate) struct State {
     pub directory: Directory,
     pub local_rooms: LocalRoomIndex,
     pub archive: Archive,
+    pub result_log: ResultLog,
+    pub recent_removals: RecentRemovals,
     pub pending_reads: PendingReads,
     pub recent_creations: RecentCreations,
     pub operations: BTreeMap<u64, (Round, Box<dyn Operation>)>,
@@ -99,6 +103,8 @@ impl State {
             copysets: Copysets::default(),
             directory: Directory::default(),
             local_rooms: LocalRoomIndex::default(),
+            result_log: ResultLog::new(local.id.into()),
+            recent_removals: RecentRemovals::default(),
             pending_reads: PendingReads::new(),
             recent_creations: RecentCreations::default(),
             operations: BTreeMap::new(),
@@ -312,8 +318,8 @@ impl State {
                 room.is_some() && find_archived_evidence(&self.archive, &self.local, room_id).is_none()
             }
             Some(room) if room.history.has_ended() => {
-                self.archive_room(room_id, room);
                 let expiry_us = context.now_us + self.config.get_retention_us();
+                self.archive_room(room_id, room, expiry_us);
                 self.local_rooms.insert_ended_room(room_id, expiry_us);
                 true
             }
@@ -321,6 +327,9 @@ impl State {
             None => {
                 let was_held = self.local_rooms.contains_room(room_id);
                 self.local_rooms.remove_room(room_id);
+                if was_held {
+                    self.recent_removals.insert_room(context.now_us, room_id);
+                }
                 was_held
             }
         };

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use framelog_cluster::{ChecksumAgreement, ClusterStatus, CreatedRoom, RoomInfo, RoomState};
-pub use framelog_cluster::{ClientAddressState, NodeLoad, NodeState, SeatStatus};
+pub use framelog_cluster::{ClientAddressState, NodeLoad, NodeState, RoomPhase, SeatStatus};
 pub use framelog_protocol::{EndReason, Feature};
 use framelog_protocol::{Member, RoomSettings};
 use serde::{Deserialize, Serialize};
@@ -135,12 +135,48 @@ impl From<&Member> for NodeDescription {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum RoomPhase {
-    Waiting,
-    Running,
-    Ended,
+/// The query of `GET /v1/rooms`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ListRoomsRequest {
+    pub cursor: Option<String>,
+    pub state: Option<RoomPhase>,
+    pub limit: Option<usize>,
+    /// Return a page that may lack rooms, instead of status 503.
+    pub allow_partial: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListRoomsResponse {
+    pub rooms: Vec<ListedRoom>,
+    /// `None` on the last page.
+    pub next_cursor: Option<String>,
+    pub is_complete: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListedRoom {
+    pub room_id: String,
+    /// `None` if neither a leader nor a result has shown it.
+    pub state: Option<RoomPhase>,
+}
+
+/// The body of `POST /v1/results/read`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a JSON object")]
+pub struct ReadResultsRequest {
+    pub cursor: Option<String>,
+    pub limit: Option<usize>,
+}
+
+/// The flags are those of [`framelog_cluster::ResultPage`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadResultsResponse {
+    pub rooms: Vec<RoomResponse>,
+    pub next_cursor: String,
+    pub has_more: bool,
+    pub is_complete: bool,
+    pub has_gap: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

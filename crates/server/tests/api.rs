@@ -140,3 +140,34 @@ fn every_metric_in_the_alert_rules_exists() {
         );
     }
 }
+
+#[test]
+fn pages_match_their_schemas_and_invalid_parameters_are_named() {
+    let directory = tempfile::tempdir().unwrap();
+    let server = &start_cluster(&build_options(3, directory.path()))[0];
+    let (path, _) = server.create_match();
+    wait_until("the room ends", || server.call("POST", &format!("{path}/end"), "").status == 200);
+    let rooms = server.call("GET", "/v1/rooms?state=ended&allow_partial=true", "").json;
+    check_schema(server, "RoomPage", &rooms);
+    check_schema(server, "ListedRoom", &rooms["rooms"][0]);
+    // A large cluster's cursor exceeds the limit of other bodies.
+    let results = server.call("POST", "/v1/results/read", &" ".repeat(20_000)).json;
+    check_schema(server, "ResultPage", &results);
+    check_schema(server, "Room", &results["rooms"][0]);
+
+    let cursor = results["next_cursor"].as_str().unwrap();
+    for (field, value) in [
+        ("limit", json!(0)),
+        ("limit", json!(10_001)),
+        ("limit", json!("all")),
+        ("state", json!("over")),
+        ("page", json!(2)),
+        ("cursor", json!(cursor[4..])),
+    ] {
+        let query = format!("/v1/rooms?{field}={}", value.to_string().trim_matches('"'));
+        let body = json!({field: value}).to_string();
+        for response in [server.call("GET", &query, ""), server.call("POST", "/v1/results/read", &body)] {
+            assert_eq!((response.status, &response.json["error"]["field"]), (400, &json!(field)), "{}", response.json);
+        }
+    }
+}

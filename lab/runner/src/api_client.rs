@@ -8,7 +8,8 @@ use base64::engine::general_purpose::STANDARD;
 use framelog_protocol::RoomId;
 use framelog_server::api::{
     CommandRequest, CommandResponse, CreateRoomRequest, CreateRoomResponse, ErrorDetail, ErrorResponse, KickRequest,
-    RoomResponse, SeatTokenRequest, SeatTokenResponse, SpectatorTokenRequest, SpectatorTokenResponse, StatusResponse,
+    ListRoomsRequest, ListRoomsResponse, ReadResultsRequest, ReadResultsResponse, RoomResponse, SeatTokenRequest,
+    SeatTokenResponse, SpectatorTokenRequest, SpectatorTokenResponse, StatusResponse,
 };
 use serde::de::DeserializeOwned;
 use ureq::http::Response;
@@ -104,6 +105,15 @@ impl ApiClient {
 
     pub fn end_room(&self, room_id: &str) -> Result<RoomResponse, ApiCallError> {
         parse_response(self.build_post(&format!("/v1/rooms/{room_id}/end")).send_empty()?)
+    }
+
+    pub fn list_rooms(&self, request: &ListRoomsRequest) -> Result<ListRoomsResponse, ApiCallError> {
+        let query = serde_urlencoded::to_string(request).expect("the request has only scalar fields");
+        self.fetch_json(&format!("/v1/rooms?{query}"))
+    }
+
+    pub fn read_results(&self, request: &ReadResultsRequest) -> Result<ReadResultsResponse, ApiCallError> {
+        parse_response(self.build_post("/v1/results/read").send_json(request)?)
     }
 
     pub fn fetch_status(&self) -> Result<StatusResponse, ApiCallError> {

@@ -1,5 +1,7 @@
 //! Results and replays through scale-ins, deploys, clock steps and large histories.
 
+mod pages;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::process::ExitStatus;

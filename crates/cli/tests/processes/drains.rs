@@ -14,7 +14,7 @@ use crate::support::{PROGRAM, wait_until};
 const FRAME_LIMIT: u32 = 3600;
 const INPUT_BYTES: usize = 128;
 
-fn wait_for_successful_exit(cluster: &mut LocalCluster) {
+pub fn wait_for_successful_exit(cluster: &mut LocalCluster) {
     let mut exit = None;
     wait_until("a server exits", || {
         exit = cluster.poll_exit();

@@ -5,6 +5,9 @@ mod control;
 mod coordination;
 mod creation;
 mod query;
+mod result_page;
+mod room_page;
+mod scan;
 mod search;
 mod status;
 
@@ -13,6 +16,9 @@ pub(crate) use coordination::Coordination;
 pub(crate) use creation::{CreationRequest, validate_creation};
 use framelog_protocol::{Member, RoomId};
 pub(crate) use query::{QueryKind, RoomQuery};
+pub(crate) use result_page::ResultPageBuilder;
+pub(crate) use room_page::RoomPageBuilder;
+pub(crate) use scan::Scan;
 pub(crate) use status::StatusQuery;
 
 use crate::directory::KeyBinding;
@@ -28,6 +34,9 @@ const SILENCE_TIMEOUT_US: u64 = 150_000;
 const COORDINATION_TIMEOUT_US: u64 = 3_000_000;
 /// How long a creation waits for a node that has just started to learn of the others.
 const JOIN_TIMEOUT_US: u64 = 1_000_000;
+/// Requests to all nodes are paced so that the replies cannot fill the peer socket.
+const REQUEST_INTERVAL_US: u64 = 200;
+const INITIAL_REQUEST_COUNT: u64 = 32;
 
 pub(crate) enum Outcome {
     Response { request_id: u64, response: ApiResponse },
@@ -87,6 +96,11 @@ impl Round {
     fn send_request(&mut self, context: &mut Context, target: Member, request: Request) {
         self.calls.push(Call { target, request, reply: None, sent_us: 0, heard_us: context.now_us, is_stopped: false });
         self.transmit_call(context, self.calls.len() - 1);
+    }
+
+    /// Returns how many calls a round that asks all nodes may have made by now.
+    fn get_paced_call_count(&self, context: &Context) -> usize {
+        (INITIAL_REQUEST_COUNT + context.now_us.saturating_sub(self.started_us) / REQUEST_INTERVAL_US) as usize
     }
 
     fn transmit_call(&mut self, context: &mut Context, index: usize) {

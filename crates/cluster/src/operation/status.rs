@@ -5,9 +5,6 @@ use crate::message::{Context, Reply, Request};
 use crate::view::View;
 use crate::{ApiResponse, ClusterStatus, NodeState};
 
-/// Requests are paced so that the replies cannot fill the peer socket.
-const REQUEST_INTERVAL_US: u64 = 200;
-const INITIAL_REQUEST_COUNT: u64 = 32;
 const REPLY_TIMEOUT_US: u64 = 300_000;
 
 pub(crate) struct StatusQuery {
@@ -26,9 +23,7 @@ impl StatusQuery {
 
 impl Operation for StatusQuery {
     fn poll(&mut self, round: &mut Round, context: &mut Context, _view: &View) -> Option<Outcome> {
-        let allowed_count =
-            INITIAL_REQUEST_COUNT + context.now_us.saturating_sub(round.started_us) / REQUEST_INTERVAL_US;
-        for &index in self.node_indices.iter().take(allowed_count as usize).skip(round.calls.len()) {
+        for &index in self.node_indices.iter().take(round.get_paced_call_count(context)).skip(round.calls.len()) {
             round.send_request(context, self.status.nodes[index].member, Request::GetLoad);
         }
         if round.calls.len() < self.node_indices.len() || !round.is_settled(context, REPLY_TIMEOUT_US) {

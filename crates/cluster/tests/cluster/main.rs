@@ -7,6 +7,7 @@ mod handover;
 mod harness;
 mod idempotency;
 mod membership;
+mod pages;
 mod placement;
 mod random_faults;
 mod room_api;

@@ -106,9 +106,17 @@ fn convert_whole_numbers(value: &mut Value) {
 
 /// Decodes a JSON object, whatever the `Content-Type` says. An empty body reads as `{}`.
 pub(crate) fn decode_body<T: DeserializeOwned>(body: Result<Bytes, BytesRejection>) -> Result<T, HttpError> {
+    decode_body_with_limit(body, MAX_BODY_BYTES)
+}
+
+/// Like [`decode_body`], for a route whose body limit is `max_bytes`.
+pub(crate) fn decode_body_with_limit<T: DeserializeOwned>(
+    body: Result<Bytes, BytesRejection>,
+    max_bytes: usize,
+) -> Result<T, HttpError> {
     let body = body.map_err(|rejection| match rejection.status() {
         status @ StatusCode::PAYLOAD_TOO_LARGE => {
-            HttpError::new(status, "body_too_large", format!("the request body exceeds {MAX_BODY_BYTES} bytes"))
+            HttpError::new(status, "body_too_large", format!("the request body exceeds {max_bytes} bytes"))
         }
         status => HttpError::new(status, "invalid_request", rejection.body_text()),
     })?;

@@ -3,6 +3,7 @@
 mod connections;
 mod controls;
 mod error;
+mod pages;
 mod rooms;
 
 use std::sync::Arc;
@@ -63,7 +64,7 @@ pub(crate) fn build_router(threads: Vec<ThreadHandle>, api_keys: Vec<Secret>, di
         disk_metrics,
     });
     Router::new()
-        .route("/v1/rooms", post(rooms::create_room))
+        .route("/v1/rooms", post(rooms::create_room).get(pages::list_rooms))
         .route("/v1/rooms/{room_id}", get(rooms::inspect_room))
         .route("/v1/rooms/{room_id}/end", post(rooms::end_room))
         .route("/v1/rooms/{room_id}/spectator-tokens", post(rooms::create_spectator_token))
@@ -72,6 +73,7 @@ pub(crate) fn build_router(threads: Vec<ThreadHandle>, api_keys: Vec<Secret>, di
         .route("/v1/rooms/{room_id}/seats/{seat}/tokens", post(controls::create_seat_token))
         .route("/v1/rooms/{room_id}/result", get(rooms::get_result))
         .route("/v1/rooms/{room_id}/replay", get(rooms::download_replay))
+        .route("/v1/results/read", post(pages::read_results).layer(DefaultBodyLimit::max(pages::MAX_FEED_BODY_BYTES)))
         .route("/v1/status", get(rooms::get_status))
         .route_layer(middleware::from_fn_with_state(state.clone(), authenticate_and_count))
         .route("/healthz", get(check_health))

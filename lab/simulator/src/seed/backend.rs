@@ -9,6 +9,7 @@ use framelog_cluster::{ApiError, ApiRequest, ApiResponse, RoomState, Unavailable
 use framelog_protocol::{MAX_JOIN_TIMEOUT_MS, Replay, RoomId, RoomSettings};
 use framelog_scenario::RandomStream;
 
+use super::page_reader::PageReader;
 use super::random::DrawExt;
 use crate::invariants::Invariants;
 use crate::server::Server;
@@ -33,6 +34,8 @@ enum Operation {
     End(RoomId),
     /// With the bytes that have arrived.
     Download(RoomId, Vec<u8>),
+    /// A page of the result feed or of the room listing. At most one is queued or pending.
+    ReadPage,
 }
 
 #[derive(Debug)]
@@ -70,11 +73,12 @@ pub(crate) struct Backend {
     /// Whether a created room is left open, where it uses capacity.
     pub keeps_rooms_open: bool,
     pub was_refused_for_capacity: bool,
+    pub(super) page_reader: PageReader,
 }
 
 impl Backend {
     /// `round_trip_us` is the longest one between two servers.
-    pub fn new(random: RandomStream, round_trip_us: u64) -> Self {
+    pub fn new(random: RandomStream, page_random: RandomStream, round_trip_us: u64) -> Self {
         Self {
             random,
             creation_timeout_us: CREATION_TIMEOUT_US.max(MAX_CREATION_ROUND_TRIP_COUNT * round_trip_us),
@@ -93,6 +97,7 @@ impl Backend {
             healthy_servers: Vec::new(),
             keeps_rooms_open: false,
             was_refused_for_capacity: false,
+            page_reader: PageReader::new(page_random),
         }
     }
 
@@ -206,6 +211,11 @@ impl Backend {
                     leader_preference: None,
                 }
             }
+            Operation::ReadPage => {
+                let rooms = self.get_known_rooms(invariants).map(|id| (id, self.results.contains_key(&id)));
+                let known_rooms = Vec::from_iter(rooms);
+                self.page_reader.build_request(now_us, &known_rooms)
+            }
             Operation::Inspect(room_id) => ApiRequest::InspectRoom { room_id: *room_id },
             Operation::End(room_id) => ApiRequest::EndRoom { room_id: *room_id },
             Operation::Download(room_id, file) => {
@@ -223,6 +233,13 @@ impl Backend {
         if now_us >= self.next_request_us {
             self.next_request_us = now_us + self.random.draw_exponential(MEAN_REQUEST_GAP_US) as u64;
             self.queue_random_operation(invariants);
+        }
+        let pending_operations = self.pending_operations.values().map(|pending| &pending.operation);
+        let mut operations = pending_operations.chain(&self.queued_operations);
+        if self.page_reader.is_request_due(now_us)
+            && !operations.any(|operation| matches!(operation, Operation::ReadPage))
+        {
+            self.queued_operations.push(Operation::ReadPage);
         }
         let late_creation = self.pending_operations.iter().find(|(_, pending)| {
             matches!(pending.operation, Operation::Create { must_succeed: true, .. })
@@ -251,7 +268,7 @@ impl Backend {
             invariants.coverage.add_count(name, 1);
             return Ok(());
         }
-        let result = self.check_response(now_us, &mut pending, response, invariants);
+        let result = self.check_response(now_us, &mut pending, response, servers, invariants);
         tracing::debug!("BACKEND response {request_id}: {result:?}");
         invariants.coverage.add_count(result.map_err(|problem| pending.describe_failure(request_id, &problem))?, 1);
         Ok(())
@@ -271,6 +288,7 @@ impl Backend {
                 BTreeSet::from_iter(members.map(|member| member.id.node_id.server_id)).len() >= 3
             });
         match (operation, response) {
+            (_, ApiResponse::Rooms(_) | ApiResponse::Results(_)) if is_unaware => Some("api.pages_of_unaware_servers"),
             (_, ApiResponse::Error(ApiError::RoomNotFound)) if is_unaware => Some("api.denials_by_unaware_servers"),
             (
                 Operation::Inspect(room_id) | Operation::End(room_id) | Operation::Download(room_id, _),
@@ -296,6 +314,7 @@ impl Backend {
         now_us: u64,
         pending: &mut PendingOperation,
         response: ApiResponse,
+        servers: &mut [Server],
         invariants: &Invariants,
     ) -> Result<&'static str, String> {
         match (&mut pending.operation, response) {
@@ -339,6 +358,18 @@ impl Backend {
                 self.downloaded_rooms.insert(*room_id);
                 self.check_result(now_us, *room_id, replay.history.get_hash(), invariants).map(|()| "api.replays")
             }
+            (Operation::ReadPage, ApiResponse::Rooms(page)) => {
+                self.page_reader.check_room_page(page, &self.erased_rooms)
+            }
+            (Operation::ReadPage, ApiResponse::Results(page)) => {
+                for room in &page.rooms {
+                    let RoomState::Ended(result) = room.state else {
+                        return Err(format!("the result feed has room {}, which has not ended", room.room_id));
+                    };
+                    self.check_result(now_us, room.room_id, result.history_hash, invariants)?;
+                }
+                self.page_reader.check_result_page(page, invariants.rooms.keys().copied(), servers)
+            }
             (_, response) => Err(format!("the API's answer is wrong: {response:?}")),
         }
     }
@@ -369,6 +400,7 @@ impl PendingOperation {
             Operation::Create { key_index, .. } => format!("key {key_index:?}"),
             Operation::Inspect(room_id) | Operation::End(room_id) => format!("room {room_id}"),
             Operation::Download(room_id, _) => format!("the replay of room {room_id}"),
+            Operation::ReadPage => "a page".to_owned(),
         };
         let (server, sent_s) = (self.server, self.sent_us as f64 / 1e6);
         format!("{problem}; backend request {request_id} for {subject}, sent to server {server} at {sent_s:.3}")

@@ -7,6 +7,7 @@ mod episodes;
 mod faults;
 mod health;
 mod liveness;
+mod page_reader;
 mod random;
 mod shape;
 mod stalls;
@@ -142,7 +143,8 @@ fn run_phases(
     variation.get_names().for_each(|name| simulation.get_invariants_mut().coverage.add_count(name, 1));
     if variation.has_backend {
         let max_rtt_us = convert_ms_to_us(simulation.scenario.infrastructure.inter_zone_rtt_ms.get_bounds().1);
-        simulation.backend = Some(Backend::new(simulation.scenario.derive_stream("backend", 0), max_rtt_us));
+        let [random, page_random] = [0, 1].map(|index| simulation.scenario.derive_stream("backend", index));
+        simulation.backend = Some(Backend::new(random, page_random, max_rtt_us));
     }
     simulation.fill_archive(variation.archived_room_count);
     if variation.is_at_capacity {
@@ -180,5 +182,6 @@ fn run_phases(
     tracing::info!("ENDING the matches");
     phases.begin_phase(simulation.now_us, "end");
     simulation.finish_matches()?;
-    simulation.audit_archive().map(|()| Ending::Finished)
+    simulation.audit_archive()?;
+    simulation.audit_result_feed().map(|()| Ending::Finished)
 }

@@ -1,0 +1,135 @@
+//! The result feed and the room listing through a killed server, a drain and a restart of all servers.
+
+use std::collections::BTreeMap;
+
+use framelog_runner::{ApiCallError, ApiClient, ClusterOptions, LocalCluster};
+use framelog_scenario::{DiskState, RestartDisk};
+use framelog_server::api::{CreateRoomRequest, ListRoomsRequest, ReadResultsRequest, ResultResponse, RoomPhase};
+
+use crate::drains::wait_for_successful_exit;
+use crate::sessions::{Client, create_room, play_until};
+use crate::support::{PROGRAM, wait_until};
+
+type Results = BTreeMap<String, ResultResponse>;
+
+/// A backend that learns of results only from the feed.
+#[derive(Default)]
+struct FeedReader {
+    cursor: Option<String>,
+    results: Results,
+}
+
+impl FeedReader {
+    /// Reads until `has_more` is false, and returns that page's `is_complete`.
+    fn read_pages(&mut self, api: &ApiClient) -> bool {
+        loop {
+            let page = api.read_results(&ReadResultsRequest { cursor: self.cursor.take(), limit: Some(7) }).unwrap();
+            assert!(page.rooms.len() <= 7 && !page.has_gap);
+            self.results.extend(page.rooms.into_iter().map(|room| (room.room_id, room.result.unwrap())));
+            self.cursor = Some(page.next_cursor);
+            if !page.has_more {
+                return page.is_complete;
+            }
+        }
+    }
+}
+
+fn create_ended_rooms(api: &ApiClient, room_count: usize) -> Results {
+    let request = CreateRoomRequest {
+        seat_count: 2,
+        tick_hz: 60,
+        input_bytes: 4,
+        join_timeout_ms: Some(600_000),
+        ..CreateRoomRequest::default()
+    };
+    let create_ended_room = |_| {
+        let (mut room_id, mut result) = (None, None);
+        wait_until("a room is created and ended", || {
+            room_id = room_id.take().or_else(|| Some(api.create_room(&request, None).ok()?.room_id));
+            result = room_id.as_ref().and_then(|room_id| api.end_room(room_id).ok()?.result);
+            result.is_some()
+        });
+        room_id.zip(result).unwrap()
+    };
+    (0..room_count).map(create_ended_room).collect()
+}
+
+/// Returns the room ids of all pages, or `None` if a page has status 503.
+fn list_rooms(api: &ApiClient, state: Option<RoomPhase>, allow_partial: bool) -> Option<Vec<String>> {
+    let mut request = ListRoomsRequest { cursor: None, state, limit: Some(7), allow_partial };
+    let mut room_ids = Vec::new();
+    loop {
+        let page = match api.list_rooms(&request) {
+            Err(ApiCallError::Refused { status: 503, .. }) => return None,
+            response => response.unwrap(),
+        };
+        room_ids.extend(page.rooms.into_iter().map(|room| room.room_id));
+        request.cursor = page.next_cursor;
+        if request.cursor.is_none() {
+            assert!(room_ids.is_sorted_by(|left, right| left < right));
+            return Some(room_ids);
+        }
+    }
+}
+
+/// Checks the first listing and the first page of the feed that claim to be complete.
+#[track_caller]
+fn assert_all_reported(api: &ApiClient, reader: &mut FeedReader, expected: &Results) {
+    wait_until("the feed is complete", || reader.read_pages(api));
+    let mut room_ids = None;
+    wait_until("a listing succeeds", || {
+        room_ids = list_rooms(api, Some(RoomPhase::Ended), false);
+        room_ids.is_some()
+    });
+    for (room_id, result) in expected {
+        assert_eq!(reader.results.get(room_id), Some(result), "room {room_id} in the feed");
+        assert!(room_ids.as_ref().unwrap().contains(room_id), "room {room_id} is not listed");
+    }
+}
+
+#[test]
+fn every_ended_match_is_reported_and_listed_through_a_kill_a_drain_and_a_restart() {
+    let mut cluster = LocalCluster::start(ClusterOptions::new(PROGRAM, 4)).unwrap();
+    let (api, mut reader) = (&cluster.get_api_client(0).clone(), FeedReader::default());
+    let mut expected = create_ended_rooms(api, 20);
+    assert_all_reported(api, &mut reader, &expected);
+
+    let room = create_room(&cluster, 100_000, vec![vec![1, 2, 3]]);
+    let mut clients = [0, 1].map(|seat| Client::connect(&room.tokens[seat]));
+    play_until(&mut clients, "the match runs", |client| client.confirmed_state.get_frame() >= 10);
+    assert!(list_rooms(api, Some(RoomPhase::Running), true).unwrap().contains(&room.room_id));
+    assert!(!list_rooms(api, Some(RoomPhase::Ended), true).unwrap().contains(&room.room_id));
+
+    // The server dies with unread results, and the match ends without an API request.
+    expected.extend(create_ended_rooms(api, 10));
+    cluster.kill_server(1);
+    clients.iter_mut().for_each(|client| client.session.leave());
+    play_until(&mut clients, "the players have left", |client| client.session.is_closed());
+    assert_eq!(list_rooms(api, None, false), None);
+    wait_until("the feed has the results while a server is down", || {
+        assert!(!reader.read_pages(api));
+        expected.keys().chain([&room.room_id]).all(|room_id| reader.results.contains_key(room_id))
+    });
+    assert!(reader.results[&room.room_id].last_frame >= Some(9));
+    let room_ids = list_rooms(api, None, true).unwrap();
+    assert!(expected.keys().all(|room_id| room_ids.contains(room_id)));
+    cluster.start_server(1, RestartDisk { state: DiskState::Empty, ..RestartDisk::default() }).unwrap();
+    cluster.wait_until_ready().unwrap();
+    assert_all_reported(cluster.get_api_client(1), &mut reader, &expected);
+
+    expected.extend(create_ended_rooms(api, 10));
+    cluster.terminate_server(2);
+    assert_all_reported(api, &mut reader, &expected);
+    expected.extend(create_ended_rooms(api, 10));
+    wait_for_successful_exit(&mut cluster);
+    assert_all_reported(api, &mut reader, &expected);
+
+    // The backend is down while all servers restart.
+    expected.extend(create_ended_rooms(api, 10));
+    for index in [0, 1, 3] {
+        cluster.kill_server(index);
+        cluster.start_server(index, RestartDisk::default()).unwrap();
+        wait_until("the server is ready", || cluster.get_api_client(index).is_ready());
+    }
+    assert_all_reported(cluster.get_api_client(3), &mut reader, &expected);
+}

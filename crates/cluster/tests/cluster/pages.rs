@@ -1,0 +1,249 @@
+//! The result feed and the room listing.
+
+use std::collections::BTreeSet;
+
+use framelog_cluster::{ApiRequest, ApiResponse, FeedCursor, ResultPage, RoomPage, RoomPhase};
+use framelog_protocol::RoomId;
+
+use crate::handover::keep_one_uncommitted_replica;
+use crate::harness::{Network, build_create_request, get_node_index};
+
+#[derive(Default)]
+struct FeedReader {
+    cursor: Option<FeedCursor>,
+    /// With repetitions.
+    room_ids: Vec<RoomId>,
+}
+
+impl FeedReader {
+    #[track_caller]
+    fn store_page(&mut self, response: ApiResponse) -> ResultPage {
+        let ApiResponse::Results(page) = response else { panic!("unexpected response {response:?}") };
+        self.room_ids.extend(page.rooms.iter().map(|room| room.room_id));
+        self.cursor = Some(page.cursor.clone());
+        page
+    }
+
+    /// Reads until `has_more` is false, and returns that page.
+    fn read_pages(&mut self, network: &mut Network, index: usize, limit: usize) -> ResultPage {
+        loop {
+            let request = ApiRequest::ReadResults { cursor: self.cursor.clone(), limit };
+            let page = self.store_page(network.call_api(index, request));
+            assert!(page.rooms.len() <= limit);
+            if !page.has_more {
+                return page;
+            }
+        }
+    }
+
+    fn take_sorted_room_ids(&mut self) -> Vec<RoomId> {
+        self.room_ids.sort_unstable();
+        std::mem::take(&mut self.room_ids)
+    }
+}
+
+/// Returns the ids in order.
+fn create_rooms(network: &mut Network, room_count: usize, should_end: bool) -> Vec<RoomId> {
+    let room_ids = BTreeSet::from_iter((0..room_count).map(|_| network.create_room(0, None).unwrap().room_id));
+    for &room_id in room_ids.iter().filter(|_| should_end) {
+        assert!(matches!(network.call_api(0, ApiRequest::EndRoom { room_id }), ApiResponse::Room(_)));
+    }
+    Vec::from_iter(room_ids)
+}
+
+#[track_caller]
+fn unwrap_room_page(response: ApiResponse) -> RoomPage {
+    let ApiResponse::Rooms(page) = response else { panic!("unexpected response {response:?}") };
+    page
+}
+
+/// Returns all pages as one.
+fn list_rooms(network: &mut Network, index: usize, phase: Option<RoomPhase>, limit: usize) -> RoomPage {
+    let mut listing = RoomPage { rooms: Vec::new(), last_room_id: None, is_complete: true };
+    loop {
+        let request = ApiRequest::ListRooms { previous_room_id: listing.last_room_id, phase, limit };
+        let page = unwrap_room_page(network.call_api(index, request));
+        assert!(page.rooms.len() <= limit);
+        listing.rooms.extend(page.rooms);
+        listing.is_complete &= page.is_complete;
+        listing.last_room_id = page.last_room_id;
+        if page.last_room_id.is_none() {
+            return listing;
+        }
+    }
+}
+
+#[test]
+fn restarts_and_copies_neither_omit_nor_repeat_a_result() {
+    let (mut network, mut reader) = (Network::new(80).with_servers(6), FeedReader::default());
+    assert!(reader.read_pages(&mut network, 0, 7).is_complete);
+    for index in 0..12 {
+        let room_ids = create_rooms(&mut network, 10, true);
+        network.run_for_ms(1500);
+        // The second deploy loses the disks.
+        let restart_node = if index < 6 { Network::start_node } else { Network::start_node_with_empty_disk };
+        assert!(reader.read_pages(&mut network, index % 5, 100).is_complete);
+        assert_eq!(reader.take_sorted_room_ids(), room_ids);
+        restart_node(&mut network, index % 6);
+        network.run_for_ms(3000);
+        // Results that end before a run's first read have no origin, and may be repeated.
+        assert_eq!(reader.read_pages(&mut network, 0, 100).rooms, []);
+    }
+}
+
+#[test]
+fn an_old_cursor_gets_every_result_after_all_disks_were_replaced() {
+    let (mut network, mut reader) = (Network::new(81).with_servers(4), FeedReader::default());
+    create_rooms(&mut network, 30, true);
+    reader.read_pages(&mut network, 0, 100);
+    create_rooms(&mut network, 30, true);
+    for index in 0..4 {
+        network.start_node_with_empty_disk(index);
+        network.run_for_ms(3000);
+    }
+    network.loss_probability = 0.05;
+    reader.read_pages(&mut network, 1, 1);
+    assert!(BTreeSet::from_iter(reader.room_ids).iter().eq(network.world.rooms.keys()));
+}
+
+#[test]
+fn no_page_is_complete_while_a_partition_hides_rooms() {
+    let (mut network, mut reader) = (Network::new(82).with_servers(7), FeedReader::default());
+    (0..2).for_each(|index| network.nodes[index].side = 1);
+    network.run_for_ms(8000);
+    let room_ids = create_rooms(&mut network, 1, true);
+    for duration_ms in [0, 90_000] {
+        network.run_for_ms(duration_ms);
+        assert!(!reader.read_pages(&mut network, 6, 10).is_complete && reader.room_ids.is_empty());
+        assert!(!list_rooms(&mut network, 6, None, 10).is_complete);
+    }
+    (0..2).for_each(|index| network.nodes[index].side = 0);
+    network.run_for_ms(10_000);
+    assert!(reader.read_pages(&mut network, 6, 10).is_complete);
+    assert_eq!(reader.room_ids, room_ids);
+    assert!(list_rooms(&mut network, 6, None, 10).is_complete);
+}
+
+#[test]
+fn only_a_reader_that_missed_an_expired_result_is_told_of_a_gap() {
+    let mut network = Network::new(83);
+    network.config.replay_retention_s = 60;
+    let mut network = network.with_servers(3);
+    let [mut current, mut absent, mut new] = [(); 3].map(|()| FeedReader::default());
+    absent.read_pages(&mut network, 0, 10);
+    create_rooms(&mut network, 2, true);
+    current.read_pages(&mut network, 0, 10);
+    network.run_for_ms(61_000);
+    assert!(!current.read_pages(&mut network, 0, 10).has_gap);
+    assert!((0..2).all(|_| !new.read_pages(&mut network, 0, 10).has_gap));
+    assert_eq!([(); 2].map(|()| absent.read_pages(&mut network, 0, 10).has_gap), [true, false]);
+
+    // These runs have no result log when their result expires.
+    (0..3).for_each(|index| network.start_node(index));
+    network.run_for_ms(5000);
+    create_rooms(&mut network, 1, true);
+    network.run_for_ms(61_000);
+    assert!(absent.read_pages(&mut network, 0, 10).has_gap);
+}
+
+#[test]
+fn pages_of_any_size_list_each_room_of_a_phase_once() {
+    let mut network = Network::new(84).with_servers(4);
+    let mut expected = Vec::new();
+    for (phase, room_count) in [(RoomPhase::Ended, 150), (RoomPhase::Waiting, 20)] {
+        let room_ids = create_rooms(&mut network, room_count, phase == RoomPhase::Ended);
+        expected.extend(room_ids.into_iter().map(|room_id| (room_id, Some(phase))));
+    }
+    expected.sort_unstable();
+    for limit in [1, 20, 10_000] {
+        for phase in [None, Some(RoomPhase::Waiting), Some(RoomPhase::Running), Some(RoomPhase::Ended)] {
+            let rooms = expected.iter().copied().filter(|room| phase.is_none() || room.1 == phase).collect();
+            let listing = list_rooms(&mut network, 1, phase, limit);
+            assert_eq!(listing, RoomPage { rooms, last_room_id: None, is_complete: true });
+        }
+    }
+}
+
+#[test]
+fn a_room_without_a_leader_passes_every_filter() {
+    let mut network = Network::new(85).with_servers(6);
+    let room_id = create_rooms(&mut network, 1, false)[0];
+    keep_one_uncommitted_replica(&mut network, room_id);
+    network.run_for_ms(3000);
+    for phase in [RoomPhase::Waiting, RoomPhase::Running, RoomPhase::Ended] {
+        assert_eq!(list_rooms(&mut network, 0, Some(phase), 10).rooms, [(room_id, None)]);
+    }
+}
+
+#[test]
+fn a_room_that_moves_to_nodes_that_have_answered_is_listed() {
+    let mut network = Network::new(86).with_servers(6);
+    let room_id = create_rooms(&mut network, 1, false)[0];
+    network.run_for_ms(500);
+    let old_indices = network.world.rooms[&room_id].members.map(|member| get_node_index(&member));
+    let new_indices = Vec::from_iter((0..6).filter(|index| !old_indices.contains(index)));
+    network.blocked_links.extend(old_indices.map(|index| (new_indices[0], index)));
+    let request = ApiRequest::ListRooms { previous_room_id: None, phase: None, limit: 10 };
+    let request_id = network.send_request(new_indices[0], request);
+    network.run_for_ms(10);
+    network.world.rooms.get_mut(&room_id).unwrap().members =
+        std::array::from_fn(|index| network.nodes[new_indices[index]].member);
+    for index in 0..6 {
+        network.call_node(index, |cluster, _, _| cluster.mark_room_changed(room_id));
+    }
+    network.blocked_links.clear();
+    let page = unwrap_room_page(network.wait_for_response(request_id));
+    assert_eq!((page.rooms, page.is_complete), (vec![(room_id, None)], true));
+}
+
+/// Creates and ends 900 rooms a second. `reader` requests a page each second.
+fn run_region_load(network: &mut Network, duration_s: usize, mut reader: Option<&mut FeedReader>) {
+    for time_ms in 0..1000 * duration_s + 500 {
+        let index = time_ms % network.nodes.len();
+        if time_ms < 1000 * duration_s && time_ms % 10 != 0 {
+            network.send_request(index, build_create_request(None));
+        }
+        if let Some(reader) = reader.as_ref().filter(|_| time_ms % 1000 == 0) {
+            network.send_request(index, ApiRequest::ReadResults { cursor: reader.cursor.clone(), limit: 1000 });
+        }
+        network.run_for_ms(1);
+        for response in std::mem::take(&mut network.responses).into_values() {
+            match response {
+                ApiResponse::Created(room) => {
+                    _ = network.send_request(index, ApiRequest::EndRoom { room_id: room.room_id })
+                }
+                ApiResponse::Room(_) => {}
+                response => _ = reader.as_mut().unwrap().store_page(response),
+            }
+        }
+    }
+}
+
+#[test]
+#[ignore = "takes a minute of CPU time and several GB of memory"]
+fn one_reader_follows_900_ends_a_second_on_300_servers() {
+    let (mut network, mut reader) = (Network::new(87).with_servers(300), FeedReader::default());
+    network.run_for_ms(10_000);
+    run_region_load(&mut network, 5, Some(&mut reader));
+    let unread_count = 4500 - BTreeSet::from_iter(&reader.room_ids).len();
+    assert!(unread_count < 100, "{unread_count} results are unread");
+    let start_us = network.now_us;
+    let cursor_bytes = reader.read_pages(&mut network, 0, 1000).cursor.encode().len();
+    let (page_ms, read_count) = ((network.now_us - start_us) / 1000, reader.room_ids.len());
+    println!("4500 results in {read_count} entries; last page {page_ms} ms; cursor {cursor_bytes} bytes");
+
+    run_region_load(&mut network, 15, None);
+    for limit in [1000, 10_000] {
+        let mut reader = FeedReader { cursor: reader.cursor.clone(), room_ids: Vec::new() };
+        let start_us = network.now_us;
+        assert!(reader.read_pages(&mut network, 0, limit).is_complete);
+        let duration_ms = (network.now_us - start_us) / 1000;
+        println!("limit {limit}: a backlog of 13500 results in {} entries and {duration_ms} ms", reader.room_ids.len());
+        assert_eq!(BTreeSet::from_iter(reader.room_ids).len(), 13_500);
+        assert!(duration_ms < 5000);
+    }
+    let start_us = network.now_us;
+    let listing = list_rooms(&mut network, 0, None, 1000);
+    println!("{} rooms listed in {} ms", listing.rooms.len(), (network.now_us - start_us) / 1000);
+    assert!(listing.is_complete && listing.rooms.iter().map(|(room_id, _)| room_id).eq(network.world.rooms.keys()));
+}
