@@ -191,6 +191,7 @@ impl CommittedLog {
         let mut changes = LogChanges::default();
         if replica.take_truncated_length().is_some_and(|length| length < self.get_length()) {
             (self.history, self.started_length, self.ending, self.snapshot_index) = (None, None, None, None);
+            self.frame_index = None;
             (self.history_before_end, self.has_reported_stop, changes.has_new_status) = (None, false, true);
         }
         let (old_length, length) = (self.get_length(), replica.get_commit_length());
@@ -238,6 +239,7 @@ impl CommittedLog {
         if self.get_length() < log.get_tail_start() {
             let HistoryCheckpoint { history, started_length } = decode_checkpoint(log)?;
             self.is_stable_without_acknowledgement = is_stable_without_acknowledgement(&history);
+            FrameIndex::record_history(&mut self.frame_index, &history);
             (self.history, self.started_length, changes.has_new_status) = (Some(history), started_length, true);
         }
         let start = self.get_length();
@@ -284,10 +286,7 @@ impl CommittedLog {
             }
             self.is_stable_without_acknowledgement = is_stable_without_acknowledgement(history);
             self.unsettled_length = history.get_length();
-            if history.get_frame_count() > 0 {
-                let (frame_count, tick_hz) = (history.get_frame_count(), history.get_settings().tick_hz);
-                self.frame_index.get_or_insert_default().insert_entry(frame_count, history.get_length(), tick_hz);
-            }
+            FrameIndex::record_history(&mut self.frame_index, history);
         }
         if history.has_all_frames() && !self.has_reported_stop {
             self.has_reported_stop = true;

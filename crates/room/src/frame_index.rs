@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use framelog_protocol::History;
+
 /// One sample a second covers the longest delay of a spectator.
 const MAX_SAMPLE_COUNT: usize = 3602;
 
@@ -12,8 +14,15 @@ pub(crate) struct FrameIndex {
 }
 
 impl FrameIndex {
-    /// Notes an entry other than a frame, with which the log has `length` entries and `frame_count` frames.
-    pub fn insert_entry(&mut self, frame_count: u32, length: u32, tick_hz: u32) {
+    /// Notes `history`, which has gained entries other than frames. The index exists from the first one after a frame.
+    pub fn record_history(index: &mut Option<Box<Self>>, history: &History) {
+        let (frame_count, tick_hz) = (history.get_frame_count(), history.get_settings().tick_hz);
+        if frame_count > 0 {
+            index.get_or_insert_default().insert_entry(frame_count, history.get_length(), tick_hz);
+        }
+    }
+
+    fn insert_entry(&mut self, frame_count: u32, length: u32, tick_hz: u32) {
         if self.samples.back().is_some_and(|(sampled_count, _)| sampled_count / tick_hz == frame_count / tick_hz) {
             self.samples.pop_back();
         } else if self.samples.len() == MAX_SAMPLE_COUNT {

@@ -223,6 +223,24 @@ fn seat_expires_after_the_rooms_own_reconnect_window() {
 }
 
 #[test]
+fn api_confirms_no_kick_or_command_that_a_recovery_could_discard() {
+    let mut world = start_match(SETTINGS, [Feature::Commands]);
+    let (room_id, follower) = (world.get_room().room_id, (world.get_leader() + 1) % 3);
+    world.is_running[follower] = false;
+    for is_link_up in [false, true] {
+        world.players.iter_mut().for_each(|player| player.set_link_up(is_link_up));
+        world.run_for_ms(500);
+        let kick_response = world.call_api(ApiRequest::KickSeat { room_id, seat: 1, generation: None });
+        for response in [kick_response, send_backend_command(&mut world, b"storm", "first")] {
+            assert_eq!(matches!(response, ApiResponse::Error(_)), !is_link_up, "{response:?}");
+        }
+        assert_eq!(inspect_room(&mut world).seats[1], framelog_cluster::SeatStatus::Kicked);
+    }
+    world.run_for_ms(500);
+    assert_eq!(world.players[0].commands.len(), 1);
+}
+
+#[test]
 fn majority_of_outcomes_ends_the_match_whenever_the_leader_dies() {
     for delay_ms in FAILURE_DELAYS_MS.into_iter().chain([60, 75]) {
         let mut world = start_match(SETTINGS.with_seat_count(4), [Feature::Outcomes]);
