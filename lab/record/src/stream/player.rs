@@ -298,7 +298,7 @@ impl PlayerTracker {
 
     /// From `time_us` on, the room owes no further frame.
     pub fn handle_end_request(&mut self, time_us: u64) {
-        self.frames_owed_until_us = time_us;
+        self.frames_owed_until_us = self.frames_owed_until_us.min(time_us);
     }
 
     /// Times the first receipt of a frame for P9. A spectator that joins, or a client that returns, first catches up.

@@ -5,7 +5,7 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use framelog_cluster::{
     ApiError, ApiRequest, ApiResponse, CreatedRoom, RoomInfo, RoomState, SeatToken, UnavailableReason,
 };
-use framelog_protocol::{LeaderPreference, RoomSettings, SeatSet};
+use framelog_protocol::{ControlError, LeaderPreference, RoomSettings, SeatSet};
 use framelog_server::api::{CreateRoomRequest, CreateRoomResponse, RoomResponse};
 
 use crate::api_client::{ApiCallError, ApiClient};
@@ -126,7 +126,9 @@ fn convert_error(error: ApiCallError) -> Option<ApiError> {
     };
     Some(match status {
         404 => ApiError::RoomNotFound,
+        409 if detail.code == "room_ended" => ControlError::RoomEnded.into(),
         409 => ApiError::IdempotencyConflict,
+        429 => ControlError::RateLimited.into(),
         500.. => ApiError::Unavailable { reason, retry_after_s: retry_after_s.unwrap_or(1) },
         _ => ApiError::InvalidRequest { field: "request", message: detail.message },
     })

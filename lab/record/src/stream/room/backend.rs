@@ -24,7 +24,13 @@ impl RoomChecker {
                     context.totals.violations.add(CommandViolations, format_args!("{label}, at {time}: {detail}"));
                 }
             }
-            BackendEvent::KickRequested { seat } => self.kicks.push(Kick { seat, confirmed_us: None }),
+            BackendEvent::KickRequested { seat } => {
+                self.kicks.push(Kick { seat, confirmed_us: None });
+                // As after a requested end, the wait for the answer is no stall.
+                for client in self.clients.iter_mut().filter(|client| client.role.get_seat() == Some(seat)) {
+                    client.player.handle_end_request(now_us);
+                }
+            }
             BackendEvent::KickConfirmed { seat } => self.kicks.push(Kick { seat, confirmed_us: Some(now_us) }),
         }
     }
