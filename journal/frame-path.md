@@ -76,8 +76,8 @@ reports were of work whose timer was about to fire, or of paced datagrams that w
 status changed. The likely cause was a first hello, which can permit a recovery and no longer advanced the log. It does again.
 
 **Wrong guesses.** I expected the stages to remove a quarter of the instructions. They removed 6%: the polls were cheap in instructions and
-costly in misses. I also took the followers' passes over their connections for steady work, when the benchmark was measuring the 2.5 s
-after their players had joined.
+costly in misses. I also took the benchmark's followers' passes over their connections for steady work, when it was
+measuring the 2.5 s after their players had joined.
 
 ## Each stage against its budget
 
@@ -90,15 +90,36 @@ At `663e996`, on a machine with a load average of 125. The times are of three pa
 | Sequence | 2,000 | 6 (6) | 0.28–0.32 (0.3) | |
 | Replicate | 1,900 | 5 (8) | 0.14–0.16 (0.35) | |
 | Deliver, 2.5 datagrams | 5,900 | 29 (12) | 0.55–0.59 (1.0) | The connections |
-| Timers and the rest | 1,100 | 8 (2) | 0.38–0.43 (0.15) | The fixed work of a turn, maintenance, and an allocation for each rewrite of a room to the WAL |
+| Timers and the rest | 1,100 | 8 (2) | 0.38–0.43 (0.15) | The fixed work of a turn, the timer map, sealing peer datagrams, and maintenance |
 | Total | 26,600 | 162 (64) | 3.17, 3.56, 3.39 (3.7) | |
 | `f15d712` in the same pairs | 39,600 | 317 | 4.45, 5.17, 4.32 | |
 
 So the benchmark is within its budget of time, at 0.69 to 0.78 of the old cost, and uses 2.5 times its budget of lines. Whole
 replays, which include the neighbours' interference, took 4.4 to 10.1 µs against 5.6 to 10.5.
 
-**That is not the goal of 4 µs on a server.** The benchmark gave 4.3 to 5.2 µs for code that takes about 13 µs there. By that ratio a
-server now takes 9 to 10 µs (extrapolated). One pair of real clusters with 450 rooms, run at the same time, gave 12.7 µs for `402d2b3`
-and 10.2 µs for `663e996`, but the machine was so overloaded that both batched frames, and the run is void as a measurement. Why a
-server is 2.5 times slower than the benchmark is not measured. If it is the instruction cache and the branch predictors after system
-calls, larger batches will gain more than fewer lines.
+Prefetching only a stage's own fields (`aa96a6f`) then took peer input from 0.66–0.73 of client input's time to 0.58–0.63, which is
+about 0.08 µs. Six runs of that commit took 2.9 to 4.2 µs, and three of `f15d712` between them 4.0 to 4.6.
+
+## On real servers
+
+**The goal of 4 µs is missed.** One run of `bench/run` on an idle machine (`63a5a57`) gave 8.0 µs of user time at 400 rooms a server, and
+9.7 µs at 250. On the busy machine, at 150 rooms a server, three alternating runs gave 12.5, 15.0 and 17.7 µs for `402d2b3`, and 12.3, 12.3
+and 13.4 µs for `aa96a6f`. So the benchmark understates a server by a factor of 2.5, and by more when batches are small. How much of that
+is the instruction cache and the branch predictors after system calls is not measured.
+
+The profile of the last of those runs is flat: prefetches wait for 10% of user time, the cipher takes 6%, and no other source file of the project
+over 4%. It showed four misses that the benchmark hides, because its clients are punctual and its small maps stay cached:
+
+| Miss | Share of user time |
+|---|---|
+| The WAL's map of short room ids | 4% |
+| The peers' deadlines, when a frame closes by its timer | 2% |
+| That frame's inputs | 1.5% |
+| The handover time, when a follower answers a player | 2% |
+
+`161e006` loads them with their batch. In three pairs of clusters that ran at the same time, with 100 rooms a server on the busy machine,
+user time went from 15.4, 15.6 and 14.4 µs to 15.0, 14.8 and 14.3: 3% where the profile promised 9%.
+
+**What stops it.** A room-frame has about seven cold visits to a room: the inputs, two appends, two acknowledgements, the delivery, and often a
+timer. Halving the cost again needs fewer visits, not cheaper ones. Two designs for that were not built: a follower that only writes a steady batch
+to the WAL and applies it to its rooms a few times a second, and a leader that leaves an acknowledgement which commits nothing until the room's next frame.
