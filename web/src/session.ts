@@ -68,6 +68,8 @@ const FAILURES = [
   "kicked",
   "replaced",
   "unsupportedFeature",
+  "unknownSecret",
+  "unreachable",
 ] as const;
 const MAX_SEAT_COUNT = 16;
 const BACKEND_SEAT = 255;
@@ -103,6 +105,8 @@ export class Session {
       slotCount,
     };
     if (transport) {
+      // An address only chooses a gateway. The browser races the families of that gateway's host name.
+      abi.callFunction("framelog_session_disable_address_racing", handle);
       transport.onDatagram = (source, datagram) =>
         this.#handleDatagram(source, datagram);
     }

@@ -128,7 +128,9 @@ export type Failure =
   | "downlinkTooSlow"
   | "kicked"
   | "replaced"
-  | "unsupportedFeature";
+  | "unsupportedFeature"
+  | "unknownSecret"
+  | "unreachable";
 
 /** An advisory notification. */
 export type SessionEvent =

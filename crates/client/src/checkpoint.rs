@@ -1,13 +1,16 @@
 //! A position in a room's history, from which a relaunched app continues.
 
-use framelog_protocol::{DecodeError, History, Reader, RoomId, Writer, extend_chain_hash};
+use framelog_protocol::{AddressList, DecodeError, History, Reader, RoomId, Writer, extend_chain_hash};
 
-const CHECKPOINT_VERSION: u8 = 2;
+/// Versions 1 and 2 have no addresses.
+const CHECKPOINT_VERSION: u8 = 3;
 
 /// A position in the confirmed history. With the game's state at that frame, a relaunched app continues from it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Checkpoint {
     pub(crate) room_id: RoomId,
+    /// The replicas may have moved since the token was issued.
+    pub(crate) replica_addresses: AddressList,
     pub(crate) history: Option<History>,
 }
 
@@ -21,6 +24,7 @@ impl Checkpoint {
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut bytes = vec![CHECKPOINT_VERSION];
         bytes.write_u64(self.room_id.0);
+        self.replica_addresses.encode(&mut bytes);
         if let Some(history) = &self.history {
             history.encode(&mut bytes);
         }
@@ -31,11 +35,16 @@ impl Checkpoint {
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
         let (content, checksum) = bytes.split_last_chunk().ok_or(DecodeError::Truncated)?;
         let reader = &mut Reader::new(content);
-        reader.read_stored_version("checkpoint", CHECKPOINT_VERSION)?;
+        let version = reader.read_stored_version("checkpoint", CHECKPOINT_VERSION)?;
         if extend_chain_hash(0, content) != u64::from_le_bytes(*checksum) {
             return Err(DecodeError::Invalid("checkpoint checksum: the data is corrupt or truncated"));
         }
         let room_id = RoomId(reader.read_u64()?);
-        Ok(Self { room_id, history: if reader.is_empty() { None } else { Some(History::decode(reader)?) } })
+        let replica_addresses = reader.read_if(version >= 3, AddressList::decode)?.unwrap_or_default();
+        Ok(Self {
+            room_id,
+            replica_addresses,
+            history: if reader.is_empty() { None } else { Some(History::decode(reader)?) },
+        })
     }
 }

@@ -60,6 +60,23 @@ pub enum SessionError {
     VersionMismatch { server_version: u8 },
     #[error("the downlink is too slow for this room: the backlog has grown to {backlog_frames} frames")]
     DownlinkTooSlow { backlog_frames: u32 },
+    #[error("the servers do not have the cluster secret of this token: it was retired, or belongs to another cluster")]
+    UnknownSecret,
+    /// No server has answered within `pause_timeout_ms`.
+    #[error("no server was reached: {0}")]
+    Unreachable(UnreachableCause),
+}
+
+/// Why no server has answered a join.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum UnreachableCause {
+    #[error("the device is offline, or its network has neither the servers' address family nor NAT64")]
+    NoRoute,
+    #[error("the known addresses do not answer, and the token's bootstrap host name does not resolve")]
+    NameNotResolved,
+    #[error("no address answers; the network blocks UDP, the servers are down or have moved, or the token was altered")]
+    NoAnswer,
 }
 
 /// The facts that events report. Events are the differences between the current facts and those last reported, so

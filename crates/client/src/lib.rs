@@ -24,6 +24,7 @@ mod link_quality;
 mod link_state_reports;
 mod local_inputs;
 mod log;
+mod nat64;
 mod observer;
 mod outbox;
 mod pacing;
@@ -31,6 +32,7 @@ mod presses;
 mod replay;
 mod request;
 mod rollback;
+mod route;
 mod save_schedule;
 mod seat_events;
 mod session;
@@ -42,7 +44,7 @@ mod udp;
 pub use checkpoint::Checkpoint;
 pub use commands::Command;
 pub use config::{ConfigError, SessionConfig};
-pub use event::{Event, SessionError, SessionState};
+pub use event::{Event, SessionError, SessionState, UnreachableCause};
 #[cfg(feature = "tampering")]
 pub use framelog_protocol::Upstream;
 pub use framelog_protocol::{

@@ -6,6 +6,7 @@ use framelog_protocol::{Channel, DatagramQueue, GapReport, Hello, MAX_MESSAGE_BY
 
 use crate::Observer;
 use crate::link_state_reports::LinkStateReports;
+use crate::route::Route;
 
 const MIN_HELLO_INTERVAL_US: u64 = 100_000;
 const MAX_HELLO_INTERVAL_US: u64 = 250_000;
@@ -52,7 +53,9 @@ impl OpenChannel {
 
 #[derive(Debug)]
 pub(crate) struct Link {
+    /// The server's primary address, which identifies it on any route.
     pub address: SocketAddr,
+    pub route: Route,
     pub last_received_us: u64,
     pub last_sent_us: u64,
     /// The replica waits for a message: its first one, a path response or a witness report.
@@ -67,6 +70,8 @@ pub(crate) struct Link {
     unanswered_since_us: Option<u64>,
     /// The replica has said, without authentication, that it does not know the channel.
     is_channel_unknown: bool,
+    /// The server has said, without authentication and since its latest answer, that it lacks the token's secret.
+    pub is_secret_unknown: bool,
     next_frame_padding_us: u64,
     link_state_reports: LinkStateReports,
     next_hello_us: u64,
@@ -77,9 +82,10 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    pub fn new(address: SocketAddr) -> Self {
+    pub fn new(route: Route) -> Self {
         Self {
-            address,
+            address: route.get_server().get_primary(),
+            route,
             last_received_us: 0,
             last_sent_us: 0,
             is_reply_due: false,
@@ -89,6 +95,7 @@ impl Link {
             unavailable_s: None,
             unanswered_since_us: None,
             is_channel_unknown: false,
+            is_secret_unknown: false,
             next_frame_padding_us: 0,
             link_state_reports: LinkStateReports::default(),
             next_hello_us: 0,
@@ -115,7 +122,22 @@ impl Link {
             sparse_send_times_us: Box::new([0; _]),
             echoed_sequence: None,
         };
-        *self = Self { channel: Some(Box::new(channel)), is_reply_due: true, ..Self::new(self.address) };
+        *self = Self { channel: Some(Box::new(channel)), is_reply_due: true, ..Self::new(self.route) };
+    }
+
+    /// Notes an authentic datagram from `source`, which is one of the server's addresses.
+    #[inline]
+    pub fn handle_answer(&mut self, source: SocketAddr) {
+        self.is_secret_unknown = false;
+        self.route.handle_answer(source);
+    }
+
+    /// Races the server's addresses once a hello is repeated, or a message has had no answer for `delay_us`.
+    #[inline]
+    pub fn start_race_if_due(&mut self, now_us: u64, delay_us: u64) {
+        if self.hello.is_some() || self.unanswered_since_us.is_some_and(|since_us| now_us >= since_us + delay_us) {
+            self.route.start_race();
+        }
     }
 
     /// Starts a handshake beside the open channel if `datagram` names that channel while a message is unanswered.
@@ -149,7 +171,7 @@ impl Link {
         }
         let hello = self.hello.get_or_insert_with(|| Box::new(create_hello()));
         hello.sequence = sequence;
-        datagrams.push_with(self.address, |buffer| hello.seal(buffer));
+        self.route.send(datagrams, |buffer| hello.seal(buffer));
         observer.on_handshake_sent(self.address);
         self.next_hello_us = now_us + self.hello_interval_us;
         self.unanswered_since_us = self.unanswered_since_us.map(|_| now_us);
@@ -184,7 +206,7 @@ impl Link {
             omits_link_state,
             ..*message
         };
-        datagrams.push_with(self.address, |buffer| {
+        self.route.send(datagrams, |buffer| {
             open.sent_sequence = open.channel.seal(buffer, |buffer| {
                 let start = buffer.len();
                 #[cfg(not(feature = "tampering"))]
@@ -208,9 +230,8 @@ impl Link {
     pub fn send_transfer(&mut self, now_us: u64, transfer: &[u8], datagrams: &mut DatagramQueue) {
         let Some(open) = &mut self.channel else { return };
         let message = Upstream { transfer, ..Upstream::default() };
-        datagrams.push_with(self.address, |buffer| {
-            open.sent_sequence = open.channel.seal(buffer, |buffer| message.encode(buffer))
-        });
+        self.route
+            .send(datagrams, |buffer| open.sent_sequence = open.channel.seal(buffer, |buffer| message.encode(buffer)));
         open.record_send_time(now_us);
     }
 

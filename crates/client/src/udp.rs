@@ -1,5 +1,6 @@
-//! A session with its own UDP sockets, clock and random seed. It starts no thread.
+//! A session with its own UDP sockets, clock and random seed. It starts threads only to resolve names.
 
+mod resolver;
 mod timestamps;
 
 use std::io::{self, ErrorKind};
@@ -9,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use framelog_protocol::{DatagramQueue, MAX_DATAGRAM_BYTES};
 
+use self::resolver::Resolver;
 use crate::{ActionError, AdvanceReport, Checkpoint, JoinError, Request, RequestSource, Session, SessionConfig};
 
 /// The most datagrams that one call reads from a socket, which bounds its duration under a flood.
@@ -37,6 +39,7 @@ pub struct UdpSession {
     /// The IPv4 and the IPv6 socket, each opened when it is first needed.
     sockets: [Option<UdpSocket>; 2],
     datagrams: DatagramQueue,
+    resolver: Resolver,
 }
 
 impl UdpSession {
@@ -60,6 +63,7 @@ impl UdpSession {
             request_start_time: None,
             sockets: [None, None],
             datagrams: DatagramQueue::default(),
+            resolver: Resolver::default(),
         };
         match client.send_datagrams() {
             Err(error) if client.sockets.iter().all(Option::is_none) => Err(ConnectError::Socket(error)),
@@ -83,6 +87,7 @@ impl UdpSession {
         self.receive_datagrams();
         let now_us = self.get_now_us();
         let result = step(&mut self.session, now_us);
+        self.resolve_names();
         // A failed send is a lost datagram: phones have no route while they change networks.
         let _ = self.send_datagrams();
         self.request_start_time = self.session.has_requests().then(Instant::now);
@@ -109,6 +114,15 @@ impl UdpSession {
         let _ = self.send_datagrams();
     }
 
+    fn resolve_names(&mut self) {
+        while let Some((host, addresses)) = self.resolver.poll_result() {
+            self.session.handle_lookup_result(&host, &addresses);
+        }
+        while let Some(host) = self.session.poll_lookup() {
+            self.resolver.start_lookup(host);
+        }
+    }
+
     fn receive_datagrams(&mut self) {
         let now_us = self.get_now_us();
         let mut buffer = [0; MAX_DATAGRAM_BYTES];
@@ -133,7 +147,9 @@ impl UdpSession {
         let mut result = Ok(());
         for (destination, datagram) in self.datagrams.iter() {
             let socket = &mut self.sockets[usize::from(destination.is_ipv6())];
-            if let Err(error) = send_datagram(socket, destination, datagram) {
+            let send_result = send_datagram(socket, destination, datagram);
+            self.session.handle_send_result(send_result.is_ok());
+            if let Err(error) = send_result {
                 // A mobile system invalidates the sockets of a suspended app. The next send opens a new one.
                 if matches!(error.kind(), ErrorKind::BrokenPipe | ErrorKind::NotConnected) {
                     *socket = None;

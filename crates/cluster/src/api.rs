@@ -1,7 +1,7 @@
 //! The requests that any node answers on behalf of the whole cluster, and their responses.
 
 use framelog_protocol::{
-    ControlError, EndReason, LeaderPreference, Member, MemberId, Phase, RoomId, RoomSettings, SeatSet,
+    ControlError, EndReason, LeaderPreference, Member, MemberId, Phase, RoomId, RoomSettings, SeatSet, ServerAddress,
 };
 use serde::{Deserialize, Serialize};
 
@@ -191,7 +191,7 @@ pub struct RoomInfo {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum RoomLocation {
     /// The client addresses of the nodes that can answer, the leader's first.
-    Nodes(Vec<std::net::SocketAddr>),
+    Nodes(Vec<ServerAddress>),
     /// The room has ended, and no node has a replica any more.
     Archived,
 }

@@ -367,15 +367,11 @@ impl State {
         if self.operations.len() >= MAX_OPERATION_COUNT / 2 {
             return Err(UnavailableReason::TooManyRequests.into());
         }
-        let bootstrap_address = self.config.bootstrap_address;
         let (room_id, kind) = match request {
             ApiRequest::CreateRoom { settings, seat_groups, idempotency_key, leader_preference, metadata } => {
                 let creation =
                     validate_creation(settings, seat_groups, metadata, idempotency_key.as_deref(), self.rng.random())?;
-                self.start_operation(
-                    context,
-                    CreationRequest { request_id, creation, leader_preference, bootstrap_address },
-                );
+                self.start_operation(context, CreationRequest { request_id, creation, leader_preference });
                 return Ok(());
             }
             ApiRequest::GetStatus => {
@@ -411,16 +407,14 @@ impl State {
                 (room_id, QueryKind::Control(ControlRequest::Kick { seat, generation }))
             }
             ApiRequest::CreateSeatToken { room_id, seat, is_backfill } => {
-                (room_id, QueryKind::Control(ControlRequest::SeatToken { seat, is_backfill, bootstrap_address }))
+                (room_id, QueryKind::Control(ControlRequest::SeatToken { seat, is_backfill }))
             }
             ApiRequest::ReadReplay { room_id, offset } => (room_id, QueryKind::Replay { offset }),
             ApiRequest::CreateSpectatorToken { delay_ms, .. } if delay_ms > MAX_SPECTATOR_DELAY_MS => {
                 let message = format!("delay_ms must be at most {MAX_SPECTATOR_DELAY_MS}, but is {delay_ms}");
                 return Err(ApiError::InvalidRequest { field: "delay_ms", message });
             }
-            ApiRequest::CreateSpectatorToken { room_id, delay_ms } => {
-                (room_id, QueryKind::SpectatorToken { delay_ms, bootstrap_address })
-            }
+            ApiRequest::CreateSpectatorToken { room_id, delay_ms } => (room_id, QueryKind::SpectatorToken { delay_ms }),
         };
         self.start_operation(context, RoomQuery::new(context.now_us, request_id, room_id, kind));
         Ok(())

@@ -242,7 +242,7 @@ mod tests {
     fn create_identity(index: u8, cluster_id: u64) -> ClusterIdentity {
         let node_id = NodeId { server_id: ServerId(index.into()), thread_index: 0 };
         let (id, address) = (MemberId { node_id, boot_id: BootId(1) }, ([127, 0, 0, index], 7800).into());
-        let member = Member { id, zone: Zone::new(), peer_address: address, client_address: address };
+        let member = Member { id, zone: Zone::new(), peer_address: address, client_address: address.into() };
         let mut identity = ClusterIdentity::new(member, 0);
         identity.handle_settled_view(0, cluster_id, |_| true);
         identity

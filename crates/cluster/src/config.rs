@@ -2,6 +2,8 @@
 
 use std::net::SocketAddr;
 
+use framelog_protocol::BootstrapAddress;
+
 const MIN_RETENTION_S: u32 = 60;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -15,7 +17,7 @@ pub struct ClusterConfig {
     pub replay_retention_s: u32,
     /// A client address that reaches some running server, such as a load balancer's. Tokens carry it after the
     /// replicas' addresses, for a client that returns after all of its room's replicas have moved.
-    pub bootstrap_address: Option<SocketAddr>,
+    pub bootstrap_address: Option<BootstrapAddress>,
 }
 
 impl ClusterConfig {

@@ -3,10 +3,9 @@
 //! rooms, which may have no holder left, are also kept on disk.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
 
 use arrayvec::ArrayVec;
-use framelog_protocol::{Creation, NodeId, RoomId};
+use framelog_protocol::{Creation, NodeId, RoomId, ServerAddress};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -53,7 +52,7 @@ impl Ballot {
 pub(crate) struct KeyBinding {
     pub room_id: RoomId,
     pub creation: Creation,
-    pub client_addresses: Vec<SocketAddr>,
+    pub client_addresses: Vec<ServerAddress>,
 }
 
 impl KeyBinding {

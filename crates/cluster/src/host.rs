@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use framelog_file_queue::{ChunkStream, FileQueue};
 use framelog_protocol::{
-    BootId, Control, ControlError, Creation, Grant, History, Member, MemberId, RoomId, RoomSettings,
+    BootId, Control, ControlError, Creation, Grant, History, Member, MemberId, RoomId, RoomSettings, ServerAddress,
 };
 
 /// The largest message that [`Host::send_message`] is given.
@@ -64,7 +64,13 @@ pub trait Host {
     fn get_file_queue(&mut self) -> &mut FileQueue;
 
     /// Returns the text of a token, which depends only on the arguments and the cluster secret.
-    fn issue_token(&self, room_id: RoomId, grant: Grant, settings: &RoomSettings, addresses: &[SocketAddr]) -> String;
+    fn issue_token(
+        &self,
+        room_id: RoomId,
+        grant: Grant,
+        settings: &RoomSettings,
+        addresses: &[ServerAddress],
+    ) -> String;
 
     /// Returns whether the node's failure detector monitors `member_id` and currently suspects it.
     fn is_suspected(&self, member_id: MemberId) -> bool;
@@ -74,7 +80,7 @@ pub trait Host {
 }
 
 /// Returns the client addresses of `replicas`, the leader's first, in an order on which all replicas agree.
-pub(crate) fn list_client_addresses(replicas: &[Member], leader: Option<MemberId>) -> Vec<SocketAddr> {
+pub(crate) fn list_client_addresses(replicas: &[Member], leader: Option<MemberId>) -> Vec<ServerAddress> {
     let mut replicas: Vec<&Member> = replicas.iter().collect();
     replicas.sort_unstable_by_key(|replica| (Some(replica.id) != leader, replica.id));
     replicas.iter().map(|replica| replica.client_address).collect()

@@ -16,8 +16,8 @@ use crate::unconfirmed_nodes::{NodeAges, UnconfirmedNodes};
 use crate::view::{View, hash_node_id};
 
 const FILE_NAME: &str = "members";
-/// Version 1 has only the members. Versions 2 and 3 were never released.
-const FILE_VERSION: u8 = 4;
+/// Version 1 has only the members. Versions 2 and 3 were never released. Version 4 has no dual-stack address.
+const FILE_VERSION: u8 = 5;
 const WRITE_INTERVAL_US: u64 = 250_000;
 /// How often the ages of the unconfirmed nodes are written. A restart can prolong their wait by this much.
 const AGE_INTERVAL_US: u64 = 10_000_000;
@@ -114,7 +114,7 @@ pub(crate) fn decode_member_file(bytes: &[u8]) -> Option<(Vec<Member>, Annotatio
     let (content, _) = bytes.split_last_chunk().filter(|(content, sum)| xxh3_64(content).to_le_bytes() == **sum)?;
     match content.split_first()? {
         (1, fields) => Some((postcard::from_bytes(fields).ok()?, Annotations::default())),
-        (&FILE_VERSION, fields) => postcard::from_bytes(fields).ok(),
+        (4..=FILE_VERSION, fields) => postcard::from_bytes(fields).ok(),
         _ => None,
     }
 }

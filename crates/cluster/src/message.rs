@@ -250,8 +250,12 @@ mod size_tests {
             node_id: NodeId { server_id: ServerId(u32::MAX), thread_index: u16::MAX },
             boot_id: BootId(u64::MAX),
         };
-        let member =
-            Member { id, zone: Zone::from(&"z".repeat(32)).unwrap(), peer_address: address, client_address: address };
+        let member = Member {
+            id,
+            zone: Zone::from(&"z".repeat(32)).unwrap(),
+            peer_address: address,
+            client_address: address.into(),
+        };
         let settings = RoomSettings::new(MAX_SEAT_COUNT, MAX_TICK_HZ, 64).with_features(FeatureSet::ALL);
         let creation =
             Creation { metadata: "m".repeat(MAX_METADATA_BYTES).into(), ..Creation::new(settings, u128::MAX) };

@@ -158,6 +158,10 @@ enum FramelogFailure
   // The seat was given to another player.
   FRAMELOG_FAILURE_REPLACED,
   FRAMELOG_FAILURE_UNSUPPORTED_FEATURE,
+  // The token's cluster secret was retired, or belongs to another cluster.
+  FRAMELOG_FAILURE_UNKNOWN_SECRET,
+  // No server has answered the join. The event's text has the cause.
+  FRAMELOG_FAILURE_UNREACHABLE,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -308,6 +312,19 @@ FramelogStatus framelog_session_get_metadata(struct FramelogSession *session, st
 FramelogStatus framelog_session_get_seat_stats(struct FramelogSession *session,
                                                uint32_t seat,
                                                struct FramelogSeatStats *stats);
+
+// Returns a host name whose addresses a session from `framelog_session_create` needs, or `FRAMELOG_STATUS_EMPTY`.
+// Resolve it off the game's thread. Without that, NAT64 and a bootstrap name are not used.
+FramelogStatus framelog_session_poll_lookup(struct FramelogSession *session, const char **host);
+
+// Answers `framelog_session_poll_lookup`. `addresses` has the IPv4 and IPv6 addresses of `host`, separated by spaces.
+FramelogStatus framelog_session_handle_lookup_result(struct FramelogSession *session,
+                                                     const char *host,
+                                                     const char *addresses);
+
+// Makes a session from `framelog_session_create` send only to each server's primary address, which is that of IPv4 if
+// it has one. It is for a transport that uses the address only to choose a gateway.
+FramelogStatus framelog_session_disable_address_racing(struct FramelogSession *session);
 
 // Returns the `FRAMELOG_ABI_VERSION` of the loaded library.
 uint32_t framelog_get_abi_version(void);

@@ -11,6 +11,8 @@
 #[allow(unsafe_code)]
 mod actions;
 #[allow(unsafe_code)]
+mod addresses;
+#[allow(unsafe_code)]
 mod boundary;
 #[allow(unsafe_code)]
 mod functions;
@@ -23,6 +25,7 @@ mod simulation;
 mod types;
 
 pub use actions::*;
+pub use addresses::*;
 pub use functions::*;
 pub use session::FramelogSession;
 pub use simulation::*;

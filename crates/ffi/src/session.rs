@@ -1,6 +1,6 @@
 //! One handle type for every kind of session, so that a game needs one loop.
 
-use std::ffi::CString;
+use std::ffi::{CString, c_char};
 use std::io::Write;
 use std::net::SocketAddr;
 
@@ -26,17 +26,31 @@ pub(crate) struct ManualSession {
     /// The NUL-terminated destination of the datagram last polled.
     destination: Vec<u8>,
     received_datagram: Vec<u8>,
+    lookup_host: CString,
 }
 
 impl ManualSession {
     pub fn new(session: Session) -> Self {
         let datagrams = DatagramQueue::default();
-        Self { session, now_us: 0, datagrams, polled_count: 0, destination: Vec::new(), received_datagram: Vec::new() }
+        Self {
+            session,
+            now_us: 0,
+            datagrams,
+            polled_count: 0,
+            destination: Vec::new(),
+            received_datagram: Vec::new(),
+            lookup_host: CString::default(),
+        }
     }
 
     pub fn handle_datagram(&mut self, source: SocketAddr, payload: &[u8]) {
         payload.clone_into(&mut self.received_datagram);
         self.session.handle_datagram(self.now_us, source, &mut self.received_datagram);
+    }
+
+    pub fn poll_lookup(&mut self) -> Option<*const c_char> {
+        self.lookup_host = convert_to_c_string(self.session.poll_lookup()?);
+        Some(self.lookup_host.as_ptr())
     }
 
     pub fn poll_datagram(&mut self) -> Option<FramelogDatagram> {

@@ -242,6 +242,10 @@ pub enum FramelogFailure {
     /// The seat was given to another player.
     Replaced,
     UnsupportedFeature,
+    /// The token's cluster secret was retired, or belongs to another cluster.
+    UnknownSecret,
+    /// No server has answered the join. The event's text has the cause.
+    Unreachable,
 }
 
 impl From<SessionError> for FramelogFailure {
@@ -258,6 +262,8 @@ impl From<SessionError> for FramelogFailure {
             SessionError::TimedOut { .. } => Self::TimedOut,
             SessionError::VersionMismatch { .. } => Self::VersionMismatch,
             SessionError::DownlinkTooSlow { .. } => Self::DownlinkTooSlow,
+            SessionError::UnknownSecret => Self::UnknownSecret,
+            SessionError::Unreachable(_) => Self::Unreachable,
         }
     }
 }

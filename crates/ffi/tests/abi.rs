@@ -31,7 +31,8 @@ fn create_token() -> CString {
         grant: Grant::Player { seats: SeatSet(0b110), generation: 0 },
         settings: RoomSettings::new(4, 60, 2).with_join_timeout_ms(1000).with_frame_limit(60),
         client_key: ClientKey([0; 32]),
-        addresses: AddressList::from_iter(["127.0.0.1:7700".parse().unwrap()]),
+        addresses: AddressList::from_iter([std::net::SocketAddr::from(([127, 0, 0, 1], 7700))]),
+        bootstrap_name: None,
     };
     CString::new(token.to_string()).unwrap()
 }
@@ -90,7 +91,7 @@ fn session_with_a_caller_transport_sends_a_hello_and_times_out() {
             assert_eq!(framelog_session_advance(session, null_mut()), FramelogStatus::Ok);
         }
         let event = poll_value(|event| framelog_session_poll_event(session, event)).unwrap();
-        assert_eq!((event.kind, event.failure), (FramelogEventKind::Failed, FramelogFailure::TimedOut));
+        assert_eq!((event.kind, event.failure), (FramelogEventKind::Failed, FramelogFailure::Unreachable));
         assert!(CStr::from_ptr(event.text).to_str().unwrap().contains("pause_timeout_ms"));
         framelog_session_destroy(session);
     }

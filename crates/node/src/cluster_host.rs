@@ -6,6 +6,7 @@ use framelog_cluster::LocalRoom;
 use framelog_file_queue::{ChunkStream, FileQueue};
 use framelog_protocol::{
     BootId, Control, ControlError, Creation, Entry, Grant, History, Member, MemberId, RoomId, RoomSettings,
+    ServerAddress,
 };
 use framelog_replication::Replica;
 use framelog_room::Room;
@@ -113,8 +114,15 @@ impl framelog_cluster::Host for ClusterHost<'_> {
         &mut self.context.file_queue
     }
 
-    fn issue_token(&self, room_id: RoomId, grant: Grant, settings: &RoomSettings, addresses: &[SocketAddr]) -> String {
-        self.context.key_ring.issue_token(room_id, grant, *settings, addresses.iter().copied()).to_string()
+    fn issue_token(
+        &self,
+        room_id: RoomId,
+        grant: Grant,
+        settings: &RoomSettings,
+        addresses: &[ServerAddress],
+    ) -> String {
+        let token = self.context.key_ring.issue_token(room_id, grant, *settings, addresses.iter().copied());
+        token.with_bootstrap_address(self.context.bootstrap_address.as_ref()).to_string()
     }
 
     fn is_suspected(&self, member_id: MemberId) -> bool {

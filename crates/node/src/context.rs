@@ -4,7 +4,7 @@ mod append_batches;
 mod client_queue;
 
 use framelog_file_queue::FileQueue;
-use framelog_protocol::{BootId, DatagramQueue, KeyRing, Member, MemberId, RoomId};
+use framelog_protocol::{BootId, BootstrapAddress, DatagramQueue, KeyRing, Member, MemberId, RoomId};
 use framelog_replication::ShortAppend;
 use framelog_room::{RoomCounters, SnapshotMemory, TrafficClass};
 use rand::rngs::StdRng;
@@ -34,6 +34,7 @@ pub(crate) struct Context {
     /// The time of the call in progress.
     pub now_us: u64,
     pub key_ring: KeyRing,
+    pub bootstrap_address: Option<BootstrapAddress>,
     /// A cryptographic generator: it draws handshake nonces.
     pub random: StdRng,
     pub transport: PeerTransport,
@@ -67,6 +68,7 @@ impl Context {
         Self {
             now_us,
             key_ring: config.key_ring.clone(),
+            bootstrap_address: config.cluster.bootstrap_address.clone(),
             transport: PeerTransport::new(config.local, config.key_ring.clone(), random.random()),
             random,
             batches: AppendBatches::default(),

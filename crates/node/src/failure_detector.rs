@@ -254,7 +254,7 @@ mod tests {
     fn create_member(server_id: u32, zone: &str) -> Member {
         let id = MemberId { node_id: NodeId { server_id: ServerId(server_id), thread_index: 0 }, boot_id: BootId(1) };
         let address = ([127, 0, 0, 1], 1).into();
-        Member { id, zone: Zone::from(zone).unwrap(), peer_address: address, client_address: address }
+        Member { id, zone: Zone::from(zone).unwrap(), peer_address: address, client_address: address.into() }
     }
 
     #[test]

@@ -218,7 +218,7 @@ impl Node {
             let is_archived = || self.cluster.has_result(slot.room_id) && !self.cluster.needs_entries(slot.room_id);
             let has_moved = slot.room.get_replica().is_removed() && !is_archived();
             let members = slot.room.get_replica().get_members().filter(|_| !has_moved);
-            let addresses = members.map(|member| member.client_address).collect();
+            let addresses = members.map(|member| member.client_address.get_primary()).collect();
             self.redirects.update_room(self.context.now_us, index, slot.room_id, addresses);
             if slot.is_live_and_led() {
                 self.repair.add_led_room(slot.room_id);

@@ -10,7 +10,12 @@ use crate::peer_transport::PeerTransport;
 fn create_member(index: u16) -> Member {
     let (node_id, address) = (NodeId { server_id: ServerId(index.into()), thread_index: 0 }, ([127, 0, 0, 1], index));
     let id = MemberId { node_id, boot_id: BootId(index.into()) };
-    Member { id, zone: "zone".parse().unwrap(), peer_address: address.into(), client_address: address.into() }
+    Member {
+        id,
+        zone: "zone".parse().unwrap(),
+        peer_address: address.into(),
+        client_address: std::net::SocketAddr::from(address).into(),
+    }
 }
 
 fn create_transport(local: Member) -> PeerTransport {

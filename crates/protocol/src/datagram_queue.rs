@@ -32,6 +32,13 @@ impl DatagramQueue {
         self.push_with(destination, |buffer| buffer.extend_from_slice(payload));
     }
 
+    /// Queues the latest datagram once more, for `destination`.
+    pub fn repeat_last(&mut self, destination: SocketAddr) {
+        if let Some((_, range)) = self.datagrams.last().cloned() {
+            self.push_with(destination, |buffer| buffer.extend_from_within(range));
+        }
+    }
+
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (SocketAddr, &[u8])> {
         self.datagrams.iter().map(|(destination, range)| (*destination, &self.bytes[range.clone()]))
     }

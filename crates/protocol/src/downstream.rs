@@ -175,7 +175,10 @@ impl<'a> Downstream<'a> {
     /// entry always fits.
     #[inline]
     pub fn get_stream_capacity(&self) -> usize {
-        MAX_MESSAGE_BYTES - if self.replicas.is_some() { 160 } else { 80 }
+        // A dual-stack address is 4 bytes longer than one of IPv6.
+        let count_dual_stack =
+            |list: &ReplicaList| list.addresses.iter().filter_map(|address| address.get_secondary()).count();
+        MAX_MESSAGE_BYTES - self.replicas.as_ref().map_or(80, |list| 160 + 4 * count_dual_stack(list))
     }
 
     #[inline]

@@ -52,6 +52,34 @@ pub enum HelloReply {
     },
 }
 
+/// The fields of a hello that a server reads before it has authenticated them.
+struct HelloHeader {
+    key_id: KeyId,
+    room_id: RoomId,
+    grant: Grant,
+    session_id: SessionId,
+    client_nonce: HandshakeNonce,
+}
+
+impl HelloHeader {
+    /// Also returns a reader of the remaining fields.
+    fn decode(datagram: &[u8]) -> Result<(Self, Reader<'_>), DecodeError> {
+        let mut reader = PacketKind::Hello.read_header(datagram)?;
+        reader.read_version("wire", WIRE_VERSION)?;
+        if datagram.len() != HELLO_BYTES {
+            return Err(DecodeError::Invalid("hello size"));
+        }
+        let header = Self {
+            key_id: KeyId(reader.read_u32()?),
+            room_id: RoomId(reader.read_u64()?),
+            grant: Grant::decode(&mut reader)?,
+            session_id: SessionId(reader.read_u64()?),
+            client_nonce: reader.read_array()?,
+        };
+        Ok((header, reader))
+    }
+}
+
 impl Hello {
     pub fn new(token: &Token, session_id: SessionId, client_nonce: HandshakeNonce) -> Self {
         let Token { key_id, room_id, grant, client_key, .. } = *token;
@@ -87,14 +115,8 @@ impl Hello {
 
     /// Authenticates a hello datagram.
     pub fn open(key_ring: &KeyRing, datagram: &[u8]) -> Result<Self, OpenError> {
-        let reader = &mut PacketKind::Hello.read_header(datagram)?;
-        reader.read_version("wire", WIRE_VERSION)?;
-        if datagram.len() != HELLO_BYTES {
-            return Err(DecodeError::Invalid("hello size").into());
-        }
-        let (key_id, room_id, grant) = (KeyId(reader.read_u32()?), RoomId(reader.read_u64()?), Grant::decode(reader)?);
-        let (session_id, client_nonce, sequence) =
-            (SessionId(reader.read_u64()?), reader.read_array()?, reader.read_u32()?);
+        let (HelloHeader { key_id, room_id, grant, session_id, client_nonce }, mut reader) =
+            HelloHeader::decode(datagram)?;
         let client_key = key_ring.derive_client_key(key_id, room_id, grant).ok_or(OpenError::UnknownKey)?;
         // `blake3::Hash` compares in constant time.
         if blake3::keyed_hash(&client_key.0, &datagram[..SIGNED_BYTES]) != datagram[SIGNED_BYTES..] {
@@ -106,7 +128,7 @@ impl Hello {
             grant,
             session_id,
             client_nonce,
-            sequence,
+            sequence: reader.read_u32()?,
             is_contact_only: reader.read_bool()?,
             features: FeatureSet(reader.read_u32()?),
             client_key,
@@ -160,10 +182,22 @@ impl Hello {
         })
     }
 
+    /// Returns whether `datagram` is the notice for this hello, which only someone who has seen the hello can write.
+    pub fn matches_unknown_secret_notice(&self, datagram: &[u8]) -> bool {
+        PacketKind::UnknownSecret.read_header(datagram).is_ok_and(|reader| reader.get_remaining() == self.client_nonce)
+    }
+
     fn derive_cipher(&self, server_nonce: &HandshakeNonce) -> Cipher {
         let session_bytes = self.session_id.0.to_le_bytes();
         Cipher::derive(&self.client_key.0, &[b"connection", &session_bytes, &self.client_nonce, server_nonce])
     }
+}
+
+/// Returns the answer to the hello `datagram`, whose key id belongs to none of the server's secrets.
+pub fn encode_unknown_secret_notice(datagram: &[u8]) -> Result<[u8; 17], DecodeError> {
+    let mut notice = [PacketKind::UnknownSecret as u8; 17];
+    notice[1..].copy_from_slice(&HelloHeader::decode(datagram)?.0.client_nonce);
+    Ok(notice)
 }
 
 /// Returns the answer to a hello of another wire version.

@@ -7,7 +7,7 @@ use std::str::FromStr;
 use arrayvec::ArrayString;
 use serde::{Deserialize, Serialize};
 
-use crate::{DecodeError, Reader, Writer};
+use crate::{DecodeError, Reader, ServerAddress, Writer};
 
 /// A random room identifier, written as 16 hexadecimal digits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -100,7 +100,7 @@ pub struct Member {
     /// The advertised address of the socket for other servers.
     pub peer_address: SocketAddr,
     /// The advertised address of the socket for players.
-    pub client_address: SocketAddr,
+    pub client_address: ServerAddress,
 }
 
 impl Member {
@@ -108,14 +108,14 @@ impl Member {
         self.id.encode(writer);
         writer.write_prefixed(self.zone.as_bytes());
         writer.write_address(self.peer_address);
-        writer.write_address(self.client_address);
+        self.client_address.encode(writer);
     }
 
     pub fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         let id = MemberId::decode(reader)?;
         let zone = str::from_utf8(reader.read_prefixed()?).ok().and_then(|name| Zone::from(name).ok());
         let zone = zone.ok_or(DecodeError::Invalid("zone"))?;
-        Ok(Self { id, zone, peer_address: reader.read_address()?, client_address: reader.read_address()? })
+        Ok(Self { id, zone, peer_address: reader.read_address()?, client_address: ServerAddress::decode(reader)? })
     }
 }
 

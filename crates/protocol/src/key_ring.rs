@@ -1,9 +1,8 @@
 //! The cluster secrets and the keys derived from them.
 
 use std::fmt;
-use std::net::SocketAddr;
 
-use crate::{ClientKey, Grant, RoomId, RoomSettings, Token, Writer};
+use crate::{ClientKey, Grant, RoomId, RoomSettings, ServerAddress, Token, Writer};
 
 pub const MIN_SECRET_BYTES: usize = 16;
 
@@ -64,18 +63,26 @@ impl KeyRing {
         if keys.is_empty() { Err(KeyRingError::NoSecret) } else { Ok(Self { keys }) }
     }
 
-    /// Returns the token for `grant`. `addresses` are client addresses: the room's replicas, the leader first, and
-    /// then any other node, as a bootstrap address. Those beyond the capacity of an `AddressList` are omitted.
+    /// Returns the token for `grant`. `addresses` are client addresses: the room's replicas, the leader first.
+    /// Those beyond the capacity of an `AddressList` are omitted.
     pub fn issue_token(
         &self,
         room_id: RoomId,
         grant: Grant,
         settings: RoomSettings,
-        addresses: impl IntoIterator<Item = SocketAddr>,
+        addresses: impl IntoIterator<Item = ServerAddress>,
     ) -> Token {
         let keys = self.get_active_keys();
         let (key_id, client_key) = (keys.key_id, keys.derive_client_key(room_id, grant));
-        Token { key_id, room_id, grant, settings, client_key, addresses: addresses.into_iter().collect() }
+        Token {
+            key_id,
+            room_id,
+            grant,
+            settings,
+            client_key,
+            addresses: addresses.into_iter().collect(),
+            bootstrap_name: None,
+        }
     }
 
     /// Returns the key that the token for `grant` holds, or `None` if `key_id` is not on this ring.

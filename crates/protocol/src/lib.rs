@@ -4,6 +4,7 @@
 //! [`Downstream`] messages. Downstream messages carry spans of the room's log, which [`History`] decodes.
 
 mod action;
+mod address;
 mod cadence;
 mod chain;
 mod channel;
@@ -32,6 +33,7 @@ mod token;
 mod upstream;
 
 pub use action::{Action, MAX_COMMAND_BYTES, MAX_OUTCOME_BYTES, SeatStats};
+pub use address::{AddressList, BootstrapAddress, NamedAddress, ServerAddress};
 pub use cadence::{Cadence, count_predictable_frames};
 pub use chain::{INITIAL_CHAIN_HASH, extend_chain_hash};
 pub use channel::{Channel, ConnectionId, MAX_MESSAGE_BYTES, PacketKind, UPSTREAM_OVERHEAD_BYTES, WIRE_VERSION};
@@ -45,7 +47,10 @@ pub use entry::{
 };
 pub use features::{Feature, FeatureSet};
 pub use gap_report::{GapRanges, GapReport};
-pub use handshake::{HELLO_BYTES, HandshakeNonce, Hello, HelloReply, decode_version_mismatch, encode_version_mismatch};
+pub use handshake::{
+    HELLO_BYTES, HandshakeNonce, Hello, HelloReply, decode_version_mismatch, encode_unknown_secret_notice,
+    encode_version_mismatch,
+};
 pub use history::{
     COMMAND_BURST_BYTES, COMMAND_BYTES_PER_S, History, MAX_CLAIM_COUNT, MAX_SEAT_GENERATION, MissReason, Outcome,
     Phase, SeatState, SeatStatus, Slot,
@@ -60,5 +65,5 @@ pub use repetition::{LossRunEstimator, MAX_LOSS_RUN_LENGTH, RepeatCredit};
 pub use replay::{REPLAY_VERSION, Replay};
 pub use settings::*;
 pub use snapshot::{ChunkRequest, MAX_SNAPSHOT_STATE_BYTES, SnapshotDigest, SnapshotDownload, SnapshotKey, Transfer};
-pub use token::{AddressList, ClientKey, TOKEN_VERSION, Token};
+pub use token::{ClientKey, TOKEN_VERSION, Token};
 pub use upstream::{ChecksumBatch, LinkState, Upstream, Witness};

@@ -4,18 +4,19 @@
 //! so it stores no tokens, and a token whose room or seats were edited authenticates nothing.
 
 use std::fmt;
-use std::net::SocketAddr;
-use std::ops::Deref;
 use std::str::FromStr;
 
-use arrayvec::ArrayVec;
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 
-use crate::{DecodeError, Grant, KeyId, Reader, RoomId, RoomSettings, SeatSet, Writer};
+use crate::{
+    AddressList, BootstrapAddress, DecodeError, Grant, KeyId, NamedAddress, Reader, RoomId, RoomSettings, SeatSet,
+    Writer,
+};
 
-pub const TOKEN_VERSION: u8 = 2;
-const MAX_ADDRESS_COUNT: usize = 4;
+/// Version 1 has no generation, and version 2 no dual-stack address or bootstrap name.
+pub const TOKEN_VERSION: u8 = 3;
+const MAX_REPLICA_COUNT: usize = 3;
 /// Every token is longer, and a room id or an API key that is passed by mistake is not.
 const MIN_TOKEN_TEXT_BYTES: usize = 65;
 const MAX_TOKEN_TEXT_BYTES: usize = 512;
@@ -30,45 +31,6 @@ impl fmt::Debug for ClientKey {
     }
 }
 
-/// Up to four client addresses of servers, the most useful first.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct AddressList(ArrayVec<SocketAddr, MAX_ADDRESS_COUNT>);
-
-impl AddressList {
-    pub fn encode(&self, writer: &mut impl Writer) {
-        writer.write_u8(self.len() as u8);
-        self.iter().for_each(|address| writer.write_address(*address));
-    }
-
-    pub fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        match usize::from(reader.read_u8()?) {
-            count @ ..=MAX_ADDRESS_COUNT => (0..count).map(|_| reader.read_address()).collect(),
-            _ => Err(DecodeError::Invalid("address count")),
-        }
-    }
-}
-
-impl Deref for AddressList {
-    type Target = [SocketAddr];
-
-    fn deref(&self) -> &[SocketAddr] {
-        &self.0
-    }
-}
-
-impl FromIterator<SocketAddr> for AddressList {
-    /// Keeps the first four distinct addresses.
-    fn from_iter<I: IntoIterator<Item = SocketAddr>>(addresses: I) -> Self {
-        let mut list = ArrayVec::new();
-        for address in addresses {
-            if !list.is_full() && !list.contains(&address) {
-                list.push(address);
-            }
-        }
-        Self(list)
-    }
-}
-
 /// The right to play or watch one room. Its text form is URL-safe Base64, and is a secret.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Token {
@@ -79,6 +41,20 @@ pub struct Token {
     pub client_key: ClientKey,
     /// The room's replicas when the token was issued, the leader first, then possibly a bootstrap address.
     pub addresses: AddressList,
+    pub bootstrap_name: Option<NamedAddress>,
+}
+
+impl Token {
+    /// Keeps the first three addresses, and adds `bootstrap_address`.
+    pub fn with_bootstrap_address(self, bootstrap_address: Option<&BootstrapAddress>) -> Self {
+        let (literal_address, bootstrap_name) = match bootstrap_address {
+            Some(BootstrapAddress::Literal(address)) => (Some((*address).into()), None),
+            Some(BootstrapAddress::Named(name)) => (None, Some(name.clone())),
+            None => (None, None),
+        };
+        let addresses = self.addresses.iter().copied().take(MAX_REPLICA_COUNT).chain(literal_address).collect();
+        Self { addresses, bootstrap_name, ..self }
+    }
 }
 
 impl fmt::Display for Token {
@@ -90,6 +66,7 @@ impl fmt::Display for Token {
         self.settings.encode(&mut bytes);
         bytes.write_bytes(&self.client_key.0);
         self.addresses.encode(&mut bytes);
+        self.bootstrap_name.iter().for_each(|name| name.encode(&mut bytes));
         formatter.write_str(&URL_SAFE_NO_PAD.encode(bytes))
     }
 }
@@ -116,6 +93,7 @@ impl FromStr for Token {
             settings: RoomSettings::decode(reader)?,
             client_key: ClientKey(reader.read_array()?),
             addresses: AddressList::decode(reader)?,
+            bootstrap_name: reader.read_if(version >= 3 && !reader.is_empty(), NamedAddress::decode)?,
         };
         let has_valid_seats = token.grant.get_seats().is_subset(SeatSet::from_count(token.settings.seat_count));
         let is_valid = reader.is_empty() && has_valid_seats && !token.addresses.is_empty();

@@ -47,7 +47,8 @@ fn snapshot_equals_the_history_after_any_entries_and_a_refused_entry_changes_not
 #[test]
 fn token_with_an_edited_generation_authenticates_nothing() {
     let (key_ring, seats) = (KeyRing::new([[7; 32]]).unwrap(), SeatSet(1));
-    let (grant, address) = (Grant::Player { seats, generation: 1 }, ([192, 0, 2, 1], 7000).into());
+    let (grant, address) =
+        (Grant::Player { seats, generation: 1 }, std::net::SocketAddr::from(([192, 0, 2, 1], 7000)).into());
     let token = key_ring.issue_token(RoomId(1), grant, RoomSettings::new(2, 60, 1), [address]);
     assert_eq!(token.to_string().parse(), Ok(token.clone()));
     for generation in 0..3 {

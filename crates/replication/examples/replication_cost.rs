@@ -130,7 +130,7 @@ fn measure(room_count: usize, tick_count: usize, payload_bytes: usize) {
     let members = [0, 1, 2].map(|index| {
         let id = MemberId { node_id: NodeId { server_id: ServerId(index), thread_index: 0 }, boot_id: BootId(1) };
         let address = SocketAddr::from(([127, 0, 0, 1], 7000));
-        Member { id, zone: Zone::new(), peer_address: address, client_address: address }
+        Member { id, zone: Zone::new(), peer_address: address, client_address: address.into() }
     });
     let mut nodes = members.map(Node::new);
     for room_index in 0..room_count {

@@ -242,7 +242,7 @@ mod tests {
     fn create_peer() -> Member {
         let id = MemberId { node_id: NodeId { server_id: ServerId(1), thread_index: 0 }, boot_id: BootId(1) };
         let address = ([127, 0, 0, 1], 7000).into();
-        Member { id, zone: Zone::new(), peer_address: address, client_address: address }
+        Member { id, zone: Zone::new(), peer_address: address, client_address: address.into() }
     }
 
     fn add_appends(sender: &mut BatchSender, append_count: u32, mut send: impl FnMut(&Member, &[u8])) {

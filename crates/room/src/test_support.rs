@@ -23,7 +23,7 @@ pub fn create_member(index: u8) -> Member {
         id: MemberId { node_id, boot_id: BootId(1) },
         zone: Zone::default(),
         peer_address: SocketAddr::from(([192, 0, 2, index], 7100)),
-        client_address: SocketAddr::from(([192, 0, 2, index], 7000)),
+        client_address: SocketAddr::from(([192, 0, 2, index], 7000)).into(),
     }
 }
 

@@ -120,6 +120,8 @@ pub struct NodeDescription {
     pub thread_index: u16,
     pub zone: String,
     pub client_address: SocketAddr,
+    /// Present if the node advertises both families. `client_address` is then that of IPv4.
+    pub secondary_client_address: Option<SocketAddr>,
     pub peer_address: SocketAddr,
 }
 
@@ -129,7 +131,8 @@ impl From<&Member> for NodeDescription {
             server_id: member.id.node_id.server_id.0,
             thread_index: member.id.node_id.thread_index,
             zone: member.zone.to_string(),
-            client_address: member.client_address,
+            client_address: member.client_address.get_primary(),
+            secondary_client_address: member.client_address.get_secondary(),
             peer_address: member.peer_address,
         }
     }

@@ -1,14 +1,15 @@
 //! The options of `framelog serve`: flags override environment variables, which override the TOML file.
 
-use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use framelog_gateway::GatewayConfig;
-use framelog_protocol::{ServerId, Zone};
+use framelog_protocol::{BootstrapAddress, ServerAddress, ServerId, Zone};
 use serde::Deserialize;
 
+use crate::advertised_address::{resolve_advertised_address, resolve_client_address};
 use crate::gateway_config::GatewayOptions;
 use crate::secrets::{Secret, read_secrets};
 
@@ -54,7 +55,7 @@ pub struct ServeOptions {
     /// UDP address for players; thread N adds N to the port [default: 127.0.0.1:7700]
     #[arg(long, env = "FRAMELOG_LISTEN", value_name = "IP:PORT")]
     pub listen: Option<SocketAddr>,
-    /// Address at which players reach --listen [default: the value of --listen]
+    /// Address at which players reach --listen, or an IPv4 and an IPv6 one, separated by a comma [default: the value of --listen]
     #[arg(long, env = "FRAMELOG_ADVERTISE", value_name = "HOST:PORT")]
     pub advertise: Option<String>,
     /// UDP address for other servers; thread N adds N to the port [default: the IP of --listen, port 7800]
@@ -69,9 +70,9 @@ pub struct ServeOptions {
     /// Peer addresses of a few servers of the cluster, separated by commas
     #[arg(long, env = "FRAMELOG_SEEDS", value_name = "HOST:PORT", value_delimiter = ',')]
     pub seeds: Option<Vec<String>>,
-    /// Address that reaches --listen of any running server, such as a load balancer's; tokens carry it as a last resort
-    #[arg(long, env = "FRAMELOG_BOOTSTRAP_ADDRESS", value_name = "IP:PORT")]
-    pub bootstrap_address: Option<SocketAddr>,
+    /// Host name or address that reaches --listen of any running server; tokens carry it as a last resort
+    #[arg(long, env = "FRAMELOG_BOOTSTRAP_ADDRESS", value_name = "HOST:PORT")]
+    pub bootstrap_address: Option<String>,
     /// Directory for the WALs and replays [default: framelog-data]
     #[arg(long, env = "FRAMELOG_DATA_DIRECTORY", value_name = "DIRECTORY")]
     pub data_directory: Option<PathBuf>,
@@ -125,13 +126,13 @@ pub struct ServerConfig {
     pub server_id: ServerId,
     pub zone: Zone,
     pub client_listen_address: SocketAddr,
-    pub client_advertised_address: SocketAddr,
+    pub client_advertised_address: ServerAddress,
     pub peer_listen_address: SocketAddr,
     pub peer_advertised_address: SocketAddr,
     pub api_listen_address: SocketAddr,
     /// `HOST:PORT` texts. They are resolved again periodically, because a seed may not exist yet or may move.
     pub seeds: Vec<String>,
-    pub bootstrap_address: Option<SocketAddr>,
+    pub bootstrap_address: Option<BootstrapAddress>,
     pub data_directory: PathBuf,
     pub thread_count: u16,
     pub cluster_secrets: Vec<Secret>,
@@ -169,17 +170,16 @@ impl ServeOptions {
         let client_listen = self.listen.or(file.listen).unwrap_or((Ipv4Addr::LOCALHOST, DEFAULT_CLIENT_PORT).into());
         let peer_listen =
             self.peer_listen.or(file.peer_listen).unwrap_or((client_listen.ip(), DEFAULT_PEER_PORT).into());
-        let client_advertised =
-            resolve_advertised_address("advertise", self.advertise.or(file.advertise), client_listen)?;
+        let client_advertised = resolve_client_address(self.advertise.or(file.advertise), client_listen)?;
         let peer_advertise = self.peer_advertise.or(file.peer_advertise).or_else(|| {
             let is_wildcard = peer_listen.ip().is_unspecified();
-            is_wildcard.then(|| SocketAddr::new(client_advertised.ip(), peer_listen.port()).to_string())
+            is_wildcard.then(|| SocketAddr::new(client_advertised.get_primary().ip(), peer_listen.port()).to_string())
         });
         let peer_advertised = resolve_advertised_address("peer-advertise", peer_advertise, peer_listen)?;
         for (flag, address) in [
             ("listen", client_listen),
             ("peer-listen", peer_listen),
-            ("advertise", client_advertised),
+            ("advertise", client_advertised.get_primary()),
             ("peer-advertise", peer_advertised),
         ] {
             let (port, max_port) = (address.port(), u16::MAX - (thread_count - 1));
@@ -196,6 +196,8 @@ impl ServeOptions {
                 seed.rsplit_once(':').is_some_and(|(host, port)| is_host(host) && port.parse::<u16>().is_ok());
             ensure!(is_valid, "each of --seeds must have the form HOST:PORT, but one is {seed:?}");
         }
+        let bootstrap_address = (self.bootstrap_address.or(file.bootstrap_address))
+            .map(|text| text.trim().parse().with_context(|| format!("cannot use --bootstrap-address {text:?}")));
         let max_rooms_per_thread = self.max_rooms_per_thread.or(file.max_rooms_per_thread);
         ensure!(max_rooms_per_thread != Some(0), "--max-rooms-per-thread must be at least 1");
         Ok(ServerConfig {
@@ -210,7 +212,7 @@ impl ServeOptions {
                 .or(file.api_listen)
                 .unwrap_or((Ipv4Addr::LOCALHOST, DEFAULT_API_PORT).into()),
             seeds,
-            bootstrap_address: self.bootstrap_address.or(file.bootstrap_address),
+            bootstrap_address: bootstrap_address.transpose()?,
             data_directory: self.data_directory.or(file.data_directory).unwrap_or_else(|| "framelog-data".into()),
             thread_count,
             cluster_secrets,
@@ -220,7 +222,12 @@ impl ServeOptions {
             drain_timeout: Duration::from_secs(self.drain_timeout_s.or(file.drain_timeout_s).unwrap_or(25).into()),
             io_backend: self.io.or(file.io).unwrap_or_default(),
             log_format: self.log_format.or(file.log_format).unwrap_or_default(),
-            gateway: gateway_flags.resolve(gateway_file, client_listen, client_advertised.port(), thread_count)?,
+            gateway: gateway_flags.resolve(
+                gateway_file,
+                client_listen,
+                client_advertised.get_primary().port(),
+                thread_count,
+            )?,
         })
     }
 }
@@ -237,21 +244,4 @@ fn read_config_file(path: &Path) -> Result<ServeOptions> {
         let line_number = text[..error.span().map_or(0, |span| span.start)].matches('\n').count() + 1;
         anyhow!("{}, line {line_number}: {}", path.display(), error.message())
     })
-}
-
-fn resolve_advertised_address(flag: &str, text: Option<String>, listen_address: SocketAddr) -> Result<SocketAddr> {
-    let address = match text {
-        Some(text) => {
-            let addresses =
-                text.to_socket_addrs().with_context(|| format!("cannot resolve --{flag} {text:?} as HOST:PORT"))?;
-            let address = addresses.min_by_key(|address| address.is_ipv6() != listen_address.is_ipv6());
-            address.with_context(|| format!("--{flag} {text:?} has no address"))?
-        }
-        None => listen_address,
-    };
-    ensure!(
-        !address.ip().is_unspecified(),
-        "--{flag} must be an address that others can reach, but is {address}; it is required with a wildcard listen address"
-    );
-    Ok(address)
 }

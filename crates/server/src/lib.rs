@@ -1,5 +1,6 @@
 //! A framelog server: one event loop per thread around a node, their WALs, and the HTTP API.
 
+mod advertised_address;
 pub mod api;
 mod capacity;
 mod config;

@@ -61,7 +61,8 @@ impl ServerContext {
         };
         let mut kernel_sockets = bind_ports("listen", config.client_listen_address)?;
         // A sandbox may forbid listing the addresses. Choosing the source is always correct, and only costs time.
-        let (listen_ip, advertised_ip) = (config.client_listen_address.ip(), config.client_advertised_address.ip());
+        let (listen_ip, advertised_ip) =
+            (config.client_listen_address.ip(), config.client_advertised_address.get_primary().ip());
         if has_several_source_addresses(listen_ip, advertised_ip).unwrap_or(true) {
             kernel_sockets.iter_mut().try_for_each(BatchedUdpSocket::enable_reply_sources)?;
         }
@@ -93,11 +94,12 @@ impl ServerContext {
         let mut random_seed = [0; 32];
         OsRng.try_fill_bytes(&mut random_seed)?;
         let node_id = NodeId { server_id: config.server_id, thread_index };
+        let client_port = offset_port(config.client_advertised_address.get_primary(), thread_index).port();
         let local = Member {
             id: MemberId { node_id, boot_id: BootId(OsRng.try_next_u64()?.max(1)) },
             zone: config.zone,
             peer_address: offset_port(config.peer_advertised_address, thread_index),
-            client_address: offset_port(config.client_advertised_address, thread_index),
+            client_address: config.client_advertised_address.with_port(client_port),
         };
         let key_ring = KeyRing::new(config.cluster_secrets.iter().map(Secret::get_text))?;
         let node_config = NodeConfig {

@@ -83,7 +83,7 @@ pub async fn serve(
         seed_addresses: Vec::new(),
         room_capacity: config.max_rooms_per_thread.unwrap_or_else(|| estimate_room_capacity(config.thread_count)),
         replay_retention_s: config.retention.as_secs() as u32,
-        bootstrap_address: config.bootstrap_address,
+        bootstrap_address: config.bootstrap_address.clone(),
     };
     let clock = Clock { io_factory, start: Instant::now() };
     let context =

@@ -63,7 +63,7 @@ impl Driver {
                 id: MemberId { node_id, boot_id: BootId(xxh3_64_with_seed(&[], node_index as u64)) },
                 zone: Zone::from(&format!("zone-{}", node_index % ZONE_COUNT)).expect("the zone name is short"),
                 peer_address: get_node_address(node_index, PEER_PORT),
-                client_address: get_node_address(node_index, CLIENT_PORT),
+                client_address: get_node_address(node_index, CLIENT_PORT).into(),
             },
             key_ring: KeyRing::new(["the secret of a cluster without I/O"]).expect("the secret is long enough"),
             random_seed: [node_index as u8; 32],

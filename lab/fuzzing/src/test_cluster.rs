@@ -161,7 +161,7 @@ impl TestCluster {
             id: MemberId { node_id, boot_id: BootId(self.boot_count.into()) },
             zone: Zone::from(["a", "b", "c"][index]).expect("the name is short"),
             peer_address: get_node_address(index, PEER_PORT),
-            client_address: get_node_address(index, CLIENT_PORT),
+            client_address: get_node_address(index, CLIENT_PORT).into(),
         };
         let seed_addresses = (0..NODE_COUNT).map(|index| get_node_address(index, PEER_PORT)).collect();
         let cluster = ClusterConfig { seed_addresses, ..ClusterConfig::default() };

@@ -93,7 +93,7 @@ impl Network {
             let node_id = NodeId { server_id: ServerId(index as u32), thread_index: 0 };
             let (zone, address) = (Zone::from(&format!("zone-{}", index % 3)).unwrap(), ([127, 0, 0, 1], 1).into());
             let id = MemberId { node_id, boot_id: BootId::UNKNOWN };
-            let member = Member { id, zone, peer_address: address, client_address: address };
+            let member = Member { id, zone, peer_address: address, client_address: address.into() };
             TestNode {
                 member,
                 archive: None,

@@ -44,7 +44,8 @@ fn a_match_goes_on_while_every_socket_gets_hostile_datagrams() {
 
     let [player_socket, cheater_socket, outsider_socket] = std::array::from_fn(|_| bind_socket());
     let (start, mut player, mut queue) = (Instant::now(), Player::new(&tokens[0], 1, 0), DatagramQueue::default());
-    let (mut cheater, leader_address) = (RawClient::new(&tokens[HOSTILE_SEAT], 1, 1), tokens[0].addresses[0]);
+    let (mut cheater, leader_address) =
+        (RawClient::new(&tokens[HOSTILE_SEAT], 1, 1), tokens[0].addresses[0].get_primary());
     let edited_hello =
         RawClient::new(&Token { grant: tokens[0].grant, ..tokens[HOSTILE_SEAT].clone() }, 2, 2).seal_hello();
     let mut random = SmallRng::seed_from_u64(1);

@@ -18,6 +18,8 @@ mod identity;
 mod leader_preferences;
 mod live_match;
 mod match_features;
+mod namespaces;
+mod player_networks;
 mod recovery;
 mod redundancy;
 mod region;

@@ -2,42 +2,20 @@
 //! its own socket is the only resolver.
 
 use std::net::UdpSocket;
-use std::process::Command;
 use std::time::{Duration, Instant};
 
 use framelog_runner::{ClusterOptions, LocalCluster};
 
 use crate::live_match::LiveMatch;
+use crate::namespaces::run_isolated;
 use crate::support::{PROGRAM, wait_until};
 
-const NAMESPACE_VARIABLE: &str = "IS_IN_TEST_NAMESPACE";
-/// Each lookup blocks for 30 s.
-const NAMESPACE_SCRIPT: &str = r#"
-    printf 'nameserver 127.0.0.1\noptions timeout:30 attempts:1\n' > resolv.conf
-    echo 'hosts: dns' > nsswitch.conf
-    for name in resolv.conf nsswitch.conf; do mount --bind $name /etc/$name; done
-    ip link set lo up
-    exec "$@"
-"#;
 const MAX_DURATION: Duration = Duration::from_secs(10);
 
 #[test]
 #[ignore = "needs root, util-linux and iproute2"]
 fn silent_dns_delays_no_literal_seed_match_or_exit() {
-    if std::env::var_os(NAMESPACE_VARIABLE).is_some() {
-        return run_cluster_with_silent_resolver();
-    }
-    let directory = tempfile::tempdir().unwrap();
-    let output = Command::new("unshare")
-        .args(["--net", "--mount", "--propagation=private", "sh", "-ec", NAMESPACE_SCRIPT, "sh"])
-        .arg(std::env::current_exe().unwrap())
-        .args(["--ignored", "--exact", std::thread::current().name().unwrap()])
-        .env(NAMESPACE_VARIABLE, "1")
-        .current_dir(directory.path())
-        .output()
-        .unwrap();
-    let [stdout, stderr] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
-    assert!(output.status.success() && stdout.contains(" 1 passed"), "{stdout}{stderr}");
+    run_isolated(run_cluster_with_silent_resolver);
 }
 
 fn run_cluster_with_silent_resolver() {

@@ -1,11 +1,12 @@
 //! Servers with `--io xdp`, each in its own network namespace, under faults. The namespaces end with their processes.
 
-use std::process::{Command, Stdio};
+use std::process::Stdio;
 use std::time::{Duration, SystemTime};
 
 use framelog_runner::ChildProcess;
 use rustix::process::Signal;
 
+use crate::namespaces::Namespace;
 use crate::support::{PROGRAM, wait_until};
 
 const SCENARIO: &str = r#"
@@ -24,36 +25,7 @@ network_mix.probe = 1.0
 profiles.probe.base_rtt_ms = 20
 "#;
 
-/// A process that holds a network namespace.
-struct Namespace(ChildProcess);
-
 impl Namespace {
-    fn create() -> Self {
-        let output = Command::new("unshare").args(["--net", "ip", "-V"]).output().expect("util-linux is not installed");
-        assert!(output.status.success(), "AF_XDP tests need root and iproute2: {output:?}");
-        let mut command = Command::new("unshare");
-        command.args(["--net", "sleep", "infinity"]);
-        let process = ChildProcess::spawn(command, &[]).unwrap();
-        let name_path = format!("/proc/{}/comm", process.get_pid());
-        wait_until("the namespace exists", || std::fs::read_to_string(&name_path).unwrap() == "sleep\n");
-        Self(process)
-    }
-
-    fn build_command(&self, program: &str, arguments: &str) -> Command {
-        let mut command = Command::new("nsenter");
-        command.args(["--net", "--target", &self.0.get_pid().to_string(), program]).args(arguments.split_whitespace());
-        command
-            .env("FRAMELOG_API_KEY", "api-key-for-the-tests")
-            .env("FRAMELOG_CLUSTER_SECRET", "cluster-secret-for-the-tests");
-        command
-    }
-
-    fn run_script(&self, script: &str) -> String {
-        let output = self.build_command("sh", "-ec").arg(script).output().unwrap();
-        assert!(output.status.success(), "`{script}` failed: {}", String::from_utf8_lossy(&output.stderr));
-        String::from_utf8(output.stdout).unwrap()
-    }
-
     /// Returns the namespace of a server at `10.200.index.1`, for which this namespace is the router. The link has AWS's MTU.
     fn attach_server(&self, index: usize, queue_count: usize) -> Self {
         let (server, options) =
@@ -62,7 +34,7 @@ impl Namespace {
             "echo 1 > /proc/sys/net/ipv4/ip_forward
              ip link add link{index} {options} type veth peer name uplink {options} netns {}
              ip address add 10.200.{index}.2/24 dev link{index}; ip link set link{index} up",
-            server.0.get_pid()
+            server.get_pid()
         ));
         server.run_script(&format!(
             "ip address add 10.200.{index}.1/24 dev uplink; ip link set uplink up; ip link set lo up

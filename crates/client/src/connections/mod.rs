@@ -5,6 +5,7 @@
 //! that a successor has the inputs when it takes over. Hedging draws on a budget, because an overloaded leader is
 //! silent too, and all of its clients would double the load. A long silence reduces all traffic to probes.
 
+mod discovery;
 mod hedging;
 mod receive;
 
@@ -14,10 +15,12 @@ use framelog_protocol::{DatagramQueue, Hello, SessionId, Token, Upstream, Witnes
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+use self::discovery::Discovery;
 use self::hedging::{FrameMonitor, SilenceDetector, StandbyCopies};
 pub(crate) use self::receive::Received;
 use crate::Observer;
 use crate::link::Link;
+use crate::route::Route;
 
 const MAX_LINK_COUNT: usize = 8;
 /// A primary that reports no new upstream datagram for this much longer than the silence timeout is not reached.
@@ -35,11 +38,15 @@ const INTERRUPTION_TIMEOUT_US: u64 = 750_000;
 const PROBE_INTERVAL_US: u64 = 100_000;
 /// After this much silence the token's addresses are tried again, since one of them may know where the room is.
 const BOOTSTRAP_TIMEOUT_US: u64 = 2_000_000;
+/// A link races its server's addresses once an answer is this late. A needless change of path costs a round trip.
+const RACE_DELAY_US: u64 = 150_000;
+const ASSUMED_RTT_US: u64 = 300_000;
 
 /// The parameters of one round of sending.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Round {
     pub now_us: u64,
+    pub rtt_us: Option<u64>,
     /// The primary is expected to send something at least this often.
     pub silence_timeout_us: u64,
     /// A leader that defers frames may be silent for this much longer.
@@ -91,6 +98,8 @@ pub(crate) struct Connections {
     /// The number of calls of `send`, which is the sequence of the hellos in the latest one.
     round_count: u32,
     session_id: SessionId,
+    pub allows_racing: bool,
+    discovery: Box<Discovery>,
     token: Box<Token>,
     rng: Box<StdRng>,
 }
@@ -99,7 +108,7 @@ impl Connections {
     pub fn new(token: Token, random_seed: [u8; 32], now_us: u64) -> Self {
         let mut rng = Box::new(StdRng::from_seed(random_seed));
         Self {
-            links: token.addresses.iter().copied().map(Link::new).collect(),
+            links: token.addresses.iter().map(|address| Link::new(Route::new(*address, None))).collect(),
             leader: None,
             has_known_leader: false,
             serving_follower: None,
@@ -119,6 +128,8 @@ impl Connections {
             mismatched_version: None,
             round_count: 0,
             session_id: SessionId(rng.random()),
+            allows_racing: true,
+            discovery: Box::default(),
             token: Box::new(token),
             rng,
         }
@@ -192,21 +203,6 @@ impl Connections {
         self.links.iter().position(|link| link.address == address)
     }
 
-    /// Adds links for the new `addresses`. At the limit they replace the links that were heard longest ago.
-    fn add_links(&mut self, addresses: &[SocketAddr]) {
-        for &address in addresses {
-            if self.find_link(address).is_some() {
-                continue;
-            }
-            if self.links.len() == MAX_LINK_COUNT {
-                let unlisted = self.links.iter().filter(|link| !addresses.contains(&link.address));
-                let oldest = unlisted.min_by_key(|link| link.last_received_us).map(|link| link.address);
-                self.links.retain(|link| Some(link.address) != oldest);
-            }
-            self.links.push(Link::new(address));
-        }
-    }
-
     /// Sends `message` to the primary and to the replicas that are due a hedge, a reply or a keepalive.
     pub fn send(
         &mut self,
@@ -219,8 +215,8 @@ impl Connections {
         self.round_count = self.round_count.saturating_add(1);
         let silence_us = now_us.saturating_sub(self.primary_heard_us);
         let unreached_us = now_us.saturating_sub(self.primary_reached_us);
-        if unreached_us >= BOOTSTRAP_TIMEOUT_US && self.links.len() + self.token.addresses.len() <= MAX_LINK_COUNT {
-            self.add_links(&self.token.addresses.clone());
+        if unreached_us >= BOOTSTRAP_TIMEOUT_US {
+            self.restore_token_links();
         }
         let primary = self.get_primary();
         let max_timeout_us = if message.inputs.is_some() { MAX_PLAYER_SILENCE_US } else { u64::MAX };
@@ -269,6 +265,9 @@ impl Connections {
 
         for link in &mut self.links {
             let create_hello = || Hello::new(&self.token, self.session_id, self.rng.random());
+            if self.allows_racing {
+                link.start_race_if_due(now_us, round.rtt_us.unwrap_or(ASSUMED_RTT_US) + RACE_DELAY_US);
+            }
             link.send_hello_if_due(now_us, self.round_count, create_hello, datagrams, observer);
             if !link.is_open() {
                 continue;
@@ -339,7 +338,7 @@ impl Connections {
             if is_probe_due && !self.is_spectator && now_us >= link.last_received_us + INTERRUPTION_TIMEOUT_US {
                 let mut hello = Hello::new(&self.token, self.session_id, Default::default());
                 (hello.sequence, hello.is_contact_only) = (self.round_count, true);
-                datagrams.push_with(link.address, |buffer| hello.seal(buffer));
+                link.route.send(datagrams, |buffer| hello.seal(buffer));
             }
         }
     }

@@ -50,11 +50,13 @@ impl Connections {
         datagram: &'a mut [u8],
         observer: &mut impl Observer,
     ) -> Option<Received<'a>> {
-        let index = self.find_link(source)?;
+        let index = self.find_source_link(source)?;
+        let (route_source, source) = (source, self.links[index].address);
         match PacketKind::from_datagram(datagram)? {
             PacketKind::Downstream => {
                 let previous_received_us = self.links[index].last_received_us;
                 let (message, lost_count) = self.links[index].receive(now_us, datagram)?;
+                self.links[index].handle_answer(route_source);
                 observer.on_datagram_received(source);
                 let mut message = Downstream::decode(message).ok()?;
                 if !message.transfer.is_empty() {
@@ -73,7 +75,9 @@ impl Connections {
             }
             PacketKind::HelloReply => {
                 let (reply, channel) = self.links[index].hello.as_ref()?.open_reply(datagram).ok()?;
+                self.links[index].handle_answer(route_source);
                 observer.on_datagram_received(source);
+                self.discovery.has_authentic_answer = true;
                 if let Some(channel) = channel {
                     self.links[index].open_channel(channel);
                 }
@@ -93,6 +97,11 @@ impl Connections {
             }
             PacketKind::VersionMismatch => {
                 self.mismatched_version = decode_version_mismatch(datagram).ok();
+                None
+            }
+            PacketKind::UnknownSecret => {
+                let link = &mut self.links[index];
+                link.is_secret_unknown |= link.hello.as_ref()?.matches_unknown_secret_notice(datagram);
                 None
             }
             PacketKind::UnknownConnection => {
@@ -122,6 +131,8 @@ impl Connections {
             let has_changed =
                 ![0, replicas.version].contains(&std::mem::replace(&mut link.replica_list_version, replicas.version));
             self.add_links(&replicas.addresses);
+            // The list may have shown that the link is an alias of another.
+            self.find_link(source)?;
             if has_changed && Some(source) == self.get_primary() {
                 // A replica may have restarted at its old address. Its channel must be replaced before a failover needs it.
                 self.broadcast_next_round();
@@ -154,9 +165,11 @@ impl Connections {
         let is_authoritative =
             message.term >= self.term && (message.role == ReplicaRole::Leader || self.serving_follower.is_some());
         if let Some(replicas) = message.replicas.as_ref().filter(|_| is_authoritative) {
-            let get_rank = |link: &Link| replicas.addresses.iter().position(|address| *address == link.address);
+            let get_rank =
+                |link: &Link| replicas.addresses.iter().position(|address| address.get_primary() == link.address);
             self.links.retain(|link| link.address == source || get_rank(link).is_some());
             self.links.sort_by_key(get_rank);
+            self.discovery.replica_addresses = replicas.addresses.clone();
         }
         sent_us
     }
@@ -172,7 +185,7 @@ impl Connections {
             ReplicaRole::Leader => source,
             ReplicaRole::Follower if message.term > self.term || self.leader.is_none() => {
                 match message.replicas.as_ref().and_then(|replicas| replicas.addresses.first()) {
-                    Some(leader) => *leader,
+                    Some(leader) => leader.get_primary(),
                     None => return self.request_replica_list(source),
                 }
             }

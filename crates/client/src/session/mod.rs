@@ -1,6 +1,7 @@
 //! A live session: the public face of the connections, the clock, the log and the rollback state.
 
 mod actions;
+mod addresses;
 mod input;
 mod network;
 mod prefetch;
@@ -139,7 +140,9 @@ impl Session {
         if token.room_id != checkpoint.room_id || has_other_settings {
             return Err(JoinError::WrongRoom { checkpoint_room_id: checkpoint.room_id, token_room_id: token.room_id });
         }
-        Self::create(token, checkpoint.history.clone(), config, random_seed, now_us)
+        let mut session = Self::create(token, checkpoint.history.clone(), config, random_seed, now_us)?;
+        session.connections.restore_replica_addresses(&checkpoint.replica_addresses);
+        Ok(session)
     }
 
     fn create(
@@ -287,7 +290,11 @@ impl Session {
 
     /// Returns the position of the state in the last [`Request::ConfirmFrame`]'s slot. Call it when no request is pending.
     pub fn create_checkpoint(&self) -> Checkpoint {
-        Checkpoint { room_id: self.get_room_id(), history: self.rollback.get_saved_history(&self.log.queue).cloned() }
+        Checkpoint {
+            room_id: self.get_room_id(),
+            replica_addresses: self.connections.get_replica_addresses().clone(),
+            history: self.rollback.get_saved_history(&self.log.queue).cloned(),
+        }
     }
 
     /// Gives up the local seats for good. Keep calling `transmit` until `is_closed`.

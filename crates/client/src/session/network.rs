@@ -55,12 +55,12 @@ impl Session {
         datagram: &mut [u8],
         observer: &mut impl Observer,
     ) {
-        if self.is_closed() {
-            return;
-        }
+        // A dual-stack socket reports IPv4 sources as mapped addresses.
+        let route_source = SocketAddr::new(source.ip().to_canonical(), source.port());
+        let Some(source) = self.connections.find_server(route_source).filter(|_| !self.is_closed()) else { return };
         let previous_leader = self.connections.get_leader();
         let Some(Received { message, sent_us, lost_count }) =
-            self.connections.receive(now_us, source, datagram, observer)
+            self.connections.receive(now_us, route_source, datagram, observer)
         else {
             return;
         };
@@ -170,6 +170,7 @@ impl Session {
         };
         let round = Round {
             now_us,
+            rtt_us: self.link_quality.get_rtt_us(),
             silence_timeout_us: (2 * self.clock.get_tick_us()).clamp(min_silence_timeout_us, IDLE_SILENCE_TIMEOUT_US),
             deferral_us: if is_live { self.clock.get_cadence().get_deferral_us() } else { 0 },
             log_hash: self.log.get_hash(),

@@ -5,11 +5,11 @@ use framelog_protocol::Feature;
 use super::{Lifecycle, Session};
 use crate::config::MAX_INPUT_DELAY_FRAMES;
 use crate::rollback::StepLimits;
-use crate::{AdvanceReport, Observer, SessionError};
+use crate::{AdvanceReport, Observer};
 
 /// A longer interval between two `advance` calls means that the app was suspended.
 const MAX_CALL_INTERVAL_US: u64 = 1_000_000;
-/// A join fails after this long if servers answer only with another wire version, or that the room has long been paused.
+/// A join fails after this long if servers answer only with another wire version or secret, or with a long pause.
 const NEGATIVE_ANSWER_TIMEOUT_US: u64 = 3_000_000;
 /// A game that is further behind the received frames is catching up.
 const CATCH_UP_THRESHOLD_US: u64 = 500_000;
@@ -98,10 +98,10 @@ impl Session {
         }
         // The pause may have begun before this session, as it has for a relaunched app.
         let reported_us = u64::from(self.connections.get_reported_unavailable_s()) * 1_000_000;
-        if let Some(server_version) = self.connections.get_mismatched_version() {
-            self.lifecycle = Lifecycle::Failed(SessionError::VersionMismatch { server_version });
+        if let Some(error) = self.connections.find_join_error() {
+            self.lifecycle = Lifecycle::Failed(error);
         } else if self.stalled_us.max(reported_us) >= u64::from(self.config.pause_timeout_ms) * 1000 {
-            self.lifecycle = Lifecycle::Failed(SessionError::TimedOut { timeout_ms: self.config.pause_timeout_ms });
+            self.lifecycle = Lifecycle::Failed(self.connections.explain_timeout(self.config.pause_timeout_ms));
         }
     }
 

@@ -61,7 +61,7 @@ fn create_node(index: usize, now_us: u64) -> Node {
         id: MemberId { node_id, boot_id: BootId(now_us + index as u64 + 1) },
         zone: Zone::from(&index.to_string()).unwrap(),
         peer_address: get_node_address(index, PEER_PORT),
-        client_address: get_node_address(index, CLIENT_PORT),
+        client_address: get_node_address(index, CLIENT_PORT).into(),
     };
     let seed_addresses = (0..3).map(|index| get_node_address(index, PEER_PORT)).collect();
     let cluster = ClusterConfig { seed_addresses, ..ClusterConfig::default() };

@@ -1,7 +1,5 @@
 //! The requests that change a live room: what each asks of the leader, and its response once that is done.
 
-use std::net::SocketAddr;
-
 use framelog_protocol::{Control, ControlError, Grant, MAX_COMMAND_BYTES};
 
 use super::creation::hash_idempotency_key;
@@ -12,7 +10,7 @@ use crate::{ApiError, ApiResponse, Host, RoomInfo, SeatStatus};
 pub(crate) enum ControlRequest {
     Command { id: u64, payload: Vec<u8> },
     Kick { seat: usize, generation: Option<u8> },
-    SeatToken { seat: usize, is_backfill: bool, bootstrap_address: Option<SocketAddr> },
+    SeatToken { seat: usize, is_backfill: bool },
 }
 
 impl ControlRequest {
@@ -66,14 +64,13 @@ impl ControlRequest {
         match *self {
             Self::Command { .. } => ApiResponse::CommandConfirmed { frame },
             Self::Kick { .. } => ApiResponse::Room(info),
-            Self::SeatToken { seat, bootstrap_address, .. } => {
+            Self::SeatToken { seat, .. } => {
                 let generation = match control {
                     Some(Control::Reopen { generation, .. }) => generation + 1,
                     _ => info.generations[seat],
                 };
                 let seats = info.seat_groups.iter().copied().find(|group| group.contains(seat)).unwrap_or_default();
-                let replica_addresses = list_client_addresses(&info.replicas, info.leader).into_iter().take(3);
-                let addresses: Vec<_> = replica_addresses.chain(bootstrap_address).collect();
+                let addresses = list_client_addresses(&info.replicas, info.leader);
                 let token =
                     host.issue_token(info.room_id, Grant::Player { seats, generation }, &info.settings, &addresses);
                 ApiResponse::SeatToken { token, generation }

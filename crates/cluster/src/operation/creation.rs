@@ -1,7 +1,5 @@
 //! A creation request on the node that received it: validation, forwarding to a coordinator, and the tokens.
 
-use std::net::SocketAddr;
-
 use framelog_protocol::{Creation, Grant, LeaderPreference, MAX_METADATA_BYTES, Member, RoomSettings, SeatSet};
 
 use super::{JOIN_TIMEOUT_US, Operation, Outcome, Round, SILENCE_TIMEOUT_US};
@@ -69,7 +67,6 @@ pub(crate) struct CreationRequest {
     pub request_id: u64,
     pub creation: Creation,
     pub leader_preference: Option<LeaderPreference>,
-    pub bootstrap_address: Option<SocketAddr>,
 }
 
 impl CreationRequest {
@@ -78,11 +75,10 @@ impl CreationRequest {
             return Err(ApiError::IdempotencyConflict);
         }
         let (room_id, settings) = (binding.room_id, self.creation.settings);
-        let addresses: Vec<_> =
-            binding.client_addresses.iter().copied().take(3).chain(self.bootstrap_address).collect();
+        let addresses = &binding.client_addresses;
         let tokens = self.creation.seat_groups.iter().map(|&seats| SeatToken {
             seats,
-            token: context.host.issue_token(room_id, Grant::Player { seats, generation: 0 }, &settings, &addresses),
+            token: context.host.issue_token(room_id, Grant::Player { seats, generation: 0 }, &settings, addresses),
         });
         Ok(ApiResponse::Created(CreatedRoom { room_id, settings, tokens: tokens.collect() }))
     }

@@ -1,7 +1,6 @@
 //! Requests about an existing room: ask the directory for its holders, then ask the holders.
 
 use std::collections::BTreeSet;
-use std::net::SocketAddr;
 
 use framelog_protocol::{Control, Grant, Member, MemberId, RoomId};
 
@@ -25,7 +24,6 @@ pub(crate) enum QueryKind {
     Control(ControlRequest),
     SpectatorToken {
         delay_ms: u32,
-        bootstrap_address: Option<SocketAddr>,
     },
     Replay {
         offset: u64,
@@ -194,10 +192,9 @@ impl RoomQuery {
                 field: "room_id",
                 message: format!("room_id {} names a room that has ended; download its replay", self.room_id),
             })),
-            (&QueryKind::SpectatorToken { delay_ms, bootstrap_address }, _) => {
-                let addresses: Vec<_> = client_addresses.into_iter().take(3).chain(bootstrap_address).collect();
+            (&QueryKind::SpectatorToken { delay_ms }, _) => {
                 let grant = Grant::Spectator { delay_ms };
-                let token = context.host.issue_token(self.room_id, grant, &info.settings, &addresses);
+                let token = context.host.issue_token(self.room_id, grant, &info.settings, &client_addresses);
                 self.respond(Ok(ApiResponse::SpectatorToken(token)))
             }
             (QueryKind::Replay { .. }, _) if !info.has_ended() => self.respond(Err(ApiError::RoomNotEnded)),

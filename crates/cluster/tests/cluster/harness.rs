@@ -12,7 +12,7 @@ use framelog_file_queue::{ChunkStream, FileQueue};
 use framelog_fs::MemoryFileSystem;
 use framelog_protocol::{
     BootId, Control, ControlError, Creation, End, EndReason, Entry, Grant, History, Member, MemberId, NodeId, Replay,
-    RoomId, RoomSettings, ServerId, Zone,
+    RoomId, RoomSettings, ServerAddress, ServerId, Zone,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -176,7 +176,7 @@ impl Host for TestHost<'_> {
         self.file_queue
     }
 
-    fn issue_token(&self, room_id: RoomId, grant: Grant, _: &RoomSettings, addresses: &[SocketAddr]) -> String {
+    fn issue_token(&self, room_id: RoomId, grant: Grant, _: &RoomSettings, addresses: &[ServerAddress]) -> String {
         format!("{room_id} {grant:?} {addresses:?}")
     }
 
@@ -251,7 +251,7 @@ impl Network {
                 id: MemberId { node_id: NodeId { server_id, thread_index }, boot_id: BootId(0) },
                 zone: Zone::from(&format!("zone-{zone_index}")).unwrap(),
                 peer_address: ([127, 0, 0, 1], port).into(),
-                client_address: ([127, 0, 0, 2], port).into(),
+                client_address: SocketAddr::from(([127, 0, 0, 2], port)).into(),
             };
             self.nodes.push(TestNode {
                 member,

@@ -10,11 +10,13 @@ impl Node {
     pub(super) fn check_for_duplicate_address(&mut self) {
         let local = self.context.get_local();
         let mut others = self.cluster.iter_running_members().filter(|member| member.id.node_id != local.id.node_id);
-        self.reachability.set_duplicate(others.any(|member| member.client_address == local.client_address));
+        self.reachability.set_duplicate(
+            others.any(|member| member.client_address.get_primary() == local.client_address.get_primary()),
+        );
     }
 
     pub(super) fn update_client_address_state(&mut self) {
-        let (now_us, address) = (self.context.now_us, self.context.get_local().client_address);
+        let (now_us, address) = (self.context.now_us, self.context.get_local().client_address.get_primary());
         if let Some(probe) = self.reachability.poll_probe(now_us) {
             self.context.client_datagrams.push(address, probe);
         }

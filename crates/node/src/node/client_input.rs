@@ -3,7 +3,8 @@
 use std::net::SocketAddr;
 
 use framelog_protocol::{
-    ConnectionId, DecodeError, Hello, HelloReply, OpenError, Refusal, UPSTREAM_OVERHEAD_BYTES, encode_version_mismatch,
+    ConnectionId, DecodeError, Hello, HelloReply, OpenError, Refusal, UPSTREAM_OVERHEAD_BYTES,
+    encode_unknown_secret_notice, encode_version_mismatch,
 };
 use framelog_room::CONNECTION_SERIAL_BITS;
 use rand::Rng;
@@ -39,6 +40,11 @@ impl Node {
         let hello = Hello::open(&self.context.key_ring, datagram).inspect_err(|error| {
             if matches!(error, OpenError::Malformed(DecodeError::UnsupportedVersion { .. })) {
                 self.context.client_datagrams.push(source, &encode_version_mismatch());
+            } else if *error == OpenError::UnknownKey
+                && let Ok(notice) = encode_unknown_secret_notice(datagram)
+                && self.context.take_notice_budget()
+            {
+                self.context.client_datagrams.push(source, &notice);
             }
         })?;
         let room_id = hello.room_id;

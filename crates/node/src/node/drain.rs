@@ -218,8 +218,8 @@ impl Node {
         let is_leaving = |peer: &Peer| peer.suspected_since_us.is_some() || peer.condition.is_draining;
         let members = self.cluster.iter_staying_members();
         let members = members.filter(|member| !self.context.detector.get_peer(member.id).is_some_and(is_leaving));
-        let addresses = FxHashSet::from_iter(members.map(|member| member.client_address));
-        let local_address = self.context.get_local().client_address;
+        let addresses = FxHashSet::from_iter(members.map(|member| member.client_address.get_primary()));
+        let local_address = self.context.get_local().client_address.get_primary();
         !self.cluster.has_bootstrap_address()
             && !addresses.is_empty()
             && self

@@ -108,7 +108,7 @@ fn the_largest_members_and_payloads_fit_a_message() {
     let members = [0, 1, 2, 3].map(|index| Member {
         zone,
         peer_address: address,
-        client_address: address,
+        client_address: address.into(),
         ..create_member(index, 1)
     });
     let mut hosts = members.map(TestHost::new);

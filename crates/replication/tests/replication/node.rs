@@ -24,7 +24,7 @@ pub fn create_member(node_index: usize, boot: u64) -> Member {
     let node_id = NodeId { server_id: ServerId(node_index as u32), thread_index: 0 };
     let address = SocketAddr::from(([127, 0, 0, 1], 7000 + node_index as u16));
     let id = MemberId { node_id, boot_id: BootId(boot) };
-    Member { id, zone: Zone::new(), peer_address: address, client_address: address }
+    Member { id, zone: Zone::new(), peer_address: address, client_address: address.into() }
 }
 
 pub fn get_node_index(member_id: MemberId) -> usize {

@@ -16,7 +16,7 @@ struct Fixture {
 }
 
 fn get_client_address() -> SocketAddr {
-    create_member(9).client_address
+    create_member(9).client_address.get_primary()
 }
 
 fn create_hello(grant: Grant, session_id: u64) -> Hello {

@@ -135,7 +135,7 @@ mod tests {
             KeyRing::new([[7; 32]]).unwrap().issue_token(RoomId(1), Grant::Spectator { delay_ms: 0 }, SETTINGS, []);
         let due_stages = [1, 2].map(|session_id| {
             let hello = Hello::new(&token, SessionId(session_id), [0; 16]);
-            room.handle_hello(0, create_member(9).client_address, &hello, 0, &mut host);
+            room.handle_hello(0, create_member(9).client_address.get_primary(), &hello, 0, &mut host);
             room.take_due_stages()
         });
         assert_eq!(due_stages, [StageSet::ALL_WORK, StageSet::default()]);

@@ -14,7 +14,7 @@ use crate::{INPUT_BYTES, Player, RawClient, TestCluster, encode_upstream, get_cl
 
 pub(super) fn create_token() -> Token {
     let grant = Grant::Player { seats: SeatSet::from_seat(0), generation: 0 };
-    create_key_ring().issue_token(RoomId(1), grant, SETTINGS, (10..13).map(get_client_address))
+    create_key_ring().issue_token(RoomId(1), grant, SETTINGS, (10..13).map(|index| get_client_address(index).into()))
 }
 
 fn encode_downstream(message: &Downstream) -> Vec<u8> {
@@ -101,7 +101,7 @@ pub fn fuzz_server_messages(input: &[u8]) {
     for step in read_steps(input, MAX_MESSAGE_BYTES) {
         player.advance(now_us, &mut queue);
         for (address, datagram) in queue.iter() {
-            let index = token.addresses.iter().position(|other| *other == address);
+            let index = token.addresses.iter().position(|other| other.get_primary() == address);
             if let (Some(index), Ok(hello)) = (index, Hello::open(&key_ring, datagram)) {
                 let (mut reply, connection_id) = (Vec::new(), ConnectionId(index as u32));
                 hello.seal_reply(&[0; 16], &HelloReply::Welcome(connection_id), &mut reply);
@@ -114,7 +114,7 @@ pub fn fuzz_server_messages(input: &[u8]) {
         if let Some(channel) = &mut channels[index] {
             let mut datagram = Vec::new();
             channel.seal(&mut datagram, |buffer| buffer.extend(fill_in_hash(step.message, &mut hashes)));
-            player.session.handle_datagram(now_us, token.addresses[index], &mut datagram);
+            player.session.handle_datagram(now_us, token.addresses[index].get_primary(), &mut datagram);
         }
         now_us += step.get_delay_us();
     }

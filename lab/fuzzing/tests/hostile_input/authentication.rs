@@ -45,7 +45,7 @@ fn every_replayed_truncated_or_altered_datagram_is_rejected() {
     forgeries.into_iter().for_each(|forgery| cluster.send_datagram(forgery));
     cluster.assert_undisturbed(300_000);
     assert_eq!(count_rejections(&cluster) - earlier_count, forgery_count);
-    let notices = [PacketKind::VersionMismatch, PacketKind::UnknownConnection].map(Some);
+    let notices = [PacketKind::VersionMismatch, PacketKind::UnknownConnection, PacketKind::UnknownSecret].map(Some);
     assert!(cluster.inbox.iter().all(|reply| notices.contains(&PacketKind::from_datagram(&reply.bytes))));
 }
 
@@ -68,7 +68,9 @@ fn an_edited_token_opens_nothing() {
         cluster.send_to_client_port(get_client_address(10), node_index, RawClient::new(token, 1, 1).seal_hello());
     }
     cluster.assert_undisturbed(200_000);
-    assert_eq!(cluster.inbox, []);
+    // Only the token of another cluster gets an answer: one notice from each node.
+    let reply_kinds = Vec::from_iter(cluster.inbox.drain(..).map(|reply| PacketKind::from_datagram(&reply.bytes)));
+    assert_eq!(reply_kinds, [Some(PacketKind::UnknownSecret); 3]);
     assert!(cluster.connect_client(get_client_address(10), 0, &own, 1).is_connected());
 }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use framelog_cluster::ClusterConfig;
 use framelog_fs::is_disk_full;
 use framelog_node::{HistoryConfig, NodeConfig};
-use framelog_protocol::{BootId, Member, MemberId, NodeId, ServerId, Zone};
+use framelog_protocol::{BootId, BootstrapAddress, Member, MemberId, NodeId, ServerAddress, ServerId, Zone};
 use framelog_scenario::{DiskState, Impairments, RandomStream, RestartDisk, ServerAction};
 use rand::Rng;
 
@@ -193,7 +193,7 @@ impl Server {
             id: MemberId { node_id, boot_id: BootId(self.link.stream.draw_u64().max(1)) },
             zone: Zone::from(&zone).expect("the zone name is short"),
             peer_address: get_node_address(self.index, thread_index, SocketKind::Peer).into(),
-            client_address: get_node_address(advertised_server, thread_index, SocketKind::Client).into(),
+            client_address: ServerAddress::V4(get_node_address(advertised_server, thread_index, SocketKind::Client)),
         };
         let seed_servers = 0..self.settings.seed_server_count;
         let cluster = ClusterConfig {
@@ -202,7 +202,7 @@ impl Server {
             bootstrap_address: self
                 .settings
                 .bootstrap_server
-                .map(|server| get_node_address(server, 0, SocketKind::Client).into()),
+                .map(|server| BootstrapAddress::Literal(get_node_address(server, 0, SocketKind::Client).into())),
             ..ClusterConfig::default()
         };
         let key_ring = self.settings.key_rings[self.start_count.min(self.settings.key_rings.len()) - 1].clone();

@@ -64,7 +64,7 @@ impl Node {
     pub(in crate::node) fn handle_forwarded_hello(&mut self, sender: &Member, datagram: &[u8]) {
         if let Ok(mut hello) = Hello::open(&self.context.key_ring, datagram) {
             hello.is_contact_only = true;
-            self.deliver_hello(self.context.now_us, sender.client_address, &hello);
+            self.deliver_hello(self.context.now_us, sender.client_address.get_primary(), &hello);
         }
     }
 }
