@@ -156,36 +156,40 @@ fn create_room(seat_count: usize, frame_limit: u32) -> (LocalCluster, String, Ve
     (cluster, room.room_id, room.tokens)
 }
 
-fn check_joins(play_duration: Duration, absence: Duration, max_live_ms: u64) {
+fn check_joins(play_duration: Duration, absences_ms: &[u64], max_live_ms: u64) {
     let ((_cluster, _, tokens), shared) = (create_room(4, 100_000), Arc::default());
     let mut roommates: Vec<_> = tokens[..4].iter().map(|token| Game::launch(token, &shared, false)).collect();
     roommates.iter().for_each(Game::wait_until_live);
     sleep(play_duration);
     roommates.pop().unwrap().stop_thread();
-    sleep(absence);
-    let frame_count = shared.confirmed_frame_count.load(Relaxed);
-    let joiners = [&tokens[3], &tokens[4]].map(|token| Game::launch(token, &shared, false));
-    joiners.iter().for_each(Game::wait_until_live);
-    let (joiners, roommates) =
-        (joiners.map(Game::stop_thread), Vec::from_iter(roommates.into_iter().map(Game::stop_thread)));
-    println!("launch at frame {frame_count}\nplayer and spectator: {joiners:?}\nroommates: {roommates:?}");
-    for joiner in joiners {
-        assert!(joiner.snapshot_frame > Some(frame_count.saturating_sub(240)) && joiner.compared_state_count > 0);
-        assert!(joiner.live_ms.unwrap() <= max_live_ms);
+    let mut live_times_ms = Vec::new();
+    for &absence_ms in absences_ms {
+        sleep(Duration::from_millis(absence_ms));
+        let frame_count = shared.confirmed_frame_count.load(Relaxed);
+        let joiners = [&tokens[3], &tokens[4]].map(|token| Game::launch(token, &shared, false));
+        joiners.iter().for_each(Game::wait_until_live);
+        for (joiner, role) in joiners.map(Game::stop_thread).into_iter().zip(["player", "spectator"]) {
+            println!("{role} launched at frame {frame_count}: {joiner:?}");
+            assert!(joiner.snapshot_frame > Some(frame_count.saturating_sub(240)) && joiner.compared_state_count > 0);
+            live_times_ms.push(joiner.live_ms.unwrap());
+        }
     }
+    let roommates: Vec<_> = roommates.into_iter().map(Game::stop_thread).collect();
+    println!("roommates: {roommates:?}");
+    assert!(live_times_ms.iter().all(|live_ms| *live_ms <= max_live_ms));
     assert!(roommates.iter().all(|roommate| roommate.frozen_count == 0));
 }
 
 /// The host may be busy. The client's tests assert the 1.5 s on virtual time.
 #[test]
 fn relaunched_player_and_spectator_join_from_a_snapshot() {
-    check_joins(Duration::from_millis(2200), Duration::from_millis(300), 3000);
+    check_joins(Duration::from_millis(2200), &[300], 3000);
 }
 
 #[test]
 #[ignore = "takes ten minutes"]
 fn ten_minutes_into_a_match_both_are_live_within_1500_ms() {
-    check_joins(Duration::from_secs(600), Duration::from_millis(5600), 1500);
+    check_joins(Duration::from_secs(600), &[18_000, 5000, 300, 700, 1100, 1500, 1900, 2300, 2700, 3100], 1500);
 }
 
 #[test]
