@@ -9,13 +9,19 @@ use crate::Arena;
 pub struct ArenaGame {
     state: Arena,
     saved_states: Box<[Arena]>,
+    min_snapshot_bytes: usize,
 }
 
 impl ArenaGame {
     /// Starts from `state`: `Arena::new`, or the confirmed state at a checkpoint.
     /// `slot_count` is `SessionConfig::get_slot_count`.
     pub fn new(state: Arena, slot_count: usize) -> Self {
-        Self { saved_states: vec![state.clone(); slot_count].into(), state }
+        Self { saved_states: vec![state.clone(); slot_count].into(), state, min_snapshot_bytes: 0 }
+    }
+
+    /// Pads each serialized state to `min_snapshot_bytes`, to stand in for a larger game.
+    pub fn with_min_snapshot_bytes(self, min_snapshot_bytes: usize) -> Self {
+        Self { min_snapshot_bytes, ..self }
     }
 
     /// Returns the newest state, which may rest on predictions.
@@ -44,9 +50,9 @@ impl ArenaGame {
                     source.report_checksum(frame, self.saved_states[slot].compute_hash());
                 }
                 Request::SerializeState { frame, slot } => {
-                    source
-                        .supply_snapshot(frame, &self.saved_states[slot].to_bytes())
-                        .expect("the state is requested and small");
+                    let mut bytes = self.saved_states[slot].to_bytes();
+                    bytes.resize(bytes.len().max(self.min_snapshot_bytes), frame as u8);
+                    source.supply_snapshot(frame, &bytes).expect("the state is requested and small");
                 }
                 Request::RestoreSnapshot { state, .. } => {
                     self.state = Arena::from_bytes(state, self.state.get_fighters().len())

@@ -52,10 +52,11 @@ pub(crate) struct AppConfig {
     /// Makes the input delay automatic, from 0 up to that of `session_config`.
     pub rollback_budget_frames: Option<u32>,
     pub has_presses: bool,
+    pub min_snapshot_bytes: usize,
     pub commands_per_s: f64,
     pub input_changes_per_s: f64,
     pub input_model: InputModel,
-    /// Keeps a copy of the last confirmed state, which `save_game` needs.
+    /// Keeps a copy of the last confirmed state, which `save_game` needs. A room with snapshots uses those instead.
     pub is_saving_enabled: bool,
 }
 
@@ -100,6 +101,7 @@ impl App {
                 session.set_input_delay(0).and(session.set_automatic_input_delay(budget_frames, max_delay_frames));
             result.expect("the scenario limits the rollback budget and the input delay");
         }
+        session.enable_snapshots();
         let settings = *session.get_settings();
         if config.has_presses {
             let mut mask = vec![0; settings.input_bytes];
@@ -120,9 +122,11 @@ impl App {
             press_checker: config.has_presses.then(|| Box::new(PressChecker::new(settings.get_frame_time_us(1)))),
             commands: CommandSource::new(local_us, config.commands_per_s, session_stream.derive("commands", 0))
                 .map(Box::new),
-            confirmed_state: config.is_saving_enabled.then(|| Box::new(state.clone())),
+            confirmed_state: (config.is_saving_enabled && !settings.features.contains(Feature::Snapshots))
+                .then(|| Box::new(state.clone())),
             knockout_count: state.count_knockouts(),
-            game: ArenaGame::new(state, config.session_config.get_slot_count()),
+            game: ArenaGame::new(state, config.session_config.get_slot_count())
+                .with_min_snapshot_bytes(config.min_snapshot_bytes),
             saved_frames: 0..0,
             outcome: None,
         };
@@ -225,6 +229,10 @@ impl App {
                 confirmed_state.as_mut().clone_from(state);
             }
         });
+        if observer.has_restored_snapshot {
+            progress.restored_snapshot_counts[usize::from(self.seat.is_none())] += 1;
+            self.knockout_count = self.game.get_state().count_knockouts();
+        }
         self.saved_frames = report.confirmed_frame_count..report.frame + 2;
         let mut rollback_depth = report.rollback_depth_frames;
         for frame in report.frame - report.new_frame_count..report.frame {

@@ -48,11 +48,12 @@ pub(crate) struct SessionObserver<'a, 'b> {
     /// With the time on the client's clock.
     pub press_checker: Option<(&'a mut PressChecker, u64)>,
     pub has_sampled_input: bool,
+    pub has_restored_snapshot: bool,
 }
 
 impl<'a, 'b> SessionObserver<'a, 'b> {
     pub fn new(log: &'a mut ClientLog<'b>, tampering: Option<&'a mut Tampering>) -> Self {
-        Self { log, tampering, press_checker: None, has_sampled_input: false }
+        Self { log, tampering, press_checker: None, has_sampled_input: false, has_restored_snapshot: false }
     }
 }
 
@@ -74,6 +75,11 @@ impl Observer for SessionObserver<'_, '_> {
     #[inline]
     fn on_entry_received(&mut self, _source: SocketAddr, index: u32, payload: &[u8]) {
         self.log.record(ClientEvent::EntryReceived { index, payload });
+    }
+
+    fn on_snapshot_restored(&mut self, frame: u32) {
+        self.has_restored_snapshot = true;
+        self.log.record(ClientEvent::SnapshotRestored { next_frame: frame });
     }
 
     fn on_gap_detected(&mut self, _source: SocketAddr, length: u32) {

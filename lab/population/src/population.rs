@@ -60,6 +60,8 @@ pub struct Progress {
     pub presses: crate::PressCounts,
     /// Commands handed to a game, summed over clients.
     pub delivered_command_count: u64,
+    /// Of players, and of spectators.
+    pub restored_snapshot_counts: [u64; 2],
     pub backfill_count: u64,
 }
 
@@ -351,6 +353,7 @@ impl Population {
                 ..SessionConfig::default()
             },
             rollback_budget_frames: self.scenario.client.rollback_budget_frames,
+            min_snapshot_bytes: self.scenario.rooms.snapshot_bytes.unwrap_or(0) as usize,
             has_presses: self.scenario.client.has_presses,
             commands_per_s: self.scenario.rooms.commands_per_s,
             input_changes_per_s: plan.input_changes_per_s,

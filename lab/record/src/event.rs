@@ -284,6 +284,10 @@ pub enum ClientEvent<'a> {
     GapDetected {
         length: u32,
     },
+    /// The game continues from a snapshot, without the frames before `next_frame`.
+    SnapshotRestored {
+        next_frame: u32,
+    },
     /// The game sent a command, whose payload is unique in the room.
     CommandSent {
         #[serde(with = "crate::hex_bytes")]

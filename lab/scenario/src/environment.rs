@@ -138,6 +138,8 @@ pub struct Rooms {
     pub commands_per_s: f64,
     /// That the backend kicks one player of a room, and backfills the seat.
     pub kick_probability: f64,
+    /// Gives rooms the `snapshots` feature, and pads each serialized state to this size.
+    pub snapshot_bytes: Option<u32>,
 }
 
 /// How a player's input changes.

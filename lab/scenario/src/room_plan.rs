@@ -107,8 +107,10 @@ impl RoomPlan {
         });
         let command_features =
             [Feature::Commands, Feature::ReadySignal, Feature::SeatStats].into_iter().filter(|_| commands_per_s > 0.0);
+        let other_features =
+            [kick.map(|_| Feature::Backfill), scenario.rooms.snapshot_bytes.map(|_| Feature::Snapshots)];
         let settings = RoomSettings::new(seat_count, tick_hz, input_bytes)
-            .with_features(command_features.chain(kick.map(|_| Feature::Backfill)).into())
+            .with_features(command_features.chain(other_features.into_iter().flatten()).into())
             .with_join_timeout_ms((join_timeout_us / 1000) as u32)
             .with_frame_limit(frame_limit as u32)
             .with_frames_per_datagram(class.frames_per_datagram.unwrap_or(1))

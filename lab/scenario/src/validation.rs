@@ -202,6 +202,11 @@ impl Scenario {
         table.check_duration("requeue_after_s", &rooms.requeue_after_s)?;
         table.check_number("leader_preference_probability", rooms.leader_preference_probability, FRACTION)?;
         table.check_number("commands_per_s", rooms.commands_per_s, 0.0..=100.0)?;
+        table.check_number(
+            "snapshot_bytes",
+            rooms.snapshot_bytes.map_or(0.0, f64::from),
+            0.0..=framelog_protocol::MAX_SNAPSHOT_STATE_BYTES as f64,
+        )?;
         table.check_number("kick_probability", rooms.kick_probability, FRACTION)?;
         table.check_number("create_retry_probability", rooms.create_retry_probability, FRACTION)
     }

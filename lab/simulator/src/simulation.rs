@@ -221,6 +221,8 @@ impl Simulation {
         for progress in self.shards.iter().map(|shard| shard.population.get_progress()) {
             let presses = progress.presses;
             coverage.add_count("client.delivered_commands", progress.delivered_command_count);
+            coverage.add_count("client.player_snapshots", progress.restored_snapshot_counts[0]);
+            coverage.add_count("client.spectator_snapshots", progress.restored_snapshot_counts[1]);
             coverage.add_count("client.backfills", progress.backfill_count);
             coverage.add_count("client.confirmed_presses", presses.confirmed_count);
             coverage.add_count("client.missed_presses", presses.missed_count);

@@ -159,6 +159,14 @@ fn a_restarted_app_continues_from_its_checkpoint() {
 }
 
 #[test]
+fn a_snapshot_replaces_no_delivered_frame() {
+    let mut run = create_run();
+    let time_us = run.rooms[0].find_receipt(90).time_us + 1;
+    run.rooms[0].add_step(time_us, 1, ClientEvent::SnapshotRestored { next_frame: 91 });
+    assert_violation(&run, GapsOrReorders, "restored a snapshot at frame 91 after 91");
+}
+
+#[test]
 fn a_state_that_all_players_share_must_still_match_the_offline_replay() {
     let mut run = create_run();
     for step in &mut run.rooms[0].steps {

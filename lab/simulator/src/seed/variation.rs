@@ -2,7 +2,9 @@
 //! Each variation is on in a few seeds, independently of the others, so that their combinations occur too.
 
 use framelog_protocol::{MAX_FRAME_INPUT_BYTES, MAX_INPUT_BYTES, MAX_SEAT_COUNT, MAX_TICK_HZ};
-use framelog_scenario::{InputModel, RandomStream, RoomClass};
+use framelog_scenario::{
+    Behavior, BehaviorKind, ClientEvent, ClientEventKind, InputModel, RandomStream, RoomClass, Scenario, Selector,
+};
 
 use super::episodes::{Episode, GrayFailure};
 use super::random::{DrawExt, uniform};
@@ -31,6 +33,7 @@ pub(super) struct Variation {
     pub has_leader_preferences: bool,
     pub has_commands: bool,
     pub has_kicks: bool,
+    pub has_snapshots: bool,
 }
 
 impl Variation {
@@ -52,6 +55,7 @@ impl Variation {
             has_automatic_input_delay: random.draw_bool(0.25),
             has_leader_preferences: RandomStream::new(seed).derive("leader_preferences", 0).draw_bool(0.2),
             has_commands: RandomStream::new(seed).derive("commands", 0).draw_bool(0.3),
+            has_snapshots: RandomStream::new(seed).derive("snapshots", 0).draw_bool(0.25),
             has_kicks: RandomStream::new(seed).derive("kicks", 0).draw_bool(0.25),
             flush_threshold_bytes: RandomStream::new(seed).derive("flush_threshold", 0).choose(&[
                 None,
@@ -81,6 +85,7 @@ impl Variation {
             (self.archived_room_count > 0, "shape.full_archive"),
             (self.has_commands, "shape.commands"),
             (self.has_kicks, "shape.kicks"),
+            (self.has_snapshots, "shape.snapshots"),
             (self.has_presses, "shape.presses"),
             (self.has_automatic_input_delay, "shape.automatic_input_delay"),
             (self.has_leader_preferences, "shape.leader_preferences"),
@@ -108,6 +113,9 @@ impl Variation {
         }
         if self.has_commands {
             scenario.rooms.commands_per_s = scenario.derive_stream("commands", 0).choose(&[0.5, 3.0, 12.0]);
+        }
+        if self.has_snapshots {
+            add_snapshot_joins(scenario, shape.has_reliable_players);
         }
         if self.has_kicks {
             scenario.rooms.kick_probability = 0.8;
@@ -143,6 +151,25 @@ impl Variation {
             shape.settings.bootstrap_server = (!shape.has_reliable_players).then(|| random.draw_index(size.servers));
         }
         shape.thread_counts.resize(size.servers + size.spare_servers, 1);
+    }
+}
+
+/// Adds late spectators, and relaunches unless the players must stay.
+fn add_snapshot_joins(scenario: &mut Scenario, has_reliable_players: bool) {
+    let random = &mut scenario.derive_stream("snapshots", 0);
+    scenario.rooms.snapshot_bytes = Some(random.choose(&[0, 4096, 65_536]));
+    scenario.room_classes.iter_mut().for_each(|class| class.spectators = true);
+    scenario.size.single_machine.spectators_per_room = 2;
+    let (at_s, kind) = (random.draw_between(2.0, 8.0), ClientEventKind::SpectatorJoin {});
+    scenario.client_events.push(ClientEvent { at_s, kind, select: Selector::Rooms, fraction: None });
+    if !has_reliable_players {
+        let kind = BehaviorKind::AppRestart { absence_s: uniform(0.1, 3.0), ack_rewind_frames: 0.0.into() };
+        scenario.behaviors.push(Behavior {
+            kind,
+            fraction: 0.4,
+            room_class: None,
+            interval_s: Some(uniform(2.0, 8.0)),
+        });
     }
 }
 

@@ -13,6 +13,7 @@ mod reconnects;
 mod recovery;
 mod redundancy;
 mod seeds;
+mod snapshots;
 mod spectators;
 mod stalls;
 

@@ -147,6 +147,19 @@ impl RoomChecker {
         }
     }
 
+    /// P4: only a game's first frames may be replaced by a snapshot, and only confirmed ones. The state hashes of the
+    /// following frames check its content.
+    pub(super) fn check_snapshot(&mut self, context: &mut StreamContext, now_us: u64, index: usize, frame: u32) {
+        let (client, frame_count) = (&mut self.clients[index], self.summary.frame_count);
+        let delivered_count = std::mem::replace(&mut client.player.summary.delivered_frame_count, frame);
+        client.received_frame_count = frame;
+        if delivered_count > 0 || frame > frame_count {
+            let detail =
+                format_args!("restored a snapshot at frame {frame} after {delivered_count} of {frame_count} frames");
+            self.report(context, now_us, index, GapsOrReorders, detail);
+        }
+    }
+
     /// P11, P21: everyone agrees on the end, and a finished client has every frame that any client received.
     pub(super) fn check_end(&mut self, context: &mut StreamContext, now_us: u64, index: usize, frame_count: u32) {
         let agreed_count = *self.summary.final_frame_count.get_or_insert(frame_count);

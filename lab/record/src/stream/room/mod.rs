@@ -307,6 +307,7 @@ impl RoomChecker {
                     holder.take_if(|holder| *holder == index);
                 }
             }
+            ClientEvent::SnapshotRestored { next_frame } => self.check_snapshot(context, now_us, index, next_frame),
             ClientEvent::PacketDelayed { lateness_us } => player.handle_delayed_arrival(now_us, lateness_us),
             ClientEvent::LeaderChanged { address } => {
                 // A client that missed a change reports it again later.
