@@ -2,6 +2,8 @@
 
 use framelog_protocol::Feature;
 
+use framelog_protocol::RECONNECT_WINDOW_MS;
+
 use super::{Lifecycle, Session};
 use crate::config::MAX_INPUT_DELAY_FRAMES;
 use crate::rollback::StepLimits;
@@ -98,10 +100,13 @@ impl Session {
         }
         // The pause may have begun before this session, as it has for a relaunched app.
         let reported_us = u64::from(self.connections.get_reported_unavailable_s()) * 1_000_000;
+        // A player cannot tell its own outage from a pause, and must not give up a seat that the room still keeps.
+        let extension_ms = self.settings.reconnect_window_ms.saturating_sub(RECONNECT_WINDOW_MS);
+        let timeout_ms = self.config.pause_timeout_ms.saturating_add(extension_ms);
         if let Some(error) = self.connections.find_join_error() {
             self.lifecycle = Lifecycle::Failed(error);
-        } else if self.stalled_us.max(reported_us) >= u64::from(self.config.pause_timeout_ms) * 1000 {
-            self.lifecycle = Lifecycle::Failed(self.connections.explain_timeout(self.config.pause_timeout_ms));
+        } else if self.stalled_us.max(reported_us) >= u64::from(timeout_ms) * 1000 {
+            self.lifecycle = Lifecycle::Failed(self.connections.explain_timeout(timeout_ms));
         }
     }
 

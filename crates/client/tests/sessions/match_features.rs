@@ -223,6 +223,18 @@ fn seat_expires_after_the_rooms_own_reconnect_window() {
 }
 
 #[test]
+fn player_returns_within_a_reconnect_window_that_exceeds_its_pause_timeout() {
+    let config = SessionConfig { pause_timeout_ms: 21_000, ..SessionConfig::default() };
+    let mut world = World::with_players(SETTINGS.with_reconnect_window_ms(30_000), config);
+    for (is_link_up, duration_ms) in [(true, 1000), (false, 29_000), (true, 3000)] {
+        world.players[0].set_link_up(is_link_up);
+        world.run_for_ms(duration_ms);
+    }
+    world.measure_for_ms(500);
+    world.players[0].assert_plays_cleanly(30);
+}
+
+#[test]
 fn api_confirms_no_kick_or_command_that_a_recovery_could_discard() {
     let mut world = start_match(SETTINGS, [Feature::Commands]);
     let (room_id, follower) = (world.get_room().room_id, (world.get_leader() + 1) % 3);
