@@ -180,3 +180,28 @@ fn largest_state_is_transferred_and_bad_answers_are_errors() {
     let error = session.supply_snapshot(120, &vec![0; MAX_SNAPSHOT_STATE_BYTES + 1]).unwrap_err();
     assert_eq!(error.to_string(), "state must have at most 524288 bytes, but has 524289");
 }
+
+#[test]
+fn joiners_finish_a_match_that_ends_before_or_during_their_download() {
+    for launch_ms in [3200, 3300, 3400, 3500, 9000] {
+        let settings = RoomSettings::new(2, 60, 8).with_features([Feature::Snapshots].into()).with_frame_limit(180);
+        let mut world = World::with_players(settings, SessionConfig::default());
+        world.players.iter_mut().for_each(configure_player);
+        world.run_for_ms(3000);
+        world.players[1].execution = Execution::Suspended;
+        let spectator = add_spectator(&mut world, 0);
+        world.players[spectator].execution = Execution::Suspended;
+        world.run_for_ms(launch_ms - 3000);
+        // One replica serves an ended room without a leader.
+        world.is_running = [0, 1, 2].map(|index| launch_ms < 9000 || index == (world.get_leader() + 1) % 3);
+        world.players[spectator].execution = Execution::Running;
+        let joiners = [spectator, relaunch_player(&mut world, 1)];
+        world.run_for_ms(3000);
+        assert_eq!(
+            joiners.map(|index| world.players[index].session.get_state()),
+            [SessionState::Ended; 2],
+            "{launch_ms} ms"
+        );
+        world.assert_histories_agree();
+    }
+}

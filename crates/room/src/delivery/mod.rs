@@ -73,7 +73,10 @@ impl Feed<'_> {
     #[inline]
     fn address_offer(&self, offer: &mut Offer, connection: &Connection, access: Access, visible_length: u32) {
         let version = (self.status_version % 255) as u8 + 1;
-        let is_withheld = connection.is_awaiting_snapshot() && self.committed.get_snapshot_index().is_some();
+        // An ended room may have no leader, and the client then has no primary to ask for a snapshot.
+        let is_withheld = connection.is_awaiting_snapshot()
+            && self.committed.get_snapshot_index().is_some()
+            && !self.committed.has_ended();
         offer.visible_length = if is_withheld { 0 } else { visible_length };
         offer.status.is_seated = access == Access::Seated;
         offer.status.refusal = if let Access::Refused(refusal) = access { Some(refusal) } else { None };
