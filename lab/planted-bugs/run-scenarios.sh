@@ -22,7 +22,7 @@ echo '|---|---|---|---|---|'
 for patch in "${patches[@]}"; do
     scenario=$(sed -n 's/^Scenario: //p' "$patch")
     read -ra commands < <(sed -n 's/^Commands: //p' "$patch")
-    patch -s -p1 -i "$patch"
+    patch -s --fuzz=0 -p1 -i "$patch"
     cargo build -q -p framelog 2> build.log || { cat build.log >&2; exit 2; }
     for command in "${commands[@]}"; do
         key="$command $scenario"
@@ -37,6 +37,6 @@ for patch in "${patches[@]}"; do
         echo "| $(basename "$patch" .patch) | $(basename "$scenario" .toml) | $command | $statuses | $gates |"
         [[ $statuses == '0, 1' ]] || exit_status=1
     done
-    patch -s -R -p1 -i "$patch"
+    patch -s -R --fuzz=0 -p1 -i "$patch"
 done
 exit "$exit_status"

@@ -32,7 +32,7 @@ count_failed_tests() {
 echo '| Bug | Scripted tests failed | Model configurations failed | Random test seeds | Simulator seeds |'
 echo '|---|---|---|---|---|'
 for patch in "${patches[@]}"; do
-    patch -s -p1 -i "$patch"
+    patch -s --fuzz=0 -p1 -i "$patch"
     cargo build -q -p framelog 2>/dev/null
     scripted=$(count_failed_tests --skip model:: --skip random::)
     model=$(count_failed_tests model::)
@@ -43,5 +43,5 @@ for patch in "${patches[@]}"; do
         sed -nE 's/^seed ([0-9]+) FAILED.*/\1/p' | format_seed_count "$simulator_seed_count")
     name=$(basename "$patch" .patch)
     echo "| ${name/#null/(none)} | $scripted | $model | $random | $simulator |"
-    patch -s -R -p1 -i "$patch"
+    patch -s -R --fuzz=0 -p1 -i "$patch"
 done
