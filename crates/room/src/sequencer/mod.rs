@@ -121,6 +121,13 @@ impl Sequencer {
             tail.propose(context.replica, Entry::Claimed { seats, session_id }, host);
         }
         if sender.is_holder(tail) {
+            // The client may have another leader's frames. An input that is taken from this leader's uncommitted ones
+            // would outlive them in the buffer.
+            let repeats_uncommitted_input = upstream.inputs.is_some_and(|runs| {
+                runs.first_frame.saturating_sub(upstream.unchanged_frame_count.into()) > context.committed_frame_count
+            });
+            let upstream =
+                if repeats_uncommitted_input { &Upstream { unchanged_frame_count: 0, ..*upstream } } else { upstream };
             context.inputs.handle_upstream(context.now_us, tail, sender, upstream);
             self.frames.handle_message(seats);
             if !upstream.actions.is_empty() {

@@ -121,6 +121,27 @@ fn successor_does_not_await_a_player_whose_latest_input_was_missed() {
 }
 
 #[test]
+fn deposed_leaders_uncommitted_frames_supply_no_input_after_its_reelection() {
+    let (mut deposed, mut successor) = (Fixture::start_match(), Fixture::start_match());
+    // Seat 3's input of 7 reaches only the successor, whose frame 0 is the committed one.
+    for (fixture, player_count) in [(&mut deposed, 3), (&mut successor, 4)] {
+        fixture.send_inputs(player_count);
+        fixture.run_until(|tail| tail.get_frame_count() == 1);
+    }
+    let inputs = Some(InputRuns { first_frame: 2, bytes: &[] });
+    let upstream = Upstream { unchanged_frame_count: 1, inputs, ..Upstream::default() };
+    deposed.call(|sequencer, context, host| {
+        context.committed_frame_count = 0;
+        sequencer.handle_upstream(context, create_sender(3), &upstream, host);
+        context.committed_frame_count = 1;
+        *sequencer = Sequencer::new(context, successor.get_tail().clone(), 0);
+    });
+    deposed.send(create_sender(3), upstream);
+    deposed.run_until(|tail| tail.get_frame_count() == 2);
+    assert_eq!(deposed.get_tail().get_slot(3), Slot::Input(&[7]));
+}
+
+#[test]
 fn superseded_session_places_no_input() {
     let mut fixture = Fixture::start_match();
     fixture.send_inputs(4);
