@@ -5,13 +5,16 @@ use std::sync::mpsc::{Receiver, SyncSender, TryRecvError, sync_channel};
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use framelog_fs::is_disk_full;
 use framelog_net::Notifier;
 use framelog_node::Node;
 use framelog_wal::{Batch, BatchGroup, FULL_DISK_RETRY_INTERVAL, SharedWal};
 
 use crate::metrics::WalMetrics;
+
+/// The server fails once the other threads have written this much behind a thread that neither runs nor releases.
+const MAX_STALL_BYTES: usize = 128 << 20;
 
 /// What one event loop shares with the writer.
 struct ThreadState {
@@ -20,6 +23,8 @@ struct ThreadState {
     release_sequence: AtomicU64,
     synced_sequence: AtomicU64,
     overdue_release_sequence: AtomicU64,
+    /// Whether the event loop has read `overdue_release_sequence` since the writer cleared this flag.
+    has_run: AtomicBool,
     is_notification_requested: AtomicBool,
     notifier: Arc<Notifier>,
     metrics: WalMetrics,
@@ -40,6 +45,7 @@ pub(crate) struct WalHandle {
 pub(crate) struct WalWriter {
     threads: Vec<Arc<ThreadState>>,
     sync_requests: Receiver<()>,
+    max_stall_bytes: usize,
 }
 
 /// Returns a handle for the event loop of each of `notifiers`.
@@ -51,6 +57,7 @@ pub(crate) fn create_wal_channel(notifiers: impl Iterator<Item = Arc<Notifier>>)
             release_sequence: AtomicU64::default(),
             synced_sequence: AtomicU64::default(),
             overdue_release_sequence: AtomicU64::default(),
+            has_run: AtomicBool::default(),
             is_notification_requested: AtomicBool::default(),
             notifier,
             metrics: WalMetrics::default(),
@@ -64,7 +71,7 @@ pub(crate) fn create_wal_channel(notifiers: impl Iterator<Item = Arc<Notifier>>)
         buffer: Vec::new(),
         reported_sequence: 0,
     });
-    (handles.collect(), WalWriter { threads, sync_requests })
+    (handles.collect(), WalWriter { threads, sync_requests, max_stall_bytes: MAX_STALL_BYTES })
 }
 
 impl WalHandle {
@@ -72,6 +79,7 @@ impl WalHandle {
     pub fn exchange_progress(&mut self, now_us: u64, node: &mut Node) {
         self.state.release_sequence.store(node.get_wal_release_sequence(), Ordering::Relaxed);
         node.request_wal_release(self.state.overdue_release_sequence.load(Ordering::Relaxed));
+        self.state.has_run.store(true, Ordering::Relaxed);
         if self.has_unreported_sync() {
             self.reported_sequence = self.state.synced_sequence.load(Ordering::SeqCst);
             node.handle_wal_synced(now_us, self.reported_sequence);
@@ -116,10 +124,12 @@ impl WalHandle {
 }
 
 impl WalWriter {
-    /// Returns when all handles are dropped, or with the first I/O error. A failed batch is never reported as durable.
+    /// Returns when all handles are dropped, with the first I/O error, or once a stuck event loop has let the WAL grow by
+    /// `max_stall_bytes`. A failed batch is never reported as durable.
     pub fn write_batches(self, mut wal: SharedWal) -> Result<()> {
         framelog_net::request_short_time_slice();
         let (mut submitters, mut is_sync_requested) = (Vec::new(), false);
+        let mut stall_byte_counts = vec![0; self.threads.len()];
         while std::mem::take(&mut is_sync_requested) || self.sync_requests.recv().is_ok() {
             let start = Instant::now();
             for (thread_index, thread) in (0..).zip(&self.threads) {
@@ -132,6 +142,7 @@ impl WalWriter {
                 }
             }
             is_sync_requested = self.sync_group(&mut wal).context("cannot write or synchronize the WAL")?;
+            let group_bytes: usize = submitters.iter().map(|(.., byte_count)| byte_count).sum();
             for (thread_index, thread, byte_count) in submitters.drain(..) {
                 thread.synced_sequence.store(wal.get_synced_sequence(thread_index), Ordering::SeqCst);
                 if thread.is_notification_requested.load(Ordering::SeqCst) {
@@ -140,9 +151,15 @@ impl WalWriter {
                 thread.metrics.record_batch(byte_count, start.elapsed(), wal.get_segment_count());
             }
             wal.release_segments().context("cannot delete a WAL segment")?;
-            for (thread_index, thread) in (0..).zip(&self.threads) {
-                let sequence = wal.find_overdue_release(thread_index).unwrap_or(0);
-                thread.overdue_release_sequence.store(sequence, Ordering::Relaxed);
+            for ((thread_index, thread), stall_bytes) in (0..).zip(&self.threads).zip(&mut stall_byte_counts) {
+                let sequence = wal.find_overdue_release(thread_index);
+                thread.overdue_release_sequence.store(sequence.unwrap_or(0), Ordering::Relaxed);
+                let is_stalled = sequence.is_some() && !thread.has_run.swap(false, Ordering::Relaxed);
+                *stall_bytes = if is_stalled { *stall_bytes + group_bytes } else { 0 };
+                ensure!(
+                    *stall_bytes <= self.max_stall_bytes,
+                    "thread node-{thread_index} is stuck: it has not run while the WAL grew by {stall_bytes} bytes"
+                );
             }
         }
         Ok(())
@@ -177,6 +194,11 @@ mod tests {
 
     use super::*;
 
+    fn open_wal() -> SharedWal {
+        let file_system = Arc::new(MemoryFileSystem::default());
+        SharedWal::open(file_system, "/wal".as_ref(), 4096, |_| Ok::<_, Infallible>(())).unwrap().0
+    }
+
     #[test]
     fn one_request_syncs_the_batches_of_all_threads_but_a_stalled_one() {
         let (mut handles, writer) = create_wal_channel((0..3).map(|_| Arc::new(Notifier::new().unwrap())));
@@ -186,9 +208,34 @@ mod tests {
         }
         drop(handles);
         let _stalled_submission = threads[1].submitted_batches.lock().unwrap();
-        let file_system = Arc::new(MemoryFileSystem::default());
-        let (wal, _) = SharedWal::open(file_system, "/wal".as_ref(), 4096, |_| Ok::<_, Infallible>(())).unwrap();
-        writer.write_batches(wal).unwrap();
+        writer.write_batches(open_wal()).unwrap();
         assert!(threads.iter().map(|thread| thread.synced_sequence.load(Ordering::SeqCst)).eq([1, 0, 1]));
+    }
+
+    /// Thread 1 writes one batch and never releases it. Thread 0 writes 200 kB, and releases all but its newest batch.
+    fn write_behind_thread(is_thread_running: bool) -> Result<()> {
+        let (mut handles, writer) = create_wal_channel((0..2).map(|_| Arc::new(Notifier::new().unwrap())));
+        let writer = std::thread::spawn(|| WalWriter { max_stall_bytes: 50_000, ..writer }.write_batches(open_wal()));
+        handles[1].submit_batch(0, 0, |_| Some(1));
+        for sequence in 1..=200 {
+            handles[1].state.has_run.store(is_thread_running, Ordering::Relaxed);
+            handles[0].state.release_sequence.store(sequence - 1, Ordering::Relaxed);
+            handles[0].submit_batch(0, 0, |batch| {
+                batch.resize(1000, 0);
+                Some(sequence)
+            });
+            while handles[0].state.synced_sequence.load(Ordering::SeqCst) < sequence && !writer.is_finished() {
+                std::thread::yield_now();
+            }
+        }
+        drop(handles);
+        writer.join().unwrap()
+    }
+
+    #[test]
+    fn a_stuck_thread_fails_the_server_before_the_wal_outgrows_its_limit() {
+        write_behind_thread(true).unwrap();
+        let message = write_behind_thread(false).unwrap_err().to_string();
+        assert!(message.starts_with("thread node-1 is stuck"), "{message}");
     }
 }
