@@ -8,7 +8,7 @@ use super::{FAULT_AFTERMATH_US, count_ticks, record_latencies};
 use crate::histogram::Histogram;
 use crate::merge::Merge;
 use crate::plan::{BASELINE_US, EventPlan};
-use crate::series::Interval;
+use crate::series::{Interval, LatencySeries};
 use crate::summary::{ClientSummary, MIN_KEPT_STALL_US, Outcome, RoomSummary, Seconds, Stall};
 use crate::{Expectation, MAX_STALL_US, Role};
 
@@ -183,29 +183,39 @@ impl DisturbanceMeter<'_> {
         players.filter(|player| player.online.iter().any(|online| online.overlaps(window))).map(get_longest_gap).max()
     }
 
+    /// Deferred frames raise the baseline of all frames by a tick, so those with a roommate's change also have their own.
     fn measure_recovery(&self, start_us: u64, result: &mut DisturbanceResult) {
+        let Some(limit_us) = self.find_latency_limit_us(start_us, |player| &player.latencies) else { return };
+        let change_limit_us = self.find_latency_limit_us(start_us, |player| &player.change_latencies);
+        for player in self.room.iter_measured_players() {
+            let find_recovery_us = |latencies: &LatencySeries, limit_us: u64| {
+                let mut recovered_us = start_us;
+                for sample in latencies.iter().filter(|sample| sample.end_us > start_us) {
+                    if sample.start_us > recovered_us + RECOVERY_QUIET_US {
+                        break;
+                    }
+                    if sample.get_duration_us() > limit_us && !self.windows.overlaps_pause(sample) {
+                        recovered_us = recovered_us.max(sample.end_us);
+                    }
+                }
+                recovered_us - start_us
+            };
+            let change_recovery_us = find_recovery_us(&player.change_latencies, change_limit_us.unwrap_or(limit_us));
+            result.recovery_us.record(find_recovery_us(&player.latencies, limit_us).max(change_recovery_us));
+        }
+    }
+
+    /// Returns one tick more than the p99 of the room's `get_latencies` in the baseline time before `start_us`.
+    fn find_latency_limit_us(&self, start_us: u64, get_latencies: fn(&ClientSummary) -> &LatencySeries) -> Option<u64> {
         let mut baseline = Histogram::default();
         let baseline_time = Interval::new(start_us.saturating_sub(BASELINE_US), start_us);
-        let samples = self.room.iter_measured_players().flat_map(|player| player.latencies.iter());
+        let samples = self.room.iter_measured_players().flat_map(|player| get_latencies(player).iter());
         let quiet_times = self.windows.get_quiet_time(baseline_time);
         // An earlier disturbance may cover the whole baseline.
         let baseline_times = if quiet_times.is_empty() { vec![baseline_time] } else { quiet_times };
         let is_in_baseline = |sample: &Interval| baseline_times.iter().any(|time| time.intersect(*sample) == *sample);
         samples.filter(is_in_baseline).for_each(|sample| baseline.record(sample.get_duration_us()));
-        let Some(baseline_us) = baseline.get_percentile(99) else { return };
-        let limit_us = baseline_us + self.room.get_period_us();
-        for player in self.room.iter_measured_players() {
-            let mut recovered_us = start_us;
-            for sample in player.latencies.iter().filter(|sample| sample.end_us > start_us) {
-                if sample.start_us > recovered_us + RECOVERY_QUIET_US {
-                    break;
-                }
-                if sample.get_duration_us() > limit_us && !self.windows.overlaps_pause(sample) {
-                    recovered_us = recovered_us.max(sample.end_us);
-                }
-            }
-            result.recovery_us.record(recovered_us - start_us);
-        }
+        Some(baseline.get_percentile(99)? + self.room.get_period_us())
     }
 
     fn measure_resumption(&self, fault: &RoomFault, result: &mut DisturbanceResult) {

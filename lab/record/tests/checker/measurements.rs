@@ -116,18 +116,33 @@ fn frames_from_another_replica_are_no_failover() {
     assert_metric(&run.check().metrics, "unprovoked_failovers", 0.0..=0.0);
 }
 
-#[test]
-fn change_latency_covers_only_frames_in_which_a_roommate_input_changed() {
-    let mut run = Run::from_script(Script::default());
-    // Inputs change in every sixth frame.
+/// Delays each frame by `get_delay_us(frame, time_us)`. Inputs change in every sixth frame.
+fn delay_frames(run: &mut Run, get_delay_us: impl Fn(usize, u64) -> u64) {
     for step in &mut run.rooms[0].steps {
         if let ClientEvent::FrameReceived { frame, .. }
         | ClientEvent::FrameDelivered { frame, .. }
         | ClientEvent::StateHashed { frame, .. } = step.event
         {
-            step.time_us += [3000, 9000, 9000, 0, 0, 0][frame as usize % 6];
+            step.time_us += get_delay_us(frame as usize, step.time_us);
         }
     }
+}
+
+#[test]
+fn deferred_frames_do_not_hide_the_slow_recovery_of_changed_ones() {
+    let mut run = create_stalled_run(Expectation::Failover, 0);
+    delay_frames(&mut run, |frame, time_us| match frame % 6 {
+        0 if (FAULT_US..FAULT_US + 800_000).contains(&time_us) => 25_000,
+        0 => 0,
+        _ => 16_000,
+    });
+    assert_metric(&run.check().metrics, "failover_recovery_max_ms", 700.0..=830.0);
+}
+
+#[test]
+fn change_latency_covers_only_frames_in_which_a_roommate_input_changed() {
+    let mut run = Run::from_script(Script::default());
+    delay_frames(&mut run, |frame, _| [3000, 9000, 9000, 0, 0, 0][frame % 6]);
     let metrics = run.check().metrics;
     assert_metric(&metrics, "probe_latency_p99_ms", 29.0..=29.0);
     assert_metric(&metrics, "probe_change_latency_p99_ms", 23.0..=23.0);
