@@ -70,7 +70,8 @@ pub(crate) struct Caller {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
     /// To a directory owner: find or create the room of this idempotency hash.
-    Coordinate(Creation, Option<LeaderPreference>),
+    /// Only the named boot acts on it. A later one would preempt the coordinator that has replaced it.
+    Coordinate(Creation, Option<LeaderPreference>, framelog_protocol::BootId),
     /// Paxos phase 1 for an idempotency hash. The reply also suggests a placement for a room of `cost`.
     Prepare {
         idempotency_hash: u128,

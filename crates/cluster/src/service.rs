@@ -76,12 +76,13 @@ impl State {
     pub fn serve_request(&mut self, context: &mut Context, caller: Caller, request: Request) -> Option<Reply> {
         let now_us = context.now_us;
         Some(match request {
-            Request::Coordinate(creation, _) | Request::CreateRoom { creation, .. }
+            Request::Coordinate(creation, ..) | Request::CreateRoom { creation, .. }
                 if !is_valid_creation(&creation) =>
             {
                 return None;
             }
-            Request::Coordinate(creation, preference) => {
+            Request::Coordinate(.., boot_id) if boot_id != self.local.id.boot_id => return None,
+            Request::Coordinate(creation, preference, _) => {
                 return self.coordinate_creation(context, caller, creation, preference);
             }
             Request::CreateRoom { creation, leader_preference, members, acceptors_hash } => {

@@ -88,8 +88,6 @@ impl CreationRequest {
         if round.is_older_than(context, TIMEOUT_US) {
             return Err(UnavailableReason::Timeout);
         }
-        // A later run would start to coordinate, and preempt the coordinator that has replaced it.
-        round.stop_calls_to_restarted_nodes(view);
         let delay_us = SECOND_COORDINATOR_DELAY_US + COORDINATION_ROUND_TRIP_COUNT * context.round_trip_us;
         let is_first_overdue = round.calls.len() == 1 && round.is_older_than(context, delay_us);
         // A coordinator is silent until its own first round trip has succeeded.
@@ -105,7 +103,11 @@ impl CreationRequest {
                 |owner: &Member| round.calls.iter().any(|call| call.target.id.node_id == owner.id.node_id);
             if let Some(owner) = untried.min_by_key(|owner| (has_restarted(owner), context.host.is_suspected(owner.id)))
             {
-                round.send_request(context, *owner, Request::Coordinate(self.creation.clone(), self.leader_preference));
+                round.send_request(
+                    context,
+                    *owner,
+                    Request::Coordinate(self.creation.clone(), self.leader_preference, owner.id.boot_id),
+                );
             }
         }
         Ok(())

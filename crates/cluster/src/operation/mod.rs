@@ -61,7 +61,6 @@ struct Call {
     sent_us: u64,
     /// The time of the first transmission or of the last [`Reply::InProgress`].
     heard_us: u64,
-    is_stopped: bool,
 }
 
 /// The requests of an operation's current step, retransmitted until they are answered.
@@ -94,7 +93,7 @@ impl Round {
     }
 
     fn send_request(&mut self, context: &mut Context, target: Member, request: Request) {
-        self.calls.push(Call { target, request, reply: None, sent_us: 0, heard_us: context.now_us, is_stopped: false });
+        self.calls.push(Call { target, request, reply: None, sent_us: 0, heard_us: context.now_us });
         self.transmit_call(context, self.calls.len() - 1);
     }
 
@@ -115,16 +114,9 @@ impl Round {
             let call = &self.calls[index];
             // The interval grows with the age of the round, so that an overloaded node is not flooded.
             let interval_us = RETRANSMIT_INTERVAL_US.max(call.sent_us.saturating_sub(call.heard_us) / 2);
-            if call.reply.is_none() && !call.is_stopped && context.now_us >= call.sent_us + interval_us {
+            if call.reply.is_none() && context.now_us >= call.sent_us + interval_us {
                 self.transmit_call(context, index);
             }
-        }
-    }
-
-    fn stop_calls_to_restarted_nodes(&mut self, view: &View) {
-        for call in &mut self.calls {
-            call.is_stopped =
-                view.get_entry(call.target.id.node_id).is_some_and(|entry| entry.member.id != call.target.id);
         }
     }
 
