@@ -13,6 +13,9 @@ pub struct ClusterConfig {
     /// How many four-seat 60 Hz rooms this node can lead while it follows twice as many. Admission stops
     /// earlier, at the share that leaves room for the loss of a zone: two thirds with three equal zones.
     pub room_capacity: u32,
+    /// The players of the rooms that prefer this node run on its machine. Each such room that another node leads adds
+    /// their traffic to this machine's link, so overload and congestion move no room away.
+    pub has_colocated_players: bool,
     /// How long the result and replay of an ended room stay available. Values below 60 count as 60.
     pub replay_retention_s: u32,
     /// A client address that reaches some running server, such as a load balancer's. Tokens carry it after the
@@ -28,6 +31,12 @@ impl ClusterConfig {
 
 impl Default for ClusterConfig {
     fn default() -> Self {
-        Self { seed_addresses: Vec::new(), room_capacity: 450, replay_retention_s: 3600, bootstrap_address: None }
+        Self {
+            seed_addresses: Vec::new(),
+            room_capacity: 450,
+            has_colocated_players: false,
+            replay_retention_s: 3600,
+            bootstrap_address: None,
+        }
     }
 }

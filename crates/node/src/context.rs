@@ -65,11 +65,13 @@ impl Context {
     pub fn new(config: &NodeConfig, now_us: u64) -> Self {
         let mut random = StdRng::from_seed(config.random_seed);
         let room_count = u64::from(config.cluster.room_capacity).max(MIN_BUDGET_ROOM_COUNT);
+        let mut transport = PeerTransport::new(config.local, config.key_ring.clone(), random.random());
+        transport.has_colocated_players = config.cluster.has_colocated_players;
         Self {
             now_us,
             key_ring: config.key_ring.clone(),
             bootstrap_address: config.cluster.bootstrap_address.clone(),
-            transport: PeerTransport::new(config.local, config.key_ring.clone(), random.random()),
+            transport,
             random,
             batches: AppendBatches::default(),
             detector: FailureDetector::default(),

@@ -47,6 +47,7 @@ pub(crate) struct Peer {
     last_unhealthy_us: Option<u64>,
     pub round_trip_us: u64,
     pub has_good_link: bool,
+    pub has_colocated_players: bool,
     monitored_until_us: u64,
     requested_until_us: u64,
 }
@@ -110,6 +111,7 @@ impl FailureDetector {
                 last_unhealthy_us: None,
                 round_trip_us: 0,
                 has_good_link: false,
+                has_colocated_players: false,
                 monitored_until_us: 0,
                 requested_until_us: 0,
             }
@@ -158,7 +160,7 @@ impl FailureDetector {
         }
         let Some(peer) = self.peers.get_mut(&sender.id) else { return };
         (peer.condition, peer.has_good_link) = (heartbeat.condition, heartbeat.has_good_link);
-        peer.utilization = heartbeat.utilization;
+        (peer.utilization, peer.has_colocated_players) = (heartbeat.utilization, heartbeat.has_colocated_players);
         if !peer.is_available() {
             peer.unavailable_us = now_us;
         }

@@ -39,6 +39,8 @@ pub(crate) struct Health {
     /// Players cannot reach the node.
     pub has_unusable_address: bool,
     pub is_low_on_disk_space: bool,
+    /// Handing rooms over would add to this machine's load, so stalls and bad links are no ill health.
+    has_colocated_players: bool,
     window_end_us: u64,
     stalled_us: u64,
     max_lateness_us: u64,
@@ -84,6 +86,7 @@ impl Health {
     }
 
     pub fn advance(&mut self, now_us: u64, detector: &FailureDetector, transport: &mut PeerTransport) {
+        self.has_colocated_players = transport.has_colocated_players;
         self.check_links(now_us, detector, transport);
         self.advance_window(now_us);
     }
@@ -100,7 +103,8 @@ impl Health {
         self.sync_window_count += u32::from(is_sync_stuck);
         let has_slow_disk = std::mem::take(&mut self.slow_sync_us) > BAD_DURATION_US || is_sync_stuck;
         self.slow_io.add_window(now_us, has_slow_disk || self.bad_links_since_us.is_some());
-        self.stalls.add_window(now_us, std::mem::take(&mut self.stalled_us) > BAD_DURATION_US);
+        let has_stalled = std::mem::take(&mut self.stalled_us) > BAD_DURATION_US;
+        self.stalls.add_window(now_us, has_stalled && !self.has_colocated_players);
     }
 
     fn check_links(&mut self, now_us: u64, detector: &FailureDetector, transport: &mut PeerTransport) {
@@ -112,7 +116,7 @@ impl Health {
         let is_remote = |peer: &&Peer| peer.member.zone != transport.local.zone;
         let has_remote_peer = live_peers.clone().any(|peer| is_remote(&peer));
         let has_good_link = !live_peers.clone().filter(|peer| is_remote(peer) == has_remote_peer).all(is_bad);
-        let has_bad_links = !has_good_link && live_peers.any(|peer| peer.has_good_link);
+        let has_bad_links = !has_good_link && !self.has_colocated_players && live_peers.any(|peer| peer.has_good_link);
         transport.has_good_link = has_good_link;
         self.bad_links_since_us = has_bad_links.then_some(self.bad_links_since_us.unwrap_or(now_us));
     }

@@ -28,6 +28,7 @@ fn create_heartbeat() -> Heartbeat {
         is_monitoring: true,
         reports_loss: false,
         has_good_link: true,
+        has_colocated_players: false,
         utilization: 0,
         clock_us: 0,
         sequence: 1,

@@ -47,6 +47,8 @@ pub(crate) struct Heartbeat {
     pub reports_loss: bool,
     /// The sender's link to some peer is neither slow nor lossy.
     pub has_good_link: bool,
+    /// See [`framelog_cluster::ClusterConfig::has_colocated_players`].
+    pub has_colocated_players: bool,
     /// The sender's load, in two-hundredths of its capacity.
     pub utilization: u8,
     /// The low bits of the sender's clock.
@@ -96,6 +98,7 @@ impl<'a> PeerMessage<'a> {
                 is_monitoring,
                 reports_loss,
                 has_good_link,
+                has_colocated_players,
                 utilization,
                 clock_us,
                 echo,
@@ -111,6 +114,7 @@ impl<'a> PeerMessage<'a> {
                     (echo.is_some(), 8),
                     (reports_loss, 16),
                     (has_good_link, 32),
+                    (has_colocated_players, 128),
                 ]);
                 writer.write_u8(utilization);
                 writer.write_u32(clock_us);
@@ -162,6 +166,7 @@ impl<'a> PeerMessage<'a> {
                     is_monitoring: flags & 4 != 0,
                     reports_loss: flags & 16 != 0,
                     has_good_link: flags & 32 != 0,
+                    has_colocated_players: flags & 128 != 0,
                     utilization: reader.read_u8()?,
                     clock_us: reader.read_u32()?,
                     sequence: reader.read_varint()?,
@@ -198,13 +203,14 @@ mod tests {
 
     #[test]
     fn a_heartbeat_decodes_with_every_combination_of_flags() {
-        for bits in 0..1 << 7 {
+        for bits in 0..1 << 8 {
             let is_set = |index: u32| bits >> index & 1 == 1;
             let message = PeerMessage::Heartbeat(Heartbeat {
                 condition: Condition { is_draining: is_set(0), is_unhealthy: is_set(1), has_hung_disk: is_set(2) },
                 is_monitoring: is_set(3),
                 reports_loss: is_set(4),
                 has_good_link: is_set(5),
+                has_colocated_players: is_set(7),
                 utilization: 100,
                 clock_us: 1,
                 echo: is_set(6).then_some(Echo { boot_id: BootId(9), clock_us: 2 }),

@@ -102,6 +102,7 @@ pub(crate) struct PeerTransport {
     pub condition: Condition,
     pub utilization: u8,
     pub has_good_link: bool,
+    pub has_colocated_players: bool,
     pub datagrams: DatagramQueue,
     key_ring: KeyRing,
     link_ids: LinkIdGenerator,
@@ -122,6 +123,7 @@ impl PeerTransport {
             condition: Condition::default(),
             utilization: 0,
             has_good_link: false,
+            has_colocated_players: false,
             datagrams: DatagramQueue::default(),
             key_ring,
             link_ids: LinkIdGenerator::new(random_link_prefix),
@@ -182,6 +184,7 @@ impl PeerTransport {
                 is_monitoring: link.is_monitoring,
                 reports_loss: link.has_inbound_loss,
                 has_good_link: self.has_good_link,
+                has_colocated_players: self.has_colocated_players,
                 clock_us: now_us as u32,
                 echo: recent.map(|(member_id, clock_us, heard_us)| Echo {
                     boot_id: member_id.boot_id,

@@ -94,6 +94,11 @@ pub struct ServeOptions {
     /// Four-seat 60 Hz rooms that one thread can lead; admission leaves room for a lost zone [default: by cores and memory]
     #[arg(long, env = "FRAMELOG_MAX_ROOMS_PER_THREAD", value_name = "COUNT")]
     pub max_rooms_per_thread: Option<u32>,
+    // It stops a congested machine from shedding rooms into more congestion. It is off by default because remote players
+    // gain when their room leaves such a machine. Turn it on only as described. See journal/overload-cascade.md.
+    /// The players of rooms that prefer this server run on its machine, so overload and congestion move no room away [default: false]
+    #[arg(long, env = "FRAMELOG_COLOCATED_PLAYERS", value_name = "BOOL")]
+    pub colocated_players: Option<bool>,
     /// How long results and replays of ended rooms are kept, and never less than 60 [default: 3600]
     #[arg(long, env = "FRAMELOG_RETENTION_S", value_name = "SECONDS")]
     pub retention_s: Option<u32>,
@@ -138,6 +143,7 @@ pub struct ServerConfig {
     pub cluster_secrets: Vec<Secret>,
     pub api_keys: Vec<Secret>,
     pub max_rooms_per_thread: Option<u32>,
+    pub has_colocated_players: bool,
     pub retention: Duration,
     pub drain_timeout: Duration,
     pub io_backend: IoBackend,
@@ -218,6 +224,7 @@ impl ServeOptions {
             cluster_secrets,
             api_keys,
             max_rooms_per_thread,
+            has_colocated_players: self.colocated_players.or(file.colocated_players).unwrap_or(false),
             retention: Duration::from_secs(self.retention_s.or(file.retention_s).unwrap_or(3600).into()),
             drain_timeout: Duration::from_secs(self.drain_timeout_s.or(file.drain_timeout_s).unwrap_or(25).into()),
             io_backend: self.io.or(file.io).unwrap_or_default(),

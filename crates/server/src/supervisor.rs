@@ -81,6 +81,7 @@ pub async fn serve(
         .with_context(|| format!("cannot bind TCP address {api_address} of --api-listen"))?;
     let cluster_config = ClusterConfig {
         seed_addresses: Vec::new(),
+        has_colocated_players: config.has_colocated_players,
         room_capacity: config.max_rooms_per_thread.unwrap_or_else(|| estimate_room_capacity(config.thread_count)),
         replay_retention_s: config.retention.as_secs() as u32,
         bootstrap_address: config.bootstrap_address.clone(),

@@ -14,6 +14,10 @@ use crate::child_process::ChildProcess;
 use crate::json_lines::{read_json_lines, write_json_line};
 use crate::{LoadProgress, ShardConfig, run_shard};
 
+/// The niceness of a shard on a server's cores. Real players take no CPU time from a server. The server gets three
+/// quarters of a contended core, and a higher value would stop the shard for tens of milliseconds.
+const COLOCATED_SHARD_NICENESS: i32 = 5;
+
 #[derive(Default)]
 pub struct ShardProcesses {
     shards: Vec<(ChildProcess, Arc<Mutex<LoadProgress>>)>,
@@ -60,6 +64,10 @@ impl ShardProcesses {
 
 /// Runs the shard that standard input describes, and reports its progress on standard output.
 pub fn run_child_shard() -> Result<()> {
-    let config = read_json_lines(std::io::stdin().lock()).next().context("standard input has no configuration line")?;
+    let config: ShardConfig =
+        read_json_lines(std::io::stdin().lock()).next().context("standard input has no configuration line")?;
+    if config.region.is_some() {
+        rustix::process::nice(COLOCATED_SHARD_NICENESS).context("cannot lower the shard's priority")?;
+    }
     run_shard(&config, |progress| _ = write_json_line(std::io::stdout(), &progress))
 }

@@ -8,6 +8,9 @@
 //! node, if that stays markedly below the share. See journal/leader-preferences.md.
 //!
 //! A node that is slower than its peers hands over rooms of both kinds, at any utilization.
+//!
+//! A node with colocated players has more load without its rooms than with them. It is never slow, and gets its rooms
+//! back without delay. See journal/overload-cascade.md.
 
 mod slowness;
 
@@ -29,6 +32,8 @@ const MIN_AVAILABLE_US: u64 = 2_000_000;
 /// Each room is considered once in this many steps, which is once a second. Hundreds of leaders that share one empty
 /// follower so cannot overfill it before its next heartbeat.
 const STEPS_PER_SCAN: SlotIndex = 50;
+/// The same while rooms return to a node with colocated players, which it led before.
+const STEPS_PER_URGENT_SCAN: SlotIndex = 10;
 /// A node hands over its whole capacity in no less than this.
 const FULL_TRANSFER_DURATION_US: f32 = 5e6;
 /// The same for a slow node, which keeps what it has left once it is no longer slow.
@@ -66,10 +71,14 @@ impl Node {
             return;
         }
         let admission_share = self.get_admission_share();
-        for _ in 0..index_limit.div_ceil(STEPS_PER_SCAN) {
+        let awaits_rooms = |peer: &Peer| peer.has_colocated_players && now_us < peer.unavailable_us + MIN_AVAILABLE_US;
+        let step_count =
+            if self.context.detector.get_peers().any(awaits_rooms) { STEPS_PER_URGENT_SCAN } else { STEPS_PER_SCAN };
+        for _ in 0..index_limit.div_ceil(step_count) {
             self.balance.index = (self.balance.index + 1) % index_limit;
             if let Some((target_id, room_share)) = self.choose_leader(self.balance.index, admission_share)
                 && self.transfer_room(self.balance.index, target_id)
+                && !self.context.detector.get_peer(target_id).is_some_and(awaits_rooms)
             {
                 let duration_us =
                     if self.balance.is_slow { SLOW_TRANSFER_DURATION_US } else { FULL_TRANSFER_DURATION_US };
@@ -85,8 +94,8 @@ impl Node {
         balance.lateness.add_lateness(now_us, context.health.take_max_lateness_us());
         let max_lateness_us = balance.lateness.get_max_us();
         cluster.get_node_report().max_lateness_us = max_lateness_us;
-        balance.is_slow =
-            balance.lateness.is_slower_than(cluster.iter_peer_loads(now_us).map(|load| load.max_lateness_us));
+        balance.is_slow = !context.transport.has_colocated_players
+            && balance.lateness.is_slower_than(cluster.iter_peer_loads(now_us).map(|load| load.max_lateness_us));
         if balance.is_slow && !balance.was_recently_slow {
             tracing::warn!(max_lateness_us, "this node is slower than its peers, and hands over rooms");
         }
@@ -124,7 +133,14 @@ impl Node {
         let room_share = self.cluster.get_capacity_share(get_room_cost(&creation.settings));
         let iter_targets = || {
             let followers = replica.get_members().filter_map(|member| self.context.detector.get_peer(member.id));
-            followers.filter(|peer| peer.is_available() && now_us >= peer.unavailable_us + MIN_AVAILABLE_US)
+            followers.filter(|peer| {
+                let has_players = peer.has_colocated_players
+                    && creation
+                        .leader_preference
+                        .as_ref()
+                        .is_some_and(|preference| preference.matches_member(&peer.member));
+                peer.is_available() && (has_players || now_us >= peer.unavailable_us + MIN_AVAILABLE_US)
+            })
         };
         let choose_target = |is_eligible: &dyn Fn(&Peer) -> bool| {
             let target = iter_targets().filter(|peer| is_eligible(peer)).min_by_key(|peer| peer.utilization);

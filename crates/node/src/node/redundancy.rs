@@ -171,7 +171,9 @@ impl Node {
             |peers: &[&Peer]| BTreeSet::from_iter(peers.iter().map(|peer| peer.member.id.node_id.server_id));
         let live_servers = collect_servers(&live_peers);
         let is_remote_fault = collect_servers(&suspects).difference(&live_servers).count() <= live_servers.len();
-        for suspect in suspects.iter().filter(|peer| is_remote_fault && !peer.condition.is_draining) {
+        // A failover congests the link of colocated players, so one silence of their server causes the next ones.
+        let is_counted = |peer: &&&Peer| is_remote_fault && !peer.condition.is_draining && !peer.has_colocated_players;
+        for suspect in suspects.iter().filter(is_counted) {
             let outage_us = suspect.suspected_since_us.map(|since_us| since_us + MIN_OUTAGE_US);
             if suspect.has_echoed && outage_us.is_some_and(|outage_us| (previous_us..now_us).contains(&outage_us)) {
                 self.cluster.record_outage(now_us, suspect.member.id.node_id);

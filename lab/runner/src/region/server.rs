@@ -57,6 +57,7 @@ impl<'a> MachineServer<'a> {
             .arg(format!("--seeds={}", seeds.join(",")))
             .arg(format!("--threads={}", plan.thread_count))
             .arg(format!("--max-rooms-per-thread={}", room_capacity.max(MIN_ROOMS_PER_THREAD)))
+            .arg("--colocated-players=true")
             .arg("--data-directory")
             .arg(self.get_data_directory())
             .env("FRAMELOG_API_KEY", &self.options.api_key)
