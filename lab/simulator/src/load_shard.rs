@@ -8,7 +8,7 @@ use framelog_protocol::prefetch;
 use framelog_scenario::RandomStream;
 use rustc_hash::FxHashMap;
 
-use crate::address::{Owner, expect_ipv4, get_client_ip, get_owner};
+use crate::address::{Owner, expect_ipv4, get_client_ip, get_owner, route_to_client, route_to_dual_stack_server};
 use crate::network::{Datagram, Endpoint, Message, Network};
 use crate::trace::set_trace_context;
 
@@ -30,6 +30,7 @@ struct Sockets {
     addresses: Vec<SocketAddrV4>,
     socket_ids: FxHashMap<SocketAddrV4, SocketId>,
     next_port: u16,
+    has_dual_stack_servers: bool,
 }
 
 struct ShardIo<'a> {
@@ -40,7 +41,13 @@ struct ShardIo<'a> {
 }
 
 impl LoadShard {
-    pub fn new(shard: usize, population: Population, network: &Network, stream: RandomStream) -> Self {
+    pub fn new(
+        shard: usize,
+        population: Population,
+        network: &Network,
+        stream: RandomStream,
+        has_dual_stack_servers: bool,
+    ) -> Self {
         let sockets = Sockets {
             shard,
             endpoint: Endpoint::new(network, Owner::Shard(shard)),
@@ -48,6 +55,7 @@ impl LoadShard {
             addresses: Vec::new(),
             socket_ids: FxHashMap::default(),
             next_port: FIRST_EPHEMERAL_PORT,
+            has_dual_stack_servers,
         };
         Self { population, backend_responses: Vec::new(), sockets, deadline_us: 0 }
     }
@@ -89,8 +97,9 @@ impl LoadShard {
                 set_trace_context(now_us, None);
                 match envelope.message {
                     Message::Datagram(Datagram { source, destination, payload }) => {
+                        let (source, destination) = route_to_client(source, destination);
                         if let Some(&socket_id) = self.sockets.socket_ids.get(&destination) {
-                            self.population.handle_datagram(now_us, socket_id, source.into(), &payload);
+                            self.population.handle_datagram(now_us, socket_id, source, &payload);
                         }
                     }
                     Message::ApiResponse(response) if response.0 & BACKEND_REQUEST_FLAG != 0 => {
@@ -137,7 +146,12 @@ impl PopulationIo for ShardIo<'_> {
     }
 
     fn send_datagram(&mut self, socket_id: SocketId, destination: SocketAddr, payload: &[u8]) {
-        let (source, destination) = (self.sockets.addresses[socket_id.0 as usize], expect_ipv4(destination));
+        let source = self.sockets.addresses[socket_id.0 as usize];
+        let route = match self.sockets.has_dual_stack_servers {
+            true => route_to_dual_stack_server(source, destination),
+            false => Some((source, expect_ipv4(destination))),
+        };
+        let Some((source, destination)) = route else { return };
         let message = Message::Datagram(Datagram { source, destination, payload: payload.into() });
         self.sockets.endpoint.send_message(self.network, self.now_us, 0, get_owner(destination), message);
     }

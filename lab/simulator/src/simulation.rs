@@ -9,7 +9,7 @@ use framelog_record::{Recorder, Report, ServerRecord, ShardResult, Timeline, wri
 use framelog_scenario::{DiskState, FaultAction, FaultPlan, RestartDisk, Scenario, ServerAction, Size};
 use rayon::prelude::*;
 
-use crate::address::{MAX_SHARD_COUNT, MAX_THREAD_COUNT, SocketKind, get_node_address};
+use crate::address::{MAX_SHARD_COUNT, MAX_THREAD_COUNT, get_advertised_address};
 use crate::coverage::Coverage;
 use crate::invariants::{Invariants, MAX_CHECKED_SERVER_COUNT};
 use crate::load_shard::LoadShard;
@@ -73,7 +73,9 @@ impl Simulation {
         for (index, thread_count) in thread_counts.iter().map(|count| MAX_THREAD_COUNT.min(*count)).enumerate() {
             let stream = scenario.derive_stream("server", index as u64);
             servers.push(Server::new(index, thread_count, settings.clone(), &network, stream));
-            let addresses = (0..thread_count).map(|thread| get_node_address(index, thread, SocketKind::Client).into());
+            let addresses = (0..thread_count)
+                .map(|thread| get_advertised_address(index, thread, settings.is_dual_stack))
+                .flat_map(|address| [address.get_primary()].into_iter().chain(address.get_secondary()));
             server_records.push(ServerRecord { client_addresses: addresses.collect(), ..ServerRecord::default() });
         }
         let create_shard = |shard_index| {
@@ -90,7 +92,7 @@ impl Simulation {
                 None => Recorder::new(&scenario),
             };
             let stream = scenario.derive_stream("api_servers", shard_index as u64);
-            Ok(LoadShard::new(shard_index, Population::new(config, recorder), &network, stream))
+            Ok(LoadShard::new(shard_index, Population::new(config, recorder), &network, stream, settings.is_dual_stack))
         };
         let shards = (0..shard_count).map(create_shard).collect::<io::Result<_>>()?;
         for server in &mut servers[..size.servers] {

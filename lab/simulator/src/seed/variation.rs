@@ -33,6 +33,7 @@ pub(super) struct Variation {
     pub has_leader_preferences: bool,
     pub has_commands: bool,
     pub has_kicks: bool,
+    pub is_dual_stack: bool,
     pub has_snapshots: bool,
 }
 
@@ -57,6 +58,7 @@ impl Variation {
             has_commands: RandomStream::new(seed).derive("commands", 0).draw_bool(0.3),
             has_snapshots: RandomStream::new(seed).derive("snapshots", 0).draw_bool(0.25),
             has_kicks: RandomStream::new(seed).derive("kicks", 0).draw_bool(0.25),
+            is_dual_stack: RandomStream::new(seed).derive("dual_stack", 0).draw_bool(0.2),
             flush_threshold_bytes: RandomStream::new(seed).derive("flush_threshold", 0).choose(&[
                 None,
                 Some(0),
@@ -64,6 +66,8 @@ impl Variation {
                 Some(2048),
             ]),
         };
+        // A scale-in may need the bootstrap address, which is one of IPv4.
+        variation.is_dual_stack &= !variation.episodes.contains(&Episode::ScaleIn);
         if variation.is_at_capacity {
             // Repair (P24) and creation (P35) beside a gray failure are promised only while capacity is free.
             for episode in &mut variation.episodes {
@@ -85,6 +89,7 @@ impl Variation {
             (self.archived_room_count > 0, "shape.full_archive"),
             (self.has_commands, "shape.commands"),
             (self.has_kicks, "shape.kicks"),
+            (self.is_dual_stack, "shape.dual_stack"),
             (self.has_snapshots, "shape.snapshots"),
             (self.has_presses, "shape.presses"),
             (self.has_automatic_input_delay, "shape.automatic_input_delay"),
@@ -131,6 +136,7 @@ impl Variation {
         if let Some(byte_count) = self.flush_threshold_bytes {
             shape.settings.flush_threshold_bytes = byte_count;
         }
+        shape.settings.is_dual_stack = self.is_dual_stack;
         if self.is_at_capacity {
             shape.settings.room_capacity = random.choose(&[6, 12]);
         }

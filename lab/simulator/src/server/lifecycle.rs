@@ -7,12 +7,12 @@ use std::sync::Arc;
 use framelog_cluster::ClusterConfig;
 use framelog_fs::is_disk_full;
 use framelog_node::{HistoryConfig, NodeConfig};
-use framelog_protocol::{BootId, BootstrapAddress, Member, MemberId, NodeId, ServerAddress, ServerId, Zone};
+use framelog_protocol::{BootId, BootstrapAddress, Member, MemberId, NodeId, ServerId, Zone};
 use framelog_scenario::{DiskState, Impairments, RandomStream, RestartDisk, ServerAction};
 use rand::Rng;
 
 use super::{Exit, Pause, Server, ServerLink, ServerSettings};
-use crate::address::{Owner, SocketKind, get_node_address};
+use crate::address::{Owner, SocketKind, get_advertised_address, get_node_address};
 use crate::clock::Clock;
 use crate::coverage::Coverage;
 use crate::cpu::Throttle;
@@ -193,7 +193,7 @@ impl Server {
             id: MemberId { node_id, boot_id: BootId(self.link.stream.draw_u64().max(1)) },
             zone: Zone::from(&zone).expect("the zone name is short"),
             peer_address: get_node_address(self.index, thread_index, SocketKind::Peer).into(),
-            client_address: ServerAddress::V4(get_node_address(advertised_server, thread_index, SocketKind::Client)),
+            client_address: get_advertised_address(advertised_server, thread_index, self.settings.is_dual_stack),
         };
         let seed_servers = 0..self.settings.seed_server_count;
         let cluster = ClusterConfig {

@@ -34,6 +34,8 @@ pub(crate) struct ServerSettings {
     pub seed_server_count: usize,
     /// The server whose client address is the bootstrap address. No scale-in of a seed removes it.
     pub bootstrap_server: Option<usize>,
+    /// The servers advertise both address families, and most players have only one.
+    pub is_dual_stack: bool,
     pub room_capacity: u32,
     pub segment_bytes: usize,
     pub flush_threshold_bytes: usize,
@@ -53,6 +55,7 @@ impl ServerSettings {
             key_rings: vec![KeyRing::new(["the secret of a simulated cluster"]).expect("the secret is long enough")],
             seed_server_count: server_count.min(3),
             bootstrap_server: None,
+            is_dual_stack: false,
             room_capacity: ClusterConfig::default().room_capacity,
             segment_bytes: DEFAULT_SEGMENT_BYTES,
             flush_threshold_bytes: HistoryConfig::DEFAULT_FLUSH_THRESHOLD_BYTES,
