@@ -70,6 +70,8 @@ pub(super) struct Candidate {
     next_round: Deadline,
     retries: Retries,
     deferral: Deferral,
+    /// Until then a campaign that began without a poll repeats its requests. Checked on demand.
+    transfer_timeout: Deadline,
     /// As of the latest step.
     recoverability: Recoverability,
 }
@@ -84,6 +86,7 @@ impl Candidate {
             next_round: Deadline::after(first_round_us, 0),
             retries: Retries::default(),
             deferral: Deferral::NotStarted,
+            transfer_timeout: Deadline::NEVER,
             recoverability: Recoverability::Unknown,
         })
     }
@@ -161,7 +164,10 @@ impl Replica {
         if matches!(candidate.deferral, Deferral::Until(deadline) if deadline.is_due(now_us)) {
             candidate.deferral = Deferral::Over;
         }
-        let is_round_due = candidate.next_round.is_due(now_us);
+        let has_lost_candidate = candidate.state == CandidateState::Yielding
+            && candidate.vote.is_some()
+            && self.voted_for.is_some_and(|candidate_id| host.is_suspected(candidate_id));
+        let is_round_due = candidate.next_round.is_due(now_us) || has_lost_candidate;
         self.get_candidate().recoverability = self.compute_recoverability(host);
         self.send_durable_vote(host);
         if is_round_due {
@@ -183,6 +189,10 @@ impl Replica {
         let candidate = self.get_candidate();
         let interval_us = candidate.retries.take_interval_us();
         candidate.next_round = if has_log { Deadline::after(now_us, interval_us) } else { Deadline::NEVER };
+        if candidate.transfer_timeout.is_armed() && !candidate.transfer_timeout.is_due(now_us) {
+            candidate.next_round = candidate.next_round.min(candidate.transfer_timeout);
+            return self.request_votes(true, host);
+        }
         let can_succeed = match candidate.state {
             CandidateState::Polling | CandidateState::Yielding => {
                 candidate.state = CandidateState::Polling;
@@ -355,7 +365,10 @@ impl Replica {
     /// Campaigns without polling, with the consent of the current leader.
     pub(super) fn take_over(&mut self, now_us: u64, ballot: Ballot, host: &mut impl Host) {
         let timeout_us = self.measure_timeouts(host).get_campaign_timeout_us();
-        self.role = RoleState::Candidate(Candidate::new(CandidateState::Polling, now_us + timeout_us));
+        let mut candidate = Candidate::new(CandidateState::Polling, now_us);
+        candidate.restart_rounds(now_us);
+        candidate.transfer_timeout = Deadline::after(now_us, timeout_us);
+        self.role = RoleState::Candidate(candidate);
         self.start_campaign(ballot, true, host);
     }
 

@@ -219,3 +219,23 @@ fn a_poll_and_an_append_between_suspected_nodes_do_not_trigger_each_other() {
     }
     assert_eq!(world.packets.len(), 0);
 }
+
+#[test]
+fn a_transfer_survives_a_lost_vote_request_or_its_targets_death_without_the_campaign_timeout() {
+    for is_request_lost in [true, false] {
+        let mut simulation = Simulation::start(3);
+        simulation.is_link_down[1] = [is_request_lost; _];
+        simulation.world.call(0, |replica, now_us, host| replica.transfer_leadership(now_us, None, host));
+        let candidate = usize::from(is_request_lost);
+        simulation.wait_until(|simulation| simulation.get_role(candidate) == Some(Role::Candidate));
+        if is_request_lost {
+            simulation.run_for(3);
+            simulation.reconnect(1);
+            assert!(simulation.wait_until(|simulation| simulation.get_role(1) == Some(Role::Leader)) < 30);
+        } else {
+            simulation.isolate(1);
+            let has_leader = |simulation: &Simulation| simulation.world.get_leaders().any(|index| index != 1);
+            assert!(simulation.wait_until(has_leader) < 70);
+        }
+    }
+}
