@@ -179,6 +179,9 @@ impl Simulation {
         has_reliable_players: bool,
     ) -> Result<(), String> {
         self.run_checked(self.now_us + random.draw_below(MAX_DEATH_DELAY_US))?;
+        // A real bootstrap address outlives any one server.
+        let servers =
+            Vec::from_iter(servers.iter().copied().filter(|&server| !self.servers[server].is_bootstrap_server()));
         let leaders = self.get_live_rooms().filter_map(|(room_id, _)| self.find_leader(room_id));
         let leader = leaders.map(|(id, _)| id.node_id.server_id.0 as usize).find(|leader| servers.contains(leader));
         let restart_us = self.now_us + DEATH_DURATION_US;
