@@ -42,7 +42,7 @@ On real processes, six of nine servers with 40,000 results drained in 4.8 and 7.
 
 | Cause | Seeds | Change |
 |---|---|---|
-| Each boot of a crash loop took up a retransmitted request, and preempted the healthy coordinator | 5069067 | A request is not repeated to a later boot |
+| Each boot of a crash loop took up a retransmitted request, and preempted the healthy coordinator | 5069067, 5900001 | The request names its boot. Stopping the retransmissions by the member list came first, and was too late at 250 ms |
 | A node had not caught up on one shard, and a silent server kept the round that would end that from finishing (inferred) | 5068211 | A shard is caught up once those who excluded it have confirmed it |
 | The 20 s wait for a zone began only when a crash loop was recognized | 5118022 | It runs from the first failure. The stall at a death after 30 s: over 2,000 → 147 ms, and → 222 ms in one noisy real run |
 
@@ -59,16 +59,33 @@ went from 86 to 339 ms; my test had lost only one append. Now no pipelined appen
 | A kicked player heard nothing until its next message reached the new leader | 5915638 at `f2122e2` | The refusal is sent in place of the next frame |
 | A replica moved back into a zone whose two servers still crashed | An existing test, which had passed by chance: 1 of 12 seeds of its scenario failed before | No optional move to a node within 10 s of its repeated failures |
 
+## A third sweep
+
+At `4ed5dd2` and `3747cda`, 19 more seeds failed.
+
+| Cause | Seeds | Change |
+|---|---|---|
+| A campaign without a poll did not repeat a lost vote request | 6032224, 7044093, probably 7058320 | It repeats it until the campaign timeout |
+| A transfer's target died, and its voters yielded for that whole timeout | 7001346 | They stop once they suspect it |
+| A kicked player, as above | 7015002 | |
+| A player whose servers had all left was refused after 18.6 s of silence, but reached no replica for 1.6 s more. The bootstrap server was probably the dead one | 7079326 | The episode was wrong, since P5 counts until an attempt reaches a replica. A death now spares that server |
+
 ## Open
 
 | Kind | Seeds | Why it is open |
 |---|---|---|
 | A second room for a key, after two wiped disks, or one damaged disk and a server that had been dead for 13 s | 6047213, 6047231 | Both are [outside the guarantees](indistinguishable-executions.md). The seeds' exemption is narrower, and was left so |
 | A move waits for a zone, and then for players who have stopped acknowledging | 5097047 | A shorter wait would [permit a fork](waits-that-add-up.md) |
-| A spectator waits for a player who is cut off, and whose last acknowledgement probably reached only a dead server | 6007963 | The checker counts that packet. The servers cannot |
-| A rebind at 5 Hz or less, with frames of several hundred bytes, adds a round trip to a wait | 6010816, 6025224 | The new address gets no more bytes than it sent. Padding every message would cost over 10 KB a second |
-| A size limit on the leader's links takes longer to detect than a crash, and follows a wait | 6025180 | The wait would have to be shorter in all rooms |
-| A leader's first request for a new epoch is lost while the third disk hangs | 6032224 | It is repeated only after a timeout and a backoff |
+| A spectator waits for a player who is cut off, and whose last acknowledgement probably reached only a dead server | 6007963, 7084910 | The checker counts that packet. The servers cannot |
+| A rebind at 5 Hz or less, with frames of several hundred bytes, adds a round trip to a wait | 5931142, 6010816, 6025224 | The new address gets no more bytes than it sent. Padding every message would cost over 10 KB a second |
+| A size limit on the leader's links takes longer to detect than a crash, and follows a wait, or that server is elected again | 6025180, 7025330, 7054712 | The wait would have to be shorter in all rooms |
+| A seat that a kick has just emptied blocks a recovery by witnesses | 5939346, 5949873 | Like any unclaimed seat: an old disk may hide its new player's claim |
+| A server with a wrong address is found after 10 to 21 s and keeps its replica, and after a death the leader's answers to a spectator's hedges have no entries | 5934897, 5935730 | Why they have none is not established. The client may take its downlink for narrow |
+| A server in a crash loop wins elections between its crashes, in distant zones | 5932754 | Elections ignore instability |
+| One player has recorded a higher epoch than the recovery's, and waits for the next | 7075124 | A leader starts it only after 250 ms |
+| A new session waits for the stable prefix during a failover (inferred) | 7076067 | |
+| Creation is slow beside a sick server: just after all servers restarted, or in distant zones | 7066223, 7001436 | In the first, a node that has not caught up is a second missing answer. The second is not diagnosed |
+| A drain waits over 30 s for a client of an ended room | 5949748 | Probably the wait that each new acknowledgement extends |
 | Two attempts at a recovery, at 250 ms between zones, take over 5 s to the first frame | 6047232 | Each step is within its timeout |
 
 ## A suspended player got an end that a recovery then lacked
