@@ -33,6 +33,11 @@ Three rules assumed that a closed seat stays closed, and reading them found all 
 - For the same reason, only an unclaimed seat of generation 0 makes entries stable without an acknowledgement.
 - A recovery skipped closed seats. It now also asks the sessions of any later claims in the log.
 
+Seed 5,939,346 on `3747cda` found a fourth case. A kicked player left 20 ms before the leader died and a follower restarted. No
+disk showed the kick as committed, so the recovery waited for that player forever. A roommate who has received the kick proves its
+commit, so such a seat no longer reports, and neither does one that left or expired. If no roommate has received the entry, the
+room still needs the third replica.
+
 The model check of recovery has no backfills. A directed test and the seeds cover these rules.
 
 The old token's connections would also have counted against the new player's limit of four. They are dropped at their next

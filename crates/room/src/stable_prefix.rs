@@ -14,6 +14,13 @@ fn find_claims(log: &Log, start: u32, end: u32, seats: SeatSet) -> impl Iterator
     })
 }
 
+/// Returns the log length that includes the first entry from `start` on that closes `seats`.
+fn find_closure(log: &Log, start: u32, seats: SeatSet) -> Option<u32> {
+    let closures = [Entry::Left { seats }, Entry::Expired { seats }, Entry::Kicked { seats }];
+    let is_closure = |payload| Entry::decode(payload).is_ok_and(|entry| closures.contains(&entry));
+    log.get_payloads(start, log.get_length()).position(is_closure).map(|index| start + 1 + index as u32)
+}
+
 /// Returns how many entries of the committed `history` a seated session may get.
 #[inline]
 pub fn get_visible_length(replica: &Replica, history: &History, seats: SeatSet, session_id: SessionId) -> u32 {
@@ -72,13 +79,14 @@ pub(crate) fn is_report_optional(committed: &History, seats: SeatSet) -> bool {
 /// Returns the reports that a recovery of `log` from two nodes needs, or `None` if `find_report` lacks one.
 ///
 /// Another log may have replaced a claim beyond the `committed` history, so the seat's previous session must report too.
-/// That is unnecessary if any witness has received the claim.
+/// That is unnecessary if any witness has received the claim. Nor does a seat report whose closure a witness has received,
+/// which proves that entry committed.
 pub fn select_reports(
     log: &Log,
     committed: &History,
     mut find_report: impl FnMut(SeatSet, SessionId) -> Option<WitnessReport>,
 ) -> Option<Vec<WitnessReport>> {
-    // Each possible holder's report, with the length that includes the claim that supersedes it.
+    // Each possible holder's report, with the length that includes the entry that supersedes it or closes its seats.
     let mut holders = Vec::new();
     for &seats in committed.get_creation().seat_groups.iter().filter(|_| !committed.has_ended()) {
         let first_index = holders.len();
@@ -86,7 +94,8 @@ pub fn select_reports(
         for (length, session_id) in find_claims(log, committed.get_length(), log.get_length(), seats) {
             holders.push((std::mem::replace(&mut report, find_report(seats, session_id)), Some(length)));
         }
-        holders.push((report, None));
+        let claim_length = holders[first_index..].last().and_then(|(_, length)| *length);
+        holders.push((report, find_closure(log, claim_length.unwrap_or(committed.get_length()), seats)));
         if is_report_optional(committed, seats) {
             holders.remove(first_index);
         }

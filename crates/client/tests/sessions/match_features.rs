@@ -203,6 +203,19 @@ fn recovery_from_two_logs_needs_the_new_player_of_a_backfill_once_it_has_claimed
 }
 
 #[test]
+fn recovery_from_two_logs_does_not_wait_for_a_player_whose_kick_a_roommate_has_received() {
+    let mut world = start_match(SETTINGS.with_tick_hz(1).with_frame_limit(100), FeatureSet::EMPTY);
+    let leader = world.get_leader();
+    kick_seat(&mut world, 1, None);
+    world.run_for_ms(150);
+    assert_refused(&world.players[1], Refusal::Kicked);
+    world.is_running[leader] = false;
+    (1..3).for_each(|offset| world.restart_node((leader + offset) % 3));
+    world.measure_for_ms(5000);
+    assert!(world.players[0].stats.confirmed_frame_count > 0);
+}
+
+#[test]
 fn seat_expires_after_the_rooms_own_reconnect_window() {
     let mut world = start_match(SETTINGS.with_reconnect_window_ms(3000), FeatureSet::EMPTY);
     for absence_ms in [2400, 4000] {
