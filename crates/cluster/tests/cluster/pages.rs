@@ -99,11 +99,25 @@ fn an_old_cursor_gets_every_result_after_all_disks_were_replaced() {
     create_rooms(&mut network, 30, true);
     for index in 0..4 {
         network.start_node_with_empty_disk(index);
+        // Another reader has the node build its result log before the copies arrive.
+        FeedReader::default().read_pages(&mut network, index, 100);
         network.run_for_ms(3000);
     }
     network.loss_probability = 0.05;
     reader.read_pages(&mut network, 1, 1);
     assert!(BTreeSet::from_iter(reader.room_ids).iter().eq(network.world.rooms.keys()));
+}
+
+#[test]
+fn a_position_in_an_earlier_run_skips_no_new_result() {
+    let (mut network, mut reader) = (Network::new(88).with_servers(3), FeedReader::default());
+    for _ in 0..2 {
+        let room_ids = create_rooms(&mut network, 5, true);
+        reader.read_pages(&mut network, 0, 100);
+        assert_eq!(reader.take_sorted_room_ids(), room_ids);
+        (0..3).for_each(|index| network.start_node_with_empty_disk(index));
+        network.run_for_ms(3000);
+    }
 }
 
 #[test]
