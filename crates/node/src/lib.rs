@@ -8,6 +8,7 @@ mod health;
 mod history;
 mod link_ids;
 mod loss_estimator;
+mod loss_padding;
 mod metrics;
 mod node;
 mod outage_detector;

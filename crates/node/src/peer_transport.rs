@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 
 use crate::link_ids::{ClosedLinks, LinkIdGenerator, UNECHOED_LINK_LIFETIME_US};
 use crate::loss_estimator::LossEstimator;
+use crate::loss_padding::LossPadding;
 use crate::peer_message::{Condition, Echo, Heartbeat, PeerMessage};
 use crate::unconfirmed_messages::UnconfirmedMessages;
 
@@ -75,9 +76,9 @@ struct OutboundLink {
     received_sequence: (BootId, u64),
     /// Many datagrams from this address are lost.
     has_inbound_loss: bool,
-    /// The peer's latest heartbeat said the same of this node's datagrams. They are then padded to the full size, so
-    /// that a path which drops only large ones fails completely, and does not look alive through its heartbeats.
+    /// The peer's latest heartbeat said the same of this node's datagrams.
     has_outbound_loss: bool,
+    loss_padding: LossPadding,
     /// The datagrams that are still to be padded as a path probe, and when the next probe starts.
     probe_datagram_count: u8,
     next_probe_us: u64,
@@ -162,6 +163,7 @@ impl PeerTransport {
                 received_sequence: (BootId::UNKNOWN, 0),
                 has_inbound_loss: false,
                 has_outbound_loss: false,
+                loss_padding: LossPadding::default(),
                 probe_datagram_count: 0,
                 next_probe_us: now_us + PATH_PROBE_INTERVAL_US,
                 sealer,
@@ -394,6 +396,10 @@ impl PeerTransport {
                 link.renewal_us = now_us + UNECHOED_LINK_LIFETIME_US;
             }
             (link.has_inbound_loss, link.has_outbound_loss) = (datagram.is_link_lossy, heartbeat.reports_loss);
+            let round_trip_us =
+                heartbeat.echo.map_or(0, |echo| ((now_us as u32).wrapping_sub(echo.clock_us) as i32).max(0));
+            let sequences = (heartbeat.received_sequence, self.heartbeat_sequence);
+            link.loss_padding.handle_report(now_us, round_trip_us as u64, heartbeat.reports_loss, sequences);
         }
     }
 
@@ -406,6 +412,7 @@ impl PeerTransport {
     /// Starts the next path probe now, unless one is recent. Heartbeats that pass while appends do not suggest a size limit.
     pub fn request_path_probe(&mut self, now_us: u64, address: SocketAddr) {
         if let Some(link) = self.outbound.get_mut(&address)
+            && !link.loss_padding.is_paused()
             && link.next_probe_us + MIN_PATH_PROBE_INTERVAL_US <= now_us + PATH_PROBE_INTERVAL_US
         {
             link.next_probe_us = now_us;
@@ -453,7 +460,7 @@ impl OutboundLink {
         if let Some(start) = &mut self.unconfirmed_start {
             self.unconfirmed_messages.push_datagram(self.last_sent_us, &self.plaintext[std::mem::take(start)..]);
         }
-        let is_padded = self.has_outbound_loss || self.probe_datagram_count > 0;
+        let is_padded = self.loss_padding.is_active() || self.probe_datagram_count > 0;
         self.probe_datagram_count = self.probe_datagram_count.saturating_sub(1);
         if is_padded && self.plaintext.len() < MAX_PEER_MESSAGE_BYTES {
             PeerMessage::Padding.encode(&mut self.plaintext);
