@@ -37,6 +37,17 @@ three roommates had no freeze and no missed input in 38,800 frames. On virtual t
 Simulated at 20 ms RTT with the first version, a server's death in the first 240 ms of a join left the player live within 340 ms.
 A spectator whose follower died took 1.0 to 1.3 s.
 
+Of 1,400 seeds, 368 had snapshots and none failed. Players restored 406 snapshots and spectators 149.
+
+A room without the feature sends no new field. Its cost on a server, from `framelog-frame-path --rooms-per-server 60 --callgrind`
+in the dev profile:
+
+| Version | Instructions per room-frame | L2 misses |
+|---|---|---|
+| Before snapshots | 30,981 | 90.1 |
+| A slice for transfers in each upstream message, which was then copied by a call | 31,320 | 90.3 |
+| A flag, and the slice of the actions | 31,180 | 90.9 |
+
 ## Wrong guesses
 
 - **The download would be the slow part.** A spectator left its catch-up half a second behind, and its jitter buffer took over

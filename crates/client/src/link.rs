@@ -229,7 +229,7 @@ impl Link {
     /// Sends an encoded transfer. It has none of the client's state, so it counts as no reply or keepalive.
     pub fn send_transfer(&mut self, now_us: u64, transfer: &[u8], datagrams: &mut DatagramQueue) {
         let Some(open) = &mut self.channel else { return };
-        let message = Upstream { transfer, ..Upstream::default() };
+        let message = Upstream { is_transfer: true, actions: transfer, ..Upstream::default() };
         self.route
             .send(datagrams, |buffer| open.sent_sequence = open.channel.seal(buffer, |buffer| message.encode(buffer)));
         open.record_send_time(now_us);

@@ -30,7 +30,7 @@ const WANTS_DUPLICATES: u32 = 1 << 16;
 const HAS_NARROW_DOWNLINK: u32 = 1 << 17;
 const HAS_ACTIONS: u32 = 1 << 21;
 const AWAITS_SNAPSHOT: u32 = 1 << 22;
-const HAS_TRANSFER: u32 = 1 << 23;
+const IS_TRANSFER: u32 = 1 << 23;
 const STEADY_FLAGS: u32 = WANTS_ENTRIES | IS_PLAYING | HAS_INPUTS;
 const LINK_STATE_FLAGS: u32 = WANTS_DUPLICATES | (MAX_LOSS_RUN_LENGTH as u32) << LOSS_RUN_LENGTH_SHIFT;
 
@@ -124,8 +124,9 @@ pub struct Upstream<'a> {
     pub actions: &'a [u8],
     /// The client expects to join from a snapshot, so a replica that knows of any sends no entries yet.
     pub awaits_snapshot: bool,
-    /// An encoded [`Transfer`](crate::Transfer). If there is one, the other fields have no meaning.
-    pub transfer: &'a [u8],
+    /// `actions` holds a [`Transfer`](crate::Transfer) instead, and the other fields have no meaning. A slice of its
+    /// own would make each message slower to move.
+    pub is_transfer: bool,
 }
 
 impl<'a> Upstream<'a> {
@@ -182,7 +183,7 @@ impl<'a> Upstream<'a> {
             (self.gaps.is_some(), HAS_GAPS),
             (!self.actions.is_empty(), HAS_ACTIONS),
             (self.awaits_snapshot, AWAITS_SNAPSHOT),
-            (!self.transfer.is_empty(), HAS_TRANSFER),
+            (self.is_transfer, IS_TRANSFER),
             (true, u32::from(self.loss_run_length.min(MAX_LOSS_RUN_LENGTH)) << LOSS_RUN_LENGTH_SHIFT),
         ];
         let flags = combine_flags(flags);
@@ -222,9 +223,6 @@ impl<'a> Upstream<'a> {
         }
         if !self.actions.is_empty() {
             writer.write_prefixed(self.actions);
-        }
-        if !self.transfer.is_empty() {
-            writer.write_prefixed(self.transfer);
         }
     }
 
@@ -276,7 +274,7 @@ impl<'a> Upstream<'a> {
             })?,
             actions: reader.read_if(has_flag(HAS_ACTIONS), Reader::read_prefixed)?.unwrap_or_default(),
             awaits_snapshot: has_flag(AWAITS_SNAPSHOT),
-            transfer: reader.read_if(has_flag(HAS_TRANSFER), Reader::read_prefixed)?.unwrap_or_default(),
+            is_transfer: has_flag(IS_TRANSFER),
         })
     }
 }

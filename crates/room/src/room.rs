@@ -99,8 +99,8 @@ impl Room {
             self.delivery.receive(now_us, (source, connection_id), datagram, &self.committed, &mut self.timers, host);
         // A borrow spares the copy of the message.
         let &Received { sender, ref upstream, needs_delivery } = received.as_ref().map_err(|error| *error)?;
-        if !upstream.transfer.is_empty() {
-            self.handle_transfer(now_us, (connection_id, sender), upstream.transfer, host);
+        if upstream.is_transfer {
+            self.handle_transfer(now_us, (connection_id, sender), upstream.actions, host);
             return Ok(());
         }
         if let Some(end_length) = self.get_end_length() {

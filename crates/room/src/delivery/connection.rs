@@ -298,7 +298,7 @@ impl Connection {
         settings: Option<&RoomSettings>,
         host: &mut impl Host,
     ) {
-        if !upstream.transfer.is_empty() {
+        if upstream.is_transfer {
             // A timing report describes the newest datagram, whatever it holds.
             self.last_received_us = now_us;
             return;
