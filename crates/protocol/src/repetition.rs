@@ -117,13 +117,15 @@ pub struct RepeatCredit {
     sent_bytes: i32,
     round_count: u16,
     /// The bytes per round between the latest two samples.
-    rate_bytes: i32,
+    rate_bytes: u16,
     /// The number of round trips without a queue since the allowance was reduced.
     clean_sample_count: u8,
     min_round_trip_us: u32,
     round_trip_us: u32,
     /// The number of consecutive round trips above `STANDING_DELAY_THRESHOLD_US`.
     delayed_sample_count: u8,
+    /// Whether one of those followed `MIN_REDUCED_REPEAT_BYTES` of repeats per round.
+    is_delayed_by_repeats: bool,
 }
 
 impl Default for RepeatCredit {
@@ -139,6 +141,7 @@ impl Default for RepeatCredit {
             min_round_trip_us: u32::MAX,
             round_trip_us: 0,
             delayed_sample_count: 0,
+            is_delayed_by_repeats: false,
         }
     }
 }
@@ -188,7 +191,8 @@ impl RepeatCredit {
         let round_trip_us = u32::try_from(round_trip_us).unwrap_or(u32::MAX).max(1);
         let previous_us = std::mem::replace(&mut self.round_trip_us, round_trip_us);
         let rate_bytes = std::mem::take(&mut self.sent_bytes) / i32::from(std::mem::take(&mut self.round_count).max(1));
-        let previous_rate_bytes = std::mem::replace(&mut self.rate_bytes, rate_bytes);
+        let previous_rate_bytes = i32::from(self.rate_bytes);
+        self.rate_bytes = u16::try_from(rate_bytes).unwrap_or(u16::MAX);
         if self.delayed_sample_count >= EXPIRED_MINIMUM_SAMPLE_COUNT {
             self.reset_minimum();
         }
@@ -199,8 +203,12 @@ impl RepeatCredit {
             return self.raise_allowance();
         }
         self.delayed_sample_count += 1;
-        if self.delayed_sample_count == STANDING_DELAY_SAMPLE_COUNT
-            && previous_rate_bytes - self.get_base_bytes() >= MIN_REDUCED_REPEAT_BYTES
+        let follows_repeats = previous_rate_bytes - self.get_base_bytes() >= MIN_REDUCED_REPEAT_BYTES;
+        self.is_delayed_by_repeats = follows_repeats || (self.is_delayed_by_repeats && self.delayed_sample_count > 1);
+        // A full queue drops bytes, which then count as carried. A draining one shows the true capacity.
+        let is_draining = self.has_queue() && previous_us.saturating_sub(round_trip_us) > STANDING_DELAY_THRESHOLD_US;
+        if (self.delayed_sample_count == STANDING_DELAY_SAMPLE_COUNT && follows_repeats)
+            || (self.delayed_sample_count >= STANDING_DELAY_SAMPLE_COUNT && self.is_delayed_by_repeats && is_draining)
         {
             // A busy link took `round_trip_us` to deliver what was sent in `previous_us`.
             self.reduce_allowance(i64::from(previous_rate_bytes) * i64::from(previous_us) / i64::from(round_trip_us));
@@ -212,7 +220,7 @@ impl RepeatCredit {
         let full_growth_bytes = i64::from(self.get_base_bytes() + self.allowance_bytes) / RATE_GROWTH_DIVISOR;
         let growth_bytes =
             full_growth_bytes * i64::from(self.clean_sample_count).pow(4) / i64::from(RECOVERY_SAMPLE_COUNT).pow(4);
-        let limit_bytes = (self.rate_bytes.saturating_mul(2) - self.get_base_bytes()).min(MAX_ALLOWANCE_BYTES);
+        let limit_bytes = (2 * i32::from(self.rate_bytes) - self.get_base_bytes()).min(MAX_ALLOWANCE_BYTES);
         self.allowance_bytes = (self.allowance_bytes + growth_bytes as i32).min(limit_bytes).max(self.allowance_bytes);
     }
 
@@ -345,6 +353,27 @@ mod tests {
             send_rounds(&mut credit, 5, 4);
             assert_eq!(send_rounds(&mut credit, 100, 4), 100 * (200 + 4 * 136), "{round_trips_ms:?}");
         }
+    }
+
+    #[test]
+    fn a_queue_that_overflowed_gives_the_capacity_as_it_drains() {
+        const CAPACITY_BYTES: u64 = 300;
+        let mut credit = RepeatCredit { allowance_bytes: 1000, ..RepeatCredit::default() };
+        let (mut queued_bytes, mut overflow_indices) = (0, Vec::new());
+        for index in 0..100 {
+            let round_count = 6 + queued_bytes / CAPACITY_BYTES;
+            queued_bytes += send_rounds(&mut credit, round_count, 7);
+            credit.handle_round_trip(round_count * 10_000);
+            queued_bytes = queued_bytes.saturating_sub(round_count * CAPACITY_BYTES);
+            if queued_bytes > 30 * CAPACITY_BYTES {
+                queued_bytes = 30 * CAPACITY_BYTES;
+                overflow_indices.push(index);
+            }
+        }
+        assert!(
+            overflow_indices.last().is_some_and(|index| *index < 5),
+            "overflows in round trips {overflow_indices:?}"
+        );
     }
 
     #[test]
