@@ -57,24 +57,30 @@ fn silent_player_does_not_freeze_a_roommate() {
     }
 }
 
+/// Returns a match in which player 0 has used a lag switch. A third player's input always changes, so no frame is deferred.
+fn measure_lag_switch(seat_count: usize, prediction_window_frames: u32) -> World {
+    let config = SessionConfig { prediction_window_frames, ..Default::default() };
+    let mut world = World::with_players(SETTINGS.with_seat_count(seat_count), config);
+    world.players.iter_mut().skip(2).for_each(|player| player.change_probability = 1.0);
+    world.run_for_ms(3000);
+    world.measure_for_ms(0);
+    for _ in 0..100 {
+        world.players[0].uplink.hold_until_us = world.now_us + 200_000;
+        world.run_for_ms(300);
+    }
+    world.run_for_ms(500);
+    world.players[1].assert_plays_cleanly(1830);
+    world
+}
+
 #[test]
 fn lag_switch_cannot_hold_a_roommate_in_deep_rollback() {
-    for prediction_window_frames in [8, 30] {
-        let mut world = World::with_players(SETTINGS, SessionConfig { prediction_window_frames, ..Default::default() });
-        world.run_for_ms(3000);
-        world.measure_for_ms(0);
-        for _ in 0..100 {
-            world.players[0].uplink.hold_until_us = world.now_us + 200_000;
-            world.run_for_ms(300);
-        }
-        world.run_for_ms(500);
-        world.players[1].assert_plays_cleanly(1830);
-        assert!(
-            world.players[1].get_mean_change_latency_us() < 47_000,
-            "{}",
-            world.players[1].get_mean_change_latency_us()
-        );
+    for (seat_count, window_frames) in [(2, 8), (3, 30)] {
+        let latency_us = measure_lag_switch(seat_count, window_frames).players[1].get_mean_latency_us();
+        assert!(latency_us < 40_000, "{latency_us} us at a window of {window_frames}");
     }
+    let change_latency_us = measure_lag_switch(2, 30).players[1].get_mean_change_latency_us();
+    assert!(change_latency_us < 43_000, "{change_latency_us} us with deferral");
 }
 
 #[test]

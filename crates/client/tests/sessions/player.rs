@@ -65,6 +65,7 @@ pub struct Stats {
     pub step_frames: Vec<u32>,
     pub max_rollback_frames: u32,
     pub max_latency_us: u64,
+    total_latency_us: u64,
     /// The latency of the frames in which a roommate's slot changed, which are never deferred.
     pub max_change_latency_us: u64,
     total_change_latency_us: u64,
@@ -101,6 +102,7 @@ impl Observer for Recorder<'_> {
         let latency_us = self.sample_times_us.remove(&frame).map_or(0, |sampled_us| self.now_us - sampled_us);
         let gap_us = self.stats.last_receipt_us.replace(self.now_us).map_or(0, |last_us| self.now_us - last_us);
         self.stats.max_latency_us = self.stats.max_latency_us.max(latency_us);
+        self.stats.total_latency_us += latency_us;
         let roommate_seats = (0..inputs.get_seat_count()).filter(|seat| !self.local_seats.contains(*seat));
         let roommate_inputs: Vec<_> = roommate_seats
             .map(|seat| if let SeatInput::Input(bytes) = inputs.get_input(seat) { Some(bytes.to_vec()) } else { None })
@@ -319,6 +321,10 @@ impl Player {
     pub fn assert_latency_below(&self, limit_us: u64) {
         let stats = &self.stats;
         assert!(stats.max_change_latency_us < limit_us && stats.max_latency_us < limit_us + 16_667, "{stats:?}");
+    }
+
+    pub fn get_mean_latency_us(&self) -> u64 {
+        self.stats.total_latency_us / u64::from(self.stats.confirmed_frame_count)
     }
 
     pub fn get_mean_change_latency_us(&self) -> u64 {

@@ -18,11 +18,13 @@ fn a_rolling_restart_with_empty_disks_ends_no_match() {
 #[test]
 fn a_drain_delays_frames_by_at_most_a_tick() {
     // With slow links and disks the election takes longer than a tick.
-    for (round_trip_ms, server_delay_ms, max_stall_ms) in [(20.0, 1.0, 27.0), (100.0, 1.0, 36.0), (20.0, 5.0, 32.0)] {
+    // At 6,000 changes a second no frame is deferred. At 10, a deferred frame adds its tick.
+    let cases =
+        [(20.0, 1.0, 6000.0, 27.0), (100.0, 1.0, 6000.0, 36.0), (20.0, 5.0, 6000.0, 32.0), (20.0, 1.0, 10.0, 43.7)];
+    for (round_trip_ms, server_delay_ms, changes_per_s, max_stall_ms) in cases {
         let faults = r#"{ at_s = 1, kind = "rolling_restart", target = "all", expect = "failover", batch_interval_s = 3, grace_s = 2.5, restart_after_s = 0.2, disk = "empty" }"#;
         let mut scenario = create_scenario(5, 16, faults);
-        // Every frame has a change, so none is deferred.
-        scenario.room_classes[0].input_changes_per_s = 6000.0.into();
+        scenario.room_classes[0].input_changes_per_s = changes_per_s.into();
         scenario.profiles.get_mut("probe").unwrap().base_rtt_ms = round_trip_ms.into();
         scenario.infrastructure.inter_zone_rtt_ms = server_delay_ms.into();
         scenario.infrastructure.fsync_ms = Some(server_delay_ms.into());
