@@ -38,7 +38,7 @@ defining the id. With the hash, every record other than entries defines it.
 - **A removed thread has no owner.** Dropping its batches is not safe: a suffix with the boot list and without a tombstone claims that this
   disk never had the room. Its state is kept as one batch, which the writer appends again whenever the thread is overdue.
 - **Damage costs more.** One corrupt record now ends the valid prefix of all threads. The fault model counts whole servers anyway.
-- **A thread that is stuck for good** releases nothing, so the WAL grows by the others' writes until the server is restarted.
+- **A thread that is stuck for good** releases nothing, so the WAL grew by the others' writes. The server [now exits](review-of-cost-changes.md#safety).
 
 ## Migration
 
