@@ -67,6 +67,7 @@ At `4ed5dd2` and `3747cda`, 19 more seeds failed.
 |---|---|---|
 | A campaign without a poll did not repeat a lost vote request | 6032224, 7044093, probably 7058320 | It repeats it until the campaign timeout |
 | A transfer's target died, and its voters yielded for that whole timeout | 7001346 | They stop once they suspect it |
+| A spectator took its downlink for narrow, so the answers to its hedges had no entries, and it reached no follower | 5934897, 5935730 | A spectator does not report that |
 | A kicked player, as above | 7015002 | |
 | A player whose servers had all left was refused after 18.6 s of silence, but reached no replica for 1.6 s more. The bootstrap server was probably the dead one | 7079326 | The episode was wrong, since P5 counts until an attempt reaches a replica. A death now spares that server |
 
@@ -80,7 +81,7 @@ At `4ed5dd2` and `3747cda`, 19 more seeds failed.
 | A rebind at 5 Hz or less, with frames of several hundred bytes, adds a round trip to a wait | 5931142, 6010816, 6025224 | The new address gets no more bytes than it sent. Padding every message would cost over 10 KB a second |
 | A size limit on the leader's links takes longer to detect than a crash, and follows a wait, or that server is elected again | 6025180, 7025330, 7054712 | The wait would have to be shorter in all rooms |
 | A seat that a kick has just emptied blocks a recovery by witnesses | 5939346, 5949873 | Like any unclaimed seat: an old disk may hide its new player's claim |
-| A server with a wrong address is found after 10 to 21 s and keeps its replica, and after a death the leader's answers to a spectator's hedges have no entries | 5934897, 5935730 | Why they have none is not established. The client may take its downlink for narrow |
+| A server with a wrong address is found only after 10 to 21 s, and may still have its replica at 30 s | 5934897, 5935730 | Both seeds now pass without that repair |
 | A server in a crash loop wins elections between its crashes, in distant zones | 5932754 | Elections ignore instability |
 | One player has recorded a higher epoch than the recovery's, and waits for the next | 7075124 | A leader starts it only after 250 ms |
 | A new session waits for the stable prefix during a failover (inferred) | 7076067 | |

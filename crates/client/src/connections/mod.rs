@@ -305,7 +305,8 @@ impl Connections {
                 } else {
                     is_primary && self.serving_follower.is_some()
                 },
-                has_narrow_downlink: is_hedge && round.has_narrow_downlink,
+                // The answers to its hedges may be all that a spectator gets.
+                has_narrow_downlink: is_hedge && round.has_narrow_downlink && !self.is_spectator,
                 epoch: self.epoch,
                 replica_list_version: link.replica_list_version,
                 path_response: link.path_challenge,

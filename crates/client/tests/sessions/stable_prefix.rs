@@ -248,3 +248,17 @@ fn a_session_that_loses_its_seat_is_told_in_place_of_its_next_frame() {
     world.run_for_ms(250);
     assert!(world.players[0].session.is_closed());
 }
+
+#[test]
+fn a_spectator_whose_delay_has_risen_still_gets_entries_in_answer_to_its_hedges() {
+    let (mut world, [_, follower, unreachable]) = start_match(2);
+    let spectator = add_spectator(&mut world);
+    world.players[spectator].uplink.is_blocked[unreachable] = true;
+    world.run_for_ms(1000);
+    world.players[spectator].downlink.delay_us += 50_000;
+    world.run_for_ms(1000);
+    world.is_running[follower] = false;
+    world.measure_for_ms(1500);
+    let gap_us = world.players[spectator].stats.max_receipt_gap_us;
+    assert!((1..300_000).contains(&gap_us), "{gap_us} us");
+}
