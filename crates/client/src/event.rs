@@ -63,7 +63,7 @@ pub enum SessionError {
     #[error("the servers do not have the cluster secret of this token: it was retired, or belongs to another cluster")]
     UnknownSecret,
     /// No server has answered within `pause_timeout_ms`.
-    #[error("no server was reached: {0}")]
+    #[error("no server was reached within pause_timeout_ms: {0}")]
     Unreachable(UnreachableCause),
 }
 
