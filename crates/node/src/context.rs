@@ -165,6 +165,10 @@ impl framelog_replication::Host for RoomHost<'_> {
         self.context.detector.get_peer(member_id).map_or(0, |peer| peer.round_trip_us)
     }
 
+    fn has_link_queue(&self, member_id: MemberId) -> bool {
+        self.context.detector.get_peer(member_id).is_some_and(|peer| peer.has_link_queue())
+    }
+
     fn get_sync_duration_us(&self) -> u64 {
         self.context.health.get_sync_duration_us()
     }

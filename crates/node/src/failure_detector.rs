@@ -26,6 +26,8 @@ const INTEREST_TIMEOUT_US: u64 = 3_000_000;
 const ROUND_TRIP_RISE_DIVISOR: u64 = 5;
 /// The rise for each heartbeat of a burst.
 const MIN_ROUND_TRIP_RISE_US: u64 = 200;
+/// A round trip that exceeds its minimum by more than this shows a queue.
+const MIN_QUEUE_DELAY_US: u64 = 30_000;
 
 #[derive(Debug)]
 pub(crate) struct Peer {
@@ -46,6 +48,7 @@ pub(crate) struct Peer {
     /// When a heartbeat last reported the peer unhealthy.
     last_unhealthy_us: Option<u64>,
     pub round_trip_us: u64,
+    min_round_trip_us: u64,
     pub has_good_link: bool,
     pub has_colocated_players: bool,
     monitored_until_us: u64,
@@ -63,6 +66,11 @@ impl Peer {
         let interval_us = now_us.saturating_sub(self.last_live_us).min(HEARTBEAT_INTERVAL_US);
         let max_rise_us = (interval_us / ROUND_TRIP_RISE_DIVISOR).max(MIN_ROUND_TRIP_RISE_US);
         self.round_trip_us = if self.has_echoed { sample_us.min(self.round_trip_us + max_rise_us) } else { sample_us };
+        self.min_round_trip_us = self.min_round_trip_us.min(sample_us);
+    }
+
+    pub fn has_link_queue(&self) -> bool {
+        self.round_trip_us.saturating_sub(self.min_round_trip_us) > MIN_QUEUE_DELAY_US
     }
 
     pub fn is_available(&self) -> bool {
@@ -110,6 +118,7 @@ impl FailureDetector {
                 utilization: 0,
                 last_unhealthy_us: None,
                 round_trip_us: 0,
+                min_round_trip_us: u64::MAX,
                 has_good_link: false,
                 has_colocated_players: false,
                 monitored_until_us: 0,

@@ -39,7 +39,7 @@ pub(crate) struct Health {
     /// Players cannot reach the node.
     pub has_unusable_address: bool,
     pub is_low_on_disk_space: bool,
-    /// Handing rooms over would add to this machine's load, so stalls and bad links are no ill health.
+    /// Handing rooms over would add to this machine's load, so stalls, slow syncs and bad links are no ill health.
     has_colocated_players: bool,
     window_end_us: u64,
     stalled_us: u64,
@@ -102,7 +102,8 @@ impl Health {
         let is_sync_stuck = self.sync_start_us.is_some_and(|start_us| now_us > start_us + BAD_DURATION_US);
         self.sync_window_count += u32::from(is_sync_stuck);
         let has_slow_disk = std::mem::take(&mut self.slow_sync_us) > BAD_DURATION_US || is_sync_stuck;
-        self.slow_io.add_window(now_us, has_slow_disk || self.bad_links_since_us.is_some());
+        self.slow_io
+            .add_window(now_us, has_slow_disk && !self.has_colocated_players || self.bad_links_since_us.is_some());
         let has_stalled = std::mem::take(&mut self.stalled_us) > BAD_DURATION_US;
         self.stalls.add_window(now_us, has_stalled && !self.has_colocated_players);
     }

@@ -54,6 +54,11 @@ pub trait Host {
     /// may be dropped, so the caller repeats it.
     fn request_entries(&mut self, index: u32);
 
+    /// Returns whether the round trip to `member_id` is markedly above its minimum, as on a congested link.
+    fn has_link_queue(&self, _member_id: MemberId) -> bool {
+        false
+    }
+
     /// Notes that `peer`, which is not suspected, has not acknowledged entries in time.
     fn handle_append_timeout(&mut self, _peer: &Member) {}
 

@@ -39,6 +39,8 @@ pub struct RunOptions {
     pub key_rings: Vec<KeyRing>,
     /// The capacity of each thread. By default it suffices for the scenario.
     pub room_capacity: Option<u32>,
+    /// The servers' option of that name. It does not move the simulated players.
+    pub has_colocated_players: bool,
 }
 
 pub struct RunOutcome {
@@ -58,6 +60,7 @@ pub fn run_scenario(
     let thread_count = size.cores_per_server.unwrap_or(1);
     let mut settings = ServerSettings { measures_host_time: true, ..create_settings(&size, thread_count) };
     settings.room_capacity = options.room_capacity.unwrap_or(settings.room_capacity);
+    settings.has_colocated_players = options.has_colocated_players;
     if !options.key_rings.is_empty() {
         settings.key_rings.clone_from(&options.key_rings);
     }

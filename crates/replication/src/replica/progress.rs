@@ -22,6 +22,8 @@ const MAX_BACKOFF_COUNT: u8 = 3;
 const TIMEOUT_UPDATE_ENTRY_COUNT: u32 = 256;
 const BUDGET_RETRY_US: u64 = 5_000;
 const MAX_REPEATED_BYTES: usize = 256;
+/// See journal/overload-cascade.md.
+const CONGESTED_APPENDS_PER_ROUND_TRIP: u32 = 3;
 /// A peer that lacks at most this many times the tail's entry count of the prefix gets them as appends, and so keeps
 /// what it has. That is about 10 s of the largest room.
 const MAX_APPENDED_TAIL_COUNT: u32 = 8;
@@ -196,7 +198,7 @@ impl Progress {
         }
         if self.base_length < source.log.get_tail_start() {
             self.replicate_prefix(now_us, source, host);
-        } else {
+        } else if !self.is_awaiting_batch(source.log, host) {
             while let Some(start) = self.choose_start(source) {
                 self.send_append(now_us, start, source, host);
             }
@@ -204,6 +206,16 @@ impl Progress {
         if !is_current && !self.deadline.is_armed() {
             self.deadline = Deadline::after(now_us, self.get_retransmit_timeout_us(source));
         }
+    }
+
+    /// Returns whether new entries wait for further ones, or for an acknowledgement. A queue lengthens the round trip, and
+    /// with it what each append repeats, so one append for each entry would keep the queue full.
+    #[inline]
+    fn is_awaiting_batch(&self, log: &Log, host: &impl Host) -> bool {
+        let batch_count = (self.sent_length - self.base_length) / CONGESTED_APPENDS_PER_ROUND_TRIP;
+        (1..batch_count).contains(&log.get_length().saturating_sub(self.sent_length))
+            && !self.is_append_forced
+            && host.has_link_queue(self.member.id)
     }
 
     #[inline]

@@ -82,3 +82,24 @@ fn commits_with_one_follower_pause_for_under_100_ms_despite_loss_and_reordering(
         assert!(simulation.now_ms < commit_ms + 100, "nothing has committed since {commit_ms} ms");
     }
 }
+
+#[test]
+fn a_link_with_a_queue_gets_fewer_appends_and_still_commits_the_last_entry() {
+    let [distant_count, congested_count] = [false, true].map(|has_link_queue| {
+        let mut simulation = Simulation::start(3);
+        simulation.world.update_node(0, |node| {
+            node.host.round_trips_us.fill(200_000);
+            node.host.has_link_queue = has_link_queue;
+        });
+        simulation.link_delay_ms.iter_mut().for_each(|delays_ms| delays_ms.fill(99));
+        (0..300).for_each(|_| {
+            simulation.propose_frame(8);
+            simulation.run_for(16);
+        });
+        let length = simulation.get_replica(0).get_log().get_length();
+        let elapsed_ms = simulation.wait_until(|simulation| simulation.get_replica(0).get_commit_length() == length);
+        assert!(elapsed_ms <= 400, "{elapsed_ms} ms with has_link_queue = {has_link_queue}");
+        simulation.sent_count
+    });
+    assert!(2 * congested_count < distant_count, "{congested_count} messages against {distant_count}");
+}

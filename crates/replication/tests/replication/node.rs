@@ -52,6 +52,7 @@ pub struct TestHost {
     /// The newest boot of each node that the failure detector has noticed.
     pub known_boots: [u64; MAX_NODE_COUNT],
     pub round_trips_us: [u64; MAX_NODE_COUNT],
+    pub has_link_queue: bool,
     pub sync_duration_us: u64,
     pub catch_up_budget_bytes: Option<usize>,
     pub requested_index: Option<u32>,
@@ -75,6 +76,7 @@ impl TestHost {
             is_silent: [false; MAX_NODE_COUNT],
             known_boots: [1; MAX_NODE_COUNT],
             round_trips_us: [0; MAX_NODE_COUNT],
+            has_link_queue: false,
             sync_duration_us: 0,
             catch_up_budget_bytes: None,
             requested_index: None,
@@ -142,6 +144,10 @@ impl Host for TestHost {
 
     fn get_round_trip_us(&self, member_id: MemberId) -> u64 {
         self.round_trips_us[get_node_index(member_id)]
+    }
+
+    fn has_link_queue(&self, _: MemberId) -> bool {
+        self.has_link_queue
     }
 
     fn get_sync_duration_us(&self) -> u64 {

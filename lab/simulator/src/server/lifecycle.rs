@@ -199,6 +199,7 @@ impl Server {
         let cluster = ClusterConfig {
             seed_addresses: seed_servers.map(|server| get_node_address(server, 0, SocketKind::Peer).into()).collect(),
             room_capacity: self.settings.room_capacity,
+            has_colocated_players: self.settings.has_colocated_players,
             bootstrap_address: self
                 .settings
                 .bootstrap_server

@@ -37,6 +37,7 @@ pub(crate) struct ServerSettings {
     /// The servers advertise both address families, and most players have only one.
     pub is_dual_stack: bool,
     pub room_capacity: u32,
+    pub has_colocated_players: bool,
     pub segment_bytes: usize,
     pub flush_threshold_bytes: usize,
     pub socket_buffer_bytes: usize,
@@ -57,6 +58,7 @@ impl ServerSettings {
             bootstrap_server: None,
             is_dual_stack: false,
             room_capacity: ClusterConfig::default().room_capacity,
+            has_colocated_players: false,
             segment_bytes: DEFAULT_SEGMENT_BYTES,
             flush_threshold_bytes: HistoryConfig::DEFAULT_FLUSH_THRESHOLD_BYTES,
             socket_buffer_bytes: 8 << 20,

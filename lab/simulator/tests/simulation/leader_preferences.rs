@@ -1,6 +1,6 @@
 //! Leadership returns to the server or zone that a room prefers.
 
-use framelog_simulator::RunOutcome;
+use framelog_simulator::{RunOptions, RunOutcome, run_scenario};
 
 use crate::{assert_metric_at_most, create_scenario, simulate_scenario};
 
@@ -21,4 +21,22 @@ fn preferred_servers_get_their_rooms_back_after_a_crash() {
     );
     assert_eq!(list_led_room_counts(&outcome), list_led_room_counts(&simulate_faults("")));
     assert_metric_at_most(&outcome, "stall_max_ms", 100.0);
+}
+
+#[test]
+fn an_impaired_server_sheds_rooms_unless_it_has_colocated_players() {
+    for fields in [
+        r#"kind = "delay_packets", delay_ms = 20"#,
+        r#"kind = "pause", duration_s = 0.022, repeat_count = 80, repeat_interval_s = 0.03"#,
+        r#"kind = "slow_disk", fsync_ms = 500"#,
+    ] {
+        let faults = format!(r#"{{ at_s = 0.2, target = "zone:0", expect = "degraded", {fields} }}"#);
+        let has_transfers = [false, true].map(|has_colocated_players| {
+            let options = RunOptions { has_colocated_players, ..RunOptions::default() };
+            let outcome = run_scenario(&create_scenario(3, 3, &faults), &options, |_, _| {}).unwrap();
+            assert_eq!(outcome.report.violation_count, 0, "{}", outcome.report);
+            outcome.coverage.get_count("node.leadership_transfers") > 0
+        });
+        assert_eq!(has_transfers, [true, false], "{fields}");
+    }
 }
