@@ -1,0 +1,72 @@
+# A congestion that sustained itself
+
+**Problem.** A 120 s region test on 12 real machines of 8 cores, with 612 rooms each, collapsed and did not recover: 155 unprovoked
+failovers, 7,040 transfers, 11,308 replica replacements, stalls of 19 s, and 115 clients that gave up a running match. Two runs of 40 s had held.
+Players ran on their leader's machine, and the network carries only a part of one machine's players (`region-test.md`).
+
+## What the run's files show
+
+Only the ends of the servers' logs were kept, so the first shedding is inferred from counters and stall times.
+
+| Time | Event |
+|---|---|
+| 52 s | One server heard no peer for 50 ms. Rooms failed over, and returned 2 s later. |
+| 65 s | Machine 1, at 73% CPU in a healthy run, began to stall. Its server competed with the load generator at equal priority. |
+| Then | It lost all of its rooms. Its players sent and received 163,000 datagrams a second across the network, on average over the run, against 13,000 on other machines. |
+| 75 and 105 s | Machines 7 and 4 followed. They are in its zone, where all of its replicas went. The zone's last server ended with 5,190 replicas, against 1,500 elsewhere. |
+
+The three clients whose times I checked gave up 10 to 13 s after their last frame, which fits `DownlinkTooSlow`. That rule stays: their downlink was too slow for a
+minute, and the error is due within 20 s.
+
+## Reproduction
+
+The simulator has no bandwidth between machines, so I used real processes: five network namespaces on a bridge, each with `framelog region run`,
+one thread and 40 rooms, and no scripted fault. A machine normally sends about 3 Mbit/s. One machine's link got a token bucket in each direction, with a queue
+of 120 KB. Its rate fell to 0.4 Mbit/s once, for 0.2 to 2 s. *Recovered* means normal traffic and all rooms back within 14 s.
+The host was busy, so the figures are noisy.
+
+| Changes | Link, Mbit/s | Recovered | Replacements in a run | Clients that gave up |
+|---|---|---|---|---|
+| None (`4ed5dd2`) | 7 | 0 of 3 | 92 to 153 | 1 |
+| Colocated players | 7 | 0 of 2 | 19 and 166 | 40 |
+| Padding pauses, batched appends | 7 | 0 of 3 | 92 to 105 | 0 |
+| Colocated players, padding pauses | 7 | 3 of 3, in 1 to 7 s | 0 | 0 |
+| The same | 5 | 0 of 3 | 1 to 37 | 4 |
+| All three | 5 | 3 of 3, within 2 s | 0 | 0 |
+
+In none of the last three runs did the rooms fail over, which is the harder case.
+
+## The three loops
+
+**Shedding moved load onto the sick machine.** An unhealthy node hands over all of its rooms within a second. With players on its machine, that puts
+their traffic on its link, so it never becomes healthy. 200 ms of congestion sufficed.
+
+| Option | Verdict |
+|---|---|
+| Never shed a room that prefers the server | Not built: remote players would stay on a server with 50% loss |
+| Shed slowly, or shorten the hold-down | Not built: the symptom grows with each room, so the end state is the same |
+| Detect players on loopback addresses | Not built: a local proxy looks the same |
+| The option `colocated-players` | Chosen: only the operator knows where players run |
+
+With it, only a failure or a drain moves rooms, and they return without the usual 2 s. I first left slow disks out. Then syncs of 40 to 64 ms on the
+test host made another machine shed its rooms, although two followers commit without the leader's disk. The cost is that a region test no longer
+exercises the shedding of `slow-servers.md`.
+
+**Loss made every peer datagram full-size.** That exposes a path which drops only large datagrams. On a congested link it raised the peer
+traffic from 1.6 to 11 Mbit/s, for good, with every room on its own server. Now padding pauses for 16 round trips once a padded datagram has arrived,
+which the heartbeats' sequence numbers show. A size limit that begins during such a pause is found only after it: 100 ms on a nearby link.
+
+**A queue made every append longer.** An append repeats what is unacknowledged, so its size grows with the round trip. Peer traffic stayed at 2 to 3 times
+its normal rate. While the round trip is 30 ms above its minimum, a leader now sends about three appends in a round trip. That adds up to a
+third to the delay of such a link, and nothing to that of a distant one.
+
+**Wrong guess: the clients' hedges and copies.** They rose to about three times their normal rate, within their budget, and fell with the queue.
+
+## The harness
+
+The load generator now has a niceness of 5 in a region test, because real players take no CPU time from a server. Its gain was not measured by itself.
+
+## Open
+
+The replicas of an unhealthy server still move within its zone, limited only by the configured capacity. The region test sets that to three times the load,
+which its machines do not have.
