@@ -1,0 +1,120 @@
+using System;
+using System.Net;
+using Framelog.Example;
+
+namespace Framelog.Tests
+{
+    /// <summary>The tests that send no datagram.</summary>
+    internal static class OfflineTests
+    {
+        public static void RunAll(string token)
+        {
+            LargestRoomAllocatesNothingPerFrame();
+            SyncTestDetectsNondeterminism();
+            RequestRemainsReadableAfterDispose();
+            InvalidArgumentsNameTheirCause(token);
+            OptionsReachTheNativeSession(token);
+            FullCommandQueueAndLeftSessionReturnFalse(token);
+            Console.WriteLine("offline tests passed");
+        }
+
+        public static void AdvanceGame(Session session, Game game)
+        {
+            session.Advance();
+            while (session.TryPollRequest(out Request request)) game.PerformRequest(session, request);
+        }
+
+        private static void LargestRoomAllocatesNothingPerFrame()
+        {
+            using var session = Session.CreateSyncTest(seatCount: 16, inputBytes: 64, checkDistanceFrames: 7);
+            var game = new Game(session.Info);
+            var input = new byte[64];
+            long startByteCount = 0;
+            for (int frame = -20; frame < 10_000; frame++)
+            {
+                if (frame == 0) startByteCount = GC.GetAllocatedBytesForCurrentThread();
+                input[0] = (byte)frame;
+                foreach (int seat in session.Info.LocalSeats) session.AddLocalInput(seat, input);
+                AdvanceGame(session, game);
+            }
+            long allocatedByteCount = GC.GetAllocatedBytesForCurrentThread() - startByteCount;
+            Assert.True(startByteCount > 0, "a runtime that counts allocations");
+            Assert.Equal(0L, allocatedByteCount, nameof(allocatedByteCount));
+        }
+
+        private static void SyncTestDetectsNondeterminism()
+        {
+            using var session = Session.CreateSyncTest(2, 1, 3);
+            void ReportDistinctChecksums()
+            {
+                for (ulong checksum = 0; checksum < 20; checksum++)
+                {
+                    session.Advance();
+                    while (session.TryPollRequest(out Request request))
+                    {
+                        if (request.Kind == RequestKind.ReportChecksum) session.ReportChecksum(request.Frame, checksum);
+                    }
+                }
+            }
+            Assert.Equal(Status.SyncTestFailed, Assert.Throws<FramelogException>(ReportDistinctChecksums, "frame").Status, "Status");
+        }
+
+        private static void RequestRemainsReadableAfterDispose()
+        {
+            using var session = Session.CreateSyncTest(3, 2, 1);
+            session.AddLocalInput(1, new byte[] { 7, 9 });
+            session.Advance();
+            Request request;
+            while (session.TryPollRequest(out request) && request.Kind != RequestKind.AdvanceFrame)
+                Assert.True(request.Inputs.IsEmpty, "no inputs before AdvanceFrame");
+            session.Dispose();
+            Assert.Equal("07-09", BitConverter.ToString(request.GetInput(1).ToArray()), "the input of seat 1");
+            Assert.Throws<ObjectDisposedException>(() => session.Advance(), "Session");
+        }
+
+        private static void InvalidArgumentsNameTheirCause(string token)
+        {
+            Assert.Throws<FramelogException>(() => Session.Create("invalid"), "token");
+            Assert.Throws<ArgumentNullException>(() => Session.Create(null!), "token");
+            Assert.Throws<ArgumentException>(() => Session.Create(token + "\0suffix"), "NUL");
+            Assert.Throws<FramelogException>(() => Session.Create(token, checkpoint: new byte[3]), "checkpoint");
+            Assert.Throws<FramelogException>(() => Session.OpenReplay(default), "replay");
+            using var session = Session.Create(token);
+            Assert.Throws<ArgumentOutOfRangeException>(() => session.AddLocalInput(-1, default), "seat");
+            Assert.Throws<FramelogException>(() => session.AddLocalInput(0, new byte[77]), "77");
+            Assert.Throws<FramelogException>(() => session.SetPressMask(new byte[77]), "77");
+            Assert.Throws<FramelogException>(() => session.TrySendCommand(0, new byte[513]), "512");
+            Assert.Throws<FramelogException>(() => session.TrySubmitOutcome(0, new string('é', 129)), "256");
+            Assert.Throws<FramelogException>(() => session.SetSaveInterval(61), "61");
+            Assert.Throws<FramelogException>(() => session.SetInputDelay(999), "999");
+            Assert.Throws<FramelogException>(() => session.SetCatchUpBudget(100_001), "100001");
+            Assert.Throws<FramelogException>(() => session.HandleDatagram(new string('x', 500), default), "source");
+            Assert.Throws<InvalidOperationException>(() => session.GetSnapshot(), "RestoreSnapshot");
+        }
+
+        private static void OptionsReachTheNativeSession(string token)
+        {
+            var config = new SessionConfig { InputDelayFrames = 5 };
+            config.PredictionWindowFrames += 3;
+            using Session defaultSession = Session.Create(token), session = Session.Create(token, config);
+            session.DisableAddressRacing();
+            session.HandleLookupResult("localhost", new[] { IPAddress.Loopback, IPAddress.IPv6Loopback });
+            session.ReportRequestTime(100);
+            Assert.Equal(5, session.GetInputDelay(), "the input delay");
+            Assert.Equal(defaultSession.Info.SlotCount + 3, session.Info.SlotCount, "SlotCount");
+            Assert.Equal(60, session.Info.TickHz, "TickHz");
+            Assert.Equal(null, session.GetMetadata(), "the metadata before joining");
+        }
+
+        private static void FullCommandQueueAndLeftSessionReturnFalse(string token)
+        {
+            using var session = Session.Create(token);
+            int commandCount = 0;
+            while (commandCount < 100 && session.TrySendCommand(0, new byte[512])) commandCount++;
+            Assert.Equal(64, commandCount, nameof(commandCount));
+            session.Leave();
+            Assert.Equal(SessionState.Left, session.GetStats().State, "State");
+            Assert.True(!session.TrySubmitOutcome(0, "draw"), "no outcome after Leave");
+        }
+    }
+}
