@@ -65,8 +65,8 @@ namespace Framelog.Tests
             session.AddLocalInput(1, new byte[] { 7, 9 });
             session.Advance();
             Request request;
-            while (session.TryPollRequest(out request) && request.Kind != RequestKind.AdvanceFrame)
-                Assert.True(request.Inputs.IsEmpty, "no inputs before AdvanceFrame");
+            while (session.TryPollRequest(out request) && request.Kind != RequestKind.ConfirmFrame)
+                Assert.Equal(request.Kind == RequestKind.AdvanceFrame ? 6 : 0, request.Inputs.Length, "Inputs.Length");
             session.Dispose();
             Assert.Equal("07-09", BitConverter.ToString(request.GetInput(1).ToArray()), "the input of seat 1");
             Assert.Throws<ObjectDisposedException>(() => session.Advance(), "Session");
@@ -78,7 +78,7 @@ namespace Framelog.Tests
             Assert.Throws<ArgumentNullException>(() => Session.Create(null!), "token");
             Assert.Throws<ArgumentException>(() => Session.Create(token + "\0suffix"), "NUL");
             Assert.Throws<FramelogException>(() => Session.Create(token, checkpoint: new byte[3]), "checkpoint");
-            Assert.Throws<FramelogException>(() => Session.OpenReplay(default), "replay");
+            Assert.Throws<FramelogException>(() => Session.OpenReplay(default), "truncated");
             using var session = Session.Create(token);
             Assert.Throws<ArgumentOutOfRangeException>(() => session.AddLocalInput(-1, default), "seat");
             Assert.Throws<FramelogException>(() => session.AddLocalInput(0, new byte[77]), "77");
