@@ -66,6 +66,22 @@ third to the delay of such a link, and nothing to that of a distant one.
 
 The load generator now has a niceness of 5 in a region test, because real players take no CPU time from a server. Its gain was not measured by itself.
 
+## On the real machines again
+
+The same scenario and load, once for each build. The machines differ between runs, so this does not rank the last two.
+
+| | Before | Colocated players and niceness | All changes |
+|---|---|---|---|
+| Violations | 170 | 0 | 0 |
+| Unprovoked failovers | 155 | 16 | 18 |
+| Replica replacements, with those of the scripted crash | 11,308 | 1,708 | 1,709 |
+| Longest gap of a healthy room, ms | 20,865 | 323 | 451 |
+| Healthy rooms never stalled over 100 ms | 68% | 92% | 88% |
+| Catch-up p99, ms | 10,420 | 528 | 664 |
+
+In the last run, seven machines in turn lost their peers for 30 to 100 ms within one second, the two least loaded first. That suggests the network,
+not the load. It preceded the longest gaps, and the failovers had ended 2 s later. Both runs still miss the limit of 300 ms.
+
 ## Open
 
 The replicas of an unhealthy server still move within its zone, limited only by the configured capacity. The region test sets that to three times the load,
