@@ -16,7 +16,7 @@ Each now fails one small configuration. Without them no configuration found a fa
 
 ## The deep configurations after the changes to epochs and lone logs
 
-[Replication](../docs/replication.md#model-check) lists some, and these passed too. `deep_stale_configuration`, `deep_move_with_two_restarts`, `deep_power_loss`, `deep_sessions_with_two_restarts` were not rerun to their end. The models delete no
+[Replication](../docs/internals/replication.md#model-check) lists some, and these passed too. `deep_stale_configuration`, `deep_move_with_two_restarts`, `deep_power_loss`, `deep_sessions_with_two_restarts` were not rerun to their end. The models delete no
 tombstones, so only scripted tests cover the [deletion watermark](lone-logs.md).
 
 | Configuration | States |

@@ -104,7 +104,7 @@ Simulated, 4 servers and 200 probe rooms, the longest stall of four drains in ms
 Probe players have 20 ms, so no gate had shown the third stage. Change 2 makes a drain up to 0.5 s longer. What remains
 for distant players is one tick: the old leader learns of a commit with the next append.
 
-Real processes at 67bfed8, with and without the two commits, alternately, as in `docs/fleet.md`. The worst of each run's four drains:
+Real processes at 67bfed8, with and without the two commits, alternately, as in `docs/internals/fleet.md`. The worst of each run's four drains:
 
 | | Before | After |
 |---|---|---|

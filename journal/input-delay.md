@@ -32,7 +32,7 @@ Simulated: cellular players of `scenarios/automatic-input-delay.toml`, cut to 10
 | The same, and a frame less tolerance | 8 | 0.95 | 1.11 | 2.85 |
 | Counts of 4 and 0, and a frame less tolerance | 8 | 0.90 | 1.09 | 2.93 |
 
-[netcode.md](../docs/netcode.md#input-delay) has the result on seeds that the tuning did not use.
+[netcode.md](../docs/internals/netcode.md#input-delay) has the result on seeds that the tuning did not use.
 
 **A feedback loop through the server.** A frame of delay raised the wait tolerance that the client reports, the server
 waited that much longer for roommates, and the longer waits exceeded the budget again. Ending that took Wi-Fi players from

@@ -19,7 +19,7 @@ Raising only the constants showed three things that the model lacked. With the p
 ## The rules
 
 A wait counts from the frame's due time and ends at the room's limit, the roommates' slack or the player's budget
-([netcode.md](../docs/netcode.md#the-deadline)). The limit shrinks by the node's estimate of its own failover, so a raised suspicion
+([netcode.md](../docs/internals/netcode.md#the-deadline)). The limit shrinks by the node's estimate of its own failover, so a raised suspicion
 timeout or distant zones shorten the wait instead of adding to it. A successor waits for resends, but only until the gap is 270 ms.
 
 The budget is one token bucket. Its income per frame is the mean delay that one player can impose, which is what the lag

@@ -1,7 +1,7 @@
 # Which check finds which bug
 
 **Problem.** Four kinds of check pass on the replicated log, and that says nothing until each is seen to fail. Sixteen
-bugs were planted, one at a time. `docs/replication.md` has the table.
+bugs were planted, one at a time. `docs/internals/replication.md` has the table.
 
 **Patches, not switches.** A switch in production code is a way to run a server with a known fork. Patches go stale,
 which the script reports at once. Each needs a rebuild, so for the scripted and simulator columns I built one scratch

@@ -3,7 +3,7 @@
 **Problem.** The checker, the simulator and the product were written together, so they can share a blind spot, and a
 checker rule can be relaxed until a failure goes away. Someone who had written none of them checked the promises again
 with a second checker, on real processes. The first two were kept outside this repository, so nobody else could repeat
-them. The third is `lab/promise-check`; [testing](../docs/testing.md#the-promise-check) says how to run it.
+them. The third is `lab/promise-check`; [testing](../docs/internals/testing.md#the-promise-check) says how to run it.
 
 ## The third check
 

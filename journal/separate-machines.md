@@ -1,6 +1,6 @@
 # Runs on separate machines
 
-All figures are from real processes on virtual machines whose network is a user-space tunnel. `docs/scale.md` has the
+All figures are from real processes on virtual machines whose network is a user-space tunnel. `docs/internals/scale.md` has the
 final runs. This entry has the way there.
 
 ## Finding the ceiling
@@ -88,6 +88,6 @@ Every running match had resumed after 1.43 s. Four rooms that nobody had joined 
 The failure detector and the replay archive changed after that run, so ten minutes were repeated with a new seed at `dd5f996`: 31 faults, two of them power losses of
 all servers. All 4,642 matches completed without a violation, and resuming took 1.4 to 2.0 s.
 
-The full 30 minutes were repeated with new seeds after the changes to elections, overload and restarts; `docs/scale.md` has that run. Resuming
+The full 30 minutes were repeated with new seeds after the changes to elections, overload and restarts; `docs/internals/scale.md` has that run. Resuming
 took 1.3 to 2.0 s after all servers and 1.2 to 1.6 s after two zones. The checker counted 36 unprovoked failovers. The 27 lossy links and
 slow disks are not in the timeline, and rooms are meant to leave such servers, but the two were not matched up.

@@ -56,7 +56,7 @@ Two seeds corrected the first version:
 - Five of the tests in `crates/client/tests/sessions/stable_prefix.rs` failed before. In one, the session with the uncommitted claim played 248 frames of a
   second history. `the_api_serves_no_result_that_a_recovery_from_an_old_disk_discards` runs on real processes.
 - The model check treats every replica's stable prefix as observed, and drives the room layer's own rules for sessions. It has no releases.
-  `docs/replication.md` lists its configurations and the planted bugs that they find.
+  `docs/internals/replication.md` lists its configurations and the planted bugs that they find.
 - One existing test changed. It showed that false acknowledgements release nothing to spectators, with three live replicas, which now suffice. It now stops one, and claims every seat.
 
 indistinguishable-executions.md has the cases that remain.

@@ -85,7 +85,7 @@ the machines that are always bad. 100 rooms a server was therefore the edge, and
 
 ## The result
 
-`docs/scale.md` has the three runs, at `b1af2ad`. The gate held at 15,000 and 22,500 rooms with 111 and 231 ms, and was missed at 30,000 with 525 ms. Nothing was repeated.
+`docs/internals/scale.md` has the three runs, at `b1af2ad`. The gate held at 15,000 and 22,500 rooms with 111 and 231 ms, and was missed at 30,000 with 525 ms. Nothing was repeated.
 
 At 30,000 rooms, hit rooms stalled 88-135 ms at the median, against 183 ms for the earlier run's worst fault. The detector and the machines both changed, so the gain of either alone is unknown.
 The target of 100 ms at p99 is missed at every load: at 15,000 rooms the four faults had 107, 83, 93 and 89 ms, each over 5 to 12 probe rooms.
@@ -99,7 +99,7 @@ The canary's longest round trip from a server rose from 218 ms to 881 and 1,284 
 Probe rooms are every fifth room, and rooms are dealt to shards in rotation. With 580 shards, all probe rooms fell on 58 of the 290 load generator machines, which
 showed only afterwards, as machines without any gap. The rehearsals' shard counts were not multiples of 5, nor is that of a run on 212 machines with up to four shards each. So the
 gate sampled every server but a fifth of the load generators, and the worst of those were outside it. At 15,000 rooms no machine's canary took over 149 ms during a fault, or lost a datagram.
-At 22,500, one machine without probe rooms reached 587 ms during a fault and dropped 9,329 packets in the run, so that pass is less certain. `docs/scale.md` then asked for a prime shard count, which is no fix.
+At 22,500, one machine without probe rooms reached 587 ms during a fault and dropped 9,329 packets in the run, so that pass is less certain. `docs/internals/scale.md` then asked for a prime shard count, which is no fix.
 
 Dealing rooms by a hash of their index would spread the probes, but leave shards of 25 rooms with 25 ± 5, and the busiest
 shard sets a run's lateness. `Arrivals::select_shard` keeps the rounds of one room for each shard, and gives a round's

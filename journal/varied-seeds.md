@@ -4,7 +4,7 @@
 The generator drew small rooms and short faults, healed everything at once, and never asked the API for a result.
 
 **Choice.** Seeds from 2,000,000 on add variations, episodes after the heal, and a backend that judges every API answer
-([simulator](../docs/simulator.md#variations)). Lower seeds keep their shape, so they stayed usable as a regression check while the
+([simulator](../docs/internals/simulator.md#variations)). Lower seeds keep their shape, so they stayed usable as a regression check while the
 new ones still failed. Stretching the random phase to 30 s was rejected without a trial: overlapping faults permit any pause, so it
 could not have checked a repair. An episode is one fault that the service promises to survive.
 

@@ -1,4 +1,4 @@
-//! Measures rooms per core of framelog and of plain room relays on the same cores. See docs/performance.md.
+//! Measures rooms per core of framelog and of plain room relays on the same cores. See docs/internals/performance.md.
 
 mod comparison;
 mod costs;

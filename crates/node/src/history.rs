@@ -1,4 +1,4 @@
-//! The history files of a node's rooms: the entries that have left memory. See docs/history.md.
+//! The history files of a node's rooms: the entries that have left memory. See docs/internals/history.md.
 
 mod cache;
 mod files;

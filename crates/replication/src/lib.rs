@@ -7,7 +7,8 @@
 //! WAL sync if [`Replica::is_waiting_for_sync`], and at [`Replica::get_next_deadline_us`]. It calls
 //! [`Replica::handle_liveness_change`] when it starts or stops suspecting one of [`Replica::get_contacts`].
 //!
-//! Positions in the log are lengths: `commit_length` entries are committed. `docs/replication.md` has the protocol.
+//! Positions in the log are lengths: `commit_length` entries are committed. `docs/internals/replication.md` has the
+//! protocol.
 
 mod append_batch;
 mod ballot;

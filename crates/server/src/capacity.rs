@@ -2,7 +2,7 @@
 
 use std::fs;
 
-/// About what saturates one core (docs/performance.md).
+/// About what saturates one core (docs/internals/performance.md).
 const ROOMS_PER_CORE: u64 = 450;
 /// A thread carries its whole capacity after the loss of a zone, so that leaves slack. See journal/default-capacity.md.
 const MAX_ROOMS_PER_THREAD: u64 = 340;

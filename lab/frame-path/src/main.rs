@@ -1,4 +1,5 @@
-//! Measures each stage of the frame path against its budget. `docs/performance.md` has the method and the results.
+//! Measures each stage of the frame path against its budget. `docs/internals/performance.md` has the method and the
+//! results.
 
 mod callgrind;
 mod driver;

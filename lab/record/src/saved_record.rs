@@ -138,7 +138,7 @@ impl SavedRecord {
         }
     }
 
-    /// Writes the record as one JSON object a line, in the form that `docs/records.md` describes.
+    /// Writes the record as one JSON object a line, in the form that `docs/internals/records.md` describes.
     pub fn export_jsonl(&self, output: &mut impl Write) -> anyhow::Result<()> {
         let RunFile { format_version, size, timeline, .. } = &self.run;
         let header = json!({"type": "run", "format_version": format_version, "scenario": self.scenario, "size": size, "timeline": timeline});

@@ -8,7 +8,7 @@ use framelog_record::{Expectation, FaultRecord, ServerRecord, Timeline};
 use framelog_scenario::{convert_ms_to_us, convert_s_to_us};
 use serde::Deserialize;
 
-/// A timeline with wall-clock times. `docs/scale.md` defines each field.
+/// A timeline with wall-clock times. `docs/internals/scale.md` defines each field.
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TimelineFile {

@@ -1,4 +1,4 @@
-//! The tables that describe servers, rooms and players' networks. `docs/scenarios.md` defines each field.
+//! The tables that describe servers, rooms and players' networks. `docs/internals/scenarios.md` defines each field.
 
 use std::str::FromStr;
 

@@ -1,4 +1,5 @@
-//! Simulates a scenario at another cluster size, and measures each server's heap. `docs/fleet.md` has its results.
+//! Simulates a scenario at another cluster size, and measures each server's heap. `docs/internals/fleet.md` has its
+//! results.
 
 use std::path::PathBuf;
 

@@ -1,6 +1,7 @@
 //! The CPU cost model. A turn of a node's event loop occupies its thread for the sum of these costs.
 //!
-//! The kernel's per-datagram cost dominates a real server, and `docs/performance.md` has the measured figures.
+//! The kernel's per-datagram cost dominates a real server, and `docs/internals/performance.md` has the measured
+//! figures.
 
 use framelog_scenario::CpuQuota;
 

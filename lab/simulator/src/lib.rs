@@ -2,7 +2,8 @@
 //!
 //! [`run_scenario`] runs a scenario file and yields the same report as a run on real processes. [`run_seed`] draws a
 //! small cluster and a mix of faults from one number, checks invariants after every turn of every node, and then heals
-//! the faults and checks liveness. Both replay exactly. `docs/simulator.md` describes the models and their limits.
+//! the faults and checks liveness. Both replay exactly. `docs/internals/simulator.md` describes the models and their
+//! limits.
 
 mod address;
 mod clock;

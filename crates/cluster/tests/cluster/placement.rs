@@ -49,7 +49,7 @@ fn ninety_servers_have_few_peers_and_even_load() {
 }
 
 #[test]
-#[ignore = "takes minutes; it prints the figures of docs/placement.md"]
+#[ignore = "takes minutes; it prints the figures of docs/internals/placement.md"]
 fn large_clusters_have_few_peers_and_even_load() {
     check_cluster_of_size(300, 100);
     check_cluster_of_size(1000, 100);
