@@ -79,8 +79,21 @@ The same scenario and load, once for each build. The machines differ between run
 | Healthy rooms never stalled over 100 ms | 68% | 92% | 88% |
 | Catch-up p99, ms | 10,420 | 528 | 664 |
 
-In the last run, seven machines in turn lost their peers for 30 to 100 ms within one second, the two least loaded first. That suggests the network,
-not the load. It preceded the longest gaps, and the failovers had ended 2 s later. Both runs still miss the limit of 300 ms.
+Both runs still miss the limit of 300 ms.
+
+**Wrong guess: a periodic job of the server.** All three runs had their worst event between 48 and 54 s, when most machines in turn lost their peers for 30 to 100 ms.
+It comes from the machines' network:
+
+- Three separate clusters ran beside each other, with 612, 8 and 16 rooms a machine and different fault times. All had it, between 47.7 and 50.5 s.
+- The servers were then 57 to 60 s old, and 63 to 65 s in three other runs. It so follows neither a timer nor an amount of data.
+- The silent servers kept running and suspected their peers on time. On the one that I checked, no turn of its first thread took over 32 ms.
+- A program that shares no code with framelog has seen the same pattern (`stalls-at-scale.md`).
+
+It also explains why the pause at 55 s stalls rooms for 120 ms at the median, and the crash for 75. The suspicion timeouts were 72 to 91 ms at the pause, and
+about 30 ms at the crash. I left their decay alone: in one run the silences were only 2 s old, which is when a longer timeout is right.
+
+The gaps of over 400 ms came within 2 s of those silences, while about 1,000 rooms failed over and returned. The files do not show whether
+their players' traffic or the rapid return caused them.
 
 ## Open
 
