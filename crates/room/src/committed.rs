@@ -21,6 +21,7 @@ pub(crate) struct LogChanges {
     pub has_recovered: bool,
     /// The end has become stable.
     pub has_result: bool,
+    pub has_kick: bool,
     /// A seat's absence began in one of the frames.
     pub has_new_absence: bool,
     /// The entries showed for the first time that no frame follows.
@@ -219,7 +220,7 @@ impl CommittedLog {
         changes.has_recovered = changes.has_new_status
             && replica.get_last_recovery().is_some_and(|recovery| new_lengths.contains(&recovery.length));
         // No further entry may come that would tell the followers of this commit.
-        if self.ending.as_ref().is_some_and(|ending| ending.length > old_length) {
+        if changes.has_kick || self.ending.as_ref().is_some_and(|ending| ending.length > old_length) {
             replica.announce_lengths();
         }
         if self.ending.as_ref().is_some_and(|ending| ending.length <= replica.get_shared_stable_length()) {
@@ -277,6 +278,7 @@ impl CommittedLog {
                 Entry::Action { seats, action: Action::Digest(digest) } => {
                     self.snapshot_index.get_or_insert_default().insert_digest(history, seats, digest);
                 }
+                Entry::Kicked { .. } => changes.has_kick = true,
                 Entry::Started => self.started_length = Some(history.get_length()),
                 Entry::Ended(_) => {
                     changes.has_new_status = true;

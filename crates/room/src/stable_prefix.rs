@@ -36,11 +36,18 @@ pub fn get_visible_length(replica: &Replica, history: &History, seats: SeatSet, 
 
 /// Returns whether `seats` may be told of `refusal`. A replica without a leader may have committed an end or an expiry
 /// that a recovery has discarded, so there that entry must be stable.
+///
+/// A kicked player leaves at its refusal, and a recovery needs its report unless it knows that the kick is committed.
+/// So a follower must always know that a kick is stable.
 #[cold]
 pub(crate) fn is_refusal_final(replica: &Replica, refusal: Refusal, seats: SeatSet) -> bool {
-    let mut unstable_payloads =
-        replica.get_log().get_payloads(replica.get_stable_length(), replica.get_commit_length());
-    replica.get_leader().is_some()
+    let (log, commit_length, is_kick) = (replica.get_log(), replica.get_commit_length(), refusal == Refusal::Kicked);
+    let stable_length = match is_kick {
+        true => replica.get_shared_stable_length().max(log.get_tail_start()).min(commit_length),
+        false => replica.get_stable_length(),
+    };
+    let mut unstable_payloads = log.get_payloads(stable_length, commit_length);
+    (replica.get_leader().is_some() && !is_kick)
         || !unstable_payloads.any(|payload| match (refusal, Entry::decode(payload)) {
             (Refusal::RoomEnded, Ok(Entry::Ended(_))) => true,
             (Refusal::SeatExpired, Ok(Entry::Expired { seats: closed_seats }))

@@ -264,3 +264,24 @@ fn c_clients_decide_a_match_by_commands_through_a_failover() {
     let outcome = &game.call_api("/result", None).1["outcome"];
     assert_eq!((&outcome["text"], &outcome["agreeing_seats"]), (&json!(r#"{"winner": 0}"#), &json!([0, 1])));
 }
+
+#[test]
+#[ignore = "waits 2 s for a subscription to end; the client's tests cover it on virtual time"]
+fn two_restarted_servers_recover_after_a_kick_that_no_roommate_has_received() {
+    let mut game = Match::create(2, json!({"features": ["ready_signal"]}));
+    game.tokens.clone().iter().for_each(|token| game.add_player(token));
+    play_until(&mut game.players, "both players have joined", |players| {
+        players.iter().all(|player| player.session.get_state() == SessionState::Waiting)
+    });
+    let roommate = game.players.remove(0);
+    game.play_during(|_, _| std::thread::sleep(Duration::from_secs(2)));
+    assert_eq!(game.call_api("/seats/1/kick", Some(json!({}))).0, 200);
+    play_until(&mut game.players, "seat 1 is refused", |players| is_refused(&players[0], Refusal::Kicked));
+    let dead_index = game.kill_leader();
+    let other_indices = [1, 2].map(|offset| (dead_index + offset) % 3);
+    other_indices.into_iter().for_each(|index| game.cluster.kill_server(index));
+    other_indices.into_iter().for_each(|index| game.cluster.start_server(index, RestartDisk::default()).unwrap());
+    game.players = vec![roommate];
+    game.players[0].session.set_ready();
+    play_until(&mut game.players, "a frame is confirmed", |players| !players[0].second_seat_inputs.is_empty());
+}

@@ -216,6 +216,32 @@ fn recovery_from_two_logs_does_not_wait_for_a_player_whose_kick_a_roommate_has_r
 }
 
 #[test]
+fn recovery_from_two_logs_does_not_wait_for_a_player_whose_kick_no_roommate_has_received() {
+    for delay_ms in [2, 4, 6, 8, 12, 20, 50, 150] {
+        for dead_offset in 0..3 {
+            let mut world = start_match(SETTINGS.with_tick_hz(1).with_frame_limit(100), FeatureSet::EMPTY);
+            let dead_index = (world.get_leader() + dead_offset) % 3;
+            world.players[0].set_link_up(false);
+            world.send_api_request(ApiRequest::KickSeat {
+                room_id: world.get_room().room_id,
+                seat: 1,
+                generation: None,
+            });
+            world.run_for_ms(delay_ms);
+            world.is_running[dead_index] = false;
+            (1..3).for_each(|offset| world.restart_node((dead_index + offset) % 3));
+            world.run_for_ms(100);
+            world.players[0].set_link_up(true);
+            world.measure_for_ms(4000);
+            assert!(world.players[0].stats.confirmed_frame_count > 0, "{delay_ms} ms, dead_offset {dead_offset}");
+            if delay_ms >= 20 {
+                assert_refused(&world.players[1], Refusal::Kicked);
+            }
+        }
+    }
+}
+
+#[test]
 fn seat_expires_after_the_rooms_own_reconnect_window() {
     let mut world = start_match(SETTINGS.with_reconnect_window_ms(3000), FeatureSet::EMPTY);
     for absence_ms in [2400, 4000] {

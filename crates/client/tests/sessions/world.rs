@@ -166,9 +166,15 @@ impl World {
         find_node(leader.expect("a player knows the leader")).unwrap()
     }
 
-    pub fn call_api(&mut self, request: ApiRequest) -> ApiResponse {
+    /// Returns the index of the node that has received `request`.
+    pub fn send_api_request(&mut self, request: ApiRequest) -> usize {
         let index = self.is_running.iter().position(|is_running| *is_running).unwrap();
         self.nodes[index].handle_api_request(self.now_us, self.now_us, request);
+        index
+    }
+
+    pub fn call_api(&mut self, request: ApiRequest) -> ApiResponse {
+        let index = self.send_api_request(request);
         for _ in 0..5000 {
             self.run_for_ms(1);
             if let Some((_, response)) = self.nodes[index].poll_api_response() {

@@ -87,8 +87,8 @@ impl Room {
             }
             self.role = self.create_role(now_us);
         }
-        if changes.has_result {
-            // After a restart the room then needs no witnesses, who leave once they have the end.
+        if changes.has_result || changes.has_kick {
+            // A recovery then needs no report from the witnesses that have left at the end or at their kick.
             self.replica.write_stable_length(host);
         }
         if self.committed.get_corruption().is_some() {
