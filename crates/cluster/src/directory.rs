@@ -177,24 +177,29 @@ impl Directory {
         self.keys.entry(idempotency_hash).and_modify(|record| record.owners_hash = owners_hash);
     }
 
-    /// Returns the record and its remaining lifetime, unless the node has it only from a search.
-    fn find_lasting_record(&self, now_us: u64, idempotency_hash: u128) -> Option<(&KeyRecord, u32)> {
+    /// Returns the record and its remaining lifetime.
+    fn find_record(&self, now_us: u64, idempotency_hash: u128) -> Option<(&KeyRecord, u32)> {
         let record = self.keys.get(&idempotency_hash)?;
-        let lifetime_s = record.expiry_s.saturating_sub(convert_to_seconds(now_us));
-        (lifetime_s > SEARCHED_BINDING_LIFETIME_S).then_some((record, lifetime_s))
+        Some((record, record.expiry_s.saturating_sub(convert_to_seconds(now_us))))
     }
 
+    /// A binding that the node has only from a search is not lasting.
     pub fn has_lasting_binding(&self, now_us: u64, idempotency_hash: u128) -> bool {
-        self.find_lasting_record(now_us, idempotency_hash).is_some_and(|(record, _)| record.accepted.is_some())
+        self.find_record(now_us, idempotency_hash)
+            .is_some_and(|(record, lifetime_s)| record.accepted.is_some() && lifetime_s > SEARCHED_BINDING_LIFETIME_S)
     }
 
-    /// Returns what the next owners of the key need, if anything.
+    /// Returns what the next owners of the key need, if anything. That includes a chosen binding from a search, which
+    /// may be the last copy: established owners do not search.
     pub fn describe_key(&self, now_us: u64, idempotency_hash: u128) -> Option<Publication> {
-        let (record, lifetime_s) = self.find_lasting_record(now_us, idempotency_hash)?;
+        let (record, lifetime_s) = self.find_record(now_us, idempotency_hash)?;
+        let is_chosen = matches!(record.accepted, Some((Ballot::CHOSEN, _)));
+        if lifetime_s <= if is_chosen { 0 } else { SEARCHED_BINDING_LIFETIME_S } {
+            return None;
+        }
         let binding =
             record.accepted.as_ref().filter(|_| has_key(idempotency_hash)).map(|(_, binding)| binding.clone());
-        let (is_chosen, stalled_room_ids) =
-            (matches!(record.accepted, Some((Ballot::CHOSEN, _))), record.stalled_room_ids.clone());
+        let stalled_room_ids = record.stalled_room_ids.clone();
         (binding.is_some() || !stalled_room_ids.is_empty()).then_some(Publication::Key {
             idempotency_hash,
             lifetime_s,

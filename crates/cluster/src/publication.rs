@@ -155,7 +155,8 @@ impl State {
             && !self.completeness.is_awaiting_arrivals()
             && !self.completeness.get_unconfirmed_nodes().may_hold_rooms(self.now_us);
         self.directory.publish_binding(self.now_us, binding, lifetime_s, is_established);
-        if is_new {
+        // Two nodes with different member lists must not pass a short-lived binding back and forth.
+        if is_new && self.directory.has_lasting_binding(self.now_us, idempotency_hash) {
             self.register_new_binding(idempotency_hash);
         }
     }

@@ -374,3 +374,17 @@ fn a_search_chooses_among_the_rooms_of_a_failed_coordinator() {
     });
     assert!(room_counts.filter(|count| *count == 2).count() >= 3, "too few coordinators started two rooms");
 }
+
+#[test]
+fn a_binding_cached_by_a_search_outlives_all_owners_and_replicas() {
+    for survivor in 0..9 {
+        let mut network = Network::new(0).with_servers(9);
+        (0..9).for_each(|index| network.start_node(index));
+        // No owner is established yet, so all nodes accept the binding.
+        let room_id = network.create_room(0, Some("key")).unwrap().room_id;
+        network.run_for_ms(1000);
+        (0..9).filter(|index| *index != survivor).for_each(|index| network.start_node(index));
+        network.run_for_ms(5000);
+        assert_eq!(network.create_room(0, Some("key")).map(|room| room.room_id), Ok(room_id), "survivor {survivor}");
+    }
+}
