@@ -86,7 +86,9 @@ pub(crate) struct ObservedRoom {
     /// One bit for each server that a replica has ever named as a member, or that has held one.
     pub involved_servers: u64,
     /// From entry 0 of any replica, committed or not.
-    idempotency_hash: Option<u128>,
+    pub idempotency_hash: Option<u128>,
+    /// When a replica first had entry 0.
+    pub created_us: u64,
     /// A client has had a token for the room.
     pub has_had_client: bool,
     pub frame_count: u32,
@@ -290,7 +292,7 @@ impl Invariants {
             && log.get_tail_start() == 0
             && let Some(Ok(Entry::Created(creation))) = log.get_payloads(0, log.get_length()).next().map(Entry::decode)
         {
-            room.idempotency_hash = Some(creation.idempotency_hash);
+            (room.idempotency_hash, room.created_us) = (Some(creation.idempotency_hash), now_us);
         }
         if current.phase != previous.phase || current.commit != previous.commit {
             let member_ids = replica.get_members().map(|member| member.id).chain([member_id]);

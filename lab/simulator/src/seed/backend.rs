@@ -9,6 +9,7 @@ use framelog_cluster::{ApiError, ApiRequest, ApiResponse, RoomState, Unavailable
 use framelog_protocol::{MAX_JOIN_TIMEOUT_MS, Replay, RoomId, RoomSettings};
 use framelog_scenario::RandomStream;
 
+use super::lost_keys::LostKeys;
 use super::page_reader::PageReader;
 use super::random::DrawExt;
 use crate::invariants::Invariants;
@@ -68,6 +69,7 @@ pub(crate) struct Backend {
     pub erased_bindings: BTreeSet<RoomId>,
     /// The second rooms that unaware servers have made. Any server may return one after the two groups have met.
     exempt_second_rooms: BTreeSet<RoomId>,
+    pub(super) lost_keys: LostKeys,
     /// While it is not empty, one server is sick, and creation must succeed on these (P35).
     healthy_servers: Vec<usize>,
     /// Whether a created room is left open, where it uses capacity.
@@ -94,6 +96,7 @@ impl Backend {
             erased_rooms: BTreeSet::new(),
             erased_bindings: BTreeSet::new(),
             exempt_second_rooms: BTreeSet::new(),
+            lost_keys: LostKeys::default(),
             healthy_servers: Vec::new(),
             keeps_rooms_open: false,
             was_refused_for_capacity: false,
@@ -301,6 +304,8 @@ impl Backend {
                 } else if self.erased_bindings.contains(&first_room_id) {
                     self.keyed_rooms[(*key_index)?] = Some(room.room_id);
                     return Some("api.second_rooms_of_erased_keys");
+                } else if self.lost_keys.is_second_room_allowed(first_room_id, room.room_id) {
+                    return Some("api.second_rooms_of_lost_keys");
                 }
                 self.exempt_second_rooms.contains(&room.room_id).then_some("api.second_rooms_by_unaware_servers")
             }

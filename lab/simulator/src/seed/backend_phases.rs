@@ -1,5 +1,7 @@
 //! Connects the [`Backend`] to the simulated servers, and runs the phases of a seed that consist of its requests.
 
+use std::collections::BTreeSet;
+
 use super::backend::Backend;
 use crate::node_thread::NodeThread;
 use crate::simulation::Simulation;
@@ -31,16 +33,19 @@ impl Simulation {
 
     fn update_unaware_servers(&mut self) {
         let were_unaware = Vec::from_iter(self.servers.iter().map(|server| server.is_unaware_of_cluster));
+        let started_count = self.servers.iter().filter(|server| server.has_started()).count();
         for server in self.servers.iter_mut().filter(|server| server.is_unaware_of_cluster) {
             server.is_unaware_of_cluster = server.threads.iter_mut().all(|thread| {
-                let mut members = thread.node.get_cluster().iter_known_members();
-                members.all(|member| were_unaware.get(member.id.node_id.server_id.0 as usize) == Some(&true))
+                let members = thread.node.get_cluster().iter_known_members();
+                let indices = BTreeSet::from_iter(members.map(|member| member.id.node_id.server_id.0 as usize));
+                indices.len() < started_count && indices.iter().all(|index| were_unaware.get(*index) == Some(&true))
             });
         }
     }
 
     fn exchange_backend_messages(&mut self) -> Result<(), String> {
         let (Some(backend), Some(invariants)) = (&mut self.backend, &mut self.invariants) else { return Ok(()) };
+        backend.lost_keys.classify_new_rooms(&mut self.servers, invariants);
         let shard = &mut self.shards[0];
         for (request_id, response) in shard.backend_responses.drain(..) {
             backend.handle_response(self.now_us, request_id, response, &mut self.servers, invariants)?;

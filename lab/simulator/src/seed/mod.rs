@@ -7,6 +7,7 @@ mod episodes;
 mod faults;
 mod health;
 mod liveness;
+mod lost_keys;
 mod page_reader;
 mod random;
 mod shape;

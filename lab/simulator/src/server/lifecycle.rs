@@ -11,7 +11,7 @@ use framelog_protocol::{BootId, BootstrapAddress, Member, MemberId, NodeId, Serv
 use framelog_scenario::{DiskState, Impairments, RandomStream, RestartDisk, ServerAction};
 use rand::Rng;
 
-use super::{Exit, Pause, Server, ServerLink, ServerSettings};
+use super::{Exit, FaultTimeline, Pause, Server, ServerLink, ServerSettings};
 use crate::address::{Owner, SocketKind, get_advertised_address, get_node_address};
 use crate::clock::Clock;
 use crate::coverage::Coverage;
@@ -41,6 +41,7 @@ impl Server {
             exit: None,
             has_had_empty_disk: false,
             is_unaware_of_cluster: false,
+            fault_timeline: FaultTimeline::default(),
             advertised_server: None,
             usage: ServerUsage::default(),
             coverage: Coverage::default(),
@@ -67,6 +68,7 @@ impl Server {
 
     pub fn execute_action(&mut self, network: &Network, now_us: u64, action: ServerAction) {
         self.runnable_us = self.runnable_us.max(now_us);
+        self.fault_timeline.record_action(now_us, &action);
         match action {
             // The process has just exited by itself, and the fault plan has yet to hear of it.
             ServerAction::Pause { .. } | ServerAction::Terminate if self.threads.is_empty() => {}
@@ -217,6 +219,10 @@ impl Server {
             random_seed: self.link.stream.random(),
             cluster,
         }
+    }
+
+    pub fn has_started(&self) -> bool {
+        self.start_count > 0
     }
 
     pub fn is_bootstrap_server(&self) -> bool {

@@ -1,5 +1,6 @@
 //! One simulated machine and the server process on it.
 
+mod fault_timeline;
 mod lifecycle;
 
 use std::collections::BTreeMap;
@@ -12,6 +13,7 @@ use framelog_protocol::{DatagramQueue, KeyRing};
 use framelog_scenario::{FaultDirection, Impairments, RandomStream, Remote};
 use framelog_wal::DEFAULT_SEGMENT_BYTES;
 
+pub(crate) use self::fault_timeline::FaultTimeline;
 use crate::address::{Owner, SocketKind, expect_ipv4, find_node_socket, get_node_address, get_owner};
 use crate::clock::Clock;
 use crate::coverage::Coverage;
@@ -92,8 +94,10 @@ pub(crate) struct Server {
     pub exit: Option<Exit>,
     /// The server was added to a running cluster, or given an empty disk.
     has_had_empty_disk: bool,
-    /// It has had an empty disk, and since its last start without a member list has listed only servers like itself.
+    /// It has had an empty disk, and since its last start without a member list has listed only servers like itself,
+    /// and never the whole cluster.
     pub is_unaware_of_cluster: bool,
+    pub fault_timeline: FaultTimeline,
     /// The server whose client addresses the next process advertises by mistake.
     pub advertised_server: Option<usize>,
     pub usage: ServerUsage,

@@ -1,0 +1,76 @@
+//! When a server was down and when it lost its disk, which decides whether an idempotency key may get a second room.
+
+use std::ops::Range;
+
+use framelog_scenario::{DiskState, ServerAction};
+
+/// The limits in `docs/guarantees.md`, for a key on at most two servers and on more.
+const SHORT_OUTAGE_LIMIT_US: u64 = 10_000_000;
+const LONG_OUTAGE_LIMIT_US: u64 = 60_000_000;
+
+#[derive(Debug)]
+pub(crate) struct FaultTimeline {
+    /// The last one ends at `u64::MAX` while the server is down.
+    outages_us: Vec<Range<u64>>,
+    disk_loss_times_us: Vec<u64>,
+}
+
+impl Default for FaultTimeline {
+    fn default() -> Self {
+        Self { outages_us: Vec::from_iter(Some(0..u64::MAX)), disk_loss_times_us: Vec::new() }
+    }
+}
+
+impl FaultTimeline {
+    pub fn record_action(&mut self, now_us: u64, action: &ServerAction) {
+        match (action, self.outages_us.last_mut().filter(|outage| outage.end == u64::MAX)) {
+            (ServerAction::Kill | ServerAction::PowerOff, None) => self.outages_us.push(now_us..u64::MAX),
+            (ServerAction::Start { disk }, outage) => {
+                outage.into_iter().for_each(|outage| outage.end = now_us);
+                if matches!(disk.state, DiskState::Empty | DiskState::Snapshot) {
+                    self.record_disk_loss(now_us);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub fn record_disk_loss(&mut self, now_us: u64) {
+        self.disk_loss_times_us.push(now_us);
+    }
+
+    /// Returns whether each of `holders`, which have had a key since `interval_us.start`, had lost its disk or
+    /// exceeded the outage limit at `interval_us.end`.
+    pub fn is_key_lost(holders: &[&Self], interval_us: Range<u64>) -> bool {
+        let limit_us = if holders.len() <= 2 { SHORT_OUTAGE_LIMIT_US } else { LONG_OUTAGE_LIMIT_US };
+        holders.iter().all(|holder| {
+            holder.disk_loss_times_us.iter().any(|time_us| interval_us.contains(time_us))
+                || holder
+                    .outages_us
+                    .iter()
+                    .any(|outage| (outage.start + limit_us..outage.end).contains(&interval_us.end))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use framelog_scenario::RestartDisk;
+
+    use super::*;
+
+    #[test]
+    fn a_key_is_lost_only_while_every_holder_is_wiped_or_past_the_outage_limit() {
+        let [mut wiped, mut killed] = [FaultTimeline::default(), FaultTimeline::default()];
+        let build_start = |state| ServerAction::Start { disk: RestartDisk { state, snapshot_id: 0 } };
+        wiped.record_action(3_000_000, &build_start(DiskState::Empty));
+        killed.record_action(0, &build_start(DiskState::Intact));
+        killed.record_action(5_000_000, &ServerAction::Kill);
+        killed.record_action(20_000_000, &build_start(DiskState::Intact));
+        for (start_s, end_s, expected) in [(1, 14, false), (1, 16, true), (4, 16, false), (1, 21, false)] {
+            let interval_us = start_s * 1_000_000..end_s * 1_000_000;
+            assert_eq!(FaultTimeline::is_key_lost(&[&wiped, &killed], interval_us.clone()), expected);
+            assert!(!FaultTimeline::is_key_lost(&[&wiped, &killed, &killed], interval_us));
+        }
+    }
+}
