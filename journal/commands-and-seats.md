@@ -35,8 +35,18 @@ Three rules assumed that a closed seat stays closed, and reading them found all 
 
 Seed 5,939,346 on `3747cda` found a fourth case. A kicked player left 20 ms before the leader died and a follower restarted. No
 disk showed the kick as committed, so the recovery waited for that player forever. A roommate who has received the kick proves its
-commit, so such a seat no longer reports, and neither does one that left or expired. If no roommate has received the entry, the
-room still needs the third replica.
+commit, so such a seat no longer reports, and neither does one that left or expired.
+
+Five seeds on `ab22865` (8006373, 8006601, 8013824, 8024718, 8069201) lost two servers 12 to 48 ms after a kick, which a roommate need not have received.
+
+| Option | Result |
+|---|---|
+| Skip a seat whose kick is in the log, committed or not | Not built. A later leader may have replaced the kick and served that player |
+| Refuse the player only once the kick is stable | **A wrong guess:** the directed test still failed. Three copies make an entry stable, although no disk shows its commit |
+| A confirmation entry, as [for the end](confirmed-end.md) | Not built. It is the only complete option, and needs a new entry type |
+| **The leader announces the commit, each replica writes it, and the refusal waits for a follower's acknowledgement** | Passes with each server dead, at eight delays from 2 to 150 ms |
+
+The refusal does not wait for those syncs. If a power loss erases them and no roommate has the kick, the room still needs the third replica.
 
 The model check of recovery has no backfills. A directed test and the seeds cover these rules.
 

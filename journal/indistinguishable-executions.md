@@ -50,6 +50,7 @@ Only what the reachable servers have on their disks and receive is compared.
 | 404 or a second room from three servers with empty disks | They are a new cluster | The rest of their cluster holds the room, out of reach | Three empty disks, and no other server |
 | A second room once every server that knew the key is unreachable | Those servers die, and then the key is sent for the first time | They bind the key and are cut off before they tell anyone, or the others restart | The same request, and no trace of its key. A key has no time or server in it |
 | A second room after two lost disks | Two servers lose their disks, and then the key is sent for the first time | They bind the key and commit entry 0 alone, and then lose their disks | Two empty disks, and no trace of the key |
+| A second room after one lost disk and one unreachable server | C dies, A loses its disk, and then the key is sent for the first time | A and C bind the key while B is down. C stops, and A loses its disk | Silence from C, an empty disk, and no trace of the key |
 | A second room on the other side of a long partition | Most servers are destroyed, and the rest, or new ones, must create rooms | The majority runs, and has bound the key | Silence from the majority |
 
 A denial can wait until all that a failed server held has expired, and [now does](unconfirmed-nodes.md). A creation cannot: at the same 5 hours, two

@@ -71,11 +71,19 @@ At `4ed5dd2` and `3747cda`, 19 more seeds failed.
 | A kicked player, as above | 7015002 | |
 | A player whose servers had all left was refused after 18.6 s of silence, but reached no replica for 1.6 s more. The bootstrap server was probably the dead one | 7079326 | The episode was wrong, since P5 counts until an attempt reaches a replica. A death now spares that server |
 
+## A fourth sweep
+
+| Cause | Seeds | Change |
+|---|---|---|
+| All three servers were wiped within 0.5 s, so the checker exempted their answers for good, and discarded 1,280 pages unread | 8059479 at `ab22865` | The exemption ends once a server lists the whole cluster |
+| A kicked player left before any disk showed the commit | Five at `ab22865` | See [commands and seats](commands-and-seats.md#what-a-backfill-does-to-recovery) |
+| A key's last copies were in the caches of a search. The restarted owners were established, and so did not search (inferred) | 6047213 | A cached chosen binding is forwarded to new owners. This case was not indistinguishable, as I had first claimed |
+| One holder of a key lost its disk, and the other was dead for 10.2 s | 6047231 | That mixture is [indistinguishable](indistinguishable-executions.md) too, and is now listed. The seeds compute the exemption from the fault timeline |
+
 ## Open
 
 | Kind | Seeds | Why it is open |
 |---|---|---|
-| A second room for a key, after two wiped disks, or one damaged disk and a server that had been dead for 13 s | 6047213, 6047231 | Both are [outside the guarantees](indistinguishable-executions.md). The seeds' exemption is narrower, and was left so |
 | A move waits for a zone, and then for players who have stopped acknowledging | 5097047 | A shorter wait would [permit a fork](waits-that-add-up.md) |
 | A spectator waits for a player who is cut off, and whose last acknowledgement probably reached only a dead server | 6007963, 7084910 | The checker counts that packet. The servers cannot |
 | A rebind at 5 Hz or less, with frames of several hundred bytes, adds a round trip to a wait | 5931142, 6010816, 6025224 | The new address gets no more bytes than it sent. Padding every message would cost over 10 KB a second |
@@ -85,8 +93,10 @@ At `4ed5dd2` and `3747cda`, 19 more seeds failed.
 | A server in a crash loop wins elections between its crashes, in distant zones | 5932754 | Elections ignore instability |
 | One player has recorded a higher epoch than the recovery's, and waits for the next | 7075124 | A leader starts it only after 250 ms |
 | A new session waits for the stable prefix during a failover (inferred) | 7076067 | |
-| Creation is slow beside a sick server: just after all servers restarted, or in distant zones | 7066223, 7001436 | In the first, a node that has not caught up is a second missing answer. The second is not diagnosed |
-| A drain waits over 30 s for a client of an ended room | 5949748 | Probably the wait that each new acknowledgement extends |
+| Creation is slow beside a sick server: just after all servers restarted, or in distant zones | 7066223, 8034851, 8051646, 8061447; 7001436 | In the first four, a node that has not caught up is a second missing answer: it may have lost a key whose other copy is on the sick server. The last has no key, and is not diagnosed |
+| A player at 1 Hz is refused after 15.8 s of silence | 8011410 | Inferred: a leader appended the frames queued in a pause and lost power before it committed them. The next recovery counted them as elapsed time. The log does not show which frames were a burst, and ignoring all uncommitted ones could exceed the 21 s limit |
+| A player does not catch up in 10 s, in a room with eight inputs of 128 bytes at 120 Hz | 8055124 | Probably the backfilled one, who needs about 3 MB over a lossy link |
+| A drain waits over 30 s for a client of an ended room | 5949748, 8043432 | Probably the wait that each new acknowledgement extends. In the second, one player finished 19 s into the drain, and another was still within its reconnect window |
 | Two attempts at a recovery, at 250 ms between zones, take over 5 s to the first frame | 6047232 | Each step is within its timeout |
 
 ## A suspended player got an end that a recovery then lacked
