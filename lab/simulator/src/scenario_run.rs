@@ -41,6 +41,8 @@ pub struct RunOptions {
     pub room_capacity: Option<u32>,
     /// The servers' option of that name. It does not move the simulated players.
     pub has_colocated_players: bool,
+    /// Servers have an address of each family, and some clients' networks reach only one.
+    pub is_dual_stack: bool,
 }
 
 pub struct RunOutcome {
@@ -61,6 +63,7 @@ pub fn run_scenario(
     let mut settings = ServerSettings { measures_host_time: true, ..create_settings(&size, thread_count) };
     settings.room_capacity = options.room_capacity.unwrap_or(settings.room_capacity);
     settings.has_colocated_players = options.has_colocated_players;
+    settings.is_dual_stack = options.is_dual_stack;
     if !options.key_rings.is_empty() {
         settings.key_rings.clone_from(&options.key_rings);
     }

@@ -38,7 +38,8 @@ const INTERRUPTION_TIMEOUT_US: u64 = 750_000;
 const PROBE_INTERVAL_US: u64 = 100_000;
 /// After this much silence the token's addresses are tried again, since one of them may know where the room is.
 const BOOTSTRAP_TIMEOUT_US: u64 = 2_000_000;
-/// A link races its server's addresses once an answer is this late. A needless change of path costs a round trip.
+/// A link races its server's addresses once an answer is this late, or the primary's stream has stopped for this long.
+/// A needless change of path costs a round trip.
 const RACE_DELAY_US: u64 = 150_000;
 const ASSUMED_RTT_US: u64 = 300_000;
 
@@ -265,14 +266,19 @@ impl Connections {
 
         for link in &mut self.links {
             let create_hello = || Hello::new(&self.token, self.session_id, self.rng.random());
+            let is_primary = Some(link.address) == primary;
             if self.allows_racing {
                 link.start_race_if_due(now_us, round.rtt_us.unwrap_or(ASSUMED_RTT_US) + RACE_DELAY_US);
+                // A stream that stops shows a lost path a round trip sooner. A new primary has had no stream yet.
+                let was_streaming = is_primary && link.last_received_us == self.primary_heard_us;
+                if was_streaming && is_primary_silent && silence_us >= RACE_DELAY_US {
+                    link.route.start_race();
+                }
             }
             link.send_hello_if_due(now_us, self.round_count, create_hello, datagrams, observer);
             if !link.is_open() {
                 continue;
             }
-            let is_primary = Some(link.address) == primary;
             let is_hedge = !is_primary && is_primary_silent;
             let idle_us = now_us.saturating_sub(link.last_sent_us);
             let is_due = if link.is_reply_due || round.is_reply_only {

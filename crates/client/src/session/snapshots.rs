@@ -74,6 +74,8 @@ impl Session {
             _ => {}
         }
         (snapshots.join, self.next_round_us) = (None, now_us);
+        // Each replica withholds entries until it learns of this, even when it takes over from a failed one.
+        self.connections.broadcast_next_round();
         if is_needed {
             self.log.mark_backlog_unknown();
         }

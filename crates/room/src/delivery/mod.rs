@@ -176,6 +176,7 @@ impl Delivery {
     /// Sends every spectator the replica list if it has a new member. A spectator hears from one follower only, which
     /// may be the one that leaves, and the other servers that it knows may follow within a moment.
     pub fn announce_members(&mut self, now_us: u64, replica: &Replica, timers: &mut Timers) {
+        self.takeover.remove_former_members(replica);
         if self.takeover.has_new_member(replica) {
             self.take_over_clients(now_us, timers);
             self.takeover.record_members(now_us, replica);

@@ -108,6 +108,12 @@ impl Takeover {
         now_us < self.handshakes_end_us
     }
 
+    /// A replica can move back to a node that it has left. That member is new again, because no client is connected to it.
+    pub fn remove_former_members(&mut self, replica: &Replica) {
+        let member_ids = replica.get_members().map(|member| member.id);
+        self.member_ids = member_ids.filter(|id| self.member_ids.contains(id)).collect();
+    }
+
     pub fn has_new_member(&self, replica: &Replica) -> bool {
         replica.get_members().any(|member| !self.member_ids.contains(&member.id))
     }

@@ -1,6 +1,7 @@
 //! P9 in the corners that the seeds reach: slow ticks, loss between servers and long round trips.
 
-use framelog_scenario::Scenario;
+use framelog_scenario::{Distribution, Scenario};
+use framelog_simulator::{RunOptions, run_scenario};
 
 use crate::{assert_metric_at_most, create_scenario, simulate_scenario};
 
@@ -121,4 +122,46 @@ fn a_follower_whose_disk_hangs_asks_for_a_takeover_before_its_window_is_half_ful
     enlarge_frames(&mut scenario, 1.0);
     // Without the request, the stall is 170 ms.
     assert_metric_at_most(&simulate_scenario(&scenario), "spectator_stall_max_ms", 150.0);
+}
+
+#[test]
+fn a_takeover_streams_to_spectators_that_have_just_joined_from_a_snapshot() {
+    for at_s in [2.0, 2.2, 2.4] {
+        let fault = format!("{{ at_s = {at_s}, target = 'zone:1', expect = 'failover', kind = 'power_loss' }}");
+        let mut scenario = create_scenario(4, 5, &fault);
+        scenario.rooms.snapshot_bytes = Some(0);
+        (scenario.room_classes[0].spectators, scenario.size.single_machine.spectators_per_room) = (true, 4);
+        scenario.client_events.push(toml::from_str("at_s = 1\nkind = 'spectator_join'\nselect = 'rooms'").unwrap());
+        scenario.profiles.get_mut("probe").unwrap().base_rtt_ms = 200.0.into();
+        let outcome = simulate_scenario(&scenario);
+        assert!(outcome.coverage.get_count("client.spectator_snapshots") > 0);
+        assert_metric_at_most(&outcome, "spectator_stall_max_ms", 300.0);
+    }
+}
+
+#[test]
+fn a_distant_player_that_switches_to_another_address_family_gets_frames_within_the_stall_limit() {
+    for tick_hz in [10.0, 60.0] {
+        let mut scenario = create_distant_scenario(&[]);
+        (scenario.room_classes[0].tick_hz, scenario.rooms.probe_fraction) = (tick_hz.into(), 0.0);
+        scenario.profiles.insert("near".into(), toml::from_str("base_rtt_ms = 20").unwrap());
+        let switch = "kind = 'network_switch'\nto_profile = 'near'\nfraction = 1\ninterval_s = 3";
+        scenario.behaviors.push(toml::from_str(switch).unwrap());
+        let options = RunOptions { is_dual_stack: true, ..RunOptions::default() };
+        let outcome = run_scenario(&scenario, &options, |_, _| {}).unwrap();
+        assert_eq!(outcome.report.violation_count, 0, "{}", outcome.report);
+        assert_metric_at_most(&outcome, "stall_max_ms", 300.0);
+    }
+}
+
+#[test]
+fn a_replica_that_moves_back_to_a_former_member_causes_a_takeover() {
+    let faults = "{ at_s = 0.5, target = 'zone:1', expect = 'failover', kind = 'partition', peer = 'other_servers', duration_s = 4 },
+        { at_s = 6, target = 'zone:3', expect = 'failover', kind = 'remove_servers' }";
+    let mut scenario = create_scenario(4, 8, faults);
+    let class = &mut scenario.room_classes[0];
+    (class.tick_hz, class.spectators, scenario.size.single_machine.spectators_per_room) = (10.0.into(), true, 8);
+    // With only distant players, the checker would attribute a spectator's gap to their acknowledgements.
+    scenario.profiles.get_mut("probe").unwrap().base_rtt_ms = Distribution::Uniform { min: 1.0, max: 200.0 };
+    assert_metric_at_most(&simulate_scenario(&scenario), "spectator_stall_max_ms", 300.0);
 }
