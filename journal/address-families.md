@@ -27,7 +27,8 @@ options other than the last were rejected by reasoning, not built:
 - **Copies of the same sealed datagram to all addresses, until the first answer.** Chosen. The replay window discards the
   slower copies, and the existing path validation does the rest, so the server needed no new logic.
 
-A race starts at the second hello, or when an answer is 150 ms later than the round trip. Racing from the first hello would
+A race starts at the second hello, when an answer is 150 ms later than the round trip, or when the
+[stream stops](rare-failures.md#its-stalls) for 150 ms. Racing from the first hello would
 save an IPv6-only player 100 ms once, but a welcome to two addresses validates neither, which costs each dual-stack player a round trip.
 
 The NAT64 prefix comes from `ipv4only.arpa`. Guessing `64:ff9b::/96` would miss network-specific prefixes, and would

@@ -80,19 +80,42 @@ At `4ed5dd2` and `3747cda`, 19 more seeds failed.
 | A key's last copies were in the caches of a search. The restarted owners were established, and so did not search (inferred) | 6047213 | A cached chosen binding is forwarded to new owners. This case was not indistinguishable, as I had first claimed |
 | One holder of a key lost its disk, and the other was dead for 10.2 s | 6047231 | That mixture is [indistinguishable](indistinguishable-executions.md) too, and is now listed. The seeds compute the exemption from the fault timeline |
 
+### Its stalls
+
+They rose from 9 in 96,000 seeds at `4ed5dd2` to 32 in 72,000 at `ab22865`. Of the 32, 14 had snapshots where chance gives 8, and 11 had dual-stack servers where it gives 6.
+Commands (10, against 10) and kicks (5, against 8) showed no excess. A seed with snapshots also has spectators in every room, so it meets their older causes more often.
+The figures are the longest stalls of the directed tests' scenarios in `stalls.rs`. The new rate in the seeds is not measured.
+
+| Cause | Seeds | Change | ms |
+|---|---|---|---|
+| After a change to a network of the other family, the race of addresses waited for the old network's round trip and 150 ms more | 8004490, 8020595, 8030459, 8036414, 8042866, 8058566, 8066118 | It also starts when the primary's stream has stopped for 150 ms. An outage of that length can now cause a needless change of path, whose cost is not measured | 408 → 240 |
+| For up to 3 s after a join, the other replicas believed that the client awaited a snapshot, and withheld the stream of a takeover | 8026104, 8030418, 8058937 | The client tells all replicas when it stops waiting | 354 → 238 |
+| A replica moved back to the node that it had just left, which did not count as a new member, so nobody took over the spectators | 8043825, 8044890 | Removed members are forgotten | 405 → 190; real, one noisy run: 287 → 196 |
+
+**What failed.** For the second cause, the server first ignored the flag in unsolicited streams. That also gave 238 ms, but streamed to clients that did await a snapshot, and left a joiner
+27 frames behind in an existing test. I had also put the third cause's seeds down to snapshots, which both have. Its first scenario passed without the change: with only distant players,
+the checker attributes a spectator's gap to their acknowledgements.
+
 ## Open
 
 | Kind | Seeds | Why it is open |
 |---|---|---|
 | A move waits for a zone, and then for players who have stopped acknowledging | 5097047 | A shorter wait would [permit a fork](waits-that-add-up.md) |
-| A spectator waits for a player who is cut off, and whose last acknowledgement probably reached only a dead server | 6007963, 7084910 | The checker counts that packet. The servers cannot |
-| A rebind at 5 Hz or less, with frames of several hundred bytes, adds a round trip to a wait | 5931142, 6010816, 6025224 | The new address gets no more bytes than it sent. Padding every message would cost over 10 KB a second |
-| A size limit on the leader's links takes longer to detect than a crash, and follows a wait, or that server is elected again | 6025180, 7025330, 7054712 | The wait would have to be shorter in all rooms |
+| A spectator waits for a player who is cut off, and whose last acknowledgement probably reached only a dead server | 6007963, 7084910, 8011258, 8024808, 8046561, 8066190 | The checker counts that packet. The servers cannot |
+| A rebind at 5 Hz or less, with frames of several hundred bytes, adds a round trip to a wait | 5931142, 6010816, 6025224; probably 8016228, 8035236, 8047696, 8056901 | The new address gets no more bytes than it sent. Padding every message would cost over 10 KB a second |
+| A size limit on the leader's links takes longer to detect than a crash, and follows a wait, or that server is elected again | 6025180, 7025330, 7054712, 8018798, 8040578, 8045644, 8053654 | The wait would have to be shorter in all rooms |
 | A seat that a kick has just emptied blocks a recovery by witnesses | 5939346, 5949873 | Like any unclaimed seat: an old disk may hide its new player's claim |
 | A server with a wrong address is found only after 10 to 21 s, and may still have its replica at 30 s | 5934897, 5935730 | Both seeds now pass without that repair |
 | A server in a crash loop wins elections between its crashes, in distant zones | 5932754 | Elections ignore instability |
 | One player has recorded a higher epoch than the recovery's, and waits for the next | 7075124 | A leader starts it only after 250 ms |
 | A new session waits for the stable prefix during a failover (inferred) | 7076067 | |
+| A new leader ignores an acknowledgement that precedes its first commit, and the only player is then suspended (inferred) | 8045964 | Keeping it would give the spectator one more frame before the same wait |
+| A failover interrupts a catch-up, and the new leader's first window repeats entries that were in flight | 8008666 | It knows only the client's last acknowledgement |
+| A failover just after the only player's catch-up, at 10 Hz and 185 ms RTT | 8009429 | Probably the whole grace, and then the stable prefix |
+| An abandoned room's end reaches a spectator 330 ms after its last frame | 8018421 | The checker counts that wait, although no frame follows. Why it is so long is not diagnosed |
+| A spectator with a gap does not hedge, while its follower lags and is removed | 8039860 | Probably the gap counts as a backlog, which suppresses hedges so that a catch-up is not sent twice |
+| A transfer to a server that has just restarted takes three elections, at 217 ms between zones | 8048773 | Probably the distant voter's answers did not reach the new boot. Whether repeated vote requests help is not tested |
+| A player gets answers without entries until about the next change of leader, with large frames and loss | 8023264, 8057183 | Not diagnosed |
 | Creation is slow beside a sick server: just after all servers restarted, or in distant zones | 7066223, 8034851, 8051646, 8061447; 7001436 | In the first four, a node that has not caught up is a second missing answer: it may have lost a key whose other copy is on the sick server. The last has no key, and is not diagnosed |
 | A player at 1 Hz is refused after 15.8 s of silence | 8011410 | Inferred: a leader appended the frames queued in a pause and lost power before it committed them. The next recovery counted them as elapsed time. The log does not show which frames were a burst, and ignoring all uncommitted ones could exceed the 21 s limit |
 | A player does not catch up in 10 s, in a room with eight inputs of 128 bytes at 120 Hz | 8055124 | Probably the backfilled one, who needs about 3 MB over a lossy link |
