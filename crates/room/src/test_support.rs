@@ -3,8 +3,8 @@
 use std::net::SocketAddr;
 
 use framelog_protocol::{
-    BootId, Creation, DatagramQueue, Entry, FrameDelta, Member, MemberId, NodeId, RoomSettings, SeatSet, ServerId,
-    SessionId, SlotKind, SlotKinds, Zone,
+    BootId, Creation, DatagramQueue, Entry, Feature, FrameDelta, Member, MemberId, NodeId, RoomSettings, SeatSet,
+    ServerId, SessionId, SlotKind, SlotKinds, Zone,
 };
 use framelog_replication::Replica;
 
@@ -36,6 +36,7 @@ pub struct TestHost {
     pub counters: RoomCounters,
     snapshot_memory: crate::SnapshotMemory,
     pub has_player_outage: bool,
+    pub budgeted_datagram_count: u32,
 }
 
 impl framelog_replication::Host for TestHost {
@@ -94,7 +95,8 @@ impl crate::Host for TestHost {
         0
     }
 
-    fn take_burst_budget(&mut self, _: TrafficClass, _: u32) -> bool {
+    fn take_burst_budget(&mut self, _: TrafficClass, datagram_count: u32) -> bool {
+        self.budgeted_datagram_count += datagram_count;
         true
     }
 
@@ -128,7 +130,7 @@ fn encode_entry(entry: &Entry) -> Vec<u8> {
 }
 
 pub fn encode_first_entry() -> Vec<u8> {
-    encode_entry(&Entry::Created(Creation::new(SETTINGS, 0)))
+    encode_entry(&Entry::Created(Creation::new(SETTINGS.with_features([Feature::Backfill].into()), 0)))
 }
 
 /// Returns the leader of a new log, whose followers never answer.
@@ -142,6 +144,7 @@ pub fn create_leader() -> (Replica, TestHost) {
         client_datagrams,
         counters,
         has_player_outage: false,
+        budgeted_datagram_count: 0,
     };
     (Replica::create(0, [0, 1, 2].map(create_member), &encode_first_entry(), &mut host).unwrap(), host)
 }

@@ -30,6 +30,8 @@ const SILENT_INTERVAL_US: u64 = 45_000;
 const SILENT_STREAM_DURATION_US: u64 = 1_500_000;
 /// The pause between the datagrams of a backlog.
 const CATCH_UP_INTERVAL_US: u64 = 500;
+/// A snapshot has the same average rate, after a burst that covers the largest one.
+const TRANSFER_BURST_COUNT: u64 = 600;
 /// The pause after the thread's budget has refused a datagram.
 const BUDGET_RETRY_US: u64 = 4000;
 /// The bytes of a typical datagram that are not entries. An unvalidated path's credit must cover them too.
@@ -49,11 +51,13 @@ pub(super) struct Offer<'a> {
     pub schedule: Option<Schedule>,
 }
 
-/// What only the handshake reads.
+/// What only the handshake and a snapshot's transfer read.
 #[derive(Debug)]
-struct Nonces {
-    client: HandshakeNonce,
-    server: HandshakeNonce,
+struct ColdState {
+    client_nonce: HandshakeNonce,
+    server_nonce: HandshakeNonce,
+    /// When the budget for transfers is full again.
+    transfer_budget_full_us: u64,
 }
 
 #[derive(Debug)]
@@ -94,7 +98,7 @@ pub(super) struct Connection {
     window: SendWindow,
     path: Path,
     channel: Channel,
-    nonces: Box<Nonces>,
+    cold: Box<ColdState>,
 }
 
 const _: () = assert!(size_of::<Connection>() <= 320, "each datagram loads the whole connection");
@@ -134,7 +138,7 @@ impl Connection {
             window: SendWindow::new(),
             path: Path::new(source),
             channel: hello.create_server_channel(&server_nonce, id),
-            nonces: Box::new(Nonces { client: hello.client_nonce, server: server_nonce }),
+            cold: Box::new(ColdState { client_nonce: hello.client_nonce, server_nonce, transfer_budget_full_us: 0 }),
         }
     }
 
@@ -169,7 +173,7 @@ impl Connection {
 
     /// Returns whether `hello` is a copy or a repetition of the one that opened this connection.
     pub fn is_opened_by(&self, hello: &Hello) -> bool {
-        (self.session_id, self.grant) == (hello.session_id, hello.grant) && self.nonces.client == hello.client_nonce
+        (self.session_id, self.grant) == (hello.session_id, hello.grant) && self.cold.client_nonce == hello.client_nonce
     }
 
     #[inline]
@@ -180,6 +184,16 @@ impl Connection {
     #[inline]
     pub fn is_awaiting_snapshot(&self) -> bool {
         self.awaits_snapshot
+    }
+
+    /// Returns whether the client may be sent `datagram_count` answers about snapshots, and counts them if so.
+    pub fn take_transfer_budget(&mut self, now_us: u64, datagram_count: u32) -> bool {
+        let full_us = self.cold.transfer_budget_full_us.max(now_us) + u64::from(datagram_count) * CATCH_UP_INTERVAL_US;
+        let is_available = full_us <= now_us + TRANSFER_BURST_COUNT * CATCH_UP_INTERVAL_US;
+        if is_available {
+            self.cold.transfer_budget_full_us = full_us;
+        }
+        is_available
     }
 
     #[cold]
@@ -261,7 +275,8 @@ impl Connection {
     pub fn send_welcome(&mut self, source: SocketAddr, hello: &Hello, host: &mut impl Host) {
         self.path.handle_welcome(source, || host.get_random() as u32);
         let reply = HelloReply::Welcome(self.channel.get_connection_id());
-        host.get_client_datagrams().push_with(source, |buffer| hello.seal_reply(&self.nonces.server, &reply, buffer));
+        host.get_client_datagrams()
+            .push_with(source, |buffer| hello.seal_reply(&self.cold.server_nonce, &reply, buffer));
     }
 
     /// Opens `datagram` in place, and returns its message.

@@ -102,17 +102,20 @@ impl SnapshotCache {
         let requester = Requester { seats: sender.seats, visible_length, history, index };
         let supplied_fetch = self.fetch.as_mut().filter(|fetch| fetch.suppliers[0] == sender.seats);
         match (message, supplied_fetch) {
-            (Transfer::Query, _) if host.take_datagram_budget(class) => {
+            (Transfer::Query, _) if connection.take_transfer_budget(now_us, 1) && host.take_datagram_budget(class) => {
                 connection.send_transfer(self.answer_query(now_us, &requester, host), host);
             }
-            (Transfer::Request(request), _) if host.take_burst_budget(class, request.mask.count_ones().max(1)) => {
+            (Transfer::Request(request), _) => {
                 let mut snapshots = self.snapshots.iter_mut().filter(|cached| requester.can_use(cached.digest));
                 let content = snapshots.find(|cached| cached.digest.get_key() == request.key).and_then(|cached| {
                     cached.used_us = now_us;
                     cached.content.as_ref()
                 });
-                for answer in request.iter_answers(content.map(|(bytes, _)| &bytes[..])) {
-                    connection.send_transfer(answer, host);
+                let iter_answers = || request.iter_answers(content.map(|(bytes, _)| &bytes[..]));
+                let answer_count = iter_answers().count() as u32;
+                if connection.take_transfer_budget(now_us, answer_count) && host.take_burst_budget(class, answer_count)
+                {
+                    iter_answers().for_each(|answer| connection.send_transfer(answer, host));
                 }
             }
             (Transfer::Chunk { key, index, bytes }, Some(fetch)) => {

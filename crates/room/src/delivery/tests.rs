@@ -1,4 +1,6 @@
-use framelog_protocol::{Channel, KeyRing, RoomId, SeatSet, SessionId, SlotKind, split_entries};
+use framelog_protocol::{
+    Channel, ChunkRequest, KeyRing, RoomId, SeatSet, SessionId, SlotKind, SnapshotDigest, Transfer, split_entries,
+};
 
 use super::*;
 use crate::test_support::*;
@@ -93,4 +95,20 @@ fn spectator_sees_the_stable_prefix_less_its_delay() {
     commit_frames(&mut committed, 0, 10 * SECOND_US, SlotKind::Input);
     let lengths = [0, 1000, 60_000].map(|delay_ms| spectators::get_visible_length(0, &committed, 300, delay_ms));
     assert_eq!(lengths, [300, 249, committed.get_started_length().unwrap()]);
+}
+
+#[test]
+fn snapshot_requests_of_one_connection_take_a_bounded_share_of_the_thread_budget() {
+    let request = ChunkRequest { key: SnapshotDigest::compute(0, &[0]).get_key(), first_index: 0, mask: u64::MAX };
+    for message in [Transfer::Query, Transfer::Request(request)] {
+        for (request_count, expected_count) in [(100, 100), (20_000, 2599)] {
+            let Fixture { mut delivery, mut host, channel, replica, committed, .. } =
+                Fixture::new(create_hello(Grant::Spectator { delay_ms: 0 }, 1));
+            let (mut cache, id) = (SnapshotCache::default(), channel.get_connection_id());
+            for now_us in (1..=request_count).map(|index| SECOND_US + index * SECOND_US / request_count) {
+                cache.handle_transfer(now_us, (id, message), &mut delivery, (&replica, &committed), &mut host);
+            }
+            assert_eq!(host.budgeted_datagram_count, expected_count, "{request_count} of {message:?}");
+        }
+    }
 }
