@@ -31,6 +31,9 @@ impl Sequencer {
         host: &mut impl Host,
     ) -> Result<(), ControlError> {
         if let ControlStep::Append(entry) = control.find_next_step(&self.tail)? {
+            if let (&Entry::Reopened { seats }, Some(comparer)) = (&entry, &mut self.checksums) {
+                comparer.remove_reports(seats);
+            }
             self.tail.propose(replica, entry, host);
         }
         Ok(())

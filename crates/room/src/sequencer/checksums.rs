@@ -57,6 +57,11 @@ impl ChecksumComparer {
         self.compare_until(complete_frame_count);
     }
 
+    /// Discards the reports of `seats` that are not yet compared, because the seats get a new player.
+    pub fn remove_reports(&mut self, seats: SeatSet) {
+        self.reporters.iter_mut().chain([&mut self.final_seats]).for_each(|reporters| reporters.0 &= !seats.0);
+    }
+
     pub fn has_final_batch(&self, seat: usize) -> bool {
         self.final_seats.contains(seat)
     }

@@ -1,4 +1,4 @@
-use framelog_protocol::{InputRuns, MissReason, SessionId, Slot};
+use framelog_protocol::{Control, InputRuns, MissReason, SessionId, Slot};
 
 use super::*;
 use crate::test_support::*;
@@ -207,4 +207,22 @@ fn end_waits_for_the_final_checksums_until_its_timeout() {
         assert_eq!((tail.get_frame_count(), tail.get_desync().unwrap().minority), (1, SeatSet::from_seat(2)));
         assert!(!tail.get_seats().iter().any(SeatState::is_closed));
     }
+}
+
+#[test]
+fn kicked_players_final_checksums_do_not_count_for_the_next_generation() {
+    let mut fixture = Fixture::start_match();
+    fixture.send_inputs(4);
+    fixture.run_until(|tail| tail.get_frame_count() == 1);
+    let batch = ChecksumBatch { checksums: &[[1; 4]], is_final: true, ..ChecksumBatch::default() };
+    (0..4)
+        .for_each(|seat| fixture.send(create_sender(seat), Upstream { checksums: Some(batch), ..Upstream::default() }));
+    for control in [Control::Kick { seat: 3, generation: 0 }, Control::Reopen { seat: 3, generation: 0 }] {
+        fixture.call(|sequencer, context, host| sequencer.append_control(context.replica, &control, host)).unwrap();
+    }
+    fixture.send(Sender { generation: 1, session_id: SessionId(9), ..create_sender(3) }, Upstream::default());
+    fixture.call(|sequencer, context, host| sequencer.stop(context.replica, EndReason::Requested, host));
+    let wait_us = fixture.run_until(History::has_ended);
+    let Phase::Ended(end) = fixture.get_tail().get_phase() else { unreachable!() };
+    assert_eq!((wait_us, end.reporting_seats), (FINAL_CHECKSUM_TIMEOUT_US, SeatSet::from_count(3)));
 }
