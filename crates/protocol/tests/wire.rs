@@ -178,12 +178,15 @@ fn a_channel_recovers_long_sequence_numbers_and_rejects_an_old_datagram_with_the
 
 #[test]
 fn a_steady_upstream_message_takes_four_bytes_unless_a_position_does_not_fit() {
-    for (acknowledged_length, first_frame, is_steady) in [
-        (500, 500, true),
-        (1_048_575, 1_048_560, true),
-        (1_048_576, 1_048_560, false),
-        (500, 400, false),
-        (500, 600, false),
+    for (acknowledged_length, first_frame, expected_size) in [
+        (500, 500, 4),
+        (1_048_575, 1_048_560, 4),
+        (500, 477, 4),
+        (500, 476, 5),
+        (500, 400, 5),
+        (40_000, 36_000, 6),
+        (1_048_576, 1_048_560, 10),
+        (500, 600, 10),
     ] {
         let expected = Upstream {
             wants_entries: true,
@@ -197,8 +200,8 @@ fn a_steady_upstream_message_takes_four_bytes_unless_a_position_does_not_fit() {
         };
         let message = collect_bytes(|buffer| Upstream { omits_link_state: true, ..expected }.encode(buffer));
         let mut decoded = Upstream::decode(&message).unwrap();
-        decoded.restore_link_state(if is_steady { expected.get_link_state() } else { LinkState::default() });
-        assert_eq!((decoded, message.len() == 4), (expected, is_steady));
+        decoded.restore_link_state(if expected_size < 10 { expected.get_link_state() } else { LinkState::default() });
+        assert_eq!((decoded, message.len()), (expected, expected_size));
     }
 }
 

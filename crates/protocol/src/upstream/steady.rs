@@ -1,4 +1,4 @@
-//! The short form of a playing client's message: a 32-bit header, and then the input runs.
+//! The short form of a playing client's message: a 32-bit header, a large offset if any, and then the input runs.
 
 use super::{IS_STEADY, Upstream};
 use crate::{DecodeError, InputRuns, Reader, Writer};
@@ -9,6 +9,8 @@ const LENGTH_SHIFT: u32 = 12;
 const UNCHANGED_COUNT_LIMIT: u32 = 1 << (OFFSET_SHIFT - UNCHANGED_COUNT_SHIFT);
 /// The offset is the acknowledged length less the first frame, plus `OFFSET_BIAS`. Nearly all entries are frames.
 const OFFSET_LIMIT: u32 = 1 << (LENGTH_SHIFT - OFFSET_SHIFT);
+/// With this value in the header, the rest of the offset follows as a varint. Each command or digest adds one to it.
+const EXTENDED_OFFSET: u32 = OFFSET_LIMIT - 1;
 const OFFSET_BIAS: u32 = 8;
 const LENGTH_LIMIT: u32 = 1 << (u32::BITS - LENGTH_SHIFT);
 
@@ -17,9 +19,13 @@ const LENGTH_LIMIT: u32 = 1 << (u32::BITS - LENGTH_SHIFT);
 pub(super) fn encode(message: &Upstream, runs: InputRuns, writer: &mut impl Writer) -> bool {
     let (length, count) = (message.acknowledged_length, u32::from(message.unchanged_frame_count));
     let offset = length.wrapping_sub(runs.first_frame).wrapping_add(count + OFFSET_BIAS);
-    let fits = count < UNCHANGED_COUNT_LIMIT && offset < OFFSET_LIMIT && length < LENGTH_LIMIT;
+    let fits = count < UNCHANGED_COUNT_LIMIT && offset < LENGTH_LIMIT && length < LENGTH_LIMIT;
     if fits {
-        writer.write_u32(IS_STEADY | count << UNCHANGED_COUNT_SHIFT | offset << OFFSET_SHIFT | length << LENGTH_SHIFT);
+        let position_bits = offset.min(EXTENDED_OFFSET) << OFFSET_SHIFT | length << LENGTH_SHIFT;
+        writer.write_u32(IS_STEADY | count << UNCHANGED_COUNT_SHIFT | position_bits);
+        if offset >= EXTENDED_OFFSET {
+            writer.write_varint(offset - EXTENDED_OFFSET);
+        }
         writer.write_bytes(runs.bytes);
     }
     fits
@@ -30,7 +36,11 @@ pub(super) fn decode(message: &[u8]) -> Result<Upstream<'_>, DecodeError> {
     let mut reader = Reader::new(message);
     let header = reader.read_u32()?;
     let (count, length) = ((header >> UNCHANGED_COUNT_SHIFT) % UNCHANGED_COUNT_LIMIT, header >> LENGTH_SHIFT);
-    let first_frame = (length + count + OFFSET_BIAS).wrapping_sub((header >> OFFSET_SHIFT) % OFFSET_LIMIT);
+    let offset = match (header >> OFFSET_SHIFT) % OFFSET_LIMIT {
+        EXTENDED_OFFSET => EXTENDED_OFFSET.wrapping_add(reader.read_varint()?),
+        offset => offset,
+    };
+    let first_frame = (length + count + OFFSET_BIAS).wrapping_sub(offset);
     Ok(Upstream {
         wants_entries: true,
         is_playing: true,
