@@ -2,7 +2,8 @@
 
 use arrayvec::ArrayVec;
 use framelog_protocol::{
-    DecodeError, History, InputRuns, Member, Reader, Refusal, SeatSet, SeatState, SessionId, Upstream, Writer,
+    DecodeError, History, InputRuns, Member, Reader, Refusal, SeatSet, SeatState, SeatStatus, SessionId, Upstream,
+    Writer,
 };
 use framelog_replication::Replica;
 
@@ -33,11 +34,24 @@ impl Sender {
             .is_some_and(|state| state.session_id == Some(self.session_id) && state.generation == self.generation)
     }
 
+    /// Like [`Self::is_holder`], for seats that are not closed. This implies that `history` does not refuse the session,
+    /// so a steady message needs no other check.
+    #[inline]
+    pub fn holds_open_seats(self, history: &History) -> bool {
+        self.is_holder(history)
+            && history.get_group_state(self.seats).is_some_and(|state| state.status == SeatStatus::Claimed)
+    }
+
     /// Returns whether this session would displace one that claimed the seats after this session's handshake. Its
     /// message may then be the delayed one of a dead app. A live app proves itself with a new handshake, at which a
     /// token of an earlier generation is refused.
     #[inline]
     pub fn is_stale_claim(self, history: &History) -> bool {
+        !self.is_holder(history) && self.has_outdated_handshake(history)
+    }
+
+    #[cold]
+    fn has_outdated_handshake(self, history: &History) -> bool {
         let is_displacing =
             |state: &SeatState| state.session_id != Some(self.session_id) && self.claim_count < state.claim_count;
         history.get_group_state(self.seats).is_some_and(|state| {

@@ -153,10 +153,11 @@ impl Room {
         }
         let arrival = self.get_arrival(now_us, host);
         let Some(history) = self.committed.get_history() else { return };
-        let is_seated = match self.presence.get_access(now_us, arrival.queue_delay_us, history, sender) {
-            Access::Refused(_) => return,
-            access => access == Access::Seated,
-        };
+        let is_seated = (sender.holds_open_seats(history) && !history.has_ended())
+            || match self.presence.get_access(now_us, arrival.queue_delay_us, history, sender) {
+                Access::Refused(_) => return,
+                access => access == Access::Seated,
+            };
         if relay_id.is_none() {
             self.presence.handle_contact(arrival, sender.seats, &self.committed, &mut self.timers);
         }
@@ -187,7 +188,8 @@ impl Room {
         let Some(history) = self.committed.get_history() else { return };
         let has_finished = upstream.has_finished && self.presence.mark_finished(sender.seats);
         // An ended room also serves sessions without a claim. Their checkpoints may be of a later epoch's log.
-        let has_new_stable_entries = sender.is_holder(history)
+        let has_new_stable_entries = upstream.acknowledged_length > self.replica.get_stable_length()
+            && sender.is_holder(history)
             && stable_prefix::handle_acknowledgement(&mut self.replica, upstream.epoch, upstream.acknowledged_length);
         let has_released_entries = self.release.handle_message(now_us, sender, history, &mut self.replica);
         if has_finished || has_new_stable_entries || has_released_entries {

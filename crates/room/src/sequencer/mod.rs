@@ -109,18 +109,20 @@ impl Sequencer {
         host: &mut impl Host,
     ) -> bool {
         let (Sender { seats, session_id, .. }, tail) = (sender, &mut self.tail);
-        if tail.has_ended() || sender.get_refusal(tail).is_some() || !context.inputs.has_player(seats) {
+        let mut is_holder = sender.holds_open_seats(tail);
+        if tail.has_ended() || (!is_holder && (sender.get_refusal(tail).is_some() || !context.inputs.has_player(seats)))
+        {
             return false;
         }
         let old_length = tail.get_length();
         let is_current_generation = |state: &SeatState| state.generation == sender.generation;
-        if !sender.is_holder(tail)
+        if !is_holder
             && (upstream.wants_entries || upstream.is_leaving)
             && tail.get_group_state(seats).is_some_and(is_current_generation)
         {
-            tail.propose(context.replica, Entry::Claimed { seats, session_id }, host);
+            is_holder = tail.propose(context.replica, Entry::Claimed { seats, session_id }, host);
         }
-        if sender.is_holder(tail) {
+        if is_holder {
             // The client may have another leader's frames. An input that is taken from this leader's uncommitted ones
             // would outlive them in the buffer.
             let repeats_uncommitted_input = upstream.inputs.is_some_and(|runs| {
