@@ -1,0 +1,74 @@
+//! A Bevy plugin that runs a rollback schedule from a framelog session.
+//!
+//! It replaces `GgrsPlugin` and uses the snapshots, checksums and schedules of [`bevy_ggrs`]. Register the state with
+//! [`bevy_ggrs::RollbackApp`], add systems to [`MatchSetup`], [`ReadInputs`] and [`GgrsSchedule`], and insert a
+//! [`FramelogSession`]. `examples/headless.rs` is a complete game.
+
+mod inputs;
+mod session;
+
+use bevy::ecs::query::Allow;
+use bevy::ecs::schedule::{LogLevel, ScheduleBuildSettings, ScheduleLabel};
+use bevy::input::InputSystems;
+use bevy::prelude::*;
+use bevy_ggrs::{
+    AdvanceWorld, AdvanceWorldSystems, ChecksumPlugin, EntityChecksumPlugin, GgrsSchedule, GgrsTime, GgrsTimePlugin,
+    ReadInputs, Rollback, RollbackDespawned, RollbackFrameRate, RollbackOrdered, SnapshotPlugin,
+};
+pub use inputs::RollbackInputs;
+pub use session::{ConnectError, FramelogSession, MAX_PREDICTION_WINDOW_FRAMES};
+pub use {bevy_ggrs, framelog_client};
+
+/// Runs the [`FramelogSession`] resource, if there is one, in `PreUpdate`.
+pub struct FramelogPlugin;
+
+/// Creates the state at frame 0. It runs once for each session, when the room's metadata has arrived and all
+/// [`Rollback`] entities were despawned.
+#[derive(ScheduleLabel, Clone, Debug, PartialEq, Eq, Hash)]
+pub struct MatchSetup;
+
+/// An event of the session.
+#[derive(Message, Clone, Copy, Debug, Deref)]
+pub struct SessionEvent(pub framelog_client::Event);
+
+impl Plugin for FramelogPlugin {
+    fn build(&self, app: &mut App) {
+        app.add_plugins((SnapshotPlugin, ChecksumPlugin, EntityChecksumPlugin, GgrsTimePlugin))
+            .add_message::<SessionEvent>()
+            .init_schedule(MatchSetup)
+            .init_schedule(ReadInputs)
+            .edit_schedule(GgrsSchedule, |schedule| {
+                // Conflicting systems without an order could run in another order on a roommate's device.
+                schedule
+                    .set_build_settings(ScheduleBuildSettings { ambiguity_detection: LogLevel::Error, ..default() });
+            })
+            .add_systems(AdvanceWorld, simulate_frame.in_set(AdvanceWorldSystems::Main))
+            .add_systems(PreUpdate, run_session.run_if(resource_exists::<FramelogSession>).after(InputSystems));
+    }
+}
+
+fn simulate_frame(world: &mut World) {
+    world.run_schedule(GgrsSchedule);
+}
+
+fn run_session(world: &mut World) {
+    if world.resource_mut::<FramelogSession>().poll_setup_request() {
+        set_up_match(world);
+    }
+    world.run_schedule(ReadInputs);
+    world.try_resource_scope(|world, mut session: Mut<FramelogSession>| session.advance_world(world));
+}
+
+fn set_up_match(world: &mut World) {
+    let mut query = world.query_filtered::<Entity, (With<Rollback>, Allow<RollbackDespawned>)>();
+    for entity in query.iter(world).collect::<Vec<_>>() {
+        // A child may already have been despawned with its parent.
+        let _ = world.try_despawn(entity);
+    }
+    // The checksums include each entity's index in `RollbackOrdered`, which must not depend on earlier matches.
+    world.insert_resource(RollbackOrdered::default());
+    world.insert_resource(Time::new_with(GgrsTime));
+    let tick_hz = world.resource::<FramelogSession>().get_settings().tick_hz;
+    world.insert_resource(RollbackFrameRate(tick_hz as usize));
+    world.run_schedule(MatchSetup);
+}
