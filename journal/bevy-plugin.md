@@ -46,3 +46,6 @@ of all servers fills the windows, and each player's deepest rollback must equal 
 
 The last four rows predate the wait for the metadata. Nothing was run with a window, a renderer or Rust 1.90, and neither commands nor
 spectators were run through the plugin.
+
+The client guide's steps were also run once in a new crate, without the lock file. Four players reached equal checksums through a
+SIGKILL of the leader.
