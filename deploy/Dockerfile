@@ -2,7 +2,7 @@
 FROM rust:1-bookworm AS build
 WORKDIR /source
 COPY . .
-RUN cargo build --release --locked -p framelog && strip target/release/framelog
+RUN cargo build --release --locked -p framelog --no-default-features && strip target/release/framelog
 
 FROM debian:bookworm-slim
 RUN useradd --uid 10001 framelog && install -d -o framelog /var/lib/framelog

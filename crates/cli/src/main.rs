@@ -2,7 +2,9 @@
 
 mod allocator;
 mod commands;
+#[cfg(feature = "lab")]
 mod options;
+#[cfg(feature = "lab")]
 mod progress;
 
 use std::process::ExitCode;

@@ -1,5 +1,6 @@
 //! The configuration of a local cluster.
 
+use std::num::NonZeroU16;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
@@ -25,6 +26,10 @@ pub struct ClusterOptions {
     pub server_cpus: Vec<Vec<usize>>,
     /// Whether the servers accept browser clients.
     pub has_gateways: bool,
+    /// The first port of server 0, which the other servers' ports follow. With `None`, free ports are chosen.
+    pub first_port: Option<NonZeroU16>,
+    /// With `None`, the key is random.
+    pub api_key: Option<String>,
     /// More flags of `framelog serve`.
     pub server_arguments: Vec<String>,
     /// Where the servers' logs are kept. By default they are deleted with the cluster.
@@ -53,6 +58,8 @@ impl ClusterOptions {
             thread_count: 1,
             server_cpus: Vec::new(),
             has_gateways: false,
+            first_port: None,
+            api_key: None,
             server_arguments: Vec::new(),
             log_directory: None,
             emulation: None,
@@ -69,6 +76,11 @@ impl ClusterOptions {
             (1..=MAX_THREAD_COUNT).contains(&self.thread_count),
             "a local server has between 1 and {MAX_THREAD_COUNT} threads, but {} were requested",
             self.thread_count
+        );
+        let is_key_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"-_".contains(&byte);
+        ensure!(
+            self.api_key.as_ref().is_none_or(|key| !key.is_empty() && key.bytes().all(is_key_byte)),
+            "the API key of a local cluster must consist of ASCII letters, digits, `-` and `_`"
         );
         Ok(())
     }

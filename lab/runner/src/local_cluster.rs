@@ -67,9 +67,13 @@ impl LocalCluster {
     pub fn start(options: ClusterOptions) -> Result<Self> {
         let total_count = options.server_count + options.spare_server_count;
         options.validate()?;
-        let [cluster_secret, api_key] = [(); 2].map(|()| format!("{:032x}", rand::rng().random::<u128>()));
-        let create_server = |_| {
-            let ports = PortBlock::reserve()?;
+        let [cluster_secret, random_key] = [(); 2].map(|()| format!("{:032x}", rand::rng().random::<u128>()));
+        let api_key = options.api_key.clone().unwrap_or(random_key);
+        let create_server = |index| {
+            let ports = match options.first_port {
+                Some(port) => PortBlock::reserve_fixed(port.get(), index)?,
+                None => PortBlock::reserve()?,
+            };
             Ok(Server {
                 process: None,
                 api_client: ApiClient::new(ports.get_api_address(), &api_key),

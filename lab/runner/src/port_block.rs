@@ -27,6 +27,15 @@ impl PortBlock {
             .with_context(|| format!("no block of {BLOCK_SIZE} loopback ports is free in {FIRST_PORT}..32768"))
     }
 
+    /// Reserves the block at `index` among the consecutive blocks that start at `base_port`.
+    pub fn reserve_fixed(base_port: u16, index: usize) -> anyhow::Result<Self> {
+        let first_port = usize::from(base_port) + index * usize::from(BLOCK_SIZE);
+        let last_port = first_port + usize::from(BLOCK_SIZE) - 1;
+        let requirement = format!("server {index} needs the loopback ports {first_port} to {last_port}");
+        anyhow::ensure!(last_port <= usize::from(u16::MAX), "{requirement}, but the highest port is {}", u16::MAX);
+        Self::try_reserve(first_port as u16).with_context(|| format!("{requirement}, but one is in use or privileged"))
+    }
+
     fn try_reserve(first_port: u16) -> Option<Self> {
         let block = Self { first_port, _lock: TcpListener::bind((Ipv4Addr::LOCALHOST, first_port)).ok()? };
         TcpListener::bind(block.get_api_address()).ok()?;

@@ -1,5 +1,6 @@
 //! `framelog cluster`: a local cluster for a developer's own game.
 
+use std::num::NonZeroU16;
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -18,6 +19,12 @@ pub struct Arguments {
     /// Also accept browser clients, and print the gateway URL for each server.
     #[arg(long)]
     gateways: bool,
+    /// Use fixed loopback ports: 33 for each server, from this one. Server 0's API is on PORT + 1. Default: free ports.
+    #[arg(long, value_name = "PORT")]
+    first_port: Option<NonZeroU16>,
+    /// The API key, of ASCII letters, digits, `-` and `_`. Default: a random key.
+    #[arg(long, value_name = "KEY")]
+    api_key: Option<String>,
     /// More flags of `framelog serve` for each server.
     #[arg(last = true, value_name = "SERVER_FLAGS")]
     server_arguments: Vec<String>,
@@ -29,6 +36,8 @@ pub fn execute_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         server_arguments: arguments.server_arguments,
         thread_count: arguments.threads,
         has_gateways: arguments.gateways,
+        first_port: arguments.first_port,
+        api_key: arguments.api_key,
         ..ClusterOptions::new(std::env::current_exe()?, arguments.servers)
     })?;
     for index in (0..cluster.get_server_count()).filter(|_| arguments.gateways) {

@@ -1,16 +1,26 @@
 //! The subcommands. Each module has an `Arguments` type and an `execute_command` function.
 
+#[cfg(feature = "lab")]
 mod check;
+#[cfg(feature = "lab")]
 mod cluster;
+#[cfg(feature = "lab")]
 mod demo;
+#[cfg(feature = "lab")]
 mod internal;
+#[cfg(feature = "lab")]
 mod load;
+#[cfg(feature = "lab")]
 mod merge;
+#[cfg(feature = "lab")]
 mod play;
+#[cfg(feature = "lab")]
 mod region;
 mod replay;
+#[cfg(feature = "lab")]
 mod run;
 mod serve;
+#[cfg(feature = "lab")]
 mod simulate;
 mod status;
 
@@ -23,27 +33,37 @@ pub enum Command {
     /// Show a cluster's servers and their load.
     Status(status::Arguments),
     /// Play matches on three local servers, kill a leader, and check that nothing is lost.
+    #[cfg(feature = "lab")]
     Demo(demo::Arguments),
     /// Run a local cluster for your own game until Ctrl-C.
+    #[cfg(feature = "lab")]
     Cluster(cluster::Arguments),
     /// Serve the playable demo page on a local cluster; web/play builds the page first.
+    #[cfg(feature = "lab")]
     Play(play::Arguments),
     /// Run a scenario on real server processes and check every frame.
+    #[cfg(feature = "lab")]
     Run(run::Arguments),
     /// Run a scenario, or random clusters and faults, deterministically on virtual time.
+    #[cfg(feature = "lab")]
     Simulate(simulate::Arguments),
     /// Check a record that a run saved, or export it for other checkers.
+    #[cfg(feature = "lab")]
     Check(check::Arguments),
     /// Inspect or verify the replay file of an ended room.
     Replay(replay::Arguments),
     /// Run one load generator shard of a scenario that spans many machines.
+    #[cfg(feature = "lab")]
     Load(load::Arguments),
     /// Check the shards of a run against its fault timeline, and merge them into one report.
+    #[cfg(feature = "lab")]
     Merge(merge::Arguments),
     /// Run a scenario on many machines, each with one server and the players of its rooms.
     #[command(subcommand)]
+    #[cfg(feature = "lab")]
     Region(region::Command),
     #[command(flatten)]
+    #[cfg(feature = "lab")]
     Internal(internal::Command),
 }
 
@@ -51,15 +71,25 @@ pub fn execute_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Serve(arguments) => serve::execute_command(*arguments),
         Command::Status(arguments) => status::execute_command(arguments),
+        #[cfg(feature = "lab")]
         Command::Demo(arguments) => demo::execute_command(arguments),
+        #[cfg(feature = "lab")]
         Command::Cluster(arguments) => cluster::execute_command(arguments),
+        #[cfg(feature = "lab")]
         Command::Play(arguments) => play::execute_command(arguments),
+        #[cfg(feature = "lab")]
         Command::Load(arguments) => load::execute_command(arguments),
+        #[cfg(feature = "lab")]
         Command::Merge(arguments) => merge::execute_command(arguments),
+        #[cfg(feature = "lab")]
         Command::Region(command) => region::execute_command(command),
+        #[cfg(feature = "lab")]
         Command::Internal(command) => internal::execute_command(command),
+        #[cfg(feature = "lab")]
         Command::Run(arguments) => run::execute_command(arguments),
+        #[cfg(feature = "lab")]
         Command::Simulate(arguments) => simulate::execute_command(arguments),
+        #[cfg(feature = "lab")]
         Command::Check(arguments) => check::execute_command(arguments),
         Command::Replay(arguments) => replay::execute_command(arguments),
     }

@@ -11,6 +11,7 @@ mod directory;
 mod disk_faults;
 mod drains;
 mod faults;
+mod fixed_ports;
 mod history;
 mod host_faults;
 mod hostile_input;
