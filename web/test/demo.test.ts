@@ -67,7 +67,7 @@ for (const protocol of ["WebTransport", "WebSocket"]) {
       /3 of 3 native bots have your final state hash/,
     );
     assert.equal(await readNumber(page, "confirmed"), MATCH_DURATION_S * 60);
-    assert.ok((await readNumber(page, "rollbacks")) > 0);
+    assert.ok((await readNumber(page, "rollback-depth")) > 0);
     assert.deepEqual(errors, []);
     await page.close();
   });

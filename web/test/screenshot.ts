@@ -4,12 +4,12 @@ import { WEB_DIRECTORY, startDemo } from "./support.js";
 const demo = await startDemo(180);
 try {
   const page = await demo.browser.newPage({
-    viewport: { width: 1360, height: 910 },
+    viewport: { width: 1366, height: 650 },
   });
   await page.goto(demo.url);
   await page.locator("#lag").fill("80");
   await page.locator("#loss").fill("2");
-  await page.locator("h1").click();
+  await page.locator("#kill:enabled").waitFor();
   const playRounds = async (roundCount: number): Promise<void> => {
     for (let round = 0; round < roundCount; round++) {
       for (const key of [

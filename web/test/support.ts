@@ -22,13 +22,21 @@ async function stopProcess(child: ChildProcess): Promise<void> {
   }
 }
 
-/** Starts `framelog play` and a headless Chromium. FRAMELOG and CHROMIUM override where the programs are. */
-export async function startDemo(matchDurationS: number): Promise<Demo> {
-  const browser = await chromium.launch({
-    executablePath:
-      process.env.CHROMIUM ??
-      execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
-  });
+/** Returns the path of a browser. CHROMIUM and FIREFOX override it. */
+export function findBrowser(name: "chrome" | "firefox"): string {
+  const [override, program] =
+    name === "chrome"
+      ? [process.env.CHROMIUM, "chromium"]
+      : [process.env.FIREFOX, "firefox-esr"];
+  return (
+    override ?? execFileSync("which", [program], { encoding: "utf8" }).trim()
+  );
+}
+
+/** Starts `framelog play`. FRAMELOG overrides the path of the program. */
+export async function startPlayground(
+  matchDurationS: number,
+): Promise<Omit<Demo, "browser">> {
   const flags = [
     "--site",
     `${WEB_DIRECTORY}site`,
@@ -38,18 +46,33 @@ export async function startDemo(matchDurationS: number): Promise<Demo> {
   const child = spawn(PROGRAM, ["play", ...flags], {
     stdio: ["ignore", "pipe", "inherit"],
   });
-  const stop = async (): Promise<void> => {
-    await browser.close();
-    await stopProcess(child);
-  };
+  const stop = (): Promise<void> => stopProcess(child);
   for await (const line of createInterface(child.stdout)) {
     const url = /http:\S+/.exec(line)?.[0];
     if (url !== undefined) {
-      return { url, browser, stop };
+      return { url, stop };
     }
   }
   await stop();
   throw new Error("framelog play printed no address");
+}
+
+/** Starts `framelog play` and a headless Chromium. */
+export async function startDemo(matchDurationS: number): Promise<Demo> {
+  const browser = await chromium.launch({
+    executablePath: findBrowser("chrome"),
+  });
+  const playground = await startPlayground(matchDurationS).catch(
+    async (error: unknown) => {
+      await browser.close();
+      throw error;
+    },
+  );
+  const stop = async (): Promise<void> => {
+    await browser.close();
+    await playground.stop();
+  };
+  return { url: playground.url, browser, stop };
 }
 
 /** Opens the demo's page without its script, so that a test can use the package there. */

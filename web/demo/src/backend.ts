@@ -1,5 +1,7 @@
 // The endpoints of `framelog play`, which stands in for a studio's matchmaker.
 
+const REQUEST_TIMEOUT_MS = 15_000;
+
 export interface Server {
   clientAddress: string;
   gatewayUrl: string;
@@ -13,7 +15,10 @@ export interface Ticket {
 }
 
 async function sendRequest(method: string, path: string): Promise<Response> {
-  const response = await fetch(`/demo/${path}`, { method });
+  const response = await fetch(`/demo/${path}`, {
+    method,
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+  });
   if (!response.ok) {
     throw new Error(await response.text());
   }

@@ -1,16 +1,47 @@
 // Draws the arena and the timeline on their canvases.
 import type { Fighter, Scene } from "./arena.js";
-import { HISTORY_MS, type Match } from "./match.js";
+import { HISTORY_MS, PREDICTION_WINDOW_FRAMES, type Match } from "./match.js";
 
 export const SEAT_COLORS = ["#5eead4", "#fb923c", "#c084fc", "#60a5fa"];
 const VIEW_HALF_WIDTH = 6200;
+const VIEW_HEIGHT = 6665;
 const VIEW_BOTTOM = -1200;
 const FLOOR_THICKNESS = 420;
 const PLATFORM_THICKNESS = 110;
-const MIN_TIMELINE_FRAME_COUNT = 16;
+const NAME_FONT_PX = 14;
 
 export function getSeatName(seat: number): string {
   return seat === 0 ? "You" : `Bot ${seat}`;
+}
+
+/** Sizes the bitmap for the element, makes the drawing unit one CSS pixel, and returns the size in that unit. */
+function resizeCanvas(context: CanvasRenderingContext2D): {
+  width: number;
+  height: number;
+} {
+  const { canvas } = context;
+  const size = { width: canvas.clientWidth, height: canvas.clientHeight };
+  for (const dimension of ["width", "height"] as const) {
+    const pixelCount = Math.round(size[dimension] * devicePixelRatio);
+    if (canvas[dimension] !== pixelCount) {
+      canvas[dimension] = pixelCount;
+    }
+  }
+  context.resetTransform();
+  context.scale(devicePixelRatio, devicePixelRatio);
+  return size;
+}
+
+function drawCaption(
+  context: CanvasRenderingContext2D,
+  text: string,
+  x: number,
+  y: number,
+): void {
+  context.font = "12px system-ui, sans-serif";
+  context.textAlign = "left";
+  context.fillStyle = "#9aa4bf";
+  context.fillText(text, x, y);
 }
 
 function fillRoundedRectangle(
@@ -30,32 +61,23 @@ export function drawArena(
   predicted: Scene,
   confirmed: Scene,
 ): void {
-  const { width, height } = context.canvas;
-  context.resetTransform();
+  const { width, height } = resizeCanvas(context);
   const sky = context.createLinearGradient(0, 0, 0, height);
   sky.addColorStop(0, "#131a33");
   sky.addColorStop(1, "#2b2350");
   context.fillStyle = sky;
   context.fillRect(0, 0, width, height);
-  context.font = "22px system-ui, sans-serif";
-  context.textAlign = "left";
-  context.fillStyle = "#9aa4bf";
-  context.fillText(
+  drawCaption(
+    context,
     "Solid: predicted now. Outline: last confirmed frame.",
-    22,
-    height - 22,
+    10,
+    height - 7,
   );
 
   // World units from here on, with the y axis still pointing down.
-  const scale = width / (2 * VIEW_HALF_WIDTH);
-  context.setTransform(
-    scale,
-    0,
-    0,
-    scale,
-    width / 2,
-    height + VIEW_BOTTOM * scale,
-  );
+  const scale = Math.min(width / (2 * VIEW_HALF_WIDTH), height / VIEW_HEIGHT);
+  context.translate(width / 2, height + VIEW_BOTTOM * scale);
+  context.scale(scale, scale);
   for (const [left, right, y] of predicted.platforms) {
     fillRoundedRectangle(
       context,
@@ -80,6 +102,7 @@ export function drawArena(
     );
     context.stroke();
   });
+  context.font = `600 ${NAME_FONT_PX / scale}px system-ui, sans-serif`;
   predicted.fighters.forEach((fighter, seat) =>
     drawFighter(context, predicted, fighter, seat),
   );
@@ -134,7 +157,6 @@ function drawFighter(
       220,
     );
   }
-  context.font = "600 190px system-ui, sans-serif";
   context.textAlign = "center";
   context.fillStyle = color;
   context.fillText(getSeatName(seat), fighter.x, top - 110);
@@ -145,23 +167,19 @@ export function drawTimeline(
   context: CanvasRenderingContext2D,
   match: Match,
 ): void {
-  const { width, height } = context.canvas;
+  const { width, height } = resizeCanvas(context);
   const endMs = match.stats.isClosed
     ? (match.samples.at(-1)?.timeMs ?? 0)
     : performance.now();
   const convertTimeToX = (timeMs: number): number =>
     width * (1 - (endMs - timeMs) / HISTORY_MS);
-  const depths = match.samples.map((sample) =>
-    Math.max(sample.predictedFrameCount, sample.rollbackDepthFrames),
-  );
-  const scaleFrameCount = Math.max(MIN_TIMELINE_FRAME_COUNT, ...depths);
   const drawBar = (color: string, timeMs: number, frameCount: number): void => {
     context.fillStyle = color;
     context.fillRect(
       convertTimeToX(timeMs),
       height,
-      4,
-      (-height * frameCount) / scaleFrameCount,
+      2,
+      (-height * frameCount) / PREDICTION_WINDOW_FRAMES,
     );
   };
   context.clearRect(0, 0, width, height);
@@ -176,9 +194,17 @@ export function drawTimeline(
     drawBar("#fbbf24", sample.timeMs, sample.rollbackDepthFrames);
   }
   for (const failover of match.failovers) {
-    drawBar("#f43f5e", failover.timeMs, scaleFrameCount);
+    drawBar("#f43f5e", failover.timeMs, PREDICTION_WINDOW_FRAMES);
   }
-  context.font = "22px system-ui, sans-serif";
-  context.fillStyle = "#9aa4bf";
-  context.fillText(`${scaleFrameCount} frames`, 0, 20);
+  for (const fraction of [1, 0.5]) {
+    const y = height * (1 - fraction);
+    context.fillStyle = "#9aa4bf44";
+    context.fillRect(0, y, width, 1);
+    drawCaption(
+      context,
+      `${PREDICTION_WINDOW_FRAMES * fraction} frames`,
+      0,
+      y + 13,
+    );
+  }
 }

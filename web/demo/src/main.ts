@@ -1,6 +1,6 @@
 // Connects the page's controls to a match and shows its state.
-import { Framelog, GatewayTransport, type SessionState } from "framelog-client";
-import { Arena } from "./arena.js";
+import { Framelog, GatewayTransport } from "framelog-client";
+import { Arena, type Scene } from "./arena.js";
 import {
   type Server,
   type Ticket,
@@ -9,6 +9,7 @@ import {
   listBotHashes,
   listServers,
 } from "./backend.js";
+import { Controls, describeButtons } from "./controls.js";
 import {
   SEAT_COLORS,
   drawArena,
@@ -16,18 +17,18 @@ import {
   getSeatName,
 } from "./drawing.js";
 import { ImpairedTransport, type Impairment } from "./impaired-transport.js";
-import { Keyboard } from "./keyboard.js";
-import { Match } from "./match.js";
+import { Match, PREDICTION_WINDOW_FRAMES } from "./match.js";
+import {
+  BACKEND_UNREACHABLE,
+  PAGE_ERROR,
+  SERVERS_UNAVAILABLE,
+  describeStatus,
+} from "./messages.js";
 
 const POLL_INTERVAL_MS = 250;
 const TICK_HZ = 60;
-const STATUS_BY_STATE: Partial<Record<SessionState, string>> = {
-  joining: "Joining…",
-  waiting: "Waiting for the other players…",
-  catchingUp: "Catching up…",
-  interrupted: "No server answers. The match resumes when two are back.",
-  ended: "Match over.",
-};
+const RETRY_INTERVAL_MS = 500;
+const COUNTDOWN_S = 3;
 
 interface CurrentMatch {
   match: Match;
@@ -36,11 +37,14 @@ interface CurrentMatch {
   botHashes: string[];
 }
 
-const keyboard = new Keyboard();
+const controls = new Controls();
 const impairment: Impairment = { addedRttMs: 0, lossProbability: 0 };
 let servers: Server[] = [];
 let current: CurrentMatch | undefined;
-let errorText: string | undefined;
+/** The status while there is no current match. */
+let startStatus = "";
+let isBackendReachable = true;
+let hasPageError = false;
 
 function findElement<Type extends HTMLElement>(
   id: string,
@@ -74,8 +78,9 @@ function getListItem(listId: string, index: number): HTMLLIElement {
 }
 
 function showError(error: unknown): void {
-  errorText = `Error: ${error instanceof Error ? error.message : String(error)}`;
-  setText("status", errorText);
+  console.error(error);
+  hasPageError = true;
+  setText("status", PAGE_ERROR);
 }
 
 function findServerIndex(address: string | undefined): number {
@@ -93,30 +98,65 @@ function bindSlider(
     setText(`${id}-value`, `${slider.value} ${unit}`);
   };
   slider.oninput = handleInput;
-  // A focused slider would take the arrow keys from the game.
-  slider.onpointerup = () => slider.blur();
   handleInput();
+}
+
+function bindButton(id: string, handleClick: () => Promise<void>): void {
+  const button = findElement(id, HTMLButtonElement);
+  button.onclick = () => {
+    // Space would activate a focused button again.
+    button.blur();
+    handleClick().catch(showError);
+  };
+}
+
+function waitForDelay(delayMs: number): Promise<void> {
+  return new Promise((resolve) => setTimeout(resolve, delayMs));
+}
+
+async function createMatchWithRetry(): Promise<Ticket> {
+  for (;;) {
+    try {
+      return await createMatch();
+    } catch (error) {
+      console.warn("cannot create a match:", error);
+      startStatus = SERVERS_UNAVAILABLE;
+      await waitForDelay(RETRY_INTERVAL_MS);
+    }
+  }
 }
 
 async function playMatch(
   framelog: Framelog,
   arenaModule: WebAssembly.Module,
 ): Promise<void> {
-  const ticket = await createMatch();
+  current?.match.leave();
+  current = undefined;
+  hasPageError = false;
+  startStatus = "Creating a match…";
+  const newMatchButton = findElement("new-match", HTMLButtonElement);
+  newMatchButton.disabled = true;
+  const ticket = await createMatchWithRetry();
+  // The room starts when its last seat is claimed, so the countdown precedes the connection.
+  for (let remainingS = COUNTDOWN_S; remainingS > 0; remainingS--) {
+    startStatus = `Starting in ${remainingS}…`;
+    await waitForDelay(1000);
+  }
+  newMatchButton.disabled = false;
   const gateways = new GatewayTransport({
     getGatewayUrl: (address) => servers[findServerIndex(address)]?.gatewayUrl,
   });
   const session = framelog.connect(ticket.token, {
     transport: new ImpairedTransport(gateways, impairment),
+    predictionWindowFrames: PREDICTION_WINDOW_FRAMES,
   });
   const match = new Match(
     session,
     new Arena(arenaModule, session.info.seatCount, session.info.slotCount),
-    keyboard,
+    controls,
   );
-  current?.match.leave();
+  controls.clearTaps();
   current = { match, ticket, gateways, botHashes: [] };
-  errorText = undefined;
   await match.play();
 }
 
@@ -126,35 +166,45 @@ async function killLeader(): Promise<void> {
   if (leader) {
     leader.isRunning = false;
     current?.match.recordKill(leader.clientAddress);
-    await killServer(index);
+    await killServer(index).catch((error: unknown) => {
+      console.warn(`cannot kill server ${index}:`, error);
+      current?.match.failovers.pop();
+      isBackendReachable = false;
+    });
   }
 }
 
 async function pollBackend(): Promise<void> {
   for (;;) {
-    await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
-    servers = await listServers();
-    const ended = current?.match.stats.state === "ended" ? current : undefined;
-    if (ended && ended.botHashes.length < SEAT_COLORS.length - 1) {
-      ended.botHashes = await listBotHashes(ended.ticket.roomId);
+    try {
+      servers = await listServers();
+      const ended =
+        current?.match.stats.state === "ended" ? current : undefined;
+      if (ended && ended.botHashes.length < SEAT_COLORS.length - 1) {
+        ended.botHashes = await listBotHashes(ended.ticket.roomId);
+      }
+      isBackendReachable = true;
+    } catch {
+      isBackendReachable = false;
     }
+    await waitForDelay(POLL_INTERVAL_MS);
   }
 }
 
-function describeStatus({ match, botHashes }: CurrentMatch): string {
-  if (botHashes.length === 0) {
-    return STATUS_BY_STATE[match.stats.state] ?? "";
+function getStatus(): string {
+  if (hasPageError) {
+    return PAGE_ERROR;
   }
-  const hash = match.arena
-    .computeHash(match.confirmedSlot)
-    .toString(16)
-    .padStart(16, "0");
-  const equalCount = botHashes.filter((botHash) => botHash === hash).length;
-  return `Match over. ${equalCount} of ${botHashes.length} native bots have your final state hash, ${hash}.`;
+  if (!isBackendReachable) {
+    return BACKEND_UNREACHABLE;
+  }
+  return current
+    ? describeStatus(current.match, current.botHashes)
+    : startStatus;
 }
 
-function describeFailover(match: Match): string {
-  const failover = match.failovers.at(-1);
+function describeFailover(match?: Match): string {
+  const failover = match?.failovers.at(-1);
   if (!failover) {
     return "Sends SIGKILL to the process. It restarts after 4 s.";
   }
@@ -170,14 +220,8 @@ function describeFailover(match: Match): string {
   return `${killedText} ${takeoverTimeMs === undefined ? "Waiting for a new leader…" : effectText}`;
 }
 
-function renderMatch(shown: CurrentMatch): void {
-  const { match, ticket, gateways } = shown;
-  const [predicted, confirmed] = [
-    match.arena.describeScene(),
-    match.arena.describeScene(match.confirmedSlot),
-  ];
+function renderScene(predicted: Scene, confirmed: Scene): void {
   drawArena(findContext("arena"), predicted, confirmed);
-  drawTimeline(findContext("timeline"), match);
   confirmed.fighters.forEach(({ damage, knockoutCount, fallCount }, seat) => {
     const item = getListItem("scores", seat);
     item.style.borderTopColor = SEAT_COLORS[seat] ?? "";
@@ -186,9 +230,12 @@ function renderMatch(shown: CurrentMatch): void {
       `${getSeatName(seat)} · ${damage}% damage\nKnockouts ${knockoutCount} · Falls ${fallCount}`,
     );
   });
-  const leaderIndex = match.stats.isClosed
+}
+
+function renderServers(match?: Match): void {
+  const leaderIndex = match?.stats.isClosed
     ? -1
-    : findServerIndex(match.leaderAddress);
+    : findServerIndex(match?.leaderAddress);
   servers.forEach((server, index) => {
     const item = getListItem("servers", index);
     item.dataset.role = !server.isRunning
@@ -200,11 +247,18 @@ function renderMatch(shown: CurrentMatch): void {
   });
   findElement("kill", HTMLButtonElement).disabled =
     servers[leaderIndex]?.isRunning !== true;
+  setText("failover", describeFailover(match));
+}
+
+function renderMatch({ match, ticket, gateways }: CurrentMatch): void {
+  renderScene(
+    match.arena.describeScene(),
+    match.arena.describeScene(match.confirmedSlot),
+  );
+  drawTimeline(findContext("timeline"), match);
   const remainingS = Math.ceil(
     (ticket.frameLimit - match.confirmedFrameCount) / TICK_HZ,
   );
-  setText("status", errorText ?? match.problem ?? describeStatus(shown));
-  setText("failover", describeFailover(match));
   setText(
     "time-left",
     `${Math.floor(remainingS / 60)}:${String(remainingS % 60).padStart(2, "0")}`,
@@ -212,16 +266,27 @@ function renderMatch(shown: CurrentMatch): void {
   setText("protocol", gateways.getProtocol(match.leaderAddress ?? "") ?? "–");
   setText("rtt", `${Math.round(match.stats.rttMs)} ms`);
   setText("confirmed", match.confirmedFrameCount);
-  setText("rollbacks", match.rollbackCount);
+  setText("confirmed-input", describeButtons(match.confirmedButtons));
+  const depthFrames = match.getMaxRollbackDepth();
+  setText(
+    "rollback-depth",
+    `${depthFrames} of ${PREDICTION_WINDOW_FRAMES} frames`,
+  );
+  findElement("rollback-meter", HTMLMeterElement).value =
+    depthFrames / PREDICTION_WINDOW_FRAMES;
   setText("freezes", match.freezeCount);
   setText("missed", match.missedCount);
 }
 
-function renderFrame(): void {
+function renderFrame(initialScene: Scene): void {
   if (current) {
     renderMatch(current);
+  } else {
+    renderScene(initialScene, initialScene);
   }
-  requestAnimationFrame(renderFrame);
+  renderServers(current?.match);
+  setText("status", getStatus());
+  requestAnimationFrame(() => renderFrame(initialScene));
 }
 
 async function startPage(): Promise<void> {
@@ -235,12 +300,9 @@ async function startPage(): Promise<void> {
     Framelog.load(),
     WebAssembly.compileStreaming(fetch("arena.wasm")),
   ]);
-  servers = await listServers();
-  findElement("new-match", HTMLButtonElement).onclick = () =>
-    playMatch(framelog, arenaModule).catch(showError);
-  findElement("kill", HTMLButtonElement).onclick = () =>
-    killLeader().catch(showError);
-  renderFrame();
+  bindButton("new-match", () => playMatch(framelog, arenaModule));
+  bindButton("kill", killLeader);
+  renderFrame(new Arena(arenaModule, SEAT_COLORS.length, 0).describeScene());
   await Promise.all([pollBackend(), playMatch(framelog, arenaModule)]);
 }
 

@@ -1,15 +1,19 @@
 // One match: the game loop on a framelog session, and the measurements that the page shows.
 import type {
   AdvanceReport,
+  Failure,
+  SeatInput,
   Session,
   SessionEvent,
   SessionRequest,
   SessionStats,
 } from "framelog-client";
 import type { Arena } from "./arena.js";
-import type { Keyboard } from "./keyboard.js";
+import type { Controls } from "./controls.js";
 
 export const HISTORY_MS = 10_000;
+/** No rollback is deeper than this, so it is the scale of the timeline and of the depth meter. */
+export const PREDICTION_WINDOW_FRAMES = 30;
 /** How long after a kill the page keeps measuring its effect, once frames are confirmed again. */
 const FAILOVER_WINDOW_MS = 1000;
 /** A received datagram can bring the session's deadline forward, so the loop never sleeps longer than this. */
@@ -38,21 +42,22 @@ export class Match {
   readonly failovers: Failover[] = [];
   stats: SessionStats;
   leaderAddress: string | undefined;
-  /** The `desync` or `failed` event, if there was one. */
-  problem: string | undefined;
+  failure: Failure | undefined;
+  desyncFrame: number | undefined;
+  /** The player's last input that a confirmed frame carried. */
+  confirmedButtons = 0;
   confirmedFrameCount = 0;
   confirmedSlot = 0;
-  rollbackCount = 0;
   freezeCount = 0;
   missedCount = 0;
   readonly #session: Session;
-  readonly #keyboard: Keyboard;
+  readonly #controls: Controls;
   #lastConfirmationMs = 0;
 
-  constructor(session: Session, arena: Arena, keyboard: Keyboard) {
+  constructor(session: Session, arena: Arena, controls: Controls) {
     this.#session = session;
     this.arena = arena;
-    this.#keyboard = keyboard;
+    this.#controls = controls;
     this.stats = session.getStats();
   }
 
@@ -67,7 +72,7 @@ export class Match {
       );
       this.#session.addLocalInput(
         0,
-        Uint8Array.of(this.#keyboard.getButtons()),
+        Uint8Array.of(this.#controls.getButtons()),
       );
       const report = this.#session.advance();
       for (const request of this.#session.pollRequests()) {
@@ -86,6 +91,14 @@ export class Match {
     if (!this.stats.isClosed) {
       this.#session.leave();
     }
+  }
+
+  /** Returns the depth in frames of the deepest rollback in the last `HISTORY_MS` of play. */
+  getMaxRollbackDepth(): number {
+    return Math.max(
+      0,
+      ...this.samples.map((sample) => sample.rollbackDepthFrames),
+    );
   }
 
   recordKill(killedAddress: string): void {
@@ -121,7 +134,7 @@ export class Match {
         this.#recordConfirmation(
           request.frame,
           request.slot,
-          request.inputs[0] === "late",
+          request.inputs[0],
         );
         break;
       case "reportChecksum":
@@ -141,13 +154,18 @@ export class Match {
         failover.takeoverTimeMs ??= performance.now();
       }
     } else if (event.kind === "desync") {
-      this.problem = `Desync at frame ${event.frame}.`;
+      this.desyncFrame = event.frame;
     } else if (event.kind === "failed") {
-      this.problem = `The session failed: ${event.message}.`;
+      this.failure = event.failure;
+      console.warn(`the session failed: ${event.message}`);
     }
   }
 
-  #recordConfirmation(frame: number, slot: number, isMissed: boolean): void {
+  #recordConfirmation(frame: number, slot: number, input?: SeatInput): void {
+    const isMissed = input === "late";
+    if (input instanceof Uint8Array) {
+      this.confirmedButtons = input[0] ?? 0;
+    }
     const failover = this.#findOpenFailover();
     if (failover && frame > 0) {
       failover.longestGapMs = Math.max(
@@ -174,9 +192,8 @@ export class Match {
     }
     const [timeMs, failover] = [performance.now(), this.#findOpenFailover()];
     if (newFrameCount > 0) {
-      this.#keyboard.clearTaps();
+      this.#controls.clearTaps();
     }
-    this.rollbackCount += Number(rollbackDepthFrames > 0);
     this.freezeCount += Number(isFrozen);
     if (failover) {
       failover.freezeCount += Number(isFrozen);
