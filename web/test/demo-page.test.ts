@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import type { BrowserContextOptions, Page } from "playwright-core";
-import { startDemo } from "./support.js";
+import { openBlankPage, startDemo } from "./support.js";
 
 const PHONE = {
   viewport: { width: 390, height: 664 },
@@ -169,6 +169,39 @@ await test("a laptop shows the whole page, and no focused control takes a game k
   assert.match((await statuses.jsonValue()).join(), /Starting in \d/);
   await assertKeyIsConfirmed(page, "Space", /jump/);
   assert.equal(matchCount, 2);
+});
+
+await test("the rollback depth grows with lag, on a fixed scale", async (context) => {
+  const page = await createPage(context, LAPTOP);
+  await page.goto(demo.url);
+  await waitForMatch(page);
+  // A round trip of 400 ms is 24 frames.
+  await page.locator("#lag").fill("400");
+  await waitForText(page, "rollback-depth", /^(2[4-9]|30) of 30 frames$/);
+});
+
+await test("the winner has the most knockouts, and then the fewest falls", async (context) => {
+  const page = await openBlankPage(demo);
+  context.after(() => page.close());
+  const texts = await page.evaluate(async (url) => {
+    const { describeWinner } = (await import(url)) as {
+      describeWinner: (fighters: object[]) => string;
+    };
+    const fallCounts = [3, 1, 1, 0];
+    return [
+      [2, 1, 1, 0],
+      [2, 2, 1, 0],
+      [0, 2, 2, 1],
+    ].map((knockoutCounts) =>
+      describeWinner(
+        knockoutCounts.map((knockoutCount, seat) => ({
+          knockoutCount,
+          fallCount: fallCounts[seat],
+        })),
+      ),
+    );
+  }, `${demo.url}messages.js`);
+  assert.deepEqual(texts, ["You win!", "Bot 1 wins.", "Bot 1 and Bot 2 tie."]);
 });
 
 await test("the server panel resumes after failed polls", async (context) => {

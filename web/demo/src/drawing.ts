@@ -196,15 +196,8 @@ export function drawTimeline(
   for (const failover of match.failovers) {
     drawBar("#f43f5e", failover.timeMs, PREDICTION_WINDOW_FRAMES);
   }
-  for (const fraction of [1, 0.5]) {
-    const y = height * (1 - fraction);
-    context.fillStyle = "#9aa4bf44";
-    context.fillRect(0, y, width, 1);
-    drawCaption(
-      context,
-      `${PREDICTION_WINDOW_FRAMES * fraction} frames`,
-      0,
-      y + 13,
-    );
-  }
+  context.fillStyle = "#9aa4bf44";
+  context.fillRect(0, 0, width, 1);
+  context.fillRect(0, height / 2, width, 1);
+  drawCaption(context, `${PREDICTION_WINDOW_FRAMES} frames`, 0, 13);
 }

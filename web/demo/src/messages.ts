@@ -24,7 +24,7 @@ const CAUSE_BY_FAILURE: Partial<Record<Failure, string>> = {
   downlinkTooSlow: "Your network could not keep up. Lower the added loss.",
 };
 
-function describeWinner(fighters: Fighter[]): string {
+export function describeWinner(fighters: Fighter[]): string {
   const compareFighters = (first: Fighter, second: Fighter): number =>
     first.knockoutCount - second.knockoutCount ||
     second.fallCount - first.fallCount;
