@@ -30,4 +30,8 @@ Puppeteer, with Chromium's background throttling left on. Firefox ESR 153 connec
 A wrong guess: that a short match would test the winner. Both 7 s matches of the screenshots ended with no knockout, as a
 tie of four, so the ranking has a test of its own.
 
+Five of six planted bugs failed a test: an ignored `pointercancel`, keys held in a hidden tab, a reversed tie-break, and
+no retry of the poll or of the creation. Removing the button's `blur` did not: New match is also disabled during the
+countdown, which drops its focus in Chromium.
+
 Not tested: a real phone, Safari, and touch input or a suspended tab in Firefox.
