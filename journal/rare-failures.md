@@ -79,6 +79,15 @@ At `4ed5dd2` and `3747cda`, 19 more seeds failed.
 | A kicked player left before any disk showed the commit | Five at `ab22865` | See [commands and seats](commands-and-seats.md#what-a-backfill-does-to-recovery) |
 | A key's last copies were in the caches of a search. The restarted owners were established, and so did not search (inferred) | 6047213 | A cached chosen binding is forwarded to new owners. This case was not indistinguishable, as I had first claimed |
 | One holder of a key lost its disk, and the other was dead for 10.2 s | 6047231 | That mixture is [indistinguishable](indistinguishable-executions.md) too, and is now listed. The seeds compute the exemption from the fault timeline |
+| A coordinator's replies were lost. Each retransmitted request started it again with a higher ballot, which preempted the healthy coordinator | 7001436 | A binding without a key is marked as chosen too, at three more messages for each such room, and a chosen binding is returned to any ballot |
+
+For the last row I measured the slowest of 200 creations without a key, at a round trip of 120 ms and with one link blocked in one direction.
+
+| Marked as chosen | Low ballots are preempted | Any ballot gets a chosen binding |
+|---|---|---|
+| Never | Timeout | Not run |
+| From the second ballot on | 3,326 ms | 2,111 ms |
+| Always | Timeout | **1,461 ms** |
 
 ### Its stalls
 
@@ -116,7 +125,7 @@ the checker attributes a spectator's gap to their acknowledgements.
 | A spectator with a gap does not hedge, while its follower lags and is removed | 8039860 | Probably the gap counts as a backlog, which suppresses hedges so that a catch-up is not sent twice |
 | A transfer to a server that has just restarted takes three elections, at 217 ms between zones | 8048773 | Probably the distant voter's answers did not reach the new boot. Whether repeated vote requests help is not tested |
 | A player gets answers without entries until about the next change of leader, with large frames and loss | 8023264, 8057183 | Not diagnosed |
-| Creation is slow beside a sick server: just after all servers restarted, or in distant zones | 7066223, 8034851, 8051646, 8061447; 7001436 | In the first four, a node that has not caught up is a second missing answer: it may have lost a key whose other copy is on the sick server. The last has no key, and is not diagnosed |
+| Creation is slow beside a sick server: just after all servers restarted, or in distant zones | 7066223, 8034851, 8051646, 8061447 | A node that has not caught up is a second missing answer: it may have lost a key whose other copy is on the sick server |
 | A player at 1 Hz is refused after 15.8 s of silence | 8011410 | Inferred: a leader appended the frames queued in a pause and lost power before it committed them. The next recovery counted them as elapsed time. The log does not show which frames were a burst, and ignoring all uncommitted ones could exceed the 21 s limit |
 | A player does not catch up in 10 s, in a room with eight inputs of 128 bytes at 120 Hz | 8055124 | Probably the backfilled one, who needs about 3 MB over a lossy link |
 | A drain waits over 30 s for a client of an ended room | 5949748, 8043432 | Probably the wait that each new acknowledgement extends. In the second, one player finished 19 s into the drain, and another was still within its reconnect window |

@@ -283,7 +283,7 @@ impl Directory {
         }
     }
 
-    /// Returns the accepted value, or the higher ballot that was already promised.
+    /// Returns the accepted value, or the higher ballot that was already promised. Any ballot gets a chosen value.
     pub fn promise_ballot(
         &mut self,
         now_us: u64,
@@ -291,10 +291,10 @@ impl Directory {
         ballot: Ballot,
     ) -> Result<Option<(Ballot, KeyBinding)>, Ballot> {
         let record = self.renew_key(now_us, idempotency_hash, PROMISE_LIFETIME_S);
-        if ballot < record.promised {
+        if ballot < record.promised && !matches!(record.accepted, Some((Ballot::CHOSEN, _))) {
             return Err(record.promised);
         }
-        record.promised = ballot;
+        record.promised = record.promised.max(ballot);
         Ok(record.accepted.as_ref().map(|(ballot, binding)| (*ballot, KeyBinding::clone(binding))))
     }
 

@@ -291,9 +291,8 @@ impl Coordination {
         if !self.check_quorum(round, context, view, has_quorum) {
             return None;
         }
-        if has_key(self.creation.idempotency_hash) {
-            round.broadcast_request(context, &self.acceptors, Request::MarkChosen(binding.clone()));
-        }
+        // A request without a key is repeated too if its reply is lost, and each repetition would preempt a rival.
+        round.broadcast_request(context, &self.acceptors, Request::MarkChosen(binding.clone()));
         self.finish_binding(round, context, binding)
     }
 

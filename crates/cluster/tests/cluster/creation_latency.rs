@@ -124,3 +124,19 @@ fn a_distant_server_in_a_crash_loop_fails_no_creation() {
         });
     }
 }
+
+#[test]
+fn a_coordinator_whose_replies_are_lost_does_not_starve_a_request_without_a_key() {
+    let mut network = Network::new(3);
+    network.delay_us = 60_000;
+    let mut network = network.with_servers(6);
+    network.run_for_ms(5000);
+    network.blocked_links.insert((1, 0));
+    let latencies_ms = (0..200).map(|_| {
+        let start_us = network.now_us;
+        network.create_room(0, None).unwrap();
+        (network.now_us - start_us) / 1000
+    });
+    let max_latency_ms = latencies_ms.max().unwrap();
+    assert!(max_latency_ms <= 2000, "{max_latency_ms} ms");
+}
