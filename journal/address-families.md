@@ -65,7 +65,7 @@ The client pays about 100 instructions per frame. I did not trace the server's 0
 
 ## Checks
 
-The times are in [the manual](../docs/networks.md#measured-times). The tests' NAT64 is a UDP translator on sockets, with a
+The times are in [the manual](../docs/internals/networks.md#measured-times). The tests' NAT64 is a UDP translator on sockets, with a
 network-specific prefix; it translates no ICMP. Of seeds 7,000,000 to 7,000,999 with the variation forced on, 949 had dual-stack
 servers, and none failed. The simulator has no NAT64 and no name lookups.
 

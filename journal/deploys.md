@@ -120,3 +120,9 @@ The machine adds the rest:
 - **Saturation.** A thread that takes over rooms and copies logs ran turns of 5 to 17 ms, nearly all of it CPU time, for 0.2 s, and the
   load generator paused for up to 14 ms then. I did not profile those turns. Fewer transfers and copies per step are the
   next thing to try: a drain takes 2.3 s of the 5 s allowed.
+
+## Four runs against the goal
+
+These are the runs of [fleet](../docs/internals/fleet.md#drains-on-real-processes), on builds up to `402d2b3`.
+The longest stall **misses the goal of 50 ms** in two runs of four at 500 rooms, both times in rooms that the drained server
+did not lead. Threads that take over rooms and copy logs run turns of up to 17 ms, and the load generator pauses for up to 14 ms.

@@ -92,6 +92,33 @@ That was wrong or incomplete: six runs without any fault, 1.7 server-hours, coun
 rebalancing transfers stayed at 0. Two candidates remain unchecked: players on bad links who fall back to a follower's relay, and the
 transfer to that follower, which no counter includes.
 
+## The results against their goals
+
+These figures predate [release 402d2b3](../CHANGELOG.md#release-402d2b3), and so the current [failover timers](../docs/internals/architecture.md#failover).
+Real processes on an otherwise idle 32-core AMD EPYC VM, at commit `147baf5`. Six servers of 2 cores lead about 490 rooms each, and
+the load generator's ticks were 0.3 to 0.4 ms late at p99. The figures are those of probe players at 20 ms RTT.
+
+In `scenarios/leader-deaths.toml` the busiest server loses power and its disk every 10 s. Three runs of 21 faults:
+
+| | Measured | Goal |
+|---|---|---|
+| Safety violations | 0 | 0 |
+| Longest stall | 111 ms | 150 ms; the gate is 300 ms |
+| Median stall of a fault | 74 to 85 ms | |
+| p99 stall of a fault | 86 to 109 ms | 100 ms, missed in 7 of 63 faults |
+| Frozen frames in a fault | 0 in 54 faults, and at most 717 | 0, missed in 9 |
+| Missed inputs in a fault | 0 in 62 faults, and once 20 | 0, missed in 1 |
+| Rise of the other rooms' p99 latency | Median 7 ms, at most 28 ms | 2 ms, missed in 54 |
+
+In three runs of `scenarios/second-death.toml`, the longest stall was 86 to 106 ms at the first death, and 110 to 137 ms at its
+successor's death 30 s later. No probe player froze or missed an input.
+
+Without faults, in six runs of 170 s at that load (1.7 server-hours, at `3ac43ab`), no server suspected another.
+
+The servers run at about 80% of their cores here, so the rooms that they take over queue. They refuse 3% of the creation requests in
+the first scenario, and 3 to 11% in the second. On a slower VM, which carried only 2,400 to 2,600 of the 3,000 rooms and ran the load
+generator 15 ms late, the longest stalls of the two scenarios were 144 and 164 ms. [The journal](failover-stall.md) has the stages.
+
 ## What is left
 
 - Other rooms' p99 rises by 0.1 ms in simulation and by 7 ms at the median on real processes. Each of five survivors gains a fifth

@@ -37,7 +37,7 @@ A join that nobody answers still takes `pause_timeout_ms`, because all three ser
 ## Checks
 
 Real processes: three servers restart one after another on new addresses during a match, and three players relaunch. The times are in
-[the manual](../docs/networks.md#measured-times). With a name server that never answers, the longest `advance` took 0.64 ms.
+[the manual](../docs/internals/networks.md#measured-times). With a name server that never answers, the longest `advance` took 0.64 ms.
 
 | Planted bug | What failed |
 |---|---|

@@ -61,3 +61,5 @@ simulated with 600 servers, puts two to four rooms more than the mean on its bus
 |---|---|---|---|---|
 | Busiest | 8 | 13 | 22 | 54 |
 | Ratio | 1.6 | 1.3 | 1.1 | 1.08 |
+
+On builds up to `402d2b3`, the growth of the heap from 12 to 1,000 servers at 20 rooms missed the goal of 20% in the 5 s run, with 21%.
