@@ -58,8 +58,12 @@ impl Outbox {
         self.logged_command_count += new_count;
     }
 
+    pub fn get_outcome_action(&self) -> Option<Action<'_>> {
+        self.outcome.as_ref().map(|Outcome { frame, text }| Action::Outcome { frame: *frame, text })
+    }
+
     /// Returns the encoded actions that are due and that `history` would accept next. They are due again after
-    /// `repeat_interval_us`, except that an outcome accompanies every final checksum, which can end the match.
+    /// `repeat_interval_us`.
     pub fn poll_actions(
         &mut self,
         now_us: u64,
@@ -68,7 +72,7 @@ impl Outbox {
         stats: Option<SeatStats>,
     ) -> Vec<u8> {
         let mut bytes = Vec::new();
-        if now_us < self.next_send_us && !history.has_all_frames() {
+        if now_us < self.next_send_us {
             return bytes;
         }
         let is_acceptable = |action: &Action| history.can_accept_action(seats, action);
@@ -76,11 +80,10 @@ impl Outbox {
         if stats.is_some() {
             self.next_stats_us = now_us + STATS_INTERVAL_US;
         }
-        let outcome = self.outcome.as_ref().map(|Outcome { frame, text }| Action::Outcome { frame: *frame, text });
         let actions = [
             self.is_ready.then_some(Action::Ready),
             stats.map(Action::Stats),
-            outcome,
+            self.get_outcome_action(),
             self.digest.map(Action::Digest),
             self.has_caught_up.then_some(Action::CaughtUp),
         ];

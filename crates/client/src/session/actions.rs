@@ -114,6 +114,15 @@ impl Session {
         if self.outbox.is_none() && !self.settings.features.contains(Feature::SeatStats) {
             return Vec::new();
         }
+        if self.log.has_all_frames() {
+            // A final checksum can end the match, so each carries the outcome, even before the session's claim arrives.
+            let mut bytes = Vec::new();
+            self.outbox
+                .iter()
+                .filter_map(|outbox| outbox.get_outcome_action())
+                .for_each(|action| action.encode(&mut bytes));
+            return bytes;
+        }
         let (seats, session_id) = (self.get_local_seats(), self.connections.get_session_id());
         let is_holder = |history: &&History| {
             history.get_group_state(seats).is_some_and(|state| state.session_id == Some(session_id))

@@ -314,6 +314,31 @@ fn majority_of_outcomes_ends_the_match_whenever_the_leader_dies() {
 }
 
 #[test]
+fn outcome_counts_from_a_session_that_claims_its_seat_after_the_last_frame() {
+    let mut world = start_match(SETTINGS.with_frame_limit(120), [Feature::Outcomes]);
+    let follower = (world.get_leader() + 1) % 3;
+    world.is_running[follower] = false;
+    world.run_for_ms(700);
+    world.players[0].session.submit_outcome(0, "draw").unwrap();
+    world.players[1].execution = Execution::Suspended;
+    assert!((0..1500).any(|_| {
+        world.run_for_ms(1);
+        world.players[0].session.get_history().unwrap().has_all_frames()
+    }));
+    world.run_for_ms(50);
+    // Nobody acknowledges the new claim, so its session gets only the entries before it.
+    world.players[0].downlink.is_blocked = [true; 3];
+    let config = SessionConfig { catch_up_frames_per_advance: 30, ..SessionConfig::default() };
+    let index = world.add_player(&world.get_token(1), config);
+    assert!((0..500).any(|_| {
+        world.run_for_ms(1);
+        world.players[index].session.submit_outcome(0, "draw").is_ok()
+    }));
+    world.run_for_ms(2500);
+    assert_eq!(inspect_room(&mut world).outcomes.unwrap().agreeing_seats, SeatSet::from_count(2));
+}
+
+#[test]
 fn each_seats_round_trip_and_loss_reach_its_roommates() {
     let mut world = start_match(SETTINGS, [Feature::SeatStats]);
     world.players[0].set_rtt_ms(80);
