@@ -113,7 +113,7 @@ pub enum ApiError {
     #[error("the room does not exist, or its retention period has ended")]
     RoomNotFound,
     /// HTTP 409.
-    #[error("the idempotency key was already used with different settings or seat groups")]
+    #[error("the idempotency key was already used with different settings, seat groups or metadata")]
     IdempotencyConflict,
     /// HTTP 409.
     #[error("the room has not ended, so it has no replay yet")]
