@@ -233,6 +233,10 @@ impl App {
             progress.restored_snapshot_counts[usize::from(self.seat.is_none())] += 1;
             self.knockout_count = self.game.get_state().count_knockouts();
         }
+        if report.confirmed_frame_count == self.session.get_settings().frame_limit {
+            // The session refuses it for a spectator, after the end, and in a room without outcomes.
+            _ = self.session.submit_outcome(report.confirmed_frame_count - 1, &self.knockout_count.to_string());
+        }
         self.saved_frames = report.confirmed_frame_count..report.frame + 2;
         let mut rollback_depth = report.rollback_depth_frames;
         for frame in report.frame - report.new_frame_count..report.frame {

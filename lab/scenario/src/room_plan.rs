@@ -105,8 +105,9 @@ impl RoomPlan {
                 + kick_stream.draw_below(start_us - arrival.time_us + length_us.clamp(1, MAX_KICK_DELAY_US)),
             seat: kick_stream.draw_below(seat_count as u64) as usize,
         });
-        let command_features =
-            [Feature::Commands, Feature::ReadySignal, Feature::SeatStats].into_iter().filter(|_| commands_per_s > 0.0);
+        let command_features = [Feature::Commands, Feature::ReadySignal, Feature::SeatStats, Feature::Outcomes]
+            .into_iter()
+            .filter(|_| commands_per_s > 0.0);
         let other_features =
             [kick.map(|_| Feature::Backfill), scenario.rooms.snapshot_bytes.map(|_| Feature::Snapshots)];
         let settings = RoomSettings::new(seat_count, tick_hz, input_bytes)

@@ -5,8 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use framelog_cluster::{ApiError, ApiRequest, ApiResponse, RoomState, UnavailableReason};
-use framelog_protocol::{MAX_JOIN_TIMEOUT_MS, Replay, RoomId, RoomSettings};
+use framelog_cluster::{ApiError, ApiRequest, ApiResponse, RoomInfo, RoomState, SeatStatus, UnavailableReason};
+use framelog_protocol::{EndReason, Feature, MAX_JOIN_TIMEOUT_MS, Replay, RoomId, RoomSettings};
 use framelog_scenario::RandomStream;
 
 use super::lost_keys::LostKeys;
@@ -372,6 +372,9 @@ impl Backend {
                         return Err(format!("the result feed has room {}, which has not ended", room.room_id));
                     };
                     self.check_result(now_us, room.room_id, result.history_hash, invariants)?;
+                    if result.reason == EndReason::FrameLimit && room.settings.features.contains(Feature::Outcomes) {
+                        check_outcomes(room)?;
+                    }
                 }
                 self.page_reader.check_result_page(page, invariants.rooms.keys().copied(), servers)
             }
@@ -389,6 +392,17 @@ impl Backend {
     /// Checks that no recovery has discarded a served result.
     pub fn check_served_results(&self, invariants: &Invariants) -> Result<(), String> {
         self.results.iter().try_for_each(|(room_id, (hash, _))| check_committed(*room_id, *hash, invariants))
+    }
+}
+
+/// Each game submits its knockouts as the outcome of the last frame, before it reports that frame's checksum.
+fn check_outcomes(room: &RoomInfo) -> Result<(), String> {
+    let Some(verdict) = room.get_checksum_verdict().filter(|_| room.desync.is_none()) else { return Ok(()) };
+    let agreeing_seats = room.outcomes.as_ref().map(|tally| tally.agreeing_seats).unwrap_or_default();
+    let has_reported = |seat: &usize| room.seats[*seat] == SeatStatus::Claimed && !verdict.silent_seats.contains(*seat);
+    match (0..room.seats.len()).filter(has_reported).find(|seat| !agreeing_seats.contains(*seat)) {
+        Some(seat) => Err(format!("room {} lacks the outcome of seat {seat}: {:?}", room.room_id, room.outcomes)),
+        None => Ok(()),
     }
 }
 
