@@ -87,7 +87,7 @@ Simulated: seeds 2,000,000 to 2,000,799 passed. 234 of them delivered 82,835 com
 Seed 5,915,638 on `f2122e2` counted a kicked player's wait for its refusal as a stall of 320 ms. The room owes that player no
 frame, so its stalls now end at the kick request, as all do at a requested end.
 
-The seeds have no outcomes, metadata or other reconnect windows, and the checker sets no deadline for the backend's answers.
+The seeds have outcomes only at the frame limit ([the review](review-of-match-features.md)), no metadata or other reconnect windows, and the checker sets no deadline for the backend's answers.
 
 ## The cost for a room that uses none of this
 
