@@ -18,8 +18,9 @@ the fold. It named no goal and no winner. One 503 or one failed poll ended a loo
   status is computed from the current state on each frame, so an error disappears with its cause.
 - **Rollback depth replaces the count.** Under lag one rollback corrects several mispredictions, so the total grew more
   slowly as the network got worse. The page shows the deepest rollback of 10 s on the scale of the prediction window.
-- **A demo room has the longest reconnect window,** 10 minutes. With the default of 20 s, a look at another app would
-  cost a phone its seat.
+- **A demo room keeps the default reconnect window,** 20 s, and the page explains an expired seat. A window of 10 minutes
+  was tried, so that a phone would keep its seat behind another app. It also extends the session's timeout by 580 s, so a
+  lost cluster went unreported; the test of an unreachable join showed that.
 
 ## Tests
 

@@ -7,6 +7,7 @@ import { type Page, launch } from "puppeteer-core";
 import { findBrowser, startPlayground } from "./support.js";
 
 const TIMEOUT_MS = 90_000;
+const RECONNECT_WINDOW_MS = 20_000;
 const THROTTLING_FLAGS = [
   "--disable-background-timer-throttling",
   "--disable-backgrounding-occluded-windows",
@@ -83,6 +84,19 @@ async function openMatch(
   return page;
 }
 
+async function suspendPage(
+  page: Page,
+  waitUntilResume: () => Promise<void>,
+): Promise<void> {
+  const devtools = await page.createCDPSession();
+  await devtools.send("Page.setWebLifecycleState", { state: "frozen" });
+  await waitUntilResume();
+  await devtools.send("Page.setWebLifecycleState", { state: "active" });
+  // The page stays hidden until its tab is activated again.
+  await (await page.browser().newPage()).bringToFront();
+  await page.bringToFront();
+}
+
 async function assertFinalResult(page: Page): Promise<void> {
   await waitForText(page, "status", /of 3 native bots/);
   const status = await page.$eval("#status", (element) => element.textContent);
@@ -139,16 +153,21 @@ await test("a tab that is suspended until the bots have finished catches up to t
   const roomId = await page.evaluate(
     () => sessionStorage.getItem("roomId") ?? "",
   );
-  const devtools = await page.createCDPSession();
-  await devtools.send("Page.setWebLifecycleState", { state: "frozen" });
-  await waitForBackend(page, `matches/${roomId}/bot-hashes`, /,.*,/);
-  await devtools.send("Page.setWebLifecycleState", { state: "active" });
-  // The page stays hidden until its tab is activated again.
-  await (await page.browser().newPage()).bringToFront();
-  await page.bringToFront();
+  await suspendPage(page, () =>
+    waitForBackend(page, `matches/${roomId}/bot-hashes`, /,.*,/),
+  );
   await assertFinalResult(page);
   assert.equal(
     await page.evaluate(() => sessionStorage.getItem("hasResumed")),
     "true",
   );
+});
+
+await test("a tab that is suspended past the reconnect window offers a new match", async (context) => {
+  const page = await openMatch(context, "chrome", 3600);
+  await suspendPage(page, () => setTimeout(1.5 * RECONNECT_WINDOW_MS));
+  await waitForText(page, "status", /away for too long.*Press New match/);
+  await page.click("#new-match");
+  await page.keyboard.down("ArrowRight");
+  await waitForText(page, "confirmed-input", /^right$/);
 });

@@ -19,8 +19,6 @@ use crate::{SERVER_COUNT, SharedPlayground, bots};
 
 const SEAT_COUNT: usize = 4;
 const TICK_HZ: u32 = 60;
-/// The API's maximum, so that a suspended tab keeps its seat.
-const RECONNECT_WINDOW_MS: u32 = 600_000;
 
 pub(crate) fn build_router(playground: SharedPlayground, site_directory: PathBuf) -> Router {
     Router::new()
@@ -81,7 +79,6 @@ async fn create_match(State(playground): State<SharedPlayground>) -> Result<Json
         join_timeout_ms: None,
         max_wait_ms: None,
         frame_limit: Some(frame_limit),
-        reconnect_window_ms: Some(RECONNECT_WINDOW_MS),
         seat_groups: Vec::new(),
         ..Default::default()
     };
