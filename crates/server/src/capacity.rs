@@ -2,10 +2,10 @@
 
 use std::fs;
 
-/// About what saturates one core (docs/internals/performance.md).
-const ROOMS_PER_CORE: u64 = 450;
+/// About what saturates one core when six servers lose a zone.
+const ROOMS_PER_CORE: u64 = 500;
 /// A thread carries its whole capacity after the loss of a zone, so that leaves slack. See journal/default-capacity.md.
-const MAX_ROOMS_PER_THREAD: u64 = 340;
+const MAX_ROOMS_PER_THREAD: u64 = 375;
 /// With a single core, the kernel's receive path and the WAL writer compete with the event loop.
 const ROOMS_ON_A_SINGLE_CORE: u64 = 100;
 /// One led and two followed rooms with an hour of history each, at 8-byte inputs.
@@ -44,10 +44,10 @@ mod tests {
 
     #[test]
     fn capacity_is_bounded_by_cores_and_memory() {
-        assert_eq!(compute_room_capacity(1, 32, 64 << 30), 340);
+        assert_eq!(compute_room_capacity(1, 32, 64 << 30), 375);
         assert_eq!(compute_room_capacity(1, 1, 4 << 30), 100);
-        assert_eq!(compute_room_capacity(4, 4, 16 << 30), 337);
-        assert_eq!(compute_room_capacity(8, 2, 16 << 30), 56);
+        assert_eq!(compute_room_capacity(4, 4, 16 << 30), 375);
+        assert_eq!(compute_room_capacity(8, 2, 16 << 30), 62);
         assert_eq!(compute_room_capacity(1, 4, 600 << 20), 100);
     }
 
