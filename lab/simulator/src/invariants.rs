@@ -137,8 +137,8 @@ impl ObservedRoom {
                 format!("committed length {length} is in neither the tail nor a committed checkpoint")
             })?;
             for (other_epoch, hashes) in &self.committed_hashes {
-                let is_excused = *other_epoch != epoch && self.may_have_lost_entries;
-                if hashes.get(length as usize - 1).is_some_and(|other_hash| *other_hash != hash) && !is_excused {
+                let is_exempt = *other_epoch != epoch && self.may_have_lost_entries;
+                if hashes.get(length as usize - 1).is_some_and(|other_hash| *other_hash != hash) && !is_exempt {
                     return Err(format!(
                         "the prefix of length {length} committed in epoch {epoch:#x} differs from the one committed \
                          in epoch {other_epoch:#x}; the previous commit length was {checked_length}"

@@ -113,12 +113,12 @@ impl DisturbanceMeter<'_> {
         let aftermath = Interval::new(start_us, start_us + BYSTANDER_WINDOW_US);
         self.measure_bystanders(aftermath, 0, result);
         let window = if fault.record.expect == Expectation::None { aftermath } else { fault.window };
-        let is_excused = |gap: Interval| {
+        let is_exempt = |gap: Interval| {
             let is_other_degradation =
                 |other: &RoomFault| other.lasts_until_resumption() && !std::ptr::eq(other.record, fault.record);
             self.windows.select_fault_windows(is_other_degradation).any(|window| window.overlaps(gap))
         };
-        let Some(stall_us) = self.find_longest_gap(self.room.iter_measured_players(), window, is_excused) else {
+        let Some(stall_us) = self.find_longest_gap(self.room.iter_measured_players(), window, is_exempt) else {
             return;
         };
         result.stall_us.record(stall_us);
@@ -174,10 +174,10 @@ impl DisturbanceMeter<'_> {
         &self,
         players: impl Iterator<Item = &'a ClientSummary>,
         window: Interval,
-        is_excused: impl Fn(Interval) -> bool,
+        is_exempt: impl Fn(Interval) -> bool,
     ) -> Option<u64> {
         let get_longest_gap = |player: &ClientSummary| {
-            let gaps = player.gaps.iter().copied().filter(|&gap| gap.overlaps(window) && !is_excused(gap));
+            let gaps = player.gaps.iter().copied().filter(|&gap| gap.overlaps(window) && !is_exempt(gap));
             gaps.map(Interval::get_duration_us).fold(self.room.get_period_us(), u64::max)
         };
         players.filter(|player| player.online.iter().any(|online| online.overlaps(window))).map(get_longest_gap).max()

@@ -320,7 +320,7 @@ impl LivenessChecker<'_> {
                     && absence.restored_us.is_none_or(|time_us| time_us + ANSWER_TIMEOUT_US > end_us)
             });
             // A client beyond the reconnect window is owed a refusal, which `check_late_return` verifies.
-            let is_excused =
+            let is_exempt =
                 is_returning || client.info.is_faulty || self.get_longest_outage_us(client) > MUST_ACCEPT_US;
             let problem = match client.outcome.map(|(_, outcome)| outcome) {
                 Some(Outcome::Completed) if !is_cut_short => {
@@ -329,7 +329,7 @@ impl LivenessChecker<'_> {
                     }
                     continue;
                 }
-                _ if is_excused || client.joined_us.is_none() => continue,
+                _ if is_exempt || client.joined_us.is_none() => continue,
                 Some(Outcome::Quit | Outcome::Refused(_)) => continue,
                 Some(Outcome::Completed) if !is_player => continue,
                 Some(Outcome::Aborted) if self.get_final_downlink_outage_us(client) > MUST_ACCEPT_US => continue,

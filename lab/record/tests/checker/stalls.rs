@@ -214,13 +214,13 @@ fn a_refusal_during_a_pause_lowers_only_the_admitted_share() {
 #[test]
 fn a_load_generator_stop_that_can_hide_a_stall_is_reported_and_voids_the_run() {
     let run = Run::from_script(Script { stall_us: STALL_US, ..Script::default() });
-    for (stop_ms, is_excused) in [(100, false), (1000, true)] {
+    for (stop_ms, is_exempt) in [(100, false), (1000, true)] {
         let report = run.check_with(|mut recorder, _| {
             (0..200).for_each(|tick| recorder.record_tick_lateness(get_frame_time_us(tick), 0));
             recorder.record_tick_lateness(STALL_US.end, stop_ms * 1000);
             recorder
         });
-        assert_eq!((report.passed, report.void), (is_excused, is_excused), "{report}");
+        assert_eq!((report.passed, report.void), (is_exempt, is_exempt), "{report}");
         assert_eq!(report.metrics.get("load_generator_stop_max_ms"), Some(stop_ms as f64));
     }
 }
