@@ -36,3 +36,29 @@ on one machine, and three unprovoked failovers, each at one of them, against non
 
 **They miss contention.** The kernel favors a thread that mostly sleeps. On an oversubscribed host, three servers called themselves overloaded, and none of that
 run's 17 failovers met a probe's stall. The probes show a stopped CPU, the CPU shares a full one, and neither a delay in the network.
+
+## Rehearsals on 12 machines of 8 cores
+
+Real processes, one run each, with 603 to 612 rooms on each machine that no fault targets. Every run is void as a speed measurement,
+because the generator was late.
+
+| Commit | Measured s | Threads, shards | Median CPU | Late ticks p99, ms | Peer datagrams/s | Longest stall, ms | Violations |
+|---|---|---|---|---|---|---|---|
+| `503ba48` | 40 | 3, 3 | 72% | 27 | 246,000 | 2,119 | 0 |
+| `aa96a6f` | 40 | 3, 5 | 67% | 13 | 133,000 | 243 | 0 |
+| `aa96a6f` | 40 | 2, 4 | 67% | 23 | 96,000 | 231 | 0 |
+| `4ed5dd2` | 120 | 3, 6 | 76% | 27 | 172,000 | 19,196 | 170 |
+| `ab22865` | 120 | 3, 5 | 66% | 6 | 151,000 | 319 | 0 |
+| `e7d7ba1` | 120 | 3, 5 | 70% | 22 | 156,000 | 430 | 0 |
+
+**Wrong guess: that 40 s are a rehearsal.** Two short runs held, and the first full-length one [collapsed](overload-cascade.md).
+
+The 250 machines were not started. Both later rehearsals exceed 300 ms, and twenty times as many machines would meet such an event more often.
+
+## Single-core machines
+
+Eighteen of them held every gate with 8 rooms each. With 16 rooms, the longest stall was 538 ms and the generator was 149 ms late.
+
+**Wrong guess: that 18 machines rehearse 1,000.** They tested the load on a machine, and nothing of the membership. With 1,000 machines
+[no room was admitted](forming-a-large-cluster.md), which cost 267 core-hours, 171 of them for the start. A simulated cold start of 1,000 servers on slow links
+should have come first, and the run should have begun only once every server was ready, not at a fixed time.

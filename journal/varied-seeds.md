@@ -21,6 +21,10 @@ Simulated. Each row is a new range of seeds. Product fixes and the corrections b
 | `ffd731a` | 128,000 | 40 | Two rooms for one key |
 | `3ba31f3` | 108,000 | 23 | 404 for an existing room |
 | `f6659bb` | 250,000 | 25 | Creation refused for capacity beside a sick server |
+| `aa96a6f`, with a gate on every client's stalls | 48,000 | 16 | A stall over the limit (13) |
+| `4ed5dd2` | 96,000 | 12 | The same (9) |
+| `ab22865`, with snapshots, dual-stack servers and the result feed | 72,000 | 44 | The same (32) |
+| `fdee6d5`, with outcomes | 120,000 | 35 | The same (24) |
 
 Three findings that no scripted test had:
 
@@ -45,12 +49,6 @@ Three findings that no scripted test had:
 
 ## Open failures
 
-At `f6659bb`. Causes are guesses from the failure text or a short trace.
-
-| Kind | Seeds | Likely cause |
-|---|---|---|
-| Two rooms for one key, in a deploy with empty disks | 4099129, 4140603 | The archive does not store keys |
-| A result or replay is never served | 4137466 | |
-| No frame after the heal | 4077160 | Fixed: four handovers in 2 s each restarted the 1.5 s wait for the final checksums. A stopped match now plans none |
-| Creation is slow beside a sick server | 4036550, 4115867 | |
-| A join gets no answer | 4201794 | A room with one log does not recover. [The other stuck clients](stuck-clients.md) are resolved. |
+[Rare failures](rare-failures.md#open) lists them. Those of `f6659bb` led to [the confirmed end](confirmed-end.md),
+[overlapping waits](waits-that-add-up.md) and the fixes for [stuck clients](stuck-clients.md). In seed 4077160, four handovers in 2 s each
+restarted the 1.5 s wait for the final checksums; a stopped match now plans none. Seed 4201794 looked like a [lone log](lone-logs.md), which was not confirmed.
