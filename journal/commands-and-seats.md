@@ -53,6 +53,23 @@ The model check of recovery has no backfills. A directed test and the seeds cove
 The old token's connections would also have counted against the new player's limit of four. They are dropped at their next
 message, like stale claims, and their hellos are refused.
 
+## An outcome lost in a failed transfer
+
+Seed 9,054,717 on `fdee6d5` ended a duel with both final checksums and neither outcome. A paused leader resumed after the last frame
+and began a leadership transfer, during which its replica refuses every proposal. Each player's message had an outcome and a final
+checksum. The outcome was dropped, to be repeated, but the checksum needs no entry and was kept. The transfer timed out after 61 ms,
+and the leader ended the match at once. Repeating an action suffices only if nothing else in its message can close the log first.
+
+| Option | Result |
+|---|---|
+| Ignore checksums during a transfer | Not built. Clients do not repeat acknowledged checksums, other than the newest |
+| Keep them, but not as final | Not built. If the 1.5 s timeout passes during the transfer, the outcome is still lost |
+| **Keep a refused outcome, and append it before the end** | The seed's trace is unchanged until both outcomes precede that end |
+
+An outcome now lasts as long as the checksums beside it: a new leader has neither, and a backfill discards both. A relay can drop
+actions from a full message, but a final message has no inputs, and its outcome fits.
+`outcomes_received_during_a_failed_transfer_precede_the_end` had 0 of 4 outcomes before the fix. The fault was not reproduced on real processes.
+
 ## Two side effects
 
 - A spectator's delay was enforced by withholding the delay's frames plus *all* other entries since the start. That was a

@@ -6,7 +6,7 @@ use framelog_protocol::{
     BootId, Creation, DatagramQueue, Entry, Feature, FrameDelta, Member, MemberId, NodeId, RoomSettings, SeatSet,
     ServerId, SessionId, SlotKind, SlotKinds, Zone,
 };
-use framelog_replication::Replica;
+use framelog_replication::{Envelope, Replica, RoomState};
 
 use crate::committed::{CommittedLog, LogChanges};
 use crate::message::Sender;
@@ -31,6 +31,7 @@ pub fn create_member(index: u8) -> Member {
 pub struct TestHost {
     local: Member,
     random_state: u64,
+    replication_messages: Vec<(MemberId, Vec<u8>)>,
     pub room_messages: Vec<Vec<u8>>,
     pub client_datagrams: DatagramQueue,
     pub counters: RoomCounters,
@@ -44,7 +45,9 @@ impl framelog_replication::Host for TestHost {
         &self.local
     }
 
-    fn send(&mut self, _: &Member, _: &[u8]) {}
+    fn send(&mut self, recipient: &Member, bytes: &[u8]) {
+        self.replication_messages.push((recipient.id, bytes.to_vec()));
+    }
 
     fn write_record(&mut self, _: &[u8]) -> u64 {
         1
@@ -130,23 +133,53 @@ fn encode_entry(entry: &Entry) -> Vec<u8> {
 }
 
 pub fn encode_first_entry() -> Vec<u8> {
-    encode_entry(&Entry::Created(Creation::new(SETTINGS.with_features([Feature::Backfill].into()), 0)))
+    encode_entry(&Entry::Created(Creation::new(
+        SETTINGS.with_features([Feature::Backfill, Feature::Outcomes].into()),
+        0,
+    )))
 }
 
-/// Returns the leader of a new log, whose followers never answer.
-pub fn create_leader() -> (Replica, TestHost) {
+fn create_host(member_index: u8) -> TestHost {
     let (room_messages, client_datagrams, counters) = Default::default();
-    let mut host = TestHost {
+    TestHost {
         snapshot_memory: Default::default(),
-        local: create_member(0),
+        local: create_member(member_index),
+        replication_messages: Vec::new(),
         random_state: 0,
         room_messages,
         client_datagrams,
         counters,
         has_player_outage: false,
         budgeted_datagram_count: 0,
-    };
+    }
+}
+
+/// Returns the leader of a new log, whose followers answer only in [`acknowledge_log`].
+pub fn create_leader() -> (Replica, TestHost) {
+    let mut host = create_host(0);
     (Replica::create(0, [0, 1, 2].map(create_member), &encode_first_entry(), &mut host).unwrap(), host)
+}
+
+/// Exchanges messages between `leader` and a new replica on member 1, until none is pending.
+pub fn acknowledge_log(leader: &mut Replica, now_us: u64, host: &mut TestHost) {
+    let (mut follower, mut follower_host) = (None::<Box<Replica>>, create_host(1));
+    leader.advance(now_us, host);
+    while !host.replication_messages.is_empty() {
+        let messages = std::mem::take(&mut host.replication_messages);
+        for (_, bytes) in messages.iter().filter(|(recipient_id, _)| *recipient_id == create_member(1).id) {
+            let envelope = Envelope { sender: &create_member(0), is_for_this_boot: true, bytes };
+            if let Some(follower) = &mut follower {
+                follower.handle_message(now_us, envelope, &mut follower_host);
+            } else if let Some(RoomState::Replica(replica)) =
+                Replica::handle_unknown_room(now_us, envelope, &mut follower_host)
+            {
+                follower = Some(replica);
+            }
+        }
+        for (_, bytes) in &std::mem::take(&mut follower_host.replication_messages) {
+            leader.handle_message(now_us, Envelope { sender: &create_member(1), is_for_this_boot: true, bytes }, host);
+        }
+    }
 }
 
 /// Returns the session that [`start_match`] seats.

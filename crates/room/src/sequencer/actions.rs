@@ -1,6 +1,6 @@
 //! The entries that players and the backend ask for besides frames.
 
-use framelog_protocol::{Action, Control, ControlError, ControlStep, Entry, SeatSet};
+use framelog_protocol::{Action, Control, ControlError, ControlStep, Entry, Outcome, SeatSet};
 use framelog_replication::Replica;
 
 use super::Sequencer;
@@ -17,6 +17,20 @@ impl Sequencer {
         host: &mut impl Host,
     ) {
         for action in Action::decode_all(actions) {
+            if self.tail.can_accept_action(seats, &action)
+                && !self.tail.propose(replica, Entry::Action { seats, action }, host)
+                && let Action::Outcome { frame, text } = action
+                && self.deferred_outcomes.iter().all(|(deferred_seats, _)| *deferred_seats != seats)
+            {
+                self.deferred_outcomes.push((seats, Outcome { frame, text: text.to_owned() }));
+            }
+        }
+    }
+
+    /// Appends those of `deferred_outcomes` that the log lacks and still accepts.
+    pub(super) fn append_deferred_outcomes(&mut self, replica: &mut Replica, host: &mut impl Host) {
+        for &(seats, Outcome { frame, ref text }) in &self.deferred_outcomes {
+            let action = Action::Outcome { frame, text };
             if self.tail.can_accept_action(seats, &action) {
                 self.tail.propose(replica, Entry::Action { seats, action }, host);
             }
@@ -31,8 +45,9 @@ impl Sequencer {
         host: &mut impl Host,
     ) -> Result<(), ControlError> {
         if let ControlStep::Append(entry) = control.find_next_step(&self.tail)? {
-            if let (&Entry::Reopened { seats }, Some(comparer)) = (&entry, &mut self.checksums) {
-                comparer.remove_reports(seats);
+            if let Entry::Reopened { seats } = entry {
+                self.checksums.iter_mut().for_each(|comparer| comparer.remove_reports(seats));
+                self.deferred_outcomes.retain(|(deferred_seats, _)| *deferred_seats != seats);
             }
             self.tail.propose(replica, entry, host);
         }

@@ -16,7 +16,8 @@ mod tail;
 mod tests;
 
 use framelog_protocol::{
-    ChecksumBatch, EndReason, Entry, Feature, History, Phase, SeatSet, SeatState, SeatStatus, SlotKinds, Upstream,
+    ChecksumBatch, EndReason, Entry, Feature, History, Outcome, Phase, SeatSet, SeatState, SeatStatus, SlotKinds,
+    Upstream,
 };
 use framelog_replication::Replica;
 
@@ -63,6 +64,9 @@ pub(crate) struct Sequencer {
     frames: FrameCloser,
     expiry_check: Option<ExpiryCheck>,
     checksums: Option<ChecksumComparer>,
+    /// The outcomes that the replica refused, as it does during a transfer, at most one for each token. The final
+    /// checksums of the same messages are kept, and can end the match before a client repeats its outcome.
+    deferred_outcomes: Vec<(SeatSet, Outcome)>,
     join_deadline_us: u64,
     checksum_deadline_us: Option<u64>,
     /// The takeover, or the end of the latest stall. After a clock jump the players follow the schedule, so the frames
@@ -81,6 +85,7 @@ impl Sequencer {
             tail: Tail::new(tail),
             expiry_check: None,
             checksums: None,
+            deferred_outcomes: Vec::new(),
             join_deadline_us: (created_us + join_timeout_us).max(earliest_start_us),
             checksum_deadline_us: None,
         }
@@ -245,6 +250,7 @@ impl Sequencer {
         let comparer = self.checksums.get_or_insert_with(|| ChecksumComparer::new(&self.tail));
         let end = comparer.finish(reason, self.tail.get_frame_count());
         self.propose_desync(replica, host);
+        self.append_deferred_outcomes(replica, host);
         self.tail.propose(replica, Entry::Ended(end), host);
     }
 

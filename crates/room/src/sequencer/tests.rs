@@ -1,4 +1,4 @@
-use framelog_protocol::{Control, InputRuns, MissReason, SessionId, Slot};
+use framelog_protocol::{Action, Control, InputRuns, MissReason, SessionId, Slot};
 
 use super::*;
 use crate::test_support::*;
@@ -225,4 +225,50 @@ fn kicked_players_final_checksums_do_not_count_for_the_next_generation() {
     let wait_us = fixture.run_until(History::has_ended);
     let Phase::Ended(end) = fixture.get_tail().get_phase() else { unreachable!() };
     assert_eq!((wait_us, end.reporting_seats), (FINAL_CHECKSUM_TIMEOUT_US, SeatSet::from_count(3)));
+}
+
+/// Returns a leader that received each seat's outcome and final checksums during a transfer, which has timed out.
+fn submit_outcomes_during_failed_transfer() -> Fixture {
+    let mut fixture = Fixture::start_match();
+    fixture.send_inputs(4);
+    fixture.run_until(|tail| tail.get_frame_count() == 1);
+    acknowledge_log(&mut fixture.replica, fixture.now_us, &mut fixture.host);
+    fixture.replica.transfer_leadership(fixture.now_us, None, &mut fixture.host).unwrap();
+    let mut actions = Vec::new();
+    Action::Outcome { frame: 0, text: "draw" }.encode(&mut actions);
+    let checksums = Some(ChecksumBatch { checksums: &[[1; 4]], is_final: true, ..ChecksumBatch::default() });
+    for seat in 0..4 {
+        fixture.send(create_sender(seat), Upstream { checksums, actions: &actions, ..Upstream::default() });
+    }
+    assert!(!fixture.replica.can_propose());
+    fixture.now_us += SECOND_US;
+    fixture.replica.advance(fixture.now_us, &mut fixture.host);
+    assert!(fixture.replica.can_propose());
+    fixture
+}
+
+/// Ends the match, and returns the seats that reported the last checksum and the seats that have an outcome.
+fn end_match(mut fixture: Fixture) -> (SeatSet, SeatSet) {
+    fixture.call(|sequencer, context, host| sequencer.stop(context.replica, EndReason::Requested, host));
+    fixture.run_until(History::has_ended);
+    let tail = fixture.get_tail();
+    let Phase::Ended(end) = tail.get_phase() else { unreachable!() };
+    (end.reporting_seats, (0..4).filter(|seat| tail.get_outcome(SeatSet::from_seat(*seat)).is_some()).collect())
+}
+
+#[test]
+fn outcomes_received_during_a_failed_transfer_precede_the_end() {
+    let expected_seats = SeatSet::from_count(4);
+    assert_eq!(end_match(submit_outcomes_during_failed_transfer()), (expected_seats, expected_seats));
+}
+
+#[test]
+fn kicked_players_deferred_outcome_does_not_count_for_the_next_generation() {
+    let mut fixture = submit_outcomes_during_failed_transfer();
+    for control in [Control::Kick { seat: 3, generation: 0 }, Control::Reopen { seat: 3, generation: 0 }] {
+        fixture.call(|sequencer, context, host| sequencer.append_control(context.replica, &control, host)).unwrap();
+    }
+    fixture.send(Sender { generation: 1, session_id: SessionId(9), ..create_sender(3) }, Upstream::default());
+    let expected_seats = SeatSet::from_count(3);
+    assert_eq!(end_match(fixture), (expected_seats, expected_seats));
 }
