@@ -126,7 +126,6 @@ the checker attributes a spectator's gap to their acknowledgements.
 | A transfer to a server that has just restarted takes three elections, at 217 ms between zones | 8048773 | Probably the distant voter's answers did not reach the new boot. Whether repeated vote requests help is not tested |
 | A player gets answers without entries until about the next change of leader, with large frames and loss | 8023264, 8057183 | Not diagnosed |
 | Creation is slow beside a sick server: just after all servers restarted, or in distant zones | 7066223, 8034851, 8051646, 8061447 | A node that has not caught up is a second missing answer: it may have lost a key whose other copy is on the sick server |
-| A player at 1 Hz is refused after 15.8 s of silence | 8011410 | Inferred: a leader appended the frames queued in a pause and lost power before it committed them. The next recovery counted them as elapsed time. The log does not show which frames were a burst, and ignoring all uncommitted ones could exceed the 21 s limit |
 | A player does not catch up in 10 s, in a room with eight inputs of 128 bytes at 120 Hz | 8055124 | Probably the backfilled one, who needs about 3 MB over a lossy link |
 | A drain waits over 30 s for a client of an ended room | 5949748, 8043432 | Probably the wait that each new acknowledgement extends. In the second, one player finished 19 s into the drain, and another was still within its reconnect window |
 | Two attempts at a recovery, at 250 ms between zones, take over 5 s to the first frame | 6047232 | Each step is within its timeout |

@@ -119,6 +119,20 @@ frame and at a seat's first absent frame. Stating it exposed a second fault that
 while the log still showed the player as present, was never reported. Each replica now checks its reports when an absence begins.
 A tolerance of 0.4 s at all times was not built: present players of slow rooms would be reported four times a second.
 
+## A burst of frames before the end or a failover
+
+Seed 8011410 at `ab22865` refused a player of a 1 Hz room after 15.8 s. **My first guess was wrong:** that a recovery counted a burst of
+uncommitted frames. A leader has at most two of those at 1 Hz, and the refusal was `RoomEnded`, not an expiry. A trace of each frame showed
+the cause. The recovery's leader lost power after two of the queued frames, its successor closed 19 more in 0.3 s, and the match ended.
+Both running replicas gave the player the 1.5 s that room time had left.
+
+A leader counted room time no faster than local time since its takeover or stall, but only in its own decision to expire a seat. The
+end of the match and the next leader both lost that bound. It is now merged into the seat's window, and reported and written to disk like a contact.
+At 10 Hz, a burst after a 10 s pause or clock jump, followed by the end or a failover, refused a return after 19 s in all four cases. Now each
+accepts one after 19.4 s and refuses one after 21 s. A leader that dies before any of its reports arrives still loses the bound.
+
+My first directed test passed without the fix: it stopped the leader before the burst, and the successor assumed a current schedule and closed no burst.
+
 ## What no design can close
 
 Each case is two executions that look the same to every server that can act, and that need different answers.

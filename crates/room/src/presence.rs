@@ -152,7 +152,7 @@ fn limit_window_end(end_room_time_us: u64, history: &History) -> u64 {
 #[derive(Clone, Copy, Debug, Default)]
 struct Player {
     seats: SeatSet,
-    /// From this replica's own contacts. Only these are reported, because each hop adds its delay.
+    /// From this replica's own contacts and its terms as the leader. Only these are reported: each hop adds its delay.
     direct: Window,
     /// From the other replicas, and from the log once it has its last frame.
     indirect: Window,
@@ -173,6 +173,8 @@ pub(crate) struct Presence {
     unrecorded_seats: SeatSet,
     /// The seats whose game has had the last frame. A follower may hear this before it learns of the commit.
     finished_seats: SeatSet,
+    /// Whether an extended window outlasts the log's, since the previous [`Self::schedule_reports`].
+    needs_report: bool,
     cold: Box<ColdState>,
 }
 
@@ -230,10 +232,23 @@ impl Presence {
         (window.end_us.max(room_time_end_us) + queue_delay_us).saturating_sub(now_us)
     }
 
-    /// Returns when the window of `seats` ends if room time has run no faster than local time since `reading`.
-    pub fn get_end_since_us(&self, reading: ClockReading, tail: &History, seats: SeatSet) -> u64 {
-        let window = self.find_player(seats).map(Player::get_window).unwrap_or_default();
-        reading.convert_window_end(window.merge(Window::from_log(tail, seats, 0)).end_room_time_us, tail)
+    /// Extends the window of `seats` so that room time counts no faster than local time since `reading`. The result is
+    /// reported like a contact, so it also holds after the last frame and under the next leader. The leader closed the
+    /// newest frame of `tail` at `frame_us`.
+    pub fn extend_window(&mut self, reading: ClockReading, tail: &History, frame_us: u64, seats: SeatSet) {
+        let Some(player) = self.players.iter_mut().find(|player| player.seats == seats) else { return };
+        let logged = Window::from_log(tail, seats, frame_us);
+        let end_us = reading.convert_window_end(player.get_window().merge(logged).end_room_time_us, tail);
+        player.direct.end_us = player.direct.end_us.max(end_us);
+        self.needs_report |= end_us > frame_us.max(logged.end_us + UNREPORTED_CONTACT_US);
+    }
+
+    /// Starts the reports if [`Self::extend_window`] has made a window outlast the log's.
+    #[inline]
+    pub fn schedule_reports(&mut self, now_us: u64, timers: &mut Timers) {
+        if std::mem::take(&mut self.needs_report) && !timers.is_running(Timer::ContactReport) {
+            timers.set(Timer::ContactReport, Some(now_us));
+        }
     }
 
     fn is_unfinished(&self, seats: SeatSet, history: &History) -> bool {
@@ -375,7 +390,7 @@ impl Presence {
         if let Some(age) = changes.stop {
             self.stop_room_time(now, age, history);
         }
-        if changes.has_new_absence {
+        if changes.has_new_absence || changes.stop.is_some() {
             timers.set(Timer::ContactReport, Some(now_us));
         }
         if history.has_ended() {

@@ -268,6 +268,7 @@ impl Room {
         let (role, mut context) = self.split_role(now_us);
         let deadline_us = role.advance(&mut context, host);
         self.timers.set(Timer::Sequencer, deadline_us);
+        self.presence.schedule_reports(now_us, &mut self.timers);
         if self.replica.get_log().get_length() != old_length {
             self.release.advance(now_us, &mut self.replica);
             self.due_stages.insert(Stage::Replicate);

@@ -560,3 +560,34 @@ fn frames_that_follow_a_clock_jump_do_not_shorten_the_window() {
         assert_eq!(reconnect_after(&mut world, absence_ms) != SEAT_EXPIRED, is_seated, "{absence_ms} ms");
     }
 }
+
+#[test]
+fn frame_burst_does_not_shorten_the_window_after_the_end_or_a_failover() {
+    for has_clock_jump in [false, true] {
+        for (frame_limit, has_failover, absence_ms, expected_state) in [
+            (150, false, 19_400, SessionState::Ended),
+            (150, false, 21_000, SessionState::Failed(SessionError::Refused(Refusal::RoomEnded))),
+            (10_000, true, 19_400, SessionState::Playing),
+            (10_000, true, 21_000, SEAT_EXPIRED),
+        ] {
+            let config = SessionConfig { prediction_window_frames: 100, ..SessionConfig::default() };
+            let mut world = World::with_players(SETTINGS.with_tick_hz(10).with_frame_limit(frame_limit), config);
+            world.run_for_ms(3000);
+            if has_clock_jump {
+                world.now_us += 10_000_000;
+            } else {
+                let follower_index = (world.get_leader() + 1) % 3;
+                world.is_running = std::array::from_fn(|index| index == follower_index);
+                world.run_for_ms(10_000);
+                world.is_running = [true; 3];
+            }
+            world.players[0].set_link_up(false);
+            world.run_for_ms(4000);
+            if has_failover {
+                stop_leader(&mut world);
+            }
+            let state = reconnect_after(&mut world, absence_ms - 4000);
+            assert_eq!(state, expected_state, "has_clock_jump = {has_clock_jump}, absence_ms = {absence_ms}");
+        }
+    }
+}

@@ -223,10 +223,8 @@ impl Sequencer {
             if self.tail.has_all_frames() || !self.tail.get_group_state(seats).is_some_and(is_absent) {
                 continue;
             }
-            let (presence, tail) = (&*context.presence, &self.tail);
-            let earliest_us = presence.get_end_since_us(self.resumed_at, tail, seats);
-            let remaining_us = presence.get_time_to_expiry_us(due_us, queue_delay_us, tail, frame_us, seats);
-            match remaining_us.max(earliest_us.saturating_sub(due_us)) {
+            context.presence.extend_window(self.resumed_at, &self.tail, frame_us, seats);
+            match context.presence.get_time_to_expiry_us(due_us, queue_delay_us, &self.tail, frame_us, seats) {
                 0 => {
                     let is_appended = self.tail.propose(context.replica, Entry::Expired { seats }, host);
                     host.get_counters().expired_seat_total += u64::from(is_appended);
