@@ -37,9 +37,12 @@ pub(super) fn decode(message: &[u8]) -> Result<Upstream<'_>, DecodeError> {
     let header = reader.read_u32()?;
     let (count, length) = ((header >> UNCHANGED_COUNT_SHIFT) % UNCHANGED_COUNT_LIMIT, header >> LENGTH_SHIFT);
     let offset = match (header >> OFFSET_SHIFT) % OFFSET_LIMIT {
-        EXTENDED_OFFSET => EXTENDED_OFFSET.wrapping_add(reader.read_varint()?),
+        EXTENDED_OFFSET => EXTENDED_OFFSET.saturating_add(reader.read_varint()?),
         offset => offset,
     };
+    if offset >= LENGTH_LIMIT {
+        return Err(DecodeError::Invalid("input frame offset"));
+    }
     let first_frame = (length + count + OFFSET_BIAS).wrapping_sub(offset);
     Ok(Upstream {
         wants_entries: true,
