@@ -52,3 +52,14 @@ Three findings that no scripted test had:
 [Rare failures](rare-failures.md#open) lists them. Those of `f6659bb` led to [the confirmed end](confirmed-end.md),
 [overlapping waits](waits-that-add-up.md) and the fixes for [stuck clients](stuck-clients.md). In seed 4077160, four handovers in 2 s each
 restarted the 1.5 s wait for the final checksums; a stopped match now plans none. Seed 4201794 looked like a [lone log](lone-logs.md), which was not confirmed.
+
+These failures at `fdee6d5` are not diagnosed:
+
+| Kind | Seeds |
+|---|---|
+| A player gets its seat back after 22 s | 9116089 |
+| A seat expires after 11.9 s. The seed passes at `390d02b`, perhaps only because its trace changed | 9119293 |
+| In a deploy with empty disks, a drain or readiness takes over 30 s | 9057361, 9058357, 9104460 |
+| Redundancy is not restored within 15 s | 9003716 |
+| Creation is slow beside a sick server | 9048775 |
+| A stall over the limit | 9001077, 9001356, 9004383, 9007202, 9012481, 9015821, 9020471, 9026974, 9033734, 9037628, 9038288, 9044419, 9057536, 9057628, 9067008, 9073966, 9076005, 9080470, 9084960, 9089603, 9089683, 9097107, 9100102, 9117778 |
