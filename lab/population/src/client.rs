@@ -23,6 +23,8 @@ use crate::{PopulationIo, Progress, SocketId};
 const SOCKET_BUFFER_DATAGRAM_COUNT: usize = 256;
 /// The duration of a game loop iteration when the session has more work at once, as in a catch-up.
 const MIN_ITERATION_US: u64 = 250;
+/// A client that is online for longer than this must have tried every address family.
+const MAX_BRIEF_RETURN_US: u64 = 500_000;
 const MAX_CLOCK_ORIGIN_US: u64 = 1 << 40;
 /// The number of levels of pointers that [`Client::prefetch`] follows.
 pub(crate) const PREFETCH_DEPTH_COUNT: usize = 4;
@@ -88,6 +90,8 @@ struct ScriptState {
     running_clock_rate: f64,
     suspend_count: u32,
     restart_count: u32,
+    /// When the latest absence ended.
+    absence_end_us: Option<u64>,
     /// The previous path during the overlap of a network switch.
     old_path: Option<(SocketId, Link)>,
     buffered_datagrams: Vec<(SocketAddr, Vec<u8>, u64)>,
@@ -143,6 +147,7 @@ impl Client {
                 running_clock_rate,
                 suspend_count: 0,
                 restart_count: 0,
+                absence_end_us: None,
                 old_path: None,
                 buffered_datagrams: Vec::new(),
             }),
@@ -273,7 +278,7 @@ impl Client {
             if app.get_next_deadline_us() <= local_us {
                 earliest_us = now_us + MIN_ITERATION_US;
             }
-            self.transmit_uplink(now_us, context);
+            self.transmit_uplink(now_us, context, io);
             if closed_outcome.is_some() {
                 return closed_outcome;
             }
@@ -282,10 +287,18 @@ impl Client {
         None
     }
 
+    /// Returns whether the next scripted step follows the end of an absence within `MAX_BRIEF_RETURN_US`.
+    fn is_in_brief_return(&self) -> bool {
+        self.state.absence_end_us.is_some_and(|end_us| self.next_step_us <= end_us + MAX_BRIEF_RETURN_US)
+    }
+
     #[inline]
-    fn transmit_uplink(&mut self, now_us: u64, context: &mut Context) {
+    fn transmit_uplink(&mut self, now_us: u64, context: &mut Context, io: &impl PopulationIo) {
         for (destination, payload) in context.datagrams.iter() {
             context.network.refresh_nat_entry(now_us, self.socket_id, destination);
+            // P5 counts only datagrams that reach a replica. Outside a brief return, a datagram without a route is
+            // recorded as delivered, so that a client that fails to race the addresses is not excused as offline.
+            let is_lost_return = !io.has_route(self.socket_id, destination) && self.is_in_brief_return();
             for _ in 0..self.copy_count {
                 let delivery = self.link.transmit(Direction::Uplink, now_us, payload.len()).and_then(|delivery| {
                     let servers = &mut context.servers;
@@ -294,7 +307,9 @@ impl Client {
                     Some(Delivery { arrival_us: delivery.arrival_us + added_us, ..delivery })
                 });
                 let wire_bytes = (payload.len() + IP_UDP_HEADER_BYTES) as u32;
-                let delay_us = delivery.map(|delivery| u32::try_from(delivery.arrival_us - now_us).unwrap_or(u32::MAX));
+                let delay_us = delivery
+                    .filter(|_| !is_lost_return)
+                    .map(|delivery| u32::try_from(delivery.arrival_us - now_us).unwrap_or(u32::MAX));
                 let event = ClientEvent::PacketSent { wire_bytes, delay_us, destination };
                 context.recorder.record(now_us, self.identity.handle, event);
                 if let Some(delivery) = delivery {
@@ -455,6 +470,7 @@ impl Client {
         }
         if find_absence_kind(action.kind).is_some() {
             log.record(ClientEvent::AbsenceEnded);
+            self.state.absence_end_us = Some(now_us);
         }
     }
 }

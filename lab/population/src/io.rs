@@ -17,6 +17,11 @@ pub trait PopulationIo {
     /// Closes a socket. Datagrams that are still addressed to it must be discarded.
     fn close_socket(&mut self, socket_id: SocketId);
 
+    /// Returns false if the socket's network is known to drop every datagram to `destination`.
+    fn has_route(&self, _socket_id: SocketId, _destination: SocketAddr) -> bool {
+        true
+    }
+
     /// Sends a datagram now: the emulated uplink has already delayed it.
     fn send_datagram(&mut self, socket_id: SocketId, destination: SocketAddr, payload: &[u8]);
 

@@ -33,6 +33,17 @@ struct Sockets {
     has_dual_stack_servers: bool,
 }
 
+impl Sockets {
+    /// Returns the simulated source and destination, or `None` if the socket lacks the family of `destination`.
+    fn find_route(&self, socket_id: SocketId, destination: SocketAddr) -> Option<(SocketAddrV4, SocketAddrV4)> {
+        let source = self.addresses[socket_id.0 as usize];
+        match self.has_dual_stack_servers {
+            true => route_to_dual_stack_server(source, destination),
+            false => Some((source, expect_ipv4(destination))),
+        }
+    }
+}
+
 struct ShardIo<'a> {
     sockets: &'a mut Sockets,
     network: &'a Network,
@@ -145,13 +156,12 @@ impl PopulationIo for ShardIo<'_> {
         self.sockets.socket_ids.remove(&self.sockets.addresses[socket_id.0 as usize]);
     }
 
+    fn has_route(&self, socket_id: SocketId, destination: SocketAddr) -> bool {
+        self.sockets.find_route(socket_id, destination).is_some()
+    }
+
     fn send_datagram(&mut self, socket_id: SocketId, destination: SocketAddr, payload: &[u8]) {
-        let source = self.sockets.addresses[socket_id.0 as usize];
-        let route = match self.sockets.has_dual_stack_servers {
-            true => route_to_dual_stack_server(source, destination),
-            false => Some((source, expect_ipv4(destination))),
-        };
-        let Some((source, destination)) = route else { return };
+        let Some((source, destination)) = self.sockets.find_route(socket_id, destination) else { return };
         let message = Message::Datagram(Datagram { source, destination, payload: payload.into() });
         self.sockets.endpoint.send_message(self.network, self.now_us, 0, get_owner(destination), message);
     }
