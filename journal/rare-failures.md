@@ -105,6 +105,20 @@ The figures are the longest stalls of the directed tests' scenarios in `stalls.r
 27 frames behind in an existing test. I had also put the third cause's seeds down to snapshots, which both have. Its first scenario passed without the change: with only distant players,
 the checker attributes a spectator's gap to their acknowledgements.
 
+## Refusals after a return that reached no replica
+
+At `fdee6d5`, seeds 9043814, 9045151 and 9116720 reported a refusal after about 16 s of silence. Their rooms had no failover or recovery. Each has dual-stack servers, and a player
+who ran for 1 µs between two absences. The simulated network dropped that return's datagrams for their address family, but the record showed them as delivered.
+The replicas had heard nothing for 22 to 27 s, so **the refusals were correct, and the check contradicted P5**, which counts only an attempt that reaches a replica.
+
+| Recorded as lost | Result |
+|---|---|
+| Every datagram without a route | The three seeds pass. Rejected: the checker would excuse a client that never races the addresses as offline, and one seed's list of stalls changed |
+| Only those of a return of at most 0.5 s | Chosen. The directed test in `reconnects.rs`: 4 → 0 violations |
+
+The client is unchanged. A relaunched app [races from its second hello](address-families.md#the-race), so on an IPv6-only network a return of under 100 ms does not restart the window.
+A resumed app's first datagrams also use one family (inferred from the other two seeds).
+
 ## Open
 
 | Kind | Seeds | Why it is open |
