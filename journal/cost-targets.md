@@ -21,7 +21,7 @@ baseline commit was not run, nor AF_XDP with analog inputs.
 | ≤ 65 bytes between servers | 55, [simulated earlier](append-batches.md) at 500 rooms, with headers. Real payloads: 35; analog 64; 16 servers at 180 rooms 57 | Met with the defaults | |
 | ≤ 100 MiB for 500 matches | A peak of 224 MiB, in one overloaded run (below) | Missed | [The logs alone](match-memory.md) take 100 MiB |
 | Load generator ≤ 9 µs | 14.6 (13.2–15.2) | Missed | [A loopback send](load-generator.md) takes half of the allowance |
-| Simulator five times as fast | Not part of these runs; see [its entry](simulator.md#50-servers-and-5000-rooms-on-32-cores) | | |
+| Simulator five times as fast | Not measured on 32 idle cores | Unknown | [6% of its work is serial](simulator.md#50-servers-and-5000-rooms-on-32-cores) |
 | A higher default capacity | [375, from 340](default-capacity.md) | Done | Six servers are overloaded at 500 after a zone loss |
 
 The memory run was `bench/scenario.toml` with 1,500 rooms for 230 s, with three servers of two threads and the load generator on ten shared cores
