@@ -30,3 +30,33 @@ violation. Its peak includes ending all matches at once, so it does not compare 
 
 **Wrong guess.** Single earlier runs were valid with analog inputs at 400 rooms, at 0.90 times ENet, and with four threads at 350. Each held in only
 two of five runs, and no lower load was measured. ENet at 450 is near its own limit too, with three invalid runs of ten.
+
+Four runs at `30b67a6` gave the bare echo 614–740 rooms per core, and renet with netcode 171–188, or 255–286 without its separate acknowledgement datagrams.
+
+The [faults at 500 rooms a server](../docs/internals/performance.md#faults-at-500-rooms-a-server) were measured at `e7d7ba1`. They miss the goals of 70 ms for the probes' stall p99,
+and of 2 ms for the p99 increase of roommates and bystanders.
+
+## Other paths in the release
+
+This section was measured on builds up to [release 402d2b3](../CHANGELOG.md#release-402d2b3).
+
+`bench/run paths --duration-s 230`: 500 three-minute matches a server on two threads, one run.
+
+| Path | Result |
+|---|---|
+| Latency over the whole run | p99 8.3 ms above the round trip, and no missed input |
+| Resident memory of a server | 229 MiB |
+| Room creation, at 30 a second per server | p50 9.1 ms, p99 13 ms |
+| Join, at 20 ms RTT | p99 50 ms |
+
+These were measured on a busy machine:
+
+| Case | Result |
+|---|---|
+| The client, per frame, without the game and system calls; three runs of `bench/run paths --rooms 100 --threads 1 --duration-s 25` | With cold caches, as in a game: mean 24–25 µs, p99 31–63 µs. The goal of 20 µs is [missed](client-cost.md). Warm: mean 3.3 µs. |
+| Resuming after a power loss of all servers; ten faults of `scenarios/total-power-loss.toml` | p99 0.76–0.98 s, and the slowest room 0.84–1.17 s. The goal of 1 s is [missed](resuming-after-a-power-loss.md) in five faults. |
+| WAL replay in those faults | 40–68 MB in 130–240 ms |
+| Larger inputs than 8 bytes, at 150 rooms a server; two runs | 80 bytes take 6–7% more CPU time, and 128 bytes 8–12% more |
+| Matches of 30 minutes, 62 rooms; one run | A server grows from 14 to 42 MiB, with a peak of 70 MiB |
+| 500 three-minute matches a server for 75 minutes; one run of `bench/run paths --duration-s 4500` | 227 MiB at first, 245 MiB at minute 30 and at most 255 MiB until minute 74. Ending all matches at once took 330 MiB. |
+| 72 minutes of 6-second matches, 17 a second on three servers; one run | A server grows from 39 to 85 MiB, and stays at 85–87 MiB from minute 58 on |
