@@ -90,3 +90,21 @@ Another reviewer judged these, by reading them and the traces of some 25 failing
 | `release.rs` | None beyond the documented release without a witness. A deposed leader can still release in the 80 to 170 ms before it steps down, but only when that timeout expires just then, and a result also needs a peer's acknowledgement |
 | [Unconfirmed nodes](unconfirmed-nodes.md), `is_unbound` | None found. An exhaustive search overlaps every quorum, and an equal hash shows that no acceptor has restarted |
 | [Retired files](retired-history-files.md) | No loss found. They blocked a drain for good once two members of an ended room had left; fixed |
+
+## Refusals and second rooms
+
+A further reviewer judged these by reading only. None of the executions below was run.
+
+| Check | Verdict |
+|---|---|
+| An unroutable brief return is recorded as lost (`4bd67a7`) | As strict as P5: those datagrams reach no replica. Any scripted step within 500 ms makes a return brief, also one that starts no absence |
+| A hung-learner episode without a learner waits for readiness (`dfb6a67`) | As strict as P9 and P24, which assume one fault at a time. The wait fails the seed after 30 s. An episode that finds a learner is unchanged |
+| `LostKeys` and the guarantees' row on second rooms | **Weaker than P20,** which has no exception. The check is also slightly weaker than the row: `is_known` reads only running processes, and `holders` has only servers with entry 0. So a stopped server counts as wiped if its restored or corrupted disk still has the room, and is ignored if it had only the binding or the result. It is stricter for partitions, pauses and one zone |
+| [One lost disk and one unreachable server](indistinguishable-executions.md#the-room-api) | The executions are indistinguishable, and P35 requires an answer once the wiped server is healthy. The 10 s limit is a policy. The row also covers one lost disk and two unreachable servers in different zones, where P35 requires no answer |
+
+| Product change | Verdict |
+|---|---|
+| `Presence::extend_window` (`390d02b`) | **Open: its reports can break P7 and P27.** The extension itself is bounded: it is idempotent for one reading, and a failover adds only the time without frames. But after a burst the leader now repeats its reports until the window ends. Pause it for 2 s with a frozen clock: it resumes and reports a `remaining_us` that is 2 s too long, and its successor seats the player after 21.5 s. A report that waits in a paused follower's socket does the same if that follower leads later. Reports of contacts already had both defects; now a burst or the last frame starts reports too |
+| Deferred outcomes (`1bb3bd9`) | None found. Each is validated again before it is appended, and a backfill removes it |
+| The key of a version 1 result (`0b9c332`) | None found. It helps only while a replica exists. The fallback also applies to a key past its 300 s retention, which can only return the first room |
+| `is_refusal_final` | No fork or lost frame found. **Two gaps are open.** A paused replica still names a leader when it resumes, so until it steps down it can send `SeatExpired` for an entry that a recovery from a restored disk has discarded. That ends a session which the recovered room has seated (P22). And `Replaced` skips the wait that `Kicked` has, so a backfill committed together with its kick, followed by two failures, can leave a recovery waiting for the third replica (P23) |
