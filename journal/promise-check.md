@@ -269,3 +269,12 @@ stuck before its own 60 s timeout had run.
 `f41caf3` made a room start at its join timeout even if nobody has joined. The whole check was repeated on it, unchanged:
 every promise held, and the second checker again found all 31 planted violations. The longest failover stall was 79 ms.
 Its scenarios do not reach the second rooms that 13 of 100,000 simulator seeds show at the same commit.
+
+## An open P2 report
+
+At `ec80b9d`, on a busy machine, eight cases passed and `partitions` failed P2 for one frame of one room. The cut was timestamped at 15,502 ms, the frame's
+inputs at 15,501 and 15,502 ms, and the isolated leader's frame was read at 15,506 ms. The other servers later served the same frame.
+
+The record has whole milliseconds, so it cannot order those inputs and the cut. The 21 frames whose last input came 1 to 7 ms after a cut were not confirmed by the isolated
+server. That suggests rounding, but needs a commit within the same millisecond, and two frames from 3 and 4 ms before a cut were not confirmed either. The other candidate is a batch
+acknowledgement, already in the socket, that covers a later append. The check is unchanged and was not rerun. Timestamps in microseconds and many more cuts would decide.
