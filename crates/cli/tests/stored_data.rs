@@ -1,4 +1,4 @@
-//! Files that the releases 0.1.0 (commit 2fad00d) and 402d2b3 wrote must open whole. Never regenerate these fixtures.
+//! Files that the releases 0.1.0 (commit 2fad00d), 402d2b3 and c8de75d wrote must open whole. Never regenerate these fixtures.
 
 use std::process::Command;
 
@@ -11,7 +11,9 @@ fn run_command(release: &str, arguments: &[&str]) -> String {
 
 #[test]
 fn a_replay_keeps_its_frames_and_history_hash() {
-    for (release, history_hash) in [("0.1.0", "74e389d8e7c9651e"), ("402d2b3", "14fdfa4013dc82d9")] {
+    for (release, history_hash) in
+        [("0.1.0", "74e389d8e7c9651e"), ("402d2b3", "14fdfa4013dc82d9"), ("c8de75d", "f26007df86667d78")]
+    {
         run_command(release, &["replay", "verify", "match.replay", "--history-hash", history_hash]);
         let expected_frames = std::fs::read_to_string(format!("tests/fixtures/{release}/match.frames.jsonl")).unwrap();
         assert_eq!(run_command(release, &["replay", "frames", "match.replay"]), expected_frames);
@@ -22,9 +24,11 @@ fn a_replay_keeps_its_frames_and_history_hash() {
 fn a_record_keeps_all_its_events_and_passes_the_checker() {
     let metric_names =
         ["checked_frame_receipts", "checked_entry_receipts", "checked_state_hashes", "failover_stall_max_ms"];
-    for (release, event_count, expected_metrics) in
-        [("0.1.0", 1773, [360.0, 392.0, 180.0, 66.667]), ("402d2b3", 1772, [360.0, 388.0, 180.0, 67.725])]
-    {
+    for (release, event_count, expected_metrics) in [
+        ("0.1.0", 1773, [360.0, 392.0, 180.0, 66.667]),
+        ("402d2b3", 1772, [360.0, 388.0, 180.0, 67.725]),
+        ("c8de75d", 1996, [360.0, 662.0, 180.0, 68.731]),
+    ] {
         let output_directory = tempfile::tempdir().unwrap();
         let [report_path, export_path] =
             ["report.json", "events.jsonl"].map(|name| output_directory.path().join(name).display().to_string());

@@ -1,8 +1,9 @@
-//! Data that the releases 0.1.0 (commit 2fad00d) and 402d2b3 stored must open whole. Never regenerate these fixtures.
+//! Data that the releases 0.1.0 (commit 2fad00d), 402d2b3 and c8de75d stored must open whole. Never regenerate these fixtures.
 //!
 //! `fixtures/*/data` holds the data directories of three servers that got SIGKILL together. They had three rooms of
 //! two seats, each created with its name as the idempotency key: `archived` had only a tombstone and a replay, `ended`
 //! had just ended, and `running` was in play. The other files are what the API and the player of seat 0 had received.
+//! c8de75d also has `large`, a running room with history files, whose inputs each repeat one byte 128 times.
 
 mod common;
 
@@ -38,8 +39,11 @@ impl Release {
     }
 }
 
+const RELEASE_C8DE75D: Release = Release { name: "c8de75d", subnet: [103, 0] };
+
 fn list_releases() -> impl Iterator<Item = Release> {
-    let releases = [Release { name: "0.1.0", subnet: [101, 0] }, Release { name: "402d2b3", subnet: [102, 0] }];
+    let releases =
+        [Release { name: "0.1.0", subnet: [101, 0] }, Release { name: "402d2b3", subnet: [102, 0] }, RELEASE_C8DE75D];
     releases.into_iter().inspect(|release| println!("release {}", release.name))
 }
 
@@ -79,9 +83,11 @@ fn ended_rooms_keep_their_results_and_replays() {
                 wait_until("the room answers", || server.call("GET", &path, "").status != 503);
                 let result = server.call("GET", &format!("{path}/result"), "").json;
                 let mut expected_result = release.read_json_fixture(&format!("{name}.result.json"));
-                // The stored logs hold no comparison of the last frame.
-                expected_result["checksum_agreement"] = "unreported".into();
-                assert!(!result["silent_seats"].as_array().unwrap().is_empty(), "room {name}: {result}");
+                if release.name != RELEASE_C8DE75D.name {
+                    // The stored logs hold no comparison of the last frame.
+                    expected_result["checksum_agreement"] = "unreported".into();
+                    assert!(!result["silent_seats"].as_array().unwrap().is_empty(), "room {name}: {result}");
+                }
                 for (field, expected) in expected_result.as_object().unwrap() {
                     assert_eq!(&result[field], expected, "{field} of room {name}: {result}");
                 }
@@ -141,6 +147,17 @@ fn a_running_match_continues_with_its_tokens_and_a_checkpoint() {
             players[2].confirmed_frames.iter().any(|frame| frame.chunks(4).all(is_new_input))
         });
     }
+}
+
+#[test]
+fn history_files_keep_their_frames() {
+    let _cluster = StoredCluster::start(&RELEASE_C8DE75D);
+    let frame_lines = String::from_utf8(RELEASE_C8DE75D.read_fixture("large.frames")).unwrap();
+    let expand_frame = |line| hex::decode(line).unwrap().into_iter().flat_map(|byte| [byte; 128]).collect();
+    let expected_frames: Vec<Vec<u8>> = frame_lines.lines().map(expand_frame).collect();
+    let mut spectators = [Player::join(&RELEASE_C8DE75D.read_json_fixture("large.spectator.json")["token"])];
+    play_frames(&mut spectators, expected_frames.len());
+    assert!(spectators[0].confirmed_frames.starts_with(&expected_frames), "the frames differ from large.frames");
 }
 
 #[test]
