@@ -56,6 +56,7 @@ impl SessionConfig {
 
     /// Returns the number of states that the game must be able to hold. Every `slot` of a request is below it.
     pub fn get_slot_count(&self) -> usize {
-        self.prediction_window_frames as usize + 1
+        // With sparse saving, the last frame's state needs a second slot even without predictions.
+        self.prediction_window_frames.max(1) as usize + 1
     }
 }

@@ -74,6 +74,8 @@ pub(crate) enum RequestKind {
     Advance,
     Confirm,
     Checksum,
+    SaveToSpareSlot,
+    ChecksumOfSpareSlot,
     Serialize,
     Restore,
     Predict,
@@ -209,6 +211,10 @@ impl RequestQueue {
             RequestKind::Advance => Request::AdvanceFrame { frame, inputs: get_inputs() },
             RequestKind::Confirm => Request::ConfirmFrame { frame, inputs: get_inputs(), slot: get_slot(frame + 1) },
             RequestKind::Checksum => Request::ReportChecksum { frame, slot: get_slot(frame + 1) },
+            RequestKind::SaveToSpareSlot => Request::SaveState { frame, slot: self.saves.get_spare_slot(frame) },
+            RequestKind::ChecksumOfSpareSlot => {
+                Request::ReportChecksum { frame, slot: self.saves.get_spare_slot(frame + 1) }
+            }
             RequestKind::Serialize => Request::SerializeState { frame, slot: get_slot(frame) },
             RequestKind::Restore => {
                 Request::RestoreSnapshot { frame, state: &self.bytes[bytes_end as usize..commands_end as usize] }

@@ -219,12 +219,15 @@ impl Rollback {
     pub fn request_last_checksum(&mut self) {
         let is_first_call = !std::mem::replace(&mut self.has_requested_last_checksum, true);
         if is_first_call && self.requests_checksums && self.confirmed_frame_count > 0 {
-            if let Some(saves) = self.sparse_saves.as_mut().filter(|saves| !saves.confirmed_frames.is_drained()) {
-                saves.confirmed_frames.clear();
-                self.requests.push(RequestKind::Save, self.frame);
-                self.requests.push(RequestKind::Checksum, self.confirmed_frame_count - 1);
+            let last_frame = self.confirmed_frame_count - 1;
+            if self.sparse_saves.as_ref().is_some_and(|saves| !saves.confirmed_frames.is_drained()) {
+                // The slot of the last `ConfirmFrame` must keep its state, because checkpoints refer to it.
+                self.requests.push(RequestKind::SaveToSpareSlot, self.frame);
+                self.requests.push(RequestKind::ChecksumOfSpareSlot, last_frame);
+                self.requests.push(RequestKind::ChecksumOfSpareSlot, last_frame);
+            } else {
+                self.requests.push(RequestKind::Checksum, last_frame);
             }
-            self.requests.push(RequestKind::Checksum, self.confirmed_frame_count - 1);
         }
     }
 

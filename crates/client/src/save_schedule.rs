@@ -32,6 +32,11 @@ impl SaveSchedule {
         };
         (index % slot_count) as usize
     }
+
+    /// Returns a slot other than that of `frame`. A game has at least two.
+    pub fn get_spare_slot(&self, frame: u32) -> usize {
+        usize::from(self.get_slot(frame) == 0)
+    }
 }
 
 #[cfg(test)]

@@ -77,6 +77,8 @@ pub(crate) struct Connections {
     has_known_leader: bool,
     /// The follower that is the primary instead of the leader.
     serving_follower: Option<SocketAddr>,
+    /// The leader that is the primary of a spectator which reaches no follower.
+    serving_leader: Option<SocketAddr>,
     epoch: u64,
     term: u32,
     is_spectator: bool,
@@ -113,6 +115,7 @@ impl Connections {
             leader: None,
             has_known_leader: false,
             serving_follower: None,
+            serving_leader: None,
             epoch: 0,
             term: 0,
             is_spectator: token.grant.get_seats().is_empty(),
@@ -181,7 +184,7 @@ impl Connections {
     }
 
     pub fn get_primary(&self) -> Option<SocketAddr> {
-        self.serving_follower.or(self.leader.filter(|_| !self.is_spectator))
+        self.serving_follower.or(self.leader.filter(|_| !self.is_spectator || self.leader == self.serving_leader))
     }
 
     /// Returns the first frame that the successor lacks, if `round` is due to be copied to it.
@@ -307,7 +310,7 @@ impl Connections {
                 wants_entries: is_full && message.wants_entries,
                 // A spectator that reaches no follower asks the leader to serve it.
                 wants_relay: if self.is_spectator {
-                    is_interrupted
+                    is_interrupted || (is_primary && self.serving_follower.is_none())
                 } else {
                     is_primary && self.serving_follower.is_some()
                 },

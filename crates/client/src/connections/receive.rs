@@ -225,6 +225,9 @@ impl Connections {
                     self.serving_follower = None;
                 }
             }
+            ReplicaRole::Leader if self.is_spectator && is_reached && self.is_interrupted(now_us) => {
+                self.serving_leader = Some(source);
+            }
             ReplicaRole::Follower if !is_primary && is_reached => {
                 let delay_us = if self.expects_backlog { BACKLOG_RELAY_DELAY_US } else { RELAY_DELAY_US };
                 self.follower_reports.take_if(|reports| now_us > reports.latest_us + MAX_REPORT_GAP_US);
@@ -239,7 +242,7 @@ impl Connections {
                     && (!self.is_spectator || now_us >= self.primary_heard_us + INTERRUPTION_TIMEOUT_US / 2);
                 let has_overdue_frames = self.frame_monitor.is_overdue() && has_entries(message);
                 if is_primary_lost || has_overdue_frames || (self.is_spectator && self.serving_follower.is_none()) {
-                    self.serving_follower = Some(source);
+                    (self.serving_follower, self.serving_leader) = (Some(source), None);
                     self.leader_answer_count = 0;
                     self.request_replica_list(source);
                 }

@@ -161,7 +161,8 @@ impl Session {
             settings,
             config,
             lifecycle: Lifecycle::Active,
-            is_seated: false,
+            // A log with the end needs nothing from a server.
+            is_seated: log.has_ended(),
             now_us,
             stalled_us: 0,
             last_round_us: now_us,

@@ -54,6 +54,10 @@ impl Session {
             if self.log.has_all_frames() { received_count } else { due_frame }
         };
 
+        // The state at frame 0 may depend on the metadata in entry 0, so no request precedes that entry.
+        if self.log.get_history().is_none() {
+            return AdvanceReport { tick_count, skipped_frame_count, ..AdvanceReport::default() };
+        }
         let confirmed_end = target_frame.min(frame.saturating_add(self.update_frame_limit(tick_count)));
         self.is_step_limited = confirmed_end < target_frame.min(received_count) || self.log.is_backlog_unknown();
         let has_backlog = self.is_step_limited || self.has_backlog();

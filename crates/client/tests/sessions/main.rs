@@ -11,6 +11,7 @@ mod netcode;
 mod offline;
 mod player;
 mod reconnect;
+mod session_boundaries;
 mod simulation_options;
 mod situations;
 mod slow_rooms;

@@ -1,0 +1,80 @@
+//! The first and the last requests of a session, and joins that no follower or no server answers.
+
+use framelog_client::{Event, Feature, SessionConfig, SessionState};
+use framelog_cluster::{ApiRequest, ApiResponse};
+
+use crate::player::Player;
+use crate::world::{SETTINGS, World};
+
+#[test]
+fn no_request_precedes_the_metadata() {
+    let mut seated_without_metadata_count = 0;
+    for outage_start_ms in (10..60).step_by(5) {
+        let mut world = World::with_players(SETTINGS, SessionConfig::default());
+        for time_ms in 0..1000 {
+            world.players[0].downlink.is_blocked = [(outage_start_ms..outage_start_ms + 25).contains(&time_ms); 3];
+            world.run_for_ms(1);
+            let Player { session, stats, .. } = &world.players[0];
+            if session.get_metadata().is_none() {
+                seated_without_metadata_count += u32::from(session.get_state() != SessionState::Joining);
+                assert_eq!((stats.save_count, stats.simulated_frame_count), (0, 0), "a request precedes the metadata");
+            }
+        }
+        world.assert_histories_agree();
+    }
+    assert!(seated_without_metadata_count > 0, "no outage delayed entry 0 past the seating");
+}
+
+#[test]
+fn checkpoint_after_the_last_frame_matches_the_last_confirmed_slot() {
+    for prediction_window_frames in [0, 1, 30] {
+        let config = SessionConfig { prediction_window_frames, ..SessionConfig::default() };
+        let mut world = World::with_players(SETTINGS.with_frame_limit(45), config);
+        world.players[0].set_save_interval(10);
+        world.run_for_ms(3000);
+        let player = &world.players[0];
+        assert_eq!(player.events.last(), Some(&Event::Ended { frame_count: 45 }));
+        assert_eq!(player.session.create_checkpoint().get_frame(), player.saved_confirmed_state.get_frame());
+        assert_eq!(player.session.get_history().unwrap().get_desync(), None);
+    }
+}
+
+#[test]
+fn resume_from_a_checkpoint_with_the_end_reports_the_end() {
+    let mut world = World::start_match();
+    world.players[0].set_link_up(false);
+    world.call_api(ApiRequest::EndRoom { room_id: world.get_room().room_id });
+    world.players[0].set_link_up(true);
+    world.run_for_ms(1000);
+    let player = &world.players[0];
+    let expected = Event::Ended { frame_count: player.get_confirmed_frame_count() };
+    let checkpoint = Some((player.session.create_checkpoint(), player.saved_confirmed_state.clone()));
+    world.players.push(Player::new(2, &world.get_token(0), SessionConfig::default(), checkpoint, world.now_us));
+    world.run_for_ms(1000);
+    assert_eq!(world.players[2].events.last(), Some(&expected));
+    assert!(world.players[2].session.is_closed());
+}
+
+#[test]
+fn spectator_with_snapshots_is_served_by_the_leader_until_it_reaches_a_follower() {
+    let mut world = World::with_players(SETTINGS.with_features([Feature::Snapshots].into()), SessionConfig::default());
+    world.players.iter_mut().for_each(|player| player.session.enable_snapshots());
+    world.run_for_ms(4000);
+    let leader = world.get_leader();
+    let response = world.call_api(ApiRequest::CreateSpectatorToken { room_id: world.get_room().room_id, delay_ms: 0 });
+    let ApiResponse::SpectatorToken(token) = response else { panic!("{response:?}") };
+    let index = world.add_player(&token, SessionConfig::default());
+    world.players[index].session.enable_snapshots();
+    world.players[index].uplink.is_blocked = std::array::from_fn(|node_index| node_index != leader);
+    world.run_for_ms(3000);
+    assert_eq!(world.players[index].session.get_state(), SessionState::Playing);
+    assert!(world.players[index].get_confirmed_frame_count() + 20 > world.players[0].get_confirmed_frame_count());
+
+    world.players[index].set_link_up(true);
+    world.run_for_ms(1500);
+    world.players[index].downlink.datagram_counts = [0; 3];
+    world.measure_for_ms(1000);
+    let spectator = &world.players[index];
+    assert!(spectator.downlink.datagram_counts[leader] <= 1 && spectator.stats.confirmed_frame_count >= 55);
+    world.assert_histories_agree();
+}
