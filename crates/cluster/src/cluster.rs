@@ -65,11 +65,18 @@ fn encode_handshake(handshake: &Handshake) -> Vec<u8> {
 pub struct Cluster {
     state: State,
     outbox: Outbox,
+    /// [`View::has_heard_of_most_servers`](crate::view::View::has_heard_of_most_servers) has held since the start. Until
+    /// then the others may list this node as handed over, and would deny a room that it created.
+    has_joined_majority: bool,
 }
 
 impl Cluster {
     pub fn new(config: ClusterConfig, local: Member, random_seed: [u8; 32], now_us: u64) -> Self {
-        Self { state: State::new(config, local, random_seed, now_us), outbox: Outbox::default() }
+        Self {
+            state: State::new(config, local, random_seed, now_us),
+            outbox: Outbox::default(),
+            has_joined_majority: false,
+        }
     }
 
     /// Runs `action`, and then the messages that the node sends to itself.
@@ -83,6 +90,11 @@ impl Cluster {
         while let Some(message) = context.outbox.loopback.pop_front() {
             self.state.handle_message(&mut context, &local, message);
         }
+        self.has_joined_majority = self.state.membership.get_view().is_settled && !self.is_isolated_since_start();
+    }
+
+    fn is_isolated_since_start(&self) -> bool {
+        !self.has_joined_majority && !self.state.membership.get_view().has_heard_of_most_servers()
     }
 
     /// Handles what `sender` passed to [`Host::send_message`].
@@ -147,6 +159,10 @@ impl Cluster {
 
     /// Starts `request`. [`Self::poll_api_response`] later returns its response with `request_id`.
     pub fn handle_api_request(&mut self, now_us: u64, host: &mut dyn Host, request_id: u64, request: ApiRequest) {
+        if matches!(request, ApiRequest::CreateRoom { .. }) && self.is_isolated_since_start() {
+            let response = ApiResponse::Error(UnavailableReason::TooFewServers.into());
+            return self.state.api_responses.push_back((request_id, response));
+        }
         self.run_action(now_us, host, |state, context| {
             if let Err(error) = state.start_api_request(context, request_id, request) {
                 state.api_responses.push_back((request_id, ApiResponse::Error(error)));
@@ -296,7 +312,12 @@ impl Cluster {
 
     /// Returns whether this node knows enough running servers to create rooms and is not draining.
     pub fn is_ready(&self) -> bool {
-        self.state.is_ready()
+        self.state.is_ready() && self.has_joined_majority
+    }
+
+    /// Returns the number of servers that are neither down nor draining.
+    pub fn count_staying_servers(&self) -> usize {
+        self.state.membership.get_view().alive_server_count
     }
 
     /// Returns the cost of the local live replicas as a share of [`ClusterConfig::room_capacity`].

@@ -6,7 +6,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use arrayvec::ArrayVec;
-use framelog_protocol::{Member, MemberId, NodeId, RoomId, ServerId, Zone};
+use framelog_protocol::{BootId, Member, MemberId, NodeId, RoomId, ServerId, Zone};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -181,6 +181,13 @@ impl View {
         let other_zones =
             BTreeSet::from_iter(running.map(|entry| entry.member.zone).filter(|zone| *zone != first.zone));
         is_one_server(members) || other_zones.len() >= 2 && members.iter().all(|member| member.zone == first.zone)
+    }
+
+    /// Returns whether the servers of which some run is known outnumber the voters that only a member file names.
+    pub fn has_heard_of_most_servers(&self) -> bool {
+        let is_known = |entry: &ViewEntry| entry.member.id.boot_id != BootId::UNKNOWN;
+        let servers = self.entries.chunk_by(is_same_server).filter(|server| server.iter().any(|entry| entry.is_voter));
+        2 * servers.clone().filter(|server| server.iter().any(is_known)).count() > servers.count()
     }
 
     pub fn is_majority(&self, is_included: impl Fn(MemberId) -> bool) -> bool {

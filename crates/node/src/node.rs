@@ -228,8 +228,8 @@ impl Node {
                 |error| tracing::error!(room = %slot.room_id, %error, "discarding a log with an invalid entry"),
             );
             if corruption.is_some() || slot.room.get_replica().is_removed() {
-                self.repair.last_move_us = self.context.now_us;
                 if has_moved {
+                    self.repair.last_move_us = self.context.now_us;
                     self.history.retain_entries(slot.room_id, &mut self.context, &mut self.rooms);
                 }
                 self.rooms.retire(&mut self.context, index);

@@ -40,7 +40,7 @@ pub(crate) enum RepairMessage {
     },
     /// Nothing that the sender holds lacks the copy that the recipient's node had.
     ReadinessConfirmation,
-    /// The sender leads this room, and each of the recipient's rooms that it leads has two other copies that count.
+    /// The sender leads this room, which has two other copies that count, and is moving no replica of the recipient.
     DrainConfirmation {
         room_id: RoomId,
     },

@@ -19,6 +19,8 @@ mod scenario_run;
 mod seed;
 mod server;
 mod simulation;
+#[cfg(test)]
+mod simulation_tests;
 mod trace;
 mod usage;
 mod wal_writer;

@@ -177,3 +177,11 @@ fn a_server_whose_data_directory_is_deleted_exits() {
         }
     }
 }
+
+#[test]
+fn the_status_of_a_server_whose_wal_hangs_agrees_with_readyz() {
+    let (mut cluster, mut live_match) = start_match();
+    cluster.set_impairments(0, create_disk_error(Errno::NOSPC));
+    live_match.play_until("/readyz fails", || !cluster.get_api_client(0).is_ready());
+    assert!(!cluster.get_api_client(0).fetch_status().unwrap().is_ready);
+}

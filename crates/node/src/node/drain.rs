@@ -9,6 +9,7 @@ use framelog_room::Room;
 use rustc_hash::FxHashSet;
 
 use super::Node;
+use super::readiness::Readiness;
 use crate::failure_detector::Peer;
 
 /// A room that was placed here just before the drain began may be on its way for this long. By then the node has
@@ -43,6 +44,7 @@ impl Remainder {
 enum FailureCause {
     NoProgress { timeout_us: u64 },
     NoServerStays,
+    UnsyncedBoot,
     Interrupted,
 }
 
@@ -60,6 +62,7 @@ impl fmt::Display for DrainError {
                 format!("it made no progress for {} s (--drain-timeout-s)", timeout_us / 1_000_000)
             }
             FailureCause::NoServerStays => "all other servers are draining or have left".to_owned(),
+            FailureCause::UnsyncedBoot => "no WAL sync has completed since the start; check the disk".to_owned(),
             FailureCause::Interrupted => "the server was told to stop".to_owned(),
         };
         let Remainder { has_live_rooms, undelivered_room_count, replay_count, has_directory_records, has_redirects } =
@@ -72,6 +75,7 @@ impl fmt::Display for DrainError {
             has_redirects.then(|| "redirects for absent players".to_owned()),
         ];
         let items = Vec::from_iter(items.into_iter().flatten()).join(", ");
+        let items = if items.is_empty() { "unknown" } else { &items };
         write!(
             formatter,
             "the drain is incomplete, because {cause}. Not handed over: {items}. Keep the data directory and start \
@@ -84,6 +88,7 @@ impl std::error::Error for DrainError {}
 
 #[derive(Debug)]
 pub(super) struct Drain {
+    start_us: u64,
     progress_us: u64,
     /// As of the latest maintenance step.
     remainder: Remainder,
@@ -101,6 +106,7 @@ impl Node {
             self.cluster.begin_drain();
             let remainder = self.measure_remainder();
             self.drain = Some(Drain {
+                start_us: now_us,
                 progress_us: now_us,
                 remainder,
                 is_complete: false,
@@ -108,6 +114,13 @@ impl Node {
                 pending_publication_count: None,
             });
         }
+    }
+
+    /// Returns whether this draining node ignores rooms that it does not hold. On three servers every new room names it,
+    /// and each replica that it took would prolong the drain. A node that was never ready may be needed for a recovery.
+    pub(super) fn is_refusing_replicas(&self) -> bool {
+        matches!(self.readiness, Readiness::Confirmed { .. })
+            && self.drain.as_ref().is_some_and(|drain| self.context.now_us >= drain.start_us + ANNOUNCEMENT_DURATION_US)
     }
 
     /// Returns whether the node can exit, and its disk be discarded, with no loss and no interruption of a match.
@@ -121,7 +134,10 @@ impl Node {
         let Drain { progress_us, remainder, .. } = *self.drain.as_ref()?;
         let idle_us = self.context.now_us.saturating_sub(progress_us);
         let has_clients = remainder.has_live_rooms || remainder.undelivered_room_count > 0;
-        if idle_us >= MOVE_TIMEOUT_US && !has_clients && self.cluster.is_whole_cluster_leaving() {
+        if !self.context.wal.is_boot_durable() {
+            // The node has no contact with its peers, so even an empty remainder cannot complete the drain.
+            (idle_us >= timeout_us).then_some(DrainError { cause: FailureCause::UnsyncedBoot, remainder })
+        } else if idle_us >= MOVE_TIMEOUT_US && !has_clients && self.cluster.is_whole_cluster_leaving() {
             self.build_drain_error(FailureCause::NoServerStays)
         } else {
             self.build_drain_error(FailureCause::NoProgress { timeout_us }).filter(|_| idle_us >= timeout_us)
@@ -170,6 +186,7 @@ impl Node {
                     || remainder.has_directory_records && has_published
                     || is_awaiting_clients);
         *drain = Drain {
+            start_us: drain.start_us,
             progress_us: if has_progressed { now_us } else { drain.progress_us.max(self.repair.last_move_us) },
             remainder,
             is_complete: remainder == Remainder::default() && now_us >= self.repair.last_move_us + quiet_us,

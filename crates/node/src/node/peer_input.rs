@@ -126,11 +126,13 @@ impl Node {
             });
         } else if !self.rooms.is_full() {
             let base_sequence = self.context.wal.get_open_sequence();
+            let is_refusing_replicas = self.is_refusing_replicas();
             let host = &mut self.context.get_host(room_id);
             let state = match self.rooms.tombstones.get_mut(&room_id) {
                 Some(slot) => {
                     slot.tombstone.handle_message(now_us, envelope, host).map(Box::new).map(RoomState::Replica)
                 }
+                None if is_refusing_replicas => None,
                 None => Replica::handle_unknown_room(now_us, envelope, host),
             };
             if let Some(state) = state {

@@ -1,13 +1,14 @@
-//! When a node that has started is ready: once it has again every copy that an earlier run of it had.
+//! When a node that has started is ready: once every room has its copies again, whichever nodes now hold them.
 //!
-//! With an empty disk it cannot know which those were, so it asks every running node. A deploy that waits for this
+//! With an empty disk it cannot know which copies its server had, so it asks every running node. A deploy that waits for this
 //! before it stops the next server never leaves a room or a replay with one copy. See journal/copies-that-count.md.
 
-use framelog_protocol::{Member, MemberId};
+use framelog_protocol::{Member, MemberId, RoomId};
 use framelog_replication::Recoverability;
 use rustc_hash::FxHashSet;
 
 use super::Node;
+use super::redundancy::CopyDefect;
 use crate::repair_message::RepairMessage;
 use crate::room_table::Slot;
 
@@ -94,8 +95,7 @@ impl Node {
                 self.context.send_repair_message(member, request);
             }
             *skip_count = (*skip_count + MAX_REQUEST_COUNT) % unconfirmed_count;
-        } else if !self.cluster.is_catching_up() && !self.rooms.iter().any(|slot| self.is_awaiting_copy(slot, local_id))
-        {
+        } else if !self.cluster.is_catching_up() && self.find_awaited_room(local_id).is_none() {
             self.readiness = Readiness::Confirmed { wal_sequence: self.context.wal.get_newest_sequence() };
         }
     }
@@ -105,13 +105,45 @@ impl Node {
         let is_view_shared = self.cluster.get_member(sender.id.node_id).is_some_and(|member| member.id == sender.id)
             && running_node_count as usize >= self.cluster.iter_running_members().count();
         let replay_count = self.cluster.count_replays_awaiting(sender.id);
-        let room_id = self.rooms.iter().find(|slot| self.is_awaiting_copy(slot, sender.id)).map(|slot| slot.room_id);
+        let room_id = self.find_awaited_room(sender.id);
         if is_view_shared && replay_count == 0 && room_id.is_none() {
             self.context.send_repair_message(sender, RepairMessage::ReadinessConfirmation);
         } else {
             let room = room_id.map(tracing::field::display);
             tracing::debug!(node = %sender.id.node_id, is_view_shared, replay_count, room, "a node is not ready yet");
         }
+    }
+
+    /// Returns a room that keeps `member_id` unready.
+    fn find_awaited_room(&self, member_id: MemberId) -> Option<RoomId> {
+        // Two servers cannot hold a third copy, and must still get API requests.
+        let can_repair = self.cluster.count_staying_servers() >= 3;
+        let is_awaited =
+            |slot: &&Slot| self.is_awaiting_copy(slot, member_id) || can_repair && self.is_missing_any_copy(slot);
+        self.rooms.iter().find(is_awaited).map(|slot| slot.room_id)
+    }
+
+    /// Returns whether some voter lacks its copy or its prefix. Followers check what they can see, because leadership
+    /// may move to a node that has confirmed already.
+    fn is_missing_any_copy(&self, slot: &Slot) -> bool {
+        let (room, replica) = (&slot.room, slot.room.get_replica());
+        let has_stopped =
+            |voter: &Member| self.cluster.get_member(voter.id.node_id).is_none_or(|member| member.id != voter.id);
+        if room.get_ended_us().is_some() {
+            return room.has_undelivered_frames(self.context.now_us) && replica.get_members().any(has_stopped)
+                || self.cluster.needs_entries(slot.room_id) && !replica.is_prefix_replicated();
+        }
+        let is_defective = |voter: &Member| match replica.is_leader() {
+            // A busy leader always has a new room whose entry 0 is in flight.
+            true => self
+                .find_defect(slot, voter.id)
+                .is_some_and(|defect| defect != CopyDefect::Lagging || slot.length_samples.has_older_sample()),
+            false => self.context.detector.is_suspected(voter.id),
+        };
+        replica.get_leader().is_some()
+            && replica.is_voter(self.context.get_local().id)
+            && (!replica.is_prefix_replicated()
+                || replica.get_members().any(|voter| has_stopped(voter) || is_defective(voter)))
     }
 
     /// Returns false if the room has had no leader for so long that waiting for one would only keep `member_id` unready.

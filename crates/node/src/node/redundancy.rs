@@ -45,6 +45,10 @@ impl LengthSamples {
         *self = Self { older: self.newer, newer: length };
     }
 
+    pub fn has_older_sample(&self) -> bool {
+        self.older > 0
+    }
+
     pub fn has_grown(&self) -> bool {
         (1..self.newer).contains(&self.older)
     }
@@ -159,10 +163,11 @@ impl Node {
         for peer in &live_peers {
             messages.extend(suspects.iter().map(|suspect| (peer.member, RepairMessage::Suspicion(suspect.member.id))));
             let is_voter = |slot: &&Slot| slot.is_live_and_led() && slot.room.get_replica().is_voter(peer.member.id);
-            if peer.condition.is_draining
-                && self.rooms.iter().filter(is_voter).all(|slot| self.is_dispensable(slot, peer.member.id))
-            {
-                let room_ids = self.rooms.iter().filter(is_voter).map(|slot| slot.room_id);
+            let slots = || self.rooms.iter().filter(is_voter);
+            // While some rooms move, the others may be queued for a move.
+            if peer.condition.is_draining && !slots().any(|slot| self.replacements.contains_room(slot.room_id)) {
+                let room_ids =
+                    slots().filter(|slot| self.is_dispensable(slot, peer.member.id)).map(|slot| slot.room_id);
                 messages.extend(room_ids.map(|room_id| (peer.member, RepairMessage::DrainConfirmation { room_id })));
             }
         }

@@ -53,6 +53,11 @@ impl ApiState {
         }
         Ok(snapshots)
     }
+
+    async fn check_readiness(&self) -> Result<(), HttpError> {
+        let readiness = self.collect_snapshots().await?.iter().try_for_each(|snapshot| snapshot.readiness);
+        readiness.map_err(|error| HttpError::from_unavailable("not_ready", error.get_message(), 1))
+    }
 }
 
 pub(crate) fn build_router(threads: Vec<ThreadHandle>, api_keys: Vec<Secret>, disk_metrics: DiskMetrics) -> Router {
@@ -115,8 +120,7 @@ async fn check_health(State(state): State<Arc<ApiState>>) -> Result<&'static str
 }
 
 async fn check_readiness(State(state): State<Arc<ApiState>>) -> Result<&'static str, HttpError> {
-    let readiness = state.collect_snapshots().await?.iter().try_for_each(|snapshot| snapshot.readiness);
-    readiness.map(|()| "ready\n").map_err(|error| HttpError::from_unavailable("not_ready", error.get_message(), 1))
+    state.check_readiness().await.map(|()| "ready\n")
 }
 
 async fn get_metrics(State(state): State<Arc<ApiState>>) -> Result<impl IntoResponse, HttpError> {

@@ -194,7 +194,9 @@ pub(super) async fn download_replay(
 
 pub(super) async fn get_status(State(state): State<Arc<ApiState>>) -> Result<Json<StatusResponse>, HttpError> {
     match state.threads[0].call_api(ApiRequest::GetStatus).await {
-        ApiResponse::Status(status) => Ok(Json((*status).into())),
+        ApiResponse::Status(status) => {
+            Ok(Json(StatusResponse { is_ready: state.check_readiness().await.is_ok(), ..(*status).into() }))
+        }
         response => Err(convert_to_error(response)),
     }
 }

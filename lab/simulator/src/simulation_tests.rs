@@ -1,0 +1,133 @@
+//! Deploy steps whose next action depends on a server's readiness or exit, which a scenario file cannot express.
+
+use std::sync::Arc;
+
+use framelog_node::NodeMetrics;
+use framelog_scenario::{DiskState, RestartDisk, Scenario, ServerAction};
+
+use crate::server::ServerSettings;
+use crate::simulation::Simulation;
+
+const SECOND_US: u64 = 1_000_000;
+const SMALL_ROOM: &str = "players = 1, tick_hz = 10, input_bytes = 1, input_changes_per_s = 1";
+
+/// Boots a cluster in three zones, with one spare server. `room_class` has the fields of a TOML table.
+fn start_cluster(server_count: usize, room_count: usize, room_class: &str) -> Simulation {
+    let text = format!(
+        r#"
+        schema_version = 1
+        name = "deploy"
+        seed = 1
+        warmup_s = 2
+        duration_s = 100
+        size.single_machine = {{ servers = {server_count}, spare_servers = 1, rooms = {room_count} }}
+        infrastructure = {{ zones = 3, inter_zone_rtt_ms = 10, fsync_ms = 1 }}
+        rooms = {{ probe_fraction = 1 }}
+        room_classes = [{{ name = "brawl", share = 1, {room_class} }}]
+        network_mix.probe = 1
+        profiles.probe.base_rtt_ms = 20
+        "#
+    );
+    let scenario = Arc::new(Scenario::parse(&text).unwrap());
+    let (size, settings) = (scenario.size.single_machine, ServerSettings::new(server_count));
+    let mut simulation = Simulation::new(scenario, size, &vec![1; server_count + 1], settings, None).unwrap();
+    simulation.boot_cluster(SECOND_US);
+    simulation
+}
+
+impl Simulation {
+    /// Returns whether `is_done` held within `timeout_s`.
+    fn poll_until(&mut self, timeout_s: u64, is_done: impl Fn(&mut Self) -> bool) -> bool {
+        let end_us = self.now_us + timeout_s * SECOND_US;
+        while self.now_us < end_us && !is_done(self) {
+            self.run_until(self.now_us + 5000);
+            assert_eq!(self.get_violation(), None);
+        }
+        is_done(self)
+    }
+
+    fn run_for_s(&mut self, duration_s: u64) {
+        self.poll_until(duration_s, |_| false);
+    }
+
+    fn start_server(&mut self, server: usize, state: DiskState) {
+        self.execute_action(server, ServerAction::Start { disk: RestartDisk { state, ..RestartDisk::default() } });
+    }
+
+    fn drain_server(&mut self, server: usize, timeout_s: u64) {
+        self.execute_action(server, ServerAction::Terminate);
+        let has_exited = self.poll_until(timeout_s, |simulation| simulation.servers[server].threads.is_empty());
+        assert!(has_exited, "server {server} has not drained within {timeout_s} s");
+    }
+
+    fn poll_readiness(&mut self, server: usize, timeout_s: u64) -> bool {
+        self.poll_until(timeout_s, |simulation| simulation.servers[server].is_ready())
+    }
+
+    fn sum_metric(&self, get_value: impl Fn(NodeMetrics) -> usize) -> usize {
+        let threads = self.servers.iter().flat_map(|server| &server.threads);
+        threads.map(|thread| get_value(thread.node.get_metrics())).sum()
+    }
+}
+
+#[test]
+fn a_server_with_a_new_id_is_not_ready_before_the_copies_of_its_predecessor_are_replaced() {
+    let mut simulation = start_cluster(3, 200, &format!("{SMALL_ROOM}, match_length_s = 100, start_at_warmup = true"));
+    simulation.run_for_s(3);
+    simulation.execute_action(0, ServerAction::Kill);
+    simulation.run_for_s(7);
+    simulation.start_server(3, DiskState::Empty);
+    assert!(simulation.poll_readiness(3, 10));
+    assert!(simulation.sum_metric(|metrics| metrics.led_room_count) >= 200);
+    assert_eq!(simulation.sum_metric(|metrics| metrics.under_replicated_room_count), 0);
+}
+
+#[test]
+fn a_replaced_server_is_not_ready_before_its_successor_has_the_prefixes() {
+    let room_class = "players = 8, tick_hz = 120, input_bytes = 128, input_changes_per_s = 600, match_length_s = 100, \
+                      start_at_warmup = true";
+    let mut simulation = start_cluster(3, 1, room_class);
+    simulation.run_for_s(40);
+    simulation.start_server(3, DiskState::Empty);
+    simulation.execute_action(0, ServerAction::Kill);
+    let has_voter_without_prefix = |simulation: &mut Simulation| {
+        let thread = &simulation.servers[3].threads[0];
+        let mut replicas = thread.node.get_rooms().map(|(_, room)| room.get_replica());
+        replicas.any(|replica| replica.is_voter(thread.member.id) && !replica.has_prefix())
+    };
+    assert!(simulation.poll_until(10, has_voter_without_prefix));
+    simulation.start_server(0, DiskState::Empty);
+    assert!(simulation.poll_readiness(0, 30));
+    assert_eq!(simulation.sum_metric(|metrics| metrics.incomplete_history_count), 0);
+}
+
+#[test]
+fn two_of_three_servers_become_ready_without_the_third() {
+    let mut simulation = start_cluster(3, 8, &format!("{SMALL_ROOM}, match_length_s = 100, start_at_warmup = true"));
+    simulation.run_for_s(3);
+    (0..3).for_each(|server| simulation.execute_action(server, ServerAction::Kill));
+    (0..2).for_each(|server| simulation.start_server(server, DiskState::Intact));
+    assert!((0..2).all(|server| simulation.poll_readiness(server, 20)));
+}
+
+#[test]
+fn a_zone_that_restarts_without_reaching_the_others_is_not_ready_and_creates_no_room() {
+    let mut simulation = start_cluster(6, 40, &format!("{SMALL_ROOM}, match_length_s = 2"));
+    let (zone_servers, other_servers) = ([2, 5], [0, 1, 3, 4]);
+    zone_servers.into_iter().for_each(|server| simulation.execute_action(server, ServerAction::Kill));
+    for server in other_servers {
+        simulation.execute_action(server, ServerAction::Pause { freeze_monotonic_clock: false });
+    }
+    zone_servers.into_iter().for_each(|server| simulation.start_server(server, DiskState::Intact));
+    assert!(!simulation.poll_readiness(2, 20), "a server is ready behind a partition");
+    assert_eq!(simulation.sum_metric(|metrics| metrics.cluster.created_room_total as usize), 0);
+    other_servers.into_iter().for_each(|server| simulation.execute_action(server, ServerAction::Resume));
+    assert!(zone_servers.into_iter().all(|server| simulation.poll_readiness(server, 20)));
+}
+
+#[test]
+fn one_of_three_servers_drains_while_rooms_are_created() {
+    let mut simulation = start_cluster(3, 300, &format!("{SMALL_ROOM}, match_length_s = 6"));
+    simulation.run_for_s(9);
+    simulation.drain_server(0, 8);
+}
