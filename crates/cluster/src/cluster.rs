@@ -159,7 +159,8 @@ impl Cluster {
 
     /// Starts `request`. [`Self::poll_api_response`] later returns its response with `request_id`.
     pub fn handle_api_request(&mut self, now_us: u64, host: &mut dyn Host, request_id: u64, request: ApiRequest) {
-        if matches!(request, ApiRequest::CreateRoom { .. }) && self.is_isolated_since_start() {
+        // A creation with a key needs a majority anyway, and its retry must find an existing room.
+        if matches!(request, ApiRequest::CreateRoom { idempotency_key: None, .. }) && self.is_isolated_since_start() {
             let response = ApiResponse::Error(UnavailableReason::TooFewServers.into());
             return self.state.api_responses.push_back((request_id, response));
         }
