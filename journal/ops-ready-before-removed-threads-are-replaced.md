@@ -15,5 +15,6 @@ lagging voter, or one without the prefix (`Node::is_missing_any_copy`). Follower
 | Wait also while only two servers run | No repair is possible, and both would stay out of the load balancer. A deploy therefore checks `/readyz` of every server. |
 
 **Test.** `a_server_with_a_new_id_is_not_ready_before_the_copies_of_its_predecessor_are_replaced`. The script and its control hold, in one run each.
+A first version of the test, with the new server in the dead one's zone and 200 or 600 rooms, passed without the fix.
 
 **Cost.** A starting server also waits for repairs that it did not cause: up to 20 s more during a zone outage, and without limit if no node has capacity for them.

@@ -7,3 +7,4 @@
 **Fix.** Both endpoints call `ApiState::check_readiness`. That costs one snapshot of each thread per request.
 
 **Test.** `the_status_of_a_server_whose_wal_hangs_agrees_with_readyz`. The script and its control hold.
+Two process tests had used the field to mean "has joined, but may lack copies". They now read the member list.

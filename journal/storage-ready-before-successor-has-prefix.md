@@ -7,6 +7,6 @@
 **Fix.** The rule for [removed threads](ops-ready-before-removed-threads-are-replaced.md) includes the prefix of every voter, and
 of an ended room that is not archived yet.
 
-**Test.** `a_replaced_server_is_not_ready_before_its_successor_has_the_prefixes`.
+**Test.** `a_replaced_server_is_not_ready_before_its_successor_has_the_prefixes`. The script loses 0 of 6 replays, in one run; its control was not run.
 
 **Cost.** Each step of such a deploy lasts until the prefixes are copied.

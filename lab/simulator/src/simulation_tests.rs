@@ -72,13 +72,14 @@ impl Simulation {
 
 #[test]
 fn a_server_with_a_new_id_is_not_ready_before_the_copies_of_its_predecessor_are_replaced() {
-    let mut simulation = start_cluster(3, 600, &format!("{SMALL_ROOM}, match_length_s = 100, start_at_warmup = true"));
+    let mut simulation = start_cluster(3, 8, &format!("{SMALL_ROOM}, match_length_s = 100, start_at_warmup = true"));
     simulation.run_for_s(3);
-    simulation.execute_action(0, ServerAction::Kill);
+    // The new server is in another zone, so the repair starts well after it has joined.
+    simulation.execute_action(1, ServerAction::Kill);
     simulation.run_for_s(7);
     simulation.start_server(3, DiskState::Empty);
-    assert!(simulation.poll_readiness(3, 10));
-    assert!(simulation.sum_metric(|metrics| metrics.led_room_count) >= 600);
+    assert!(simulation.poll_readiness(3, 30));
+    assert!(simulation.sum_metric(|metrics| metrics.led_room_count) >= 8);
     assert_eq!(simulation.sum_metric(|metrics| metrics.under_replicated_room_count), 0);
 }
 

@@ -93,7 +93,10 @@ fn start_match_with_prefix(cluster: &LocalCluster) -> (CreateRoomResponse, Vec<C
 fn start_spare_without_history_directory(cluster: &mut LocalCluster, index: usize) -> PathBuf {
     let directory = cluster.get_data_directory(index).join("history");
     cluster.start_server(index, RestartDisk::default()).unwrap();
-    cluster.wait_until_ready().unwrap();
+    // Readiness would wait for the prefix.
+    wait_until("the spare has joined", || {
+        cluster.get_api_client(index).fetch_status().is_ok_and(|status| status.nodes.len() >= 3)
+    });
     std::fs::create_dir_all(&directory).unwrap();
     std::fs::write(directory.join("0"), []).unwrap();
     directory.join("0")

@@ -101,8 +101,10 @@ fn a_deploy_with_empty_disks_that_follows_readyz_loses_no_match_catch_up_or_repl
             let mut join_time = None;
             cluster.start_server(index, RestartDisk { state: DiskState::Empty, snapshot_id: 0 }).unwrap();
             wait_until("the wiped server is ready", || {
-                let has_joined = cluster.get_api_client(index).fetch_status().is_ok_and(|status| status.is_ready);
-                if has_joined && join_time.get_or_insert_with(Instant::now).elapsed() > Duration::from_secs(1) {
+                let has_joined =
+                    cluster.get_api_client(index).fetch_status().is_ok_and(|status| status.nodes.len() == 3);
+                // The member list settles for 300 ms, and the disk stays slow for a second more.
+                if has_joined && join_time.get_or_insert_with(Instant::now).elapsed() > Duration::from_millis(1300) {
                     cluster.set_impairments(index, Impairments::default());
                 }
                 cluster.get_api_client(index).is_ready()
