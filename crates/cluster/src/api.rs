@@ -228,7 +228,7 @@ impl RoomInfo {
             settings: *history.get_settings(),
             state,
             seats: seats.collect(),
-            frame_count: history.get_frame_count(),
+            frame_count: room.frame_count,
             leader: room.leader,
             replicas: room.replicas,
             desync,

@@ -263,7 +263,7 @@ mod size_tests {
         let mut payload = Vec::new();
         Entry::Created(creation).encode(&mut payload);
         let history = &History::from_first_entry(&payload).unwrap();
-        let room = LocalRoom { history, replicas: vec![member; 6], leader: Some(id), is_current: true };
+        let room = LocalRoom { history, frame_count: 0, replicas: vec![member; 6], leader: Some(id), is_current: true };
         let binding = KeyBinding::new(RoomId(u64::MAX), &room);
         let (outcome, seats) =
             (Some(Outcome { frame: u32::MAX, text: "o".repeat(MAX_OUTCOME_BYTES) }), SeatSet(u16::MAX));

@@ -56,6 +56,7 @@ impl framelog_cluster::Host for ClusterHost<'_> {
         let replica = room.get_replica();
         Some(LocalRoom {
             history: room.get_reportable_history()?,
+            frame_count: room.get_stable_frame_count(),
             replicas: replica.get_members().copied().collect(),
             leader: replica.get_leader().map(|leader| leader.id),
             is_current: room.is_current(),

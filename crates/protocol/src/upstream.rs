@@ -31,6 +31,7 @@ const HAS_NARROW_DOWNLINK: u32 = 1 << 17;
 const HAS_ACTIONS: u32 = 1 << 21;
 const AWAITS_SNAPSHOT: u32 = 1 << 22;
 const IS_TRANSFER: u32 = 1 << 23;
+const IS_WITNESS_STALE: u32 = 1 << 24;
 const STEADY_FLAGS: u32 = WANTS_ENTRIES | IS_PLAYING | HAS_INPUTS;
 const LINK_STATE_FLAGS: u32 = WANTS_DUPLICATES | (MAX_LOSS_RUN_LENGTH as u32) << LOSS_RUN_LENGTH_SHIFT;
 
@@ -112,6 +113,8 @@ pub struct Upstream<'a> {
     /// The latest `Downstream::path_challenge`, sent at once and until a message without a challenge arrives.
     pub path_response: Option<u32>,
     pub witness: Option<Witness>,
+    /// The session is leaving, or out of contact for so long that a leader may have served entries without it.
+    pub is_witness_stale: bool,
     /// Checksums not yet acknowledged. They are best sent a few frames at a time, and again to a new leader.
     pub checksums: Option<ChecksumBatch<'a>>,
     /// The receiver is to use the [`LinkState`] of an earlier message. Only a steady message is encoded so.
@@ -180,6 +183,7 @@ impl<'a> Upstream<'a> {
             (self.is_leaving, IS_LEAVING),
             (self.has_finished, HAS_FINISHED),
             (self.witness.is_some(), HAS_WITNESS),
+            (self.is_witness_stale && self.witness.is_some(), IS_WITNESS_STALE),
             (self.gaps.is_some(), HAS_GAPS),
             (!self.actions.is_empty(), HAS_ACTIONS),
             (self.awaits_snapshot, AWAITS_SNAPSHOT),
@@ -246,6 +250,7 @@ impl<'a> Upstream<'a> {
             wants_relay: has_flag(WANTS_RELAY),
             wants_duplicates: has_flag(WANTS_DUPLICATES),
             has_narrow_downlink: has_flag(HAS_NARROW_DOWNLINK),
+            is_witness_stale: has_flag(IS_WITNESS_STALE) && has_flag(HAS_WITNESS),
             is_leaving: has_flag(IS_LEAVING),
             has_finished: has_flag(HAS_FINISHED),
             acknowledged_length,

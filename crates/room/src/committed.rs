@@ -7,7 +7,7 @@ use crate::end_confirmation::has_confirmation;
 use crate::frame_index::FrameIndex;
 use crate::release::ACKNOWLEDGEMENT_TIMEOUT_US;
 use crate::snapshot_index::SnapshotIndex;
-use crate::stable_prefix::is_stable_without_acknowledgement;
+use crate::stable_prefix::{is_reported_event, is_stable_without_acknowledgement, skip_prefixes_without_witness};
 
 /// For this long a new or restored replica applies old entries rather than following the match.
 const REPLAY_DURATION_US: u64 = 2_000_000;
@@ -21,7 +21,8 @@ pub(crate) struct LogChanges {
     pub has_recovered: bool,
     /// The end has become stable.
     pub has_result: bool,
-    pub has_kick: bool,
+    /// A seat was left, expired or kicked.
+    pub has_closure: bool,
     /// A seat's absence began in one of the frames.
     pub has_new_absence: bool,
     /// The entries showed for the first time that no frame follows.
@@ -58,6 +59,10 @@ pub(crate) struct CommittedLog {
     /// The state before the end, from when the end is committed until it is stable.
     history_before_end: Option<Box<History>>,
     created_us: u64,
+    /// The length that includes the newest entry for which [`is_reported_event`] holds.
+    event_length: u32,
+    /// The stable length and `unsettled_length` at the latest [`skip_prefixes_without_witness`].
+    examined_lengths: (u32, u32),
     /// Why an entry of the log does not decode. Only a faulty peer or disk can put one there.
     corruption: Option<Box<DecodeError>>,
     /// Present once an entry other than a frame has followed a frame.
@@ -91,6 +96,8 @@ impl CommittedLog {
             ending: None,
             history_before_end: None,
             created_us: now_us,
+            event_length: 0,
+            examined_lengths: (0, 0),
             corruption: None,
             frame_index: None,
             snapshot_index: None,
@@ -152,6 +159,11 @@ impl CommittedLog {
         self.history_before_end.as_deref().or(self.history.as_ref())
     }
 
+    /// Returns whether the seats, phase, outcomes and desync of the history are those of the stable prefix.
+    pub fn are_events_stable(&self, replica: &Replica) -> bool {
+        self.event_length <= replica.get_stable_length()
+    }
+
     /// Returns until when the result waits for the committed end to become stable, unless it does not wait.
     #[inline]
     pub fn get_result_deadline_us(&self) -> Option<u64> {
@@ -192,7 +204,7 @@ impl CommittedLog {
         let mut changes = LogChanges::default();
         if replica.take_truncated_length().is_some_and(|length| length < self.get_length()) {
             (self.history, self.started_length, self.ending, self.snapshot_index) = (None, None, None, None);
-            self.frame_index = None;
+            (self.frame_index, self.event_length, self.examined_lengths) = (None, 0, (0, 0));
             (self.history_before_end, self.has_reported_stop, changes.has_new_status) = (None, false, true);
         }
         let (old_length, length) = (self.get_length(), replica.get_commit_length());
@@ -216,11 +228,17 @@ impl CommittedLog {
     /// Follows the entries other than frames until they are stable. `old_length` entries were applied before this update.
     #[cold]
     fn settle_entries(&mut self, old_length: u32, replica: &mut Replica, changes: &mut LogChanges) {
+        let lengths = (replica.get_stable_length(), self.unsettled_length);
+        if let Some(history) = &self.history
+            && std::mem::replace(&mut self.examined_lengths, lengths) != lengths
+        {
+            skip_prefixes_without_witness(replica, history);
+        }
         let new_lengths = old_length + 1..=replica.get_commit_length();
         changes.has_recovered = changes.has_new_status
             && replica.get_last_recovery().is_some_and(|recovery| new_lengths.contains(&recovery.length));
         // No further entry may come that would tell the followers of this commit.
-        if changes.has_kick || self.ending.as_ref().is_some_and(|ending| ending.length > old_length) {
+        if changes.has_closure || self.ending.as_ref().is_some_and(|ending| ending.length > old_length) {
             replica.announce_lengths();
         }
         if self.ending.as_ref().is_some_and(|ending| ending.length <= replica.get_shared_stable_length()) {
@@ -268,7 +286,11 @@ impl CommittedLog {
             if Entry::is_end(payload) {
                 self.history_before_end = Some(Box::new(history.clone()));
             }
-            match history.apply(payload)? {
+            let entry = history.apply(payload)?;
+            if is_reported_event(&entry) {
+                self.event_length = history.get_length();
+            }
+            match entry {
                 Entry::Frame(_) => {
                     changes.has_new_absence |= history.get_slot_kinds() != SlotKinds::default()
                         && history.get_seats().iter().any(|state| state.absent_frame_count == 1);
@@ -278,7 +300,7 @@ impl CommittedLog {
                 Entry::Action { seats, action: Action::Digest(digest) } => {
                     self.snapshot_index.get_or_insert_default().insert_digest(history, seats, digest);
                 }
-                Entry::Kicked { .. } => changes.has_kick = true,
+                Entry::Left { .. } | Entry::Expired { .. } | Entry::Kicked { .. } => changes.has_closure = true,
                 Entry::Started => self.started_length = Some(history.get_length()),
                 Entry::Ended(_) => {
                     changes.has_new_status = true;

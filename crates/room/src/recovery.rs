@@ -4,7 +4,7 @@
 //! history. With three, seats are asked for a limited time, and only a prefix that the log lacks stops the recovery.
 //! A witness discards lower epochs from then on, so no delayed datagram can extend its history afterwards.
 
-use framelog_protocol::{History, Refusal, SeatSet, SessionId, Upstream, Witness};
+use framelog_protocol::{Feature, History, RECONNECT_WINDOW_MS, Refusal, SeatSet, SessionId, Upstream, Witness};
 use framelog_replication::{HistoryCheck, Log, Replica, WitnessOutcome, WitnessReport};
 
 use crate::Host;
@@ -13,10 +13,12 @@ use crate::end_confirmation::has_committed_end;
 use crate::message::Sender;
 use crate::stable_prefix::{get_visible_length, is_report_optional, select_reports};
 
-/// How long a history check waits for silent seats: a probe interval and four round trips of a slow link.
+/// How long a recovery waits for silent sessions: a probe interval and four round trips of a slow link.
 const HISTORY_CHECK_TIMEOUT_US: u64 = 750_000;
 /// The same while no client has connected. The room may have moved away, in which case its members report that.
 const UNCONTACTED_HISTORY_CHECK_TIMEOUT_US: u64 = 1_500_000;
+/// How much longer it waits while the mismatches outnumber the matches, so that roommates can return and decide.
+const DISPUTED_HISTORY_CHECK_TIMEOUT_US: u64 = RECONNECT_WINDOW_MS as u64 * 1000;
 /// How often the flushed entries that a report needs are requested again.
 const LOAD_RETRY_US: u64 = 10_000;
 /// The next recovery attempt must exceed the epoch that a witness reports, so a false report could use up all epochs.
@@ -45,24 +47,45 @@ fn is_prefix_mismatch(report: &WitnessReport, log: &Log) -> bool {
 /// Returns whether the log counts as complete, or `None` while the silent seats could change that.
 ///
 /// A mismatch cannot be verified. With three logs it implies two old disks, which is less likely than a false report, so
-/// the mismatches must then outnumber the seats that confirm the log.
+/// the mismatches must then outnumber the seats that confirm the log, and one token of several never suffices.
 fn decide_completeness(
     check: HistoryCheck,
+    token_count: usize,
     match_count: usize,
     mismatch_count: usize,
     silent_count: usize,
 ) -> Option<bool> {
-    let is_complete = |match_count, mismatch_count| mismatch_count <= if check.is_disk_lost { 0 } else { match_count };
+    let is_complete = |match_count: usize, mismatch_count| {
+        mismatch_count <= if check.is_disk_lost { 0 } else { match_count.max((token_count > 1).into()) }
+    };
     let is_complete_at_worst = is_complete(match_count, mismatch_count + silent_count);
     (is_complete_at_worst == is_complete(match_count + silent_count, mismatch_count)).then_some(is_complete_at_worst)
+}
+
+/// What the sessions of one token have told a history check.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Verdict {
+    Silent,
+    Abstention,
+    Match,
+    Mismatch,
+}
+
+/// How the whole log, committed or not, regards a session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum ClaimStatus {
+    Holder,
+    Superseded,
+    /// The log neither names nor refuses it. Its claim may be among the entries that the log lacks.
+    Unknown,
 }
 
 #[derive(Clone, Copy, Debug)]
 struct HistoryReport {
     seats: SeatSet,
     session_id: SessionId,
-    /// The log has a later claim, which may not be committed.
-    is_superseded: bool,
+    claim_status: ClaimStatus,
+    is_stale: bool,
     /// The epoch that the report was asked for.
     epoch: u64,
     report: WitnessReport,
@@ -72,13 +95,13 @@ struct HistoryReport {
 pub(crate) struct Recovery {
     /// The latest report of each session that has given one.
     history_reports: Vec<HistoryReport>,
-    /// The epoch of the latest history check, and when it stops waiting for silent seats.
-    history_check: Option<(u64, u64)>,
+    /// The epoch of the latest request for witnesses, and when it stops waiting for silent sessions.
+    silence_deadline: Option<(u64, u64)>,
 }
 
 impl Recovery {
     pub fn discount_stall(&mut self, stall_us: u64) {
-        self.history_check.iter_mut().for_each(|(_, deadline_us)| *deadline_us += stall_us);
+        self.silence_deadline.iter_mut().for_each(|(_, deadline_us)| *deadline_us += stall_us);
     }
 
     /// Keeps the report in `upstream` if its session may hold the seats. Returns whether it did.
@@ -96,23 +119,33 @@ impl Recovery {
         };
         let Some(Witness { nonce: epoch, length, hash }) = upstream.witness.filter(is_plausible) else { return false };
         let report = WitnessReport { length, chain_hash: hash, highest_epoch: upstream.epoch };
-        let (seats, log, is_check) = (sender.seats, replica.get_log(), replica.get_history_check().is_some());
+        let (Sender { seats, session_id, .. }, log) = (sender, replica.get_log());
         let Ok(history) = committed.decode_log(log) else { return false };
-        let (session_id, refusal) = (sender.session_id, sender.get_refusal(&history));
-        let is_possible_holder = match is_check {
-            // A newer session may report a mismatch: its claim may be among the missing entries.
-            true => refusal.is_none() && is_prefix_mismatch(&report, log),
-            false => refusal == Some(Refusal::Superseded),
+        let claim_status = match sender.get_refusal(&history) {
+            _ if !history.get_creation().seat_groups.contains(&seats) => return false,
+            _ if sender.is_holder(&history) => ClaimStatus::Holder,
+            Some(Refusal::Superseded) => ClaimStatus::Superseded,
+            Some(_) => return false,
+            None => ClaimStatus::Unknown,
         };
-        let is_witness =
-            history.get_creation().seat_groups.contains(&seats) && (sender.is_holder(&history) || is_possible_holder);
-        if !is_witness || (is_check && self.find_report(seats, epoch).is_some()) {
+        // The unknown sessions of a token share one report, which bounds the memory.
+        let is_replaced = |other: &HistoryReport| {
+            (other.seats, other.claim_status) == (seats, claim_status)
+                && (other.session_id == session_id || claim_status == ClaimStatus::Unknown)
+        };
+        self.history_reports.retain(|other| other.epoch == epoch);
+        if self.history_reports.iter().any(|other| is_replaced(other) && is_prefix_mismatch(&other.report, log)) {
             return false;
         }
-        self.history_reports
-            .retain(|other| other.epoch == epoch && (other.seats, other.session_id) != (seats, session_id));
-        let is_superseded = refusal == Some(Refusal::Superseded);
-        self.history_reports.push(HistoryReport { seats, session_id, is_superseded, epoch, report });
+        self.history_reports.retain(|other| !is_replaced(other));
+        self.history_reports.push(HistoryReport {
+            seats,
+            session_id,
+            claim_status,
+            is_stale: upstream.is_witness_stale,
+            epoch,
+            report,
+        });
         true
     }
 
@@ -140,23 +173,35 @@ impl Recovery {
                 &first_history
             }
         };
+        let deadline_us = self.update_silence_deadline(now_us, epoch, replica);
+        let groups = history.get_creation().seat_groups.iter().filter(|_| !history.has_ended());
+        let verdicts: Vec<_> = groups.map(|&seats| self.get_verdict(seats, epoch, history, log)).collect();
         if let Some(check) = replica.get_history_check() {
-            let witnesses =
-                history.get_creation().seat_groups.iter().filter(|seats| !is_report_optional(history, **seats));
-            // Verifying or fetching a prefix can take minutes, or fail. Until then a report that ends in it is silence.
-            let find_report = |seats: &SeatSet| self.find_report(*seats, epoch).filter(|report| report.is_loaded(log));
-            let reports: Vec<_> = witnesses.map(find_report).collect();
-            let deadline_us = self.check_history(now_us, epoch, check, &reports, replica, host)?;
+            let deadline_us = check_history(now_us, deadline_us, check, &verdicts, replica, host)?;
             return Some(retry_us.unwrap_or(u64::MAX).min(deadline_us));
         }
-        if !is_loaded {
+        if !is_loaded || verdicts.contains(&Verdict::Mismatch) {
             return retry_us;
+        }
+        // A session that the log does not name may still be connecting.
+        if now_us < deadline_us && !history.has_ended() {
+            return Some(deadline_us);
         }
         let reports = select_reports(log, history, |seats, session_id| {
             let is_match =
                 |stored: &&HistoryReport| (stored.seats, stored.session_id, stored.epoch) == (seats, session_id, epoch);
             self.history_reports.iter().find(is_match).map(|stored| stored.report)
         })?;
+        // Only a current witness shows that no leader has released entries without an acknowledgement.
+        let is_current = |stored: &HistoryReport| {
+            !stored.is_stale
+                && stored.epoch == epoch
+                && stored.claim_status != ClaimStatus::Unknown
+                && reports.contains(&stored.report)
+        };
+        if !history.has_ended() && !self.history_reports.iter().any(is_current) {
+            return None;
+        }
         let outcome = replica.submit_witness_reports(now_us, epoch, &reports, host);
         tracing::debug!(epoch, ?outcome, "submitted witness reports");
         if !matches!(outcome, WitnessOutcome::Accepted) {
@@ -165,42 +210,59 @@ impl Recovery {
         None
     }
 
-    fn find_report(&self, seats: SeatSet, epoch: u64) -> Option<WitnessReport> {
-        let stored = self
-            .history_reports
-            .iter()
-            .find(|stored| (stored.seats, stored.epoch) == (seats, epoch) && !stored.is_superseded);
-        stored.map(|stored| stored.report)
+    fn get_verdict(&self, seats: SeatSet, epoch: u64, committed: &History, log: &Log) -> Verdict {
+        let is_vacant = is_report_optional(committed, seats);
+        // Verifying or fetching a prefix can take minutes, or fail. Until then a report that ends in it is silence.
+        let is_usable =
+            |stored: &&HistoryReport| (stored.seats, stored.epoch) == (seats, epoch) && stored.report.is_loaded(log);
+        let closed_state = committed.get_group_state(seats).filter(|state| state.is_closed());
+        let judge_report = |stored: &HistoryReport| match stored.claim_status {
+            ClaimStatus::Superseded => None,
+            _ if closed_state.is_some_and(|state| state.session_id == Some(stored.session_id)) => None,
+            _ if is_prefix_mismatch(&stored.report, log) => Some(Verdict::Mismatch),
+            ClaimStatus::Holder => Some(Verdict::Match),
+            // A relaunched app may have less than its predecessor had.
+            ClaimStatus::Unknown => None,
+        };
+        let is_awaited = !is_vacant || committed.get_settings().features.contains(Feature::Backfill);
+        let verdict = self.history_reports.iter().filter(is_usable).filter_map(judge_report).max();
+        verdict.unwrap_or(if is_awaited { Verdict::Silent } else { Verdict::Abstention })
     }
 
-    fn check_history(
-        &mut self,
-        now_us: u64,
-        epoch: u64,
-        check: HistoryCheck,
-        reports: &[Option<WitnessReport>],
-        replica: &mut Replica,
-        host: &mut impl Host,
-    ) -> Option<u64> {
+    fn update_silence_deadline(&mut self, now_us: u64, epoch: u64, replica: &Replica) -> u64 {
         let timeout_us =
             if replica.has_client_contact() { HISTORY_CHECK_TIMEOUT_US } else { UNCONTACTED_HISTORY_CHECK_TIMEOUT_US };
-        let earlier = self.history_check.filter(|(checked_epoch, _)| *checked_epoch == epoch);
+        let earlier = self.silence_deadline.filter(|(earlier_epoch, _)| *earlier_epoch == epoch);
         let deadline_us = earlier.map_or(u64::MAX, |(_, deadline_us)| deadline_us).min(now_us + timeout_us);
-        self.history_check = Some((epoch, deadline_us));
-        let mismatch_count =
-            reports.iter().flatten().filter(|report| is_prefix_mismatch(report, replica.get_log())).count();
-        let match_count = reports.iter().flatten().count() - mismatch_count;
-        let silent_count = if now_us < deadline_us { reports.len() - mismatch_count - match_count } else { 0 };
-        let Some(is_log_complete) = decide_completeness(check, match_count, mismatch_count, silent_count) else {
-            return Some(deadline_us);
-        };
-        if !is_log_complete {
-            tracing::error!(mismatch_count, "the room is lost: players have confirmed entries that no replica has");
-            host.get_counters().lost_room_total += 1;
-        }
-        replica.finish_history_check(now_us, is_log_complete, host);
-        None
+        self.silence_deadline = Some((epoch, deadline_us));
+        deadline_us
     }
+}
+
+/// Finishes the history check, or returns until when it waits for silent seats. `verdicts` has one item for each token.
+fn check_history(
+    now_us: u64,
+    silence_deadline_us: u64,
+    check: HistoryCheck,
+    verdicts: &[Verdict],
+    replica: &mut Replica,
+    host: &mut impl Host,
+) -> Option<u64> {
+    let [match_count, mismatch_count, silent_count] = [Verdict::Match, Verdict::Mismatch, Verdict::Silent]
+        .map(|expected| verdicts.iter().filter(|verdict| **verdict == expected).count());
+    let deadline_us =
+        silence_deadline_us + if mismatch_count > match_count { DISPUTED_HISTORY_CHECK_TIMEOUT_US } else { 0 };
+    let silent_count = if now_us < deadline_us { silent_count } else { 0 };
+    let Some(is_log_complete) = decide_completeness(check, verdicts.len(), match_count, mismatch_count, silent_count)
+    else {
+        return Some(deadline_us);
+    };
+    if !is_log_complete {
+        tracing::error!(mismatch_count, "the room is lost: players have confirmed entries that no replica has");
+        host.get_counters().lost_room_total += 1;
+    }
+    replica.finish_history_check(now_us, is_log_complete, host);
+    None
 }
 
 #[cfg(test)]
@@ -214,10 +276,11 @@ mod tests {
             ((3, 1, 0), [Some(true), Some(false)]),
             ((2, 0, 2), [Some(true), None]),
             ((1, 2, 1), [None, Some(false)]),
+            ((0, 1, 0), [Some(true), Some(false)]),
             ((0, 3, 1), [Some(false), Some(false)]),
         ] {
             let decide = |is_disk_lost| {
-                decide_completeness(HistoryCheck { is_disk_lost }, match_count, mismatch_count, silent_count)
+                decide_completeness(HistoryCheck { is_disk_lost }, 4, match_count, mismatch_count, silent_count)
             };
             assert_eq!([false, true].map(decide), expected);
         }

@@ -5,7 +5,7 @@ use framelog_replication::Replica;
 
 use crate::message::Sender;
 use crate::sequencer::get_presence_timeout_us;
-use crate::stable_prefix::get_visible_length;
+use crate::stable_prefix::{get_visible_length, has_stable_claim};
 
 /// An entry waits this long for an acknowledgement. By then every absent seat has expired, and a player who is still
 /// heard receives nothing.
@@ -67,6 +67,15 @@ impl Release {
         self.released_length == Some(replica.get_stable_length()) && replica.get_awaited_receipt().is_some()
     }
 
+    /// Nor does the closure of the last seat wait again.
+    pub fn release_abandoned_room(&self, history: &History, replica: &mut Replica) {
+        if self.released_length == Some(replica.get_stable_length())
+            && history.get_seats().iter().all(|state| state.is_closed())
+        {
+            release_committed_entries(replica);
+        }
+    }
+
     /// Takes in a message of a seated session. Returns whether it ended that session's wait, by extending the stable prefix.
     #[inline]
     pub fn handle_message(&mut self, now_us: u64, sender: Sender, history: &History, replica: &mut Replica) -> bool {
@@ -84,7 +93,9 @@ impl Release {
         let ignores_witness = self.witness_seats == sender.seats && now_us >= wait.since_us + SOLE_WITNESS_TIMEOUT_US;
         let heard_us = if ignores_witness { self.other_witness_heard_us } else { self.witness_heard_us };
         let is_alone = now_us >= heard_us + get_presence_timeout_us(history.get_settings());
-        (is_alone || now_us >= wait.since_us + SESSION_TIMEOUT_US) && release_committed_entries(replica)
+        (is_alone || now_us >= wait.since_us + SESSION_TIMEOUT_US)
+            && has_stable_claim(replica, history, sender.seats)
+            && release_committed_entries(replica)
     }
 }
 

@@ -3,7 +3,7 @@
 //! A recovery from two logs keeps only what its witnesses have. So everyone else gets only the stable prefix:
 //! spectators, the room API, and a session that an old log does not name. The model check drives these functions too.
 
-use framelog_protocol::{Entry, History, Refusal, SeatSet, SeatState, SeatStatus, SessionId};
+use framelog_protocol::{Action, Entry, History, Refusal, SeatSet, SeatState, SeatStatus, SessionId};
 use framelog_replication::{Log, Replica, WitnessReport};
 
 /// Iterates over the claims of `seats` among the entries `start..end`, each with the log length that includes it.
@@ -21,7 +21,7 @@ fn find_closure(log: &Log, start: u32, seats: SeatSet) -> Option<u32> {
     log.get_payloads(start, log.get_length()).position(is_closure).map(|index| start + 1 + index as u32)
 }
 
-/// Returns how many entries of the committed `history` a seated session may get.
+/// Returns how many entries of the committed `history` a session may get. It is a witness until its seats close.
 #[inline]
 pub fn get_visible_length(replica: &Replica, history: &History, seats: SeatSet, session_id: SessionId) -> u32 {
     let (stable_length, length) = (replica.get_stable_length().min(history.get_length()), history.get_length());
@@ -31,30 +31,43 @@ pub fn get_visible_length(replica: &Replica, history: &History, seats: SeatSet, 
             && ((state.claim_count, state.generation) == (1, 0)
                 || find_claims(replica.get_log(), stable_length, length, seats).next().is_none())
     });
-    if is_witness { length } else { stable_length }
+    match history.get_group_state(seats) {
+        _ if !is_witness => stable_length,
+        Some(state) if state.is_closed() => find_closure(replica.get_log(), stable_length, seats).unwrap_or(0),
+        _ => length,
+    }
 }
 
-/// Returns whether `seats` may be told of `refusal`. A replica without a leader may have committed an end or an expiry
-/// that a recovery has discarded, so there that entry must be stable.
+/// Returns whether the room API or a refusal reveals `entry`, other than through the frame count.
+#[inline]
+pub(crate) fn is_reported_event(entry: &Entry) -> bool {
+    match entry {
+        Entry::Action { action, .. } => matches!(action, Action::Outcome { .. }),
+        Entry::Frame(_) | Entry::Internal | Entry::BackendCommand { .. } | Entry::Finished { .. } => false,
+        _ => true,
+    }
+}
+
+/// Returns whether `seats` may be told of `refusal`. The entry behind it must be stable, because a recovery may have
+/// discarded it without this replica's knowledge.
 ///
-/// A kicked player leaves at its refusal, and a recovery needs its report unless it knows that the kick is committed.
-/// So a follower must always know that a kick is stable.
+/// A player leaves at its refusal, and a recovery needs its report unless it knows that the closure is committed. So a
+/// follower must know that a closure is stable.
 #[cold]
 pub(crate) fn is_refusal_final(replica: &Replica, refusal: Refusal, seats: SeatSet) -> bool {
-    let (log, commit_length, is_kick) = (replica.get_log(), replica.get_commit_length(), refusal == Refusal::Kicked);
-    let stable_length = match is_kick {
-        true => replica.get_shared_stable_length().max(log.get_tail_start()).min(commit_length),
-        false => replica.get_stable_length(),
+    let (log, commit_length) = (replica.get_log(), replica.get_commit_length());
+    let stable_length = match refusal {
+        Refusal::RoomEnded => replica.get_stable_length(),
+        _ => replica.get_shared_stable_length().max(log.get_tail_start()).min(commit_length),
     };
-    let mut unstable_payloads = log.get_payloads(stable_length, commit_length);
-    (replica.get_leader().is_some() && !is_kick)
-        || !unstable_payloads.any(|payload| match (refusal, Entry::decode(payload)) {
-            (Refusal::RoomEnded, Ok(Entry::Ended(_))) => true,
-            (Refusal::SeatExpired, Ok(Entry::Expired { seats: closed_seats }))
-            | (Refusal::Kicked, Ok(Entry::Kicked { seats: closed_seats }))
-            | (Refusal::Replaced, Ok(Entry::Reopened { seats: closed_seats })) => seats.is_subset(closed_seats),
-            _ => false,
-        })
+    !log.get_payloads(stable_length, commit_length).any(|payload| match (refusal, Entry::decode(payload)) {
+        (Refusal::RoomEnded, Ok(Entry::Ended(_))) => true,
+        (Refusal::SeatLeft, Ok(Entry::Left { seats: closed_seats }))
+        | (Refusal::SeatExpired, Ok(Entry::Expired { seats: closed_seats }))
+        | (Refusal::Kicked, Ok(Entry::Kicked { seats: closed_seats }))
+        | (Refusal::Replaced, Ok(Entry::Reopened { seats: closed_seats })) => seats.is_subset(closed_seats),
+        _ => false,
+    })
 }
 
 /// Takes in a seated session's acknowledgement of `length` entries, and returns whether the stable prefix grew. One from
@@ -67,13 +80,54 @@ pub fn handle_acknowledgement(replica: &mut Replica, epoch: u64, length: u32) ->
 }
 
 /// Returns whether the committed `history` needs no acknowledgement: an unclaimed seat blocks every recovery from a
-/// shorter log, or a player is known to have the end, or no player is left.
+/// shorter log, or a player is known to have the end.
 #[inline]
 pub fn is_stable_without_acknowledgement(history: &History) -> bool {
     let seats = history.get_seats();
     seats.iter().any(|state| state.status == SeatStatus::Unclaimed && state.generation == 0)
-        || seats.iter().all(|state| state.is_closed())
         || (history.has_ended() && (0..seats.len()).any(|seat| history.has_finished(SeatSet::from_seat(seat))))
+}
+
+/// Extends the stable prefix to the first prefix of the committed `history` that has a witness. No recovery from two
+/// nodes continues a shorter one. A session that has left is no witness of any prefix.
+#[cold]
+pub fn skip_prefixes_without_witness(replica: &mut Replica, history: &History) {
+    let stable_length = replica.get_stable_length().min(history.get_length());
+    let payloads = replica.get_log().get_payloads(stable_length, history.get_length());
+    let entries =
+        (stable_length..).zip(payloads).filter_map(|(index, bytes)| Some((index, Entry::decode(bytes).ok()?)));
+    let events: Vec<_> = entries.filter(|(_, entry)| is_reported_event(entry)).collect();
+    // Undoes the events of `group`, newest first.
+    let find_witnessed_length = |&group: &SeatSet| {
+        let state = history.get_group_state(group)?;
+        let (mut has_witness, mut claim_count) = (state.status == SeatStatus::Claimed, state.claim_count);
+        let mut witnessed_length = None;
+        for (index, entry) in events.iter().rev() {
+            witnessed_length = has_witness.then_some(index + 1).or(witnessed_length);
+            match *entry {
+                Entry::Claimed { seats, .. } if seats == group => {
+                    claim_count = claim_count.saturating_sub(1);
+                    has_witness = claim_count > 0;
+                }
+                Entry::Expired { seats } | Entry::Kicked { seats } if seats == group => has_witness = claim_count > 0,
+                // The count of the previous generation is unknown.
+                Entry::Reopened { seats } if seats == group => claim_count = u8::MAX,
+                _ => {}
+            }
+        }
+        has_witness.then_some(stable_length).or(witnessed_length)
+    };
+    let length = history.get_creation().seat_groups.iter().filter_map(find_witnessed_length).min();
+    replica.mark_stable(length.unwrap_or(history.get_length()));
+}
+
+/// Returns whether the stable prefix has a claim of the current generation of `seats`. Every log that lacks their
+/// later claims then needs the report of a superseded session.
+#[cold]
+pub fn has_stable_claim(replica: &Replica, history: &History, seats: SeatSet) -> bool {
+    let (log, length) = (replica.get_log(), history.get_length());
+    let unstable_count = find_claims(log, replica.get_stable_length().min(length), length, seats).count();
+    unstable_count < history.get_claim_count(seats).into()
 }
 
 /// Returns whether a recovery of a log with the `committed` history goes ahead without the report of `seats`.
@@ -88,6 +142,9 @@ pub(crate) fn is_report_optional(committed: &History, seats: SeatSet) -> bool {
 /// Another log may have replaced a claim beyond the `committed` history, so the seat's previous session must report too.
 /// That is unnecessary if any witness has received the claim. Nor does a seat report whose closure a witness has received,
 /// which proves that entry committed.
+///
+/// Unless the room has ended, one witness must have a claim that is known to be committed. Nobody else can tell that
+/// the room did not go on.
 pub fn select_reports(
     log: &Log,
     committed: &History,
@@ -95,6 +152,8 @@ pub fn select_reports(
 ) -> Option<Vec<WitnessReport>> {
     // Each possible holder's report, with the length that includes the entry that supersedes it or closes its seats.
     let mut holders = Vec::new();
+    // For each seat group, the received lengths at which it is known to have a witness.
+    let mut witnessed_ranges = Vec::new();
     for &seats in committed.get_creation().seat_groups.iter().filter(|_| !committed.has_ended()) {
         let first_index = holders.len();
         let mut report = committed.get_group_state(seats)?.session_id.and_then(|id| find_report(seats, id));
@@ -102,14 +161,21 @@ pub fn select_reports(
             holders.push((std::mem::replace(&mut report, find_report(seats, session_id)), Some(length)));
         }
         let claim_length = holders[first_index..].last().and_then(|(_, length)| *length);
-        holders.push((report, find_closure(log, claim_length.unwrap_or(committed.get_length()), seats)));
+        let closure_length = find_closure(log, claim_length.unwrap_or(committed.get_length()), seats);
+        holders.push((report, closure_length));
         if is_report_optional(committed, seats) {
             holders.remove(first_index);
+            witnessed_ranges.extend(claim_length.map(|length| length..closure_length.unwrap_or(u32::MAX)));
+        } else {
+            witnessed_ranges.push(0..closure_length.unwrap_or(u32::MAX));
         }
     }
     let reports = holders.iter().filter_map(|(report, _)| *report);
     let matching_reports = reports.filter(|report| log.get_hash(report.length) == Some(report.chain_hash));
     let received_length = matching_reports.map(|report| report.length).max().unwrap_or(0);
+    if !committed.has_ended() && !witnessed_ranges.iter().any(|range| range.contains(&received_length)) {
+        return None;
+    }
     holders.retain(|(_, superseding_length)| superseding_length.is_none_or(|length| length > received_length));
     holders.into_iter().map(|(report, _)| report).collect()
 }

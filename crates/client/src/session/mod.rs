@@ -8,6 +8,7 @@ mod prefetch;
 mod simulation;
 mod snapshots;
 mod ticks;
+mod witness_lease;
 
 use std::net::SocketAddr;
 
@@ -92,6 +93,7 @@ pub struct Session {
     now_us: u64,
     /// The time without progress in the room. Time in which the app did not run is not counted.
     stalled_us: u64,
+    witness_lease: witness_lease::WitnessLease,
     last_round_us: u64,
     next_round_us: u64,
     /// When confirmed frames are next handed to a game that no tick drives.
@@ -165,6 +167,7 @@ impl Session {
             is_seated: log.has_ended(),
             now_us,
             stalled_us: 0,
+            witness_lease: witness_lease::WitnessLease::new(now_us),
             last_round_us: now_us,
             next_round_us: now_us,
             next_playback_us: now_us,

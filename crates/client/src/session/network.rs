@@ -103,6 +103,9 @@ impl Session {
         let may_be_idle = self.log.get_phase() == Phase::Waiting || self.is_spectator();
         if has_grown || (may_be_idle && message.is_seated && message.role != ReplicaRole::Leaderless) {
             self.stalled_us = 0;
+            if let Some(sent_us) = sent_us.filter(|_| !self.has_backlog()) {
+                self.witness_lease.handle_contact(sent_us);
+            }
         }
         // A replica serves an ended room's log without a claim.
         self.is_seated |= self.log.has_ended();
@@ -224,6 +227,7 @@ impl Session {
                 && !self.is_spectator()
                 && next_input_frame >= round.frame_count
                 && !self.is_awaiting_snapshot(),
+            is_witness_stale: !is_active || self.witness_lease.has_expired(round.now_us),
             is_leaving: matches!(self.lifecycle, Lifecycle::Leaving { .. }),
             has_finished: self.lifecycle == Lifecycle::Ending,
             wants_duplicates: self.downlink_loss.needs_duplicates(self.count_slack_ticks()),

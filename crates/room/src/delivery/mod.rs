@@ -277,7 +277,11 @@ impl Delivery {
                 // The refusal takes the place of the entries that are due.
                 connection.request_answer();
             }
-            let visible_length = history.filter(|_| access == Access::Seated).map_or(0, |history| {
+            // The acknowledgement of a holder whose refusal is not final yet makes it final.
+            let is_served = |history: &&History| {
+                access == Access::Seated || (access == Access::Pending && sender.is_holder(history))
+            };
+            let visible_length = history.filter(is_served).map_or(0, |history| {
                 stable_prefix::get_visible_length(feed.replica, history, sender.seats, sender.session_id)
             });
             feed.address_offer(&mut offer, connection, access, visible_length.min(streamed_length));

@@ -10,39 +10,34 @@ use crate::role::Role;
 use crate::stable_prefix::is_refusal_final;
 
 impl Room {
-    /// Advances `control` if this replica leads. Returns the frame of [`ControlStep::Done`] once no recovery can undo
-    /// it, and `None` until then. Run all stages afterwards.
+    /// Advances `control` if this replica leads. Returns the frame of [`ControlStep::Done`] or an error once no recovery
+    /// can undo it, and `None` until then. Run all stages afterwards.
     pub fn handle_control(&mut self, control: &Control, host: &mut impl Host) -> Result<Option<u32>, ControlError> {
         let Some(history) = self.committed.get_history() else { return Ok(None) };
-        match (control.find_next_step(history), &mut self.role) {
-            (Ok(ControlStep::Done { frame }), _) => {
-                Ok(self.is_control_stable(control, frame, history).then_some(frame))
+        let is_stable =
+            |frame| self.committed.are_events_stable(&self.replica) && self.is_command_stable(control, frame, history);
+        match control.find_next_step(history) {
+            Ok(ControlStep::Done { frame }) => return Ok(is_stable(Some(frame)).then_some(frame)),
+            Err(error) if error != ControlError::RateLimited => {
+                let is_final = (self.replica.is_current_leader() || history.has_ended()) && is_stable(None);
+                return if is_final { Err(error) } else { Ok(None) };
             }
-            (Err(error), Role::Ended(_)) => Err(error),
-            (_, Role::Leader(leader)) => {
-                leader.sequencer.append_control(&mut self.replica, control, host).map(|()| None)
-            }
+            _ => {}
+        }
+        let Role::Leader(leader) = &mut self.role else { return Ok(None) };
+        match leader.sequencer.append_control(&mut self.replica, control, host) {
+            Err(ControlError::RateLimited) => Err(ControlError::RateLimited),
+            // Any other error is due to an uncommitted entry.
             _ => Ok(None),
         }
     }
 
-    /// Returns whether the stable prefix has the entries with which the committed `history` completes `control`.
-    fn is_control_stable(&self, control: &Control, frame: u32, history: &History) -> bool {
-        let stable_length = self.replica.get_stable_length().min(history.get_length());
-        let unstable_payloads = self.replica.get_log().get_payloads(stable_length, history.get_length());
-        let mut stable_frame_count = history.get_frame_count();
-        unstable_payloads.filter_map(|payload| Entry::decode(payload).ok()).all(|entry| match (control, entry) {
-            (Control::Command { .. }, Entry::Frame(_)) => {
-                stable_frame_count -= 1;
-                frame < stable_frame_count
-            }
-            (Control::Command { id, .. }, Entry::BackendCommand { id: logged_id, .. }) => *id != logged_id,
-            (
-                Control::Kick { seat, .. } | Control::Reopen { seat, .. },
-                Entry::Left { seats } | Entry::Expired { seats } | Entry::Kicked { seats } | Entry::Reopened { seats },
-            ) => !seats.contains(*seat),
-            _ => true,
-        })
+    /// Returns false if `control` is a command whose entry, or the `frame` that carries it, is not stable.
+    fn is_command_stable(&self, control: &Control, frame: Option<u32>, history: &History) -> bool {
+        let Control::Command { id, .. } = control else { return true };
+        let is_command = |entry| matches!(entry, Entry::BackendCommand { id: logged_id, .. } if logged_id == *id);
+        let unstable_frames = self.get_stable_frame_count()..history.get_frame_count();
+        !self.iter_unstable_entries().any(is_command) && frame.is_none_or(|frame| !unstable_frames.contains(&frame))
     }
 
     /// Returns whether `hello` may open a connection, and tells the client if it never will.

@@ -1,6 +1,6 @@
 //! What the node reads of a room.
 
-use framelog_protocol::{DecodeError, History};
+use framelog_protocol::{DecodeError, Entry, History};
 use framelog_replication::Replica;
 
 use super::Room;
@@ -33,9 +33,24 @@ impl Room {
         self.committed.get_reportable_history()
     }
 
-    /// Returns whether this replica leads, and [`Self::get_reportable_history`] lacks nothing that a predecessor reported.
+    /// Returns whether this replica leads, and [`Self::get_reportable_history`] lacks nothing that a predecessor reported
+    /// and has nothing that a recovery can discard, except for the frames beyond [`Self::get_stable_frame_count`].
     pub fn is_current(&self) -> bool {
-        self.replica.is_current_leader() && self.committed.get_result_deadline_us().is_none()
+        self.replica.is_current_leader()
+            && self.committed.get_result_deadline_us().is_none()
+            && self.committed.are_events_stable(&self.replica)
+    }
+
+    pub fn get_stable_frame_count(&self) -> u32 {
+        let unstable_frames = self.iter_unstable_entries().filter(|entry| matches!(entry, Entry::Frame(_)));
+        self.committed.get_frame_count() - unstable_frames.count() as u32
+    }
+
+    /// Iterates over the entries of [`Self::get_history`] that are not stable.
+    pub(super) fn iter_unstable_entries(&self) -> impl Iterator<Item = Entry<'_>> {
+        let length = self.committed.get_length();
+        let payloads = self.replica.get_log().get_payloads(self.replica.get_stable_length().min(length), length);
+        payloads.filter_map(|payload| Entry::decode(payload).ok())
     }
 
     /// Returns when the end of the match was committed here, once it is stable. Until then the room counts as live.

@@ -87,8 +87,8 @@ impl Room {
             }
             self.role = self.create_role(now_us);
         }
-        if changes.has_result || changes.has_kick {
-            // A recovery then needs no report from the witnesses that have left at the end or at their kick.
+        if changes.has_result || changes.has_closure {
+            // A recovery then needs no report from the witnesses that have left at the end or at the closure of their seats.
             self.replica.write_stable_length(host);
         }
         if self.committed.get_corruption().is_some() {
@@ -132,6 +132,9 @@ impl Room {
             propose_confirmation(&mut self.replica, self.committed.get_length(), host);
         }
         self.release.advance(now_us, &mut self.replica);
+        if let Some(history) = self.committed.get_history() {
+            self.release.release_abandoned_room(history, &mut self.replica);
+        }
         let result_deadline_us = self.committed.get_result_deadline_us();
         self.timers.set(Timer::Result, result_deadline_us.filter(|deadline_us| now_us < *deadline_us));
         if result_deadline_us.is_some_and(|deadline_us| now_us >= deadline_us) {

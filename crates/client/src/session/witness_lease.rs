@@ -1,0 +1,34 @@
+//! Whether a leader can have served entries without this session's acknowledgement.
+//!
+//! A leader does so after [`RECONNECT_WINDOW_MS`] without any acknowledgement. A recovery from two servers therefore
+//! needs one witness that was caught up more recently.
+
+use framelog_protocol::RECONNECT_WINDOW_MS;
+
+/// The margin covers clock drift and entries in flight.
+const LEASE_DURATION_US: u64 = RECONNECT_WINDOW_MS as u64 * 1000 - 1_000_000;
+/// A contact counts once another follows this much later, by when a deposed leader has stepped down.
+const CONFIRMATION_DELAY_US: u64 = 1_000_000;
+
+#[derive(Debug)]
+pub(super) struct WitnessLease {
+    confirmed_contact_us: u64,
+    pending_contact_us: u64,
+}
+
+impl WitnessLease {
+    pub fn new(now_us: u64) -> Self {
+        Self { confirmed_contact_us: now_us, pending_contact_us: now_us }
+    }
+
+    /// Takes in that the session is caught up, and that its primary has received the datagram of `sent_us`.
+    pub fn handle_contact(&mut self, sent_us: u64) {
+        if sent_us >= self.pending_contact_us + CONFIRMATION_DELAY_US {
+            self.confirmed_contact_us = std::mem::replace(&mut self.pending_contact_us, sent_us);
+        }
+    }
+
+    pub fn has_expired(&self, now_us: u64) -> bool {
+        now_us >= self.confirmed_contact_us + LEASE_DURATION_US
+    }
+}

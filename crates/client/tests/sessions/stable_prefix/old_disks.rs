@@ -1,0 +1,229 @@
+//! Whatever a player or the room API was told survives a recovery with an old disk.
+
+use framelog_client::{Feature, Refusal, RoomSettings, SessionConfig, SessionError, SessionState};
+use framelog_cluster::{ApiRequest, ApiResponse, RoomInfo};
+
+use crate::player::Player;
+use crate::world::{SETTINGS, World};
+
+/// A running match with backfill, and the length of an old copy of its leader's disk.
+struct Match {
+    world: World,
+    leader: usize,
+    lagging: usize,
+    follower: usize,
+    batch_count: usize,
+}
+
+impl Match {
+    fn new(settings: RoomSettings) -> Self {
+        let mut world = World::with_players(settings.with_features([Feature::Backfill].into()), Default::default());
+        world.run_for_ms(1500);
+        let leader = world.get_leader();
+        let batch_count = world.get_batch_count(leader);
+        Self { world, leader, lagging: (leader + 1) % 3, follower: (leader + 2) % 3, batch_count }
+    }
+
+    fn stop_lagging_node(&mut self) {
+        self.world.run_for_ms(200);
+        self.world.is_running[self.lagging] = false;
+    }
+
+    fn set_links_up(&mut self, is_up: bool) {
+        self.world.players.iter_mut().for_each(|player| player.set_link_up(is_up));
+    }
+
+    /// Leaves only the two nodes that lack everything since `stop_lagging_node`.
+    fn restore_old_disk(&mut self) {
+        (self.world.is_running[self.lagging], self.world.is_running[self.follower]) = (true, false);
+        self.world.restart_node_with_old_disk(self.leader, self.batch_count);
+    }
+
+    fn recover_with_all_players(&mut self) {
+        self.restore_old_disk();
+        self.set_links_up(true);
+        self.world.run_for_ms(3000);
+    }
+
+    fn kick_seat(&mut self, seat: usize) -> bool {
+        let request = ApiRequest::KickSeat { room_id: self.world.get_room().room_id, seat, generation: None };
+        matches!(self.world.call_api(request), ApiResponse::Room(_))
+    }
+
+    fn reopen_first_seat(&mut self) -> String {
+        let request =
+            ApiRequest::CreateSeatToken { room_id: self.world.get_room().room_id, seat: 0, is_backfill: true };
+        let ApiResponse::SeatToken { token, .. } = self.world.call_api(request) else { panic!("no backfill token") };
+        token
+    }
+
+    /// Starts a session, has it play for 2 s, and returns its index.
+    fn play_new_session(&mut self, token: &str) -> usize {
+        let index = self.world.add_player(token, SessionConfig::default());
+        self.world.run_for_ms(2000);
+        assert_eq!(self.world.players[index].session.get_state(), SessionState::Playing);
+        index
+    }
+
+    fn inspect_room(&mut self) -> Option<Box<RoomInfo>> {
+        match self.world.call_api(ApiRequest::InspectRoom { room_id: self.world.get_room().room_id }) {
+            ApiResponse::Room(info) => Some(info),
+            _ => None,
+        }
+    }
+
+    #[track_caller]
+    fn assert_paused(&mut self) {
+        assert!(self.inspect_room().is_none(), "the room continued from a log that lacks served entries");
+    }
+}
+
+#[test]
+fn a_backfilled_player_keeps_its_confirmed_frames() {
+    let mut game = Match::new(SETTINGS);
+    assert!(game.kick_seat(0));
+    let token = game.reopen_first_seat();
+    assert!(game.kick_seat(1));
+    game.stop_lagging_node();
+    let index = game.play_new_session(&token);
+    game.set_links_up(false);
+    game.restore_old_disk();
+    game.assert_paused();
+
+    game.set_links_up(true);
+    game.world.is_running = [true; 3];
+    game.world.measure_for_ms(4000);
+    assert!(game.world.players[index].stats.confirmed_frame_count > 60);
+}
+
+/// Returns a match in which a second session of seat 0 has played while both first sessions were offline.
+fn supersede_offline_session() -> Match {
+    let mut game = Match::new(SETTINGS);
+    game.set_links_up(false);
+    game.stop_lagging_node();
+    game.play_new_session(&game.world.get_token(0));
+    game
+}
+
+#[test]
+fn a_connected_newer_session_keeps_its_confirmed_frames() {
+    let mut game = supersede_offline_session();
+    game.recover_with_all_players();
+    game.assert_paused();
+}
+
+#[test]
+#[should_panic(expected = "the room continued from a log that lacks served entries")]
+fn known_issue_an_offline_newer_session_keeps_its_confirmed_frames() {
+    let mut game = supersede_offline_session();
+    game.restore_old_disk();
+    game.set_links_up(true);
+    game.world.players[2].set_link_up(false);
+    game.assert_paused();
+}
+
+#[test]
+fn a_confirmed_kick_of_the_last_player_is_not_undone() {
+    for is_connected in [true, false] {
+        let mut game = Match::new(SETTINGS.with_seat_count(1));
+        game.set_links_up(is_connected);
+        game.stop_lagging_node();
+        let is_confirmed = game.kick_seat(0);
+        game.world.run_for_ms(200);
+        game.recover_with_all_players();
+        let state = game.world.players[0].session.get_state();
+        assert_eq!(state == SessionState::Failed(SessionError::Refused(Refusal::Kicked)), is_confirmed);
+    }
+}
+
+#[test]
+fn players_who_were_offline_during_a_release_do_not_discard_the_result() {
+    let mut game = Match::new(SETTINGS);
+    game.set_links_up(false);
+    game.stop_lagging_node();
+    assert_eq!(super::end_room(&mut game.world), None);
+    game.world.run_for_ms(17_000);
+    let frame_count = super::end_room(&mut game.world).expect("the result is released after 20 s");
+    game.recover_with_all_players();
+    game.assert_paused();
+
+    game.world.is_running = [true; 3];
+    game.world.run_for_ms(3000);
+    assert_eq!(super::end_room(&mut game.world), Some(frame_count));
+}
+
+#[test]
+fn connected_players_stay_current_witnesses() {
+    let mut game = Match::new(SETTINGS);
+    game.world.run_for_ms(25_000);
+    game.world.is_running = [0, 1, 2].map(|node| node == game.lagging);
+    game.world.run_for_ms(15_000);
+    game.world.restart_node(game.leader);
+    game.world.is_running[game.leader] = true;
+    game.world.measure_for_ms(3000);
+    assert!(game.world.players[0].stats.confirmed_frame_count > 60);
+}
+
+#[test]
+fn the_room_api_reports_no_frame_or_expiry_that_a_recovery_discards() {
+    for window_ms in [3000, 20_000] {
+        let mut game = Match::new(SETTINGS.with_reconnect_window_ms(window_ms));
+        game.world.players[0].set_link_up(false);
+        game.world.players[1].downlink.is_blocked = [true; 3];
+        game.stop_lagging_node();
+        game.world.run_for_ms(6000);
+        let earlier = game.inspect_room();
+        assert!(earlier.is_some() || window_ms == 3000);
+        game.recover_with_all_players();
+        let later = game.inspect_room().expect("the room has recovered");
+        assert!(earlier.is_none_or(|earlier| earlier.frame_count <= later.frame_count && earlier.seats == later.seats));
+    }
+}
+
+#[test]
+fn a_resumed_follower_refuses_no_session_for_a_discarded_expiry() {
+    let mut game = Match::new(SETTINGS.with_reconnect_window_ms(3000));
+    game.world.players[0].set_link_up(false);
+    game.world.players[1].downlink.is_blocked = [true; 3];
+    game.stop_lagging_node();
+    game.world.run_for_ms(6000);
+    game.recover_with_all_players();
+    (game.world.is_running, game.world.has_peer_link) = ([false; 3], [false; 3]);
+    game.world.is_running[game.follower] = true;
+    let index = game.world.add_player(&game.world.get_token(0), SessionConfig::default());
+    game.world.players[index].set_rtt_ms(2);
+    game.world.run_for_ms(1000);
+    assert!(!game.world.players[index].session.is_closed());
+}
+
+#[test]
+fn a_backfilled_player_objects_to_a_short_log() {
+    let mut game = Match::new(SETTINGS);
+    assert!(game.kick_seat(0));
+    game.stop_lagging_node();
+    let token = game.reopen_first_seat();
+    game.play_new_session(&token);
+    game.world.players[1].set_link_up(false);
+    game.restore_old_disk();
+    game.world.wipe_node(game.follower);
+    game.world.restart_node(game.lagging);
+    game.world.is_running = [true; 3];
+    game.world.run_for_ms(3000);
+    game.assert_paused();
+}
+
+#[test]
+fn one_invented_history_does_not_end_a_match_that_three_disks_hold() {
+    let mut other = Match::new(SETTINGS).world;
+    other.run_for_ms(5000);
+    let checkpoint = (other.players[0].session.create_checkpoint(), other.players[0].confirmed_state.clone());
+    let mut game = Match::new(SETTINGS);
+    game.set_links_up(false);
+    let world = &mut game.world;
+    (0..3).for_each(|node| world.restart_node(node));
+    world.players.push(Player::new(2, &world.get_token(0), SessionConfig::default(), Some(checkpoint), world.now_us));
+    world.run_for_ms(4000);
+    world.players[1].set_link_up(true);
+    world.measure_for_ms(3000);
+    assert!(world.players[1].stats.confirmed_frame_count > 60);
+}
