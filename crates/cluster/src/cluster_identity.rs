@@ -101,6 +101,10 @@ impl ClusterIdentity {
         &self.shared
     }
 
+    pub fn has_cluster_id(&self) -> bool {
+        self.shared.cluster_id.is_some()
+    }
+
     pub fn get_seed_addresses(&self) -> &BTreeSet<SocketAddr> {
         &self.seed_addresses
     }
@@ -178,9 +182,11 @@ impl ClusterIdentity {
         is_local_server || has_same_id || has_same_seeds || is_returning_seed
     }
 
-    /// `address` is where `other` was reached, which can be an alias of its advertised address.
+    /// `address` is where `other` was reached, which can be an alias of its advertised address. Only thread 0
+    /// chooses, because threads of one server that joined two clusters would merge them.
     pub fn may_join(&self, now_us: u64, address: SocketAddr, other: &Introduction) -> bool {
-        self.joinable_seeds.contains(&address)
+        self.local.id.node_id.thread_index == 0
+            && self.joinable_seeds.contains(&address)
             && now_us >= self.started_us + JOIN_DELAY_US
             && !self.seed_list_hashes.iter().any(|hash| other.foreign_hashes.contains(hash))
     }

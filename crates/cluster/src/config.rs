@@ -10,6 +10,9 @@ const MIN_RETENTION_S: u32 = 60;
 pub struct ClusterConfig {
     /// Peer addresses of a few nodes. It may include the local node and nodes that are down.
     pub seed_addresses: Vec<SocketAddr>,
+    /// How long three servers without a cluster id wait before they form a cluster. They may be the seeds of a running
+    /// one, with empty disks. 0 is only for a harness that never wipes all of its seeds.
+    pub formation_delay_us: u64,
     /// How many four-seat 60 Hz rooms this node can lead while it follows twice as many. Admission stops
     /// earlier, at the share that leaves room for the loss of a zone: two thirds with three equal zones.
     pub room_capacity: u32,
@@ -24,6 +27,9 @@ pub struct ClusterConfig {
 }
 
 impl ClusterConfig {
+    /// The longest interval between a running node's messages to absent seeds.
+    pub const SEED_CONTACT_INTERVAL_US: u64 = crate::membership::MAX_SYNC_INTERVAL_US;
+
     pub(crate) fn get_retention_us(&self) -> u64 {
         u64::from(self.replay_retention_s.max(MIN_RETENTION_S)) * 1_000_000
     }
@@ -33,6 +39,7 @@ impl Default for ClusterConfig {
     fn default() -> Self {
         Self {
             seed_addresses: Vec::new(),
+            formation_delay_us: 0,
             room_capacity: 450,
             has_colocated_players: false,
             replay_retention_s: 3600,

@@ -2,7 +2,6 @@
 //! SWIM lacks: a complete member list for a joining node, and repair after lost updates and partitions.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::num::{NonZeroU8, NonZeroUsize};
 use std::time::Duration;
 
@@ -18,11 +17,13 @@ use crate::identity::{BUCKET_COUNT, Identity, Phase, Record, get_bucket, is_down
 use crate::message::{Context, Destination, Message};
 use crate::round_trip::RoundTripEstimator;
 use crate::view::{View, ViewEntry, get_server_address, hash_member_id, mix_bits};
-use crate::{MAX_MESSAGE_BYTES, NodeState};
+use crate::{ClusterConfig, MAX_MESSAGE_BYTES, NodeState};
 
 const MAX_PAYLOAD_BYTES: usize = MAX_MESSAGE_BYTES - 8;
 const MIN_SYNC_INTERVAL_US: u64 = 100_000;
-const MAX_SYNC_INTERVAL_US: u64 = 2_000_000;
+pub(crate) const MAX_SYNC_INTERVAL_US: u64 = 2_000_000;
+/// While no seed runs, all nodes together contact the seeds about this often.
+const SEED_SEARCH_INTERVAL_US: u64 = 50_000;
 /// The seeds that a starting node asks in one round, so that a small cluster knows itself after one round trip.
 const STARTING_SEED_COUNT: usize = 3;
 /// Longer than a 2 s pause, which must not change the membership.
@@ -88,6 +89,7 @@ pub(crate) struct Membership {
     /// When the view first had three servers, and when it last changed.
     usable_since_us: Option<u64>,
     last_change_us: u64,
+    formation_delay_us: u64,
     next_challenge_us: u64,
     last_sync_us: Option<u64>,
     sync_interval_us: u64,
@@ -97,9 +99,9 @@ pub(crate) struct Membership {
 }
 
 impl Membership {
-    pub fn new(local: Member, seed_addresses: Vec<SocketAddr>, random_seed: u64, now_us: u64) -> Self {
+    pub fn new(local: Member, config: &mut ClusterConfig, random_seed: u64, now_us: u64) -> Self {
         let fanout = NonZeroUsize::new(3).expect("3 is not zero");
-        let config = foca::Config {
+        let gossip_config = foca::Config {
             probe_period: Duration::from_millis(500),
             probe_rtt: Duration::from_millis(200),
             num_indirect_probes: fanout,
@@ -114,7 +116,7 @@ impl Membership {
         };
         let identity = Identity::new(local);
         let mut membership = Self {
-            foca: Foca::new(identity, config, SmallRng::seed_from_u64(random_seed), PostcardCodec),
+            foca: Foca::new(identity, gossip_config, SmallRng::seed_from_u64(random_seed), PostcardCodec),
             runtime: AccumulatingRuntime::new(),
             timers: BTreeMap::new(),
             timer_count: 0,
@@ -130,13 +132,14 @@ impl Membership {
             failed_voters: BTreeMap::new(),
             usable_since_us: None,
             last_change_us: 0,
+            formation_delay_us: config.formation_delay_us,
             next_challenge_us: 0,
             last_sync_us: None,
             sync_interval_us: MIN_SYNC_INTERVAL_US,
             sync_target: None,
             has_left: false,
         };
-        membership.cluster_identity.set_seed_addresses(seed_addresses);
+        membership.cluster_identity.set_seed_addresses(std::mem::take(&mut config.seed_addresses));
         membership.refresh_view(now_us);
         membership
     }
@@ -286,10 +289,18 @@ impl Membership {
             let max_interval_us = match self.view.alive_server_count {
                 _ if !self.view.is_settled => MIN_SYNC_INTERVAL_US,
                 ..3 => MAX_SYNC_INTERVAL_US / 8,
+                _ if !self.has_running_seed() => {
+                    (self.view.iter_alive().len() as u64 * SEED_SEARCH_INTERVAL_US).min(MAX_SYNC_INTERVAL_US)
+                }
                 _ => MAX_SYNC_INTERVAL_US,
             };
             self.sync_interval_us = (self.sync_interval_us * 2).min(max_interval_us);
         }
+    }
+
+    fn has_running_seed(&self) -> bool {
+        let seeds = self.cluster_identity.get_seed_addresses();
+        self.view.iter_alive().any(|member| seeds.contains(&member.peer_address))
     }
 
     /// Tells each node that the local one is about to declare down. SWIM only gossips a suspicion, and one that was
@@ -314,6 +325,10 @@ impl Membership {
     fn update_settling(&mut self, now_us: u64) {
         if self.view.known_server_count >= 3 && self.view.alive_server_count >= 2 {
             let usable_since_us = *self.usable_since_us.get_or_insert(now_us);
+            if !self.cluster_identity.has_cluster_id() && now_us < usable_since_us + self.formation_delay_us {
+                // A running cluster's id arrives before its member list, so `SETTLE_US` begins only with the id.
+                self.last_change_us = now_us;
+            }
             self.view.is_settled |= now_us >= (self.last_change_us + SETTLE_US).min(usable_since_us + MAX_SETTLE_US);
         }
         if self.view.is_settled {

@@ -79,7 +79,7 @@ impl State {
     pub fn new(mut config: ClusterConfig, local: Member, random_seed: [u8; 32], now_us: u64) -> Self {
         let mut rng = StdRng::from_seed(random_seed);
         Self {
-            membership: Membership::new(local, std::mem::take(&mut config.seed_addresses), rng.next_u64(), now_us),
+            membership: Membership::new(local, &mut config, rng.next_u64(), now_us),
             // Random, so that a late reply to an earlier run matches no operation.
             next_operation_id: rng.random_range(0..1 << 48),
             publisher: Publisher::new(rng.random_range(0..1 << 48)),

@@ -11,8 +11,9 @@ use tokio::sync::watch;
 
 const RESOLUTION_INTERVAL: Duration = Duration::from_secs(5);
 
-/// Calls `announce_addresses` with `own_address` and the addresses of `seeds`, at once and after each change. A seed
-/// whose name does not resolve keeps its last addresses.
+/// Calls `announce_addresses` with the addresses of `seeds`, at once and after each change. A seed whose name does not
+/// resolve keeps its last addresses. `own_address` is used only if `seeds` is empty: the list identifies the cluster, so
+/// it must be equal on all servers with equal `seeds`.
 pub(crate) async fn resolve_seeds_periodically(
     seeds: &[String],
     own_address: SocketAddr,
@@ -34,10 +35,11 @@ pub(crate) async fn resolve_seeds_periodically(
             tokio::time::sleep(RESOLUTION_INTERVAL).await;
         }
     };
+    let default_seed = seeds.is_empty().then_some(own_address);
     let announce_changes = async {
         loop {
             let addresses: BTreeSet<_> =
-                addresses_by_seed.borrow_and_update().iter().flatten().copied().chain([own_address]).collect();
+                addresses_by_seed.borrow_and_update().iter().flatten().copied().chain(default_seed).collect();
             announce_addresses(addresses.into_iter().collect()).await;
             addresses_by_seed.changed().await.expect("the sender outlives this loop");
         }
@@ -68,6 +70,6 @@ mod tests {
         let seeds = ["silent", "slow", "literal"].map(String::from);
         let resolution = resolve_seeds_periodically(&seeds, own, resolve_seed, record_announcement);
         timeout(Duration::from_secs(30), resolution).await.unwrap_err();
-        assert_eq!(announcements, [(0, vec![own, literal]), (2, vec![own, literal, named])]);
+        assert_eq!(announcements, [(0, vec![literal]), (2, vec![literal, named])]);
     }
 }

@@ -81,6 +81,7 @@ pub async fn serve(
         .with_context(|| format!("cannot bind TCP address {api_address} of --api-listen"))?;
     let cluster_config = ClusterConfig {
         seed_addresses: Vec::new(),
+        formation_delay_us: ClusterConfig::SEED_CONTACT_INTERVAL_US,
         has_colocated_players: config.has_colocated_players,
         room_capacity: config.max_rooms_per_thread.unwrap_or_else(|| estimate_room_capacity(config.thread_count)),
         replay_retention_s: config.retention.as_secs() as u32,
@@ -178,7 +179,6 @@ async fn warn_until_ready(config: &ServerConfig, thread: &ThreadHandle) -> std::
     std::future::pending().await
 }
 
-/// Thread 0 is always a seed of its own server's threads.
 async fn announce_seeds(config: &ServerConfig, threads: &[ThreadHandle]) -> std::convert::Infallible {
     let is_reachable = |address: &SocketAddr| address.is_ipv4() || config.peer_listen_address.is_ipv6();
     let resolve_seed = async |seed: &str| Ok(tokio::net::lookup_host(seed).await?.filter(is_reachable).collect());

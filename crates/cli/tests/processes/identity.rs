@@ -197,3 +197,51 @@ fn peer_datagrams_have_no_effect_on_a_restarted_server_or_another_server() {
         assert_eq!(hosts.read_metric(host, "framelog_directory_records"), 0.0, "server {host}");
     }
 }
+
+#[test]
+fn a_server_with_an_empty_disk_rejoins_through_its_peers_while_the_seed_is_down() {
+    let hosts = Hosts::new();
+    let [seed, _second, _third, fourth] = [1, 2, 3, 4].map(|host| hosts.start_server(host, host, &[1]));
+    hosts.wait_for_cluster(&[1, 2, 3, 4]);
+    drop((seed, fourth));
+    hosts.wipe_disk(4);
+    let _fourth = hosts.start_server(4, 4, &[1]);
+    hosts.wait_for_cluster(&[2, 3, 4]);
+}
+
+#[test]
+fn seeds_that_restart_together_with_empty_disks_are_ready_only_in_their_cluster() {
+    let (hosts, seeds, all_hosts) = (Hosts::new(), [1, 2, 3], [1, 2, 3, 4, 5]);
+    let seed_servers = seeds.map(|host| hosts.start_server(host, host, &seeds));
+    let _other_servers = [4, 5].map(|host| hosts.start_server(host, host, &seeds));
+    hosts.wait_for_cluster(&all_hosts);
+    drop(seed_servers);
+    seeds.into_iter().for_each(|host| hosts.wipe_disk(host));
+    hosts.wait_for_cluster(&[4, 5]);
+    let _seed_servers = seeds.map(|host| hosts.start_server(host, host, &seeds));
+    wait_until("the first seed is ready", || hosts.get_client(1).fetch_status().is_ok_and(|status| status.is_ready));
+    assert_eq!(hosts.get_client(1).fetch_status().unwrap().nodes.len(), all_hosts.len());
+    hosts.wait_for_cluster(&all_hosts);
+}
+
+#[test]
+fn new_servers_with_several_threads_do_not_join_the_cluster_that_has_the_address_of_a_dead_seed() {
+    let (hosts, seeds, other_seeds) = (Hosts::new(), [1, 2], [11]);
+    let mut servers = Vec::from([3, 2, 1].map(|host| hosts.start_server(host, host, &seeds)));
+    hosts.wait_for_cluster(&[1, 2, 3]);
+    servers.pop();
+    hosts.wipe_disk(1);
+    let _other_servers = [1, 11, 12].map(|host| hosts.start_server(host, host + 20, &other_seeds));
+    hosts.wait_for_cluster(&[1, 11, 12]);
+    wait_until("host 1 has been rejected", || hosts.read_log(1).contains("ignoring a server of another cluster"));
+    // The other cluster's server is now the only seed that answers.
+    servers.pop();
+    let mut command = hosts.build_command(4, 4, &seeds);
+    command.args(["--threads", "3"]);
+    servers.push(ChildProcess::spawn(command, &[]).unwrap());
+    sleep(CONTACT_DURATION);
+    assert!(!hosts.get_client(4).is_ready());
+    servers.push(hosts.start_server(2, 2, &seeds));
+    hosts.wait_for_cluster(&[2, 3, 4]);
+    hosts.wait_for_cluster(&[1, 11, 12]);
+}
