@@ -17,3 +17,5 @@ the fix. It removes the race: B's server is the only seed that answers.
 
 **Remaining, by reading.** B remembers A's seed list for 30 s after A last rejected it. If all of A is down for longer, an empty server
 with A's seeds cannot be told from a new server of B, and its seeds match A's when that returns.
+
+**Script.** It held in one run with the trigger and in one of the control.

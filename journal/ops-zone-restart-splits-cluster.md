@@ -19,3 +19,5 @@ would then never be ready.
 
 **Cost.** A new cluster's first start takes 2 s longer. Joins and restarts do not wait. Wiped seeds that are also cut off from all other
 servers still form a cluster, which merges when the partition heals. The harnesses on virtual time run without the delay.
+
+**Script.** It held in one run with the trigger and in one of the control.
