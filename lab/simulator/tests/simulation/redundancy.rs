@@ -196,3 +196,16 @@ fn rooms_that_expire_during_a_drain_do_not_prolong_its_redirects() {
     let has_waited_once = |drain_s: f64| (20.0..24.0).contains(&drain_s);
     assert!(servers.0[..2].iter().all(|server| server.drain_s.is_some_and(has_waited_once)), "{servers}");
 }
+
+#[test]
+#[should_panic(expected = "a death 15 s after a zone's loss stalls rooms")]
+fn known_issue_a_death_while_rooms_wait_for_a_lost_zone_stalls_them() {
+    let faults = r#"
+        { at_s = 1, kind = "power_loss", target = "zone:2", expect = "failover" },
+        { at_s = 16, kind = "power_loss", target = "busiest", expect = "failover" }"#;
+    let mut scenario = create_scenario(9, 20, faults);
+    scenario.infrastructure.zones = 3;
+    let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
+    let stall_ms = get_metric(&outcome, "stall_max_ms");
+    assert!(stall_ms <= 300.0, "a death 15 s after a zone's loss stalls rooms for {stall_ms} ms");
+}
