@@ -13,8 +13,11 @@ const BUDGET_BYTES_PER_US: u64 = 64;
 const SYNC_BYTES: u64 = 64_000;
 /// Unused budget accumulates for this long.
 const BURST_US: u64 = 10_000;
+/// The jobs that each [`Priority`] may start in one round. Reads get most, because few of them wait for a sync.
+const ROUND_JOB_COUNTS: [u8; 3] = [2, 8, 2];
 
-/// Jobs of one priority run in the order of their submission, and only while no earlier priority has any.
+/// Jobs of one priority run in the order of their submission. The priorities share the disk by weighted round robin, in
+/// this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
     /// Writes that free memory or make data safe.
@@ -72,6 +75,8 @@ impl fmt::Debug for FileJob {
 pub struct FileQueue {
     /// Indexed by [`Priority`].
     jobs: [VecDeque<FileJob>; 3],
+    /// What remains of [`ROUND_JOB_COUNTS`] in the current round.
+    remaining_job_counts: [u8; 3],
     is_job_running: Arc<AtomicBool>,
     /// When the budget has covered all jobs started so far.
     budget_restored_us: u64,
@@ -100,11 +105,19 @@ impl FileQueue {
     #[inline]
     pub fn poll_job(&mut self, now_us: u64) -> Option<FileJob> {
         self.get_next_deadline_us().filter(|deadline_us| *deadline_us <= now_us)?;
-        let job = self.jobs.iter_mut().find_map(VecDeque::pop_front)?;
+        let job = self.pop_job_in_round().or_else(|| {
+            self.remaining_job_counts = ROUND_JOB_COUNTS;
+            self.pop_job_in_round()
+        })?;
         let charged_bytes = job.cost.byte_count as u64 + u64::from(job.cost.sync_count) * SYNC_BYTES;
         self.budget_restored_us = self.budget_restored_us.max(now_us) + charged_bytes / BUDGET_BYTES_PER_US;
         self.is_job_running.store(true, Ordering::Relaxed);
         Some(job)
+    }
+
+    fn pop_job_in_round(&mut self) -> Option<FileJob> {
+        let queues = self.jobs.iter_mut().zip(&mut self.remaining_job_counts);
+        queues.filter(|(_, count)| **count > 0).find_map(|(jobs, count)| jobs.pop_front().inspect(|_| *count -= 1))
     }
 
     /// Returns from when [`Self::poll_job`] returns a job, which may be in the past. It is `None` while a job runs.
@@ -139,6 +152,25 @@ mod tests {
             assert_eq!(Vec::from_iter(tasks.iter_mut().filter_map(FileTask::take_result)), [expected_rank]);
         }
         assert_eq!(queue.get_next_deadline_us(), None);
+    }
+
+    #[test]
+    fn a_permanent_backlog_starves_no_other_priority() {
+        let priorities = [Priority::Flush, Priority::Read, Priority::Background];
+        for waiting_priority in priorities {
+            let (mut queue, file_system) = (FileQueue::default(), MemoryFileSystem::default());
+            for _ in 0..20 {
+                let mut task = queue.submit(waiting_priority, Cost::default(), |_| ());
+                let has_run = (0..11).any(|_| {
+                    for priority in priorities.into_iter().filter(|priority| *priority != waiting_priority) {
+                        queue.submit(priority, Cost::default(), |_| ());
+                    }
+                    queue.poll_job(0).unwrap().run(&file_system);
+                    task.take_result().is_some()
+                });
+                assert!(has_run, "a {waiting_priority:?} job waited for more than 10 others");
+            }
+        }
     }
 
     #[test]

@@ -15,6 +15,8 @@ use super::retired::RetiredFiles;
 
 /// Bounds the copies of tails that wait for the disk. Other rooms keep their entries until their next inspection.
 const MAX_FLUSH_COUNT: usize = 16;
+/// A tail grows while its flushes fail, and each attempt is copied and charged to the file queue's budget.
+const MAX_FLUSH_BYTES: usize = 1 << 20;
 
 struct Flush {
     id: FileId,
@@ -45,7 +47,8 @@ impl Flusher {
         {
             return;
         }
-        let Some(run) = room.get_replica().copy_flushable_run(threshold_bytes / 2) else { return };
+        let retained_bytes = log.get_tail_byte_count().saturating_sub(MAX_FLUSH_BYTES).max(threshold_bytes / 2);
+        let Some(run) = room.get_replica().copy_flushable_run(retained_bytes) else { return };
         let (state, id) = (log.get_checkpoint_state().cloned(), choose_file_id(room_id, environment));
         let files = environment.get_files(id);
         let cost = Cost { byte_count: run.get_stream().len(), sync_count: SYNC_COUNT };
