@@ -18,7 +18,6 @@ MANUAL_NAMES = {
     "storage-cut-off-follower-replacement-waits-for-prefix",
     "storage-given-up-replica-vetoes-intact-logs",
     "storage-prefix-move-blocks-repair",
-    "storage-ready-before-successor-has-prefix",
     # These build earlier releases from the Git history.
     "archive-upgrade-forgets-keys",
     "ops-upgrade-skips-replays-at-file-limit",

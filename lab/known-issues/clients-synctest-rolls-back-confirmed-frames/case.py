@@ -2,7 +2,8 @@
 
 import sys
 from cluster import start_cluster
-from games import IS_CONTROL, SERVER_BINARY, WORK_DIRECTORY, play_replay, read_report, start_game
+from games import IS_CONTROL, SERVER_BINARY, play_replay, read_report, start_game
+from cluster import WORK_DIRECTORY
 
 source = "synctest"
 if IS_CONTROL:
