@@ -10,7 +10,6 @@ from harness import (
     FeedReader,
     IS_CONTROL,
     Server,
-    ThreadPoolExecutor,
     WORK_DIRECTORY,
     create_ended_rooms,
     format_reply,
@@ -19,6 +18,7 @@ from harness import (
     start_cluster,
     wait_until_ready,
 )
+from concurrent.futures import ThreadPoolExecutor
 
 
 def has_bug() -> bool:

@@ -6,17 +6,8 @@ import os
 import shutil
 import subprocess
 import time
-from harness import (
-    IS_CONTROL,
-    Server,
-    ThreadPoolExecutor,
-    WORK_DIRECTORY,
-    format_reply,
-    print_event,
-    run_case,
-    start_cluster,
-    wait_until,
-)
+from harness import IS_CONTROL, Server, WORK_DIRECTORY, format_reply, print_event, run_case, start_cluster, wait_until
+from concurrent.futures import ThreadPoolExecutor
 
 
 def count_replies(server: Server, room_ids: list, resource: str) -> dict:

@@ -4,16 +4,8 @@ from __future__ import annotations
 from collections import Counter
 import signal
 import time
-from harness import (
-    IS_CONTROL,
-    ThreadPoolExecutor,
-    create_ended_rooms,
-    format_reply,
-    print_event,
-    run_case,
-    start_cluster,
-    wait_until_ready,
-)
+from harness import IS_CONTROL, create_ended_rooms, format_reply, print_event, run_case, start_cluster, wait_until_ready
+from concurrent.futures import ThreadPoolExecutor
 
 
 def has_bug() -> bool:

@@ -18,7 +18,7 @@ def main() -> int:
     def get_paused_counts() -> Any:
         return [int(cluster.get_metric(server_id, "framelog_paused_rooms")) for server_id in cluster.server_ids]
 
-    def create_room():
+    def create_room() -> Any:
         return room_ids.append(cluster.retry_api("create", "POST", "/v1/rooms", body)[1]["room_id"])
 
     for thread in [start_thread(create_room) for _ in range(ROOM_COUNT)]:
@@ -26,7 +26,7 @@ def main() -> int:
     for round_index in range(ROUND_COUNT if "--control" not in sys.argv else 8):
         paused_id = 1 + round_index % 4
 
-        def get_totals():
+        def get_totals() -> Any:
             return {
                 server_id: cluster.get_metric(server_id, "framelog_replica_replacements_total")
                 for server_id in cluster.server_ids
