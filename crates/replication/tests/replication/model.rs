@@ -14,7 +14,8 @@ use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use crate::node::{Node, Slot, get_node_index};
 use crate::sessions::{
-    SUPERSEDING_SESSION, Sessions, decode_history, encode_claim, encode_end, encode_frame, encode_start,
+    SUPERSEDING_SESSION, Sessions, decode_history, encode_backfill_step, encode_claim, encode_closure, encode_end,
+    encode_frame, encode_start, extend_stable_prefix,
 };
 use crate::world::{World, compute_hash};
 
@@ -50,6 +51,10 @@ struct Budget {
     relaunch_count: u8,
     /// 1 if the room API may end the match. A replica may retire once it has served the result.
     end_count: u8,
+    /// 1 if the player of seat 0 may leave or be kicked. That of seat 1 has then left at the start.
+    closure_count: u8,
+    /// 2 if seat 0 may then be reopened and claimed.
+    backfill_step_count: u8,
     /// How often a node replaces its old entries by a checkpoint.
     flush_count: u8,
     /// A bit for each node that starts with a checkpoint. The room then starts with a long log.
@@ -99,6 +104,8 @@ enum Action {
     Resume,
     Relaunch { leader: usize },
     End { leader: usize },
+    CloseSeat { leader: usize, is_kick: bool },
+    Backfill { leader: usize },
     Retire { node: usize },
     Flush { node: usize },
 }
@@ -313,6 +320,15 @@ impl State {
                 (budget.end_count, budget.relaunch_count, budget.proposal_count) = (0, 0, 0);
                 world.propose(leader, &encode_end())?;
             }
+            Action::CloseSeat { leader, is_kick } => {
+                spend(&mut budget.closure_count);
+                self.sessions.as_mut()?.has_left = !is_kick;
+                world.propose(leader, &encode_closure(0, is_kick))?;
+            }
+            Action::Backfill { leader } => {
+                spend(&mut budget.backfill_step_count);
+                world.propose(leader, &encode_backfill_step(world.find_replica(leader)?)?)?;
+            }
             Action::Retire { node } => world.update_node(node, |node| node.retire(true)),
             Action::Flush { node } => {
                 spend(&mut budget.flush_count);
@@ -322,6 +338,19 @@ impl State {
             Action::TogglePlayer => {
                 spend(&mut budget.player_outage_count);
                 self.is_player_receiving ^= true;
+            }
+        }
+        for index in (0..self.world.get_node_count()).filter(|_| self.sessions.is_some()) {
+            if self
+                .world
+                .find_replica(index)
+                .is_some_and(|replica| replica.get_stable_length() < replica.get_commit_length())
+            {
+                self.world.update_node(index, |node| {
+                    if let Slot::Replica(replica) = &mut node.slot {
+                        extend_stable_prefix(replica);
+                    }
+                });
             }
         }
         let mut new_packets = self.world.packets.split_off(old_packet_count);
@@ -382,6 +411,9 @@ impl State {
             actions.extend((budget.proposal_count > 0).then_some(Action::Propose { node: leader }));
             actions.extend((budget.relaunch_count > 0).then_some(Action::Relaunch { leader }));
             actions.extend((budget.end_count > 0).then_some(Action::End { leader }));
+            let closures = [true, false].map(|is_kick| Action::CloseSeat { leader, is_kick });
+            actions.extend(closures.into_iter().filter(|_| budget.closure_count > 0));
+            actions.extend((budget.backfill_step_count > 0).then_some(Action::Backfill { leader }));
             actions.extend((budget.transfer_count > 0).then_some(Action::Transfer { leader }));
             let members = world.find_replica(leader).into_iter().flat_map(|replica| replica.get_members());
             let voters: Vec<usize> = members.map(|member| get_node_index(member.id)).collect();
@@ -419,9 +451,10 @@ impl Model for ReplicationModel {
             assert!(state.world.replace_member(leader, old, old + 3));
             state.run_without_faults();
         }
-        if self.budget.relaunch_count + self.budget.end_count > 0 {
+        if self.budget.relaunch_count + self.budget.end_count + self.budget.closure_count > 0 {
             state.sessions = Some(Sessions::new(self.budget.offline_session_mask));
-            for payload in [encode_claim(0), encode_claim(1), encode_start()] {
+            let departure = (self.budget.closure_count > 0).then(|| encode_closure(1, false));
+            for payload in [encode_claim(0), encode_claim(1), encode_start()].into_iter().chain(departure) {
                 state.world.propose(0, &payload).expect("node 0 leads");
             }
             state.run_without_faults();
@@ -509,6 +542,9 @@ define_checks! {
     deposed_leader: 3, { pause_count: 1, proposal_count: 2, reordering_count: 1 };
     served_result: 3, { end_count: 1, restart_count: 1, disk_fault_count: 1, partition_count: 1, initial_side_mask: 0b010, offline_session_mask: 0b011 };
     superseding_session: 3, { relaunch_count: 1, restart_count: 1, disk_fault_count: 1, partition_count: 1, initial_side_mask: 0b010, offline_session_mask: 0b010 };
+    last_seat_closure: 3, { closure_count: 1, restart_count: 1, disk_fault_count: 1, partition_count: 1, initial_side_mask: 0b010, offline_session_mask: 0b001, restart_exclusion_mask: 0b110 };
+    #[ignore = "minutes"]
+    deep_backfill: 3, { closure_count: 1, backfill_step_count: 2, restart_count: 1, disk_fault_count: 1, partition_count: 2, restart_exclusion_mask: 0b110 };
     uncommitted_claim: 3, { relaunch_count: 1, restart_count: 1, disk_fault_count: 1, partition_count: 1, initial_side_mask: 0b110, offline_session_mask: 0b010, restart_exclusion_mask: 0b101 };
     #[ignore = "minutes"]
     deep_uncommitted_claim: 3, { relaunch_count: 1, restart_count: 1, disk_fault_count: 1, partition_count: 1, initial_side_mask: 0b110, offline_session_mask: 0b010 };

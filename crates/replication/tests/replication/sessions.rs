@@ -1,4 +1,4 @@
-//! The room layer of the model check: two seats, a session that supersedes another, and the end of the match.
+//! The room layer of the model check: two seats, a session that supersedes another, kicks, leaves, backfills and the end of the match.
 //!
 //! Who sees which entries, and whose reports count, is decided by the production rules of `framelog_room`.
 
@@ -32,6 +32,30 @@ pub fn encode_creation() -> Vec<u8> {
 pub fn encode_claim(session_index: usize) -> Vec<u8> {
     let (seats, session_id) = get_identity(session_index);
     encode_entry(Entry::Claimed { seats, session_id })
+}
+
+pub fn encode_closure(session_index: usize, is_kick: bool) -> Vec<u8> {
+    let (seats, _) = get_identity(session_index);
+    encode_entry(if is_kick { Entry::Kicked { seats } } else { Entry::Left { seats } })
+}
+
+/// Returns the next entry of a backfill of seat 0. The new player has no token until the reopening is stable.
+pub fn encode_backfill_step(leader: &Replica) -> Option<Vec<u8>> {
+    let get_seat = |length| Some(decode_history(leader, length)?.get_seats()[0]);
+    let newest = get_seat(leader.get_log().get_length())?;
+    if newest.is_closed() {
+        return Some(encode_entry(Entry::Reopened { seats: SeatSet::from_seat(0) }));
+    }
+    (get_seat(leader.get_stable_length())?.generation == 1).then(|| encode_claim(SUPERSEDING_SESSION))
+}
+
+/// Applies the rules by which entries are stable without an acknowledgement.
+pub fn extend_stable_prefix(replica: &mut Replica) {
+    let history = decode_history(replica, replica.get_commit_length()).expect("the replica has committed entries");
+    if stable_prefix::is_stable_without_acknowledgement(&history) {
+        replica.mark_stable(history.get_length());
+    }
+    stable_prefix::skip_prefixes_without_witness(replica, &history);
 }
 
 pub fn encode_start() -> Vec<u8> {
@@ -68,6 +92,8 @@ pub struct Sessions {
     reports: [WitnessReport; 3],
     /// A bit for each session that receives no entries. It still reports.
     offline_mask: u8,
+    /// Session 0 has asked to leave, and no longer vouches for a log.
+    pub has_left: bool,
 }
 
 impl Sessions {
@@ -75,6 +101,7 @@ impl Sessions {
         Self {
             reports: [WitnessReport { length: 0, chain_hash: INITIAL_CHAIN_HASH, highest_epoch: 0 }; 3],
             offline_mask,
+            has_left: false,
         }
     }
 
@@ -86,8 +113,8 @@ impl Sessions {
                 && replica.get_committed_epoch() >= report.highest_epoch
                 && replica.get_commit_length() > report.length;
             let history = can_receive.then(|| decode_history(replica, replica.get_commit_length()))??;
-            let is_seated = history.get_refusal(seats, 0, session_id).is_none()
-                && (history.has_ended() || history.get_group_state(seats)?.session_id == Some(session_id));
+            let is_seated = history.get_group_state(seats)?.session_id == Some(session_id)
+                || (history.has_ended() && history.get_refusal(seats, 0, session_id).is_none());
             let length = stable_prefix::get_visible_length(replica, &history, seats, session_id);
             let length = limit_to_end(replica, length);
             (is_seated && length > report.length).then_some((index, length))
@@ -112,7 +139,7 @@ impl Sessions {
         stable_prefix::select_reports(replica.get_log(), &history, |_, session_id| {
             let report = &mut self.reports[session_id.0 as usize];
             report.highest_epoch = report.highest_epoch.max(epoch);
-            Some(*report)
+            (!self.has_left || session_id.0 != 0).then_some(*report)
         })
     }
 
