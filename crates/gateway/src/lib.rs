@@ -5,6 +5,7 @@
 //! framelog datagram, still encrypted end to end. The gateway holds no key, and reaches no other address.
 
 mod certificate;
+mod http3;
 mod relay;
 mod scheduling;
 mod web_socket;
@@ -20,8 +21,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
-use wtransport::Endpoint;
-use wtransport::endpoint::endpoint_side::Server;
+use wtransport::quinn::Endpoint;
 
 use crate::certificate::Credentials;
 
@@ -125,8 +125,8 @@ async fn start_listeners(config: GatewayConfig) -> Result<SocketAddr> {
         |protocol| format!("cannot bind {protocol} address {} for the gateway", config.listen_address);
     let listener = TcpListener::bind(config.listen_address).await.with_context(|| describe_failure("TCP"))?;
     let address = listener.local_addr()?;
-    let endpoint = Endpoint::server(web_transport::build_config(address, &credentials));
-    let endpoint = Arc::new(endpoint.with_context(|| describe_failure("UDP"))?);
+    let endpoint = Endpoint::server(web_transport::build_config(address, &credentials), address);
+    let endpoint = endpoint.with_context(|| describe_failure("UDP"))?;
     let max_connection_count = limit_connection_count(config.max_connection_count)?;
     tracing::info!(%address, max_connection_count, has_tls = config.certificate_files.is_some(), "started the gateway");
     let state = Arc::new(SharedState {
@@ -148,9 +148,9 @@ async fn start_listeners(config: GatewayConfig) -> Result<SocketAddr> {
 }
 
 /// Picks up renewed files, or replaces the self-signed certificate, which browsers accept for only two weeks.
-async fn reload_credentials(endpoint: &Endpoint<Server>, state: &SharedState) -> Result<()> {
+async fn reload_credentials(endpoint: &Endpoint, state: &SharedState) -> Result<()> {
     let credentials = Credentials::load(state.config.certificate_files.as_ref()).await?;
-    endpoint.reload_config(web_transport::build_config(endpoint.local_addr()?, &credentials), false)?;
+    endpoint.set_server_config(Some(web_transport::build_config(endpoint.local_addr()?, &credentials)));
     *state.credentials.write().expect("no holder of the lock panics") = Arc::new(credentials);
     Ok(())
 }

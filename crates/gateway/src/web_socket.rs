@@ -81,7 +81,7 @@ async fn serve_connection(mut stream: impl AsyncRead + AsyncWrite + Send + Unpin
         result => result?,
     };
     let relay = Relay::open(route.context("the handshake selected no route")?).await?;
-    socket.send(Message::text(state.get_credentials().certificate_hash.clone())).await?;
+    timeout(HANDSHAKE_TIMEOUT, socket.send(Message::text(state.get_credentials().certificate_hash.clone()))).await??;
     let (mut sink, mut messages) = socket.split();
     let forward_upstream = async {
         while let Some(message) = messages.next().await {

@@ -4,17 +4,17 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
-use framelog_protocol::MAX_DATAGRAM_BYTES;
-use tokio::io::AsyncReadExt;
-use tokio::time::timeout;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tokio::time::{Instant, timeout_at};
+use wtransport::ServerConfig;
 use wtransport::config::QuicTransportConfig;
-use wtransport::endpoint::IncomingSession;
-use wtransport::endpoint::endpoint_side::Server;
-use wtransport::error::SendDatagramError;
+use wtransport::proto::session::SessionResponse;
+use wtransport::quinn::{self, Connection, Endpoint, Incoming};
 use wtransport::tls::WEBTRANSPORT_ALPN;
-use wtransport::{Connection, Endpoint, ServerConfig};
 
 use crate::certificate::Credentials;
+use crate::http3::{Session, discard_stream};
 use crate::relay::{DatagramSink, Relay};
 use crate::{HANDSHAKE_TIMEOUT, SharedState};
 
@@ -23,8 +23,9 @@ const BUFFER_BYTES: u32 = 64 * 1024;
 /// HTTP/3 itself takes one bidirectional and three unidirectional streams.
 const MAX_BIDIRECTIONAL_STREAM_COUNT: u32 = 2;
 const MAX_UNIDIRECTIONAL_STREAM_COUNT: u32 = 32;
+const H3_NO_ERROR: u32 = 0x100;
 
-pub(crate) fn build_config(address: SocketAddr, credentials: &Credentials) -> ServerConfig {
+pub(crate) fn build_config(address: SocketAddr, credentials: &Credentials) -> quinn::ServerConfig {
     let mut tls_config = credentials.tls_config.clone();
     tls_config.alpn_protocols = vec![WEBTRANSPORT_ALPN.to_vec()];
     let mut transport = QuicTransportConfig::default();
@@ -35,15 +36,19 @@ pub(crate) fn build_config(address: SocketAddr, credentials: &Credentials) -> Se
         .send_window(BUFFER_BYTES.into())
         .datagram_receive_buffer_size(Some(BUFFER_BYTES as usize))
         .datagram_send_buffer_size(BUFFER_BYTES as usize);
-    ServerConfig::builder().with_bind_address(address).with_custom_tls_and_transport(tls_config, transport).build()
+    ServerConfig::builder()
+        .with_bind_address(address)
+        .with_custom_tls_and_transport(tls_config, transport)
+        .build()
+        .quic_config()
+        .clone()
 }
 
-pub(crate) async fn accept_connections(endpoint: Arc<Endpoint<Server>>, state: Arc<SharedState>) {
-    loop {
-        let incoming = endpoint.accept().await;
+pub(crate) async fn accept_connections(endpoint: Endpoint, state: Arc<SharedState>) {
+    while let Some(incoming) = endpoint.accept().await {
         // A forged source address must not take a permit or cost a signature.
         if !incoming.remote_address_validated() {
-            incoming.retry();
+            _ = incoming.retry();
             continue;
         }
         let Ok(permit) = state.connection_permits.clone().try_acquire_owned() else {
@@ -52,7 +57,7 @@ pub(crate) async fn accept_connections(endpoint: Arc<Endpoint<Server>>, state: A
         };
         let state = state.clone();
         tokio::spawn(async move {
-            if let Err(error) = serve_session(incoming, &state).await {
+            if let Err(error) = serve_connection(incoming, &state).await {
                 tracing::debug!("a WebTransport session ended: {error:#}");
             }
             drop(permit);
@@ -60,47 +65,52 @@ pub(crate) async fn accept_connections(endpoint: Arc<Endpoint<Server>>, state: A
     }
 }
 
-async fn serve_session(incoming: IncomingSession, state: &SharedState) -> Result<()> {
+/// Closes the connection before it returns, so that no connection outlives its permit.
+async fn serve_connection(incoming: Incoming, state: &SharedState) -> Result<()> {
+    let handshake_deadline = Instant::now() + HANDSHAKE_TIMEOUT;
+    let connection = timeout_at(handshake_deadline, incoming).await??;
+    let result = serve_session(&connection, handshake_deadline, state).await;
+    connection.close(H3_NO_ERROR.into(), b"");
+    result
+}
+
+async fn serve_session(connection: &Connection, handshake_deadline: Instant, state: &SharedState) -> Result<()> {
     let accept_session = async {
-        let request = incoming.await?;
+        let (mut session, request, request_stream) = Session::accept_request(connection).await?;
         let Some(route) = state.find_route(request.path()) else {
-            request.not_found().await;
+            session.send_response(SessionResponse::not_found()).await?;
             bail!("the path names no client port of this server");
         };
-        Ok((Relay::open(route).await?, request.accept().await?))
+        let relay = Relay::open(route).await?;
+        session.send_response(SessionResponse::ok()).await?;
+        Ok((relay, session, request_stream))
     };
-    let (relay, connection) = timeout(HANDSHAKE_TIMEOUT, accept_session).await??;
-    let mut sink = &connection;
+    let (relay, session, request_stream) = timeout_at(handshake_deadline, accept_session).await??;
+    let mut sink = &session;
     tokio::select! {
-        result = forward_datagrams(&connection, &relay) => result,
-        result = forward_streams(&connection, &relay) => result,
+        // Datagrams that arrived before the session's end are still forwarded.
+        biased;
+        result = session.receive_datagrams(|datagram| relay.send_upstream(datagram)) => result,
+        result = forward_streams(connection, &session, &relay) => result,
         result = relay.forward_downstream(&mut sink) => result,
+        result = discard_stream(request_stream) => result,
     }
 }
 
-async fn forward_datagrams(connection: &Connection, relay: &Relay) -> Result<()> {
+async fn forward_streams(connection: &Connection, session: &Session<'_>, relay: &Relay) -> Result<()> {
+    let mut reads = FuturesUnordered::new();
     loop {
-        relay.send_upstream(&connection.receive_datagram().await?);
-    }
-}
-
-async fn forward_streams(connection: &Connection, relay: &Relay) -> Result<()> {
-    let mut datagram = Vec::new();
-    loop {
-        datagram.clear();
-        let mut stream = connection.accept_uni().await?.take(MAX_DATAGRAM_BYTES as u64 + 1);
-        if stream.read_to_end(&mut datagram).await.is_ok() {
-            relay.send_upstream(&datagram);
+        tokio::select! {
+            stream = connection.accept_uni() => reads.push(session.read_stream(stream?)),
+            Some(result) = reads.next() => if let Ok(Some(datagram)) = result {
+                relay.send_upstream(&datagram);
+            },
         }
     }
 }
 
-impl DatagramSink for &Connection {
+impl DatagramSink for &Session<'_> {
     async fn send_downstream(&mut self, datagram: &[u8]) -> Result<()> {
-        match self.send_datagram(datagram) {
-            // Dropping the stream finishes it without waiting for an acknowledgement.
-            Err(SendDatagramError::TooLarge) => Ok(self.open_uni().await?.await?.write_all(datagram).await?),
-            result => Ok(result?),
-        }
+        self.send_payload(datagram).await
     }
 }

@@ -15,7 +15,7 @@ use tokio_rustls::rustls::{self, RootCertStore};
 use tokio_tungstenite::tungstenite::{Error, Message};
 use tokio_tungstenite::{WebSocketStream, client_async};
 use wtransport::tls::Sha256Digest;
-use wtransport::{ClientConfig, Connection, Endpoint, Identity};
+use wtransport::{ClientConfig, Connection, Endpoint, Identity, quinn};
 
 const ADVERTISED_PORT: u16 = 7700;
 
@@ -40,11 +40,15 @@ async fn open_web_socket(address: SocketAddr, port: u16) -> Result<(WebSocketStr
     Ok((socket, hash))
 }
 
-async fn open_web_transport(address: SocketAddr, port: u16) -> anyhow::Result<Connection> {
+async fn build_client_config(address: SocketAddr) -> anyhow::Result<ClientConfig> {
     let (_, hash) = open_web_socket(address, ADVERTISED_PORT).await?;
     let digest = Sha256Digest::new(hex::decode(hash)?.try_into().unwrap());
     let builder = ClientConfig::builder().with_bind_address("127.0.0.1:0".parse()?);
-    let endpoint = Endpoint::client(builder.with_server_certificate_hashes([digest]).build())?;
+    Ok(builder.with_server_certificate_hashes([digest]).build())
+}
+
+async fn open_web_transport(address: SocketAddr, port: u16) -> anyhow::Result<Connection> {
+    let endpoint = Endpoint::client(build_client_config(address).await?)?;
     Ok(endpoint.connect(format!("https://{address}/v1/datagrams/{port}")).await?)
 }
 
@@ -164,4 +168,23 @@ async fn gateway_threads_have_the_idle_policy_and_the_caller_does_not() {
     let mut stats = tasks.filter_map(|task| std::fs::read_to_string(task.ok()?.path().join("stat")).ok());
     assert!(stats.any(|stat| stat.contains("(gateway)") && has_idle_policy(&stat)));
     assert!(!has_idle_policy(&std::fs::read_to_string("/proc/thread-self/stat").unwrap()));
+}
+
+#[tokio::test]
+async fn quic_connection_that_stalls_in_http3_is_closed() {
+    let gateway = Gateway::start(build_config().await).await.unwrap();
+    let address = gateway.get_local_address();
+    let stall_connection = async |server_stream_count: u32| {
+        let mut transport = quinn::TransportConfig::default();
+        transport.max_concurrent_uni_streams(server_stream_count.into());
+        let mut config = build_client_config(address).await.unwrap().quic_config().clone();
+        config.transport_config(Arc::new(transport));
+        let endpoint = quinn::Endpoint::client("127.0.0.1:0".parse().unwrap()).unwrap();
+        let connection = endpoint.connect_with(config, address, "localhost").unwrap().await.unwrap();
+        let mut stream = connection.open_uni().await.unwrap();
+        // The first byte of a two-byte stream type.
+        stream.write_all(&[0x40]).await.unwrap();
+        timeout(Duration::from_secs(20), connection.closed()).await.expect("the connection is still open");
+    };
+    tokio::join!(stall_connection(0), stall_connection(8));
 }
