@@ -1,6 +1,7 @@
 //! The `framelog` binary. Each subcommand has one file in `commands`.
 
 mod allocator;
+mod command_line;
 mod commands;
 #[cfg(feature = "lab")]
 mod options;
@@ -23,7 +24,7 @@ struct CommandLine {
 }
 
 fn main() -> ExitCode {
-    commands::execute_command(CommandLine::parse().command).unwrap_or_else(|error| {
+    commands::execute_command(command_line::parse_arguments::<CommandLine>().command).unwrap_or_else(|error| {
         framelog_server::print_error_line(&format!("error: {error:#}"));
         ExitCode::from(ERROR_EXIT_STATUS)
     })

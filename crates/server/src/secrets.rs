@@ -4,19 +4,18 @@
 //! skipping a line that is a secret would change which one seals.
 
 use std::fmt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use framelog_protocol::MIN_SECRET_BYTES;
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer, de};
 
 use crate::config::read_text_file;
 
 const COMMENT_MARKERS: [&str; 6] = ["#", ";", "//", "/*", "--", "<!"];
 
 /// Text that is never printed.
-#[derive(Clone, PartialEq, Eq, Deserialize)]
-#[serde(transparent)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Secret(String);
 
 impl Secret {
@@ -28,6 +27,13 @@ impl Secret {
 impl From<String> for Secret {
     fn from(text: String) -> Self {
         Self(text)
+    }
+}
+
+impl<'de> Deserialize<'de> for Secret {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        // The deserializer's own error quotes the value.
+        String::deserialize(deserializer).map(Self).map_err(|_| de::Error::custom("a secret must be a quoted string"))
     }
 }
 
@@ -48,7 +54,7 @@ pub fn read_secrets(
     let (text, source_name) = match source {
         (Some(_), Some(_)) => bail!("--{flag} (or {variable}) and --{flag}-file exclude each other"),
         (Some(secret), None) => (secret.0, format!("--{flag} (or {variable})")),
-        (None, Some(path)) => (read_text_file(&path)?, format!("--{flag}-file {}", path.display())),
+        (None, Some(path)) => (read_secret_file(flag, &path)?, format!("--{flag}-file {}", path.display())),
         (None, None) => {
             bail!("--{flag}, --{flag}-file or {variable} is required; generate one with `openssl rand -hex 32`")
         }
@@ -59,8 +65,9 @@ pub fn read_secrets(
     let may_have_comment = is_file || text.split_whitespace().nth(1).is_some();
     let mut secrets = Vec::new();
     for (line_number, line) in &lines {
+        let mut words = line.split(|character: char| character.is_whitespace() || character == ',');
         ensure!(
-            !(may_have_comment && line.split_whitespace().any(is_comment_start)),
+            !(may_have_comment && words.any(is_comment_start)),
             "{source_name} has a comment line or a trailing comment at line {line_number}, which would count as a \
              secret; remove it (no word may start with one of {})",
             COMMENT_MARKERS.join(" ")
@@ -70,6 +77,10 @@ pub fn read_secrets(
                 lines.len() == 1 || is_token(value),
                 "line {line_number} of {source_name} is not a hexadecimal or Base64 value, and would count as a \
                  secret; remove it, or put all secrets on one line, separated by commas"
+            );
+            ensure!(
+                !value.contains(|character: char| character.is_control() && character != '\t'),
+                "line {line_number} of {source_name} has a control character, which no secret may have"
             );
             ensure!(
                 value.len() >= MIN_SECRET_BYTES,
@@ -82,6 +93,17 @@ pub fn read_secrets(
     }
     ensure!(!secrets.is_empty(), "{source_name} is empty; generate a value with `openssl rand -hex 32`");
     Ok(secrets)
+}
+
+/// Its error omits a `path` that may be a secret which was given to the wrong option.
+fn read_secret_file(flag: &str, path: &Path) -> Result<String> {
+    read_text_file(path).map_err(|error| {
+        let has_directory = path.ancestors().any(|ancestor| ancestor.parent().is_some() && ancestor.exists());
+        if has_directory || path.as_os_str().len() < MIN_SECRET_BYTES {
+            return error;
+        }
+        anyhow!("cannot read --{flag}-file, whose value is not printed in case it is a secret: {}", error.root_cause())
+    })
 }
 
 fn is_comment_start(word: &str) -> bool {

@@ -1,0 +1,34 @@
+//! Parses the command line, with the rules that the options for secrets need.
+
+use clap::error::{ContextKind, ContextValue, ErrorKind};
+use clap::parser::ValueSource;
+use clap::{CommandFactory, FromArgMatches};
+
+/// The pairs of options that give one setting, as a value or as a file.
+const SECRET_OPTIONS: [[&str; 2]; 2] = [["api_key", "api_key_file"], ["cluster_secret", "cluster_secret_file"]];
+
+/// Exits on an error. A flag for a secret overrides the environment variables of both of its forms.
+pub fn parse_arguments<T: CommandFactory + FromArgMatches>() -> T {
+    let mut command = T::command();
+    let matches = command.clone().try_get_matches().unwrap_or_else(|error| redact_stray_value(error).exit());
+    if let Some((name, matches)) = matches.subcommand() {
+        let flags = matches.ids().filter(|id| matches.value_source(id.as_str()) == Some(ValueSource::CommandLine));
+        for id in flags.filter_map(|id| SECRET_OPTIONS.iter().find(|pair| pair.contains(&id.as_str()))).flatten() {
+            command = command.mut_subcommand(name, |subcommand| subcommand.mut_arg(id, |option| option.env(None)));
+        }
+    }
+    T::from_arg_matches(&command.get_matches()).unwrap_or_else(|error| error.exit())
+}
+
+/// Hides an unexpected argument that is long enough to be a secret and is no flag, as in `--api-key OLD, NEW`.
+fn redact_stray_value(mut error: clap::Error) -> clap::Error {
+    if error.kind() == ErrorKind::UnknownArgument
+        && let Some(ContextValue::String(argument)) = error.get(ContextKind::InvalidArg)
+        && argument.len() >= framelog_protocol::MIN_SECRET_BYTES
+        && !argument.starts_with("--")
+    {
+        let placeholder = format!("<redacted value of {} bytes>", argument.len());
+        error.insert(ContextKind::InvalidArg, ContextValue::String(placeholder));
+    }
+    error
+}

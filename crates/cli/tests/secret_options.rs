@@ -1,0 +1,52 @@
+//! Which secrets `framelog serve` accepts, and that its errors print none.
+
+use std::process::Command;
+
+const KEY: &str = "7305918264471530982246";
+/// The first error after the secrets were accepted. It keeps each test from starting a server.
+const MISSING_ID_ERROR: &str = "--id is required";
+
+/// Returns standard error of `framelog serve`, run in a directory where `file` has `file_text`.
+fn get_serve_error(arguments: &[&str], variables: &[(&str, &str)], file_text: &str) -> String {
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::write(directory.path().join("file"), file_text).unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_framelog"));
+    command.current_dir(&directory).env_clear().envs(variables.iter().copied());
+    let output = command.args(["serve", "--cluster-secret=0123456789abcdef"]).args(arguments).output().unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    String::from_utf8(output.stderr).unwrap()
+}
+
+#[test]
+fn comment_after_a_comma_and_control_characters_are_no_keys() {
+    for marker in ["#", ";", "//", "--"] {
+        let text = format!("{KEY},{marker}previous-key-removed");
+        let error = get_serve_error(&["--api-key-file=file"], &[], &text);
+        assert!(error.contains("comment"), "{error}");
+    }
+    assert!(get_serve_error(&["--api-key-file=file"], &[], &"\0".repeat(33)).contains("control character"));
+}
+
+#[test]
+fn flag_overrides_the_variable_of_the_other_form() {
+    for (argument, variable) in [
+        ("--api-key-file=file", ("FRAMELOG_API_KEY", "short")),
+        (&format!("--api-key={KEY}"), ("FRAMELOG_API_KEY_FILE", "missing")),
+    ] {
+        let error = get_serve_error(&[argument], &[variable], KEY);
+        assert!(error.contains(MISSING_ID_ERROR), "{error}");
+    }
+    assert!(get_serve_error(&["--api-key-file=file", "--api-key", KEY], &[], KEY).contains("exclude each other"));
+}
+
+#[test]
+fn errors_do_not_print_a_key() {
+    for (arguments, file_text, expected) in [
+        (&["--config=file"][..], format!("api_key = {KEY}"), "quoted string"),
+        (&["--config=file"], format!("api_key_file = \"{KEY}\""), "cannot read"),
+        (&["--api-key", "fedcba9876543210,", KEY], String::new(), "unexpected argument"),
+    ] {
+        let error = get_serve_error(arguments, &[], &file_text);
+        assert!(error.contains(expected) && !error.contains(KEY), "{error}");
+    }
+}
