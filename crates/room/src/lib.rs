@@ -22,6 +22,7 @@
 mod committed;
 mod delivery;
 mod end_confirmation;
+mod epoch_budget;
 mod final_delivery;
 mod frame_index;
 mod host;

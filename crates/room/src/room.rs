@@ -13,6 +13,7 @@ use framelog_replication::Replica;
 
 use crate::committed::{CommittedLog, LogChanges};
 use crate::delivery::{Delivery, Feed, Received, SnapshotCache};
+use crate::epoch_budget::EpochBudget;
 use crate::final_delivery::FinalDelivery;
 use crate::message::Sender;
 use crate::presence::{Access, Arrival, Presence};
@@ -49,6 +50,7 @@ pub struct Room {
 #[derive(Default)]
 struct ColdComponents {
     recovery: Recovery,
+    epoch_budget: EpochBudget,
     final_delivery: FinalDelivery,
     snapshots: SnapshotCache,
 }

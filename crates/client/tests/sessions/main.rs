@@ -5,6 +5,7 @@ mod checksums;
 mod confirmed_end;
 mod features;
 mod history_files;
+mod hostile_clients;
 mod match_end;
 mod match_features;
 mod netcode;

@@ -1,10 +1,13 @@
 //! The connections of one replica, with bounds that neither a replayed hello nor a buggy client can exceed.
 
+mod hello_filter;
+
 use std::net::SocketAddr;
 
 use framelog_protocol::{ConnectionId, Grant, Hello, prefetch};
 use smallvec::SmallVec;
 
+use self::hello_filter::HelloFilter;
 use super::connection::Connection;
 use crate::Host;
 
@@ -27,6 +30,7 @@ pub(super) struct ConnectionTable {
     player_count: usize,
     /// Where the latest pass over the spectators began.
     first_spectator_index: usize,
+    hello_filter: Box<HelloFilter>,
 }
 
 impl ConnectionTable {
@@ -73,7 +77,7 @@ impl ConnectionTable {
         self.find_index(id).into_iter().for_each(|index| prefetch(&self.connections[index]));
     }
 
-    /// Welcomes `hello`, with the same reply as before if it is a repeat.
+    /// Welcomes `hello`, with the same reply as before if it is a repeat. A replay opens no connection.
     pub fn accept(
         &mut self,
         now_us: u64,
@@ -83,9 +87,11 @@ impl ConnectionTable {
         claim_count: u8,
         host: &mut impl Host,
     ) {
+        let is_new = self.hello_filter.record_hello(hello);
         let index = match self.connections.iter().position(|connection| connection.is_opened_by(hello)) {
             Some(index) if self.connections[index].is_established() => return,
             Some(index) => index,
+            None if !is_new => return,
             None => self.insert(now_us, source, hello, id_prefix, claim_count, host),
         };
         self.connections[index].send_welcome(source, hello, host);

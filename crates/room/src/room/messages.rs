@@ -110,10 +110,18 @@ impl Room {
     /// Starts a later epoch than the one that `sender` has reported to a failed recovery, and returns whether it did.
     #[cold]
     pub(super) fn exceed_epoch(&mut self, now_us: u64, sender: Sender, epoch: u64, host: &mut impl Host) -> bool {
-        let has_new_epoch =
-            is_witness(sender, &self.replica, &self.committed) && self.replica.exceed_epoch(now_us, epoch, host);
+        let has_new_epoch = is_witness(sender, &self.replica, &self.committed)
+            && self.cold.epoch_budget.allows_change(now_us, sender)
+            && self.replica.exceed_epoch(now_us, epoch, host);
         if has_new_epoch {
+            self.cold.epoch_budget.record_change(now_us, sender);
+            // The log is unchanged, and a false epoch must neither restart a timeout nor discard checksums.
+            let waits =
+                if let Role::Leader(leader) = &mut self.role { Some(leader.sequencer.take_waits()) } else { None };
             self.follow_log(now_us, host);
+            if let (Role::Leader(leader), Some(waits)) = (&mut self.role, waits) {
+                leader.sequencer.restore_waits(waits);
+            }
             self.due_stages.insert(StageSet::ALL_WORK);
         }
         has_new_epoch

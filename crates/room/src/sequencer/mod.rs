@@ -14,6 +14,7 @@ mod schedule;
 mod tail;
 #[cfg(test)]
 mod tests;
+mod waits;
 
 use framelog_protocol::{
     ChecksumBatch, EndReason, Entry, Feature, History, Outcome, Phase, SeatSet, SeatState, SeatStatus, SlotKinds,
