@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bevy::app::ScheduleRunnerPlugin;
 use bevy::prelude::*;
-use framelog_bevy::bevy_ggrs::RollbackFrameCount;
 use framelog_bevy::bevy_ggrs::prelude::*;
+use framelog_bevy::bevy_ggrs::{ConfirmedFrameCount, RollbackFrameCount};
 use framelog_bevy::framelog_client::{Event, SeatInput, SessionConfig};
 use framelog_bevy::{FramelogPlugin, FramelogSession, MatchSetup, RollbackInputs, SessionEvent};
 
@@ -61,7 +61,13 @@ fn main() -> Result<AppExit, Box<dyn std::error::Error>> {
 
 fn join_next_match(mut commands: Commands, mut client: ResMut<Client>, mut exit: MessageWriter<AppExit>) {
     match client.tokens.next().map(|token| FramelogSession::connect(&token, client.config)) {
-        Some(Ok(session)) => commands.insert_resource(session),
+        Some(Ok(mut session)) => {
+            if client.config.prediction_window_frames == 0 {
+                // A lockstep game never loads a state, and saves only for checksums.
+                session.set_save_interval(7).expect("no state is saved yet");
+            }
+            commands.insert_resource(session);
+        }
         Some(Err(error)) => {
             eprintln!("{error}");
             exit.write(AppExit::error());
@@ -72,7 +78,12 @@ fn join_next_match(mut commands: Commands, mut client: ResMut<Client>, mut exit:
     }
 }
 
-fn spawn_ships(mut commands: Commands, session: Res<FramelogSession>) {
+fn spawn_ships(
+    mut commands: Commands,
+    session: Res<FramelogSession>,
+    (frame, confirmed): (Res<RollbackFrameCount>, Res<ConfirmedFrameCount>),
+) {
+    println!("setup: frame {}, {} confirmed", frame.0, confirmed.0);
     println!("metadata: {:?}", session.get_metadata());
     for seat in 0..session.get_settings().seat_count as u8 {
         commands.spawn((Ship { seat, hit_count: 0 }, Position(seat.wrapping_mul(64))));
@@ -135,13 +146,14 @@ fn finish_match(
     mut commands: Commands,
     mut client: ResMut<Client>,
     session: Res<FramelogSession>,
-    (frame, checksum): (Res<RollbackFrameCount>, Res<Checksum>),
+    (frame, confirmed, checksum): (Res<RollbackFrameCount>, Res<ConfirmedFrameCount>, Res<Checksum>),
     ships: Query<&Ship>,
 ) {
     client.max_rollback_depth_frames = client.max_rollback_depth_frames.max(session.get_report().rollback_depth_frames);
     if session.is_closed() {
         let hit_count: u32 = ships.iter().map(|ship| ship.hit_count).sum();
         println!("deepest rollback: {} frames", std::mem::take(&mut client.max_rollback_depth_frames));
+        println!("confirmed: {} frames", confirmed.0);
         println!("final state: frame {}, {hit_count} hits, checksum {:x}", frame.0, checksum.0);
         commands.remove_resource::<FramelogSession>();
     }

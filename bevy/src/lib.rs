@@ -12,8 +12,9 @@ use bevy::ecs::schedule::{LogLevel, ScheduleBuildSettings, ScheduleLabel};
 use bevy::input::InputSystems;
 use bevy::prelude::*;
 use bevy_ggrs::{
-    AdvanceWorld, AdvanceWorldSystems, ChecksumPlugin, EntityChecksumPlugin, GgrsSchedule, GgrsTime, GgrsTimePlugin,
-    ReadInputs, Rollback, RollbackDespawned, RollbackFrameRate, RollbackOrdered, SnapshotPlugin,
+    AdvanceWorld, AdvanceWorldSystems, ChecksumPlugin, ConfirmedFrameCount, EntityChecksumPlugin, GgrsSchedule,
+    GgrsTime, GgrsTimePlugin, ReadInputs, Rollback, RollbackDespawned, RollbackFrameCount, RollbackFrameRate,
+    RollbackOrdered, SnapshotPlugin,
 };
 pub use inputs::RollbackInputs;
 pub use session::{ConnectError, FramelogSession, MAX_PREDICTION_WINDOW_FRAMES};
@@ -68,6 +69,8 @@ fn set_up_match(world: &mut World) {
     // The checksums include each entity's index in `RollbackOrdered`, which must not depend on earlier matches.
     world.insert_resource(RollbackOrdered::default());
     world.insert_resource(Time::new_with(GgrsTime));
+    world.insert_resource(RollbackFrameCount(0));
+    world.insert_resource(ConfirmedFrameCount(0));
     let tick_hz = world.resource::<FramelogSession>().get_settings().tick_hz;
     world.insert_resource(RollbackFrameRate(tick_hz as usize));
     world.run_schedule(MatchSetup);

@@ -99,6 +99,18 @@ impl FramelogSession {
                 _ => {}
             }
         }
+        let AdvanceReport { frame, confirmed_frame_count, .. } = self.report;
+        if self.is_set_up
+            && frame == confirmed_frame_count
+            && self
+                .session
+                .get_history()
+                .is_some_and(|history| history.has_all_frames() && history.get_frame_count() == frame)
+        {
+            // No rollback follows the last frame, whether or not its state is saved.
+            self.oldest_loadable_frame = frame;
+            world.insert_resource(ConfirmedFrameCount(frame as i32));
+        }
         while let Some(event) = self.session.poll_event() {
             world.write_message(SessionEvent(event));
         }
