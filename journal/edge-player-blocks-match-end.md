@@ -11,6 +11,9 @@ Keeping only the deadlines would let a player make its roommates silent just bef
 another only 5 s after the room's latest. That interval is the room's, so that several players cannot take turns to block a drain.
 Signed epochs would need a new wire format.
 
+**Failed attempt.** The first version restored the waits right after `exceed_epoch`, when the replica is only a candidate.
+The script passed, but the test's match ended 2.08 s late, which is the eight ballots. The waits are now stored with their ballot.
+
 **Tests.** `false_epochs_delay_neither_the_start_nor_the_end` and `false_epochs_start_few_ballots` failed before the fix.
 
 **Cost.** An honest player's ninth failed recovery on one leader can stall that player for up to 5 s.

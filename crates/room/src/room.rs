@@ -9,7 +9,7 @@ mod transitions;
 use std::net::SocketAddr;
 
 use framelog_protocol::{ConnectionId, History, MemberId, OpenError, Upstream};
-use framelog_replication::Replica;
+use framelog_replication::{Ballot, Replica};
 
 use crate::committed::{CommittedLog, LogChanges};
 use crate::delivery::{Delivery, Feed, Received, SnapshotCache};
@@ -21,7 +21,7 @@ use crate::recovery::{Recovery, is_epoch_ahead};
 use crate::relay::Relay;
 use crate::release::Release;
 use crate::role::{Leadership, Role};
-use crate::sequencer::{Inputs, Schedule, SequencerContext};
+use crate::sequencer::{Inputs, Schedule, SequencerContext, Waits};
 use crate::timers::{Timer, Timers};
 use crate::{Host, Stage, StageSet, stable_prefix};
 
@@ -51,6 +51,8 @@ pub struct Room {
 struct ColdComponents {
     recovery: Recovery,
     epoch_budget: EpochBudget,
+    /// The waits for the ballot that this replica, as the leader, has started with `exceed_epoch`.
+    carried_waits: Option<(Ballot, Waits)>,
     final_delivery: FinalDelivery,
     snapshots: SnapshotCache,
 }
@@ -313,6 +315,7 @@ impl Room {
         let changes = self.committed.update(now_us, &mut self.replica);
         if changes != LogChanges::default() || self.leadership.is_outdated(&self.replica) {
             self.handle_changes(now_us, changes, host);
+            self.restore_carried_waits();
         }
         if self.committed.is_settled() != was_settled {
             self.due_stages.insert(StageSet::ALL_WORK);

@@ -116,15 +116,24 @@ impl Room {
         if has_new_epoch {
             self.cold.epoch_budget.record_change(now_us, sender);
             // The log is unchanged, and a false epoch must neither restart a timeout nor discard checksums.
-            let waits =
-                if let Role::Leader(leader) = &mut self.role { Some(leader.sequencer.take_waits()) } else { None };
-            self.follow_log(now_us, host);
-            if let (Role::Leader(leader), Some(waits)) = (&mut self.role, waits) {
-                leader.sequencer.restore_waits(waits);
+            if let Role::Leader(leader) = &mut self.role {
+                self.cold.carried_waits = Some((self.replica.get_ballot(), leader.sequencer.take_waits()));
             }
+            self.follow_log(now_us, host);
             self.due_stages.insert(StageSet::ALL_WORK);
         }
         has_new_epoch
+    }
+
+    /// Gives the sequencer the waits that [`Self::exceed_epoch`] has kept, once this replica leads that ballot.
+    #[cold]
+    pub(super) fn restore_carried_waits(&mut self) {
+        if let Role::Leader(leader) = &mut self.role
+            && let Some((ballot, waits)) = self.cold.carried_waits.take()
+            && ballot == self.replica.get_ballot()
+        {
+            leader.sequencer.restore_waits(waits);
+        }
     }
 }
 

@@ -28,6 +28,7 @@ pub(crate) use self::inputs::{Inputs, get_presence_timeout_us};
 pub(crate) use self::schedule::Schedule;
 pub use self::schedule::TICK_PHASE_COUNT;
 use self::tail::Tail;
+pub(crate) use self::waits::Waits;
 use crate::Host;
 use crate::message::Sender;
 use crate::presence::{ClockReading, Presence};
