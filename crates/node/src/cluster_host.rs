@@ -53,13 +53,13 @@ impl framelog_cluster::Host for ClusterHost<'_> {
 
     fn get_room(&self, room_id: RoomId) -> Option<LocalRoom<'_>> {
         let room = self.rooms.find_room(room_id)?;
-        let replica = room.get_replica();
+        let (replica, overdue_history) = (room.get_replica(), room.get_overdue_history(self.context.now_us));
         Some(LocalRoom {
-            history: room.get_reportable_history()?,
+            history: overdue_history.or(room.get_reportable_history())?,
             frame_count: room.get_stable_frame_count(),
             replicas: replica.get_members().copied().collect(),
             leader: replica.get_leader().map(|leader| leader.id),
-            is_current: room.is_current(),
+            is_current: overdue_history.is_some() || room.is_current(),
         })
     }
 

@@ -113,7 +113,7 @@ pub struct Upstream<'a> {
     /// The latest `Downstream::path_challenge`, sent at once and until a message without a challenge arrives.
     pub path_response: Option<u32>,
     pub witness: Option<Witness>,
-    /// The session is leaving, or out of contact for so long that a leader may have served entries without it.
+    /// The session has been out of contact for so long that a leader may have served entries without it.
     pub is_witness_stale: bool,
     /// Checksums not yet acknowledged. They are best sent a few frames at a time, and again to a new leader.
     pub checksums: Option<ChecksumBatch<'a>>,

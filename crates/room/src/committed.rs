@@ -1,12 +1,13 @@
 //! The state of the match after the entries that this replica knows to be committed.
 
-use framelog_protocol::{Action, DecodeError, Entry, History, HistoryCheckpoint, SlotKinds};
+use framelog_protocol::{Action, DecodeError, Entry, History, HistoryCheckpoint, SeatState, SlotKinds};
 use framelog_replication::{Log, Replica};
 
 use crate::end_confirmation::has_confirmation;
 use crate::frame_index::FrameIndex;
 use crate::release::ACKNOWLEDGEMENT_TIMEOUT_US;
 use crate::snapshot_index::SnapshotIndex;
+use crate::stable_history::StableHistory;
 use crate::stable_prefix::{is_reported_event, is_stable_without_acknowledgement, skip_prefixes_without_witness};
 
 /// For this long a new or restored replica applies old entries rather than following the match.
@@ -61,6 +62,8 @@ pub(crate) struct CommittedLog {
     created_us: u64,
     /// The length that includes the newest entry for which [`is_reported_event`] holds.
     event_length: u32,
+    /// Present until that entry is stable.
+    stable_history: Option<Box<StableHistory>>,
     /// The stable length and `unsettled_length` at the latest [`skip_prefixes_without_witness`].
     examined_lengths: (u32, u32),
     /// Why an entry of the log does not decode. Only a faulty peer or disk can put one there.
@@ -97,6 +100,7 @@ impl CommittedLog {
             history_before_end: None,
             created_us: now_us,
             event_length: 0,
+            stable_history: None,
             examined_lengths: (0, 0),
             corruption: None,
             frame_index: None,
@@ -164,6 +168,16 @@ impl CommittedLog {
         self.event_length <= replica.get_stable_length()
     }
 
+    /// Returns the state without the unstable events, once a leader has waited long enough for them.
+    pub fn get_overdue_history(&self, now_us: u64, replica: &Replica) -> Option<&History> {
+        // The player of an open seat may have received the end.
+        let has_delivered_end =
+            |history: &History| history.has_ended() && !history.get_seats().iter().all(SeatState::is_closed);
+        let stable_history =
+            self.stable_history.as_ref().filter(|_| !self.history.as_ref().is_some_and(has_delivered_end));
+        stable_history?.get_overdue_history(now_us, replica)
+    }
+
     /// Returns until when the result waits for the committed end to become stable, unless it does not wait.
     #[inline]
     pub fn get_result_deadline_us(&self) -> Option<u64> {
@@ -204,7 +218,7 @@ impl CommittedLog {
         let mut changes = LogChanges::default();
         if replica.take_truncated_length().is_some_and(|length| length < self.get_length()) {
             (self.history, self.started_length, self.ending, self.snapshot_index) = (None, None, None, None);
-            (self.frame_index, self.event_length, self.examined_lengths) = (None, 0, (0, 0));
+            (self.frame_index, self.stable_history, self.event_length, self.examined_lengths) = (None, None, 0, (0, 0));
             (self.history_before_end, self.has_reported_stop, changes.has_new_status) = (None, false, true);
         }
         let (old_length, length) = (self.get_length(), replica.get_commit_length());
@@ -220,20 +234,22 @@ impl CommittedLog {
             }
         }
         if !self.is_settled() {
-            self.settle_entries(old_length, replica, &mut changes);
+            self.settle_entries(now_us, old_length, replica, &mut changes);
         }
         changes
     }
 
     /// Follows the entries other than frames until they are stable. `old_length` entries were applied before this update.
     #[cold]
-    fn settle_entries(&mut self, old_length: u32, replica: &mut Replica, changes: &mut LogChanges) {
+    fn settle_entries(&mut self, now_us: u64, old_length: u32, replica: &mut Replica, changes: &mut LogChanges) {
         let lengths = (replica.get_stable_length(), self.unsettled_length);
         if let Some(history) = &self.history
             && std::mem::replace(&mut self.examined_lengths, lengths) != lengths
         {
             skip_prefixes_without_witness(replica, history);
         }
+        let are_events_stable = self.are_events_stable(replica);
+        self.stable_history.take_if(|history| are_events_stable || history.advance(now_us, replica).is_err());
         let new_lengths = old_length + 1..=replica.get_commit_length();
         changes.has_recovered = changes.has_new_status
             && replica.get_last_recovery().is_some_and(|recovery| new_lengths.contains(&recovery.length));
@@ -285,6 +301,9 @@ impl CommittedLog {
         for payload in payloads {
             if Entry::is_end(payload) {
                 self.history_before_end = Some(Box::new(history.clone()));
+            }
+            if self.stable_history.is_none() {
+                self.stable_history = StableHistory::before_event(now_us, history, payload);
             }
             let entry = history.apply(payload)?;
             if is_reported_event(&entry) {

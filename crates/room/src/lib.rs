@@ -17,6 +17,7 @@
 //! | `relay` | Forwards the players who cannot reach the leader |
 //! | `progress` | Tells followers the schedule |
 //! | `stable_prefix` | Decides who may see entries that a recovery could still discard; `release` bounds their wait |
+//! | `stable_history` | Keeps the state that the room API reports during that wait |
 //! | `recovery` | Collects the players' reports on logs that may be old copies |
 
 mod committed;
@@ -37,6 +38,7 @@ mod room;
 mod sequencer;
 mod snapshot_index;
 mod snapshot_memory;
+mod stable_history;
 pub mod stable_prefix;
 mod stage;
 #[cfg(test)]

@@ -159,7 +159,7 @@ impl Room {
         let Some(history) = self.committed.get_history() else { return };
         let is_seated = (sender.holds_open_seats(history) && !history.has_ended())
             || match self.presence.get_access(now_us, arrival.queue_delay_us, history, sender) {
-                Access::Refused(_) => return,
+                Access::Refused(_) => return self.handle_refused_message(arrival, sender, upstream, relay_id, host),
                 access => access == Access::Seated,
             };
         if relay_id.is_none() {
@@ -183,6 +183,26 @@ impl Room {
                 Role::Leader(leader) => leader.relayed_players.handle_message(now_us, sender.seats, upstream, relay_id),
                 Role::Follower(_) | Role::Ended(_) => self.buffer_inputs(now_us, sender, upstream),
             }
+        }
+    }
+
+    /// Takes in a refused session's acknowledgement of the entry that closes its seats, which makes the refusal final.
+    #[cold]
+    fn handle_refused_message(
+        &mut self,
+        arrival: Arrival,
+        sender: Sender,
+        upstream: &Upstream,
+        relay_id: Option<MemberId>,
+        host: &mut impl Host,
+    ) {
+        let is_awaited = |history: &&History| !self.committed.is_settled() && sender.is_holder(history);
+        let Some(history) = self.committed.get_history().filter(is_awaited) else { return };
+        if !self.replica.can_propose() && relay_id.is_none() {
+            self.relay.forward_message(arrival, sender, upstream, history, &self.replica, host);
+        }
+        if stable_prefix::handle_acknowledgement(&mut self.replica, upstream.epoch, upstream.acknowledged_length) {
+            self.due_stages.insert(StageSet::ALL_WORK);
         }
     }
 

@@ -89,7 +89,7 @@ pub fn is_stable_without_acknowledgement(history: &History) -> bool {
 }
 
 /// Extends the stable prefix to the first prefix of the committed `history` that has a witness. No recovery from two
-/// nodes continues a shorter one. A session that has left is no witness of any prefix.
+/// nodes continues a shorter one.
 #[cold]
 pub fn skip_prefixes_without_witness(replica: &mut Replica, history: &History) {
     let stable_length = replica.get_stable_length().min(history.get_length());
@@ -109,7 +109,9 @@ pub fn skip_prefixes_without_witness(replica: &mut Replica, history: &History) {
                     claim_count = claim_count.saturating_sub(1);
                     has_witness = claim_count > 0;
                 }
-                Entry::Expired { seats } | Entry::Kicked { seats } if seats == group => has_witness = claim_count > 0,
+                Entry::Left { seats } | Entry::Expired { seats } | Entry::Kicked { seats } if seats == group => {
+                    has_witness = claim_count > 0;
+                }
                 // The count of the previous generation is unknown.
                 Entry::Reopened { seats } if seats == group => claim_count = u8::MAX,
                 _ => {}

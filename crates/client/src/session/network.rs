@@ -227,7 +227,7 @@ impl Session {
                 && !self.is_spectator()
                 && next_input_frame >= round.frame_count
                 && !self.is_awaiting_snapshot(),
-            is_witness_stale: !is_active || self.witness_lease.has_expired(round.now_us),
+            is_witness_stale: self.witness_lease.has_expired(round.now_us),
             is_leaving: matches!(self.lifecycle, Lifecycle::Leaving { .. }),
             has_finished: self.lifecycle == Lifecycle::Ending,
             wants_duplicates: self.downlink_loss.needs_duplicates(self.count_slack_ticks()),

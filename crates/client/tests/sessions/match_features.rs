@@ -285,9 +285,10 @@ fn api_confirms_no_kick_or_command_that_a_recovery_could_discard() {
         for response in [kick_response, send_backend_command(&mut world, b"storm", "first")] {
             assert_eq!(matches!(response, ApiResponse::Error(_)), !is_link_up, "{response:?}");
         }
-        assert_eq!(matches!(world.call_api(ApiRequest::InspectRoom { room_id }), ApiResponse::Error(_)), !is_link_up);
+        let expected =
+            if is_link_up { framelog_cluster::SeatStatus::Kicked } else { framelog_cluster::SeatStatus::Claimed };
+        assert_eq!(inspect_room(&mut world).seats[1], expected);
     }
-    assert_eq!(inspect_room(&mut world).seats[1], framelog_cluster::SeatStatus::Kicked);
     world.run_for_ms(500);
     assert_eq!(world.players[0].commands.len(), 1);
 }

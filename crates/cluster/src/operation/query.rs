@@ -8,7 +8,7 @@ use super::{ControlRequest, Operation, Outcome, Round, SILENCE_TIMEOUT_US, STRAG
 use crate::host::list_client_addresses;
 use crate::message::{Context, REPLAY_PIECE_BYTES, Reply, Request};
 use crate::view::{Shard, View};
-use crate::{ApiError, ApiResponse, NodeState, RoomLocation, UnavailableReason};
+use crate::{ApiError, ApiResponse, NodeState, RoomInfo, RoomLocation, SeatStatus, UnavailableReason};
 
 const TIMEOUT_US: u64 = 3_000_000;
 const RETRY_DELAY_US: u64 = 20_000;
@@ -169,6 +169,11 @@ impl RoomQuery {
                 .map_or_else(|| request.plan_control(&info), |control| Ok(Some(control)))
             {
                 Err(error) => self.respond(Err(error)),
+                Ok(Some(Control::Kick { seat, generation }))
+                    if info.has_ended() && is_closed(&info, seat, generation) =>
+                {
+                    self.respond(Ok(ApiResponse::Room(info)))
+                }
                 Ok(_) if info.has_ended() && info.replicas.is_empty() => {
                     self.respond(Err(framelog_protocol::ControlError::RoomEnded.into()))
                 }
@@ -246,6 +251,12 @@ impl RoomQuery {
         self.failed_holders.extend(round.calls.first().map(|call| call.target.id));
         self.retry_later(round, context)
     }
+}
+
+/// Returns whether that `generation` of `seat` was left, expired or kicked.
+fn is_closed(info: &RoomInfo, seat: usize, generation: u8) -> bool {
+    let is_open = matches!(info.seats.get(seat), Some(SeatStatus::Unclaimed | SeatStatus::Claimed));
+    info.generations.get(seat).is_some_and(|&current| generation < current || (generation == current && !is_open))
 }
 
 /// Continues a search after a holder without a replica has described the room. Returns `None` while others may answer.

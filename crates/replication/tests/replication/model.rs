@@ -322,7 +322,6 @@ impl State {
             }
             Action::CloseSeat { leader, is_kick } => {
                 spend(&mut budget.closure_count);
-                self.sessions.as_mut()?.has_left = !is_kick;
                 world.propose(leader, &encode_closure(0, is_kick))?;
             }
             Action::Backfill { leader } => {

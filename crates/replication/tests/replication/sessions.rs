@@ -92,8 +92,6 @@ pub struct Sessions {
     reports: [WitnessReport; 3],
     /// A bit for each session that receives no entries. It still reports.
     offline_mask: u8,
-    /// Session 0 has asked to leave, and no longer vouches for a log.
-    pub has_left: bool,
 }
 
 impl Sessions {
@@ -101,7 +99,6 @@ impl Sessions {
         Self {
             reports: [WitnessReport { length: 0, chain_hash: INITIAL_CHAIN_HASH, highest_epoch: 0 }; 3],
             offline_mask,
-            has_left: false,
         }
     }
 
@@ -139,7 +136,7 @@ impl Sessions {
         stable_prefix::select_reports(replica.get_log(), &history, |_, session_id| {
             let report = &mut self.reports[session_id.0 as usize];
             report.highest_epoch = report.highest_epoch.max(epoch);
-            (!self.has_left || session_id.0 != 0).then_some(*report)
+            Some(*report)
         })
     }
 

@@ -293,6 +293,8 @@ impl Connection {
         let (sequence, message) = self.channel.open(datagram)?;
         let mut upstream = Upstream::decode(message)?;
         upstream.restore_link_state(self.link_state);
+        // While a replica lags, a leave may become stable only by its own session's acknowledgement.
+        upstream.wants_entries |= upstream.is_leaving;
         if sequence.saturating_sub(previous_sequence) > 1 {
             self.loss_report_count = LOSS_REPORT_COUNT;
         }

@@ -41,6 +41,12 @@ impl Room {
             && self.committed.are_events_stable(&self.replica)
     }
 
+    /// Returns the state of the stable prefix if [`Self::is_current`] has been false for a while only because no player
+    /// acknowledges newer events. That state is then current.
+    pub fn get_overdue_history(&self, now_us: u64) -> Option<&History> {
+        self.committed.get_overdue_history(now_us, &self.replica)
+    }
+
     pub fn get_stable_frame_count(&self) -> u32 {
         let unstable_frames = self.iter_unstable_entries().filter(|entry| matches!(entry, Entry::Frame(_)));
         self.committed.get_frame_count() - unstable_frames.count() as u32

@@ -1,0 +1,140 @@
+//! With one server down, a leave or a kick becomes stable without a roommate's acknowledgement.
+
+use framelog_client::{Refusal, SessionError, SessionState};
+use framelog_cluster::{ApiError, ApiRequest, ApiResponse, SeatStatus};
+
+use super::start_match;
+use crate::world::World;
+
+/// Returns the seats in the response to `request`, which must take less than `timeout_ms`.
+#[track_caller]
+fn request_seats(world: &mut World, request: ApiRequest, timeout_ms: u64) -> Vec<SeatStatus> {
+    let start_us = world.now_us;
+    let response = world.call_api(request);
+    let ApiResponse::Room(info) = response else { panic!("{response:?}") };
+    assert!(world.now_us - start_us < timeout_ms * 1000, "the request took {} us", world.now_us - start_us);
+    info.seats.to_vec()
+}
+
+#[track_caller]
+fn inspect_seats(world: &mut World) -> Vec<SeatStatus> {
+    let room_id = world.get_room().room_id;
+    request_seats(world, ApiRequest::InspectRoom { room_id }, 500)
+}
+
+fn build_kick(world: &World) -> ApiRequest {
+    ApiRequest::KickSeat { room_id: world.get_room().room_id, seat: 0, generation: None }
+}
+
+/// Runs `check` on a match whose leader, or one of whose followers, has been down for a second.
+fn check_with_each_server_down(seat_count: usize, check: impl Fn(&mut World)) {
+    for offset in 0..3 {
+        let (mut world, nodes) = start_match(seat_count);
+        world.is_running[nodes[offset]] = false;
+        world.run_for_ms(1000);
+        check(&mut world);
+    }
+}
+
+#[test]
+fn the_api_reports_a_leave_while_the_roommate_is_offline() {
+    check_with_each_server_down(2, |world| {
+        world.players[1].set_link_up(false);
+        world.run_for_ms(500);
+        world.players[0].session.leave();
+        world.run_for_ms(300);
+        assert!(world.players[0].session.is_closed());
+        assert_eq!(inspect_seats(world), [SeatStatus::Left, SeatStatus::Claimed]);
+    });
+}
+
+#[test]
+fn the_api_reports_the_stable_seats_until_an_unacknowledged_closure_is_released() {
+    for (seat_count, is_kick) in [(1, false), (2, false), (1, true), (2, true)] {
+        let (mut world, [_, dead, _]) = start_match(seat_count);
+        world.is_running[dead] = false;
+        world.players.iter_mut().for_each(|player| player.downlink.is_blocked = [true; 3]);
+        let kick = build_kick(&world);
+        if is_kick {
+            assert!(matches!(world.call_api(kick.clone()), ApiResponse::Error(ApiError::Unavailable { .. })));
+        } else {
+            world.players[0].session.leave();
+            world.run_for_ms(20);
+            world.players[0].set_link_up(false);
+            world.run_for_ms(1100);
+        }
+        assert_eq!(inspect_seats(&mut world)[0], SeatStatus::Claimed);
+        world.run_for_ms(20_000);
+        assert_eq!(
+            request_seats(&mut world, kick, 500)[0],
+            if is_kick { SeatStatus::Kicked } else { SeatStatus::Left }
+        );
+    }
+}
+
+#[test]
+fn the_api_reports_the_leaves_of_all_players() {
+    for interval_ms in [0, 10, 500] {
+        check_with_each_server_down(2, |world| {
+            for index in 0..2 {
+                world.players[index].session.leave();
+                world.run_for_ms(interval_ms);
+            }
+            world.run_for_ms(300);
+            assert_eq!(inspect_seats(world), [SeatStatus::Left; 2]);
+        });
+    }
+}
+
+#[test]
+fn the_kick_of_a_connected_player_needs_no_roommate() {
+    for seat_count in [1, 2] {
+        check_with_each_server_down(seat_count, |world| {
+            world.players[1..].iter_mut().for_each(|player| player.set_link_up(false));
+            let kick = build_kick(world);
+            assert_eq!(request_seats(world, kick, 1000)[0], SeatStatus::Kicked);
+            world.run_for_ms(200);
+            assert_eq!(
+                world.players[0].session.get_state(),
+                SessionState::Failed(SessionError::Refused(Refusal::Kicked))
+            );
+            world.run_for_ms(200);
+            assert_eq!(inspect_seats(world)[0], SeatStatus::Kicked);
+        });
+    }
+}
+
+#[test]
+fn a_repeated_kick_succeeds_after_the_room_has_been_archived() {
+    let (mut world, _) = start_match(1);
+    for wait_ms in [0, 70_000] {
+        world.run_for_ms(wait_ms);
+        let kick = build_kick(&world);
+        assert_eq!(request_seats(&mut world, kick, 1000), [SeatStatus::Kicked]);
+    }
+}
+
+#[test]
+fn the_api_reports_leaves_during_a_failover() {
+    for delay_ms in [0, 30, 100] {
+        let (mut world, [leader, ..]) = start_match(2);
+        world.is_running[leader] = false;
+        world.run_for_ms(delay_ms);
+        world.players.iter_mut().for_each(|player| player.session.leave());
+        world.run_for_ms(1500);
+        assert_eq!(inspect_seats(&mut world), [SeatStatus::Left; 2]);
+    }
+}
+
+#[test]
+fn players_who_leave_during_a_pause_are_witnesses_of_its_recovery() {
+    let (mut world, [leader, dead, _]) = start_match(2);
+    (world.is_running[leader], world.is_running[dead]) = (false, false);
+    world.run_for_ms(500);
+    world.players.iter_mut().for_each(|player| player.session.leave());
+    world.run_for_ms(100);
+    world.restart_node(leader);
+    world.is_running[leader] = true;
+    world.run_for_ms(25_000);
+    assert!(!inspect_seats(&mut world).contains(&SeatStatus::Claimed));
+}
