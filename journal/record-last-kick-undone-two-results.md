@@ -4,11 +4,11 @@
 
 **Cause.** Entries were stable once all seats were closed, although a shorter log shows a seat as open and its player testifies for it.
 
-**Fix.** That rule is gone. Only a leave is stable by itself, because a leaving session is no current witness.
+**Fix.** That rule is gone.
 
 **Test.** `a_confirmed_kick_of_the_last_player_is_not_undone` failed before, and the model `last_seat_closure` fails with the old rule. The script no
 longer completes (status 2, also with `--control`), because its kick gets no 200. Probably the room has ended and been archived when the kick becomes
 stable.
 
-**Cost.** With a server down, the kick or early expiry of the last player takes 20 s to become stable. Counting that player's acknowledgement of its
-own closure would shorten this.
+**Cost.** With a server down, the kick or early expiry of a last player who is offline takes up to 20 s to become stable. See
+closures-wait-with-a-server-down.md.
