@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use framelog_protocol::{BootId, Member, MemberId, NodeId, RoomId};
 
-use crate::copies::{Body, Downloads, Evidence, Holders, Offer, Tracker, Uploads};
+use crate::copies::{Body, Downloads, Evidence, Holders, Offer, OfferQueue, ReceivedOffer, Tracker, Uploads};
 use crate::files::Header;
 use crate::reader::{Reader, open_unstored_replay};
 use crate::scrubber::Scrubber;
@@ -22,7 +22,8 @@ const FIRST_OFFER_DELAY_MS: i64 = 1000;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ArchiveMetrics {
     pub record_count: usize,
-    /// The records that lack two copies on other running servers, plus those whose local copy is damaged.
+    /// The records that lack two copies on other running servers or one in a running zone, plus those whose local copy
+    /// is damaged.
     pub under_replicated_count: usize,
     /// Failed writes, and replays that were found to be damaged.
     pub error_total: u64,
@@ -56,6 +57,7 @@ pub struct Archive {
     tracker: Tracker,
     uploads: Uploads,
     downloads: Downloads,
+    offer_queue: OfferQueue,
     copied_room_ids: VecDeque<RoomId>,
     advanced_us: u64,
     next_maintenance_us: u64,
@@ -77,6 +79,7 @@ impl Archive {
             tracker,
             uploads: Uploads::new(local.id.boot_id.0),
             downloads: Downloads::default(),
+            offer_queue: OfferQueue::default(),
             copied_room_ids: VecDeque::new(),
             advanced_us: now_us,
             next_maintenance_us: now_us,
@@ -105,6 +108,12 @@ impl Archive {
 
     pub fn contains_room(&self, room_id: RoomId) -> bool {
         self.tracker.get_holders(room_id).is_some()
+    }
+
+    /// Returns whether the room's retention has ended. It stays true while [`Host::has_replica`] is, across restarts.
+    pub fn has_expired(&self, room_id: RoomId) -> bool {
+        self.get_lifetime_us(room_id)
+            .map_or_else(|| self.store.is_listed_as_expired(room_id), |lifetime_us| lifetime_us == 0)
     }
 
     /// Returns the rooms whose records are on the disk.
@@ -156,7 +165,7 @@ impl Archive {
         self.reader.read_replay(now_us, host, &self.store, room_id, offset)
     }
 
-    /// Takes no further copies, and has every record acknowledged again by servers that are not draining.
+    /// Takes no further copies, and has every record verified and acknowledged again by servers that are not draining.
     pub fn begin_drain(&mut self) {
         self.tracker.begin_drain();
         self.next_maintenance_us = 0;
@@ -198,26 +207,49 @@ impl Archive {
         let context = &mut Context { now_us, local_id: self.local_id, host, membership, store: &mut self.store };
         let transfer_id = message.transfer_id;
         match message.body {
-            Body::Offer(_) | Body::Chunk { .. } if self.tracker.is_draining() || context.store.is_failing() => {
+            Body::Chunk { .. } if self.tracker.is_draining() || context.store.is_failing() => {
                 context.send_message(sender, transfer_id, Body::Refusal);
             }
             Body::Offer(offer) => {
-                record_offering_holder(&mut self.tracker, membership, sender.id, &offer);
-                let stored = offer.select_rooms(|_, room_id| context.store.get_intact_record(room_id).is_some());
-                let missing = offer.select_rooms(|index, room_id| {
-                    offer.stored.contains(index) && !stored.contains(index) && !self.write_queue.is_scheduled(room_id)
-                });
-                let requested = self.downloads.accept_offer(context, sender, transfer_id, offer, missing);
-                let answer = requested.map_or(Body::Wait, |requested| Body::Answer { stored, requested });
-                context.send_message(sender, transfer_id, answer);
+                let clock_ms = context.store.get_clock_ms();
+                let min_verified_ms =
+                    offer.drain_duration_ms.map_or(i64::MIN, |duration_ms| clock_ms - i64::from(duration_ms));
+                let received = ReceivedOffer { sender: *sender, transfer_id, offer, min_verified_ms };
+                self.answer_offer(now_us, host, membership, received);
             }
             Body::Chunk { .. } | Body::Piece { .. } => self.downloads.handle_message(context, sender, message),
             _ => self.uploads.handle_message(context, &mut self.tracker, sender, message),
         }
     }
 
+    fn answer_offer(&mut self, now_us: u64, host: &mut dyn Host, membership: &dyn Membership, received: ReceivedOffer) {
+        let context = &mut Context { now_us, local_id: self.local_id, host, membership, store: &mut self.store };
+        let ReceivedOffer { sender, transfer_id, ref offer, min_verified_ms } = received;
+        if self.tracker.is_draining() || context.store.is_failing() {
+            return context.send_message(&sender, transfer_id, Body::Refusal);
+        }
+        record_offering_holder(&mut self.tracker, membership, sender.id, offer);
+        if received.iter_unverified_records(context.store).next().is_some() {
+            self.offer_queue.push_offer(received);
+            return context.send_message(&sender, transfer_id, Body::Wait);
+        }
+        let stored = offer.select_rooms(|_, room_id| context.store.is_verified(room_id, min_verified_ms));
+        let missing = offer.select_rooms(|index, room_id| {
+            let is_held = context.store.get_intact_record(room_id).is_some() || self.write_queue.is_scheduled(room_id);
+            offer.stored.contains(index) && !is_held
+        });
+        let is_new = |room_id| self.tracker.get_holders(room_id).is_none();
+        if offer.is_fourth_copy && !context.host.has_spare_capacity() && offer.iter_rooms(missing).any(is_new) {
+            return context.send_message(&sender, transfer_id, Body::Refusal);
+        }
+        let requested = self.downloads.accept_offer(context, &sender, transfer_id, received.offer, missing);
+        let retention_ms = Some(context.store.get_retention_ms());
+        let answer = requested.map_or(Body::Wait, |requested| Body::Answer { stored, requested, retention_ms });
+        context.send_message(&sender, transfer_id, answer);
+    }
+
     fn is_transferring(&self) -> bool {
-        self.uploads.is_active() || self.downloads.is_active()
+        self.uploads.is_active() || self.downloads.is_active() || self.offer_queue.is_active()
     }
 
     /// Returns when [`Self::advance`] must run, unless it does at least every 50 ms and after each file job anyway.
@@ -246,10 +278,16 @@ impl Archive {
         if now_us >= self.next_maintenance_us {
             self.run_maintenance(now_us, host, membership);
         }
+        let local_id = self.local_id;
+        while let Some(received) =
+            self.offer_queue.poll_offer(&mut Context { now_us, local_id, host, membership, store: &mut self.store })
+        {
+            self.answer_offer(now_us, host, membership, received);
+        }
         let Self { store, write_queue, tracker, .. } = self;
         write_queue.advance(now_us, host, store);
         self.reader.advance(now_us, store);
-        let context = &mut Context { now_us, local_id: self.local_id, host, membership, store };
+        let context = &mut Context { now_us, local_id, host, membership, store };
         self.downloads.advance(context, &mut |context, room_id, holder_ids| {
             let record = context.store.get_record(room_id).expect("the record has just been stored");
             let holders = Holders::from_member_ids(record.header.placement_key, holder_ids.iter().copied());
@@ -267,11 +305,21 @@ impl Archive {
     fn run_maintenance(&mut self, now_us: u64, host: &mut dyn Host, membership: &dyn Membership) {
         self.next_maintenance_us = (now_us + 1).next_multiple_of(MAINTENANCE_INTERVAL_US);
         let mut expired_room_ids = self.write_queue.retry_failed_rooms(now_us, &self.store);
+        expired_room_ids.iter().for_each(|room_id| self.store.expire_room(*room_id));
         let expired_records = std::iter::from_fn(|| self.store.remove_expired_record());
         expired_room_ids.extend(expired_records.take(MAX_EXPIRIES_PER_MAINTENANCE));
-        expired_room_ids.into_iter().for_each(|room_id| self.tracker.remove_room(room_id));
+        for room_id in expired_room_ids {
+            self.tracker.remove_room(room_id);
+            self.write_queue.remove_room(room_id);
+        }
+        self.store.retain_expired_rooms(|room_id| host.has_replica(room_id));
         self.store.advance(host.get_file_queue());
         self.scrubber.advance(now_us, host.get_file_queue(), &mut self.store);
+        for record in self.store.get_unindexed_room_ids().iter().filter_map(|room_id| self.store.get_record(*room_id)) {
+            if self.write_queue.get_header(record.header.room_id).is_none() {
+                self.write_queue.insert_room(record.header.clone());
+            }
+        }
         // The offers that follow tell the other holders that this node needs a copy.
         while let Some(room_id) = self.store.poll_damaged_room() {
             self.tracker.discard_acknowledgements(room_id);
@@ -285,7 +333,8 @@ fn find_header<'a>(store: &'a Store, write_queue: &'a WriteQueue, room_id: RoomI
     store.get_record(room_id).map(|record| &record.header).or_else(|| write_queue.get_header(room_id))
 }
 
-/// An offer shows which records its sender holds, and of which it needs a copy.
+/// An offer shows which records its sender holds, and of which it needs a copy. A listed holder's copy counts only
+/// once that holder has verified it.
 fn record_offering_holder(tracker: &mut Tracker, membership: &dyn Membership, sender_id: MemberId, offer: &Offer) {
     if membership.find_member(sender_id.node_id).is_none_or(|member| member.id != sender_id) {
         return;
@@ -294,7 +343,7 @@ fn record_offering_holder(tracker: &mut Tracker, membership: &dyn Membership, se
         let known = tracker.get_holders(room_id).and_then(|holders| holders.get_evidence(sender_id));
         if !offer.stored.contains(index) {
             tracker.set_evidence(room_id, sender_id, Evidence::None, membership);
-        } else if known < Some(Evidence::Expected) {
+        } else if known.is_none() || offer.is_verified && known < Some(Evidence::Expected) {
             tracker.set_evidence(room_id, sender_id, Evidence::Expected, membership);
         }
     }

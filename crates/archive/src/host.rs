@@ -14,6 +14,12 @@ pub trait Host {
     /// Returns the entries of an ended room from 0 to its end, or `None` if the local replica lacks any of them.
     fn open_entry_stream(&self, room_id: RoomId) -> Option<ChunkStream>;
 
+    /// Returns whether the local node has a replica of the room, in any state.
+    fn has_replica(&self, room_id: RoomId) -> bool;
+
+    /// Returns false while the node is overloaded or low on disk space, so that it takes no fourth copy of a record.
+    fn has_spare_capacity(&self) -> bool;
+
     /// Returns whether live rooms need the node's CPU or link, so that copying must slow down.
     fn is_busy(&self) -> bool;
 }

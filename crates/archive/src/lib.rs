@@ -11,6 +11,7 @@ mod host;
 mod reader;
 mod scrubber;
 mod store;
+mod verification;
 mod write_queue;
 
 pub use archive::{Archive, ArchiveMetrics};

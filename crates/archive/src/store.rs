@@ -26,20 +26,32 @@ enum Maintenance {
     Running(FileTask<(ClockFile, io::Result<()>)>),
 }
 
+struct StoredRecord {
+    record: Record,
+    /// The store's revision that its insertion produced.
+    revision: u64,
+    /// When this run wrote the record, or began the latest read that found its replay and its index entry intact.
+    verified_ms: Option<i64>,
+}
+
 pub(crate) struct Store {
     directory: Arc<Path>,
     retention_ms: i64,
     clock_ms: i64,
     /// The retention clock's reading at monotonic time 0.
     clock_offset_ms: i64,
-    /// Each record with the `revision` that its insertion produced.
-    records: BTreeMap<RoomId, (Record, u64)>,
+    records: BTreeMap<RoomId, StoredRecord>,
     revision: u64,
     expiry_order: BTreeSet<(i64, RoomId)>,
     /// The records whose replay failed its latest read. Their results are still served.
     damaged_room_ids: BTreeSet<RoomId>,
     newly_damaged_room_ids: Vec<RoomId>,
-    /// The records in each pack, plus one while it has a writer.
+    /// The records whose replay is intact and whose index entry is not. They are served, and must be written again.
+    unindexed_room_ids: BTreeSet<RoomId>,
+    /// The expired rooms that still have a local replica, each with its pack, if any. The pack is kept, so that the next
+    /// run does not archive the replica again either.
+    expired_rooms: BTreeMap<RoomId, Option<u64>>,
+    /// The records and the `expired_rooms` in each pack, plus one while it has a writer.
     reference_counts: BTreeMap<u64, usize>,
     unreferenced_pack_ids: Vec<u64>,
     idle_writers: Vec<PackWriter>,
@@ -66,6 +78,8 @@ impl Store {
             expiry_order: BTreeSet::new(),
             damaged_room_ids: BTreeSet::new(),
             newly_damaged_room_ids: Vec::new(),
+            unindexed_room_ids: BTreeSet::new(),
+            expired_rooms: BTreeMap::new(),
             reference_counts: BTreeMap::new(),
             unreferenced_pack_ids: Vec::new(),
             idle_writers: Vec::new(),
@@ -77,7 +91,7 @@ impl Store {
             error_ms: None,
             error_total: 0,
         };
-        files.records.into_iter().for_each(|record| store.insert_record(record));
+        files.records.into_iter().for_each(|record| store.insert_record(record, None));
         store
     }
 
@@ -87,6 +101,10 @@ impl Store {
 
     pub fn get_clock_ms(&self) -> i64 {
         self.clock_ms
+    }
+
+    pub fn get_retention_ms(&self) -> i64 {
+        self.retention_ms
     }
 
     /// Returns how long a room that ended at `end_ms` is still kept.
@@ -99,21 +117,30 @@ impl Store {
     }
 
     pub fn get_record(&self, room_id: RoomId) -> Option<&Record> {
-        self.records.get(&room_id).map(|(record, _)| record)
+        self.records.get(&room_id).map(|stored| &stored.record)
     }
 
     pub fn get_intact_record(&self, room_id: RoomId) -> Option<&Record> {
         self.get_record(room_id).filter(|_| !self.damaged_room_ids.contains(&room_id))
     }
 
+    /// Returns whether the record is intact, and was written or read back by this run at `min_verified_ms` or later.
+    pub fn is_verified(&self, room_id: RoomId, min_verified_ms: i64) -> bool {
+        self.records.get(&room_id).is_some_and(|stored| stored.verified_ms >= Some(min_verified_ms))
+    }
+
     /// Returns the records with a room id above `previous_room_id`, in order.
     pub fn iter_records(&self, previous_room_id: Option<RoomId>) -> impl Iterator<Item = &Record> {
         let start = previous_room_id.map_or(Bound::Unbounded, Bound::Excluded);
-        self.records.range((start, Bound::Unbounded)).map(|(_, (record, _))| record)
+        self.records.range((start, Bound::Unbounded)).map(|(_, stored)| &stored.record)
     }
 
     pub fn get_damaged_room_ids(&self) -> &BTreeSet<RoomId> {
         &self.damaged_room_ids
+    }
+
+    pub fn get_unindexed_room_ids(&self) -> &BTreeSet<RoomId> {
+        &self.unindexed_room_ids
     }
 
     pub fn get_error_total(&self) -> u64 {
@@ -132,11 +159,15 @@ impl Store {
         self.revision
     }
 
-    /// Notes the failure of a read that began at `revision`. It says nothing of a record that was stored since.
+    /// Notes the result of a read that began at `revision`. Returns false if the record was replaced or removed since.
+    fn set_verified_ms(&mut self, room_id: RoomId, revision: u64, verified_ms: Option<i64>) -> bool {
+        let stored = self.records.get_mut(&room_id).filter(|stored| stored.revision <= revision);
+        stored.map(|stored| stored.verified_ms = verified_ms).is_some()
+    }
+
+    /// Notes that a read that began at `revision` has failed.
     pub fn mark_damaged(&mut self, room_id: RoomId, revision: u64) {
-        let is_same_record =
-            self.records.get(&room_id).is_some_and(|(_, stored_revision)| *stored_revision <= revision);
-        if is_same_record && self.damaged_room_ids.insert(room_id) {
+        if self.set_verified_ms(room_id, revision, None) && self.damaged_room_ids.insert(room_id) {
             tracing::warn!(room = %room_id, "a replay is corrupt or unreadable, and is replaced from another copy");
             self.error_total += 1;
             self.newly_damaged_room_ids.push(room_id);
@@ -149,8 +180,17 @@ impl Store {
         self.newly_damaged_room_ids.pop()
     }
 
-    pub fn mark_intact(&mut self, room_id: RoomId) {
+    /// Notes that a read that began at `revision` and `start_ms` has found the whole replay intact.
+    pub fn mark_intact(&mut self, room_id: RoomId, revision: u64, start_ms: i64, has_index_entry: bool) {
+        if !self.set_verified_ms(room_id, revision, has_index_entry.then_some(start_ms)) {
+            return;
+        }
         self.damaged_room_ids.remove(&room_id);
+        if !has_index_entry && self.unindexed_room_ids.insert(room_id) {
+            tracing::warn!(room = %room_id, "an archive index entry is corrupt or unreadable, and is written again");
+            self.error_total += 1;
+            self.rotate_packs();
+        }
     }
 
     /// Lends out a pack. Return it with [`Self::release_writer`].
@@ -174,15 +214,34 @@ impl Store {
     pub fn finish_append(&mut self, result: io::Result<Vec<Record>>) -> Option<Vec<RoomId>> {
         let records = result.inspect_err(|error| self.record_error(error)).ok()?;
         let room_ids = records.iter().map(|record| record.header.room_id).collect();
-        records.into_iter().for_each(|record| self.insert_record(record));
+        records.into_iter().for_each(|record| self.insert_record(record, Some(self.clock_ms)));
         Some(room_ids)
     }
 
     /// Removes the oldest record if its retention has ended.
     pub fn remove_expired_record(&mut self) -> Option<RoomId> {
         let &(_, room_id) = self.expiry_order.first().filter(|(end_ms, _)| self.get_lifetime_us(*end_ms) == 0)?;
-        self.remove_record(room_id);
+        self.expire_room(room_id);
         Some(room_id)
+    }
+
+    /// Removes the room's record, if any, and lists the room as expired until [`Self::retain_expired_rooms`] drops it.
+    pub fn expire_room(&mut self, room_id: RoomId) {
+        let pack_id = self.remove_record(room_id);
+        if let Some(earlier_pack_id) = self.expired_rooms.insert(room_id, pack_id).flatten() {
+            self.release_pack(earlier_pack_id);
+        }
+    }
+
+    pub fn is_listed_as_expired(&self, room_id: RoomId) -> bool {
+        self.expired_rooms.contains_key(&room_id)
+    }
+
+    pub fn retain_expired_rooms(&mut self, is_retained: impl Fn(RoomId) -> bool) {
+        let (retained, dropped): (BTreeMap<_, _>, _) =
+            std::mem::take(&mut self.expired_rooms).into_iter().partition(|(room_id, _)| is_retained(*room_id));
+        self.expired_rooms = retained;
+        dropped.into_values().flatten().for_each(|pack_id| self.release_pack(pack_id));
     }
 
     pub fn advance(&mut self, file_queue: &mut FileQueue) {
@@ -227,21 +286,24 @@ impl Store {
         std::mem::take(&mut self.idle_writers).into_iter().for_each(|writer| self.release_writer(writer));
     }
 
-    fn insert_record(&mut self, record: Record) {
+    fn insert_record(&mut self, record: Record, verified_ms: Option<i64>) {
         let room_id = record.header.room_id;
         *self.reference_counts.entry(record.pack_id).or_default() += 1;
-        self.remove_record(room_id);
+        if let Some(pack_id) = self.remove_record(room_id) {
+            self.release_pack(pack_id);
+        }
         self.expiry_order.insert((record.header.end_ms, room_id));
         self.revision += 1;
-        self.records.insert(room_id, (record, self.revision));
+        self.records.insert(room_id, StoredRecord { record, revision: self.revision, verified_ms });
     }
 
-    fn remove_record(&mut self, room_id: RoomId) {
-        if let Some((record, _)) = self.records.remove(&room_id) {
-            self.expiry_order.remove(&(record.header.end_ms, room_id));
-            self.damaged_room_ids.remove(&room_id);
-            self.release_pack(record.pack_id);
-        }
+    /// Returns the record's pack, whose reference the caller takes over.
+    fn remove_record(&mut self, room_id: RoomId) -> Option<u64> {
+        let record = self.records.remove(&room_id)?.record;
+        self.expiry_order.remove(&(record.header.end_ms, room_id));
+        self.damaged_room_ids.remove(&room_id);
+        self.unindexed_room_ids.remove(&room_id);
+        Some(record.pack_id)
     }
 
     fn release_pack(&mut self, pack_id: u64) {

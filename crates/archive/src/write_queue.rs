@@ -1,5 +1,6 @@
 //! Writes the records of the rooms that end on the local node. A waiting room holds no copy of its replay, so any
-//! number of rooms can wait, and a failed write is repeated until the room's retention ends.
+//! number of rooms can wait, and a failed write is repeated until the room's retention ends. It also writes a
+//! stored record again if its index entry is corrupt.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
@@ -113,9 +114,11 @@ impl WriteQueue {
         {
             let Some(header) = self.headers.get(&room_id) else { continue };
             room_ids.push(room_id);
-            if let Some(entries) = host.open_entry_stream(room_id) {
-                byte_count += entries.get_byte_count();
-                batch.push_record(header.clone(), open_replay_stream(room_id, entries));
+            let stored = store.get_intact_record(room_id).map(|record| record.open_stream(store.get_directory()));
+            if let Some(replay) = stored.or_else(|| Some(open_replay_stream(room_id, host.open_entry_stream(room_id)?)))
+            {
+                byte_count += replay.get_byte_count();
+                batch.push_record(header.clone(), replay);
             }
         }
         if self.queue.is_empty() {

@@ -44,6 +44,14 @@ impl framelog_archive::Host for Context<'_> {
         self.host.open_entry_stream(room_id)
     }
 
+    fn has_replica(&self, room_id: RoomId) -> bool {
+        self.host.has_replica(room_id)
+    }
+
+    fn has_spare_capacity(&self) -> bool {
+        self.host.can_accept_rooms()
+    }
+
     fn is_busy(&self) -> bool {
         self.is_busy
     }

@@ -30,6 +30,7 @@ mod replay;
 mod settings;
 mod snapshot;
 mod token;
+mod trailing_field;
 mod upstream;
 
 pub use action::{Action, MAX_COMMAND_BYTES, MAX_OUTCOME_BYTES, SeatStats};
@@ -66,4 +67,5 @@ pub use replay::{REPLAY_VERSION, Replay};
 pub use settings::*;
 pub use snapshot::{ChunkRequest, MAX_SNAPSHOT_STATE_BYTES, SnapshotDigest, SnapshotDownload, SnapshotKey, Transfer};
 pub use token::{ClientKey, TOKEN_VERSION, Token};
+pub use trailing_field::deserialize_trailing_field;
 pub use upstream::{ChecksumBatch, LinkState, Upstream, Witness};

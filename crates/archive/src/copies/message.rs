@@ -1,7 +1,7 @@
 //! The messages of a transfer. Its sender repeats an `Offer` or `Chunk` until it is answered.
 
 use arrayvec::ArrayVec;
-use framelog_protocol::{MemberId, RoomId};
+use framelog_protocol::{MemberId, RoomId, deserialize_trailing_field};
 use serde::{Deserialize, Serialize};
 
 use super::holders::MAX_HOLDER_COUNT;
@@ -22,11 +22,14 @@ pub struct Message {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
     Offer(Box<Offer>),
-    /// `stored` is the acknowledgement: the receiver is not draining, and has these records on its disk. A room that is
-    /// in neither set is on its way there, or cannot be sent.
+    /// `stored` is the acknowledgement: the receiver is not draining, and has verified these records on its disk. A room
+    /// that is in neither set is on its way there, or cannot be sent.
     Answer {
         stored: RoomMask,
         requested: RoomMask,
+        /// The receiver's retention. It needs no copy of an older record.
+        #[serde(deserialize_with = "deserialize_trailing_field")]
+        retention_ms: Option<i64>,
     },
     /// A chunk of the requested records can be fetched.
     Chunk {
@@ -65,6 +68,15 @@ pub(crate) struct Offer {
     pub holder_ids: ArrayVec<MemberId, MAX_HOLDER_COUNT>,
     /// The sender may have the only copy.
     pub is_urgent: bool,
+    /// The records are on three servers, and the copy would only add a zone.
+    #[serde(deserialize_with = "deserialize_trailing_field")]
+    pub is_fourth_copy: bool,
+    /// The sender's current run has written or read back every room of `stored`.
+    #[serde(deserialize_with = "deserialize_trailing_field")]
+    pub is_verified: bool,
+    /// The time since the sender's drain began. The receiver acknowledges only copies that it has verified since then.
+    #[serde(deserialize_with = "deserialize_trailing_field")]
+    pub drain_duration_ms: Option<u32>,
 }
 
 /// A subset of an offer's rooms, by index.
@@ -109,11 +121,27 @@ mod tests {
             stored: RoomMask::default(),
             holder_ids: [MemberId { node_id, boot_id: BootId(u64::MAX) }; MAX_HOLDER_COUNT].into(),
             is_urgent: true,
+            is_fourth_copy: true,
+            is_verified: true,
+            drain_duration_ms: Some(u32::MAX),
         };
         let piece =
             Body::Piece { chunk_index: u32::MAX, piece_index: u32::MAX, is_last: true, bytes: vec![0; PIECE_BYTES] };
         for body in [Body::Offer(Box::new(offer)), piece] {
             assert!(postcard::to_stdvec(&Message { transfer_id: u64::MAX, body }).unwrap().len() <= 1090);
         }
+    }
+
+    #[test]
+    fn messages_of_release_c8de75d_are_decoded() {
+        let mask = RoomMask::default();
+        let offer = postcard::to_stdvec(&(7u64, 0u8, vec![RoomId(5)], mask, Vec::<MemberId>::new(), true)).unwrap();
+        let Body::Offer(offer) = postcard::from_bytes::<Message>(&offer).unwrap().body else { panic!("no offer") };
+        assert_eq!((offer.is_urgent, offer.is_fourth_copy, offer.drain_duration_ms), (true, false, None));
+        let answer = postcard::to_stdvec(&(7u64, 1u8, mask, mask)).unwrap();
+        assert!(matches!(
+            postcard::from_bytes::<Message>(&answer).unwrap().body,
+            Body::Answer { retention_ms: None, .. }
+        ));
     }
 }

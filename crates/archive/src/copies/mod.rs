@@ -1,7 +1,7 @@
-//! Keeps each record on three servers.
+//! Keeps each record on three servers, in as many zones as are running.
 //!
 //! Every holder acts alone. It remembers which other nodes have acknowledged a copy, and *offers* the record to those
-//! that should have one and have not. The receiver acknowledges what it has stored, and pulls the rest from the first
+//! that should have one and have not. The receiver acknowledges what it has verified, and pulls the rest from the first
 //! node that offered it, at a rate that it sets. All holders rank new nodes alike, so they choose the same ones.
 
 mod chunk_buffer;
@@ -9,6 +9,7 @@ mod download;
 mod fetch_window;
 mod holders;
 mod message;
+mod offer_queue;
 mod plan;
 mod tracker;
 mod upload;
@@ -17,6 +18,7 @@ pub(crate) use download::Downloads;
 pub(crate) use holders::{Evidence, Holders};
 pub use message::Message;
 pub(crate) use message::{Body, Offer, RoomMask};
+pub(crate) use offer_queue::{OfferQueue, ReceivedOffer};
 pub(crate) use tracker::Tracker;
 pub(crate) use upload::Uploads;
 

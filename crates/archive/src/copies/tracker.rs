@@ -89,7 +89,7 @@ impl Tracker {
     ) {
         let Some(mut holders) = self.get_holders(room_id).cloned() else { return };
         holders.set_evidence(member_id, evidence);
-        if self.planner.count_copies(&holders, Evidence::Acknowledged, membership) >= OTHER_COPY_COUNT {
+        if self.planner.can_forget_absent_holders(&holders, membership) {
             holders.retain_nodes(|node_id| membership.find_member(node_id).is_some());
         }
         self.set_holders(room_id, holders);
@@ -138,6 +138,7 @@ impl Tracker {
     /// Chooses the targets of every group again.
     pub fn update_targets(&mut self, now_us: u64, membership: &dyn Membership) {
         self.planner.remove_past_outages(now_us, membership);
+        self.planner.update_zone_count(membership);
         for (holders, group) in &mut self.groups {
             let continue_pass =
                 |target: Target| match group.passes.iter().find(|pass| pass.target.member_id == target.member_id) {
@@ -171,7 +172,16 @@ impl Tracker {
                     let remaining = group.room_ids.range((start, Bound::Unbounded)).copied();
                     let room_ids = remaining.filter(|room_id| is_due(*room_id)).take(MAX_OFFERED_ROOM_COUNT).collect();
                     let holder_ids = holders.iter_member_ids().collect();
-                    let offer = Offer { room_ids, stored: RoomMask::default(), holder_ids, is_urgent };
+                    let (stored, is_fourth_copy) = (RoomMask::default(), pass.target.is_fourth_copy);
+                    let offer = Offer {
+                        room_ids,
+                        stored,
+                        holder_ids,
+                        is_urgent,
+                        is_fourth_copy,
+                        is_verified: false,
+                        drain_duration_ms: None,
+                    };
                     pass.last_room_id = offer.room_ids.last().copied();
                     if pass.last_room_id.is_some() {
                         return Some((member_id, offer));

@@ -24,6 +24,8 @@ struct Upload {
     offer: Box<Offer>,
     /// What an acknowledgement of `offer` proves.
     evidence: Evidence,
+    /// Set if the upload began during the drain.
+    drain_start_us: Option<u64>,
     step: Step,
     /// The revision of the store when the requested records were opened.
     revision: u64,
@@ -38,6 +40,8 @@ pub(crate) struct Uploads {
     /// Whether an offer may be due that the latest search did not find.
     should_search: bool,
     stored_byte_total: u64,
+    /// When the first upload of the drain began.
+    drain_start_us: Option<u64>,
 }
 
 impl Uploads {
@@ -47,6 +51,7 @@ impl Uploads {
             next_transfer_id: first_transfer_id,
             should_search: false,
             stored_byte_total: 0,
+            drain_start_us: None,
         }
     }
 
@@ -111,10 +116,22 @@ impl Uploads {
 
     fn start_upload(&mut self, context: &mut Context, tracker: &mut Tracker, receiver: Member, mut offer: Box<Offer>) {
         offer.stored = offer.select_rooms(|_, room_id| context.store.get_intact_record(room_id).is_some());
+        offer.is_verified =
+            offer.stored == offer.select_rooms(|_, room_id| context.store.is_verified(room_id, i64::MIN));
         let (evidence, now_us) = (tracker.get_planner().get_required_evidence(), context.now_us);
+        let drain_start_us = tracker.is_draining().then(|| *self.drain_start_us.get_or_insert(now_us));
         let step = Step::Offering;
-        let mut upload =
-            Upload { receiver, offer, evidence, step, revision: 0, chunk_index: 0, sent_us: now_us, heard_us: now_us };
+        let mut upload = Upload {
+            receiver,
+            offer,
+            evidence,
+            drain_start_us,
+            step,
+            revision: 0,
+            chunk_index: 0,
+            sent_us: now_us,
+            heard_us: now_us,
+        };
         self.next_transfer_id = self.next_transfer_id.wrapping_add(1);
         upload.transmit(context, self.next_transfer_id);
         self.uploads.insert(self.next_transfer_id, Box::new(upload));
@@ -127,8 +144,8 @@ impl Uploads {
         };
         upload.heard_us = context.now_us;
         match (body, &mut upload.step) {
-            (Body::Answer { stored, requested }, Step::Offering) => {
-                let is_complete = upload.handle_answer(context, tracker, stored, requested);
+            (Body::Answer { stored, requested, retention_ms }, Step::Offering) => {
+                let is_complete = upload.handle_answer(context, tracker, stored, requested, retention_ms);
                 if is_complete {
                     self.finish_upload(transfer_id);
                 }
@@ -159,7 +176,7 @@ impl Uploads {
                 }
             }
             (Body::Refusal, _) => {
-                tracker.get_planner().record_failure(context.now_us, sender.id);
+                tracker.get_planner().record_refusal(context.now_us, sender.id);
                 self.finish_upload(transfer_id);
             }
             _ => {}
@@ -175,7 +192,11 @@ impl Uploads {
 impl Upload {
     fn transmit(&mut self, context: &mut Context, transfer_id: u64) {
         let body = match &self.step {
-            Step::Offering => Body::Offer(self.offer.clone()),
+            Step::Offering => {
+                self.offer.drain_duration_ms =
+                    self.drain_start_us.map(|start_us| ((context.now_us - start_us) / 1000) as u32);
+                Body::Offer(self.offer.clone())
+            }
             Step::Reading(_) => return,
             Step::Serving { batch, chunk } => {
                 Body::Chunk { chunk_index: self.chunk_index, byte_count: chunk.len() as u32, is_last: batch.is_empty() }
@@ -192,18 +213,26 @@ impl Upload {
         tracker: &mut Tracker,
         stored: RoomMask,
         requested: RoomMask,
+        receiver_retention_ms: Option<i64>,
     ) -> bool {
         let receiver_id = self.receiver.id;
-        for room_id in self.offer.iter_rooms(stored) {
+        // The receiver would delete a record that is older than its retention, so it never acknowledges one.
+        let expired = self.offer.select_rooms(|_, room_id| {
+            let age_ms =
+                context.store.get_record(room_id).map(|record| context.store.get_clock_ms() - record.header.end_ms);
+            receiver_retention_ms.is_some_and(|retention_ms| age_ms >= Some(retention_ms))
+        });
+        for room_id in self.offer.iter_rooms(stored).chain(self.offer.iter_rooms(expired)) {
             tracker.set_evidence(room_id, receiver_id, self.evidence, context.membership);
         }
         if requested.is_empty() {
-            if !stored.is_empty() {
+            if !stored.is_empty() || !expired.is_empty() {
                 tracker.get_planner().record_success(receiver_id);
             }
             return true;
         }
-        self.offer.room_ids = self.offer.iter_rooms(requested).collect();
+        let uploaded = self.offer.select_rooms(|index, _| requested.contains(index) && !expired.contains(index));
+        self.offer.room_ids = self.offer.iter_rooms(uploaded).collect();
         self.revision = context.store.get_revision();
         let mut batch = Batch::default();
         for &room_id in &self.offer.room_ids {

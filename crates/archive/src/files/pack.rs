@@ -43,6 +43,9 @@ pub(crate) struct Record {
     pub pack_id: u64,
     /// The offset of the replay's first block in the pack.
     pub position: u64,
+    /// The offset and the size of the record's entry in the index.
+    entry_position: u64,
+    entry_bytes: usize,
 }
 
 fn get_path(directory: &Path, pack_id: u64, extension: &str) -> PathBuf {
@@ -86,6 +89,14 @@ impl Record {
         Ok(bytes)
     }
 
+    /// Returns whether the next start would find the record in the index.
+    pub fn verify_index_entry(&self, file_system: &dyn FileSystem, directory: &Path) -> bool {
+        let path = get_path(directory, self.pack_id, INDEX_EXTENSION);
+        let entry = file_system.open_file(&path).and_then(|file| file.read_at(self.entry_position, self.entry_bytes));
+        let stored = entry.ok().and_then(|entry| decode_entry(self.pack_id, self.entry_position, &entry));
+        stored.is_some_and(|stored| (stored.header.room_id, stored.position) == (self.header.room_id, self.position))
+    }
+
     pub fn open_stream(&self, directory: &Arc<Path>) -> ChunkStream {
         let (record, directory, mut offset) = (self.clone(), directory.clone(), 0);
         ChunkStream::new(self.header.replay_bytes, move |file_system| {
@@ -105,6 +116,7 @@ pub(crate) struct PackWriter {
     directory: Arc<Path>,
     pack_id: u64,
     length: u64,
+    index_length: u64,
     /// The room and the position of the latest replay, which later fragments continue.
     latest_replay: Option<(RoomId, u64)>,
     has_failed: bool,
@@ -115,7 +127,7 @@ impl PackWriter {
     const MAX_REUSED_BYTES: u64 = 64 << 20;
 
     pub fn new(directory: Arc<Path>, pack_id: u64) -> Self {
-        Self { directory, pack_id, length: 0, latest_replay: None, has_failed: false }
+        Self { directory, pack_id, length: 0, index_length: 0, latest_replay: None, has_failed: false }
     }
 
     pub fn get_pack_id(&self) -> u64 {
@@ -143,9 +155,12 @@ impl PackWriter {
         let is_new = self.latest_replay.is_none();
         let (mut blocks, mut entries, mut records) = (Vec::new(), Vec::new(), Vec::new());
         for fragment in fragments {
-            if let Some(record) = self.encode_fragment(fragment, &mut blocks)? {
-                encode_entry(&record, &mut entries);
-                records.push(record);
+            let position = self.encode_fragment(fragment, &mut blocks)?;
+            if fragment.is_last() {
+                let entry_position = self.index_length + entries.len() as u64;
+                let entry_bytes = encode_entry(&fragment.header, position, &mut entries);
+                let (header, pack_id) = (fragment.header.clone(), self.pack_id);
+                records.push(Record { header, pack_id, position, entry_position, entry_bytes });
             }
         }
         for (extension, bytes) in [(PACK_EXTENSION, &blocks), (INDEX_EXTENSION, &entries)] {
@@ -160,12 +175,13 @@ impl PackWriter {
             file_system.sync_directory(&self.directory)?;
         }
         self.length += blocks.len() as u64;
+        self.index_length += entries.len() as u64;
         self.has_failed = false;
         Ok(records)
     }
 
-    /// Returns the record if `fragment` is its last.
-    fn encode_fragment(&mut self, fragment: &Fragment, blocks: &mut Vec<u8>) -> io::Result<Option<Record>> {
+    /// Returns the position of the replay that `fragment` is a part of.
+    fn encode_fragment(&mut self, fragment: &Fragment, blocks: &mut Vec<u8>) -> io::Result<u64> {
         let Fragment { header, offset, bytes } = fragment;
         let (room_id, pack_length) = (header.room_id, self.length + blocks.len() as u64);
         if *offset == 0 {
@@ -179,28 +195,30 @@ impl PackWriter {
             blocks.extend_from_slice(block);
             blocks.extend(compute_block_checksum(room_id, offset + block_index * BLOCK_BYTES, block));
         }
-        Ok(fragment.is_last().then(|| Record { header: header.clone(), pack_id: self.pack_id, position }))
+        Ok(position)
     }
 }
 
-/// An entry is the signature, the payload's length and checksum, and the payload.
-fn encode_entry(record: &Record, entries: &mut Vec<u8>) {
-    let payload = postcard::to_stdvec(&(&record.header, record.position)).expect("a header is serializable");
+/// An entry is the signature, the payload's length and checksum, and the payload. Returns its size.
+fn encode_entry(header: &Header, position: u64, entries: &mut Vec<u8>) -> usize {
+    let start = entries.len();
+    let payload = postcard::to_stdvec(&(header, position)).expect("a header is serializable");
     entries.extend(ENTRY_SIGNATURE);
     entries.extend((payload.len() as u32).to_le_bytes());
     entries.extend(xxh3_64(&payload).to_le_bytes());
     entries.extend(payload);
+    entries.len() - start
 }
 
-fn decode_entry(pack_id: u64, bytes: &[u8]) -> Option<(Record, &[u8])> {
-    let (payload_length, bytes) = bytes.strip_prefix(&ENTRY_SIGNATURE)?.split_first_chunk()?;
+fn decode_entry(pack_id: u64, entry_position: u64, entries: &[u8]) -> Option<Record> {
+    let (payload_length, bytes) = entries.strip_prefix(&ENTRY_SIGNATURE)?.split_first_chunk()?;
     let (checksum, bytes) = bytes.split_first_chunk()?;
     let (payload, remainder) = bytes.split_at_checked(u32::from_le_bytes(*payload_length) as usize)?;
     if xxh3_64(payload).to_le_bytes() != *checksum {
         return None;
     }
     let (header, position) = postcard::from_bytes(payload).ok()?;
-    Some((Record { header, pack_id, position }, remainder))
+    Some(Record { header, pack_id, position, entry_position, entry_bytes: entries.len() - remainder.len() })
 }
 
 /// Returns the records of the intact entries that the disk holds. A torn or corrupt entry affects no other.
@@ -212,9 +230,9 @@ pub(super) fn read_index(file_system: &dyn FileSystem, directory: &Path, pack_id
     let content = file.read_at(0, file.get_length()? as usize)?;
     let (mut remainder, mut records, mut skipped_byte_count) = (&content[..], Vec::new(), 0);
     while !remainder.is_empty() {
-        if let Some((record, later_entries)) = decode_entry(pack_id, remainder) {
+        if let Some(record) = decode_entry(pack_id, (content.len() - remainder.len()) as u64, remainder) {
+            remainder = &remainder[record.entry_bytes..];
             records.push(record);
-            remainder = later_entries;
         } else {
             skipped_byte_count += 1;
             remainder = &remainder[1..];

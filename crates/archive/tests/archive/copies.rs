@@ -2,12 +2,6 @@
 
 use crate::network::{Network, RETENTION_MS};
 
-fn is_restored(network: &Network, index: usize) -> bool {
-    let peers = network.nodes.iter().enumerate().filter(|(peer_index, _)| *peer_index != index);
-    let mut archives = peers.filter_map(|(_, node)| node.archive.as_ref());
-    archives.all(|archive| archive.count_records_awaiting(network.nodes[index].member.id, &network.view) == 0)
-}
-
 fn count_uploaded_bytes(network: &Network) -> u64 {
     (0..network.nodes.len()).map(|index| network.get_metrics(index).uploaded_byte_total).sum()
 }
@@ -21,7 +15,7 @@ fn a_deploy_with_empty_disks_that_waits_for_each_restoration_keeps_records_until
         network.run_for_ms(500);
         for index in 0..node_count {
             network.start_node_with_empty_disk(index);
-            network.wait_until(5000, |network| is_restored(network, index));
+            network.wait_until(5000, |network| network.is_restored(index));
             assert!(room_ids.iter().all(|room_id| network.count_copies(*room_id) == 3));
         }
         let local_room_ids = Vec::from_iter(network.get_archive(0).iter_stored_rooms());
@@ -40,7 +34,7 @@ fn a_restart_with_the_disk_copies_nothing_and_a_lost_server_is_replaced_in_its_z
     network.stop_node(4);
     network.run_for_ms(15_000);
     network.start_node(4);
-    network.wait_until(200, |network| is_restored(network, 4));
+    network.wait_until(200, |network| network.is_restored(4));
     assert_eq!(count_uploaded_bytes(&network), 0);
     network.stop_node(4);
     assert!(network.get_metrics(0).under_replicated_count > 0);
@@ -56,8 +50,8 @@ fn a_last_copy_is_duplicated_at_once() {
     let room_ids = network.end_rooms(100, 1000);
     network.run_for_ms(2000);
     [1, 2, 4, 5].into_iter().for_each(|index| network.stop_node(index));
-    assert!(!is_restored(&network, 0));
-    network.wait_until(300, |network| network.has_copies(&room_ids, 2) && is_restored(network, 0));
+    assert!(!network.is_restored(0));
+    network.wait_until(300, |network| network.has_copies(&room_ids, 2) && network.is_restored(0));
 }
 
 #[test]
@@ -111,7 +105,7 @@ fn a_node_downloads_near_the_file_budget_unless_it_is_busy() {
         (network.delay_us, network.loss_probability) = (delay_us, loss_probability);
         network.start_node_with_empty_disk(0);
         network.nodes[0].host.is_busy = is_busy;
-        let megabytes_per_s = 400 * 75 / network.wait_until(10_000, |network| is_restored(network, 0));
+        let megabytes_per_s = 400 * 75 / network.wait_until(10_000, |network| network.is_restored(0));
         println!("{delay_us} µs delay, {loss_probability} loss, is_busy = {is_busy}: {megabytes_per_s} MB/s");
         assert!(expected_megabytes_per_s.contains(&megabytes_per_s));
     }

@@ -6,14 +6,6 @@ use rand::seq::SliceRandom;
 
 use crate::network::Network;
 
-fn begin_drain(network: &mut Network, index: usize) {
-    network.nodes[index].archive.as_mut().unwrap().begin_drain();
-}
-
-fn is_handed_over(network: &Network, index: usize) -> bool {
-    network.get_archive(index).count_records_to_hand_over(&network.view) == 0
-}
-
 #[test]
 fn six_of_nine_servers_drain_in_any_order_and_leave_two_copies_of_everything() {
     for seed in 0..40 {
@@ -30,12 +22,12 @@ fn six_of_nine_servers_drain_in_any_order_and_leave_two_copies_of_everything() {
         for elapsed_ms in 0..10_000 {
             for &(index, start_ms) in drains.iter().filter(|(_, start_ms)| elapsed_ms >= *start_ms) {
                 if elapsed_ms == start_ms {
-                    begin_drain(&mut network, index);
+                    network.begin_drain(index);
                 } else if elapsed_ms == start_ms + 300 {
                     // Until gossip has spread, the other nodes count on this one, even if it has exited.
                     network.remove_from_view(index);
                 }
-                if network.nodes[index].archive.is_some() && is_handed_over(&network, index) {
+                if network.nodes[index].archive.is_some() && network.is_handed_over(index) {
                     network.nodes[index].archive = None;
                 }
             }
@@ -52,12 +44,12 @@ fn last_copies_move_first() {
     let room_ids = network.end_rooms(3000, 20_000);
     network.run_for_ms(2000);
     for index in 3..9 {
-        begin_drain(&mut network, index);
+        network.begin_drain(index);
         network.remove_from_view(index);
     }
     let is_safe = |network: &Network, room_id| (0..3).any(|index| network.get_archive(index).contains_room(room_id));
     let safe_ms = network.wait_until(5000, |network| room_ids.iter().all(|room_id| is_safe(network, *room_id)));
-    let remaining_ms = network.wait_until(5000, |network| (3..9).all(|index| is_handed_over(network, index)));
+    let remaining_ms = network.wait_until(5000, |network| (3..9).all(|index| network.is_handed_over(index)));
     println!("safe after {safe_ms} ms, handed over {remaining_ms} ms later");
     assert!(safe_ms < remaining_ms);
 }
@@ -67,12 +59,12 @@ fn a_drain_of_one_server_waits_for_acknowledgements_and_copies_nothing() {
     let mut network = Network::new(6, 21);
     network.end_rooms(20_000, 0);
     network.run_for_ms(2000);
-    begin_drain(&mut network, 0);
+    network.begin_drain(0);
     network.loss_probability = 1.0;
     network.run_for_ms(1000);
-    assert!(!is_handed_over(&network, 0));
+    assert!(!network.is_handed_over(0));
     network.loss_probability = 0.0;
-    network.wait_until(500, |network| is_handed_over(network, 0));
+    network.wait_until(500, |network| network.is_handed_over(0));
     assert_eq!(network.get_metrics(0).uploaded_byte_total, 0);
 }
 
@@ -85,7 +77,7 @@ fn a_drain_is_never_complete_without_a_working_disk_that_stays() {
     let disk = &network.nodes[2].disk;
     disk.list_files().into_iter().for_each(|(path, _)| disk.remove_file(&path).unwrap());
     network.run_for_ms(3500);
-    begin_drain(&mut network, 0);
+    network.begin_drain(0);
     network.run_for_ms(30_000);
     assert_eq!(network.get_archive(0).count_records_to_hand_over(&network.view), 10);
     network.view.0.clear();
@@ -98,13 +90,13 @@ fn a_record_whose_replica_was_removed_before_its_write_needs_only_one_other_copy
         let mut network = Network::new(3, 23);
         network.end_rooms(1, 1000);
         network.nodes[0].host.entry_bytes.clear();
-        begin_drain(&mut network, 0);
+        network.begin_drain(0);
         network.remove_from_view(0);
         for index in 1 + remaining_count..3 {
             network.start_node_with_empty_disk(index);
             network.nodes[index].has_hung_disk = true;
         }
         network.run_for_ms(2500);
-        assert_eq!(is_handed_over(&network, 0), remaining_count > 0);
+        assert_eq!(network.is_handed_over(0), remaining_count > 0);
     }
 }

@@ -2,3 +2,6 @@ mod copies;
 mod drain;
 mod files;
 mod network;
+mod retention;
+mod verification;
+mod zones;

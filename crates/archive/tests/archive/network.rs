@@ -44,6 +44,9 @@ pub struct TestHost {
     file_queue: FileQueue,
     /// The size of the entries of each local replica.
     pub entry_bytes: BTreeMap<RoomId, usize>,
+    /// The replicas that outlive the retention.
+    pub replica_room_ids: Vec<RoomId>,
+    pub is_low_on_disk_space: bool,
     pub is_busy: bool,
 }
 
@@ -60,6 +63,14 @@ impl Host for TestHost {
         Some(ChunkStream::from_bytes(build_entries(room_id, *self.entry_bytes.get(&room_id)?)))
     }
 
+    fn has_replica(&self, room_id: RoomId) -> bool {
+        self.replica_room_ids.contains(&room_id)
+    }
+
+    fn has_spare_capacity(&self) -> bool {
+        !self.is_low_on_disk_space
+    }
+
     fn is_busy(&self) -> bool {
         self.is_busy
     }
@@ -71,6 +82,8 @@ pub struct TestNode {
     pub host: TestHost,
     pub disk: MemoryFileSystem,
     pub has_hung_disk: bool,
+    /// It applies from the next start.
+    pub retention_ms: u64,
 }
 
 pub struct Network {
@@ -100,6 +113,7 @@ impl Network {
                 host: TestHost::default(),
                 disk: MemoryFileSystem::default(),
                 has_hung_disk: false,
+                retention_ms: RETENTION_MS,
             }
         };
         let mut network = Self {
@@ -123,7 +137,7 @@ impl Network {
         let node = &mut self.nodes[index];
         node.member.id.boot_id = BootId(self.random.random());
         let files = ArchiveFiles::open(&node.disk, Path::new(DIRECTORY)).unwrap();
-        node.archive = Some(Archive::new(self.now_us, node.member, RETENTION_MS * 1000, files));
+        node.archive = Some(Archive::new(self.now_us, node.member, node.retention_ms * 1000, files));
         self.view.0.push(node.member);
     }
 
@@ -145,6 +159,32 @@ impl Network {
         self.nodes[index].archive.as_ref().expect("the node is running")
     }
 
+    /// Returns whether the peers of node `index` let a deploy count it as restored.
+    pub fn is_restored(&self, index: usize) -> bool {
+        let peers = self.nodes.iter().enumerate().filter(|(peer_index, _)| *peer_index != index);
+        let mut archives = peers.filter_map(|(_, node)| node.archive.as_ref());
+        archives.all(|archive| archive.count_records_awaiting(self.nodes[index].member.id, &self.view) == 0)
+    }
+
+    pub fn begin_drain(&mut self, index: usize) {
+        self.nodes[index].archive.as_mut().unwrap().begin_drain();
+    }
+
+    pub fn is_handed_over(&self, index: usize) -> bool {
+        self.get_archive(index).count_records_to_hand_over(&self.view) == 0
+    }
+
+    /// Drains the nodes `indices` together, and stops them.
+    #[track_caller]
+    pub fn drain_nodes(&mut self, indices: &[usize]) {
+        for &index in indices {
+            self.begin_drain(index);
+            self.remove_from_view(index);
+        }
+        self.wait_until(5000, |network| indices.iter().all(|index| network.is_handed_over(*index)));
+        indices.iter().for_each(|index| self.stop_node(*index));
+    }
+
     pub fn get_metrics(&self, index: usize) -> ArchiveMetrics {
         self.get_archive(index).get_metrics(&self.view)
     }
@@ -159,16 +199,21 @@ impl Network {
         let end_room = |_| {
             let room_id = RoomId(self.random.random());
             let indices = [0, 1, 2].map(|zone| zone + 3 * self.random.random_range(0..self.nodes.len() / 3));
-            let replica_ids = indices.map(|index| self.nodes[index].member.id);
-            self.entry_bytes.insert(room_id, byte_count);
-            for index in indices {
-                let node = &mut self.nodes[index];
-                node.host.entry_bytes.insert(room_id, byte_count);
-                node.archive.as_mut().unwrap().insert_room(self.now_us, room_id, build_result(room_id), &replica_ids);
-            }
+            self.end_room(room_id, indices, byte_count);
             room_id
         };
         (0..room_count).map(end_room).collect()
+    }
+
+    /// Ends a room whose replicas are on the nodes `indices`.
+    pub fn end_room(&mut self, room_id: RoomId, indices: [usize; 3], byte_count: usize) {
+        let replica_ids = indices.map(|index| self.nodes[index].member.id);
+        self.entry_bytes.insert(room_id, byte_count);
+        for index in indices {
+            let node = &mut self.nodes[index];
+            node.host.entry_bytes.insert(room_id, byte_count);
+            node.archive.as_mut().unwrap().insert_room(self.now_us, room_id, build_result(room_id), &replica_ids);
+        }
     }
 
     pub fn run_for_ms(&mut self, duration_ms: u64) {
