@@ -106,6 +106,13 @@ impl Archive {
         self.write_queue.get_header(room_id).is_some()
     }
 
+    /// Returns whether the room is archived here, and no other node has acknowledged a copy.
+    pub fn is_only_copy(&self, room_id: RoomId) -> bool {
+        self.tracker.get_holders(room_id).is_some_and(|holders| {
+            holders.iter_member_ids().all(|member_id| holders.get_evidence(member_id) < Some(Evidence::Acknowledged))
+        })
+    }
+
     pub fn contains_room(&self, room_id: RoomId) -> bool {
         self.tracker.get_holders(room_id).is_some()
     }

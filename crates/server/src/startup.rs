@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use framelog_cluster::ClusterConfig;
 use framelog_file_queue::FileJob;
-use framelog_fs::UnreservedSpace;
+use framelog_fs::{UnreservedSpace, create_directories};
 use framelog_net::{BatchedUdpSocket, DatagramSocket, attach_xdp_sockets, has_several_source_addresses};
 use framelog_node::{HistoryConfig, Node, NodeConfig};
 use framelog_protocol::{BootId, KeyRing, Member, MemberId, NodeId};
@@ -135,7 +135,10 @@ impl ServerContext {
         let ((file_jobs, job_receiver), job_notifier) = (std::sync::mpsc::channel::<FileJob>(), notifier.clone());
         let file_system = UnreservedSpace(self.data_directory.get_file_system());
         spawner.spawn_thread(format!("files-{thread_index}"), move || {
+            let mut has_directory = false;
             for job in job_receiver {
+                // A start on a full disk may have left it missing.
+                has_directory = has_directory || create_directories(&file_system, &replay_path).is_ok();
                 job.run(&file_system);
                 job_notifier.notify();
             }

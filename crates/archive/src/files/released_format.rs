@@ -30,10 +30,12 @@ pub(super) fn open_replay_file(
         .filter(|(result, checksum)| xxh3_64(result).to_le_bytes() == **checksum && digest_position >= position)
         .ok_or_else(|| build_data_error("the file is truncated, or its header is corrupt"))?;
     let (replay_bytes, mut hasher) = (file_bytes - position, blake3::Hasher::new());
-    let stream = ChunkStream::new(replay_bytes, move |_| {
+    let path = path.to_owned();
+    // Every thread migrates many files at once, so none stays open.
+    let stream = ChunkStream::new(replay_bytes, move |file_system| {
         let is_digest = position >= digest_position;
         let byte_count = if is_digest { file_bytes } else { digest_position } - position;
-        let chunk = file.read_at(position, byte_count.min(CHUNK_BYTES) as usize)?;
+        let chunk = file_system.open_file(&path)?.read_at(position, byte_count.min(CHUNK_BYTES) as usize)?;
         position += chunk.len() as u64;
         if chunk.is_empty() {
             return Ok(None);

@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 
-use framelog_fs::{FileSystem, create_directories};
+use framelog_file_queue::ChunkStream;
+use framelog_fs::{FileSystem, create_directories, is_disk_full, is_media_error};
 use framelog_protocol::RoomId;
 
 use super::clock::CLOCK_EXTENSION;
@@ -14,7 +15,7 @@ use super::pack::{INDEX_EXTENSION, PACK_EXTENSION, read_index};
 use super::released_format::{REPLAY_EXTENSION, open_replay_file};
 use super::{Batch, ClockFile, Header, PackWriter, Record, remove_pack};
 
-/// The files of release 0.1.0 that are open at once, and whose content is on the disk twice.
+/// The files of release 0.1.0 whose content is on the disk twice.
 const MIGRATION_BATCH_SIZE: usize = 64;
 
 /// The content of an archive directory, from which an [`crate::Archive`] starts.
@@ -32,6 +33,27 @@ fn parse_stems<'a, T: FromStr>(names: &'a [String], extension: &'a str) -> impl 
     names.iter().filter_map(move |name| name.strip_suffix(extension)?.strip_suffix('.')?.parse().ok())
 }
 
+/// Returns whether `error` is a property of one file. Any other, such as the limit of open files, would recur for
+/// intact files.
+fn is_file_damaged(error: &io::Error) -> bool {
+    is_media_error(error) || matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
+}
+
+fn add_path(error: &io::Error, path: &Path) -> io::Error {
+    io::Error::new(error.kind(), format!("cannot read {}: {error}", path.display()))
+}
+
+/// Returns `replay`, which also sends to `failures` its errors that are no damage of the file at `path`.
+fn report_failures(mut replay: ChunkStream, path: PathBuf, failures: mpsc::Sender<io::Error>) -> ChunkStream {
+    ChunkStream::new(replay.get_byte_count(), move |file_system| {
+        replay.read_chunk(file_system).inspect_err(|error| {
+            if !is_file_damaged(error) {
+                _ = failures.send(add_path(error, &path));
+            }
+        })
+    })
+}
+
 impl ArchiveFiles {
     /// Describes `directory` without reading it. It must be empty.
     pub fn from_empty_directory(directory: &Path) -> Self {
@@ -41,9 +63,15 @@ impl ArchiveFiles {
     }
 
     /// Reads the indices in `directory`, which it creates if needed, and moves files of release 0.1.0 into packs.
-    /// A file that cannot be read is logged and left in place.
+    /// A damaged file is logged and left in place. On a full disk a missing `directory` counts as empty, and the caller
+    /// must create it before the first write.
     pub fn open(file_system: &dyn FileSystem, directory: &Path) -> io::Result<Self> {
-        create_directories(file_system, directory)?;
+        match create_directories(file_system, directory) {
+            Err(error) if is_disk_full(&error) && file_system.list_directory(directory).is_err() => {
+                return Ok(Self::from_empty_directory(directory));
+            }
+            result => result?,
+        }
         file_system.sync_directory(directory)?;
         let names = file_system.list_directory(directory)?;
         let mut files = Self::from_empty_directory(directory);
@@ -53,6 +81,9 @@ impl ArchiveFiles {
             match read_index(file_system, directory, pack_id) {
                 Ok(records) if records.is_empty() => remove_pack(file_system, directory, pack_id)?,
                 Ok(records) => files.records.extend(records),
+                Err(error) if !is_file_damaged(&error) => {
+                    return Err(add_path(&error, &directory.join(format!("{pack_id}.{INDEX_EXTENSION}"))));
+                }
                 Err(error) => tracing::warn!(pack_id, %error, "cannot read an archive index; peers restore its rooms"),
             }
         }
@@ -83,15 +114,17 @@ impl ArchiveFiles {
     }
 
     fn migrate_replay_files(&mut self, file_system: &dyn FileSystem, room_ids: &[RoomId]) -> io::Result<()> {
+        let (failure_sender, failures) = mpsc::channel();
         for room_ids in room_ids.chunks(MIGRATION_BATCH_SIZE) {
             let (mut batch, mut paths) = (Batch::default(), Vec::<(RoomId, PathBuf)>::new());
             for &room_id in room_ids {
                 let path = self.directory.join(format!("{room_id}.{REPLAY_EXTENSION}"));
                 match open_replay_file(file_system, &path, room_id, self.clock_ms) {
                     Ok((header, replay)) => {
-                        batch.push_record(header, replay);
+                        batch.push_record(header, report_failures(replay, path.clone(), failure_sender.clone()));
                         paths.push((room_id, path));
                     }
+                    Err(error) if !is_file_damaged(&error) => return Err(add_path(&error, &path)),
                     Err(error) => tracing::warn!(path = %path.display(), %error, "cannot read a replay file"),
                 }
             }
@@ -99,6 +132,7 @@ impl ArchiveFiles {
             for (_, path) in paths.iter().filter(|(room_id, _)| !failed_room_ids.contains(room_id)) {
                 file_system.remove_file(path)?;
             }
+            failures.try_recv().map_or(Ok(()), Err)?;
         }
         Ok(())
     }

@@ -1,9 +1,11 @@
 //! One node's files: packing, power losses, damage, retention and migration.
 
+use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
 use framelog_archive::{ArchiveFiles, ReadError};
-use framelog_fs::{FileSystem, write_file_atomically};
+use framelog_fs::{DiskSpace, File, FileSystem, MemoryFileSystem, write_file_atomically};
 use framelog_protocol::{Replay, RoomId};
 use rand::Rng;
 use xxhash_rust::xxh3::xxh3_64;
@@ -158,4 +160,118 @@ fn adopted_records_keep_their_age() {
     assert_eq!(network.get_archive(0).get_lifetime_us(room_ids[0]), Some(70_000_000));
     assert_eq!(network.list_files(0, "pack"), [Path::new(DIRECTORY).join("0.pack")]);
     network.assert_served(0, &room_ids);
+}
+
+/// A file system on which at most `limit` files are open at once.
+#[derive(Debug)]
+struct LimitedDescriptors {
+    disk: MemoryFileSystem,
+    limit: usize,
+    /// Each open file holds a clone.
+    token: Arc<()>,
+}
+
+#[derive(Debug)]
+struct CountedFile {
+    file: Box<dyn File>,
+    _token: Arc<()>,
+}
+
+impl LimitedDescriptors {
+    fn count_file(&self, open_file: impl FnOnce() -> io::Result<Box<dyn File>>) -> io::Result<Box<dyn File>> {
+        if Arc::strong_count(&self.token) > self.limit {
+            return Err(io::Error::other("too many open files"));
+        }
+        Ok(Box::new(CountedFile { file: open_file()?, _token: self.token.clone() }))
+    }
+}
+
+impl FileSystem for LimitedDescriptors {
+    fn create_file(&self, path: &Path) -> io::Result<Box<dyn File>> {
+        self.count_file(|| self.disk.create_file(path))
+    }
+
+    fn open_file(&self, path: &Path) -> io::Result<Box<dyn File>> {
+        self.count_file(|| self.disk.open_file(path))
+    }
+
+    fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
+        self.disk.rename_file(source, destination)
+    }
+
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        self.disk.remove_file(path)
+    }
+
+    fn create_directory(&self, path: &Path) -> io::Result<()> {
+        self.disk.create_directory(path)
+    }
+
+    fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
+        self.disk.list_directory(path)
+    }
+
+    fn sync_directory(&self, path: &Path) -> io::Result<()> {
+        self.disk.sync_directory(path)
+    }
+
+    fn get_disk_space(&self, path: &Path) -> io::Result<DiskSpace> {
+        self.disk.get_disk_space(path)
+    }
+}
+
+impl File for CountedFile {
+    fn get_length(&self) -> io::Result<u64> {
+        self.file.get_length()
+    }
+
+    fn read_at(&self, offset: u64, byte_count: usize) -> io::Result<Vec<u8>> {
+        self.file.read_at(offset, byte_count)
+    }
+
+    fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_at(offset, bytes)
+    }
+
+    fn truncate(&mut self, length: u64) -> io::Result<()> {
+        self.file.truncate(length)
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        self.file.sync()
+    }
+
+    fn evict_cached_pages(&mut self) -> io::Result<()> {
+        self.file.evict_cached_pages()
+    }
+}
+
+#[test]
+fn a_start_needs_three_open_files_and_fails_rather_than_skip_a_replay() {
+    let (result, replay) = ([1; 248], Replay::encode(RoomId(0), &[7; 100_000]));
+    let file = [&result[..], &xxh3_64(&result).to_le_bytes(), &replay].concat();
+    for limit in 0..=3 {
+        let mut network = create_isolated_nodes(9);
+        let disk = network.nodes[0].disk.clone();
+        for room_id in (0..70).map(RoomId) {
+            write_file_atomically(&disk, &Path::new(DIRECTORY).join(format!("{room_id}.replay")), &file).unwrap();
+        }
+        let limited_disk = LimitedDescriptors { disk, limit, token: Arc::default() };
+        let open_result = ArchiveFiles::open(&limited_disk, Path::new(DIRECTORY));
+        assert!(open_result.is_ok() || limit < 3, "{open_result:?}");
+        assert_eq!(open_result.is_ok(), network.list_files(0, "replay").is_empty(), "limit {limit}");
+        network.start_node(0);
+        assert_eq!(network.get_metrics(0).record_count, 70);
+        let error = ArchiveFiles::open(&LimitedDescriptors { limit: 0, ..limited_disk }, Path::new(DIRECTORY));
+        assert!(error.unwrap_err().to_string().ends_with("too many open files"));
+    }
+}
+
+#[test]
+fn a_missing_directory_on_a_full_disk_is_an_empty_archive() {
+    let disk = MemoryFileSystem::default();
+    disk.set_write_errno(Some(28));
+    ArchiveFiles::open(&disk, Path::new(DIRECTORY)).unwrap();
+    disk.set_write_errno(Some(5));
+    ArchiveFiles::open(&disk, Path::new(DIRECTORY)).unwrap_err();
 }
