@@ -20,7 +20,6 @@ MANUAL_NAMES = {
     "storage-prefix-move-blocks-repair",
     # These build earlier releases from the Git history.
     "archive-upgrade-forgets-keys",
-    "ops-upgrade-skips-replays-at-file-limit",
     # Its 400 processes starve the other scripts.
     "fleet-known-1-cold-start",
     # These need the programs of fleet-lib/tools, whose sources are missing.
