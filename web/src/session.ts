@@ -5,6 +5,7 @@ import {
   checkUint32,
   decodeEnumerator,
 } from "./abi.js";
+import { SessionClock } from "./session-clock.js";
 import type {
   AdvanceReport,
   Command,
@@ -82,7 +83,7 @@ export class Session {
   readonly info: SessionInfo;
   readonly #abi: Abi;
   readonly #transport: Transport | undefined;
-  readonly #startTimeMs = performance.now();
+  readonly #clock = new SessionClock();
   #handle: number | undefined;
   #predictInput: InputPredictor | undefined;
 
@@ -446,9 +447,7 @@ export class Session {
 
   #updateTime(): void {
     if (this.#transport) {
-      const nowUs = BigInt(
-        Math.round((performance.now() - this.#startTimeMs) * 1000),
-      );
+      const nowUs = BigInt(Math.round(this.#clock.readElapsedMs() * 1000));
       this.#abi.callFunction(
         "framelog_session_set_time",
         this.#getHandle(),

@@ -1,5 +1,6 @@
 //! A session with its own UDP sockets, clock and random seed. It starts threads only to resolve names.
 
+mod clock;
 mod resolver;
 mod timestamps;
 
@@ -10,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use framelog_protocol::{DatagramQueue, MAX_DATAGRAM_BYTES};
 
+use self::clock::read_clock;
 use self::resolver::Resolver;
 use crate::{ActionError, AdvanceReport, Checkpoint, JoinError, Request, RequestSource, Session, SessionConfig};
 
@@ -33,7 +35,7 @@ pub enum ConnectError {
 #[derive(Debug)]
 pub struct UdpSession {
     session: Session,
-    start_time: Instant,
+    start_time: Duration,
     /// When the latest `advance` returned, until the game has polled all its requests.
     request_start_time: Option<Instant>,
     /// The IPv4 and the IPv6 socket, each opened when it is first needed.
@@ -59,7 +61,7 @@ impl UdpSession {
         let session = create_session(seed)?;
         let mut client = Self {
             session,
-            start_time: Instant::now(),
+            start_time: read_clock(),
             request_start_time: None,
             sockets: [None, None],
             datagrams: DatagramQueue::default(),
@@ -73,7 +75,7 @@ impl UdpSession {
 
     /// Returns the time on the session's clock, for comparison with [`Session::get_next_deadline_us`].
     pub fn get_now_us(&self) -> u64 {
-        self.start_time.elapsed().as_micros() as u64
+        read_clock().saturating_sub(self.start_time).as_micros() as u64
     }
 
     /// Receives, runs the ticks that are due, and sends. Call it on each rendered frame, then perform the requests.

@@ -103,8 +103,11 @@ impl Session {
         let may_be_idle = self.log.get_phase() == Phase::Waiting || self.is_spectator();
         if has_grown || (may_be_idle && message.is_seated && message.role != ReplicaRole::Leaderless) {
             self.stalled_us = 0;
-            if let Some(sent_us) = sent_us.filter(|_| !self.has_backlog()) {
-                self.witness_lease.handle_contact(sent_us);
+            // Before the start there is no timing report, and a replica sends only answers.
+            let is_untimed_answer = may_be_idle && self.connections.get_primary() == Some(source);
+            let contact_us = sent_us.or(is_untimed_answer.then_some(now_us));
+            if let Some(contact_us) = contact_us.filter(|_| !self.has_backlog()) {
+                self.witness_lease.handle_contact(contact_us);
             }
         }
         // A replica serves an ended room's log without a claim.
@@ -130,6 +133,12 @@ impl Session {
     /// Returns whether so many entries are missing that predicting is useless. Fewer are a gap under repair.
     pub(super) fn has_backlog(&self) -> bool {
         self.log.get_backlog_count() > self.config.prediction_window_frames || self.log.is_backlog_unknown()
+    }
+
+    /// Until then no leader has waited for this session's acknowledgement, so its lease shows nothing.
+    fn has_received_claim(&self) -> bool {
+        let state = self.log.get_history().and_then(|history| history.get_group_state(self.get_local_seats()));
+        state.is_some_and(|state| state.session_id == Some(self.connections.get_session_id()))
     }
 
     /// Returns for how many ticks a frame may be late without freezing this client.
@@ -227,7 +236,7 @@ impl Session {
                 && !self.is_spectator()
                 && next_input_frame >= round.frame_count
                 && !self.is_awaiting_snapshot(),
-            is_witness_stale: self.witness_lease.has_expired(round.now_us),
+            is_witness_stale: self.witness_lease.has_expired(round.now_us) || !self.has_received_claim(),
             is_leaving: matches!(self.lifecycle, Lifecycle::Leaving { .. }),
             has_finished: self.lifecycle == Lifecycle::Ending,
             wants_duplicates: self.downlink_loss.needs_duplicates(self.count_slack_ticks()),

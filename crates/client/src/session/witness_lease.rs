@@ -21,7 +21,7 @@ impl WitnessLease {
         Self { confirmed_contact_us: now_us, pending_contact_us: now_us }
     }
 
-    /// Takes in that the session is caught up, and that its primary has received the datagram of `sent_us`.
+    /// Takes in that the session is caught up, and that its primary has received a datagram of about `sent_us`.
     pub fn handle_contact(&mut self, sent_us: u64) {
         if sent_us >= self.pending_contact_us + CONFIRMATION_DELAY_US {
             self.confirmed_contact_us = std::mem::replace(&mut self.pending_contact_us, sent_us);

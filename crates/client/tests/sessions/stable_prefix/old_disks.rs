@@ -227,3 +227,16 @@ fn one_invented_history_does_not_end_a_match_that_three_disks_hold() {
     world.measure_for_ms(3000);
     assert!(world.players[1].stats.confirmed_frame_count > 60);
 }
+
+#[test]
+fn players_in_a_long_lobby_stay_current_witnesses() {
+    let settings = SETTINGS.with_join_timeout_ms(120_000).with_features([Feature::ReadySignal].into());
+    let mut world = World::with_players(settings, SessionConfig::default());
+    world.run_for_ms(22_000);
+    let leader = world.get_leader();
+    world.is_running[leader] = false;
+    world.restart_node((leader + 1) % 3);
+    world.players.iter_mut().for_each(|player| player.session.set_ready());
+    world.measure_for_ms(4000);
+    assert!(world.players[0].stats.confirmed_frame_count > 60);
+}
