@@ -59,7 +59,9 @@ enum Suitability {
     Available,
     /// Alive according to gossip, with unknown load.
     Unverified,
-    /// It is slow or unstable, or players cannot reach it. It can still hold a copy, if no other node can.
+    /// Its copy counts, so it is better than a second replica in one zone.
+    Slow,
+    /// It is unstable, or players cannot reach it. It can still hold a copy, if no other node can.
     LastResort,
     Full,
     Unreachable,
@@ -99,7 +101,7 @@ impl Planner<'_> {
             Some(load) if !load.can_follow(demand.cost, demand.priority) => Suitability::Full,
             _ if self.copysets.stability.is_unstable(member.id.node_id) => Suitability::LastResort,
             _ if self.has_unreachable_sibling(member) => Suitability::LastResort,
-            Some(load) if load.is_slow => Suitability::LastResort,
+            Some(load) if load.is_slow => Suitability::Slow,
             Some(_) => Suitability::Available,
             None => Suitability::Unverified,
         }
@@ -242,14 +244,14 @@ impl Planner<'_> {
     fn choose_follower(
         &self,
         members: &[Member],
-        is_excluded: &dyn Fn(MemberId) -> bool,
+        is_excluded: &dyn Fn(&Member) -> bool,
         demand: Demand,
         noise_seed: u64,
     ) -> Option<(Member, Suitability)> {
         // A node confirms a move before it begins, but not a new room, so that prefers a node of known load.
         let usable =
             if demand.priority == ReplicaPriority::Creation { Suitability::Available } else { Suitability::Unverified };
-        let is_eligible = |candidate: &&Member| is_on_other_server(candidate, members) && !is_excluded(candidate.id);
+        let is_eligible = |candidate: &&Member| is_on_other_server(candidate, members) && !is_excluded(candidate);
         let rate_candidate = |candidate: &Member| {
             let suitability = self.get_suitability(candidate, demand);
             let load = self.get_load(candidate).filter(|_| suitability == Suitability::Available);
@@ -258,7 +260,8 @@ impl Planner<'_> {
             let utilization = load.map_or(0, |load| (load.get_follower_score() * noise * 1e6) as u32);
             let tie_breaker = get_tie_breaker(candidate, members, noise_seed);
             let shares_zone = !is_in_other_zone(candidate, members);
-            ((suitability.max(usable), shares_zone, suitability, utilization, tie_breaker), *candidate)
+            let class = if suitability == Suitability::Slow && !shares_zone { usable } else { suitability.max(usable) };
+            ((class, shares_zone, suitability, utilization, tie_breaker), *candidate)
         };
         let peers = self.copysets.peers.values().map(|peer| &peer.member);
         let best_peer = peers.filter(is_eligible).map(rate_candidate).min();
@@ -270,7 +273,12 @@ impl Planner<'_> {
         best.map(|(rank, member)| (member, rank.2))
     }
 
-    pub fn choose_replacement(&mut self, request: &MoveRequest, leaving: &Member, waited_us: u64) -> Option<Member> {
+    pub fn choose_replacement(
+        &mut self,
+        request: &MoveRequest,
+        leaving: &Member,
+        waited_us: Option<u64>,
+    ) -> Option<Member> {
         let demand = Demand { cost: request.cost, priority: ReplicaPriority::Repair };
         // A restarted node may still have most of the log in its WAL.
         let restarted = self.view.get_entry(leaving.id.node_id).map(|entry| *entry.member).filter(|member| {
@@ -278,8 +286,9 @@ impl Planner<'_> {
                 && self.get_suitability(member, demand) <= Suitability::Unverified
                 && !(request.is_excluded)(member.id)
         });
-        let waited_us = waited_us.max(self.copysets.stability.get_failing_duration_us(self.now_us, leaving.id.node_id));
-        let may_lose_zone = waited_us.max(self.copysets.get_zone_outage_us(self.now_us, leaving.zone)) >= ZONE_WAIT_US;
+        let failing_us = self.copysets.stability.get_failing_duration_us(self.now_us, leaving.id.node_id);
+        let outage_us = failing_us.max(self.copysets.get_zone_outage_us(self.now_us, leaving.zone));
+        let may_lose_zone = waited_us.is_some_and(|waited_us| waited_us.max(outage_us) >= ZONE_WAIT_US);
         let min_zone_count = if may_lose_zone { 0 } else { count_zones(request.members) };
         restarted.or_else(|| self.choose_substitute(request, leaving, demand, min_zone_count))
     }
@@ -329,17 +338,24 @@ impl Planner<'_> {
         min_zone_count: usize,
     ) -> Option<Member> {
         let remaining = Vec::from_iter(request.members.iter().filter(|member| member.id != leaving.id).copied());
-        let is_excluded = |member_id| member_id == leaving.id || (request.is_excluded)(member_id);
-        let (substitute, suitability) = self.choose_follower(&remaining, &is_excluded, demand, request.room_id.0)?;
-        let is_usable = self.get_suitability(leaving, demand) == Suitability::LastResort;
+        let leaving_suitability = self.get_suitability(leaving, demand);
+        let is_usable = matches!(leaving_suitability, Suitability::Slow | Suitability::LastResort);
         let is_optional = is_usable || demand.priority != ReplicaPriority::Repair;
-        let worst_suitability = if is_optional { Suitability::Unverified } else { Suitability::LastResort };
+        let worst_suitability = match leaving_suitability {
+            _ if !is_optional => Suitability::LastResort,
+            Suitability::LastResort => Suitability::Slow,
+            _ => Suitability::Unverified,
+        };
+        // A slow node ranks by its zone, and must not hide a node that the replica may move to.
+        let is_excluded = |candidate: &Member| {
+            candidate.id == leaving.id
+                || (request.is_excluded)(candidate.id)
+                || self.get_suitability(candidate, demand) > worst_suitability
+        };
+        let (substitute, _) = self.choose_follower(&remaining, &is_excluded, demand, request.room_id.0)?;
         let is_needless_risk =
             is_optional && self.copysets.stability.is_in_crash_loop(self.now_us, substitute.id.node_id);
-        if is_needless_risk
-            || suitability > worst_suitability
-            || count_zones(remaining.iter().chain([&substitute])) < min_zone_count
-        {
+        if is_needless_risk || count_zones(remaining.iter().chain([&substitute])) < min_zone_count {
             return None;
         }
         self.add_expected_cost(&substitute, 0, demand.cost);

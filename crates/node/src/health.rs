@@ -1,5 +1,9 @@
 //! A node's diagnosis of itself. An unhealthy node hands its rooms to healthy peers, before it has to be suspected.
 
+use std::collections::BTreeMap;
+
+use framelog_protocol::Zone;
+
 use crate::failure_detector::{FailureDetector, Peer};
 use crate::peer_transport::PeerTransport;
 
@@ -10,6 +14,8 @@ const WINDOW_US: u64 = 500_000;
 const BAD_DURATION_US: u64 = WINDOW_US / 4;
 const SLOW_SYNC_US: u64 = 40_000;
 const SLOW_ROUND_TRIP_US: u64 = 30_000;
+/// A slow round trip within this of the shortest one to its zone is the distance between the zones, and no fault.
+const MAX_DISTANCE_EXCESS_US: u64 = SLOW_ROUND_TRIP_US / 2;
 /// This many consecutive bad windows make a node unhealthy, so that one pause does not.
 const BAD_WINDOW_LIMIT: u32 = 3;
 /// A sync that spans this many windows hangs. By then the node has been unhealthy long enough to hand over its rooms.
@@ -55,6 +61,8 @@ pub(crate) struct Health {
     /// The windows that have ended during that sync. A pause of the whole process adds only one.
     sync_window_count: u32,
     bad_links_since_us: Option<u64>,
+    /// The shortest round trip to each other zone since this node started.
+    min_round_trips_us: BTreeMap<Zone, u64>,
     stalls: Symptom,
     slow_io: Symptom,
 }
@@ -117,7 +125,17 @@ impl Health {
         let is_remote = |peer: &&Peer| peer.member.zone != transport.local.zone;
         let has_remote_peer = live_peers.clone().any(|peer| is_remote(&peer));
         let has_good_link = !live_peers.clone().filter(|peer| is_remote(peer) == has_remote_peer).all(is_bad);
-        let has_bad_links = !has_good_link && !self.has_colocated_players && live_peers.any(|peer| peer.has_good_link);
+        let mut is_only_distant = false;
+        for peer in live_peers.clone().filter(is_remote) {
+            let min_us = self.min_round_trips_us.entry(peer.member.zone).or_insert(u64::MAX);
+            *min_us = peer.round_trip_us.min(*min_us);
+            is_only_distant |=
+                peer.round_trip_us <= *min_us + MAX_DISTANCE_EXCESS_US && !transport.is_lossy(peer.member.peer_address);
+        }
+        let has_bad_links = !has_good_link
+            && !is_only_distant
+            && !self.has_colocated_players
+            && live_peers.any(|peer| peer.has_good_link);
         transport.has_good_link = has_good_link;
         self.bad_links_since_us = has_bad_links.then_some(self.bad_links_since_us.unwrap_or(now_us));
     }

@@ -219,7 +219,9 @@ impl Node {
             let has_moved = slot.room.get_replica().is_removed() && !is_archived();
             let members = slot.room.get_replica().get_members().filter(|_| !has_moved);
             let addresses = members.map(|member| member.client_address.get_primary()).collect();
-            self.redirects.update_room(self.context.now_us, index, slot.room_id, addresses);
+            let history = slot.room.get_history().filter(|_| slot.needs_repair_after_end(self.context.now_us));
+            let absence_us = history.map_or(0, |history| history.get_settings().get_reconnect_window_us());
+            self.redirects.update_room(self.context.now_us, index, slot.room_id, addresses, absence_us);
             if slot.is_live_and_led() {
                 self.repair.add_led_room(slot.room_id);
             }
@@ -309,7 +311,7 @@ impl Node {
             let has_suspected_voter = || replica.get_members().any(|member| detector.is_suspected(member.id));
             if room.get_ended_us().is_some() {
                 metrics.ended_room_count += 1;
-                // An ended room's replicas do not move, so a deploy has to wait until its clients are served.
+                // Most ended rooms' replicas do not move, so a deploy has to wait until its clients are served.
                 metrics.under_replicated_room_count +=
                     usize::from(has_suspected_voter() && room.has_undelivered_frames(self.context.now_us));
                 continue;

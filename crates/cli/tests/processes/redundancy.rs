@@ -125,6 +125,39 @@ fn a_deploy_with_empty_disks_that_follows_readyz_loses_no_match_catch_up_or_repl
 }
 
 #[test]
+#[ignore = "waits for three repairs in real time"]
+fn slow_an_ended_room_that_owes_frames_outlives_its_three_servers() {
+    let options = ClusterOptions { spare_server_count: 3, ..ClusterOptions::new(PROGRAM, 3) };
+    let mut cluster = LocalCluster::start(options).unwrap();
+    cluster.add_server_argument(format!("--bootstrap-address={}", cluster.get_client_addresses(5)[0]));
+    for index in 0..3 {
+        cluster.start_server(index, RestartDisk::default()).unwrap();
+        cluster.wait_until_ready().unwrap();
+    }
+    let request = CreateRoomRequest { reconnect_window_ms: Some(600_000), ..create_request(2, 60) };
+    let room = cluster.get_api_client(0).create_room(&request, None).unwrap();
+    let [absent_player, roommate] = [0, 1].map(|seat| Player::start(&room.tokens[seat]));
+    absent_player.wait_for_frames();
+    absent_player.state.is_suspended.store(true, Relaxed);
+    (0..4).for_each(|_| roommate.wait_for_frames());
+    let frame_count = cluster.get_api_client(0).end_room(&room.room_id).unwrap().frame_count;
+
+    (3..6).for_each(|index| cluster.start_server(index, RestartDisk::default()).unwrap());
+    cluster.wait_until_ready().unwrap();
+    for index in 0..3 {
+        cluster.kill_server(index);
+        wait_until("the dead server's replica is replaced", || {
+            cluster.get_api_client(5).inspect_room(&room.room_id).is_ok_and(|room| {
+                room.replicas.len() == 3 && room.replicas.iter().all(|replica| replica.server_id as usize > index)
+            })
+        });
+    }
+    absent_player.state.is_suspended.store(false, Relaxed);
+    wait_until("the player's session ends", || absent_player.thread.is_finished());
+    assert_eq!(absent_player.thread.join().unwrap(), Some(Event::Ended { frame_count }));
+}
+
+#[test]
 fn a_hung_disk_fails_readiness_blocks_a_drain_and_does_not_block_recovery() {
     let mut cluster = start_emulated_cluster();
     let player = Player::start(&create_room(&cluster, 1).tokens[0]);

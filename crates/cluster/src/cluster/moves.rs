@@ -8,13 +8,14 @@ use crate::{Host, MoveRequest, NodeLoad, NodeReport, NodeState};
 impl Cluster {
     /// Chooses a member to take over the replica of `leaving`: a new run of the same node, or else a lightly loaded
     /// peer in the zone that the remaining members lack. It puts a second replica in a zone only once `waited_us`, or
-    /// the outage of the zone of `leaving`, has reached [`ZONE_WAIT_US`](crate::ZONE_WAIT_US).
+    /// the outage of the zone of `leaving`, has reached [`ZONE_WAIT_US`](crate::ZONE_WAIT_US), and never
+    /// without a `waited_us`.
     pub fn choose_replacement(
         &mut self,
         host: &dyn Host,
         request: &MoveRequest,
         leaving: &Member,
-        waited_us: u64,
+        waited_us: Option<u64>,
     ) -> Option<Member> {
         self.state.create_planner(host).choose_replacement(request, leaving, waited_us)
     }

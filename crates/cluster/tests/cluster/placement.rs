@@ -228,7 +228,7 @@ fn replacements_keep_three_zones_spread_out_and_prefer_a_restarted_node() {
     let choose_replacement = |network: &mut Network, &(room_id, members): &(_, [Member; 3])| {
         let leader_index = get_node_index(&members[0]);
         network.call_node(leader_index, |cluster, _, host| {
-            cluster.choose_replacement(host, &create_move_request(room_id, &members), &leaving, 0)
+            cluster.choose_replacement(host, &create_move_request(room_id, &members), &leaving, Some(0))
         })
     };
     network.stop_node(10);

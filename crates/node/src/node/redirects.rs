@@ -8,8 +8,10 @@ use framelog_protocol::{RECONNECT_WINDOW_MS, RoomId};
 
 use crate::room_table::SlotIndex;
 
-/// The reconnect window, and the time for the search that precedes a redirect.
-const REDIRECT_DURATION_US: u64 = RECONNECT_WINDOW_MS as u64 * 1000 + 1_000_000;
+/// The time for the search that precedes a redirect.
+const SEARCH_DURATION_US: u64 = 1_000_000;
+/// The default reconnect window and a search.
+const REDIRECT_DURATION_US: u64 = RECONNECT_WINDOW_MS as u64 * 1000 + SEARCH_DURATION_US;
 
 /// The client addresses of a room's replicas, sorted.
 type ReplicaAddresses = Box<[SocketAddr]>;
@@ -23,8 +25,16 @@ pub(super) struct Redirects {
 }
 
 impl Redirects {
-    /// Notes the addresses of a room's replicas. There are none once the local replica is removed.
-    pub fn update_room(&mut self, now_us: u64, index: SlotIndex, room_id: RoomId, mut addresses: Vec<SocketAddr>) {
+    /// Notes the addresses of a room's replicas. There are none once the local replica is removed. `absence_us` is for how
+    /// long a client that is known to be away may still return.
+    pub fn update_room(
+        &mut self,
+        now_us: u64,
+        index: SlotIndex,
+        room_id: RoomId,
+        mut addresses: Vec<SocketAddr>,
+        absence_us: u64,
+    ) {
         addresses.sort_unstable();
         addresses.dedup();
         let index = index as usize;
@@ -34,7 +44,8 @@ impl Redirects {
             && !former_set.is_empty()
             && *former_set != *addresses
         {
-            self.former_sets.insert(former_set, now_us + REDIRECT_DURATION_US);
+            let expiry_us = self.former_sets.entry(former_set).or_default();
+            *expiry_us = (now_us + REDIRECT_DURATION_US.max(absence_us + SEARCH_DURATION_US)).max(*expiry_us);
         }
         self.current_sets[index] = Some((room_id, addresses.into()));
     }
@@ -64,13 +75,16 @@ mod tests {
         let mut redirects = Redirects::default();
         // Another room in the same slot, and another order, are no moves.
         for (room_id, ports) in [(7, [1, 2, 0]), (8, [1, 2, 3]), (8, [3, 2, 1])] {
-            redirects.update_room(0, 5, RoomId(room_id), ports.map(get_address).into());
+            redirects.update_room(0, 5, RoomId(room_id), ports.map(get_address).into(), 0);
         }
         assert!(!is_needed(&redirects, 4));
-        redirects.update_room(0, 5, RoomId(8), [1, 2, 4].map(get_address).into());
+        redirects.update_room(0, 5, RoomId(8), [1, 2, 4].map(get_address).into(), 0);
         redirects.remove_expired(REDIRECT_DURATION_US - 1);
         assert!(is_needed(&redirects, 3) && !is_needed(&redirects, 2));
         redirects.remove_expired(REDIRECT_DURATION_US);
         assert!(!is_needed(&redirects, 4));
+        redirects.update_room(0, 5, RoomId(8), [2, 4, 5].map(get_address).into(), 600_000_000);
+        redirects.remove_expired(600_000_000);
+        assert!(is_needed(&redirects, 4));
     }
 }

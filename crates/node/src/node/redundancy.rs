@@ -21,6 +21,9 @@ const REPORT_INTERVAL_US: u64 = 100_000;
 const REPORT_LIFETIME_US: u64 = 5 * REPORT_INTERVAL_US;
 /// A silence of this length counts against a node's stability. A shorter one may be a false alarm.
 const MIN_OUTAGE_US: u64 = 500_000;
+/// Any one replica serves an ended room, and deaths 30 s apart leave two for this long. It exceeds the default reconnect
+/// window, so that the many ordinary rooms that have just ended take no part of the repair budget.
+const MAX_UNREPAIRED_DURATION_US: u64 = 25_000_000;
 
 /// Why a voter's copy does not count, the most severe last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -108,6 +111,11 @@ impl Node {
         }
     }
 
+    /// Returns whether the copy of `voter_id` does not count, or its node keeps failing. This node must lead the room.
+    pub(super) fn is_voter_failing(&self, slot: &Slot, voter_id: MemberId) -> bool {
+        self.find_defect(slot, voter_id).is_some() || self.cluster.is_unstable(voter_id.node_id)
+    }
+
     /// Returns whether a room that this node leads has three copies that count.
     pub(super) fn is_fully_replicated(&self, slot: &Slot) -> bool {
         let replica = slot.room.get_replica();
@@ -143,9 +151,12 @@ impl Node {
         self.rooms.iter().filter(|slot| slot.room.get_ended_us().is_none())
     }
 
-    /// Returns a live room that this node leads.
+    /// Returns a room that this node leads and repairs.
     pub(super) fn find_led_room(&self, room_id: RoomId) -> Option<&Slot> {
-        self.rooms.find_slot(room_id).filter(|slot| slot.is_live_and_led())
+        self.rooms.find_slot(room_id).filter(|slot| {
+            slot.is_live_and_led()
+                || slot.room.get_replica().is_leader() && slot.needs_repair_after_end(self.context.now_us)
+        })
     }
 
     /// Tells the peers whom this node suspects, and each draining peer whether it may exit.
@@ -213,6 +224,13 @@ impl Node {
 impl Slot {
     pub fn is_live_and_led(&self) -> bool {
         self.room.get_replica().is_leader() && self.room.get_ended_us().is_none()
+    }
+
+    /// Returns whether the match has ended, and its clients may need its frames for over [`MAX_UNREPAIRED_DURATION_US`].
+    pub fn needs_repair_after_end(&self, now_us: u64) -> bool {
+        let ended_us = self.room.get_ended_us();
+        ended_us
+            .is_some_and(|ended_us| self.room.has_undelivered_frames(now_us.max(ended_us + MAX_UNREPAIRED_DURATION_US)))
     }
 
     /// Returns whether this replica knows no leader, or has an entry that has not committed within a second.

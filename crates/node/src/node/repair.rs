@@ -35,6 +35,8 @@ const UNHEALTHY_TRANSFERS_PER_STEP: usize = 8;
 struct LedRoom {
     /// Since when some voter has been due for a replacement, now or after a timeout.
     degraded_since_us: Option<u64>,
+    /// Since when some follower's copy has not counted.
+    defective_since_us: Option<u64>,
     next_attempt_us: u64,
 }
 
@@ -42,13 +44,16 @@ struct LedRoom {
 struct Departure {
     member: Member,
     /// For how long the room has been without a good copy there. A draining node cannot be waited for.
-    waited_us: u64,
+    /// `None` if the voter is only slow, which is no reason to give up its zone.
+    waited_us: Option<u64>,
     is_due: bool,
+    /// The room is one death from a pause.
+    is_urgent: bool,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Repair {
-    /// The live rooms that this node leads, and until the next pass some that it has led.
+    /// The rooms that this node leads and repairs, and until the next pass some that it has led.
     led_rooms: BTreeMap<RoomId, LedRoom>,
     next_pass_us: u64,
     /// When the drain began, or leadership or a replica last moved away. A match that ends is no such progress.
@@ -138,19 +143,30 @@ impl Node {
             self.replacements.watch_learner(now_us, room_id, learner.id);
         }
         let degraded_since_us = led_room.degraded_since_us.take().unwrap_or(now_us);
-        let Some(departure) = self.find_departure(slot, degraded_since_us) else { return };
+        let has_defect = replica.get_members().any(|voter| self.find_defect(slot, voter.id).is_some());
+        led_room.defective_since_us = has_defect.then(|| led_room.defective_since_us.unwrap_or(now_us));
+        let has_lasting_defect =
+            led_room.defective_since_us.is_some_and(|since_us| now_us > since_us + ABSENCE_TIMEOUT_US);
+        let Some(departure) = self.find_departure(slot, degraded_since_us, has_lasting_defect) else { return };
+        let is_urgent_move_running =
+            departure.is_urgent && replica.get_replacement().is_some_and(|(old_id, _)| old_id == departure.member.id);
         (led_room.degraded_since_us, self.repair.next_pass_us) = (Some(degraded_since_us), now_us);
         if departure.is_due
             && now_us >= led_room.next_attempt_us
-            && self.can_start_move(slot, MAX_REPLACEMENT_COUNT)
+            && self.can_start_move(slot, MAX_REPLACEMENT_COUNT, departure.is_urgent)
             && self.start_move(room_id, Some(departure)).is_none()
         {
             led_room.next_attempt_us = now_us + IDLE_INTERVAL_US / 2 + room_id.0 % IDLE_INTERVAL_US;
         }
+        if is_urgent_move_running && let Some(index) = self.rooms.find_index(room_id) {
+            self.rooms.update_room(index, &mut self.context, |room, host| {
+                room.update_replica(now_us, host, |replica, _| replica.expedite_replacement())
+            });
+        }
     }
 
     /// Returns the voter to replace first: one whose copy does not count before one that still helps to commit.
-    fn find_departure(&self, slot: &Slot, degraded_since_us: u64) -> Option<Departure> {
+    fn find_departure(&self, slot: &Slot, degraded_since_us: u64, has_lasting_defect: bool) -> Option<Departure> {
         let (now_us, detector) = (self.context.now_us, &self.context.detector);
         let rate_voter = |member: &Member| {
             let (peer, defect) = (detector.get_peer(member.id)?, self.find_defect(slot, member.id));
@@ -167,12 +183,16 @@ impl Node {
                         && (detector.is_ill_health_rare(now_us, false) || self.cluster.has_unusable_address(member))
                 }
             };
-            let waited_us =
-                if peer.condition.is_draining { u64::MAX } else { now_us - since_us.min(degraded_since_us) };
+            let is_only_slow = defect.is_none() && !is_unstable && !self.cluster.has_unusable_address(member);
+            let waited_us = match peer.condition.is_draining {
+                true => Some(u64::MAX),
+                false => (!is_only_slow).then(|| now_us - since_us.min(degraded_since_us)),
+            };
+            let is_urgent = is_unstable || is_due && defect.is_some() && has_lasting_defect;
             // Of two followers without a link, the one that lacks more links goes.
             let suspicion_count =
                 (defect == Some(CopyDefect::Disconnected)).then(|| self.peer_reports.count_suspicions(member.id));
-            Some(((is_due, defect, suspicion_count), Departure { member: *member, waited_us, is_due }))
+            Some(((is_due, defect, suspicion_count), Departure { member: *member, waited_us, is_due, is_urgent }))
         };
         let departures = slot.room.get_replica().get_members().filter_map(rate_voter);
         departures.max_by_key(|(rank, _)| *rank).map(|(_, departure)| departure)
@@ -183,8 +203,11 @@ impl Node {
     pub(super) fn improve_placement(&mut self, index: SlotIndex) {
         let Some(room_id) = self.rooms.get_slot(index).map(|slot| slot.room_id) else { return };
         let is_available = |member: &Member| self.context.detector.get_peer(member.id).is_none_or(Peer::is_available);
-        if let Some(slot) = self.find_led_room(room_id)
-            && self.can_start_move(slot, MAX_SPREADING_REPLACEMENT_COUNT)
+        let Some(slot) = self.find_led_room(room_id) else { return };
+        if !slot.is_live_and_led() {
+            // A download or a spectator can make an ended room need repair without a change of its status.
+            self.repair.add_led_room(room_id);
+        } else if self.can_start_move(slot, MAX_SPREADING_REPLACEMENT_COUNT, false)
             && self.context.transport.condition.is_fit()
             && slot.room.get_replica().get_members().all(is_available)
             && self.is_fully_replicated(slot)
@@ -193,11 +216,12 @@ impl Node {
         }
     }
 
-    fn can_start_move(&self, slot: &Slot, max_move_count: usize) -> bool {
-        (self.replacements.get_count() < max_move_count || self.replacements.contains_room(slot.room_id))
+    fn can_start_move(&self, slot: &Slot, max_move_count: usize, is_urgent: bool) -> bool {
+        (self.replacements.count_competing_moves(is_urgent) < max_move_count
+            || self.replacements.contains_room(slot.room_id))
             && !self.replacements.has_request(slot.room_id)
             && slot.room.get_replica().can_propose()
-            && self.can_add_learner(slot.room.get_replica())
+            && self.can_add_learner(slot, is_urgent)
     }
 
     /// Looks for a node for the replica of `departure`, or else for a better placement. Returns `None` if there is none.
@@ -205,10 +229,11 @@ impl Node {
         let Self { context, rooms, cluster, replacements, .. } = self;
         let (room, local_id) = (rooms.find_room(room_id)?, context.get_local().id);
         // A live predecessor still serves the players who have not switched, which its removal would end.
-        let is_urgent = departure.as_ref().is_some_and(|departure| context.detector.is_suspected(departure.member.id));
-        if room.is_taking_over(context.now_us) && !is_urgent {
+        let is_silent = departure.as_ref().is_some_and(|departure| context.detector.is_suspected(departure.member.id));
+        if room.is_taking_over(context.now_us) && !is_silent {
             return Some(());
         }
+        let is_urgent = departure.as_ref().is_some_and(|departure| departure.is_urgent);
         let members = &Vec::from_iter(room.get_replica().get_members().copied());
         let has_usable_learner =
             room.get_replica().get_replacement().is_some_and(|(_, learner)| !replacements.has_failed(learner.id));
@@ -216,7 +241,10 @@ impl Node {
         let preference = room.get_history()?.get_creation().leader_preference.as_deref().copied();
         let mut priority = if departure.is_some() { ReplicaPriority::Repair } else { ReplicaPriority::Rebalancing };
         let replacements = &*replacements;
-        let get_exclusion = |priority| move |candidate_id| replacements.is_excluded(candidate_id, members, priority);
+        // A node that has refused because it cannot reach the leaving voter may well replace it.
+        let leaving_id = departure.as_ref().map(|departure| departure.member.id);
+        let staying = &Vec::from_iter(members.iter().copied().filter(|member| Some(member.id) != leaving_id));
+        let get_exclusion = |priority| move |candidate_id| replacements.is_excluded(candidate_id, staying, priority);
         let is_excluded = &get_exclusion(priority);
         let (request, host) = (
             MoveRequest { room_id, cost, members, is_excluded },
@@ -245,7 +273,12 @@ impl Node {
             return None;
         }
         let follower = *members.iter().find(|member| ![local_id, leaving.id].contains(&member.id))?;
-        self.begin_replacement(ReservationRequest { room_id, cost, priority, follower }, leaving.id, candidate);
+        self.begin_replacement(
+            ReservationRequest { room_id, cost, priority, follower },
+            leaving.id,
+            candidate,
+            is_urgent,
+        );
         Some(())
     }
 }

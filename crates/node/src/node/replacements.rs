@@ -7,12 +7,11 @@ use std::collections::BTreeMap;
 
 use framelog_cluster::ReplicaPriority;
 use framelog_protocol::{MAX_TICK_HZ, Member, MemberId, NodeId, RoomId};
-use framelog_replication::Replica;
 use rustc_hash::FxHashMap;
 
 use super::{Node, monitor_contacts};
 use crate::repair_message::{RepairMessage, ReservationRequest};
-use crate::room_table::SlotIndex;
+use crate::room_table::{Slot, SlotIndex};
 
 const REQUEST_INTERVAL_US: u64 = 40_000;
 /// It covers the round trip to the chosen node, and that node's first heartbeats to the follower.
@@ -31,6 +30,7 @@ struct PendingRequest {
     request: ReservationRequest,
     leaving_id: MemberId,
     candidate: Member,
+    is_urgent: bool,
     next_send_us: u64,
     expiry_us: u64,
 }
@@ -43,15 +43,23 @@ struct LearnerProgress {
     min_missing_count: u32,
     /// When either minimum last fell, or the learner was last ready to vote.
     progress_us: u64,
+    is_awaiting_prefix: bool,
 }
 
 impl LearnerProgress {
     fn new(now_us: u64, learner_id: MemberId) -> Self {
-        Self { learner_id, min_lag: u32::MAX, min_missing_count: u32::MAX, progress_us: now_us }
+        Self {
+            learner_id,
+            min_lag: u32::MAX,
+            min_missing_count: u32::MAX,
+            progress_us: now_us,
+            is_awaiting_prefix: false,
+        }
     }
 
     /// Returns for how long the learner has made no progress. With `is_awaiting_prefix`, keeping up is no progress.
     fn record_lag(&mut self, now_us: u64, lag: u32, is_awaiting_prefix: bool) -> u64 {
+        self.is_awaiting_prefix = is_awaiting_prefix && lag <= MAX_CURRENT_LEARNER_LAG;
         if lag < self.min_lag || lag <= MAX_CURRENT_LEARNER_LAG && !is_awaiting_prefix {
             (self.min_lag, self.progress_us) = (lag, now_us);
         }
@@ -83,9 +91,11 @@ pub(super) struct Replacements {
 }
 
 impl Replacements {
-    /// Returns the number of moves that this node leads.
-    pub fn get_count(&self) -> usize {
-        self.requests.len() + self.learners.len()
+    /// Returns the number of moves that this node leads, and that a further one must wait for. An urgent move does not
+    /// wait for learners that lack only their prefix, which can take minutes.
+    pub fn count_competing_moves(&self, is_urgent: bool) -> usize {
+        let learners = self.learners.values().filter(|progress| !(is_urgent && progress.is_awaiting_prefix));
+        self.requests.len() + learners.count()
     }
 
     pub fn has_request(&self, room_id: RoomId) -> bool {
@@ -120,17 +130,26 @@ impl Replacements {
 
 impl Node {
     /// A learner that is unstable or has just failed may be displaced. Each of its runs rejoins by itself, and could
-    /// otherwise hold that role for good.
-    pub(super) fn can_add_learner(&self, replica: &Replica) -> bool {
+    /// otherwise hold that role for good. An urgent move also displaces the learner of a voter that is not failing.
+    pub(super) fn can_add_learner(&self, slot: &Slot, is_urgent: bool) -> bool {
+        let replica = slot.room.get_replica();
         let is_unreliable = |id: MemberId| self.cluster.is_unstable(id.node_id) || self.replacements.has_failed(id);
         !replica.is_changing_membership()
-            || replica.get_replacement().is_some_and(|(_, learner)| is_unreliable(learner.id))
+            || replica.get_replacement().is_some_and(|(old_id, learner)| {
+                is_unreliable(learner.id) || is_urgent && !self.is_voter_failing(slot, old_id)
+            })
     }
 
     /// Asks `candidate` to take the replica of `leaving_id`.
-    pub(super) fn begin_replacement(&mut self, request: ReservationRequest, leaving_id: MemberId, candidate: Member) {
+    pub(super) fn begin_replacement(
+        &mut self,
+        request: ReservationRequest,
+        leaving_id: MemberId,
+        candidate: Member,
+        is_urgent: bool,
+    ) {
         let expiry_us = self.context.now_us + REPLY_TIMEOUT_US;
-        let pending = PendingRequest { request, leaving_id, candidate, next_send_us: 0, expiry_us };
+        let pending = PendingRequest { request, leaving_id, candidate, is_urgent, next_send_us: 0, expiry_us };
         self.replacements.requests.insert(request.room_id, pending);
     }
 
@@ -194,7 +213,7 @@ impl Node {
             self.replacements
                 .exclusions
                 .insert((sender.id.node_id, scope), self.context.now_us + EXCLUSION_DURATION_US);
-        } else if self.find_led_room(room_id).is_some_and(|slot| self.can_add_learner(slot.room.get_replica()))
+        } else if self.find_led_room(room_id).is_some_and(|slot| self.can_add_learner(slot, pending.is_urgent))
             && let Some(index) = self.rooms.find_index(room_id)
         {
             self.add_learner(index, pending.leaving_id, pending.candidate);

@@ -75,8 +75,8 @@ impl Replica {
         self.has_prefix() && leader.peers.iter().any(|peer| peer.member.id == learner.id && !peer.has_prefix)
     }
 
-    /// Returns whether the learner may become a voter before it has the prefix. The voter that it replaces must be down or
-    /// stuck, and a voter that stays must have the prefix.
+    /// Returns whether the learner may become a voter before it has the prefix. The voter that it replaces must be down, stuck
+    /// or reported as defective, and a voter that stays must have the prefix.
     pub(super) fn may_promote_without_prefix(&self) -> bool {
         let (RoleState::Leader(leader), Some((old_id, learner))) = (&self.role, self.get_replacement()) else {
             return false;
@@ -87,7 +87,9 @@ impl Replica {
             .peers
             .iter()
             .filter(|peer| peer.half_mask != 0 && !peer.is_suspected && peer.matched_length >= min_length);
-        let mut current_voters = current_peers.map(|peer| (peer.member.id, peer.has_prefix)).chain(local_voter);
+        let is_urgent = leader.administration.replacement.as_ref().is_some_and(|replacement| replacement.is_urgent);
+        let voters = current_peers.map(|peer| (peer.member.id, peer.has_prefix)).chain(local_voter);
+        let mut current_voters = voters.filter(|(id, _)| !is_urgent || *id != old_id);
         learner.id.node_id == old_id.node_id
             || self.log.get_prefix_status() == PrefixStatus::Unavailable
             || (current_voters.clone().all(|(id, _)| id != old_id) && current_voters.any(|(_, has_prefix)| has_prefix))

@@ -35,6 +35,8 @@ pub enum MembershipError {
 pub(super) struct Replacement {
     old_id: MemberId,
     new: Member,
+    /// See [`Replica::expedite_replacement`].
+    pub is_urgent: bool,
 }
 
 impl Replacement {
@@ -84,7 +86,7 @@ impl Replica {
         if !is_final_voter(old_id) {
             return Err(MembershipError::NotVoter);
         }
-        let replacement = Replacement { old_id, new };
+        let replacement = Replacement { old_id, new, is_urgent: false };
         if new.id == old_id || !has_distinct_servers(&replacement.apply(voters)) {
             return Err(MembershipError::ServerInUse);
         }
@@ -98,6 +100,16 @@ impl Replica {
         leader.needs_administration = true;
         self.handle_liveness_change(now_us, host);
         Ok(())
+    }
+
+    /// Notes that the copy which the learner replaces does not count, although this leader may hear its voter. The learner
+    /// then waits for the prefix no longer than that of a dead voter.
+    pub fn expedite_replacement(&mut self) {
+        if let RoleState::Leader(leader) = &mut self.role
+            && let Some(replacement) = &mut leader.administration.replacement
+        {
+            replacement.is_urgent = true;
+        }
     }
 
     /// Drops the learner, if there is one. A change that has reached the log cannot be aborted.

@@ -62,6 +62,19 @@ fn a_live_voter_stays_until_its_replacement_has_the_prefix() {
 }
 
 #[test]
+fn an_expedited_replacement_votes_without_the_prefix_unless_it_replaces_the_last_copy() {
+    let mut simulation = start_with_checkpoints(6);
+    for (old_index, new_index) in [(2, 3), (1, 4), (0, 5)] {
+        assert!(simulation.world.replace_member(0, old_index, new_index));
+        simulation.play_frames(30);
+        assert!(!is_voter(&simulation, new_index));
+        simulation.world.call(0, |replica, _, _| replica.expedite_replacement());
+        simulation.play_frames(30);
+        assert_eq!(is_voter(&simulation, new_index), old_index != 0);
+    }
+}
+
+#[test]
 fn the_last_voter_with_the_prefix_is_not_replaced_while_it_is_down() {
     let mut simulation = start_with_checkpoints(6);
     for (old_index, new_index) in [(2, 3), (1, 4), (0, 5)] {

@@ -3,6 +3,8 @@
 use framelog_scenario::Scenario;
 use framelog_simulator::{RunOptions, RunOutcome, run_scenario};
 
+use crate::{assert_metric_at_most, create_scenario};
+
 const LARGE_HISTORY: &str = include_str!("../../../../scenarios/large-history.toml");
 
 fn simulate_and_check(scenario: &Scenario) -> RunOutcome {
@@ -19,6 +21,48 @@ fn a_room_with_a_large_history_survives_a_second_death_after_six_seconds() {
     // The first replacement alone fetches 40 s of 123 KB.
     assert!(outcome.coverage.get_count("history.fetched_bytes") > 4_900_000, "{:?}", outcome.coverage);
     assert!(outcome.servers.0.iter().all(|server| server.under_replicated_room_count == 0), "{}", outcome.servers);
+}
+
+/// Runs one large room on servers 0 to 2. Two more servers start after 148 s, and need many seconds to fetch its prefix.
+fn simulate_slow_prefix_moves(faults: &str) {
+    let faults = format!(
+        "{{ at_s = 148, kind = 'add_servers', target = 'spares' }},
+        {{ at_s = 149, kind = 'slow_disk', target = 'spares', fsync_ms = 35, expect = 'failover' }}, {faults}"
+    );
+    let mut scenario = create_scenario(3, 162, &faults);
+    let size = &mut scenario.size.single_machine;
+    (size.spare_servers, size.rooms, scenario.infrastructure.zones) = (2, 1, 5);
+    // Each run of the prefix takes several round trips.
+    scenario.infrastructure.inter_zone_rtt_ms = 28.0.into();
+    let class = &mut scenario.room_classes[0];
+    (class.players, class.input_bytes, class.input_changes_per_s) = (8.0.into(), 128.0.into(), 600.0.into());
+    let options = RunOptions { room_capacity: Some(13), ..RunOptions::default() };
+    let outcome = run_scenario(&scenario, &options, |_, _| {}).unwrap();
+    assert_eq!(outcome.report.violation_count, 0, "{faults}: {}", outcome.report);
+    assert_metric_at_most(&outcome, "stall_max_ms", 300.0);
+}
+
+#[test]
+fn a_dead_voter_is_replaced_while_the_prefix_of_a_draining_one_moves() {
+    // In one of the two orders the follower dies first.
+    for (first, second) in [(1, 2), (2, 1)] {
+        simulate_slow_prefix_moves(&format!(
+            "{{ at_s = 150, kind = 'remove_servers', target = 'zone:0', expect = 'failover', grace_s = 60 }},
+            {{ at_s = 151, kind = 'power_loss', target = 'zone:{first}', expect = 'failover' }},
+            {{ at_s = 155.5, kind = 'power_loss', target = 'zone:{second}', expect = 'failover' }}"
+        ));
+    }
+}
+
+#[test]
+fn the_replacement_of_a_cut_off_follower_votes_before_it_has_the_prefix() {
+    // One of the three pairs is that of the followers.
+    for (first, second) in [(0, 1), (0, 2), (1, 2)] {
+        simulate_slow_prefix_moves(&format!(
+            "{{ at_s = 150, kind = 'partition', target = 'zone:{first}', peer = 'zone:{second}', expect = 'failover' }},
+            {{ at_s = 155, kind = 'power_loss', target = 'busiest', expect = 'failover' }}"
+        ));
+    }
 }
 
 #[test]

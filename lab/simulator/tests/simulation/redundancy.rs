@@ -3,7 +3,7 @@
 use framelog_scenario::Scenario;
 use framelog_simulator::{RunOptions, run_scenario};
 
-use crate::{create_scenario, get_metric, simulate_scenario};
+use crate::{ROOM_COUNT, assert_metric_at_most, create_scenario, get_metric, simulate_scenario};
 
 /// Runs a shipped scenario with small rooms, and without its time after `duration_s`. With short matches, rooms also start
 /// during the faults.
@@ -153,6 +153,34 @@ fn assert_sick_zone_is_replaced(scenario: &Scenario) {
     assert_eq!(outcome.report.violation_count, 0, "{}", outcome.report);
     let healthy_servers = [0, 2, 3].map(|index| &outcome.servers.0[index]);
     assert_eq!(healthy_servers.map(|server| (server.replica_count, server.under_replicated_room_count)), [(1, 0); 3]);
+}
+
+#[test]
+fn a_slow_zone_keeps_its_replicas_and_gets_those_of_new_rooms() {
+    let faults = r#"
+        { at_s = 0, kind = "delay_packets", delay_ms = 20, target = "zone:2", expect = "failover" },
+        { at_s = 28, kind = "power_loss", target = "zone:0", expect = "failover" }"#;
+    let mut scenario = create_scenario(6, 31, faults);
+    (scenario.infrastructure.zones, scenario.rooms.load_curve) = (3, Default::default());
+    (scenario.room_classes[0].players, scenario.room_classes[0].tick_hz) = (2.0.into(), 20.0.into());
+    let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
+    assert_eq!(outcome.report.violation_count, 0, "{}", outcome.report);
+    assert!(get_metric(&outcome, "admitted_rooms") > ROOM_COUNT as f64);
+    assert_metric_at_most(&outcome, "stall_max_ms", 300.0);
+}
+
+#[test]
+fn a_server_that_has_been_distant_since_its_start_is_healthy() {
+    let faults = r#"
+        { at_s = 0, kind = "delay_packets", delay_ms = 20, target = "zone:2", expect = "failover" },
+        { at_s = 1, kind = "kill", target = "zone:2", expect = "failover", restart_after_s = 1 }"#;
+    let mut scenario = create_scenario(3, 12, faults);
+    scenario.room_classes[0].tick_hz = 20.0.into();
+    // Only a healthy server gets rooms from well-loaded ones.
+    let options = RunOptions { room_capacity: Some(3), ..RunOptions::default() };
+    scenario.size.single_machine.rooms = 18;
+    let outcome = run_scenario(&scenario, &options, |_, _| {}).unwrap();
+    assert!(outcome.servers.0[2].led_room_count > 0, "{}", outcome.servers);
 }
 
 #[test]
