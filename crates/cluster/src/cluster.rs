@@ -11,7 +11,7 @@ use framelog_protocol::{BootId, Member, MemberId, NodeId, RoomId};
 use rand::RngExt;
 
 use crate::cluster_identity::Handshake;
-use crate::member_file::{Annotations, decode_member_file};
+use crate::member_file::{Annotations, Content, decode_member_file};
 use crate::message::{Context, Message, Outbox};
 use crate::operation::{
     ControlRequest, CreationRequest, QueryKind, ResultPageBuilder, RoomPageBuilder, RoomQuery, Scan, StatusQuery,
@@ -86,6 +86,9 @@ impl Cluster {
         let is_busy = self.state.is_overloaded || self.state.is_moving_live_rooms;
         let mut context = Context { now_us, local, round_trip_us, is_busy, host, outbox: &mut self.outbox };
         self.state.now_us = now_us;
+        if !self.state.lease.is_valid(now_us) {
+            self.state.completeness.discard_confirmations();
+        }
         action(&mut self.state, &mut context);
         while let Some(message) = context.outbox.loopback.pop_front() {
             self.state.handle_message(&mut context, &local, message);
@@ -107,6 +110,7 @@ impl Cluster {
                 let is_admitted = state.duplicate_id_guard.admit_sender(context, state.membership.get_view(), sender);
                 if is_admitted {
                     state.membership.observe_sender(sender);
+                    state.lease.record_contact(sender.id.node_id.server_id);
                     state.handle_message(context, sender, message);
                 }
             }),
@@ -137,8 +141,13 @@ impl Cluster {
         let (address, member) = (link_address?, introduction.member);
         let entry = self.state.membership.get_view().get_entry(member.id.node_id);
         let is_listed = entry.is_some_and(|entry| entry.member.id == member.id);
+        let has_listed_address = entry.is_some_and(|entry| entry.member.peer_address == member.peer_address);
         let identity = &mut self.state.membership.cluster_identity;
-        if is_listed || identity.is_same_cluster(&introduction) || identity.may_join(now_us, address, &introduction) {
+        if is_listed
+            || identity.is_same_cluster(&introduction)
+            || identity.may_adopt(&introduction, has_listed_address)
+            || identity.may_join(now_us, address, &introduction)
+        {
             identity.accept_introduction(now_us, introduction);
             return Some(HandshakeOutcome::Accepted(member.id.boot_id));
         }
@@ -358,9 +367,10 @@ impl Cluster {
 
     fn restore_members(&mut self, now_us: u64, bytes: &[u8]) {
         match decode_member_file(bytes) {
-            Some((members, Annotations { identity, stalled_rooms, unconfirmed_nodes })) => {
+            Some(Content { members, annotations, departures }) => {
+                let Annotations { identity, stalled_rooms, unconfirmed_nodes } = annotations;
                 self.state.membership.cluster_identity.handle_gossip(now_us, (identity, u64::MAX));
-                self.state.membership.restore_members(now_us, members);
+                self.state.membership.restore_members(now_us, members, departures);
                 self.state.publish_stalled_rooms(stalled_rooms);
                 let view = self.state.membership.get_view();
                 self.state.completeness.restore_unconfirmed_nodes(now_us, view, unconfirmed_nodes);

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
-use framelog_protocol::{BootId, Member};
+use framelog_protocol::{BootId, Member, deserialize_trailing_field};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -20,6 +20,8 @@ const REJECTION_LIFETIME_US: u64 = 30_000_000;
 const WARNING_INTERVAL_US: u64 = 10_000_000;
 /// The limit of each set of hashes.
 const MAX_HASH_COUNT: usize = 8;
+/// The most seeds that an introduction names.
+const MAX_NAMED_SEED_COUNT: usize = 32;
 
 /// What the nodes of one cluster gossip and store about it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +44,9 @@ pub(crate) struct Introduction {
     /// The seed lists of other clusters that still name this node's address.
     foreign_hashes: Vec<u64>,
     clock_us: u64,
+    /// A hash of each seed, while the node is in no cluster.
+    #[serde(deserialize_with = "deserialize_trailing_field")]
+    seed_hashes: Vec<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -168,7 +173,23 @@ impl ClusterIdentity {
             seed_list_hashes: self.seed_list_hashes.clone(),
             foreign_hashes: recent.map(|(hash, _)| *hash).collect(),
             clock_us: now_us,
+            seed_hashes: self
+                .iter_seed_hashes()
+                .filter(|_| !self.has_cluster_id())
+                .take(MAX_NAMED_SEED_COUNT)
+                .collect(),
         }
+    }
+
+    fn iter_seed_hashes(&self) -> impl Iterator<Item = u64> {
+        self.seed_addresses.iter().map(|seed| hash_seed_list([*seed]))
+    }
+
+    /// Returns whether `other`, which is in no cluster, has an edited copy of the local seed list. One shared seed can be a
+    /// reused address, so it counts only if it is the whole local list, and `other` has the id and address of a member.
+    pub fn may_adopt(&self, other: &Introduction, has_listed_address: bool) -> bool {
+        let shared_count = self.iter_seed_hashes().filter(|hash| other.seed_hashes.contains(hash)).count();
+        shared_count >= 2 || shared_count == 1 && self.seed_addresses.len() == 1 && has_listed_address
     }
 
     pub fn is_same_cluster(&self, other: &Introduction) -> bool {

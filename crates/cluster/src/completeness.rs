@@ -10,6 +10,7 @@ use framelog_protocol::{Member, MemberId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::NodeState;
+use crate::departures::Departures;
 use crate::message::{Context, Message};
 use crate::unconfirmed_nodes::{NodeAges, Page, PageRequest, UnconfirmedNodes};
 use crate::view::{Shard, View, ViewEntry, is_one_server};
@@ -179,14 +180,27 @@ impl Completeness {
     }
 
     /// Takes in a view, and the nodes that have stopped being owners since the previous call.
-    pub fn handle_view(&mut self, now_us: u64, view: &View, generation: u32, departed_members: &[Member]) {
-        self.unconfirmed_nodes.handle_view(now_us, view);
+    pub fn handle_view(
+        &mut self,
+        now_us: u64,
+        view: &View,
+        departures: &Departures,
+        generation: u32,
+        departed_members: &[Member],
+    ) {
+        self.unconfirmed_nodes.handle_view(now_us, view, departures);
         if generation != self.generation || !view.is_settled || !view.has_majority {
-            (self.generation, self.exclusions, self.round) = (generation, None, None);
+            self.generation = generation;
+            self.discard_confirmations();
         }
         for exclusions in self.exclusions.iter_mut().chain(self.round.as_mut().map(|round| &mut round.exclusions)) {
             exclusions.departed_members.extend(departed_members);
         }
+    }
+
+    /// Call it when the node may have been cut off, so that others may have gone on without it.
+    pub fn discard_confirmations(&mut self) {
+        (self.exclusions, self.round) = (None, None);
     }
 
     pub fn advance(&mut self, context: &mut Context, view: &View) {
@@ -221,7 +235,7 @@ impl Completeness {
                 let has_returned = self.unconfirmed_nodes.confirm_node(node_id, round.started_us);
                 self.arrived_node_ids.extend(has_returned.then_some(node_id));
             } else {
-                self.unconfirmed_nodes.insert_node(node_id, context.now_us as i64);
+                self.unconfirmed_nodes.insert_node(node_id, context.now_us as i64, entry.generation);
             }
         }
         let mut exclusions = round.exclusions;

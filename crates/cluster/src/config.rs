@@ -13,6 +13,8 @@ pub struct ClusterConfig {
     /// How long three servers without a cluster id wait before they form a cluster. They may be the seeds of a running
     /// one, with empty disks. 0 is only for a harness that never wipes all of its seeds.
     pub formation_delay_us: u64,
+    /// The number of nodes of the local server. They hand over for the higher thread indices of its earlier runs.
+    pub thread_count: u16,
     /// How many four-seat 60 Hz rooms this node can lead while it follows twice as many. Admission stops
     /// earlier, at the share that leaves room for the loss of a zone: two thirds with three equal zones.
     pub room_capacity: u32,
@@ -40,6 +42,7 @@ impl Default for ClusterConfig {
         Self {
             seed_addresses: Vec::new(),
             formation_delay_us: 0,
+            thread_count: u16::MAX,
             room_capacity: 450,
             has_colocated_players: false,
             replay_retention_s: 3600,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use foca::{Identity as _, State};
+use foca::State;
 use framelog_protocol::{Member, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +10,9 @@ use crate::view::hash_node_id;
 
 /// The number of parts in which two nodes compare their member lists.
 pub(crate) const BUCKET_COUNT: usize = 32;
+
+/// A drain takes one generation and its handover another. A new run skips them, in case nobody near it has heard of them.
+pub(crate) const DRAIN_GENERATION_COUNT: u32 = 2;
 
 /// A node as gossip knows it. Of two identities of one node the higher `generation` wins. A node raises its generation
 /// above any that it hears of, so a restart needs neither a clock nor a disk.
@@ -84,6 +87,6 @@ pub(crate) fn is_down(record: &Record) -> bool {
     record.state() == State::Down
 }
 
-pub(crate) fn get_bucket(identity: &Identity) -> usize {
-    hash_node_id(identity.addr()) as usize % BUCKET_COUNT
+pub(crate) fn get_bucket(node_id: NodeId) -> usize {
+    hash_node_id(node_id) as usize % BUCKET_COUNT
 }

@@ -6,28 +6,69 @@ use std::path::{Path, PathBuf};
 
 use framelog_file_queue::{Cost, FileQueue, FileTask, Priority};
 use framelog_fs::{FileSystem, ignore_not_found, read_file, write_file_atomically};
-use framelog_protocol::{BootId, Member, MemberId};
+use framelog_protocol::{BootId, Member, MemberId, NodeId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster_identity::SharedIdentity;
+use crate::departures::{Departure, Departures};
 use crate::directory::{Directory, StalledRooms};
 use crate::unconfirmed_nodes::{NodeAges, UnconfirmedNodes};
-use crate::view::{View, hash_node_id};
+use crate::view::{View, ViewEntry, hash_node_id, mix_bits};
 
 const FILE_NAME: &str = "members";
 /// Version 1 has only the members. Versions 2 and 3 were never released. Version 4 has no dual-stack address.
-const FILE_VERSION: u8 = 5;
+/// Version 5 has only voters, and neither generations nor departures.
+const FILE_VERSION: u8 = 6;
 const WRITE_INTERVAL_US: u64 = 250_000;
 /// How often the ages of the unconfirmed nodes are written. A restart can prolong their wait by this much.
 const AGE_INTERVAL_US: u64 = 10_000_000;
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Standing {
+    Voter,
+    /// Missing for too long to be a voter.
+    Failed,
+    HandedOver,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct StoredMember {
+    /// Without its boot id.
+    pub member: Member,
+    pub generation: u32,
+    pub standing: Standing,
+}
+
+impl StoredMember {
+    fn new(entry: &ViewEntry) -> Self {
+        let member = Member { id: MemberId { boot_id: BootId::UNKNOWN, ..entry.member.id }, ..*entry.member };
+        let standing = match (entry.is_voter, entry.has_handed_over) {
+            (true, _) => Standing::Voter,
+            (false, false) => Standing::Failed,
+            (false, true) => Standing::HandedOver,
+        };
+        Self { member, generation: entry.generation, standing }
+    }
+
+    fn compute_hash(&self) -> u64 {
+        mix_bits(hash_node_id(self.member.id.node_id) ^ u64::from(self.generation) << 2 ^ self.standing as u64)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Content {
+    pub members: Vec<StoredMember>,
+    pub annotations: Annotations,
+    pub departures: Vec<(NodeId, Departure)>,
+}
 
 /// What the file has after the members.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Annotations {
     pub identity: SharedIdentity,
     pub stalled_rooms: StalledRooms,
-    /// Without those among the members, which all count as unconfirmed after a restart.
+    /// Without the voters, which all count as unconfirmed after a restart.
     pub unconfirmed_nodes: NodeAges,
 }
 
@@ -40,7 +81,7 @@ impl Annotations {
         unconfirmed_nodes: &UnconfirmedNodes,
     ) -> Self {
         let ages = unconfirmed_nodes.iter_ages(now_us - now_us % AGE_INTERVAL_US, view, None);
-        let ages = ages.filter(|(node_id, _)| view.get_entry(*node_id).is_none_or(|entry| !entry.is_voter));
+        let ages = ages.filter(|(node_id, ..)| view.get_entry(*node_id).is_none_or(|entry| !entry.is_voter));
         Self {
             identity: identity.clone(),
             stalled_rooms: directory.list_stalled_rooms(),
@@ -71,6 +112,7 @@ impl MemberFile {
         now_us: u64,
         file_queue: &mut FileQueue,
         view: &View,
+        departures: &Departures,
         build_annotations: impl FnOnce() -> Annotations,
     ) {
         let Some(path) = self.path.clone() else { return };
@@ -86,35 +128,53 @@ impl MemberFile {
             return;
         }
         self.next_write_us = now_us + WRITE_INTERVAL_US;
-        self.task = self.encode_changes(view, build_annotations()).map(|bytes| {
+        self.task = self.encode_changes(view, departures, build_annotations()).map(|bytes| {
             let cost = Cost { byte_count: bytes.len(), sync_count: 2 };
-            file_queue
-                .submit(Priority::Flush, cost, move |file_system| write_file_atomically(file_system, &path, &bytes))
+            // Servers are added when disks are low, and a restart must not forget them.
+            file_queue.submit(Priority::Flush, cost, move |file_system| {
+                write_file_atomically(file_system.unlock_reserve().unwrap_or(file_system), &path, &bytes)
+            })
         });
     }
 
-    /// Returns the file's new content if the voters of `view` or `annotations` have changed.
-    fn encode_changes(&mut self, view: &View, annotations: Annotations) -> Option<Vec<u8>> {
-        let voters = view.get_entries().iter().filter(|entry| entry.is_voter).map(|entry| *entry.member);
-        let hash = voters.clone().fold(0u64, |sum, member| sum.wrapping_add(hash_node_id(member.id.node_id)));
+    /// Returns the file's new content if the members of `view`, `departures` or `annotations` have changed.
+    fn encode_changes(&mut self, view: &View, departures: &Departures, annotations: Annotations) -> Option<Vec<u8>> {
+        // Two servers name one that is down as the third member of new rooms.
+        let needs_all_members = view.count_voting_servers() < 3;
+        let entries = view.get_entries().iter().filter(|entry| entry.is_voter || needs_all_members);
+        let members = entries.map(StoredMember::new);
+        let departure_hashes = departures.get_bucket_hashes().iter().map(|hash| u64::from(*hash));
+        let hash =
+            members.clone().map(|member| member.compute_hash()).chain(departure_hashes).fold(0, u64::wrapping_add);
         if self.written_hash == hash && self.written_annotations == annotations {
             return None;
         }
-        (self.written_hash, self.written_annotations) = (hash, annotations);
-        let members = voters.map(|member| Member { id: MemberId { boot_id: BootId::UNKNOWN, ..member.id }, ..member });
-        let mut bytes = postcard::to_stdvec(&(FILE_VERSION, Vec::from_iter(members), &self.written_annotations))
-            .expect("members are serializable");
+        let content =
+            Content { members: members.collect(), annotations, departures: departures.iter_entries().collect() };
+        let mut bytes = postcard::to_stdvec(&(FILE_VERSION, &content)).expect("members are serializable");
+        (self.written_hash, self.written_annotations) = (hash, content.annotations);
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
         Some(bytes)
     }
 }
 
 /// Returns `None` if the checksum or the version of the file does not match.
-pub(crate) fn decode_member_file(bytes: &[u8]) -> Option<(Vec<Member>, Annotations)> {
+pub(crate) fn decode_member_file(bytes: &[u8]) -> Option<Content> {
     let (content, _) = bytes.split_last_chunk().filter(|(content, sum)| xxh3_64(content).to_le_bytes() == **sum)?;
     match content.split_first()? {
-        (1, fields) => Some((postcard::from_bytes(fields).ok()?, Annotations::default())),
-        (4..=FILE_VERSION, fields) => postcard::from_bytes(fields).ok(),
+        (1, fields) => Some(migrate_content(postcard::from_bytes(fields).ok()?, Annotations::default())),
+        (4 | 5, fields) => {
+            let (voters, identity, stalled_rooms, ages): (_, _, _, Vec<(NodeId, u32)>) =
+                postcard::from_bytes(fields).ok()?;
+            let unconfirmed_nodes = ages.into_iter().map(|(node_id, age_s)| (node_id, age_s, 0)).collect();
+            Some(migrate_content(voters, Annotations { identity, stalled_rooms, unconfirmed_nodes }))
+        }
+        (&FILE_VERSION, fields) => postcard::from_bytes(fields).ok(),
         _ => None,
     }
+}
+
+fn migrate_content(voters: Vec<Member>, annotations: Annotations) -> Content {
+    let members = voters.into_iter().map(|member| StoredMember { member, generation: 0, standing: Standing::Voter });
+    Content { members: members.collect(), annotations, departures: Vec::new() }
 }

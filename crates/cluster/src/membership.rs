@@ -1,19 +1,22 @@
 //! Gossip membership. `foca` (SWIM) detects failures and spreads changes. A pull-based anti-entropy exchange adds what
-//! SWIM lacks: a complete member list for a joining node, and repair after lost updates and partitions.
+//! SWIM lacks: a complete member list for a joining node, and repair after lost updates and partitions. It
+//! covers the running nodes and the [`Departures`].
 
 use std::collections::BTreeMap;
 use std::num::{NonZeroU8, NonZeroUsize};
 use std::time::Duration;
 
 use foca::{AccumulatingRuntime, Foca, Identity as _, NoCustomBroadcast, PeriodicParams, PostcardCodec, State, Timer};
-use framelog_protocol::{BootId, Member, MemberId, NodeId};
+use framelog_protocol::{BootId, Member, MemberId, NodeId, deserialize_trailing_field};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
 use crate::cluster_identity::{ClusterIdentity, IdentityGossip};
-use crate::identity::{BUCKET_COUNT, Identity, Phase, Record, get_bucket, is_down};
+use crate::departures::{self, BucketHashes, Departure, Departures};
+use crate::identity::{BUCKET_COUNT, DRAIN_GENERATION_COUNT, Identity, Phase, Record, get_bucket, is_down};
+use crate::member_file::{Standing, StoredMember};
 use crate::message::{Context, Destination, Message};
 use crate::round_trip::RoundTripEstimator;
 use crate::view::{View, ViewEntry, get_server_address, hash_member_id, mix_bits};
@@ -55,6 +58,8 @@ pub(crate) enum MembershipMessage {
         sender: Box<Record>,
         bucket_hashes: [u32; BUCKET_COUNT],
         timestamp: Timestamp,
+        #[serde(deserialize_with = "deserialize_trailing_field")]
+        departure_hashes: Option<Box<BucketHashes>>,
     },
     /// `timestamp` is that of the digest.
     DigestReply {
@@ -62,6 +67,7 @@ pub(crate) enum MembershipMessage {
         identity: IdentityGossip,
     },
     Records(Vec<Record>),
+    Departures(Vec<(NodeId, Departure)>),
 }
 
 pub(crate) struct Membership {
@@ -74,6 +80,7 @@ pub(crate) struct Membership {
     /// may refute it. After a partition, each side holds such records for the whole other side.
     disputed_records: BTreeMap<NodeId, (Record, u64)>,
     pub cluster_identity: ClusterIdentity,
+    departures: Departures,
     round_trip: RoundTripEstimator,
     rng: SmallRng,
     view: View,
@@ -84,7 +91,7 @@ pub(crate) struct Membership {
     arrived_node_ids: Vec<NodeId>,
     /// When each node that changed recently was first seen in its current state.
     changed_members: BTreeMap<MemberId, u64>,
-    /// When each failed node that is still a voter was first seen as failed.
+    /// When each missing node that is still a voter was first seen as missing.
     failed_voters: BTreeMap<NodeId, u64>,
     /// When the view first had three servers, and when it last changed.
     usable_since_us: Option<u64>,
@@ -122,6 +129,7 @@ impl Membership {
             timer_count: 0,
             disputed_records: BTreeMap::new(),
             cluster_identity: ClusterIdentity::new(local, now_us),
+            departures: Departures::default(),
             round_trip: RoundTripEstimator::default(),
             rng: SmallRng::seed_from_u64(!random_seed),
             view: View::default(),
@@ -174,15 +182,42 @@ impl Membership {
         self.foca.identity().generation
     }
 
-    /// Adds the members that an earlier run knew. Gossip probes and spreads them, and the view lists each as failed until
-    /// a run of it is heard of.
-    pub fn restore_members(&mut self, now_us: u64, members: Vec<Member>) {
-        let local_node_id = self.foca.identity().addr();
-        let remote_members = members.into_iter().filter(|member| member.id.node_id != local_node_id);
-        let records = remote_members.map(|member| Record::alive(Identity::new(member)));
-        log_error(self.foca.apply_many(records, false, &mut self.runtime));
+    pub fn get_departures(&self) -> &Departures {
+        &self.departures
+    }
+
+    /// Adds what an earlier run knew. Gossip probes and spreads its voters, and the view lists each as failed until a run
+    /// or a handover of it is heard of.
+    pub fn restore_members(&mut self, now_us: u64, members: Vec<StoredMember>, departures: Vec<(NodeId, Departure)>) {
+        self.departures.merge_entries(departures);
+        for &StoredMember { member, generation, standing } in &members {
+            let identity = Identity::new(member).with_generation(generation);
+            if identity.addr() == self.foca.identity().addr() {
+                self.supersede_record(&identity);
+                continue;
+            }
+            let record = match standing {
+                Standing::Voter => Record::alive(identity),
+                Standing::Failed => Record::new(identity, 0, State::Down),
+                Standing::HandedOver => Record::new(identity.with_phase(Phase::HandedOver), 0, State::Down),
+            };
+            log_error(self.foca.apply_many([record].into_iter(), false, &mut self.runtime));
+        }
         self.is_view_stale = true;
         self.refresh_view(now_us);
+        for stored in members.iter().filter(|stored| stored.standing != Standing::Voter) {
+            self.failed_voters.remove(&stored.member.id.node_id);
+            self.changed_members.remove(&stored.member.id);
+            self.is_view_stale = true;
+        }
+        self.refresh_view(now_us);
+    }
+
+    /// Records the handover of a node that no longer exists, and was last known at `generation`.
+    pub fn retire_node(&mut self, node_id: NodeId, generation: u32) {
+        let latest = self.departures.get_departure(node_id).map_or(0, |departure| departure.generation).max(generation);
+        self.departures.record_departure(node_id, latest.saturating_add(DRAIN_GENERATION_COUNT), false);
+        self.is_view_stale = true;
     }
 
     pub fn begin_drain(&mut self, now_us: u64) {
@@ -226,14 +261,17 @@ impl Membership {
         }
         match message {
             MembershipMessage::Swim(bytes) => log_error(self.foca.handle_data(&bytes, &mut self.runtime)),
-            MembershipMessage::Digest { sender: record, bucket_hashes, timestamp } => {
+            MembershipMessage::Digest { sender: record, bucket_hashes, timestamp, departure_hashes } => {
                 let identity = self.cluster_identity.get_gossip(context.now_us);
                 context
                     .send_message(sender, Message::Membership(MembershipMessage::DigestReply { timestamp, identity }));
-                self.apply_record(context, sender, *record);
+                match self.find_later_departure(record.id()) {
+                    Some(departure) => send_records(context, sender, vec![departure]),
+                    None => self.apply_record(context, sender, *record),
+                }
                 let local_hashes = self.compute_bucket_hashes();
                 let is_different = |record: &Record| {
-                    let bucket = get_bucket(record.id());
+                    let bucket = get_bucket(record.id().addr());
                     local_hashes[bucket] != bucket_hashes[bucket]
                 };
                 // A node that knows too few servers to place a room also needs to hear of those that are down.
@@ -241,7 +279,12 @@ impl Membership {
                     |record: &Record| is_different(record) || (self.view.alive_server_count < 3 && is_down(record));
                 let records: Vec<Record> = self.iter_records().filter(is_needed).collect();
                 send_records(context, sender, records);
+                let entries = departure_hashes.map(|hashes| self.departures.list_differing_entries(&hashes));
+                for page in entries.unwrap_or_default().chunks(departures::MAX_PAGE_LENGTH) {
+                    context.send_message(sender, Message::Membership(MembershipMessage::Departures(page.to_vec())));
+                }
             }
+            MembershipMessage::Departures(entries) => self.is_view_stale |= self.departures.merge_entries(entries),
             MembershipMessage::DigestReply { timestamp, identity } => {
                 if timestamp.receiver_boot_id == sender.id.boot_id {
                     self.round_trip.add_sample(context.now_us.saturating_sub(timestamp.sent_us));
@@ -366,13 +409,17 @@ impl Membership {
         absent_seeds.map(|seed| Some(seed.into())).sample_fill(&mut self.rng, &mut seed_targets[..seed_count]);
         let targets = [
             self.sync_target.take().or_else(|| running_entries().choose(&mut self.rng).map(get_destination)),
-            remote_entries().filter(|entry| entry.has_failed).choose(&mut self.rng).map(get_destination),
+            remote_entries().filter(|entry| entry.is_missing()).choose(&mut self.rng).map(get_destination),
         ];
         let bucket_hashes = self.compute_bucket_hashes();
         for target in targets.into_iter().chain(seed_targets).flatten() {
             let timestamp = Timestamp { sent_us: context.now_us, receiver_boot_id: target.boot_id };
-            let digest =
-                MembershipMessage::Digest { sender: Box::new(self.get_local_record()), bucket_hashes, timestamp };
+            let digest = MembershipMessage::Digest {
+                sender: Box::new(self.get_local_record()),
+                bucket_hashes,
+                timestamp,
+                departure_hashes: Some(Box::new(*self.departures.get_bucket_hashes())),
+            };
             context.send_message(target, Message::Membership(digest));
         }
     }
@@ -388,7 +435,7 @@ impl Membership {
                     let other_address = identity.member.peer_address;
                     tracing::warn!(node_id = %local.addr(), %other_address, "another address has used this server id");
                 }
-                self.supersede_identity(local.with_generation(identity.generation));
+                self.supersede_record(&identity);
             }
             return send_records(context, sender, vec![self.get_local_record()]);
         }
@@ -411,6 +458,21 @@ impl Membership {
             let is_announcement = identity.member.id == sender.id;
             log_error(self.foca.apply_many([record].into_iter(), is_announcement, &mut self.runtime));
         }
+    }
+
+    /// Returns a record that makes a new run raise its generation, if its node has departed at a higher one. Its failure
+    /// would otherwise be taken for one from before that departure.
+    fn find_later_departure(&self, identity: &Identity) -> Option<Record> {
+        let departure = self.departures.get_departure(identity.addr())?;
+        (departure.generation > identity.generation)
+            .then(|| Record::new(identity.with_generation(departure.generation), 0, State::Down))
+    }
+
+    /// Raises the local generation above that of `other`, an identity of the local node.
+    fn supersede_record(&mut self, other: &Identity) {
+        let local = self.foca.identity();
+        let skipped_count = if other.member.id == local.member.id { 0 } else { DRAIN_GENERATION_COUNT };
+        self.supersede_identity(local.with_generation(other.generation.saturating_add(skipped_count)));
     }
 
     /// Adopts `identity` in the generation after its own.
@@ -438,7 +500,7 @@ impl Membership {
         let mut bucket_hashes = [0; BUCKET_COUNT];
         for identity in self.foca.iter_members().map(Record::id).chain([self.foca.identity()]) {
             let hash = mix_bits(hash_member_id(identity.member.id) ^ u64::from(identity.generation));
-            bucket_hashes[get_bucket(identity)] ^= hash as u32;
+            bucket_hashes[get_bucket(identity.addr())] ^= hash as u32;
         }
         bucket_hashes
     }
@@ -448,36 +510,52 @@ impl Membership {
             return;
         }
         let mut changed_members = std::mem::take(&mut self.changed_members);
+        let mut departures = std::mem::take(&mut self.departures);
         let mut failed_voters = BTreeMap::new();
         let entries = self.iter_records().map(|record| {
-            let Identity { member, phase, .. } = record.id().clone();
-            let state = match (is_down(&record) || member.id.boot_id == BootId::UNKNOWN, phase) {
+            let Identity { member, phase, generation, .. } = record.id().clone();
+            let (node_id, is_restored) = (member.id.node_id, member.id.boot_id == BootId::UNKNOWN);
+            let state = match (is_down(&record) || is_restored, phase) {
                 (true, _) | (_, Phase::HandedOver) => NodeState::Down,
                 (false, Phase::Draining) => NodeState::Draining,
                 (false, Phase::Serving) => NodeState::Alive,
             };
-            let old_entry = self.view.get_entry(member.id.node_id);
-            if old_entry.is_none_or(|old| old.member != member || old.state != state) {
+            let old_entry = self.view.get_entry(node_id);
+            let has_new_state = old_entry.is_none_or(|old| old.member != member || old.state != state);
+            let has_new_generation = old_entry.is_none_or(|old| old.generation != generation);
+            if state == NodeState::Down && !is_restored && (has_new_state || has_new_generation) {
+                departures.record_departure(node_id, generation, phase != Phase::HandedOver);
+            }
+            let has_handed_over = state == NodeState::Down
+                && (departures.has_later_handover(node_id, generation)
+                    || phase == Phase::HandedOver && !departures.has_later_failure(node_id, generation));
+            let is_missing = state == NodeState::Down && !has_handed_over;
+            let is_newly_missing = is_missing && old_entry.is_none_or(|old| !old.is_missing());
+            if has_new_state || is_newly_missing {
                 changed_members.insert(member.id, now_us);
             }
-            let has_failed = state == NodeState::Down && phase == Phase::Serving;
-            let failed_us = match old_entry {
-                Some(old) if old.has_failed => self.failed_voters.get(&member.id.node_id).copied(),
-                _ => Some(now_us),
-            };
-            failed_voters.extend(failed_us.filter(|_| has_failed).map(|failed_us| (member.id.node_id, failed_us)));
-            let is_voter = state != NodeState::Down || failed_voters.contains_key(&member.id.node_id);
-            let (has_changed, has_handed_over) = (changed_members.contains_key(&member.id), phase == Phase::HandedOver);
+            let failed_us = if is_newly_missing { Some(now_us) } else { self.failed_voters.get(&node_id).copied() };
+            failed_voters.extend(failed_us.filter(|_| is_missing).map(|failed_us| (node_id, failed_us)));
             let restarted_us = match old_entry {
                 Some(old) if old.member.id == member.id => old.restarted_us,
                 None if self.view.is_settled => None,
                 _ => Some(now_us),
             };
-            let down_since_us =
-                old_entry.and_then(|old| old.down_since_us).or(Some(now_us)).filter(|_| state == NodeState::Down);
-            ViewEntry { member, state, has_failed, has_handed_over, has_changed, is_voter, restarted_us, down_since_us }
+            let earlier_down_us = old_entry.filter(|_| !is_newly_missing).and_then(|old| old.down_since_us);
+            ViewEntry {
+                state,
+                generation,
+                has_failed: is_missing && phase == Phase::Serving,
+                has_handed_over,
+                has_changed: changed_members.contains_key(&member.id),
+                is_voter: state != NodeState::Down || failed_voters.contains_key(&node_id),
+                restarted_us,
+                down_since_us: earlier_down_us.or(Some(now_us)).filter(|_| state == NodeState::Down),
+                member,
+            }
         });
         let mut view = View::new(entries.collect());
+        self.departures = departures;
         view.is_settled = self.view.is_settled;
         if view.fingerprint != self.view.fingerprint {
             self.last_change_us = now_us;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use framelog_archive::{Archive, ArchiveFiles};
-use framelog_protocol::{Member, RoomId};
+use framelog_protocol::{Member, NodeId, RoomId};
 use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
 use rustc_hash::FxHashMap;
@@ -14,6 +14,7 @@ use crate::completeness::Completeness;
 use crate::copysets::Copysets;
 use crate::directory::Directory;
 use crate::duplicate_id::DuplicateIdGuard;
+use crate::lease::Lease;
 use crate::local_room_index::{DueWork, LocalRoomIndex};
 use crate::member_file::{Annotations, MemberFile};
 use crate::membership::Membership;
@@ -48,6 +49,7 @@ pub(crate) struct State {
     pub member_file: MemberFile,
     pub duplicate_id_guard: DuplicateIdGuard,
     pub completeness: Completeness,
+    pub lease: Lease,
     pub publisher: Publisher,
     /// The fingerprint of the view for which the owner scans were started.
     scanned_fingerprint: u64,
@@ -90,6 +92,7 @@ impl State {
                 ArchiveFiles::from_empty_directory("/".as_ref()),
             ),
             completeness: Completeness::new(config.get_retention_us()),
+            lease: Lease::new(local.id.node_id.server_id, now_us),
             config,
             local,
             now_us,
@@ -198,7 +201,8 @@ impl State {
         let departed_members = self.membership.take_departed_members();
         self.completeness.add_arrivals(self.membership.take_arrived_node_ids());
         let (view, generation) = (self.membership.get_view(), self.membership.get_generation());
-        self.completeness.handle_view(self.now_us, view, generation, &departed_members);
+        let departures = self.membership.get_departures();
+        self.completeness.handle_view(self.now_us, view, departures, generation, &departed_members);
         if self.scanned_fingerprint != view.fingerprint {
             self.scanned_fingerprint = view.fingerprint;
             self.restart_owner_scans();
@@ -210,15 +214,35 @@ impl State {
         if self.duplicate_id_guard.is_yielding() {
             return;
         }
+        self.retire_removed_threads();
         self.membership.advance(context);
         self.handle_view();
         let (view, identity) = (self.membership.get_view(), self.membership.cluster_identity.get_shared());
-        self.completeness.advance(context, view);
+        self.lease.advance(context.now_us, view);
+        if self.lease.is_valid(context.now_us) {
+            self.completeness.advance(context, view);
+        }
         let (file_queue, unconfirmed_nodes) =
             (context.host.get_file_queue(), self.completeness.get_unconfirmed_nodes());
-        self.member_file.advance(context.now_us, file_queue, view, || {
+        self.member_file.advance(context.now_us, file_queue, view, self.membership.get_departures(), || {
             Annotations::new(context.now_us, view, identity, &self.directory, unconfirmed_nodes)
         });
+    }
+
+    /// Hands over for the threads that the server no longer runs, and whose replays the local node has adopted, once the
+    /// owners know those. The server does not start if such a thread has live rooms.
+    fn retire_removed_threads(&mut self) {
+        let (view, local_id) = (self.membership.get_view(), self.local.id.node_id);
+        let is_adopted = |(node_id, _): &(NodeId, u32)| {
+            node_id.server_id == local_id.server_id
+                && node_id.thread_index >= self.config.thread_count
+                && node_id.thread_index.checked_rem(self.config.thread_count) == Some(local_id.thread_index)
+        };
+        let nodes =
+            Vec::from_iter(self.completeness.get_unconfirmed_nodes().iter_absent_nodes(view).filter(is_adopted));
+        if !nodes.is_empty() && view.is_settled && self.is_directory_handed_over() {
+            nodes.into_iter().for_each(|(node_id, generation)| self.membership.retire_node(node_id, generation));
+        }
     }
 
     pub fn get_next_operation_id(&self) -> u64 {

@@ -79,13 +79,14 @@ pub(crate) fn is_one_server(members: &[&Member]) -> bool {
 pub(crate) struct ViewEntry {
     pub member: Arc<Member>,
     pub state: NodeState,
-    /// Down without having drained, so its rooms burden the others.
+    pub generation: u32,
+    /// Down without having begun a drain, so its rooms burden the others.
     pub has_failed: bool,
     /// Left after others had acknowledged all of its rooms and keys.
     pub has_handed_over: bool,
     /// Joined or departed so recently that the records of its shards may not have been handed over.
     pub has_changed: bool,
-    /// Running, or failed so recently that it may be running behind a partition.
+    /// Running, or missing for so short a time that it may be running behind a partition.
     pub is_voter: bool,
     /// When this run was first seen, unless the node is known to have had no earlier one.
     pub restarted_us: Option<u64>,
@@ -93,6 +94,11 @@ pub(crate) struct ViewEntry {
 }
 
 impl ViewEntry {
+    /// Returns whether the node is down without a handover: it has failed, or its drain was incomplete.
+    pub fn is_missing(&self) -> bool {
+        self.state == NodeState::Down && !self.has_handed_over
+    }
+
     /// Returns whether the node may be the only one that knows of a room.
     pub fn may_have_unpublished_rooms(&self) -> bool {
         !self.has_handed_over && (self.state != NodeState::Down || self.has_changed)
@@ -166,7 +172,7 @@ impl View {
         view.recent_node_count = entries.iter().filter(|entry| entry.may_have_unpublished_rooms()).count() as u32;
         view.has_majority = is_majority(&entries, |entry| entry.state != NodeState::Down);
         view.entries = entries;
-        let failed = view.entries.iter().filter(|entry| entry.has_failed && entry.has_changed && entry.is_voter);
+        let failed = view.entries.iter().filter(|entry| entry.is_missing() && entry.has_changed && entry.is_voter);
         let failed = Vec::from_iter(failed.map(|entry| &*entry.member));
         let server_count =
             failed.chunk_by(|left, right| left.id.node_id.server_id == right.id.node_id.server_id).count();
@@ -188,6 +194,10 @@ impl View {
         let is_known = |entry: &ViewEntry| entry.member.id.boot_id != BootId::UNKNOWN;
         let servers = self.entries.chunk_by(is_same_server).filter(|server| server.iter().any(|entry| entry.is_voter));
         2 * servers.clone().filter(|server| server.iter().any(is_known)).count() > servers.count()
+    }
+
+    pub fn count_voting_servers(&self) -> usize {
+        self.entries.chunk_by(is_same_server).filter(|server| server.iter().any(|entry| entry.is_voter)).count()
     }
 
     pub fn is_majority(&self, is_included: impl Fn(MemberId) -> bool) -> bool {

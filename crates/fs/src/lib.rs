@@ -56,6 +56,11 @@ pub trait FileSystem: Debug + Send + Sync {
 
     /// Returns the size of the file system that holds the directory `path`.
     fn get_disk_space(&self, path: &Path) -> io::Result<DiskSpace>;
+
+    /// Returns the same files with access to [`DiskSpace::get_reserved_bytes`], if this file system withholds those.
+    fn unlock_reserve(&self) -> Option<&dyn FileSystem> {
+        None
+    }
 }
 
 /// An open file.

@@ -1,4 +1,4 @@
-//! Free space, and its last part, which only the WAL may use.
+//! Free space, and its last part, which only the WAL and the member files may use.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -28,7 +28,7 @@ impl DiskSpace {
         self.available_bytes >= 2 * self.get_reserved_bytes()
     }
 
-    /// Returns the space that only the WAL may use.
+    /// Returns the space that only the WAL and the member files may use.
     pub fn get_reserved_bytes(self) -> u64 {
         MAX_RESERVED_BYTES.min(self.total_bytes / 10)
     }
@@ -75,6 +75,10 @@ impl FileSystem for UnreservedSpace {
 
     fn get_disk_space(&self, path: &Path) -> io::Result<DiskSpace> {
         self.0.get_disk_space(path)
+    }
+
+    fn unlock_reserve(&self) -> Option<&dyn FileSystem> {
+        Some(&*self.0)
     }
 }
 

@@ -82,6 +82,7 @@ pub async fn serve(
     let cluster_config = ClusterConfig {
         seed_addresses: Vec::new(),
         formation_delay_us: ClusterConfig::SEED_CONTACT_INTERVAL_US,
+        thread_count: config.thread_count,
         has_colocated_players: config.has_colocated_players,
         room_capacity: config.max_rooms_per_thread.unwrap_or_else(|| estimate_room_capacity(config.thread_count)),
         replay_retention_s: config.retention.as_secs() as u32,

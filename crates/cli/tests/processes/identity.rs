@@ -1,88 +1,17 @@
 //! Which servers and datagrams a cluster accepts: secrets, reused addresses, duplicate ids and replays.
 
-use std::collections::BTreeSet;
-use std::fs::File;
-use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
-use std::process::Command;
+use std::net::UdpSocket;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use framelog_runner::{ApiCallError, ApiClient, ChildProcess};
-use framelog_server::api::NodeState;
-use tempfile::TempDir;
+use framelog_runner::{ApiCallError, ChildProcess};
 
 use crate::directory::build_room_request;
-use crate::support::{PROGRAM, wait_until};
+use crate::hosts::{Hosts, PEER_PORT};
+use crate::support::wait_until;
 
-const API_KEY: &str = "the-key-of-the-test-matchmaker";
-const PEER_PORT: u16 = 7800;
 /// Servers contact absent seeds and failed members every 2 s.
 const CONTACT_DURATION: Duration = Duration::from_secs(3);
-
-/// A random block of loopback addresses. A host is the last byte of one, and has a data directory and a log.
-struct Hosts {
-    network: [u8; 2],
-    directory: TempDir,
-}
-
-impl Hosts {
-    fn new() -> Self {
-        Self { network: [rand::random_range(128..255), rand::random()], directory: tempfile::tempdir().unwrap() }
-    }
-
-    fn get_address(&self, host: u8, port: u16) -> SocketAddr {
-        (Ipv4Addr::new(127, self.network[0], self.network[1], host), port).into()
-    }
-
-    fn get_client(&self, host: u8) -> ApiClient {
-        ApiClient::new(self.get_address(host, 7900), API_KEY)
-    }
-
-    fn read_log(&self, host: u8) -> String {
-        std::fs::read_to_string(self.directory.path().join(format!("{host}.log"))).unwrap()
-    }
-
-    fn wipe_disk(&self, host: u8) {
-        std::fs::remove_dir_all(self.directory.path().join(host.to_string())).unwrap();
-    }
-
-    fn build_command(&self, host: u8, server_id: u8, seed_hosts: &[u8]) -> Command {
-        let seeds = Vec::from_iter(seed_hosts.iter().map(|host| self.get_address(*host, PEER_PORT).to_string()));
-        let mut command = Command::new(PROGRAM);
-        command.args(["serve", "--id", &server_id.to_string(), "--seeds", &seeds.join(",")]);
-        command.args(["--listen", &self.get_address(host, 7700).to_string()]);
-        command.args(["--api-listen", &self.get_address(host, 7900).to_string()]);
-        command.arg("--data-directory").arg(self.directory.path().join(host.to_string()));
-        command.env("FRAMELOG_CLUSTER_SECRET", "the-secret-of-both-clusters").env("FRAMELOG_API_KEY", API_KEY);
-        command.stderr(File::create(self.directory.path().join(format!("{host}.log"))).unwrap());
-        command
-    }
-
-    fn start_server(&self, host: u8, server_id: u8, seed_hosts: &[u8]) -> ChildProcess {
-        ChildProcess::spawn(self.build_command(host, server_id, seed_hosts), &[]).unwrap()
-    }
-
-    /// Returns whether each of `hosts` is ready and lists exactly those as alive.
-    fn is_cluster(&self, hosts: &[u8]) -> bool {
-        let expected = BTreeSet::from_iter(hosts.iter().map(|host| self.get_address(*host, 0).ip()));
-        hosts.iter().all(|host| {
-            self.get_client(*host).fetch_status().is_ok_and(|status| {
-                let alive = status.nodes.iter().filter(|node| node.state == NodeState::Alive);
-                status.is_ready && BTreeSet::from_iter(alive.map(|node| node.node.client_address.ip())) == expected
-            })
-        })
-    }
-
-    fn wait_for_cluster(&self, hosts: &[u8]) {
-        wait_until(&format!("hosts {hosts:?} are one cluster"), || self.is_cluster(hosts));
-    }
-
-    fn read_metric(&self, host: u8, name: &str) -> f64 {
-        let text = self.get_client(host).fetch_metrics().unwrap();
-        let lines = text.lines().filter(|line| line.starts_with(name));
-        lines.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()).reduce(|a, b| a + b).expect(name)
-    }
-}
 
 #[test]
 fn a_server_does_not_start_with_a_comment_among_its_secrets() {
@@ -209,19 +138,31 @@ fn a_server_with_an_empty_disk_rejoins_through_its_peers_while_the_seed_is_down(
     hosts.wait_for_cluster(&[2, 3, 4]);
 }
 
-#[test]
-fn seeds_that_restart_together_with_empty_disks_are_ready_only_in_their_cluster() {
-    let (hosts, seeds, all_hosts) = (Hosts::new(), [1, 2, 3], [1, 2, 3, 4, 5]);
-    let seed_servers = seeds.map(|host| hosts.start_server(host, host, &seeds));
-    let _other_servers = [4, 5].map(|host| hosts.start_server(host, host, &seeds));
+/// Hosts 1 to 3 restart with empty disks and `later_seeds`, while hosts 4 and 5 keep `seeds`.
+fn assert_wiped_seeds_rejoin(seeds: &[u8], later_seeds: &[u8]) {
+    let (hosts, wiped_hosts, all_hosts) = (Hosts::new(), [1, 2, 3], [1, 2, 3, 4, 5]);
+    let seed_servers = wiped_hosts.map(|host| hosts.start_server(host, host, seeds));
+    let _other_servers = [4, 5].map(|host| hosts.start_server(host, host, seeds));
     hosts.wait_for_cluster(&all_hosts);
     drop(seed_servers);
-    seeds.into_iter().for_each(|host| hosts.wipe_disk(host));
+    wiped_hosts.into_iter().for_each(|host| hosts.wipe_disk(host));
     hosts.wait_for_cluster(&[4, 5]);
-    let _seed_servers = seeds.map(|host| hosts.start_server(host, host, &seeds));
+    let _seed_servers = wiped_hosts.map(|host| hosts.start_server(host, host, later_seeds));
     wait_until("the first seed is ready", || hosts.get_client(1).fetch_status().is_ok_and(|status| status.is_ready));
     assert_eq!(hosts.get_client(1).fetch_status().unwrap().nodes.len(), all_hosts.len());
     hosts.wait_for_cluster(&all_hosts);
+}
+
+#[test]
+fn seeds_that_restart_together_with_empty_disks_are_ready_only_in_their_cluster() {
+    assert_wiped_seeds_rejoin(&[1, 2, 3], &[1, 2, 3]);
+}
+
+#[test]
+fn seeds_that_restart_with_empty_disks_and_an_edited_seed_list_are_ready_only_in_their_cluster() {
+    assert_wiped_seeds_rejoin(&[1, 2, 3], &[1, 2, 3, 9]);
+    assert_wiped_seeds_rejoin(&[1, 2, 9], &[1, 2, 3]);
+    assert_wiped_seeds_rejoin(&[1], &[1, 2, 3]);
 }
 
 #[test]

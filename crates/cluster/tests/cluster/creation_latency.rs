@@ -54,7 +54,7 @@ fn an_announced_scale_in_across_zones_delays_no_creation_by_a_second() {
         assert_creation_within(&mut network, 1000, |network, step| match step {
             10 => (3..9).for_each(|index| network.call_node(index, |cluster, _, _| cluster.begin_drain())),
             23..29 => {
-                network.call_node(step - 20, |cluster, now_us, host| cluster.leave(now_us, host, false));
+                network.call_node(step - 20, |cluster, now_us, host| cluster.leave(now_us, host, true));
                 network.stop_node(step - 20);
             }
             _ => {}

@@ -7,13 +7,13 @@ use crate::harness::{Network, build_create_request, get_node_index};
 
 pub const NOT_FOUND: ApiResponse = ApiResponse::Error(ApiError::RoomNotFound);
 
-fn create_keyed_rooms(network: &mut Network, room_count: usize) -> Vec<RoomId> {
+pub fn create_keyed_rooms(network: &mut Network, room_count: usize) -> Vec<RoomId> {
     (0..room_count).map(|index| network.create_room(0, Some(&format!("key {index}"))).unwrap().room_id).collect()
 }
 
 /// Asks node `index` for every room and repeats its creation. Panics on a wrong answer, and returns the number of 503s.
 #[track_caller]
-fn count_unavailable_answers(network: &mut Network, index: usize, room_ids: &[RoomId]) -> usize {
+pub fn count_unavailable_answers(network: &mut Network, index: usize, room_ids: &[RoomId]) -> usize {
     let mut requests = Vec::new();
     for (key_index, &room_id) in room_ids.iter().enumerate() {
         for request in [ApiRequest::InspectRoom { room_id }, build_create_request(Some(&format!("key {key_index}")))] {

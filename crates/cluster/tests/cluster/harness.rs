@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use framelog_cluster::{
     ApiError, ApiRequest, ApiResponse, Cluster, ClusterConfig, ClusterMetrics, CreatedRoom, Host, LocalRoom,
     MAX_MESSAGE_BYTES,
 };
 use framelog_file_queue::{ChunkStream, FileQueue};
-use framelog_fs::MemoryFileSystem;
+use framelog_fs::{MemoryFileSystem, UnreservedSpace};
 use framelog_protocol::{
     BootId, Control, ControlError, Creation, End, EndReason, Entry, Grant, History, Member, MemberId, NodeId, Replay,
     RoomId, RoomSettings, ServerAddress, ServerId, Zone,
@@ -373,7 +374,7 @@ impl Network {
                 );
             }
             while let Some(job) = node.file_queue.poll_job(self.now_us) {
-                job.run(&node.disk);
+                job.run(&UnreservedSpace(Arc::new(node.disk.clone())));
             }
         }
     }

@@ -1,0 +1,203 @@
+//! Who is in the cluster, and why a node has left, through restarts, lost messages and old disks.
+
+use framelog_cluster::{ApiRequest, ApiResponse};
+use framelog_protocol::RoomId;
+
+use crate::handover::{NOT_FOUND, count_unavailable_answers, create_keyed_rooms};
+use crate::harness::Network;
+
+const UNKNOWN_ROOM: ApiRequest = ApiRequest::InspectRoom { room_id: RoomId(7) };
+
+pub fn drain_nodes(network: &mut Network, indices: &[usize]) {
+    indices.iter().for_each(|index| network.call_node(*index, |cluster, _, _| cluster.begin_drain()));
+    let is_handed_over = |network: &mut Network, index| {
+        network.call_node(index, |cluster, _, _| cluster.is_archive_handed_over() && cluster.is_directory_handed_over())
+    };
+    for _ in 0..60 {
+        network.run_for_ms(500);
+        if indices.iter().all(|index| is_handed_over(network, *index)) {
+            return exit_nodes(network, indices);
+        }
+    }
+    panic!("the drain of nodes {indices:?} does not end");
+}
+
+/// The nodes hand over only if they can.
+pub fn exit_nodes(network: &mut Network, indices: &[usize]) {
+    for &index in indices {
+        network.call_node(index, |cluster, now_us, host| cluster.leave(now_us, host, true));
+        network.stop_node(index);
+    }
+    network.run_for_ms(500);
+}
+
+/// Returns whether node `index` binds a new key, denies an unknown room and lists all rooms.
+pub fn is_api_complete(network: &mut Network, index: usize) -> bool {
+    let key = format!("new key {}", network.now_us);
+    let listing = network.call_api(index, ApiRequest::ListRooms { previous_room_id: None, phase: None, limit: 100 });
+    matches!(listing, ApiResponse::Rooms(page) if page.is_complete)
+        && network.call_api(index, UNKNOWN_ROOM) == NOT_FOUND
+        && network.create_room(index, Some(&key)).is_ok()
+}
+
+#[track_caller]
+fn assert_api_complete(network: &mut Network, indices: impl IntoIterator<Item = usize>) {
+    for index in indices {
+        assert!(is_api_complete(network, index), "node {index} refuses requests");
+    }
+}
+
+fn create_ended_rooms(network: &mut Network, room_count: usize) -> Vec<RoomId> {
+    let room_ids = create_keyed_rooms(network, room_count);
+    room_ids.iter().for_each(|&room_id| _ = network.call_api(0, ApiRequest::EndRoom { room_id }));
+    network.run_for_ms(2000);
+    room_ids
+}
+
+#[test]
+fn the_servers_that_exit_last_in_a_full_stop_remember_those_that_handed_nothing_over() {
+    let mut network = Network::new(80).with_servers(6);
+    let room_ids = create_ended_rooms(&mut network, 100);
+    (0..6).for_each(|index| network.call_node(index, |cluster, _, _| cluster.begin_drain()));
+    network.run_for_ms(1000);
+    exit_nodes(&mut network, &[3, 4, 5]);
+    exit_nodes(&mut network, &[0, 1, 2]);
+    (0..3).for_each(|index| network.start_node(index));
+    network.run_for_ms(1500);
+    assert!(count_unavailable_answers(&mut network, 0, &room_ids) > 0);
+    (3..6).for_each(|index| network.start_node(index));
+    network.run_for_ms(3000);
+    assert_eq!(count_unavailable_answers(&mut network, 0, &room_ids), 0);
+}
+
+#[test]
+fn two_owners_that_wake_from_a_pause_do_not_answer_alone() {
+    let mut network = Network::new(81).with_servers(6);
+    (4..6).for_each(|index| (network.nodes[index].is_paused, network.nodes[index].side) = (true, 1));
+    network.run_for_ms(20_000);
+    let room_ids = create_keyed_rooms(&mut network, 60);
+    (4..6).for_each(|index| network.nodes[index].is_paused = false);
+    assert_eq!(count_unavailable_answers(&mut network, 4, &room_ids), 2 * room_ids.len());
+}
+
+#[test]
+fn two_owners_that_are_cut_off_from_a_large_cluster_bind_no_key_after_the_others_have_gone_on() {
+    let mut network = Network::new(82).with_servers(100);
+    (0..2).for_each(|index| network.nodes[index].side = 1);
+    network.run_for_ms(13_000);
+    let keys = (0..).map(|index| format!("key {index}"));
+    let has_both_owners = |network: &mut Network, key: &String| {
+        let message_count = network.world.messages.len();
+        let room_id = RoomId((xxhash_rust::xxh3::xxh3_128(key.as_bytes()) >> 64) as u64);
+        network.send_request(0, ApiRequest::InspectRoom { room_id });
+        let receivers = Vec::from_iter(network.world.messages.drain(message_count..).map(|message| message.1));
+        receivers.len() == 2 && receivers.contains(&network.nodes[1].member.peer_address)
+    };
+    let key = keys.take(2000).find(|key| has_both_owners(&mut network, key)).expect("nodes 0 and 1 share no shard");
+    let result = network.create_room(0, Some(&key));
+    assert!(result.is_err(), "{result:?}");
+}
+
+#[test]
+fn servers_that_are_low_on_disk_space_remember_new_members() {
+    let network = Network::new(83).with_servers(3);
+    for node in &network.nodes {
+        node.disk.set_capacity_bytes(100_000);
+        framelog_fs::write_file_atomically(&node.disk, "/ballast".as_ref(), &[0; 93_000]).unwrap();
+    }
+    let mut network = network.with_servers(3);
+    (0..6).for_each(|index| network.stop_node(index));
+    (0..3).for_each(|index| network.start_node(index));
+    network.run_for_ms(2000);
+    assert_ne!(network.call_api(0, UNKNOWN_ROOM), NOT_FOUND);
+}
+
+#[test]
+fn a_server_that_returns_with_its_disk_revives_no_drained_server() {
+    for has_empty_disks in [false, true] {
+        let mut network = Network::new(84).with_servers(9);
+        drain_nodes(&mut network, &[3]);
+        drain_nodes(&mut network, &[4]);
+        network.start_node(4);
+        network.run_for_ms(2000);
+        drain_nodes(&mut network, &[4, 5, 6, 7, 8]);
+        network.now_us += 25 * 3600 * 1_000_000;
+        for index in 0..3 {
+            if has_empty_disks {
+                network.start_node_with_empty_disk(index)
+            } else {
+                network.start_node(index)
+            }
+            network.run_for_ms(2000);
+        }
+        network.start_node(3);
+        network.run_for_ms(2000);
+        assert!(network.call_node(3, |cluster, _, _| cluster.is_ready()));
+        assert_api_complete(&mut network, 0..4);
+    }
+}
+
+#[test]
+fn a_node_that_was_cut_off_during_a_drain_learns_of_the_handover() {
+    let mut network = Network::new(85).with_servers(5);
+    network.nodes[0].side = 1;
+    drain_nodes(&mut network, &[4]);
+    network.run_for_ms(8000);
+    network.nodes[0].side = 0;
+    network.run_for_ms(8000);
+    assert_api_complete(&mut network, 0..4);
+}
+
+#[test]
+fn an_earlier_handover_does_not_cover_the_failure_of_a_later_run() {
+    let mut network = Network::new(86).with_servers(6);
+    drain_nodes(&mut network, &[5]);
+    drain_nodes(&mut network, &[4]);
+    // No gossip record of node 5 is left, and node 4 has its handover on disk.
+    (0..4).for_each(|index| network.start_node(index));
+    network.run_for_ms(2000);
+    network.start_node_with_empty_disk(5);
+    network.run_for_ms(2000);
+    network.stop_node(5);
+    network.run_for_ms(80_000);
+    (0..5).for_each(|index| network.start_node(index));
+    network.run_for_ms(15_000);
+    (0..5).for_each(|index| assert_ne!(network.call_api(index, UNKNOWN_ROOM), NOT_FOUND, "node {index}"));
+    network.start_node_with_empty_disk(5);
+    network.run_for_ms(2000);
+    drain_nodes(&mut network, &[5]);
+    assert_api_complete(&mut network, 0..5);
+}
+
+#[test]
+fn two_servers_that_restart_together_remember_the_third() {
+    for is_drained in [false, true] {
+        let mut network = Network::new(87).with_servers(3);
+        if is_drained {
+            drain_nodes(&mut network, &[2])
+        } else {
+            network.stop_node(2)
+        }
+        network.run_for_ms(70_000);
+        for restart_index in 0..2 {
+            (0..2).for_each(|index| network.start_node(index));
+            network.run_for_ms(1000);
+            assert!(network.call_node(0, |cluster, _, _| cluster.is_ready()));
+            network.create_room(1, Some(&format!("key {restart_index}"))).unwrap();
+            assert_eq!(network.call_api(0, UNKNOWN_ROOM) == NOT_FOUND, is_drained);
+        }
+    }
+}
+
+#[test]
+fn a_server_with_fewer_threads_hands_over_for_the_removed_ones() {
+    let mut network = Network::new(88);
+    (0..3).for_each(|zone_index| network.add_server(zone_index, 3));
+    network.run_for_ms(3000);
+    (0..9).for_each(|index| network.stop_node(index));
+    network.config.thread_count = 2;
+    let staying_nodes = (0..9).filter(|index| index % 3 < 2);
+    staying_nodes.clone().for_each(|index| network.start_node(index));
+    network.run_for_ms(8000);
+    assert_api_complete(&mut network, staying_nodes);
+}
