@@ -181,14 +181,19 @@ impl Archive {
     /// Returns the number of records that two servers that stay, or the only one, have not acknowledged since
     /// [`Self::begin_drain`]. One server suffices for a record that this node cannot upload.
     pub fn count_records_to_hand_over(&self, membership: &dyn Membership) -> usize {
-        let unstored_ids = self.write_queue.get_failed_room_ids().union(self.store.get_damaged_room_ids());
-        self.tracker.count_not_handed_over(unstored_ids.copied(), membership)
+        self.tracker.count_not_handed_over(self.iter_unstored_rooms(), membership)
+    }
+
+    /// Returns the rooms whose write has failed or whose replay is damaged.
+    fn iter_unstored_rooms(&self) -> impl Iterator<Item = RoomId> {
+        self.write_queue.get_failed_room_ids().union(self.store.get_damaged_room_ids()).copied()
     }
 
     /// Returns the number of records for which a deploy must wait before it counts `member_id` as restored: those that
-    /// an earlier run of its node held and neither it nor a substitute has acknowledged, and those with no other copy.
+    /// an earlier run of its node held and neither it nor a substitute has acknowledged, and any others that lack a copy.
+    /// A record that this node cannot upload does not count, because waiting would not restore it.
     pub fn count_records_awaiting(&self, member_id: MemberId, membership: &dyn Membership) -> usize {
-        self.tracker.count_awaiting(member_id, membership)
+        self.tracker.count_awaiting(member_id, self.iter_unstored_rooms(), membership)
     }
 
     pub fn get_metrics(&self, membership: &dyn Membership) -> ArchiveMetrics {

@@ -188,13 +188,26 @@ impl Planner {
 
     /// Returns how many other servers could hold a copy, up to [`OTHER_COPY_COUNT`].
     pub fn count_possible_copies(&self, membership: &dyn Membership) -> usize {
+        self.count_other_servers(membership.iter_members())
+    }
+
+    fn count_other_servers<'a>(&self, mut candidates: impl Iterator<Item = &'a Member>) -> usize {
         let mut members = Members::new();
         while members.len() < OTHER_COPY_COUNT
-            && let Some(member) = membership.iter_members().find(|member| self.is_on_other_server(member, &members))
+            && let Some(member) = candidates.find(|member| self.is_on_other_server(member, &members))
         {
             members.push(member);
         }
         members.len()
+    }
+
+    /// Returns whether the record is on every other server that could take a copy, up to [`OTHER_COPY_COUNT`], and in a
+    /// second zone if one is running. It does not ask for a third zone, which new records may always be waiting for.
+    pub fn has_expected_copies(&self, holders: &Holders, membership: &dyn Membership) -> bool {
+        let expected = list_running_holders(holders, Some(Evidence::Expected), membership);
+        let usable = membership.iter_members().filter(|member| !self.refusing_member_ids.contains(&member.id));
+        self.count_copies(holders, Evidence::Expected, membership) > 0
+            && self.count_other_servers(expected.into_iter()) >= self.count_other_servers(usable)
     }
 
     pub fn choose_targets(&mut self, now_us: u64, holders: &Holders, membership: &dyn Membership) -> Vec<Target> {

@@ -126,13 +126,20 @@ impl Tracker {
     }
 
     /// See [`crate::Archive::count_records_awaiting`].
-    pub fn count_awaiting(&self, member_id: MemberId, membership: &dyn Membership) -> usize {
-        self.count_rooms(|holders| {
-            let lacks_copy = holders.get_evidence(member_id) == Some(Evidence::None);
-            let (evidence, required_count) =
-                if lacks_copy { (Evidence::Acknowledged, OTHER_COPY_COUNT) } else { (Evidence::Expected, 1) };
-            self.planner.count_copies(holders, evidence, membership) < required_count
-        })
+    pub fn count_awaiting(
+        &self,
+        member_id: MemberId,
+        unstored_ids: impl Iterator<Item = RoomId>,
+        membership: &dyn Membership,
+    ) -> usize {
+        let is_awaiting = |holders: &Holders| match holders.get_evidence(member_id) {
+            Some(Evidence::None) => {
+                self.planner.count_copies(holders, Evidence::Acknowledged, membership) < OTHER_COPY_COUNT
+            }
+            _ => !self.planner.has_expected_copies(holders, membership),
+        };
+        let unstored = unstored_ids.filter_map(|room_id| self.get_holders(room_id));
+        self.count_rooms(is_awaiting) - unstored.filter(|holders| is_awaiting(holders)).count()
     }
 
     /// Chooses the targets of every group again.

@@ -110,3 +110,27 @@ fn a_node_downloads_near_the_file_budget_unless_it_is_busy() {
         assert!(expected_megabytes_per_s.contains(&megabytes_per_s));
     }
 }
+
+#[test]
+fn a_server_with_a_new_id_is_restored_only_with_the_copies_of_its_predecessor() {
+    let mut network = Network::new(4, 17);
+    network.stop_node(3);
+    let room_ids = network.end_rooms(20, 1000);
+    network.run_for_ms(2000);
+    network.stop_node(0);
+    network.start_node(3);
+    network.wait_until(21_000, |network| network.is_restored(3));
+    assert!(network.has_copies(&room_ids, 3));
+}
+
+#[test]
+fn neither_a_full_disk_nor_a_record_without_an_intact_copy_blocks_the_restoration_of_another_node() {
+    let mut network = Network::new(3, 18);
+    network.nodes[2].disk.set_capacity_bytes(0);
+    let room_ids = network.end_rooms(3, 1000);
+    network.run_for_ms(2000);
+    network.nodes[1].disk.flip_bit(&network.list_files(1, "pack")[0], 0);
+    network.start_node_with_empty_disk(0);
+    network.wait_until(3000, |network| network.is_restored(0));
+    network.assert_served(0, &room_ids[1..]);
+}

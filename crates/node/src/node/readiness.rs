@@ -13,6 +13,8 @@ use crate::repair_message::RepairMessage;
 use crate::room_table::Slot;
 
 const REQUEST_INTERVAL_US: u64 = 50_000;
+/// How long confirmations are ignored after a node has stopped. It exceeds the longest supported round trip.
+const CONFIRMATION_DISCARD_US: u64 = 300_000;
 /// The nodes that are asked at a time.
 const MAX_REQUEST_COUNT: usize = 64;
 /// The default pause timeout of clients. A room that has had no leader for longer has lost its match already.
@@ -45,6 +47,8 @@ impl ReadinessError {
 pub(super) enum Readiness {
     Asking {
         confirmed_ids: FxHashSet<MemberId>,
+        /// The nodes that have been listed as running since `confirmed_ids` was cleared. A confirmation may count on their copies.
+        running_ids: FxHashSet<MemberId>,
         /// How many of the unconfirmed nodes the next requests skip.
         skip_count: usize,
         next_request_us: u64,
@@ -56,7 +60,12 @@ pub(super) enum Readiness {
 
 impl Default for Readiness {
     fn default() -> Self {
-        Self::Asking { confirmed_ids: FxHashSet::default(), skip_count: 0, next_request_us: 0 }
+        Self::Asking {
+            confirmed_ids: FxHashSet::default(),
+            running_ids: FxHashSet::default(),
+            skip_count: 0,
+            next_request_us: 0,
+        }
     }
 }
 
@@ -81,13 +90,25 @@ impl Node {
 
     pub(super) fn advance_readiness(&mut self) {
         let (now_us, local_id) = (self.context.now_us, self.context.get_local().id);
-        let Readiness::Asking { confirmed_ids, skip_count, next_request_us } = &mut self.readiness else { return };
+        let Readiness::Asking { confirmed_ids, running_ids, skip_count, next_request_us } = &mut self.readiness else {
+            return;
+        };
         if now_us < *next_request_us || !self.cluster.is_ready() {
             return;
         }
         *next_request_us = now_us + REQUEST_INTERVAL_US;
         let members = self.cluster.iter_running_members();
-        let request = RepairMessage::ReadinessRequest { running_node_count: members.clone().count() as u32 };
+        let running_node_count = members.clone().count();
+        if running_ids.is_empty() {
+            confirmed_ids.clear();
+        }
+        running_ids.extend(members.clone().map(|member| member.id));
+        if running_ids.len() > running_node_count {
+            running_ids.clear();
+            *next_request_us = now_us + CONFIRMATION_DISCARD_US;
+            return;
+        }
+        let request = RepairMessage::ReadinessRequest { running_node_count: running_node_count as u32 };
         let unconfirmed = members.filter(|member| member.id != local_id && !confirmed_ids.contains(&member.id));
         let unconfirmed_count = unconfirmed.clone().count();
         if unconfirmed_count > 0 {
@@ -95,7 +116,10 @@ impl Node {
                 self.context.send_repair_message(member, request);
             }
             *skip_count = (*skip_count + MAX_REQUEST_COUNT) % unconfirmed_count;
-        } else if !self.cluster.is_catching_up() && self.find_awaited_room(local_id).is_none() {
+        } else if !self.cluster.is_catching_up()
+            && self.cluster.count_replays_awaiting(local_id) == 0
+            && self.find_awaited_room(local_id).is_none()
+        {
             self.readiness = Readiness::Confirmed { wal_sequence: self.context.wal.get_newest_sequence() };
         }
     }
