@@ -49,7 +49,7 @@ fn a_dead_voter_is_replaced_while_the_prefix_of_a_draining_one_moves() {
         simulate_slow_prefix_moves(&format!(
             "{{ at_s = 150, kind = 'remove_servers', target = 'zone:0', expect = 'failover', grace_s = 60 }},
             {{ at_s = 151, kind = 'power_loss', target = 'zone:{first}', expect = 'failover' }},
-            {{ at_s = 155.5, kind = 'power_loss', target = 'zone:{second}', expect = 'failover' }}"
+            {{ at_s = 156.5, kind = 'power_loss', target = 'zone:{second}', expect = 'failover' }}"
         ));
     }
 }
