@@ -11,7 +11,8 @@ const STATS_INTERVAL_US: u64 = 2_000_000;
 
 #[derive(Debug, Default)]
 pub(crate) struct Outbox {
-    is_ready: bool,
+    /// The number of commands that were queued before the game was ready.
+    ready_command_count: Option<u32>,
     has_caught_up: bool,
     /// The digest of the newest snapshot.
     digest: Option<SnapshotDigest>,
@@ -26,7 +27,7 @@ pub(crate) struct Outbox {
 
 impl Outbox {
     pub fn set_ready(&mut self) {
-        self.is_ready = true;
+        self.ready_command_count.get_or_insert(self.logged_command_count + self.commands.len() as u32);
     }
 
     pub fn set_caught_up(&mut self) {
@@ -81,20 +82,28 @@ impl Outbox {
             self.next_stats_us = now_us + STATS_INTERVAL_US;
         }
         let actions = [
-            self.is_ready.then_some(Action::Ready),
             stats.map(Action::Stats),
             self.get_outcome_action(),
             self.digest.map(Action::Digest),
             self.has_caught_up.then_some(Action::CaughtUp),
         ];
         actions.into_iter().flatten().filter(is_acceptable).for_each(|action| action.encode(&mut bytes));
+        let (mut sent_command_count, mut is_over_budget) = (self.logged_command_count, false);
         for (sequence, (seat, payload)) in (self.logged_command_count..).zip(&self.commands) {
             let (action, start) = (Action::Command { seat: *seat, sequence, payload }, bytes.len());
             action.encode(&mut bytes);
-            if bytes.len() > MAX_ACTION_BYTES || (sequence == self.logged_command_count && !is_acceptable(&action)) {
+            is_over_budget = sequence == self.logged_command_count && !is_acceptable(&action);
+            if bytes.len() > MAX_ACTION_BYTES || is_over_budget {
                 bytes.truncate(start);
                 break;
             }
+            sent_command_count += 1;
+        }
+        // The signal can start the match, so it follows the earlier commands that the budget lets into frame 0.
+        if self.ready_command_count.is_some_and(|count| count <= sent_command_count || is_over_budget)
+            && is_acceptable(&Action::Ready)
+        {
+            Action::Ready.encode(&mut bytes);
         }
         if !bytes.is_empty() {
             self.next_send_us = now_us + repeat_interval_us;

@@ -9,7 +9,7 @@ pub struct OutcomeTally {
     pub outcome: Option<Outcome>,
     pub agreeing_seats: SeatSet,
     pub differing_seats: SeatSet,
-    /// The seats that are held and have submitted nothing.
+    /// The seats that are not closed and have submitted nothing.
     pub silent_seats: SeatSet,
 }
 
@@ -26,7 +26,9 @@ impl OutcomeTally {
         let [mut agreeing_seats, mut differing_seats, mut silent_seats] = [SeatSet::EMPTY; 3];
         for seats in iter_groups() {
             match get_vote(seats) {
-                None if get_status(seats) == Some(SeatStatus::Claimed) => silent_seats.0 |= seats.0,
+                None if history.get_group_state(seats).is_some_and(|state| !state.is_closed()) => {
+                    silent_seats.0 |= seats.0
+                }
                 None => {}
                 vote if vote == outcome => agreeing_seats.0 |= seats.0,
                 Some(_) => differing_seats.0 |= seats.0,

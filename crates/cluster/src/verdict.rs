@@ -55,7 +55,7 @@ impl RoomInfo {
         let (agreement, last_agreed_frame) = match self.desync {
             Some(_) => (ChecksumAgreement::Disagreed, None),
             None if silent_seats.is_empty() && !reporting_seats.is_empty() => {
-                (ChecksumAgreement::Agreed, result.last_frame)
+                (ChecksumAgreement::Agreed, last_agreed_frame)
             }
             None => (ChecksumAgreement::Unreported, last_agreed_frame),
         };

@@ -23,6 +23,8 @@ pub const MAX_METADATA_BYTES: usize = 256;
 /// Set in the encoded `seat_count` if a length-prefixed block of further settings follows. A decoder skips what it does
 /// not know at the end of that block.
 const EXTENSION_FLAG: usize = 0x40;
+/// How long after the last frame a leader waits for its checksums. It is half of the room API's timeout for an end.
+pub const FINAL_CHECKSUM_TIMEOUT_US: u64 = 1_500_000;
 /// The default and the limit of `max_wait_ms`. A tick, this wait and a failover take under 300 ms together.
 pub const MAX_WAIT_MS: u32 = 200;
 /// Set in the encoded `seat_count` if `max_wait_ms` is encoded, which release 0.1.0 never does.

@@ -73,6 +73,8 @@ impl Sender {
 pub(crate) struct ProgressReport {
     pub schedule_id: u8,
     pub room_time_us: i64,
+    /// See [`AgreedFrames`](crate::agreed_frames::AgreedFrames). A report may end before it.
+    pub agreed_frame_count: u32,
 }
 
 /// The reconnect window that a replica's latest contact with the player of `seats` started.
@@ -117,9 +119,10 @@ impl<'a> RoomMessage<'a> {
 
     fn encode(&self, writer: &mut impl Writer) {
         match *self {
-            Self::Progress(ProgressReport { schedule_id, room_time_us }) => {
+            Self::Progress(ProgressReport { schedule_id, room_time_us, agreed_frame_count }) => {
                 writer.write_bytes(&[0, schedule_id]);
                 writer.write_signed_varint(room_time_us);
+                writer.write_varint(agreed_frame_count);
             }
             Self::Contact(ContactReport { seats, end_room_time_us, remaining_us }) => {
                 writer.write_u8(3);
@@ -159,6 +162,7 @@ impl<'a> RoomMessage<'a> {
             0 => Self::Progress(ProgressReport {
                 schedule_id: reader.read_u8()?,
                 room_time_us: reader.read_signed_varint()?,
+                agreed_frame_count: reader.read_if(!reader.is_empty(), Reader::read_varint)?.unwrap_or(0),
             }),
             2 => Self::Relay {
                 sender: Sender {

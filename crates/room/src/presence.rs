@@ -8,7 +8,7 @@
 #[cfg(test)]
 mod tests;
 
-use framelog_protocol::{Entry, Hello, History, MAX_CLAIM_COUNT, Refusal, SeatSet, SessionId};
+use framelog_protocol::{Entry, Hello, History, MAX_CLAIM_COUNT, MAX_SEAT_COUNT, Refusal, SeatSet, SessionId};
 use framelog_replication::Replica;
 use smallvec::SmallVec;
 
@@ -187,6 +187,8 @@ struct ColdState {
     hello_seats: SeatSet,
     /// The highest [`Hello::sequence`] of each session.
     hello_sequences: Vec<(SeatSet, SessionId, u32)>,
+    /// The generation of each seat that its bit in `finished_seats` is about.
+    finished_generations: [u8; MAX_SEAT_COUNT],
 }
 
 impl Presence {
@@ -268,9 +270,10 @@ impl Presence {
         self.finished_seats
     }
 
-    /// Notes that the game of `seats` has had the last frame, and returns whether that is news.
-    pub fn mark_finished(&mut self, seats: SeatSet) -> bool {
+    /// Notes that the game of `generation` of `seats` has had the last frame, and returns whether that is news.
+    pub fn mark_finished(&mut self, seats: SeatSet, generation: u8) -> bool {
         let is_new = !seats.is_subset(self.finished_seats);
+        seats.iter().for_each(|seat| self.cold.finished_generations[seat] = generation);
         self.finished_seats.0 |= seats.0;
         is_new
     }
@@ -361,7 +364,7 @@ impl Presence {
                 replica.set_note(index, frame_count.max(replica.get_note(index)), host);
             }
             let is_later = is_later_in_room_time || end_us > now_us.max(logged.end_us + tolerance_us);
-            if is_later && !seats.is_subset(self.finished_seats) {
+            if is_later && !(history.has_all_frames() && seats.is_subset(self.finished_seats)) {
                 RoomMessage::Contact(ContactReport { seats, end_room_time_us, remaining_us }).broadcast(replica, host);
                 next_us = Some(now_us + REPORT_INTERVAL_US);
             }
@@ -387,6 +390,11 @@ impl Presence {
             self.restore_windows(now, history, replica);
             timers.set(Timer::ContactReport, Some(now_us));
         }
+        for (seat, state) in history.get_seats().iter().enumerate() {
+            if std::mem::replace(&mut self.cold.finished_generations[seat], state.generation) != state.generation {
+                self.finished_seats.0 &= !SeatSet::from_seat(seat).0;
+            }
+        }
         if let Some(age) = changes.stop {
             self.stop_room_time(now, age, history);
         }
@@ -397,7 +405,7 @@ impl Presence {
             // After a restart these entries may not be known to be committed, but what they state is true anyway.
             for payload in replica.get_log().get_payloads(history.get_length(), replica.get_log().get_length()) {
                 if let Ok(Entry::Finished { seats }) = Entry::decode(payload) {
-                    self.mark_finished(seats);
+                    self.finished_seats.0 |= seats.0;
                 }
             }
         }

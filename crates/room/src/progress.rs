@@ -10,8 +10,18 @@ use crate::sequencer::Schedule;
 const REPORT_INTERVAL_US: u64 = 1_000_000;
 
 /// Returns when the next report is due.
-pub(crate) fn send_progress_report(now_us: u64, schedule: Schedule, replica: &Replica, host: &mut impl Host) -> u64 {
-    let report = ProgressReport { schedule_id: schedule.id, room_time_us: schedule.get_room_time_us(now_us) };
+pub(crate) fn send_progress_report(
+    now_us: u64,
+    schedule: Schedule,
+    agreed_frame_count: u32,
+    replica: &Replica,
+    host: &mut impl Host,
+) -> u64 {
+    let report = ProgressReport {
+        schedule_id: schedule.id,
+        room_time_us: schedule.get_room_time_us(now_us),
+        agreed_frame_count,
+    };
     RoomMessage::Progress(report).broadcast(replica, host);
     now_us + REPORT_INTERVAL_US
 }
@@ -51,7 +61,9 @@ mod tests {
         let mut estimator = ScheduleEstimator::default();
         let origins_us =
             [(1000, 1, 900), (2500, 1, 1900), (3000, 2, 2000)].map(|(now_us, schedule_id, room_time_us)| {
-                estimator.handle_report(now_us, ProgressReport { schedule_id, room_time_us }).origin_us
+                estimator
+                    .handle_report(now_us, ProgressReport { schedule_id, room_time_us, agreed_frame_count: 0 })
+                    .origin_us
             });
         assert_eq!(origins_us, [100, 100, 1000]);
     }

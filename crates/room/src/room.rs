@@ -11,6 +11,7 @@ use std::net::SocketAddr;
 use framelog_protocol::{ConnectionId, History, MemberId, OpenError, Upstream};
 use framelog_replication::{Ballot, Replica};
 
+use crate::agreed_frames::AgreedFrames;
 use crate::committed::{CommittedLog, LogChanges};
 use crate::delivery::{Delivery, Feed, Received, SnapshotCache};
 use crate::epoch_budget::EpochBudget;
@@ -50,6 +51,7 @@ pub struct Room {
 #[derive(Default)]
 struct ColdComponents {
     recovery: Recovery,
+    agreed_frames: AgreedFrames,
     epoch_budget: EpochBudget,
     /// The waits for the ballot that this replica, as the leader, has started with `exceed_epoch`.
     carried_waits: Option<(Ballot, Waits)>,
@@ -210,7 +212,7 @@ impl Room {
     #[inline]
     fn handle_acknowledgement(&mut self, now_us: u64, sender: Sender, upstream: &Upstream) {
         let Some(history) = self.committed.get_history() else { return };
-        let has_finished = upstream.has_finished && self.presence.mark_finished(sender.seats);
+        let has_finished = upstream.has_finished && self.presence.mark_finished(sender.seats, sender.generation);
         // An ended room also serves sessions without a claim. Their checkpoints may be of a later epoch's log.
         let has_new_stable_entries = upstream.acknowledged_length > self.replica.get_stable_length()
             && sender.is_holder(history)

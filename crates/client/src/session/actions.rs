@@ -105,6 +105,13 @@ impl Session {
         }
     }
 
+    /// Returns whether the room still needs a message of a session that leaves: its departure, or its outcome.
+    pub(super) fn is_departure_pending(&self) -> bool {
+        let has_unlogged_outcome = self.outbox.as_ref().is_some_and(|outbox| outbox.get_outcome_action().is_some())
+            && self.get_history().is_some_and(|history| history.get_outcome(self.get_local_seats()).is_none());
+        !self.is_spectator() && (!self.log.has_all_frames() || (has_unlogged_outcome && !self.log.has_ended()))
+    }
+
     /// Returns the encoded actions that are due at `now_us`.
     #[inline]
     pub(super) fn poll_actions(&mut self, now_us: u64) -> Vec<u8> {
@@ -114,8 +121,9 @@ impl Session {
         if self.outbox.is_none() && !self.settings.features.contains(Feature::SeatStats) {
             return Vec::new();
         }
-        if self.log.has_all_frames() {
-            // A final checksum can end the match, so each carries the outcome, even before the session's claim arrives.
+        if self.log.has_all_frames() || matches!(self.lifecycle, Lifecycle::Leaving { .. }) {
+            // No outcome counts after a departure or the final checksum that ends the match. So each of those messages
+            // carries it, even before the session's claim arrives.
             let mut bytes = Vec::new();
             self.outbox
                 .iter()

@@ -70,7 +70,8 @@ enum Lifecycle {
     Active,
     /// The leave request is repeated until the server confirms it, for at most this many more rounds.
     Leaving {
-        remaining_round_count: u32,
+        /// By then the seats have expired if no request has arrived.
+        deadline_us: u64,
     },
     Left,
     /// The game has all frames, and the last acknowledgement is yet to be sent.
@@ -93,6 +94,10 @@ pub struct Session {
     now_us: u64,
     /// The time without progress in the room. Time in which the app did not run is not counted.
     stalled_us: u64,
+    /// The time up to which `stalled_us` is counted.
+    stall_check_us: u64,
+    /// The interval before the latest `advance` was too long to be a rendered frame.
+    was_suspended: bool,
     witness_lease: witness_lease::WitnessLease,
     last_round_us: u64,
     next_round_us: u64,
@@ -167,6 +172,8 @@ impl Session {
             is_seated: log.has_ended(),
             now_us,
             stalled_us: 0,
+            stall_check_us: now_us,
+            was_suspended: false,
             witness_lease: witness_lease::WitnessLease::new(now_us),
             last_round_us: now_us,
             next_round_us: now_us,
@@ -305,9 +312,9 @@ impl Session {
     pub fn leave(&mut self) {
         if self.lifecycle == Lifecycle::Active {
             self.next_round_us = self.now_us;
-            self.lifecycle = match self.is_spectator() || self.log.has_all_frames() {
-                true => Lifecycle::Left,
-                false => Lifecycle::Leaving { remaining_round_count: network::MAX_LEAVE_RETRY_COUNT },
+            self.lifecycle = match self.is_departure_pending() {
+                true => Lifecycle::Leaving { deadline_us: self.now_us + self.settings.get_reconnect_window_us() },
+                false => Lifecycle::Left,
             };
         }
     }

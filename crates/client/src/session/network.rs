@@ -27,7 +27,6 @@ const MIN_STALL_US: u64 = 250_000;
 const IP_UDP_HEADER_BYTES: usize = 28;
 /// The most messages that one round of a long input queue takes.
 const MAX_MESSAGES_PER_ROUND: usize = 16;
-pub(super) const MAX_LEAVE_RETRY_COUNT: u32 = 20;
 
 impl Session {
     /// Processes a received datagram, decrypting it in place. It can bring `get_next_deadline_us` forward.
@@ -102,7 +101,7 @@ impl Session {
         // Before the start, and during a spectator's delay, a healthy room has no entries to send.
         let may_be_idle = self.log.get_phase() == Phase::Waiting || self.is_spectator();
         if has_grown || (may_be_idle && message.is_seated && message.role != ReplicaRole::Leaderless) {
-            self.stalled_us = 0;
+            (self.stalled_us, self.stall_check_us) = (0, self.stall_check_us.max(now_us));
             // Before the start there is no timing report, and a replica sends only answers.
             let is_untimed_answer = may_be_idle && self.connections.get_primary() == Some(source);
             let contact_us = sent_us.or(is_untimed_answer.then_some(now_us));
@@ -212,9 +211,8 @@ impl Session {
             now_us + if self.is_spectator() { SPECTATOR_ROUND_INTERVAL_US } else { IDLE_ROUND_INTERVAL_US };
         self.lifecycle = match self.lifecycle {
             Lifecycle::Ending if self.rollback.requests.is_drained() => Lifecycle::Ended,
-            Lifecycle::Leaving { remaining_round_count: 0 } => Lifecycle::Left,
-            Lifecycle::Leaving { remaining_round_count: count } => {
-                Lifecycle::Leaving { remaining_round_count: count - 1 }
+            Lifecycle::Leaving { deadline_us } if now_us >= deadline_us || !self.is_departure_pending() => {
+                Lifecycle::Left
             }
             lifecycle => lifecycle,
         };
@@ -222,22 +220,24 @@ impl Session {
 
     fn send_round(&mut self, round: &Round, datagrams: &mut DatagramQueue, observer: &mut impl Observer) {
         let is_active = self.lifecycle == Lifecycle::Active;
+        let is_leaving = matches!(self.lifecycle, Lifecycle::Leaving { .. });
         let next_input_frame = self.local_inputs.get_next_frame();
-        let actions = if round.is_reply_only && !self.log.has_all_frames() {
+        let actions = if round.is_reply_only && !self.log.has_all_frames() && !is_leaving {
             Vec::new()
         } else {
             self.poll_actions(round.now_us)
         };
         let mut gap_ranges = GapRanges::new();
         let base_message = Upstream {
-            wants_entries: is_active && !self.log.has_ended(),
+            // A match that has stopped refuses no departure, and only its log shows that.
+            wants_entries: (is_active || is_leaving) && !self.log.has_ended(),
             is_playing: is_active
                 && self.is_seated
                 && !self.is_spectator()
                 && next_input_frame >= round.frame_count
                 && !self.is_awaiting_snapshot(),
             is_witness_stale: self.witness_lease.has_expired(round.now_us) || !self.has_received_claim(),
-            is_leaving: matches!(self.lifecycle, Lifecycle::Leaving { .. }),
+            is_leaving,
             has_finished: self.lifecycle == Lifecycle::Ending,
             wants_duplicates: self.downlink_loss.needs_duplicates(self.count_slack_ticks()),
             awaits_snapshot: self.is_awaiting_snapshot(),
@@ -255,6 +255,9 @@ impl Session {
                 datagrams,
                 observer,
             );
+        }
+        if is_leaving {
+            return self.send_inputs(round, Upstream { actions: &actions, ..base_message }, datagrams, observer);
         }
         if !actions.is_empty() {
             self.connections.send(round, &Upstream { actions: &actions, ..base_message }, datagrams, observer);

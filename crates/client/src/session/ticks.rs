@@ -2,7 +2,7 @@
 
 use framelog_protocol::Feature;
 
-use framelog_protocol::RECONNECT_WINDOW_MS;
+use framelog_protocol::{FINAL_CHECKSUM_TIMEOUT_US, RECONNECT_WINDOW_MS};
 
 use super::{Lifecycle, Session};
 use crate::config::MAX_INPUT_DELAY_FRAMES;
@@ -13,6 +13,8 @@ use crate::{AdvanceReport, Observer};
 const MAX_CALL_INTERVAL_US: u64 = 1_000_000;
 /// A join fails after this long if servers answer only with another wire version or secret, or with a long pause.
 const NEGATIVE_ANSWER_TIMEOUT_US: u64 = 3_000_000;
+/// Covers a failover and the jitter of the link.
+const IDLE_MARGIN_US: u64 = 500_000;
 /// A game that is further behind the received frames is catching up.
 const CATCH_UP_THRESHOLD_US: u64 = 500_000;
 
@@ -94,8 +96,13 @@ impl Session {
     }
 
     fn check_timeout(&mut self, now_us: u64) {
-        self.stalled_us += now_us.saturating_sub(self.now_us).min(MAX_CALL_INTERVAL_US);
+        // One long interval is a suspension. In a series of them the game is running, and the timeout must still end.
+        let is_suspended = now_us.saturating_sub(self.now_us) > MAX_CALL_INTERVAL_US;
+        if !is_suspended || self.was_suspended {
+            self.stalled_us += now_us.saturating_sub(self.stall_check_us).min(MAX_CALL_INTERVAL_US);
+        }
         self.now_us = self.now_us.max(now_us);
+        (self.stall_check_us, self.was_suspended) = (self.stall_check_us.max(now_us), is_suspended);
         if self.stalled_us < NEGATIVE_ANSWER_TIMEOUT_US.min(u64::from(self.config.pause_timeout_ms) * 1000)
             || self.lifecycle != Lifecycle::Active
             || self.log.has_ended()
@@ -109,9 +116,18 @@ impl Session {
         let timeout_ms = self.config.pause_timeout_ms.saturating_add(extension_ms);
         if let Some(error) = self.connections.find_join_error() {
             self.lifecycle = Lifecycle::Failed(error);
-        } else if self.stalled_us.max(reported_us) >= u64::from(timeout_ms) * 1000 {
+        } else if self.stalled_us.max(reported_us) >= (u64::from(timeout_ms) * 1000).max(self.get_max_idle_us()) {
             self.lifecycle = Lifecycle::Failed(self.connections.explain_timeout(timeout_ms));
         }
+    }
+
+    /// Returns for how long a healthy room may send no entry.
+    fn get_max_idle_us(&self) -> u64 {
+        let idle_us = match self.log.has_all_frames() {
+            true => FINAL_CHECKSUM_TIMEOUT_US,
+            false => self.settings.get_round_us() + u64::from(self.settings.max_wait_ms) * 1000,
+        };
+        idle_us + IDLE_MARGIN_US
     }
 
     /// Binds the current input to the frames that are due, and returns the number of frames skipped.

@@ -1,6 +1,6 @@
 //! What a match's result says about the players' checksums.
 
-use framelog_client::{Event, SeatSet, SessionConfig};
+use framelog_client::{Event, Feature, SeatSet, SessionConfig};
 use framelog_cluster::ChecksumAgreement::{self, Agreed, Disagreed, Unreported};
 use framelog_cluster::{ApiRequest, ApiResponse, RoomInfo};
 
@@ -125,4 +125,84 @@ fn every_differing_seat_is_named_across_a_failover() {
     run_until_frame_count(&mut world, FRAME_LIMIT);
     let room = assert_verdict(&mut world, (Disagreed, &[1, 3], &[]));
     assert_eq!(room.desync.unwrap().frame, 20);
+}
+
+fn create_long_match(seat_count: usize) -> World {
+    let settings = SETTINGS.with_seat_count(seat_count).with_features([Feature::Backfill].into());
+    World::with_players(settings, SessionConfig::default())
+}
+
+#[test]
+fn outage_of_a_correct_seat_does_not_tie_the_other_correct_seat() {
+    for (outage_ms, is_leader_killed) in [(1000, false), (8000, false), (1000, true), (8000, true)] {
+        let mut world = create_long_match(3);
+        world.players[2].desync_frame = Some(120);
+        run_until_frame_count(&mut world, 110);
+        world.players[1].set_link_up(false);
+        world.run_for_ms(outage_ms - 300);
+        let leader = world.get_leader();
+        world.is_running[leader] = !is_leader_killed;
+        world.run_for_ms(300);
+        world.players[1].set_link_up(true);
+        world.run_for_ms(6000);
+        assert_eq!(assert_verdict(&mut world, (Disagreed, &[2], &[])).desync.unwrap().frame, 120);
+    }
+}
+
+#[test]
+fn tie_is_reported_once_the_seat_that_could_decide_it_has_left() {
+    let mut world = create_long_match(3);
+    world.players[1].has_checksum = |_| false;
+    world.players[2].desync_frame = Some(20);
+    run_until_frame_count(&mut world, 400);
+    assert_eq!(world.players[0].events.last(), Some(&Event::Desync { frame: 20, minority_seats: SeatSet::EMPTY }));
+    world.players[1].session.leave();
+    world.run_for_ms(500);
+    assert!(world.players[0].events.contains(&Event::Desync { frame: 20, minority_seats: SeatSet(0b101) }));
+}
+
+#[test]
+fn short_difference_during_an_outage_is_found() {
+    let mut world = create_long_match(2);
+    run_until_frame_count(&mut world, 110);
+    world.players[1].set_link_up(false);
+    world.players[0].desync_frame = Some(140);
+    run_until_frame_count(&mut world, 160);
+    world.players[0].desync_frame = None;
+    run_until_frame_count(&mut world, 190);
+    world.players[1].set_link_up(true);
+    world.run_for_ms(2000);
+    assert_verdict(&mut world, (Disagreed, &[0, 1], &[]));
+}
+
+#[test]
+fn new_player_of_a_differing_seat_decides_a_tie() {
+    let mut world = create_long_match(3);
+    let room_id = world.get_room().room_id;
+    (world.players[2].desync_frame, world.players[1].desync_frame) = (Some(20), Some(400));
+    run_until_frame_count(&mut world, 100);
+    world.call_api(ApiRequest::KickSeat { room_id, seat: 2, generation: None });
+    let response = world.call_api(ApiRequest::CreateSeatToken { room_id, seat: 2, is_backfill: true });
+    let ApiResponse::SeatToken { token, .. } = response else { panic!("no token: {response:?}") };
+    world.add_player(&token, SessionConfig::default());
+    run_until_frame_count(&mut world, 500);
+    assert_verdict(&mut world, (Disagreed, &[1, 2], &[]));
+}
+
+#[test]
+fn last_agreed_frame_is_the_last_that_two_games_reported() {
+    let kill_leader = |world: &mut World| world.is_running[world.get_leader()] = false;
+    let restart_nodes = |world: &mut World| (0..3).for_each(|index| world.restart_node(index));
+    let faults: [fn(&mut World); 3] = [|_| {}, kill_leader, restart_nodes];
+    for inject_fault in faults {
+        let mut world = create_long_match(2);
+        run_until_frame_count(&mut world, 200);
+        world.players[1].session.leave();
+        run_until_frame_count(&mut world, 450);
+        world.players.remove(1);
+        inject_fault(&mut world);
+        run_until_frame_count(&mut world, 500);
+        let verdict = assert_verdict(&mut world, (Agreed, &[], &[])).get_checksum_verdict().unwrap();
+        assert!(matches!(verdict.last_agreed_frame, Some(180..=200)), "{verdict:?}");
+    }
 }

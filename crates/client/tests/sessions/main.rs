@@ -12,6 +12,7 @@ mod netcode;
 mod offline;
 mod player;
 mod reconnect;
+mod results;
 mod session_boundaries;
 mod simulation_options;
 mod situations;

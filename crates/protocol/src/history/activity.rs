@@ -122,11 +122,10 @@ impl History {
         self.cold.activity.as_ref()?.backend_commands.iter().copied().find(|record| record.id == id)
     }
 
-    /// Returns whether more than half of the tokens that hold seats have submitted an outcome.
+    /// Returns whether more than half of the tokens whose seats are not closed have submitted an outcome.
     #[inline]
     pub fn has_outcome_majority(&self) -> bool {
-        let is_held =
-            |seats: &&SeatSet| self.get_group_state(**seats).is_some_and(|state| state.status == SeatStatus::Claimed);
+        let is_held = |seats: &&SeatSet| self.get_group_state(**seats).is_some_and(|state| !state.is_closed());
         let iter_holders = || self.cold.creation.seat_groups.iter().filter(is_held);
         self.settings.features.contains(Feature::Outcomes)
             && 2 * iter_holders().filter(|seats| self.get_outcome(**seats).is_some()).count() > iter_holders().count()

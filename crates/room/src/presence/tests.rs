@@ -103,7 +103,7 @@ fn ended_room_serves_and_awaits_a_player_until_its_window_passes_or_it_has_finis
     let end = End { reason: EndReason::Requested, last_agreed_frame: None, reporting_seats: SeatSet::EMPTY };
     let changes = commit_entry(&mut fixture.committed, FRAME_US, Entry::Ended(end));
     fixture.handle_changes(FRAME_US, changes);
-    fixture.presence.mark_finished(SeatSet(0b1110));
+    fixture.presence.mark_finished(SeatSet(0b1110), 0);
     let assert_is_served = |Fixture { presence, committed, .. }: &Fixture, now_us, expected| {
         let (history, relaunched) =
             (committed.get_history().unwrap(), Sender { session_id: SessionId(9), ..create_sender(0) });
@@ -115,6 +115,21 @@ fn ended_room_serves_and_awaits_a_player_until_its_window_passes_or_it_has_finis
     fixture.handle_contact(19 * SECOND_US, 0);
     assert_is_served(&fixture, 39 * SECOND_US - 1, true);
     assert_is_served(&fixture, 39 * SECOND_US, false);
-    fixture.presence.mark_finished(SEATS);
+    fixture.presence.mark_finished(SEATS, 0);
     assert_is_served(&fixture, 20 * SECOND_US, false);
+}
+
+#[test]
+fn finished_flag_does_not_pass_to_the_next_player_of_a_seat() {
+    let mut fixture = Fixture::new();
+    fixture.presence.mark_finished(SEATS, 0);
+    let end = End { reason: EndReason::Requested, last_agreed_frame: None, reporting_seats: SeatSet::EMPTY };
+    let claim = Entry::Claimed { seats: SEATS, session_id: SessionId(8) };
+    for entry in [Entry::Kicked { seats: SEATS }, Entry::Reopened { seats: SEATS }, claim, Entry::Ended(end)] {
+        let changes = commit_entry(&mut fixture.committed, FRAME_US, entry);
+        fixture.handle_changes(FRAME_US, changes);
+    }
+    let relaunched = Sender { session_id: SessionId(9), generation: 1, ..create_sender(0) };
+    let history = fixture.committed.get_history().unwrap();
+    assert_eq!(fixture.presence.get_access(FRAME_US, 0, history, relaunched), Access::Seated);
 }

@@ -52,6 +52,7 @@ impl Room {
             (RoomMessage::Progress(report), Role::Follower(estimator)) if is_from_leader => {
                 let sent_us = now_us.saturating_sub(host.get_round_trip_us(peer.id) / 2);
                 self.schedule = Some(estimator.handle_report(sent_us, report));
+                self.cold.agreed_frames.handle_report(report.agreed_frame_count, &mut self.replica, host);
             }
             (RoomMessage::Contact(report), _) => self.presence.handle_report(now_us, report, &self.committed),
             (RoomMessage::Relay { sender, upstream }, _) => {

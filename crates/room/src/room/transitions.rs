@@ -113,7 +113,8 @@ impl Room {
         }
         let Some(tail) = self.committed.decode_tail(self.replica.get_log()) else { return Role::default() };
         let created_us = self.committed.get_created_us();
-        let sequencer = Sequencer::new(&mut self.split_role(now_us).1, tail, created_us);
+        let mut sequencer = Sequencer::new(&mut self.split_role(now_us).1, tail, created_us);
+        sequencer.inherit_agreed_frame_count(self.cold.agreed_frames.get_frame_count(&self.replica));
         Role::Leader(Leader::new(now_us, sequencer))
     }
 
@@ -154,9 +155,11 @@ impl Room {
 
     pub(super) fn send_reports(&mut self, now_us: u64, host: &mut impl Host) {
         if self.timers.is_due(Timer::Progress, now_us)
-            && let (Role::Leader(_), Some(schedule)) = (&self.role, self.schedule)
+            && let (Role::Leader(leader), Some(schedule)) = (&self.role, self.schedule)
         {
-            let next_us = send_progress_report(now_us, schedule, &self.replica, host);
+            let agreed_frame_count = leader.sequencer.get_agreed_frame_count();
+            self.cold.agreed_frames.handle_report(agreed_frame_count, &mut self.replica, host);
+            let next_us = send_progress_report(now_us, schedule, agreed_frame_count, &self.replica, host);
             self.timers.set(Timer::Progress, Some(next_us));
         }
         if self.timers.is_due(Timer::ContactReport, now_us) {

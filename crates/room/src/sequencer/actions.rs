@@ -46,7 +46,7 @@ impl Sequencer {
     ) -> Result<(), ControlError> {
         if let ControlStep::Append(entry) = control.find_next_step(&self.tail)? {
             if let Entry::Reopened { seats } = entry {
-                self.checksums.iter_mut().for_each(|comparer| comparer.remove_reports(seats));
+                self.checksums.iter_mut().for_each(|comparer| comparer.remove_reports(seats, &self.tail));
                 self.deferred_outcomes.retain(|(deferred_seats, _)| *deferred_seats != seats);
             }
             self.tail.propose(replica, entry, host);

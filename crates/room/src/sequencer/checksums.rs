@@ -3,21 +3,27 @@
 use framelog_protocol::{ChecksumBatch, Desync, End, EndReason, History, SeatSet};
 use smallvec::SmallVec;
 
-/// How many frames wait for a slow reporter before they are compared without it.
+use super::checksum_vote::{MissingReports, Partition, Vote};
+
+/// How many of the newest frames accept reports.
 const FRAME_CAPACITY: u32 = 256;
+/// Bounds the memory for games that differ in another way at each frame.
+const MAX_TIE_COUNT: usize = 16;
 
 #[derive(Debug)]
 pub(super) struct ChecksumComparer {
-    /// The seats of each token; a token's client reports one checksum for all of them.
-    groups: SmallVec<[SeatSet; 8]>,
-    /// The oldest frame that is not yet compared.
+    group_count: usize,
+    /// The oldest frame that accepts reports.
     next_frame: u32,
     reporters: Box<[SeatSet; FRAME_CAPACITY as usize]>,
+    /// One for each frame and token; a token's client reports one checksum for all its seats.
     checksums: Box<[u32]>,
     /// The seats that have sent their final batch.
     final_seats: SeatSet,
-    /// The seats that have been in a minority. They have no further vote, with which they could tie a correct seat.
+    /// The seats that have been in a minority.
     differing_seats: SeatSet,
+    /// The ties of frames before `next_frame` that a seat without a report may still decide, by a later frame.
+    ties: Vec<Partition>,
     last_agreed_frame: Option<u32>,
     /// The first frame at which this comparer found a difference.
     desync_frame: Option<u32>,
@@ -25,40 +31,46 @@ pub(super) struct ChecksumComparer {
 
 impl ChecksumComparer {
     pub fn new(history: &History) -> Self {
-        let groups = &history.get_creation().seat_groups;
+        let group_count = history.get_creation().seat_groups.len();
         Self {
-            groups: groups.as_slice().into(),
-            next_frame: history.get_frame_count().saturating_sub(FRAME_CAPACITY / 2),
+            group_count,
+            next_frame: history.get_frame_count().saturating_sub(FRAME_CAPACITY),
             reporters: Box::new([SeatSet::EMPTY; _]),
-            checksums: vec![0; groups.len() * FRAME_CAPACITY as usize].into(),
+            checksums: vec![0; group_count * FRAME_CAPACITY as usize].into(),
             final_seats: SeatSet::EMPTY,
             differing_seats: history.get_desync().map_or(SeatSet::EMPTY, |desync| desync.minority),
+            ties: Vec::new(),
             last_agreed_frame: None,
             desync_frame: None,
         }
     }
 
-    /// Stores the checksums of the first `frame_count` frames, and compares each frame that all `expected_seats` have
-    /// reported. The newest frame may be the match's last, so it stays open for every seat until [`Self::finish`].
-    pub fn insert(&mut self, seats: SeatSet, batch: ChecksumBatch, frame_count: u32, expected_seats: SeatSet) {
-        let Some(group_index) = self.groups.iter().position(|group| *group == seats) else { return };
+    /// Stores the checksums of the newest frames of `history`, and compares each with the other seats' reports.
+    pub fn insert(&mut self, seats: SeatSet, batch: ChecksumBatch, history: &History) {
+        let groups = &history.get_creation().seat_groups;
+        let Some(group_index) = groups.iter().position(|group| *group == seats) else { return };
         self.final_seats.0 |= if batch.is_final { seats.0 } else { 0 };
-        self.compare_until(frame_count.saturating_sub(FRAME_CAPACITY));
-        let (open_frames, mut complete_frame_count) = (self.next_frame..frame_count, 0);
+        self.discard_until(history.get_frame_count().saturating_sub(FRAME_CAPACITY), history);
+        let open_frames = self.next_frame..history.get_frame_count();
         for (frame, checksum) in batch.iter().filter(|(frame, _)| open_frames.contains(frame)) {
             let index = (frame % FRAME_CAPACITY) as usize;
-            self.reporters[index].0 |= seats.0;
-            self.checksums[index * self.groups.len() + group_index] = checksum;
-            if expected_seats.is_subset(self.reporters[index]) {
-                complete_frame_count = (frame + 1).min(frame_count - 1);
+            // A seat's first report of a frame stands, so that it cannot withdraw one that has differed.
+            if !seats.is_subset(self.reporters[index]) {
+                self.reporters[index].0 |= seats.0;
+                self.checksums[index * self.group_count + group_index] = checksum;
+                self.compare_frame(frame, history, MissingReports::Expected);
             }
         }
-        // Reports arrive in frame order, so a complete frame shows that earlier ones will get no more.
-        self.compare_until(complete_frame_count);
+        self.decide_ties(history, MissingReports::Skipped);
     }
 
-    /// Discards the reports of `seats` that are not yet compared, because the seats get a new player.
-    pub fn remove_reports(&mut self, seats: SeatSet) {
+    /// Discards the stored reports of `seats`, because the seats get a new player. `history` has the seats as closed.
+    pub fn remove_reports(&mut self, seats: SeatSet, history: &History) {
+        for frame in self.next_frame..history.get_frame_count().min(self.next_frame + FRAME_CAPACITY) {
+            if seats.is_subset(self.reporters[(frame % FRAME_CAPACITY) as usize]) {
+                self.compare_frame(frame, history, MissingReports::Skipped);
+            }
+        }
         self.reporters.iter_mut().chain([&mut self.final_seats]).for_each(|reporters| reporters.0 &= !seats.0);
     }
 
@@ -66,76 +78,110 @@ impl ChecksumComparer {
         self.final_seats.contains(seat)
     }
 
-    /// Returns the entry for the differences that `history` lacks, if there are any.
+    pub fn get_last_agreed_frame(&self) -> Option<u32> {
+        self.last_agreed_frame
+    }
+
+    /// Returns the entry for the differences that `history` lacks, if there are any. An undecided tie names no seat.
     pub fn find_unlogged_desync(&self, history: &History) -> Option<Desync> {
         let logged_seats = history.get_desync().map_or(SeatSet::EMPTY, |desync| desync.minority);
         let minority = SeatSet(self.differing_seats.0 & !logged_seats.0);
-        self.desync_frame.filter(|_| !minority.is_empty()).map(|frame| Desync { frame, minority })
+        let is_new = !minority.is_empty() || (!self.ties.is_empty() && history.get_desync().is_none());
+        self.desync_frame.filter(|_| is_new).map(|frame| Desync { frame, minority })
     }
 
-    /// Compares the remaining frames of a match of `frame_count` frames, and returns its last entry.
-    pub fn finish(&mut self, reason: EndReason, frame_count: u32) -> End {
-        self.compare_until(frame_count.saturating_sub(1));
-        let reporting_seats = self.reporters[(self.next_frame % FRAME_CAPACITY) as usize];
-        self.compare_frame(self.next_frame);
+    /// Decides the remaining differences of the match in `history`, and returns its last entry.
+    pub fn finish(&mut self, reason: EndReason, history: &History) -> End {
+        let last_frame = history.get_frame_count().saturating_sub(1);
+        self.discard_until(last_frame, history);
+        let reporting_seats = self.reporters[(last_frame % FRAME_CAPACITY) as usize];
+        self.compare_frame(last_frame, history, MissingReports::Skipped);
+        self.decide_ties(history, MissingReports::Ignored);
         End { reason, last_agreed_frame: self.last_agreed_frame, reporting_seats }
     }
 
     /// Compares and discards the frames before `end_frame`, with the reports that there are.
-    fn compare_until(&mut self, end_frame: u32) {
+    fn discard_until(&mut self, end_frame: u32, history: &History) {
         for frame in self.next_frame..end_frame.min(self.next_frame + FRAME_CAPACITY) {
-            self.compare_frame(frame);
+            self.compare_frame(frame, history, MissingReports::Skipped);
             self.reporters[(frame % FRAME_CAPACITY) as usize] = SeatSet::EMPTY;
         }
         self.next_frame = self.next_frame.max(end_frame);
     }
 
-    fn compare_frame(&mut self, frame: u32) {
+    fn compare_frame(&mut self, frame: u32, history: &History, missing_reports: MissingReports) {
         let index = (frame % FRAME_CAPACITY) as usize;
-        let voters = SeatSet(self.reporters[index].0 & !self.differing_seats.0);
-        let checksums = &self.checksums[index * self.groups.len()..];
-        let reports = || self.groups.iter().zip(checksums).filter(|(group, _)| group.is_subset(voters));
-        let count_votes = |checksum: &u32| reports().filter(|(_, other)| *other == checksum).count();
-        let Some((_, first_checksum)) = reports().next() else { return };
-        let report_count = reports().count();
-        if count_votes(first_checksum) == report_count {
-            self.last_agreed_frame = if report_count > 1 { Some(frame) } else { self.last_agreed_frame };
+        let reports = history.get_creation().seat_groups.iter().zip(&self.checksums[index * self.group_count..]);
+        let (mut sides, mut report_count) = (SmallVec::<[(u32, SeatSet); 4]>::new(), 0);
+        for (group, checksum) in reports.filter(|(group, _)| group.is_subset(self.reporters[index])) {
+            report_count += 1;
+            match sides.iter_mut().find(|(other, _)| other == checksum) {
+                Some((_, seats)) => seats.0 |= group.0,
+                None => sides.push((*checksum, *group)),
+            }
+        }
+        if sides.len() < 2 {
+            self.last_agreed_frame = self.last_agreed_frame.max((report_count > 1).then_some(frame));
             return;
         }
-        let top_count = reports().map(|(_, checksum)| count_votes(checksum)).max().unwrap_or(0);
-        let is_tied = reports().filter(|(_, checksum)| count_votes(checksum) == top_count).count() > top_count;
-        let outvoted = reports().filter(|(_, checksum)| is_tied || count_votes(checksum) < top_count);
-        self.differing_seats.0 |= outvoted.fold(0, |bits, (group, _)| bits | group.0);
-        self.desync_frame.get_or_insert(frame);
+        self.desync_frame = Some(self.desync_frame.map_or(frame, |first_frame| first_frame.min(frame)));
+        let partition: Partition = sides.iter().map(|(_, seats)| *seats).collect();
+        if !self.decide(&partition, history, missing_reports)
+            && missing_reports == MissingReports::Skipped
+            && self.ties.len() < MAX_TIE_COUNT
+            && !self.ties.contains(&partition)
+        {
+            self.ties.push(partition);
+        }
+    }
+
+    fn decide_ties(&mut self, history: &History, missing_reports: MissingReports) {
+        let mut ties = std::mem::take(&mut self.ties);
+        ties.retain(|partition| !self.decide(partition, history, missing_reports));
+        self.ties = ties;
+    }
+
+    /// Adds the minority of `partition` to the differing seats. Returns false if it is undecided.
+    fn decide(&mut self, partition: &Partition, history: &History, missing_reports: MissingReports) -> bool {
+        let minority =
+            Vote { history, differing_seats: self.differing_seats }.find_minority(partition, missing_reports);
+        self.differing_seats.0 |= minority.map_or(0, |seats| seats.0);
+        minority.is_some()
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use framelog_protocol::SlotKind;
+
     use super::*;
     use crate::test_support::*;
 
+    /// Returns the last entries of a match of `frame_count` frames with each seat's `checksums`.
+    fn compare_match(frame_count: u64, checksums: [&[[u8; 4]]; 3]) -> (Option<Desync>, End) {
+        let mut committed = start_match();
+        commit_frames(&mut committed, 0, frame_count * TICK_US, SlotKind::Input);
+        let history = committed.get_history().unwrap();
+        assert_eq!(u64::from(history.get_frame_count()), frame_count);
+        let mut comparer = ChecksumComparer::new(history);
+        for (seat, checksums) in checksums.into_iter().enumerate() {
+            comparer.insert(SeatSet::from_seat(seat), ChecksumBatch { checksums, ..ChecksumBatch::default() }, history);
+        }
+        let end = comparer.finish(EndReason::Requested, history);
+        (comparer.find_unlogged_desync(history), end)
+    }
+
     #[test]
     fn seat_that_has_differed_cannot_tie_a_correct_seat() {
-        let committed = start_match();
-        let mut comparer = ChecksumComparer::new(committed.get_history().unwrap());
-        for (seat, checksums) in [&[[1; 4]; 2][..], &[[1; 4]], &[[2; 4]; 2]].into_iter().enumerate() {
-            let batch = ChecksumBatch { checksums, ..ChecksumBatch::default() };
-            comparer.insert(SeatSet::from_seat(seat), batch, 2, SeatSet::from_count(3));
-        }
-        assert_eq!(comparer.finish(EndReason::Requested, 2).reporting_seats, SeatSet(0b101));
-        let desync = comparer.find_unlogged_desync(committed.get_history().unwrap());
+        let (desync, end) = compare_match(2, [&[[1; 4]; 2], &[[1; 4]], &[[2; 4]; 2]]);
+        assert_eq!(end.reporting_seats, SeatSet(0b101));
         assert_eq!(desync, Some(Desync { frame: 0, minority: SeatSet::from_seat(2) }));
     }
 
     #[test]
-    fn last_frame_stays_open_for_a_seat_that_was_not_expected() {
-        let mut comparer = ChecksumComparer::new(start_match().get_history().unwrap());
-        for (seat, checksum) in [1, 1, 2].into_iter().enumerate() {
-            let batch = ChecksumBatch { checksums: &[[checksum; 4]], ..ChecksumBatch::default() };
-            comparer.insert(SeatSet::from_seat(seat), batch, 1, SeatSet::from_count(2));
-        }
-        assert_eq!(comparer.finish(EndReason::Requested, 1).reporting_seats, SeatSet::from_count(3));
-        assert_eq!(comparer.differing_seats, SeatSet::from_seat(2));
+    fn last_frame_stays_open_for_every_seat() {
+        let (desync, end) = compare_match(1, [&[[1; 4]], &[[1; 4]], &[[2; 4]]]);
+        assert_eq!(end.reporting_seats, SeatSet::from_count(3));
+        assert_eq!(desync, Some(Desync { frame: 0, minority: SeatSet::from_seat(2) }));
     }
 }

@@ -4,6 +4,7 @@
 //! the course of a match: claims, the start, expiries and the end. `frames` closes the frames between them.
 
 mod actions;
+mod checksum_vote;
 mod checksums;
 mod deadline;
 mod frames;
@@ -17,8 +18,8 @@ mod tests;
 mod waits;
 
 use framelog_protocol::{
-    ChecksumBatch, EndReason, Entry, Feature, History, Outcome, Phase, SeatSet, SeatState, SeatStatus, SlotKinds,
-    Upstream,
+    ChecksumBatch, End, EndReason, Entry, FINAL_CHECKSUM_TIMEOUT_US, Feature, History, Outcome, Phase, SeatSet,
+    SeatState, SeatStatus, SlotKinds, Upstream,
 };
 use framelog_replication::Replica;
 
@@ -37,8 +38,6 @@ use crate::presence::{ClockReading, Presence};
 const MAX_UNCOMMITTED_US: u64 = 300_000;
 /// A new leader waits at least this long for claims, because none could commit while the room had no leader.
 const TAKEOVER_JOIN_GRACE_US: u64 = 2_000_000;
-/// How long after the last frame a leader waits for its checksums. It is half of the room API's timeout for an end.
-const FINAL_CHECKSUM_TIMEOUT_US: u64 = 1_500_000;
 
 /// The parts of a room that the sequencer works on.
 pub(crate) struct SequencerContext<'a> {
@@ -66,6 +65,8 @@ pub(crate) struct Sequencer {
     frames: FrameCloser,
     expiry_check: Option<ExpiryCheck>,
     checksums: Option<ChecksumComparer>,
+    /// The value of [`Self::get_agreed_frame_count`] under earlier leaders.
+    inherited_agreed_frame_count: u32,
     /// The outcomes that the replica refused, as it does during a transfer, at most one for each token. The final
     /// checksums of the same messages are kept, and can end the match before a client repeats its outcome.
     deferred_outcomes: Vec<(SeatSet, Outcome)>,
@@ -87,6 +88,7 @@ impl Sequencer {
             tail: Tail::new(tail),
             expiry_check: None,
             checksums: None,
+            inherited_agreed_frame_count: 0,
             deferred_outcomes: Vec::new(),
             join_deadline_us: (created_us + join_timeout_us).max(earliest_start_us),
             checksum_deadline_us: None,
@@ -97,6 +99,16 @@ impl Sequencer {
     #[inline]
     pub fn get_tail(&self) -> &History {
         &self.tail
+    }
+
+    pub fn inherit_agreed_frame_count(&mut self, frame_count: u32) {
+        self.inherited_agreed_frame_count = frame_count.min(self.tail.get_frame_count());
+    }
+
+    /// Returns the number of frames up to and including the last one for which two games reported equal checksums.
+    pub fn get_agreed_frame_count(&self) -> u32 {
+        let last_agreed_frame = self.checksums.as_ref().and_then(ChecksumComparer::get_last_agreed_frame);
+        last_agreed_frame.map_or(0, |frame| frame + 1).max(self.inherited_agreed_frame_count)
     }
 
     /// Postpones the timeouts for claims and checksums by `stall_us`, in which this node could not hear players.
@@ -144,6 +156,10 @@ impl Sequencer {
             }
             // A client that has seen the last frame must not escape the comparison of its checksum.
             if upstream.is_leaving && !self.tail.has_all_frames() {
+                // The departure removes the seats' outcome from the majority.
+                if self.tail.has_outcome_majority() {
+                    self.stop(context.replica, EndReason::Completed, host);
+                }
                 self.tail.propose(context.replica, Entry::Left { seats }, host);
             }
             if let Some(batch) = upstream.checksums {
@@ -248,7 +264,8 @@ impl Sequencer {
 
     fn end(&mut self, replica: &mut Replica, reason: EndReason, host: &mut impl Host) {
         let comparer = self.checksums.get_or_insert_with(|| ChecksumComparer::new(&self.tail));
-        let end = comparer.finish(reason, self.tail.get_frame_count());
+        let end = comparer.finish(reason, &self.tail);
+        let end = End { last_agreed_frame: self.get_agreed_frame_count().checked_sub(1), ..end };
         self.propose_desync(replica, host);
         self.append_deferred_outcomes(replica, host);
         self.tail.propose(replica, Entry::Ended(end), host);
@@ -270,9 +287,8 @@ impl Sequencer {
         batch: ChecksumBatch,
         host: &mut impl Host,
     ) {
-        let expected_seats = SeatSet(context.inputs.iter_present(context.now_us).fold(0, |bits, seats| bits | seats.0));
         let comparer = self.checksums.get_or_insert_with(|| ChecksumComparer::new(&self.tail));
-        comparer.insert(seats, batch, self.tail.get_frame_count(), expected_seats);
+        comparer.insert(seats, batch, &self.tail);
         match self.tail.get_stop_reason() {
             Some(reason) if !self.is_awaiting_checksums() => self.end(context.replica, reason, host),
             _ => self.propose_desync(context.replica, host),

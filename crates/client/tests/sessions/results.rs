@@ -1,0 +1,145 @@
+//! Outcomes, departures and timeouts around the end of a match.
+
+use framelog_client::{EndReason, Event, Feature, FeatureSet, RoomSettings, SeatSet, SessionConfig};
+use framelog_cluster::{ApiRequest, ApiResponse, RoomInfo, RoomState, SeatStatus};
+
+use crate::player::Execution;
+use crate::world::{SETTINGS, World};
+
+const SHORT_TIMEOUT_CONFIG: SessionConfig = SessionConfig {
+    prediction_window_frames: 30,
+    input_delay_frames: 0,
+    catch_up_frames_per_advance: 120,
+    pause_timeout_ms: 1000,
+};
+
+fn start_match(settings: RoomSettings, features: impl Into<FeatureSet>) -> World {
+    let mut world = World::with_players(settings.with_features(features.into()), SessionConfig::default());
+    world.players.iter_mut().for_each(|player| player.set_rtt_ms(80));
+    world.run_for_ms(1500);
+    world
+}
+
+fn inspect_room(world: &mut World) -> Box<RoomInfo> {
+    match world.call_api(ApiRequest::InspectRoom { room_id: world.get_room().room_id }) {
+        ApiResponse::Room(info) => info,
+        response => panic!("{response:?}"),
+    }
+}
+
+fn submit_outcome_and_leave(world: &mut World, index: usize) {
+    world.players[index].session.submit_outcome(0, "draw").unwrap();
+    world.players[index].session.leave();
+}
+
+#[test]
+fn outcome_survives_a_leave_directly_after_another_action() {
+    let mut world = start_match(SETTINGS, [Feature::Outcomes, Feature::Commands]);
+    world.players[0].session.send_command(0, b"emote").unwrap();
+    world.run_for_ms(30);
+    submit_outcome_and_leave(&mut world, 0);
+    world.run_for_ms(1000);
+    assert!(world.players[0].session.is_closed());
+    assert_eq!(inspect_room(&mut world).outcomes.map(|tally| tally.agreeing_seats), Some(SeatSet(1)));
+}
+
+#[test]
+fn outcome_survives_a_leave_after_the_last_frame() {
+    let mut world = start_match(SETTINGS.with_seat_count(3), [Feature::Outcomes]);
+    (0..2).for_each(|index| world.players[index].session.submit_outcome(0, "draw").unwrap());
+    world.players[2].uplink.is_blocked = [true; 3];
+    world.run_for_ms(700);
+    assert!(world.players[2].session.get_history().unwrap().get_stop_reason().is_some());
+    world.players[2].set_link_up(true);
+    submit_outcome_and_leave(&mut world, 2);
+    world.run_for_ms(2000);
+    assert!(world.players[2].session.is_closed());
+    assert_eq!(inspect_room(&mut world).outcomes.unwrap().agreeing_seats, SeatSet::from_count(3));
+}
+
+#[test]
+fn match_is_completed_if_every_player_leaves_with_an_outcome() {
+    for seat_count in [1, 2, 4] {
+        let mut world = start_match(SETTINGS.with_seat_count(seat_count), [Feature::Outcomes]);
+        (0..seat_count).for_each(|index| submit_outcome_and_leave(&mut world, index));
+        world.run_for_ms(1000);
+        assert!(world.players.iter().all(|player| player.session.is_closed()));
+        let info = inspect_room(&mut world);
+        assert!(matches!(info.state, RoomState::Ended(result) if result.reason == EndReason::Completed), "{info:?}");
+        assert_eq!(info.outcomes.unwrap().agreeing_seats, SeatSet::from_count(seat_count));
+    }
+}
+
+#[test]
+fn lone_player_cannot_complete_a_duel_while_the_other_seat_is_open() {
+    let settings = SETTINGS.with_join_timeout_ms(1000).with_features([Feature::Outcomes].into());
+    let mut world = World::with_room(settings, Vec::new());
+    world.add_player(&world.get_token(0), SessionConfig::default());
+    world.run_for_ms(2500);
+    world.players[0].session.submit_outcome(0, "seat 0 wins").unwrap();
+    world.run_for_ms(1000);
+    let info = inspect_room(&mut world);
+    assert_eq!((info.state, info.outcomes.unwrap().silent_seats), (RoomState::Running, SeatSet(0b10)));
+    world.run_for_ms(21_000);
+    assert!(matches!(inspect_room(&mut world).state, RoomState::Ended(_)), "the open seat has expired");
+}
+
+#[test]
+fn leave_outlasts_an_outage_but_not_the_reconnect_window() {
+    let mut world = start_match(SETTINGS.with_seat_count(3).with_reconnect_window_ms(5000), FeatureSet::EMPTY);
+    for player in &mut world.players[..2] {
+        player.set_link_up(false);
+        player.session.leave();
+    }
+    world.run_for_ms(2000);
+    world.players[0].set_link_up(true);
+    world.run_for_ms(1000);
+    assert_eq!(inspect_room(&mut world).seats[..2], [SeatStatus::Left, SeatStatus::Claimed]);
+    assert_eq!([0, 1].map(|index| world.players[index].session.is_closed()), [true, false]);
+    world.run_for_ms(2100);
+    assert!(world.players[1].session.is_closed());
+}
+
+#[test]
+fn commands_before_the_ready_signal_are_in_frame_0() {
+    let features = [Feature::Commands, Feature::ReadySignal];
+    let mut world = start_match(SETTINGS.with_join_timeout_ms(60_000), features);
+    world.players[1].session.set_ready();
+    world.run_for_ms(500);
+    (0..8).for_each(|_| world.players[0].session.send_command(0, &[0; 500]).unwrap());
+    // This one exceeds the burst, and must not hold back the start.
+    world.players[0].session.send_command(0, &[0; 500]).unwrap();
+    world.players[0].session.set_ready();
+    world.run_for_ms(3000);
+    let frames = Vec::from_iter(world.players[1].commands.iter().map(|(frame, ..)| *frame));
+    assert!(frames.len() == 9 && frames[..8] == [0; 8], "{frames:?}");
+}
+
+#[test]
+fn shortest_pause_timeout_outlasts_the_idle_times_of_a_healthy_room() {
+    for (tick_hz, frame_limit, is_dropped) in [(60, 120, true), (1, 4, false)] {
+        let settings = SETTINGS.with_tick_hz(tick_hz).with_frame_limit(frame_limit);
+        let mut world = World::with_players(settings, SHORT_TIMEOUT_CONFIG);
+        world.run_for_ms(2000);
+        world.players[1].set_link_up(!is_dropped);
+        world.run_for_ms(5000);
+        assert_eq!(world.players[0].events.last(), Some(&Event::Ended { frame_count: frame_limit }));
+    }
+}
+
+#[test]
+fn pause_timeout_does_not_count_a_stall_of_the_game() {
+    for keeps_datagrams in [true, false] {
+        let mut world = World::with_players(SETTINGS, SHORT_TIMEOUT_CONFIG);
+        world.run_for_ms(1500);
+        world.players[0].execution = Execution::Stalled;
+        world.players[0].set_link_up(keeps_datagrams);
+        world.run_for_ms(1200);
+        world.players[0].socket_buffer.retain(|_| keeps_datagrams);
+        world.players[0].execution = Execution::Running;
+        world.players[0].set_link_up(true);
+        world.run_for_ms(1500);
+        world.measure_for_ms(500);
+        world.players[0].assert_plays_cleanly(30);
+    }
+}

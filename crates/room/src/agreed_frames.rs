@@ -1,0 +1,31 @@
+//! Keeps a result's `last_agreed_frame` through changes of the leader and restarts.
+
+use framelog_protocol::MAX_SEAT_COUNT;
+use framelog_replication::Replica;
+
+use crate::Host;
+
+/// The notes before it are those of the reconnect windows.
+const NOTE_INDEX: usize = MAX_SEAT_COUNT;
+
+/// The number of frames up to and including the last one for which two games reported equal checksums.
+#[derive(Debug, Default)]
+pub(crate) struct AgreedFrames {
+    frame_count: u32,
+}
+
+impl AgreedFrames {
+    pub fn get_frame_count(&self, replica: &Replica) -> u32 {
+        self.frame_count.max(replica.get_note(NOTE_INDEX))
+    }
+
+    /// Takes in the count of a leader's periodic report. It is written to the disk once it stops growing: until then,
+    /// the games repeat their checksums to a new leader.
+    pub fn handle_report(&mut self, frame_count: u32, replica: &mut Replica, host: &mut impl Host) {
+        if frame_count > self.frame_count {
+            self.frame_count = frame_count;
+        } else {
+            replica.set_note(NOTE_INDEX, self.get_frame_count(replica), host);
+        }
+    }
+}
