@@ -65,6 +65,11 @@ namespace Framelog.Tests
             session.AddLocalInput(1, new byte[] { 7, 9 });
             session.Advance();
             Request request;
+            while (session.TryPollRequest(out request))
+            {
+                if (request.Kind == RequestKind.ReportChecksum) session.ReportChecksum(request.Frame, 0);
+            }
+            session.Advance();
             while (session.TryPollRequest(out request) && request.Kind != RequestKind.ConfirmFrame)
                 Assert.Equal(request.Kind == RequestKind.AdvanceFrame ? 6 : 0, request.Inputs.Length, "Inputs.Length");
             session.Dispose();

@@ -14,7 +14,9 @@ pub fn parse_arguments<T: CommandFactory + FromArgMatches>() -> T {
     if let Some((name, matches)) = matches.subcommand() {
         let flags = matches.ids().filter(|id| matches.value_source(id.as_str()) == Some(ValueSource::CommandLine));
         for id in flags.filter_map(|id| SECRET_OPTIONS.iter().find(|pair| pair.contains(&id.as_str()))).flatten() {
-            command = command.mut_subcommand(name, |subcommand| subcommand.mut_arg(id, |option| option.env(None)));
+            // Only some subcommands have both forms.
+            let remove_variable = |option: clap::Arg| if option.get_id() == id { option.env(None) } else { option };
+            command = command.mut_subcommand(name, |subcommand| subcommand.mut_args(remove_variable));
         }
     }
     T::from_arg_matches(&command.get_matches()).unwrap_or_else(|error| error.exit())

@@ -50,3 +50,11 @@ fn errors_do_not_print_a_key() {
         assert!(error.contains(expected) && !error.contains(KEY), "{error}");
     }
 }
+
+#[test]
+fn flag_works_in_a_command_without_its_file_form() {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_framelog"));
+    let output = command.args(["run", "--api-key", KEY, "missing.toml"]).env_clear().output().unwrap();
+    let error = String::from_utf8(output.stderr).unwrap();
+    assert!(error.contains("missing.toml") && !error.contains("panicked"), "{error}");
+}

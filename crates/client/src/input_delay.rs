@@ -11,6 +11,13 @@ const SAMPLE_COUNT: usize = 512;
 const RAISE_EXCESS_COUNT: usize = 8;
 const LOWER_EXCESS_COUNT: usize = 3;
 
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ReceivedFrames {
+    pub count: u32,
+    /// The server waited in vain for an input of the newest one, as it does for each frame at the start of an outage.
+    pub has_late_slot: bool,
+}
+
 /// Chooses the least delay that keeps nearly all rollbacks within a budget.
 #[derive(Debug)]
 struct DelayController {
@@ -29,11 +36,11 @@ impl DelayController {
         &mut self,
         target_frames: u32,
         tick_count: u32,
-        received_count: u32,
+        received: ReceivedFrames,
         unconfirmed_count: u32,
     ) -> u32 {
         let depth_frames = std::mem::replace(&mut self.unconfirmed_count, unconfirmed_count);
-        if std::mem::replace(&mut self.received_count, received_count) == received_count {
+        if std::mem::replace(&mut self.received_count, received.count) == received.count || received.has_late_slot {
             return target_frames;
         }
         // A game that has missed a display period has extra ticks to simulate. With a full rollback on top of them, it
@@ -113,14 +120,13 @@ impl InputDelay {
         &mut self,
         tick_count: u32,
         due_frame: u32,
-        received_count: u32,
+        received: ReceivedFrames,
         count_deferred_frames: impl FnOnce() -> u32,
     ) {
         if let Some(controller) = &mut self.controller {
             controller.unconfirmed_count = controller.unconfirmed_count.saturating_sub(count_deferred_frames());
-            let unconfirmed_count = due_frame.saturating_sub(received_count);
-            self.target_frames =
-                controller.choose_target(self.target_frames, tick_count, received_count, unconfirmed_count);
+            let unconfirmed_count = due_frame.saturating_sub(received.count);
+            self.target_frames = controller.choose_target(self.target_frames, tick_count, received, unconfirmed_count);
         }
         self.remaining_tick_count = self.remaining_tick_count.saturating_sub(tick_count);
         if tick_count > 0 && self.remaining_tick_count == 0 && self.frames != self.target_frames {

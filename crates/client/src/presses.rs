@@ -31,6 +31,8 @@ pub(crate) struct PressLatch {
     mask: Box<[u8]>,
     /// Oldest first.
     presses: Vec<Press>,
+    /// A local input was confirmed as missed since the previous ticks.
+    has_missed_input: bool,
 }
 
 /// Clears the bits of `mask` in each seat's part of `inputs`.
@@ -82,10 +84,12 @@ impl PressLatch {
 
     /// Like [`LocalInputs::sample_until`], with at most one waiting press of each bit in each frame.
     pub fn sample_until(&mut self, inputs: &mut LocalInputs, end_frame: u32, observer: &mut impl Observer) {
+        // The oldest frames of a batch are due first, so after a miss only the newest one takes presses.
+        let first_frame = if std::mem::take(&mut self.has_missed_input) { end_frame.saturating_sub(1) } else { 0 };
         for frame in inputs.get_next_frame()..end_frame {
             let current = inputs.get_current_mut();
             clear_press_bits(current, &self.mask);
-            for press in self.presses.iter_mut().filter(|press| press.frame.is_none()) {
+            for press in self.presses.iter_mut().filter(|press| press.frame.is_none() && frame >= first_frame) {
                 if current[press.byte_index] & press.bits == 0 {
                     current[press.byte_index] |= press.bits;
                     press.frame = Some(frame);
@@ -93,6 +97,10 @@ impl PressLatch {
             }
             inputs.sample_until(frame + 1, observer);
         }
+    }
+
+    pub fn handle_missed_input(&mut self) {
+        self.has_missed_input = true;
     }
 
     /// Forgets the presses that `frame` delivered. Its other presses wait for a new frame.

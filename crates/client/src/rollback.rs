@@ -179,6 +179,9 @@ impl Rollback {
                 let is_missed = inputs.get_missed_seats().get_all().0 & local_inputs.get_seats().0 != 0;
                 self.missed_run_count += u32::from(is_missed && !self.is_local_input_missed);
                 self.is_local_input_missed = is_missed;
+                if is_missed {
+                    presses.handle_missed_input();
+                }
                 let (state_frame, saves) = (self.confirmed_frame_count + 1, self.requests.saves);
                 let is_serialized =
                     self.snapshot_histories.is_some() && state_frame.is_multiple_of(saves.period_frames);

@@ -68,6 +68,11 @@ impl SyncTestSession {
         self.checksums.len()
     }
 
+    /// Returns the number of frames that no later `advance` simulates again.
+    pub fn get_confirmed_frame_count(&self) -> u32 {
+        self.inputs.get_next_frame().saturating_sub(self.check_distance_frames)
+    }
+
     /// Sets the input of `seat` for all following frames, until the next call.
     pub fn add_local_input(&mut self, seat: usize, input: &[u8]) -> Result<(), InputError> {
         self.presses.add_input(&mut self.inputs, seat, input)
@@ -103,7 +108,9 @@ impl SyncTestSession {
             }
             self.request_simulation(frame, MissedSeats::default());
         }
-        self.push_request(RequestKind::Confirm, new_frame, MissedSeats::default());
+        if self.get_confirmed_frame_count() > 0 {
+            self.push_request(RequestKind::Confirm, first_frame, MissedSeats::default());
+        }
         Ok(())
     }
 

@@ -136,7 +136,13 @@ impl Core {
             Self::SyncTest { session, frame_count, .. } => {
                 session.advance().map_err(|error| Error::new(FramelogStatus::SyncTestFailed, error))?;
                 *frame_count += 1;
-                FramelogAdvanceReport { frame: *frame_count, new_frame_count: 1, ..Default::default() }
+                let confirmed_frame_count = session.get_confirmed_frame_count();
+                FramelogAdvanceReport {
+                    frame: *frame_count,
+                    confirmed_frame_count,
+                    new_frame_count: 1,
+                    ..Default::default()
+                }
             }
         })
     }

@@ -56,10 +56,7 @@ impl Session {
     /// Returns the most new frames for an `advance` of `tick_count` ticks.
     #[inline]
     pub(super) fn update_frame_limit(&mut self, tick_count: u32) -> u32 {
-        let limit = self
-            .catch_up_budget
-            .as_mut()
-            .map_or(u32::MAX, |budget| budget.update_frame_limit(tick_count, self.settings.tick_hz));
+        let limit = self.catch_up_budget.as_mut().map_or(u32::MAX, |budget| budget.update_frame_limit(tick_count));
         limit.min(self.config.catch_up_frames_per_advance)
     }
 }

@@ -1,11 +1,10 @@
 //! The game's side of a session: which frames get a local input, and how far the game simulates.
 
-use framelog_protocol::Feature;
-
-use framelog_protocol::{FINAL_CHECKSUM_TIMEOUT_US, RECONNECT_WINDOW_MS};
+use framelog_protocol::{FINAL_CHECKSUM_TIMEOUT_US, Feature, History, RECONNECT_WINDOW_MS, SlotKind};
 
 use super::{Lifecycle, Session};
 use crate::config::MAX_INPUT_DELAY_FRAMES;
+use crate::input_delay::ReceivedFrames;
 use crate::rollback::StepLimits;
 use crate::{AdvanceReport, Observer};
 
@@ -78,7 +77,7 @@ impl Session {
         if self.settings.features.contains(Feature::Snapshots)
             && tick_count > 0
             && !has_backlog
-            && report.frame >= target_frame
+            && report.frame >= target_frame.min(received_count)
         {
             self.outbox.get_or_insert_default().set_caught_up();
         }
@@ -157,7 +156,12 @@ impl Session {
             let (seats, max_count) =
                 (self.local_inputs.get_seats(), self.clock.get_cadence().get_deferrable_frame_count());
             let count_deferred_frames = || self.log.queue.count_predictable_frames(seats, max_count);
-            self.input_delay.handle_advance(tick_count, due_frame, received_count, count_deferred_frames);
+            let is_late = |history: &History| {
+                (0..self.settings.seat_count).any(|seat| history.get_slot_kinds().get(seat) == SlotKind::Late)
+            };
+            let received =
+                ReceivedFrames { count: received_count, has_late_slot: self.log.get_history().is_some_and(is_late) };
+            self.input_delay.handle_advance(tick_count, due_frame, received, count_deferred_frames);
             self.apply_input_delay();
         }
         due_frame.saturating_sub(self.input_delay.get_frames())

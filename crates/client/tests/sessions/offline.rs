@@ -13,7 +13,7 @@ fn deterministic_game_passes_the_synctest() {
         session.advance().unwrap();
         game.handle_requests(&mut session, |frame, _, _| confirmed_frames.push(frame));
     }
-    assert!(confirmed_frames.into_iter().eq(0..3000));
+    assert!(confirmed_frames.into_iter().eq(0..3000 - 7));
     assert!(game.get_state().count_knockouts() > 0);
 }
 
@@ -67,7 +67,9 @@ fn previous_input_outside_the_saved_state_fails_the_synctest() {
                         }
                         position += previous_input;
                     }
-                    Request::ConfirmFrame { inputs, .. } => assert_eq!(inputs.get_input(0), SeatInput::Input(&[input])),
+                    Request::ConfirmFrame { frame, inputs, .. } => {
+                        assert_eq!(inputs.get_input(0), SeatInput::Input(&[frame as u8]))
+                    }
                     Request::ReportChecksum { frame, slot } => session.report_checksum(frame, slots[slot].0),
                     _ => {}
                 }
@@ -77,4 +79,23 @@ fn previous_input_outside_the_saved_state_fails_the_synctest() {
         assert_eq!(result.is_ok(), is_saved);
         assert!(matches!(result, Ok(()) | Err(SyncTestError::ChecksumMismatch { .. })), "{result:?}");
     }
+}
+
+#[test]
+fn synctest_simulates_no_frame_after_its_confirmation() {
+    let (mut session, mut confirmed_count) = (SyncTestSession::new(2, 8, 7).unwrap(), 0);
+    for _ in 0..60 {
+        session.advance().unwrap();
+        while let Some(request) = session.poll_request() {
+            match request {
+                Request::LoadState { frame, .. } | Request::AdvanceFrame { frame, .. } => {
+                    assert!(frame >= confirmed_count)
+                }
+                Request::ConfirmFrame { frame, .. } => confirmed_count = frame + 1,
+                Request::ReportChecksum { frame, .. } => session.report_checksum(frame, 0),
+                _ => {}
+            }
+        }
+    }
+    assert_eq!(confirmed_count, 53);
 }

@@ -94,3 +94,19 @@ fn catch_up_keeps_its_budget_and_saves_once_per_advance() {
         world.assert_histories_agree();
     }
 }
+
+#[test]
+fn game_with_a_catch_up_budget_keeps_up_at_a_low_or_uneven_render_rate() {
+    for intervals_us in [[250_000; 2], [16_667, 400_000]] {
+        let mut world = World::start_match();
+        world.players[1].set_catch_up_budget(14_000);
+        world.players[1].frame_cost_us = 2000;
+        for interval_us in intervals_us.into_iter().cycle().take(80) {
+            world.players[1].render_interval_us = Some(interval_us.min(250_000));
+            world.players[1].execution = if interval_us > 250_000 { Execution::Stalled } else { Execution::Running };
+            world.run_for_ms(interval_us / 1000);
+        }
+        let [expected_count, frame_count] = [0, 1].map(|index| world.players[index].get_confirmed_frame_count());
+        assert!(frame_count + 90 > expected_count, "{intervals_us:?}: {frame_count} of {expected_count}");
+    }
+}

@@ -205,3 +205,15 @@ fn joiners_finish_a_match_that_ends_before_or_during_their_download() {
         world.assert_histories_agree();
     }
 }
+
+#[test]
+fn player_whose_prediction_window_is_below_its_round_trip_catches_up() {
+    let mut world = create_match(2);
+    world.run_for_ms(2700);
+    world.players[1].execution = Execution::Suspended;
+    let index =
+        world.add_player(&world.get_token(1), SessionConfig { prediction_window_frames: 4, ..Default::default() });
+    world.players[index].set_rtt_ms(150);
+    world.run_for_ms(3000);
+    assert!(world.players[0].events.contains(&Event::SeatChanged { seat: 1, change: SeatChange::CaughtUp }));
+}

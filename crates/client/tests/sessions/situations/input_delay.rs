@@ -88,3 +88,16 @@ fn automatic_delay_gives_a_slow_device_its_full_frame_rate() {
         assert!(frames_per_s >= 58 && delay_frames <= 5 && stats.missed_count == 0);
     }
 }
+
+#[test]
+fn automatic_delay_ignores_the_waits_for_a_seat_in_an_outage() {
+    for offline_index in [0, 1] {
+        let mut world = World::start_match();
+        world.players[0].session.set_automatic_input_delay(5, 30).unwrap();
+        for step in 0..60 {
+            world.players[offline_index].uplink.is_blocked = [step % 20 >= 10 && step < 40; 3];
+            world.run_for_ms(100);
+            assert_eq!(world.players[0].session.get_input_delay(), 0, "player {offline_index}, step {step}");
+        }
+    }
+}

@@ -140,3 +140,12 @@ fn prediction_does_not_repeat_the_press_of_a_roommate() {
     // A repeated press would take a second rollback to undo.
     assert_eq!((world.players[1].press_counts.confirmed[0], world.players[1].stats.rollback_count), (10, 10));
 }
+
+#[test]
+fn presses_arrive_at_a_render_rate_that_misses_half_of_the_frames() {
+    let mut world = start_match(2, PRESS_MASK);
+    world.players[0].press_probability = Some(0.5);
+    world.run_for_ms(30_000);
+    assert!(world.players[0].stats.missed_count > 100, "{:?}", world.players[0].stats.missed_count);
+    assert_presses_arrive_once(&mut world);
+}

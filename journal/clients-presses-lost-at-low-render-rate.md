@@ -1,0 +1,12 @@
+# Presses are lost at a low render rate
+
+**Found by** a model tester of the clients. At 2 Hz, 75 to 90% of presses were lost, although half of the frames had the seat's input.
+
+**Cause.** A press took the first frame of a batch of ticks. That frame is due first, so it is missed whenever any is, and so was each retry.
+
+**Fix.** After a confirmed miss, presses take the newest frame of the next batch. My first version reserved as many of the newest frames as presses
+were waiting, and still lost 10 of 66: until the clock has learned the render rate, only the very last frame of a batch is in time.
+
+**Test.** `presses_arrive_at_a_render_rate_that_misses_half_of_the_frames` failed before the fix.
+
+**Cost.** After a miss, a press is up to one rendered frame later.
