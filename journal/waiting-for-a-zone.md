@@ -23,3 +23,11 @@ exposes rooms to it. Five voters during an outage would cover both, and were not
 - A return of under 10 s does not restart the wait. A crash loop on the only server of a zone otherwise restarted it for good.
 - A draining zone is not awaited: its servers must exit within their drain timeout.
 - The special timeout of 12 s for many silent peers is gone. It existed to avoid doubling up.
+
+**A second attempt at the regression failed.** With a wait of 3 s, the test of a death 15 s after a zone's loss passes, and
+`a_short_zone_outage_puts_no_two_replicas_in_one_zone` loses 6 of 22 matches. No wait passes both, because the two runs are alike until the second
+fault. To survive any one death then, a room needs three voters in the two remaining zones, so one zone has two. To survive the wipe of either zone,
+neither may have two. A learner does not help: the one voter that is left cannot know that the other two are not running behind a partition.
+
+The wait stays, because its failure is a pause that ends when a server returns, and the other one loses a match and its replay for good. Two changes of
+the rules could cover both, and each needs a model first: five voters, or a recovery from one log and two empty disks in which every seat testifies.
