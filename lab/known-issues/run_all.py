@@ -15,15 +15,12 @@ TIMEOUT_S = 420
 MANUAL_NAMES = {
     # These take 4 to 17 minutes.
     "edge-browser-loses-seat-within-window",
-    "storage-cut-off-follower-replacement-waits-for-prefix",
     "storage-given-up-replica-vetoes-intact-logs",
-    "storage-prefix-move-blocks-repair",
     # These build earlier releases from the Git history.
     "archive-upgrade-forgets-keys",
     # Its 400 processes starve the other scripts.
     "fleet-known-1-cold-start",
     # These need the programs of fleet-lib/tools, whose sources are missing.
-    "fleet-distant-zone-loses-all-replicas",
     "fleet-one-player-marks-servers-unreachable",
     "fleet-xdp-stale-next-hop",
 }
