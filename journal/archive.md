@@ -39,7 +39,7 @@ round trip of 30 ms, and 7 while the receiver is busy.
 
 **Not done.** A migrated record does not know its other holders, so in a cluster of over three servers it may get more
 than three copies. An acknowledgement rests on the index, and the blocks may not have been read since the last pass of the
-scrubber. Copies made while a zone was down do not move back. A pack whose index cannot be read is never deleted.
+scrubber. Copies made while a zone was down do not move back. A pack whose index cannot be read was [never deleted](unreadable-pack-index.md).
 
 **An object store** would be one more holder: `Record::open_stream` yields what to upload, and `Tracker` alone decides
 which acknowledgements a drain and a deploy need.

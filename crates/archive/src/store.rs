@@ -54,6 +54,8 @@ pub(crate) struct Store {
     /// The records and the `expired_rooms` in each pack, plus one while it has a writer.
     reference_counts: BTreeMap<u64, usize>,
     unreferenced_pack_ids: Vec<u64>,
+    /// The packs whose index could not be read at the start, and the clock by which all their records have expired.
+    unreadable_packs: (Vec<u64>, i64),
     idle_writers: Vec<PackWriter>,
     next_pack_id: u64,
     /// Packs with a lower id take no further batch.
@@ -82,6 +84,7 @@ impl Store {
             expired_rooms: BTreeMap::new(),
             reference_counts: BTreeMap::new(),
             unreferenced_pack_ids: Vec::new(),
+            unreadable_packs: (files.unreadable_pack_ids, files.clock_ms.saturating_add(convert_to_ms(retention_us))),
             idle_writers: Vec::new(),
             next_pack_id: files.next_pack_id,
             first_open_pack_id: files.next_pack_id,
@@ -247,6 +250,9 @@ impl Store {
     pub fn advance(&mut self, file_queue: &mut FileQueue) {
         if self.clock_ms >= self.rotation_ms + self.retention_ms / ROTATIONS_PER_RETENTION {
             self.rotate_packs();
+        }
+        if self.clock_ms >= self.unreadable_packs.1 {
+            self.unreferenced_pack_ids.append(&mut self.unreadable_packs.0);
         }
         let has_packs = !self.reference_counts.is_empty() || !self.unreferenced_pack_ids.is_empty();
         let is_due = has_packs && self.clock_ms >= self.maintenance_start_ms + UPKEEP_INTERVAL_MS;

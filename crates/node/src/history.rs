@@ -4,6 +4,7 @@ mod cache;
 mod files;
 mod flush;
 mod message;
+mod removed_tail;
 mod repair;
 mod retired;
 mod upload;
@@ -20,6 +21,7 @@ use self::cache::Cache;
 use self::files::{FileId, HistoryFiles};
 use self::flush::Flusher;
 use self::message::HistoryMessage;
+use self::removed_tail::RemovedTail;
 use self::repair::PrefixRepair;
 use self::retired::RetiredFiles;
 use self::upload::Uploads;
@@ -155,9 +157,33 @@ impl HistoryStore {
 
     /// Keeps the entries of a replica that is about to be retired although its room may go on.
     pub fn retain_entries(&mut self, room_id: RoomId, context: &mut Context, rooms: &mut RoomTable) {
-        if let Some(id) = flush::flush_whole_tail(room_id, &mut Environment { config: &self.config, context, rooms }) {
-            self.retired.insert_files(id);
+        let log = rooms.find_room(room_id).map(|room| room.get_replica().get_log());
+        if let Some(log) = log.filter(|log| self.may_contain_checkpoint(log)).cloned() {
+            self.retain_log(room_id, log, context, rooms);
         }
+    }
+
+    /// Keeps the entries of `log`, which a tombstone replaces.
+    pub fn retain_log(&mut self, room_id: RoomId, log: Log, context: &mut Context, rooms: &mut RoomTable) {
+        if self.may_contain_checkpoint(&log) {
+            let id = FileId::choose(room_id, &log, context);
+            self.retired.insert_tail(RemovedTail::new(
+                id,
+                log,
+                &mut Environment { config: &self.config, context, rooms },
+            ));
+        }
+    }
+
+    /// Returns false if `log` is so small that every replica has all its entries in its own tail.
+    fn may_contain_checkpoint(&self, log: &Log) -> bool {
+        log.get_byte_count() >= self.config.flush_threshold_bytes / 2
+    }
+
+    /// Returns whether the WAL must keep the records from before the room's tombstone, until its tail is written. After a
+    /// failed write it need not, because a WAL that releases nothing would fill a low disk.
+    pub fn needs_wal_records(&self, room_id: RoomId) -> bool {
+        self.retired.iter_tails(room_id).any(|tail| !tail.has_failed)
     }
 
     /// Offers or deletes the retired files. `find_member` returns the running boot of a node, if one is known.
@@ -175,8 +201,17 @@ impl HistoryStore {
         self.retired.count_dependent_rooms()
     }
 
+    /// Iterates over the rooms with retired files, each with whether [`Self::count_dependent_rooms`] counts it.
+    pub fn iter_retired_rooms(&self) -> impl Iterator<Item = (RoomId, bool)> {
+        self.retired.iter_rooms()
+    }
+
     pub fn keep_unknown_files(&mut self) {
-        self.flusher.keep_unknown_files();
+        self.retired.keeps_unknown_rooms = true;
+    }
+
+    pub fn release_unknown_files(&mut self) {
+        self.retired.keeps_unknown_rooms = false;
     }
 
     pub fn handle_message(

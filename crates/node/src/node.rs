@@ -8,6 +8,7 @@ mod drain;
 mod handshake;
 mod locations;
 mod maintenance;
+mod offline;
 mod peer_input;
 mod readiness;
 mod redirects;
@@ -117,11 +118,13 @@ impl Node {
     /// Reads one durable WAL batch. All of them are given in order, before any other call.
     pub fn restore_batch(&mut self, sequence: u64, bytes: &[u8]) -> Result<(), DecodeError> {
         self.context.wal.restore_batch(sequence, bytes, |room_id, record| {
-            self.restorers.entry(room_id).or_insert_with(|| (sequence, Restorer::default())).1.apply_record(record)
+            let (_, restorer) = self.restorers.entry(room_id).or_insert_with(|| (sequence, Restorer::default()));
+            restorer.set_sequence(sequence);
+            restorer.apply_record(record)
         })
     }
 
-    /// Keeps, in this run, the history files that no restored room names. A damaged part of the WAL may name them.
+    /// Keeps the history files of the rooms that are unknown here. A damaged part of the WAL may name them.
     pub fn keep_unknown_history_files(&mut self) {
         self.history.keep_unknown_files();
     }
@@ -148,7 +151,11 @@ impl Node {
     fn finish_restore(&mut self) {
         let Self { context, rooms, .. } = self;
         context.wal.start(context.get_local().id.boot_id);
-        for (room_id, (base_sequence, restorer)) in std::mem::take(&mut self.restorers) {
+        for (room_id, (first_sequence, mut restorer)) in std::mem::take(&mut self.restorers) {
+            let base_sequence = restorer.get_base_sequence().unwrap_or(first_sequence);
+            if let Some(log) = restorer.take_removed_log() {
+                self.history.retain_log(room_id, log, context, rooms);
+            }
             if let Some(state) = restorer.finish(context.now_us) {
                 rooms.insert_state(context, room_id, state, base_sequence);
             }
@@ -229,7 +236,9 @@ impl Node {
             corruption.inspect(
                 |error| tracing::error!(room = %slot.room_id, %error, "discarding a log with an invalid entry"),
             );
-            if corruption.is_some() || slot.room.get_replica().is_removed() {
+            // `retire_expired_room` retires it once its record is stored.
+            let is_awaiting_record = has_moved && slot.room.get_ended_us().is_some();
+            if corruption.is_some() || slot.room.get_replica().is_removed() && !is_awaiting_record {
                 if has_moved {
                     self.repair.last_move_us = self.context.now_us;
                     self.history.retain_entries(slot.room_id, &mut self.context, &mut self.rooms);

@@ -25,6 +25,8 @@ pub(crate) struct Slot {
     /// The room's status version that the cluster was last told of.
     pub reported_status_version: Option<u32>,
     pub length_samples: LengthSamples,
+    /// When the replica last had no leader, and no answer from a member that may have a log.
+    pub silent_member_us: u64,
     pub wal_base_sequence: u64,
 }
 
@@ -125,6 +127,7 @@ impl RoomTable {
             room: Room::new(context.now_us, replica),
             reported_status_version: None,
             length_samples: LengthSamples::default(),
+            silent_member_us: 0,
             wal_base_sequence,
         }));
         assert!(self.indices.insert(room_id, index).is_none(), "room {room_id} already has a replica on this node");

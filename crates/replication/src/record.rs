@@ -4,8 +4,11 @@
 //! on a conflict. A snapshot is therefore ordinary records from the checkpoint or entry 0 on, and a partial one
 //! changes nothing.
 
+mod base;
+
 use framelog_protocol::{DecodeError, Reader, Writer};
 
+use self::base::BaseFinder;
 use crate::ballot::Position;
 use crate::configuration::CommittedNodes;
 use crate::former_members::FormerMembers;
@@ -90,9 +93,30 @@ pub struct Restorer {
     commit_length: u32,
     /// The end of a prefix that was stable. Later records may have replaced it.
     stable_position: Position,
+    /// The log that the tombstone of a removed replica has replaced.
+    removed_log: Option<Box<Log>>,
+    /// The batch of the next records.
+    sequence: u64,
+    base_finder: BaseFinder,
 }
 
 impl Restorer {
+    /// Notes that the next records are in the batch `sequence`.
+    pub fn set_sequence(&mut self, sequence: u64) {
+        self.sequence = sequence;
+    }
+
+    /// Returns the first batch of the newest complete snapshot, if there is one. The room needs no earlier batch.
+    pub fn get_base_sequence(&self) -> Option<u64> {
+        self.base_finder.base_sequence
+    }
+
+    /// Returns the log from before the tombstone of a removed replica, if its records are left. Its tail may not have
+    /// reached the history files.
+    pub fn take_removed_log(&mut self) -> Option<Log> {
+        self.removed_log.take().map(|log| *log)
+    }
+
     /// Applies the room's next record.
     pub fn apply_record(&mut self, bytes: &[u8]) -> Result<(), DecodeError> {
         use RecordType::{Checkpoint, EndedTombstone, Entries, ReplicaState, StableLength, Tombstone};
@@ -100,11 +124,18 @@ impl Restorer {
         let record_types = [Entries, ReplicaState, Tombstone, EndedTombstone, Checkpoint, StableLength];
         match read_variant(&mut reader, &record_types, "record type")? {
             Checkpoint => self.apply_checkpoint(reader.read_u64()?, Log::decode_checkpoint(&mut reader)?),
-            StableLength => self.stable_position = Position::decode(&mut reader)?,
+            StableLength => {
+                self.stable_position = Position::decode(&mut reader)?;
+                self.base_finder.finish_snapshot(self.log.get_length());
+            }
             Entries => {
                 let segment = Segment::decode(&mut reader)?;
                 // A gap means that earlier batches were deleted, so a later snapshot repeats these entries.
                 if let Some(merge) = self.log.merge(&segment, 0) {
+                    if segment.start == 0 && self.log.get_tail_start() == 0 {
+                        self.base_finder.start_log(0);
+                    }
+                    self.base_finder.add_entries(segment.start, segment.end, merge.is_truncated);
                     if merge.is_truncated {
                         self.commit_length = self.commit_length.min(merge.first_new_index);
                     }
@@ -113,8 +144,10 @@ impl Restorer {
             }
             record_type => {
                 let state = PersistentState::decode(&mut reader)?;
-                if record_type != ReplicaState {
-                    *self = Self::default();
+                if record_type == ReplicaState {
+                    (self.base_finder.state_sequence, self.removed_log) = (Some(self.sequence), None);
+                } else {
+                    self.discard_log(record_type == EndedTombstone);
                 }
                 self.state = Some((record_type, state));
                 self.former_members = FormerMembers::decode(&mut reader)?;
@@ -127,8 +160,16 @@ impl Restorer {
         Ok(())
     }
 
+    fn discard_log(&mut self, is_ended: bool) {
+        let Self { log, removed_log, sequence, mut base_finder, .. } = std::mem::take(self);
+        base_finder.discard_log();
+        let removed_log = if log.get_length() > 0 { Some(Box::new(log)) } else { removed_log };
+        *self = Self { removed_log: removed_log.filter(|_| !is_ended), sequence, base_finder, ..Self::default() };
+    }
+
     fn apply_checkpoint(&mut self, generation: u64, checkpoint: Log) {
         let length = checkpoint.get_length();
+        self.base_finder.start_log(length);
         if self.log.get_tail_start() <= length && self.log.shares_prefix(&checkpoint, length) {
             let state = checkpoint.get_checkpoint_state().expect("a checkpoint has a state");
             self.log.compact(length, state.clone(), generation);

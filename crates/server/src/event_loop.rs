@@ -196,6 +196,7 @@ impl EventLoop {
                 Command::TakeSnapshot(response) => _ = response.send(self.take_snapshot()),
                 Command::SetSeedAddresses(addresses) => self.node.get_cluster().set_seed_addresses(addresses),
                 Command::SetDiskSpace(space) => self.node.set_disk_space(space),
+                Command::ReleaseUnknownHistoryFiles => self.node.release_unknown_history_files(),
                 Command::Drain { timeout, failure } => {
                     self.drain = Some((timeout.as_micros() as u64, failure));
                     self.node.begin_drain(now_us);

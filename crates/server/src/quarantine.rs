@@ -9,25 +9,33 @@ use framelog_node::WalRooms;
 use framelog_protocol::{MemberId, RoomId};
 use framelog_wal::Quarantine;
 use prometheus_client::metrics::gauge::Gauge;
-use tokio::task::spawn_blocking;
+use tokio::task::{JoinSet, spawn_blocking};
 
 use crate::startup::ServerContext;
-use crate::thread_handle::ThreadHandle;
+use crate::thread_handle::{Command, ThreadHandle};
 
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
-/// Starts a task for each of `quarantines`.
+/// Starts a task for each of `quarantines`. Once all are deleted, `threads` may delete the history files that they named.
 pub(crate) fn start_quarantine_checks(context: &ServerContext, threads: &[ThreadHandle], quarantines: Vec<Quarantine>) {
+    let mut checks = JoinSet::new();
     for quarantine in quarantines {
         let (threads, gauge) = (threads.to_vec(), context.disk_metrics.quarantined_bytes.clone());
-        tokio::spawn(async move {
+        checks.spawn(async move {
             let path = quarantine.get_path().display().to_string();
-            if let Err(error) = remove_after_repair(quarantine, threads, gauge).await {
-                tracing::warn!(path, "cannot check the quarantined WAL, so it stays: {error:#}");
-            }
+            let result = remove_after_repair(quarantine, threads, gauge).await;
+            result.inspect_err(|error| tracing::warn!(path, "cannot check the quarantined WAL, so it stays: {error:#}"))
         });
     }
+    let threads = threads.to_vec();
+    tokio::spawn(async move {
+        if checks.join_all().await.iter().all(Result::is_ok) {
+            for thread in threads {
+                thread.send_command(Command::ReleaseUnknownHistoryFiles).await;
+            }
+        }
+    });
 }
 
 async fn remove_after_repair(

@@ -22,6 +22,8 @@ pub(crate) enum Command {
     TakeSnapshot(oneshot::Sender<ThreadSnapshot>),
     SetSeedAddresses(Vec<SocketAddr>),
     SetDiskSpace(DiskSpace),
+    /// No quarantined WAL is left that could name a history file.
+    ReleaseUnknownHistoryFiles,
     /// Hand everything over, or fail after `timeout` without progress. Then report `failure` and end the event loop.
     Drain {
         timeout: Duration,

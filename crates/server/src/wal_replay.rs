@@ -4,7 +4,7 @@ use std::collections::btree_map::{BTreeMap, Entry};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use framelog_node::Node;
 use framelog_wal::{Batch, DEFAULT_SEGMENT_BYTES, SharedWal};
 
@@ -93,18 +93,30 @@ pub(crate) fn replay_wal(context: &ServerContext, threads: Vec<SyncSender<Replay
     Ok(wal)
 }
 
-/// Refuses to drop a thread that may hold the only copy of a live room. Otherwise it moves the thread's replays to a
-/// running one, and returns a batch with its tombstones.
+/// Refuses to drop a thread that may hold the only copy of a live room. Otherwise it moves the thread's replays and
+/// ended rooms to the archive of a running one, and returns a batch with its tombstones.
 fn retire_thread(context: &ServerContext, thread_index: u16, mut node: Node) -> Result<Vec<u8>> {
     let (thread_count, directory) = (context.config.thread_count, &context.data_directory);
-    let snapshot = node.create_wal_snapshot(context.clock.get_time_us());
-    let room_count = node.get_metrics().live_replica_count;
+    let (now_us, successor_index) = (context.clock.get_time_us(), thread_index % thread_count);
+    let room_count = node.count_live_rooms(now_us);
     ensure!(
         room_count == 0,
         "--threads is {thread_count}, but {} holds {room_count} live rooms of thread {thread_index}: start with \
          the earlier thread count and stop with SIGTERM, which moves them to other servers",
         directory.get_wal_path().display()
     );
-    directory.move_replays(thread_index, thread_index % thread_count)?;
-    Ok(snapshot)
+    directory.move_replays(thread_index, successor_index)?;
+    if node.get_rooms().next().is_none() {
+        return Ok(node.create_wal_snapshot(now_us));
+    }
+    let (file_system, replay_path) = (directory.get_file_system(), directory.get_replay_path(successor_index));
+    node.get_cluster().open_files(now_us, &*file_system, &replay_path)?;
+    if let Err(room_id) = node.archive_ended_rooms(now_us, &*file_system) {
+        bail!(
+            "--threads is {thread_count}, but the ended room {room_id} of thread {thread_index} cannot be archived in \
+             {}: start with the earlier thread count, and stop with SIGTERM once the server is ready",
+            replay_path.display()
+        );
+    }
+    Ok(node.create_wal_snapshot(now_us))
 }

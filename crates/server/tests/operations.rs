@@ -4,7 +4,7 @@ mod common;
 
 use std::sync::Arc;
 
-use common::{CLUSTER_SECRET, TestServer, build_options, play_frames, play_until, start_cluster};
+use common::{CLUSTER_SECRET, TestServer, build_options, play_frames, play_until, start_cluster, wait_until};
 use framelog_fs::{FileSystem, MemoryFileSystem};
 use framelog_server::{IoFactory, ServeOptions};
 
@@ -54,6 +54,37 @@ fn a_match_resumes_from_the_wals_which_also_guard_the_thread_count() {
     assert!(error.starts_with("--threads is 1, but") && error.contains("live rooms of thread 1"), "{error}");
     let _servers = start_cluster(&options);
     play_frames(&mut matches[0].1, 30);
+}
+
+#[test]
+fn the_unarchived_rooms_of_a_removed_thread_keep_their_results_and_replays() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut options = build_options(3, directory.path());
+    options.iter_mut().for_each(|options| options.threads = Some(3));
+    let servers = start_cluster(&options);
+    let paths: Vec<_> = (0..12).map(|_| servers[0].create_match().0).collect();
+    for path in &paths {
+        wait_until("the room ends", || servers[0].call("POST", &format!("{path}/end"), "{}").status == 200);
+    }
+    let sum_metric = |name: &str| -> f64 {
+        let texts = servers.iter().map(|server| String::from_utf8(server.call("GET", "/metrics", "").bytes).unwrap());
+        let get_value =
+            |line: &str| line.strip_prefix(name)?.strip_prefix('{')?.rsplit(' ').next()?.parse::<f64>().ok();
+        texts.map(|text| text.lines().filter_map(get_value).sum::<f64>()).sum()
+    };
+    wait_until("all replicas have the end", || sum_metric("framelog_archived_rooms") == 3.0 * paths.len() as f64);
+    let replays: Vec<_> =
+        paths.iter().map(|path| servers[0].call("GET", &format!("{path}/replay"), "").bytes).collect();
+    drop(servers);
+
+    for options in &mut options {
+        std::fs::remove_dir_all(options.data_directory.as_ref().unwrap().join("replays")).unwrap();
+        options.threads = Some(1);
+    }
+    let servers = start_cluster(&options);
+    for (path, replay) in paths.iter().zip(replays) {
+        wait_until("the replay is served", || servers[1].call("GET", &format!("{path}/replay"), "").bytes == replay);
+    }
 }
 
 #[test]

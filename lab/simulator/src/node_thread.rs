@@ -61,6 +61,7 @@ pub(crate) struct NodeThread {
     pub file_system: MemoryFileSystem,
     /// The file job in progress, and when it completes.
     file_job: Option<(u64, FileJob)>,
+    pub file_job_latency_us: u64,
     /// When the thread next has work. It may be in the past.
     pub wake_us: u64,
     /// The earliest start of the next turn.
@@ -90,6 +91,7 @@ impl NodeThread {
             synced_sequence: 0,
             file_system: files.file_system,
             file_job: None,
+            file_job_latency_us: FILE_JOB_LATENCY_US,
             wake_us: 0,
             busy_until_us: 0,
             pacing: Pacing::default(),
@@ -180,7 +182,7 @@ impl NodeThread {
         if let Some(job) = self.node.poll_file_job() {
             let cost = job.get_cost();
             let sync_us: u64 = (0..cost.sync_count).map(|_| sample_sync_us()).sum();
-            let duration_us = FILE_JOB_LATENCY_US + cost.byte_count as u64 / DISK_BYTES_PER_US + sync_us;
+            let duration_us = self.file_job_latency_us + cost.byte_count as u64 / DISK_BYTES_PER_US + sync_us;
             self.file_job = Some((now_us + duration_us, job));
         }
         self.wake_us = self.wake_us.min(self.file_job.as_ref().map_or(u64::MAX, |(completion_us, _)| *completion_us));

@@ -1,5 +1,7 @@
 //! Deploy steps whose next action depends on a server's readiness or exit, which a scenario file cannot express.
 
+mod storage;
+
 use std::sync::Arc;
 
 use framelog_node::NodeMetrics;

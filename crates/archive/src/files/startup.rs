@@ -24,6 +24,8 @@ pub struct ArchiveFiles {
     pub(crate) directory: Arc<Path>,
     /// In the order of their packs. A later record of a room replaces an earlier one.
     pub(crate) records: Vec<Record>,
+    /// The packs whose index could not be read.
+    pub(crate) unreadable_pack_ids: Vec<u64>,
     pub(crate) next_pack_id: u64,
     pub(crate) clock_ms: i64,
     pub(crate) clock_file: ClockFile,
@@ -59,7 +61,14 @@ impl ArchiveFiles {
     pub fn from_empty_directory(directory: &Path) -> Self {
         let directory = Arc::<Path>::from(directory);
         let clock_file = ClockFile::new(directory.clone(), None);
-        Self { directory, records: Vec::new(), next_pack_id: 0, clock_ms: 0, clock_file }
+        Self {
+            directory,
+            records: Vec::new(),
+            unreadable_pack_ids: Vec::new(),
+            next_pack_id: 0,
+            clock_ms: 0,
+            clock_file,
+        }
     }
 
     /// Reads the indices in `directory`, which it creates if needed, and moves files of release 0.1.0 into packs.
@@ -84,7 +93,10 @@ impl ArchiveFiles {
                 Err(error) if !is_file_damaged(&error) => {
                     return Err(add_path(&error, &directory.join(format!("{pack_id}.{INDEX_EXTENSION}"))));
                 }
-                Err(error) => tracing::warn!(pack_id, %error, "cannot read an archive index; peers restore its rooms"),
+                Err(error) => {
+                    tracing::warn!(pack_id, %error, "cannot read an archive index; peers restore its rooms");
+                    files.unreadable_pack_ids.push(pack_id);
+                }
             }
         }
         let stored_ms = parse_stems(&names, CLOCK_EXTENSION).max();

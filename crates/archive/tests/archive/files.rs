@@ -121,6 +121,19 @@ fn retention_adds_up_running_time_and_then_frees_the_disk() {
 }
 
 #[test]
+fn a_pack_with_an_unreadable_index_is_deleted_after_one_retention() {
+    let mut network = create_isolated_nodes(10);
+    network.end_rooms(2, 1000);
+    network.run_for_ms(500);
+    network.nodes[0].disk.set_unreadable_offset(&network.list_files(0, "index")[0], Some(0));
+    network.start_node(0);
+    network.run_for_ms(RETENTION_MS - 1000);
+    assert_eq!((network.get_metrics(0).record_count, network.list_files(0, "pack").len()), (0, 1));
+    network.run_for_ms(3000);
+    assert_eq!(network.nodes[0].disk.get_used_bytes(), 0);
+}
+
+#[test]
 fn files_of_the_released_format_move_into_a_pack_and_corrupt_ones_stay() {
     let mut network = create_isolated_nodes(7);
     let result = [1; 248];

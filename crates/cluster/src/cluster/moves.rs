@@ -1,5 +1,8 @@
 //! The part of the interface through which a node decides where the replicas of its running rooms go.
 
+#[path = "storage.rs"]
+mod storage;
+
 use framelog_protocol::{LeaderPreference, Member, NodeId};
 
 use super::Cluster;

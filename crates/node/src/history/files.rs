@@ -4,13 +4,16 @@
 //! each block. The chain hash is the checksum: a block is intact if it leads from its first boundary to its second.
 //! Either file may have holes, or torn bytes after the checkpoint, and a lookup needs no index in memory.
 
-use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::{fmt, io};
 
 use framelog_fs::{File, FileSystem, create_directories, get_parent_directory, ignore_not_found};
 use framelog_protocol::{Reader, RoomId};
 use framelog_replication::{BLOCK_ENTRY_COUNT, Boundary, EntryRun, Log, MAX_PAYLOAD_BYTES};
+use rand::Rng;
+
+use crate::context::Context;
 
 const EXTENSIONS: [&str; 2] = ["entries", "index"];
 /// The syncs that make a write durable.
@@ -31,10 +34,31 @@ impl FileId {
         Some(Self { room_id, generation: log.get_prefix_generation()? })
     }
 
+    /// Returns the id of the files of `log`, or a new one if it has none.
+    pub fn choose(room_id: RoomId, log: &Log, context: &mut Context) -> Self {
+        Self::from_log(room_id, log).unwrap_or_else(|| Self { room_id, generation: context.random.random() })
+    }
+
     pub fn from_file_name(name: &str) -> Option<Self> {
         let (room_id, generation) = name.split_once('.')?.0.split_once('-')?;
         Some(Self { room_id: room_id.parse().ok()?, generation: u64::from_str_radix(generation, 16).ok()? })
     }
+}
+
+#[derive(Debug)]
+struct SyncError(io::Error);
+
+impl fmt::Display for SyncError {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "the sync failed: {}", self.0)
+    }
+}
+
+impl std::error::Error for SyncError {}
+
+/// Returns whether an `error` of [`HistoryFiles::write_run`] may have discarded earlier writes that were not synced.
+pub(super) fn is_sync_error(error: &io::Error) -> bool {
+    error.get_ref().is_some_and(|source| source.is::<SyncError>())
 }
 
 /// What the index says of one block.
@@ -92,7 +116,7 @@ impl HistoryFiles {
             let mut file = open_or_create_file(file_system, path)?;
             file.write_at(offset, bytes)?;
             if is_synced {
-                file.sync()?;
+                file.sync().map_err(|error| io::Error::new(error.kind(), SyncError(error)))?;
             }
         }
         Ok(())

@@ -6,11 +6,10 @@ use std::sync::Arc;
 
 use framelog_file_queue::{Cost, FileTask, Priority};
 use framelog_protocol::{HistoryCheckpoint, RoomId};
-use framelog_replication::{BLOCK_ENTRY_COUNT, EntryRun};
-use rand::Rng;
+use framelog_replication::EntryRun;
 
 use super::Environment;
-use super::files::{FileId, SYNC_COUNT};
+use super::files::{FileId, SYNC_COUNT, is_sync_error};
 use super::retired::RetiredFiles;
 
 /// Bounds the copies of tails that wait for the disk. Other rooms keep their entries until their next inspection.
@@ -31,7 +30,6 @@ pub(super) struct Flusher {
     file_ids: BTreeSet<FileId>,
     /// Yields the files that earlier runs have left.
     listing: Option<FileTask<Vec<FileId>>>,
-    keeps_unknown_files: bool,
 }
 
 impl Flusher {
@@ -49,7 +47,7 @@ impl Flusher {
         }
         let retained_bytes = log.get_tail_byte_count().saturating_sub(MAX_FLUSH_BYTES).max(threshold_bytes / 2);
         let Some(run) = room.get_replica().copy_flushable_run(retained_bytes) else { return };
-        let (state, id) = (log.get_checkpoint_state().cloned(), choose_file_id(room_id, environment));
+        let (state, id) = (log.get_checkpoint_state().cloned(), FileId::choose(room_id, log, environment.context));
         let files = environment.get_files(id);
         let cost = Cost { byte_count: run.get_stream().len(), sync_count: SYNC_COUNT };
         let task = environment.context.file_queue.submit(Priority::Flush, cost, move |file_system| {
@@ -76,16 +74,14 @@ impl Flusher {
                     counters.error_total += 1;
                     tracing::warn!(room = %room_id, %error, "cannot write a history file; the entries stay in memory");
                     // A failed sync also discards the unsynced runs of a repair, and no later sync reports that.
-                    if environment.find_replica(room_id).is_some_and(|replica| !replica.has_prefix()) {
+                    if is_sync_error(&error)
+                        && environment.find_replica(room_id).is_some_and(|replica| !replica.has_prefix())
+                    {
                         environment.update_replica(room_id, |replica, _| replica.reset_prefix_verification());
                     }
                 }
             }
         }
-    }
-
-    pub fn keep_unknown_files(&mut self) {
-        self.keeps_unknown_files = true;
     }
 
     pub fn retire_unused_files(&mut self, retired: &mut RetiredFiles, environment: &mut Environment) {
@@ -96,7 +92,7 @@ impl Flusher {
                 names.iter().filter_map(|name| FileId::from_file_name(name)).collect()
             })
         });
-        self.file_ids.extend(listing.take_result().filter(|_| !self.keeps_unknown_files).into_iter().flatten());
+        self.file_ids.extend(listing.take_result().into_iter().flatten());
         self.file_ids.retain(|&id| {
             let is_used = environment.find_log(id).is_some() || self.flushes.iter().any(|flush| flush.id == id);
             if !is_used {
@@ -105,29 +101,4 @@ impl Flusher {
             is_used
         });
     }
-}
-
-/// Writes the tail of a log that is about to be discarded, because another replica's checkpoint may lie in it. Returns
-/// `None` if the log is too small for that.
-pub(super) fn flush_whole_tail(room_id: RoomId, environment: &mut Environment) -> Option<FileId> {
-    let log = environment.find_replica(room_id)?.get_log();
-    if log.get_byte_count() < environment.config.flush_threshold_bytes / 2 {
-        return None;
-    }
-    let run = log.copy_tail_blocks(log.get_length() - log.get_length() % BLOCK_ENTRY_COUNT, usize::MAX)?;
-    let id = choose_file_id(room_id, environment);
-    let (files, cost) =
-        (environment.get_files(id), Cost { byte_count: run.get_stream().len(), sync_count: SYNC_COUNT });
-    environment.context.file_queue.submit(Priority::Background, cost, move |file_system| {
-        if let Err(error) = files.write_run(file_system, &run, true) {
-            tracing::warn!(room = %room_id, %error, "cannot write the tail of a removed replica to its history file");
-        }
-    });
-    Some(id)
-}
-
-/// Returns the id of the room's files, or a new one if it has none.
-fn choose_file_id(room_id: RoomId, environment: &mut Environment) -> FileId {
-    let id = environment.find_replica(room_id).and_then(|replica| FileId::from_log(room_id, replica.get_log()));
-    id.unwrap_or_else(|| FileId { room_id, generation: environment.context.random.random() })
 }

@@ -11,6 +11,7 @@ use framelog_protocol::{Member, NodeId, RoomId};
 use super::Environment;
 use super::files::FileId;
 use super::message::HistoryMessage;
+use super::removed_tail::RemovedTail;
 
 const OFFER_INTERVAL_US: u64 = 500_000;
 /// An offer, or the reply to one, holds until this many have been lost in a row.
@@ -26,6 +27,8 @@ struct Reply {
 #[derive(Default)]
 struct RetiredRoom {
     generations: BTreeSet<u64>,
+    /// What is not yet in the files.
+    tails: Vec<RemovedTail>,
     replies: BTreeMap<NodeId, Reply>,
     next_offer_us: u64,
 }
@@ -44,6 +47,8 @@ impl RetiredRoom {
 #[derive(Default)]
 pub(super) struct RetiredFiles {
     rooms: BTreeMap<RoomId, RetiredRoom>,
+    /// Whether a quarantined WAL may name the files of rooms that have neither a replica nor a tombstone.
+    pub keeps_unknown_rooms: bool,
 }
 
 impl RetiredFiles {
@@ -55,6 +60,15 @@ impl RetiredFiles {
         }
     }
 
+    pub fn insert_tail(&mut self, tail: RemovedTail) {
+        self.insert_files(tail.id);
+        self.rooms.entry(tail.id.room_id).or_default().tails.push(tail);
+    }
+
+    pub fn iter_tails(&self, room_id: RoomId) -> impl Iterator<Item = &RemovedTail> {
+        self.rooms.get(&room_id).into_iter().flat_map(|room| &room.tails)
+    }
+
     pub fn iter_file_ids(&self, room_id: RoomId) -> impl Iterator<Item = FileId> {
         let generations = self.rooms.get(&room_id).into_iter().flat_map(|room| &room.generations);
         generations.map(move |&generation| FileId { room_id, generation })
@@ -63,6 +77,10 @@ impl RetiredFiles {
     /// Returns the number of rooms in which a running member lacks the prefix, and no majority has it.
     pub fn count_dependent_rooms(&self) -> usize {
         self.rooms.values().filter(|room| room.is_dependent()).count()
+    }
+
+    pub fn iter_rooms(&self) -> impl Iterator<Item = (RoomId, bool)> {
+        self.rooms.iter().map(|(room_id, room)| (*room_id, room.is_dependent()))
     }
 
     pub fn handle_reply(&mut self, now_us: u64, room_id: RoomId, sender_id: NodeId, has_prefix: bool) {
@@ -76,8 +94,10 @@ impl RetiredFiles {
         let now_us = environment.context.now_us;
         self.rooms.retain(|&room_id, room| {
             room.replies.retain(|_, reply| now_us < reply.expiry_us);
+            room.tails.retain_mut(|tail| !tail.advance(environment));
             let tombstone = environment.rooms.tombstones.get(&room_id).map(|slot| &slot.tombstone);
-            let is_forgotten = tombstone.is_none() && environment.find_replica(room_id).is_none();
+            let is_forgotten =
+                !self.keeps_unknown_rooms && tombstone.is_none() && environment.find_replica(room_id).is_none();
             if is_forgotten || room.count_copies() >= VOTER_COUNT || has_complete_history(room_id, environment) {
                 room.generations
                     .iter()

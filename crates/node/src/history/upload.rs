@@ -110,8 +110,9 @@ fn load_content(
     environment: &mut Environment,
 ) -> Option<Content> {
     let (log, &Request { end, end_hash, .. }) = (environment.find_replica(room_id).map(Replica::get_log), request);
-    let tail_run = log.and_then(|log| log.copy_tail_blocks(end, BULK_RUN_BYTES));
-    if let Some(run) = tail_run.filter(|run| run.get_end_hash() == end_hash) {
+    let logs = log.into_iter().chain(retired.iter_tails(room_id).map(|tail| &*tail.log));
+    let mut tail_runs = logs.filter_map(|log| log.copy_tail_blocks(end, BULK_RUN_BYTES));
+    if let Some(run) = tail_runs.find(|run| run.get_end_hash() == end_hash) {
         return Some(Content::Sending { value: encode_run(run), sent_count: 0 });
     }
     let current_id = log.filter(|log| end <= log.get_tail_start()).and_then(|log| FileId::from_log(room_id, log));

@@ -139,13 +139,19 @@ impl Node {
                         .leader_preference
                         .as_ref()
                         .is_some_and(|preference| preference.matches_member(&peer.member));
-                peer.is_available() && (has_players || now_us >= peer.unavailable_us + MIN_AVAILABLE_US)
+                peer.is_available()
+                    && (has_players || now_us >= peer.unavailable_us + MIN_AVAILABLE_US)
+                    && replica.has_peer_prefix(peer.member.id)
             })
         };
         let choose_target = |is_eligible: &dyn Fn(&Peer) -> bool| {
             let target = iter_targets().filter(|peer| is_eligible(peer)).min_by_key(|peer| peer.utilization);
             target.map(|peer| (peer.member.id, room_share))
         };
+        // Only the leader serves players, and it serves no entry that it has not stored and verified.
+        if !replica.has_prefix() {
+            return choose_target(&|_| !room.is_taking_over(now_us));
+        }
         if self.balance.is_slow {
             return choose_target(&|peer| {
                 has_spare_capacity(peer.utilization, room_share, 1.0) && !room.is_taking_over(now_us)

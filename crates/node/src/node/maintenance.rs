@@ -1,5 +1,7 @@
 //! Periodic work, spread over many turns: expiry of connections, rooms and tombstones, and WAL reclamation.
 
+mod expiry;
+
 use framelog_cluster::MeasuredLoad;
 use framelog_protocol::RoomId;
 
@@ -9,12 +11,6 @@ use crate::room_table::SlotIndex;
 const STEP_INTERVAL_US: u64 = 20_000;
 /// Every room is visited once in this many steps, which is once a second.
 const STEPS_PER_CYCLE: u32 = 50;
-/// How long an ended room keeps serving its players.
-const ENDED_ROOM_LIFETIME_US: u64 = 60_000_000;
-/// Delayed spectators and returning players keep an ended room for at most this long.
-const MAX_ENDED_ROOM_LIFETIME_US: u64 = 3_600_000_000;
-/// A replica without a leader is given up after this long. Its players have ended the match well before.
-const LEADERLESS_LIFETIME_US: u64 = 900_000_000;
 /// The room state that one step writes again, and the WAL backlog above which it writes none.
 const REWRITE_STEP_BYTES: usize = 128 << 10;
 /// The size in the WAL of a tombstone, or of a replica beside its entries.
@@ -23,6 +19,7 @@ const FIXED_STATE_BYTES: u64 = 256;
 #[derive(Debug, Default)]
 pub(super) struct Maintenance {
     next_step_us: u64,
+    next_offline_cycle_us: Option<u64>,
     step_index: u32,
     /// The size of all rooms' state, as of the previous cycle.
     state_bytes: Option<u64>,
@@ -91,6 +88,19 @@ impl Node {
         self.reclaim_wal();
     }
 
+    /// The part of a cycle that frees disk space and sends nothing. A replica keeps the pack of its expired record.
+    pub(super) fn run_offline_maintenance(&mut self) {
+        let next_cycle_us = self.context.now_us + u64::from(STEPS_PER_CYCLE) * STEP_INTERVAL_US;
+        if self.context.now_us < *self.maintenance.next_offline_cycle_us.get_or_insert(next_cycle_us) {
+            return;
+        }
+        self.maintenance.next_offline_cycle_us = Some(next_cycle_us);
+        self.apply_restored_logs();
+        (0..self.rooms.get_index_limit()).for_each(|index| self.retire_expired_room(index));
+        self.history.collect_garbage(&mut self.context, &mut self.rooms);
+        self.history.advance_retired_files(|_| None, &mut self.context, &mut self.rooms);
+    }
+
     fn maintain_room(&mut self, index: SlotIndex) {
         let now_us = self.context.now_us;
         let Some(slot) = self.rooms.get_slot(index) else { return };
@@ -109,23 +119,11 @@ impl Node {
         monitor_contacts(&mut self.context, room.get_replica());
         self.maintenance.visited_state_bytes +=
             room.get_replica().get_log().get_tail_byte_count() as u64 + FIXED_STATE_BYTES;
-        let has_readers = room.has_active_spectators() || room.has_unfinished_players(now_us);
-        let lifetime_us = if has_readers { MAX_ENDED_ROOM_LIFETIME_US } else { ENDED_ROOM_LIFETIME_US };
-        let is_abandoned =
-            room.get_leaderless_since_us().is_some_and(|since_us| now_us > since_us + LEADERLESS_LIFETIME_US);
-        let is_expired = |ended_us| now_us > ended_us + lifetime_us && !self.cluster.needs_entries(slot.room_id);
-        if room.get_ended_us().map_or(is_abandoned, is_expired) {
-            self.cluster.mark_room_changed(slot.room_id);
-            if room.get_ended_us().is_none() {
-                tracing::warn!(room = %slot.room_id, "giving up a replica that has had no leader for 15 minutes");
-                self.context.counters.abandoned_replica_total += 1;
-                self.history.retain_entries(slot.room_id, &mut self.context, &mut self.rooms);
-            }
-            self.rooms.retire(&mut self.context, index);
-        }
+        self.retire_expired_room(index);
     }
 
     fn finish_cycle(&mut self) {
+        self.postpone_tombstone_expiries();
         let context = &mut self.context;
         self.rooms.tombstones.retain(|room_id, slot| {
             let is_expired = context.now_us >= slot.expiry_us;
@@ -175,6 +173,7 @@ impl Node {
         while let Some(budget_bytes) = REWRITE_STEP_BYTES.checked_sub(self.context.wal.get_backlog_bytes())
             && let Some(state_bytes) = self.maintenance.state_bytes
             && let Some(room_id) = self.context.wal.find_room_to_rewrite(state_bytes)
+            && !self.history.needs_wal_records(room_id)
             && self.rewrite_room(room_id, budget_bytes)
         {}
         self.context.wal.advance_release();

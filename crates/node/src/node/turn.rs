@@ -75,8 +75,10 @@ impl Node {
     pub fn advance_with(&mut self, now_us: u64, mut wrap_stage: impl FnMut(Stage, &mut dyn FnMut())) {
         self.begin_call(now_us);
         let context = &mut self.context;
-        if !context.wal.is_boot_durable() || context.transport.is_rolled_back() {
+        if context.transport.is_rolled_back() {
             return;
+        } else if !context.wal.is_boot_durable() {
+            return self.delete_obsolete_files();
         }
         let stall_us = context.health.add_lateness(now_us.saturating_sub(self.expected_advance_us));
         if stall_us > 0 {

@@ -30,6 +30,11 @@ impl Node {
         self.context.wal.request_release(sequence);
     }
 
+    /// Ends [`Node::keep_unknown_history_files`], because no quarantined WAL is left.
+    pub fn release_unknown_history_files(&mut self) {
+        self.history.release_unknown_files();
+    }
+
     /// Returns a batch that replaces all restored ones, for a node that will not run.
     pub fn create_wal_snapshot(&mut self, now_us: u64) -> Vec<u8> {
         self.begin_call(now_us);

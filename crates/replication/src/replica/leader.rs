@@ -198,12 +198,33 @@ impl Replica {
         if needs_administration {
             self.advance_reconfiguration(now_us, host);
         }
+        let has_two_prefixes = self.log.get_tail_start() > 0 && self.count_stored_prefixes() >= 2;
         let RoleState::Leader(leader) = &mut self.role else { return self.advance_candidate(now_us, host) };
         let (ballot, commit_length, is_degraded) = (self.state.ballot, self.commit_length, leader.is_degraded);
-        let source = Source { log: &self.log, ballot, commit_length, stable_length: self.stable_length, is_degraded };
+        let source = Source {
+            log: &self.log,
+            ballot,
+            commit_length,
+            stable_length: self.stable_length,
+            is_degraded,
+            has_two_prefixes,
+        };
         for peer in &mut leader.peers {
             peer.replicate(now_us, &source, host);
         }
+    }
+
+    /// Returns the number of voters that this leader knows to store all entries before its tail.
+    fn count_stored_prefixes(&self) -> usize {
+        let RoleState::Leader(leader) = &self.role else { return 0 };
+        let peer_count = leader.peers.iter().filter(|peer| peer.stores_prefix(&self.log)).count();
+        peer_count + usize::from(leader.local_half_mask != 0 && self.has_prefix())
+    }
+
+    /// Returns whether this replica leads, and the voter `member_id` stores all entries before its tail.
+    pub fn has_peer_prefix(&self, member_id: MemberId) -> bool {
+        let RoleState::Leader(leader) = &self.role else { return false };
+        leader.peers.iter().any(|peer| peer.member.id == member_id && peer.stores_prefix(&self.log))
     }
 
     fn advance_reconfiguration(&mut self, now_us: u64, host: &mut impl Host) {

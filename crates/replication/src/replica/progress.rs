@@ -3,7 +3,7 @@
 //! While little is unacknowledged, each append repeats all of it, so a lost datagram costs one tick. Beyond that,
 //! appends are pipelined within a window. After a rejection or a timeout one append probes until it is acknowledged,
 //! unless commits wait for the peer.
-//! A peer that is far behind the tail gets the checkpoint instead of the entries before it.
+//! A peer that is far behind the tail gets the checkpoint instead of the entries before it, if two voters store them.
 
 use framelog_protocol::Member;
 
@@ -36,6 +36,8 @@ pub(super) struct Source<'a> {
     pub stable_length: u32,
     /// Whether a voter is suspected, so that commits may be waiting for another voter's catch-up.
     pub is_degraded: bool,
+    /// Whether two voters store all entries before the tail. A peer that installs the checkpoint discards its own tail.
+    pub has_two_prefixes: bool,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -116,6 +118,12 @@ impl Progress {
     #[inline]
     fn is_needed(&self, source: &Source) -> bool {
         source.is_degraded && self.half_mask != 0 && !self.is_suspected
+    }
+
+    /// Returns whether the peer votes, and has acknowledged that it stores all entries before the tail of `log`.
+    #[inline]
+    pub fn stores_prefix(&self, log: &Log) -> bool {
+        self.half_mask != 0 && self.has_prefix && self.matched_length >= log.get_tail_start().max(1)
     }
 
     /// Returns whether the peer is live and lacks no more of the first `length` entries than can be in flight.
@@ -227,8 +235,9 @@ impl Progress {
     #[cold]
     fn replicate_prefix(&mut self, now_us: u64, source: &Source, host: &mut impl Host) {
         let (log, tail_start) = (source.log, source.log.get_tail_start());
+        let is_far_behind = (tail_start - self.base_length) / MAX_APPENDED_TAIL_COUNT > log.get_length() - tail_start;
         let needs_checkpoint = self.base_length == 0
-            || (tail_start - self.base_length) / MAX_APPENDED_TAIL_COUNT > log.get_length() - tail_start
+            || (is_far_behind && source.has_two_prefixes)
             || (self.base_length < log.get_verified_start().0 && log.get_prefix_status() != PrefixStatus::Verifying);
         while self.has_work(log) {
             let is_window_open = || {

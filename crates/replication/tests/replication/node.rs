@@ -309,10 +309,29 @@ impl Node {
         if record_count < host.deleted_count {
             host.deleted_count = 0;
         }
+        let restorer = self.replay_records(self.host.deleted_count);
+        let base_index = restorer.get_base_sequence().map(|sequence| sequence as usize - 1);
+        self.slot = restorer.finish(self.now_us).into();
+        // After a restart, a node releases the records before the base.
+        if let Some(base_index) = base_index {
+            let describe_slot = |slot: &Slot| match slot {
+                Slot::Replica(replica) => {
+                    let log = replica.get_log();
+                    Some((log.get_tail_start(), log.get_length(), log.get_hash(log.get_length()), replica.get_ballot()))
+                }
+                _ => None,
+            };
+            let slot_from_base = self.replay_records(base_index).finish(self.now_us).into();
+            assert_eq!(describe_slot(&slot_from_base), describe_slot(&self.slot), "base index {base_index}");
+        }
+    }
+
+    pub fn replay_records(&self, first_index: usize) -> Restorer {
         let mut restorer = Restorer::default();
-        for record in &host.records[host.deleted_count..] {
+        for (sequence, record) in (1..).zip(&self.host.records).skip(first_index) {
+            restorer.set_sequence(sequence);
             restorer.apply_record(record).expect("the replica wrote a valid record");
         }
-        self.slot = restorer.finish(self.now_us).into();
+        restorer
     }
 }

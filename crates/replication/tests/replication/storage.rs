@@ -34,6 +34,7 @@ fn a_snapshot_interleaved_with_appends_and_a_truncation_is_safe_at_every_record(
     }
     assert_eq!(first_sequence, Some(start_count as u64 + 1));
     simulation.play_frames(3);
+    assert_eq!(simulation.world.get_node(0).replay_records(0).get_base_sequence(), first_sequence);
 
     // Deleting any number of the older records changes nothing.
     let mut node = simulation.world.get_node(0).clone();

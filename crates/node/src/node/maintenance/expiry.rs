@@ -1,0 +1,82 @@
+//! When a replica's log, or a tombstone's history files, may be discarded by age. See journal/deletions.md.
+
+use framelog_protocol::NodeId;
+use framelog_replication::Recoverability;
+
+use crate::node::Node;
+use crate::room_table::{Slot, SlotIndex};
+
+/// How long an ended room keeps serving its players.
+const ENDED_ROOM_LIFETIME_US: u64 = 60_000_000;
+/// Delayed spectators and returning players keep an ended room for at most this long.
+const MAX_ENDED_ROOM_LIFETIME_US: u64 = 3_600_000_000;
+/// A replica without a leader is given up once all members have answered it for this long.
+const LEADERLESS_LIFETIME_US: u64 = 900_000_000;
+/// The time that a member which has returned gets to answer the offers of retired files.
+const OFFER_REPLY_TIMEOUT_US: u64 = 60_000_000;
+
+impl Node {
+    /// Keeps each tombstone, and so its retired files, while a successor needs those or may be unable to say so.
+    pub(super) fn postpone_tombstone_expiries(&mut self) {
+        let is_down =
+            |node_id: &NodeId| self.cluster.get_member(*node_id).is_none() && !self.cluster.has_node_departed(*node_id);
+        for (room_id, is_dependent) in self.history.iter_retired_rooms() {
+            if let Some(slot) = self.rooms.tombstones.get_mut(&room_id)
+                && (is_dependent || slot.tombstone.get_successor_ids().iter().any(is_down))
+            {
+                slot.expiry_us = slot.expiry_us.max(self.context.now_us + OFFER_REPLY_TIMEOUT_US);
+            }
+        }
+    }
+
+    /// Replaces the room in slot `index` by its tombstone if its log is no longer needed. Call it once a second.
+    pub(super) fn retire_expired_room(&mut self, index: SlotIndex) {
+        let now_us = self.context.now_us;
+        let Some(room_id) = self.rooms.get_slot(index).map(|slot| slot.room_id) else { return };
+        let slot = self.rooms.find_slot(room_id).expect("the slot has a room");
+        if let Some(ended_us) = slot.room.get_ended_us() {
+            if !self.is_ended_room_expired(slot, ended_us) {
+                return;
+            }
+        } else {
+            let Some(since_us) = slot.room.get_leaderless_since_us() else { return };
+            if self.is_awaiting_silent_member(slot) {
+                return self.rooms.get_slot(index).expect("the slot has a room").silent_member_us = now_us;
+            } else if now_us <= since_us.max(slot.silent_member_us) + LEADERLESS_LIFETIME_US {
+                return;
+            }
+            tracing::warn!(room = %room_id, "giving up a replica that has had no leader for 15 minutes");
+            self.context.counters.abandoned_replica_total += 1;
+            self.history.retain_entries(room_id, &mut self.context, &mut self.rooms);
+        }
+        self.cluster.mark_room_changed(room_id);
+        self.rooms.retire(&mut self.context, index);
+    }
+
+    /// The tombstone of an ended room removes the other replicas, including those that have not learned of the end. The
+    /// record must therefore be on a second disk first.
+    fn is_ended_room_expired(&self, slot: &Slot, ended_us: u64) -> bool {
+        let (now_us, room) = (self.context.now_us, &slot.room);
+        let has_readers = room.has_active_spectators() || room.has_unfinished_players(now_us);
+        let lifetime_us = if has_readers { MAX_ENDED_ROOM_LIFETIME_US } else { ENDED_ROOM_LIFETIME_US };
+        let is_removed = room.get_replica().is_removed() && self.cluster.has_result(slot.room_id);
+        (is_removed || now_us > ended_us + lifetime_us)
+            && !self.cluster.needs_entries(slot.room_id)
+            && !self.cluster.has_only_record(slot.room_id)
+    }
+
+    /// Returns whether a member that has not answered may return with a log, and so recover the room with this one.
+    fn is_awaiting_silent_member(&self, slot: &Slot) -> bool {
+        let (cluster, replica) = (&self.cluster, slot.room.get_replica());
+        let is_silent = |node_id: NodeId| {
+            node_id != self.context.get_local().id.node_id
+                && !cluster.get_member(node_id).is_some_and(|member| replica.has_answer(member.id))
+                // Fewer than three servers cannot have gone on without it.
+                && !(cluster.has_node_departed(node_id) && cluster.count_staying_servers() >= 3)
+        };
+        replica.get_commit_length() > 0
+            && !cluster.has_result(slot.room_id)
+            && replica.get_recoverability() != Some(Recoverability::Unrecoverable)
+            && replica.get_members().any(|member| is_silent(member.id.node_id))
+    }
+}

@@ -1,0 +1,72 @@
+//! The file work of a node that may send nothing: its boot is not yet durable, or its thread has been removed.
+
+use framelog_fs::FileSystem;
+use framelog_protocol::RoomId;
+
+use super::Node;
+
+/// The virtual time between two steps of [`Node::archive_ended_rooms`].
+const STEP_INTERVAL_US: u64 = 10_000;
+/// It fails after this much virtual time, plus that for verifying and copying the logs at `MIN_BYTES_PER_US`.
+const MIN_TIMEOUT_US: u64 = 5_000_000;
+const MIN_BYTES_PER_US: u64 = 4;
+
+impl Node {
+    /// Deletes expired replays and obsolete history files. On a full disk, that makes space for the boot record.
+    #[cold]
+    pub(super) fn delete_obsolete_files(&mut self) {
+        self.run_offline_maintenance();
+        self.advance_archive_offline();
+    }
+
+    /// Has each room read its committed entries, which it otherwise does in its first turn.
+    pub(super) fn apply_restored_logs(&mut self) {
+        for slot in self.rooms.iter_mut() {
+            slot.room.update_replica(self.context.now_us, &mut self.context.get_host(slot.room_id), |_, _| ());
+        }
+    }
+
+    fn advance_archive_offline(&mut self) {
+        let now_us = self.context.now_us;
+        let (cluster, mut host) = self.split_cluster();
+        cluster.advance_archive_offline(now_us, &mut host);
+    }
+
+    /// Returns the number of restored rooms that have not ended.
+    pub fn count_live_rooms(&mut self, now_us: u64) -> usize {
+        self.begin_call(now_us);
+        self.apply_restored_logs();
+        self.get_metrics().live_replica_count
+    }
+
+    /// Stores the missing records of the ended rooms of a node that will not run, and then discards those rooms' logs.
+    /// It blocks. The error is a room whose record cannot be stored without peers or on this disk.
+    pub fn archive_ended_rooms(&mut self, mut now_us: u64, file_system: &dyn FileSystem) -> Result<(), RoomId> {
+        self.begin_call(now_us);
+        self.apply_restored_logs();
+        let mut deadline_us = now_us + MIN_TIMEOUT_US;
+        for slot in self.rooms.iter().filter(|slot| slot.room.get_ended_us().is_some()) {
+            self.cluster.mark_room_changed(slot.room_id);
+            deadline_us +=
+                STEP_INTERVAL_US + slot.room.get_replica().get_log().get_byte_count() as u64 / MIN_BYTES_PER_US;
+        }
+        self.advance_archive_offline();
+        for index in 0..self.rooms.get_index_limit() {
+            let slot = self.rooms.get_slot(index).filter(|slot| slot.room.get_ended_us().is_some());
+            let Some(room_id) = slot.map(|slot| slot.room_id) else { continue };
+            while self.cluster.needs_entries(room_id) {
+                if now_us > deadline_us {
+                    return Err(room_id);
+                }
+                now_us += STEP_INTERVAL_US;
+                self.context.now_us = now_us;
+                self.history.inspect_room(index, &mut self.context, &mut self.rooms);
+                self.history.advance(&mut self.context, &mut self.rooms);
+                self.advance_archive_offline();
+                self.poll_file_job().into_iter().for_each(|job| job.run(file_system));
+            }
+            self.rooms.retire(&mut self.context, index);
+        }
+        Ok(())
+    }
+}

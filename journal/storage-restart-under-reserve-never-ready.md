@@ -1,0 +1,13 @@
+# A server that restarted under the WAL reserve never finished verifying its history files
+
+**Found by** a tester of the storage code. With 98 MB of intact history and a disk just under the reserve, the server stayed unready.
+
+**Cause.** A failed sync discards the unsynced writes of a repair, so a failed flush restarted the verification. Under the reserve
+each room's flush is refused once a second, and verifying took longer than that.
+
+**Fix.** Only a failed sync restarts it (`is_sync_error`). A refused write has discarded nothing. The repair's own writes had the same
+mistake, and reported a full disk as a damaged file.
+
+**Test.** `a_refused_flush_does_not_restart_the_verification_of_the_prefix`, in the simulator.
+
+**Cost.** None.

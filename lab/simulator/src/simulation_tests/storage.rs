@@ -1,0 +1,305 @@
+//! Low disks, long outages and restarts, after which no log or history file may be missing or left over.
+
+use std::path::Path;
+
+use framelog_fs::{FileSystem, MemoryFileSystem};
+use framelog_protocol::RoomId;
+use framelog_replication::Replica;
+use framelog_scenario::{DiskState, FaultDirection, Impairment, Impairments, PacketEffect, RemoteSet, ServerAction};
+
+use super::{SMALL_ROOM, start_cluster};
+use crate::disk::{HISTORY_DIRECTORY, WAL_DIRECTORY};
+use crate::simulation::Simulation;
+
+/// Its log grows by 123 KB a second.
+const LARGE_ROOM: &str = "players = 8, tick_hz = 120, input_bytes = 128, input_changes_per_s = 600, \
+                          match_length_s = 100, start_at_warmup = true";
+const FILLER_PATH: &str = "/filler";
+const FILLER_BYTES: usize = 100 << 20;
+
+impl Simulation {
+    fn get_disk(&self, server: usize) -> &MemoryFileSystem {
+        &self.servers[server].threads[0].file_system
+    }
+
+    /// Leaves 9% of the disk available, so that the server writes only its WAL.
+    fn fill_disk_to_reserve(&self, server: usize) {
+        let disk = self.get_disk(server);
+        disk.create_file(Path::new(FILLER_PATH)).unwrap().append(&vec![0; FILLER_BYTES]).unwrap();
+        disk.set_capacity_bytes(disk.get_used_bytes() * 100 / 91);
+    }
+
+    fn free_disk(&self, server: usize) {
+        self.get_disk(server).remove_file(Path::new(FILLER_PATH)).unwrap();
+    }
+
+    /// Cuts `server` off from the other servers for `duration_s`.
+    fn partition_server(&mut self, server: usize, duration_s: u64) {
+        let remotes = RemoteSet::Servers((0..self.servers.len()).collect());
+        let (direction, effect) = (FaultDirection::Both, PacketEffect::Drop { probability: 1.0 });
+        let impairments = Impairments(vec![Impairment::Network { remotes, direction, effect }]);
+        self.execute_action(server, ServerAction::SetImpairments(impairments));
+        self.run_for_s(duration_s);
+        self.execute_action(server, ServerAction::SetImpairments(Impairments::default()));
+    }
+
+    fn restart_server(&mut self, server: usize, state: DiskState) {
+        self.execute_action(server, ServerAction::Kill);
+        self.start_server(server, state);
+    }
+
+    fn find_replica(&self, server: usize) -> Option<&Replica> {
+        Some(self.servers[server].threads.first()?.node.get_rooms().next()?.1.get_replica())
+    }
+
+    /// Returns the servers of the only room, its leader first.
+    fn list_room_servers(&self) -> [usize; 3] {
+        let mut servers = [0, 1, 2];
+        servers.sort_by_key(|server| !self.find_replica(*server).unwrap().is_leader());
+        servers
+    }
+
+    fn list_room_ids(&self, server: usize) -> Vec<RoomId> {
+        self.servers[server].threads[0].node.get_rooms().map(|(room_id, _)| room_id).collect()
+    }
+
+    fn list_files(&self, server: usize, directory: &str) -> Vec<String> {
+        self.get_disk(server).list_directory(Path::new(directory)).unwrap()
+    }
+
+    /// Returns the size of the largest history file.
+    fn get_history_bytes(&self, server: usize) -> u64 {
+        let files = self.get_disk(server).list_files().into_iter();
+        files.filter(|(path, _)| path.starts_with(HISTORY_DIRECTORY)).map(|(_, length)| length).max().unwrap_or(0)
+    }
+
+    fn count_stored_records(&mut self, server: usize, room_ids: &[RoomId]) -> usize {
+        let cluster = self.servers[server].threads[0].node.get_cluster();
+        room_ids.iter().filter(|room_id| cluster.has_result(**room_id) && !cluster.needs_entries(**room_id)).count()
+    }
+}
+
+#[test]
+fn followers_that_cannot_store_a_prefix_do_not_both_discard_their_tails() {
+    let mut simulation = start_cluster(3, 1, LARGE_ROOM);
+    simulation.run_for_s(4);
+    let [leader, followers @ ..] = simulation.list_room_servers();
+    followers.iter().for_each(|server| simulation.fill_disk_to_reserve(*server));
+    for server in followers {
+        simulation.run_for_s(3);
+        simulation.partition_server(server, 25);
+    }
+    simulation.run_for_s(4);
+    simulation.restart_server(leader, DiskState::Empty);
+    followers.iter().for_each(|server| simulation.free_disk(*server));
+    let has_prefixes = |simulation: &mut Simulation| {
+        (0..3).all(|server| simulation.find_replica(server).is_some_and(Replica::has_prefix))
+    };
+    assert!(simulation.poll_until(15, has_prefixes), "one empty disk has lost confirmed entries");
+}
+
+#[test]
+fn ended_rooms_keep_their_logs_until_their_records_are_stored() {
+    let mut simulation = start_cluster(3, 8, &format!("{SMALL_ROOM}, match_length_s = 6, start_at_warmup = true"));
+    simulation.run_for_s(3);
+    let room_ids = simulation.list_room_ids(2);
+    (0..2).for_each(|server| simulation.fill_disk_to_reserve(server));
+    simulation.run_for_s(80);
+    assert_eq!(simulation.count_stored_records(2, &room_ids), room_ids.len());
+    assert_eq!(simulation.list_room_ids(2), room_ids, "the only server with a record has discarded a log");
+    simulation.restart_server(2, DiskState::Empty);
+    (0..2).for_each(|server| simulation.free_disk(server));
+    let has_all_records = |simulation: &mut Simulation| {
+        (0..3).all(|server| simulation.count_stored_records(server, &room_ids) == room_ids.len())
+    };
+    assert!(simulation.poll_until(20, has_all_records), "one empty disk has lost a replay");
+}
+
+#[test]
+fn the_tombstones_of_two_servers_do_not_remove_the_log_of_an_unstored_record() {
+    let mut simulation = start_cluster(3, 8, &format!("{SMALL_ROOM}, match_length_s = 6, start_at_warmup = true"));
+    simulation.run_for_s(3);
+    let room_ids = simulation.list_room_ids(0);
+    simulation.fill_disk_to_reserve(0);
+    simulation.run_for_s(80);
+    let count_logs = |simulation: &Simulation, server| {
+        simulation.list_room_ids(server).iter().filter(|room_id| room_ids.contains(room_id)).count()
+    };
+    assert_eq!([0, 1, 2].map(|server| count_logs(&simulation, server)), [room_ids.len(), 0, 0]);
+    simulation.free_disk(0);
+    assert!(simulation.poll_until(5, |simulation| count_logs(simulation, 0) == 0));
+    assert_eq!(simulation.count_stored_records(0, &room_ids), room_ids.len());
+}
+
+/// Returns a cluster in which the followers of the only room have been down for 15.2 minutes, and the room's servers.
+fn start_long_outage() -> (Simulation, [usize; 3]) {
+    let mut simulation = start_cluster(3, 1, &format!("{SMALL_ROOM}, match_length_s = 100, start_at_warmup = true"));
+    simulation.run_for_s(4);
+    let servers = simulation.list_room_servers();
+    servers[1..].iter().for_each(|server| simulation.execute_action(*server, ServerAction::Kill));
+    simulation.run_for_s(912);
+    (simulation, servers)
+}
+
+#[test]
+fn a_room_is_archived_after_its_majority_was_down_for_15_minutes() {
+    let (mut simulation, servers) = start_long_outage();
+    servers[1..].iter().for_each(|server| simulation.start_server(*server, DiskState::Intact));
+    simulation.run_for_s(1);
+    let room_ids = simulation.list_room_ids(servers[1]);
+    let is_archived =
+        |simulation: &mut Simulation| (0..3).all(|server| simulation.count_stored_records(server, &room_ids) == 1);
+    assert!(simulation.poll_until(70, is_archived), "the room has not recovered from three intact disks");
+}
+
+#[test]
+fn a_replica_is_given_up_15_minutes_after_the_other_members_have_answered_without_a_log() {
+    let (mut simulation, servers) = start_long_outage();
+    simulation.invariants.iter_mut().for_each(|invariants| invariants.has_damaged_disk = true);
+    servers[1..].iter().for_each(|server| simulation.start_server(*server, DiskState::Empty));
+    let is_given_up = |simulation: &mut Simulation| {
+        simulation.sum_metric(|metrics| metrics.counters.abandoned_replica_total as usize) == 1
+    };
+    assert!(!simulation.poll_until(895, is_given_up));
+    assert!(simulation.poll_until(15, is_given_up));
+}
+
+#[test]
+fn a_leader_without_the_prefix_hands_over_to_a_voter_that_has_it() {
+    let mut simulation = start_cluster(3, 1, LARGE_ROOM);
+    simulation.run_for_s(4);
+    let [leader, ..] = simulation.list_room_servers();
+    let successor = simulation.find_replica(leader).unwrap().get_successor().unwrap().id.node_id.server_id.0 as usize;
+    simulation.fill_disk_to_reserve(successor);
+    simulation.partition_server(successor, 25);
+    simulation.run_for_s(4);
+    assert!(!simulation.find_replica(successor).unwrap().has_prefix());
+    simulation.execute_action(leader, ServerAction::Kill);
+    let is_leading = |simulation: &mut Simulation| simulation.find_replica(successor).unwrap().is_leader();
+    assert!(simulation.poll_until(1, is_leading));
+    assert!(simulation.poll_until(3, |simulation| !is_leading(simulation)), "the leader cannot serve entry 0");
+    assert!(!simulation.poll_until(5, is_leading));
+}
+
+#[test]
+fn a_refused_flush_does_not_restart_the_verification_of_the_prefix() {
+    let mut simulation = start_cluster(3, 1, LARGE_ROOM);
+    simulation.run_for_s(20);
+    let [_, follower, _] = simulation.list_room_servers();
+    simulation.fill_disk_to_reserve(follower);
+    simulation.run_for_s(3);
+    // File jobs take 0.25 s each, so that the verification spans several flushes.
+    simulation.restart_server(follower, DiskState::Intact);
+    let node = &mut simulation.servers[follower].threads[0];
+    node.file_job_latency_us = 250_000;
+    let has_prefix = |simulation: &mut Simulation| simulation.find_replica(follower).is_some_and(Replica::has_prefix);
+    assert!(simulation.poll_until(15, has_prefix), "the verification of intact files does not finish");
+    assert!(simulation.sum_metric(|metrics| metrics.history_counters.error_total as usize) > 1);
+}
+
+#[test]
+fn a_server_that_restarts_on_a_full_disk_deletes_its_expired_replays() {
+    let mut simulation = start_cluster(3, 8, &format!("{SMALL_ROOM}, match_length_s = 2, start_at_warmup = true"));
+    simulation.run_for_s(10);
+    (0..3).for_each(|server| simulation.execute_action(server, ServerAction::Kill));
+    let impairments = Impairments(vec![Impairment::DiskError { errno: 28 }]);
+    simulation.execute_action(0, ServerAction::SetImpairments(impairments));
+    simulation.start_server(0, DiskState::Intact);
+    let has_packs =
+        |simulation: &mut Simulation| simulation.list_files(0, "/replays").iter().any(|name| name.ends_with(".pack"));
+    simulation.run_for_s(3500);
+    assert!(has_packs(&mut simulation));
+    simulation.run_for_s(200);
+    assert!(!has_packs(&mut simulation), "the retention has ended, but the packs remain");
+    assert_eq!(simulation.servers[0].threads[0].synced_sequence, 0);
+}
+
+#[test]
+fn history_files_that_a_damaged_wal_named_are_deleted_once_they_are_not_needed() {
+    let mut simulation = start_cluster(3, 1, LARGE_ROOM);
+    simulation.run_for_s(8);
+    let [_, follower, _] = simulation.list_room_servers();
+    let (disk, old_names) = (simulation.get_disk(follower).clone(), simulation.list_files(follower, HISTORY_DIRECTORY));
+    for name in simulation.list_files(follower, WAL_DIRECTORY) {
+        disk.remove_file(&Path::new(WAL_DIRECTORY).join(name)).unwrap();
+    }
+    let unknown_name = format!("{}-0000000000000001.entries", RoomId(7));
+    disk.create_file(&Path::new(HISTORY_DIRECTORY).join(&unknown_name)).unwrap();
+    simulation.restart_server(follower, DiskState::Intact);
+    simulation.servers[follower].threads[0].node.keep_unknown_history_files();
+    simulation.run_for_s(5);
+    let names = simulation.list_files(follower, HISTORY_DIRECTORY);
+    assert!(!old_names.is_empty() && old_names.iter().all(|name| !names.contains(name)), "{names:?}");
+    assert!(names.contains(&unknown_name));
+    simulation.servers[follower].threads[0].node.release_unknown_history_files();
+    simulation.run_for_s(1);
+    assert!(!simulation.list_files(follower, HISTORY_DIRECTORY).contains(&unknown_name));
+}
+
+/// Returns a cluster in which a replaced follower is about to learn of its removal, that follower, and the size of its
+/// log. Another voter cannot store the prefix, so the follower's files stay needed.
+fn start_removal() -> (Simulation, usize, u64) {
+    let mut simulation = start_cluster(3, 1, LARGE_ROOM);
+    simulation.run_for_s(4);
+    let [_, follower, incomplete_follower] = simulation.list_room_servers();
+    simulation.fill_disk_to_reserve(incomplete_follower);
+    simulation.partition_server(incomplete_follower, 25);
+    simulation.run_for_s(4);
+    simulation.start_server(3, DiskState::Empty);
+    simulation.partition_server(follower, 10);
+    let log = simulation.find_replica(follower).unwrap().get_log();
+    let (byte_count, tail_byte_count) = (log.get_byte_count(), log.get_tail_byte_count());
+    assert!(tail_byte_count > 100_000);
+    // The last entries fill no block.
+    (simulation, follower, byte_count as u64 - 20_000)
+}
+
+#[test]
+fn the_tail_of_a_removed_replica_survives_a_power_loss_after_its_tombstone() {
+    let (mut simulation, follower, byte_count) = start_removal();
+    simulation.servers[follower].threads[0].file_job_latency_us = 5_000_000;
+    assert!(simulation.poll_until(10, |simulation| simulation.find_replica(follower).is_none()));
+    simulation.run_for_s(2);
+    assert!(simulation.get_history_bytes(follower) < byte_count);
+    simulation.execute_action(follower, ServerAction::PowerOff);
+    simulation.start_server(follower, DiskState::Intact);
+    assert!(simulation.poll_until(2, |simulation| simulation.get_history_bytes(follower) >= byte_count));
+}
+
+#[test]
+fn the_tail_of_a_removed_replica_is_written_once_the_disk_has_space() {
+    let (mut simulation, follower, byte_count) = start_removal();
+    simulation.fill_disk_to_reserve(follower);
+    assert!(simulation.poll_until(10, |simulation| simulation.find_replica(follower).is_none()));
+    simulation.run_for_s(2);
+    simulation.free_disk(follower);
+    assert!(simulation.poll_until(10, |simulation| simulation.get_history_bytes(follower) >= byte_count));
+}
+
+#[test]
+fn retired_files_do_not_expire_while_their_successors_are_down() {
+    let (mut simulation, follower, byte_count) = start_removal();
+    assert!(simulation.poll_until(10, |simulation| simulation.get_history_bytes(follower) >= byte_count));
+    (0..4)
+        .filter(|server| *server != follower)
+        .for_each(|server| simulation.execute_action(server, ServerAction::Kill));
+    simulation.run_for_s(1900);
+    assert!(simulation.get_history_bytes(follower) >= byte_count);
+}
+
+#[test]
+fn a_restart_releases_the_wal_up_to_the_snapshots_of_the_previous_run() {
+    let room_class = "players = 1, tick_hz = 120, input_bytes = 1, input_changes_per_s = 1, match_length_s = 100, \
+                      start_at_warmup = true";
+    let mut simulation = start_cluster(3, 4, room_class);
+    let get_release_sequence =
+        |simulation: &mut Simulation| simulation.servers[0].threads[0].node.get_wal_release_sequence();
+    simulation.run_for_s(3);
+    let first_sequence = get_release_sequence(&mut simulation);
+    assert!(simulation.poll_until(60, |simulation| get_release_sequence(simulation) > first_sequence + 500));
+    let sequence = get_release_sequence(&mut simulation);
+    simulation.restart_server(0, DiskState::Intact);
+    // A node writes no snapshot in its first second.
+    simulation.run_until(simulation.now_us + 500_000);
+    assert!(get_release_sequence(&mut simulation) >= sequence);
+}
