@@ -15,7 +15,6 @@ TIMEOUT_S = 420
 MANUAL_NAMES = {
     # These take 4 to 17 minutes.
     "edge-browser-loses-seat-within-window",
-    "storage-given-up-replica-vetoes-intact-logs",
     # These build earlier releases from the Git history.
     "archive-upgrade-forgets-keys",
     # Its 400 processes starve the other scripts.
