@@ -10,7 +10,7 @@ the same in another execution, in which the guarantees require them to go on. A,
 | A false objection (the reverse: a match ends needlessly) | Power fails at *n*, C is wiped, and a player invents a history | The first row's loss, with the player online | Two logs of *n* and a hash that they lack. See below |
 | Three former members | Power fails at *n*, and the rest of the cluster is unreachable | The room moves on to D, E and F. A, B and C get their disks of *n* back, and the rest is unreachable | Three logs of *n*. The first word from a current member ends it |
 | A lying witness | B lags at *n*, A restarts at *n*, C dies. The player has *n* | A and C reach *m*, A is restored to *n*, C dies. The player has *m*, and reports *n* | Two logs of *n*, and a report of *n*. A client can always pretend that a datagram was lost |
-| A release | The same, and every session of *n* reports *n* | While B lags and the players are cut off, A and C serve a result or a new session. A is restored, C dies, and the old sessions reach B | The same. The only alternative is to wait for B, which may be dead |
+| A release beside stopped clocks | The same, and every session of *n* reports *n* within its lease | While B lags and the players' clocks stand for 20 s, A and C serve a result or a new session. A is restored, C dies, and the old sessions reach B | The same. With running clocks the [lease](recovery-released-result-discarded.md) closes it |
 | One disk restored twice | A and C commit the end; A restarts, B dies, and the players leave | They commit the end, A is restored to before it, and A and B recover. Then A is restored to after it, and meets only C | Two logs with the end, and no player |
 | A voter that never ran | The room is created while C is down. B is wiped, and C starts with a new disk | C starts, and B and C go on while A is cut off. Both are wiped | A's log, which names no boot of C, and two empty disks |
 | An undated lone log | The room is created while C is down. C starts, runs cut off for 30 minutes and deletes other rooms' tombstones. B is wiped, A restarts, and a player connects | A stops. C starts, finishes the match with B, and deletes the tombstone. B is wiped, A returns, and an app connects with its old token | A's log, which names no boot of C, an empty disk, a disk that has deleted tombstones, and a hello. Only a list of every deleted room would differ. With a known boot that the creator had not heard, a wait for its heartbeat would, but would stop creation beside a sick server |
@@ -19,6 +19,10 @@ the same in another execution, in which the guarantees require them to go on. A,
 | A return within one pause | A player leaves, the room pauses, and A loses its disk | The player reaches only A in the pause, and leaves again | B and C, which have not heard the player, and an empty disk. A lost disk that restarted every window would let a deploy extend them all |
 | A last frame that was not reported | The last frame is lost, the app is relaunched, and it is owed that frame | The game has it, its report is lost, and the token is used again | The same acknowledgements, and a new session |
 | A stolen token or secret | The player relaunches its app, or an operator adds a server | Someone else does so | The same authentic datagrams |
+
+**Connected clients.** In the rows with two old disks, three former members or a memory snapshot, a connected player can know that the log is short. Its report cannot be
+verified, and one lying player must not stop a match after a power loss or a failover, so only [several objections](objections-to-a-short-log.md) count, and none in a failover.
+In the first row the wait for silent seats could be their reconnect window in place of 750 ms. That case is open, and is in the README's known issues.
 
 **The false objection is the weakest row.** Entries could carry a server's MAC, which an objector would have to show. That was not built: it adds bytes to every
 datagram and needs retired keys, and all it prevents is an explicit error after all three servers have restarted. No wrong history is served.

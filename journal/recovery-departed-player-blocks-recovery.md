@@ -7,6 +7,6 @@
 **Fix.** Every closure now waits and is written as a kick was. The refusal does not wait for that write's sync, so a power loss can still cause the
 block.
 
-**Test.** There is no directed test yet. The script, which is a race, passed in one run with and one without `--control`.
+**Test.** `a_player_who_leaves_just_before_a_power_loss_does_not_block_two_servers` fails without the fix. The script, which is a race, passed in one run with and one without `--control`.
 
 **Cost.** The refusal takes about one more round trip between servers.

@@ -6,6 +6,6 @@
 
 **Fix.** It returns an error only if the committed history gives it and its events are stable. `RateLimited` is not final, and stays.
 
-**Test.** There is no directed test yet. The script, which is a race, passed in one run with and one without `--control`.
+**Test.** `an_uncommitted_end_refuses_no_kick` fails without the fix. The script, which is a race, passed in one run with and one without `--control`.
 
 **Cost.** Such an error takes a retry longer.

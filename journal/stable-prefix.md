@@ -38,7 +38,7 @@ An entry is stable once all three nodes hold it or a seated player has acknowled
 - A disk learns of a commit only with the next entry, so after a restart the newest claim often looks uncommitted. Demanding the dead session's
   report would then block recoveries that used to succeed. A report that contains the claim proves its commit, so it lifts that demand.
 
-**Releases.** Without one, a lone player's relaunch and an abandoned room's result would wait for a dead server. So the leader declares its commits
+**Releases.** The two early ones below were later [removed](recovery-new-session-frames-discarded.md). Without one, a lone player's relaunch and an abandoned room's result would wait for a dead server. So the leader declares its commits
 stable when a new session has no connected roommate, or has waited 1 s for roommates that acknowledge nothing, and when entries have had no acknowledgement for 20 s. The 1 s keeps
 an opponent from locking out a relaunched player. A first draft let every replica apply these timeouts. But the replica that a recovery leaves
 behind is exactly one that is cut off with a discarded end, and it would have served that end 20 s later.

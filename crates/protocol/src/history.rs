@@ -410,6 +410,12 @@ impl History {
         }
     }
 
+    /// Iterates over the earlier sessions of the current generation of `seats`, newest first.
+    pub fn iter_superseded_sessions(&self, seats: SeatSet) -> impl Iterator<Item = SessionId> {
+        let sessions = self.cold.superseded_sessions.iter().rev();
+        sessions.filter(move |(other_seats, _)| *other_seats == seats).map(|(_, session_id)| *session_id)
+    }
+
     /// Returns why this history permanently bars `session_id` from `generation` of `seats`, if it does.
     #[inline]
     pub fn get_refusal(&self, seats: SeatSet, generation: u8, session_id: SessionId) -> Option<Refusal> {

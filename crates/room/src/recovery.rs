@@ -11,7 +11,7 @@ use crate::Host;
 use crate::committed::CommittedLog;
 use crate::end_confirmation::has_committed_end;
 use crate::message::Sender;
-use crate::stable_prefix::{get_visible_length, is_report_optional, select_reports};
+use crate::stable_prefix::{SessionReport, get_visible_length, is_report_optional, select_reports};
 
 /// How long a recovery waits for silent sessions: a probe interval and four round trips of a slow link.
 const HISTORY_CHECK_TIMEOUT_US: u64 = 750_000;
@@ -190,18 +190,9 @@ impl Recovery {
         let reports = select_reports(log, history, |seats, session_id| {
             let is_match =
                 |stored: &&HistoryReport| (stored.seats, stored.session_id, stored.epoch) == (seats, session_id, epoch);
-            self.history_reports.iter().find(is_match).map(|stored| stored.report)
+            let stored = self.history_reports.iter().find(is_match)?;
+            Some(SessionReport { report: stored.report, is_stale: stored.is_stale })
         })?;
-        // Only a current witness shows that no leader has released entries without an acknowledgement.
-        let is_current = |stored: &HistoryReport| {
-            !stored.is_stale
-                && stored.epoch == epoch
-                && stored.claim_status != ClaimStatus::Unknown
-                && reports.contains(&stored.report)
-        };
-        if !history.has_ended() && !self.history_reports.iter().any(is_current) {
-            return None;
-        }
         let outcome = replica.submit_witness_reports(now_us, epoch, &reports, host);
         tracing::debug!(epoch, ?outcome, "submitted witness reports");
         if !matches!(outcome, WitnessOutcome::Accepted) {

@@ -180,7 +180,7 @@ impl Room {
             self.relay.forward_message(arrival, sender, upstream, history, &self.replica, host);
         }
         if is_seated {
-            self.handle_acknowledgement(now_us, sender, upstream);
+            self.handle_acknowledgement(sender, upstream);
             match &mut self.role {
                 Role::Leader(leader) => leader.relayed_players.handle_message(now_us, sender.seats, upstream, relay_id),
                 Role::Follower(_) | Role::Ended(_) => self.buffer_inputs(now_us, sender, upstream),
@@ -188,7 +188,7 @@ impl Room {
         }
     }
 
-    /// Takes in a refused session's acknowledgement of the entry that closes its seats, which makes the refusal final.
+    /// Takes in a refused session's acknowledgement of the entry that refuses it, which makes the refusal final.
     #[cold]
     fn handle_refused_message(
         &mut self,
@@ -198,27 +198,31 @@ impl Room {
         relay_id: Option<MemberId>,
         host: &mut impl Host,
     ) {
-        let is_awaited = |history: &&History| !self.committed.is_settled() && sender.is_holder(history);
-        let Some(history) = self.committed.get_history().filter(is_awaited) else { return };
+        let Some(history) = self.committed.get_history().filter(|_| !self.committed.is_settled()) else { return };
+        let visible_length = stable_prefix::get_visible_length(&self.replica, history, sender.seats, sender.session_id);
+        if visible_length <= self.replica.get_stable_length() {
+            return;
+        }
         if !self.replica.can_propose() && relay_id.is_none() {
             self.relay.forward_message(arrival, sender, upstream, history, &self.replica, host);
         }
-        if stable_prefix::handle_acknowledgement(&mut self.replica, upstream.epoch, upstream.acknowledged_length) {
+        let length = upstream.acknowledged_length.min(visible_length);
+        if stable_prefix::handle_acknowledgement(&mut self.replica, upstream.epoch, length) {
             self.due_stages.insert(StageSet::ALL_WORK);
         }
     }
 
     /// Takes in what a seated player has received. While all replicas keep up, that changes nothing before the end.
     #[inline]
-    fn handle_acknowledgement(&mut self, now_us: u64, sender: Sender, upstream: &Upstream) {
+    fn handle_acknowledgement(&mut self, sender: Sender, upstream: &Upstream) {
         let Some(history) = self.committed.get_history() else { return };
         let has_finished = upstream.has_finished && self.presence.mark_finished(sender.seats, sender.generation);
         // An ended room also serves sessions without a claim. Their checkpoints may be of a later epoch's log.
         let has_new_stable_entries = upstream.acknowledged_length > self.replica.get_stable_length()
             && sender.is_holder(history)
             && stable_prefix::handle_acknowledgement(&mut self.replica, upstream.epoch, upstream.acknowledged_length);
-        let has_released_entries = self.release.handle_message(now_us, sender, history, &mut self.replica);
-        if has_finished || has_new_stable_entries || has_released_entries {
+        self.release.handle_acknowledgement(upstream.acknowledged_length);
+        if has_finished || has_new_stable_entries {
             self.due_stages.insert(StageSet::ALL_WORK);
         }
     }

@@ -21,7 +21,23 @@ fn find_closure(log: &Log, start: u32, seats: SeatSet) -> Option<u32> {
     log.get_payloads(start, log.get_length()).position(is_closure).map(|index| start + 1 + index as u32)
 }
 
-/// Returns how many entries of the committed `history` a session may get. It is a witness until its seats close.
+/// Returns the log length that includes the claim which supersedes `session_id`, if the stable prefix still names that
+/// session as the holder of `seats`.
+#[cold]
+fn find_unstable_supersession(
+    replica: &Replica,
+    history: &History,
+    seats: SeatSet,
+    session_id: SessionId,
+) -> Option<u32> {
+    let length = history.get_length();
+    let mut claims = find_claims(replica.get_log(), replica.get_stable_length().min(length), length, seats);
+    let (claim_length, _) = claims.next()?;
+    (history.iter_superseded_sessions(seats).nth(claims.count()) == Some(session_id)).then_some(claim_length)
+}
+
+/// Returns how many entries of the committed `history` a session may get. It is a witness until its seats close or
+/// another session claims them.
 #[inline]
 pub fn get_visible_length(replica: &Replica, history: &History, seats: SeatSet, session_id: SessionId) -> u32 {
     let (stable_length, length) = (replica.get_stable_length().min(history.get_length()), history.get_length());
@@ -32,7 +48,7 @@ pub fn get_visible_length(replica: &Replica, history: &History, seats: SeatSet, 
                 || find_claims(replica.get_log(), stable_length, length, seats).next().is_none())
     });
     match history.get_group_state(seats) {
-        _ if !is_witness => stable_length,
+        _ if !is_witness => find_unstable_supersession(replica, history, seats, session_id).unwrap_or(stable_length),
         Some(state) if state.is_closed() => find_closure(replica.get_log(), stable_length, seats).unwrap_or(0),
         _ => length,
     }
@@ -48,15 +64,22 @@ pub(crate) fn is_reported_event(entry: &Entry) -> bool {
     }
 }
 
-/// Returns whether `seats` may be told of `refusal`. The entry behind it must be stable, because a recovery may have
+/// Returns whether a session may be told of `refusal`. The entry behind it must be stable, because a recovery may have
 /// discarded it without this replica's knowledge.
 ///
 /// A player leaves at its refusal, and a recovery needs its report unless it knows that the closure is committed. So a
 /// follower must know that a closure is stable.
 #[cold]
-pub(crate) fn is_refusal_final(replica: &Replica, refusal: Refusal, seats: SeatSet) -> bool {
+pub(crate) fn is_refusal_final(
+    replica: &Replica,
+    history: &History,
+    refusal: Refusal,
+    seats: SeatSet,
+    session_id: SessionId,
+) -> bool {
     let (log, commit_length) = (replica.get_log(), replica.get_commit_length());
     let stable_length = match refusal {
+        Refusal::Superseded => return find_unstable_supersession(replica, history, seats, session_id).is_none(),
         Refusal::RoomEnded => replica.get_stable_length(),
         _ => replica.get_shared_stable_length().max(log.get_tail_start()).min(commit_length),
     };
@@ -123,20 +146,19 @@ pub fn skip_prefixes_without_witness(replica: &mut Replica, history: &History) {
     replica.mark_stable(length.unwrap_or(history.get_length()));
 }
 
-/// Returns whether the stable prefix has a claim of the current generation of `seats`. Every log that lacks their
-/// later claims then needs the report of a superseded session.
-#[cold]
-pub fn has_stable_claim(replica: &Replica, history: &History, seats: SeatSet) -> bool {
-    let (log, length) = (replica.get_log(), history.get_length());
-    let unstable_count = find_claims(log, replica.get_stable_length().min(length), length, seats).count();
-    unstable_count < history.get_claim_count(seats).into()
-}
-
 /// Returns whether a recovery of a log with the `committed` history goes ahead without the report of `seats`.
 /// A backfilled seat has no witness before its claim: a shorter log shows it as closed, so that claim must be stable.
 pub(crate) fn is_report_optional(committed: &History, seats: SeatSet) -> bool {
     let is_vacant = |state: &SeatState| state.is_closed() || (state.generation > 0 && state.session_id.is_none());
     committed.has_ended() || committed.get_group_state(seats).is_some_and(is_vacant)
+}
+
+/// A session's answer to a recovery from two nodes.
+#[derive(Clone, Copy, Debug)]
+pub struct SessionReport {
+    pub report: WitnessReport,
+    /// A leader may have released entries without this session's acknowledgement.
+    pub is_stale: bool,
 }
 
 /// Returns the reports that a recovery of `log` from two nodes needs, or `None` if `find_report` lacks one.
@@ -146,11 +168,11 @@ pub(crate) fn is_report_optional(committed: &History, seats: SeatSet) -> bool {
 /// which proves that entry committed.
 ///
 /// Unless the room has ended, one witness must have a claim that is known to be committed. Nobody else can tell that
-/// the room did not go on.
+/// the room did not go on. One witness must also be current, which shows that no leader has released later entries.
 pub fn select_reports(
     log: &Log,
     committed: &History,
-    mut find_report: impl FnMut(SeatSet, SessionId) -> Option<WitnessReport>,
+    mut find_report: impl FnMut(SeatSet, SessionId) -> Option<SessionReport>,
 ) -> Option<Vec<WitnessReport>> {
     // Each possible holder's report, with the length that includes the entry that supersedes it or closes its seats.
     let mut holders = Vec::new();
@@ -172,12 +194,14 @@ pub fn select_reports(
             witnessed_ranges.push(0..closure_length.unwrap_or(u32::MAX));
         }
     }
-    let reports = holders.iter().filter_map(|(report, _)| *report);
+    let reports = holders.iter().filter_map(|(answer, _)| Some(answer.as_ref()?.report));
     let matching_reports = reports.filter(|report| log.get_hash(report.length) == Some(report.chain_hash));
     let received_length = matching_reports.map(|report| report.length).max().unwrap_or(0);
     if !committed.has_ended() && !witnessed_ranges.iter().any(|range| range.contains(&received_length)) {
         return None;
     }
     holders.retain(|(_, superseding_length)| superseding_length.is_none_or(|length| length > received_length));
-    holders.into_iter().map(|(report, _)| report).collect()
+    let answers: Vec<SessionReport> = holders.into_iter().map(|(answer, _)| answer).collect::<Option<_>>()?;
+    (committed.has_ended() || answers.iter().any(|answer| !answer.is_stale))
+        .then(|| answers.iter().map(|answer| answer.report).collect())
 }

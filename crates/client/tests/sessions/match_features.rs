@@ -336,7 +336,10 @@ fn outcome_counts_from_a_session_that_claims_its_seat_after_the_last_frame() {
         world.run_for_ms(1);
         world.players[index].session.submit_outcome(0, "draw").is_ok()
     }));
-    world.run_for_ms(2500);
+    world.run_for_ms(2000);
+    // The result waits for an acknowledgement of the end.
+    world.players[0].set_link_up(true);
+    world.run_for_ms(500);
     assert_eq!(inspect_room(&mut world).outcomes.unwrap().agreeing_seats, SeatSet::from_count(2));
 }
 

@@ -118,24 +118,46 @@ fn a_result_waits_for_one_player_or_at_most_until_the_seats_expire() {
 }
 
 #[test]
-fn a_new_session_waits_for_a_connected_roommate_only_and_for_at_most_a_second() {
-    // Whether the roommate's uplink and downlink work, and the range of the new session's wait.
-    for (has_uplink, has_downlink, expected_ms) in
-        [(true, true, 0..400), (false, false, 0..400), (true, false, 1000..1400)]
-    {
+fn a_new_session_waits_for_one_acknowledgement_or_until_the_leases_expire() {
+    // The old session that is connected, whether it receives, and the range of the new session's wait.
+    for (connected_index, has_downlink, expected_ms) in [
+        (Some(1), true, 0..400),
+        (Some(0), true, 0..400),
+        (None, false, 19_400..19_900),
+        (Some(1), false, 19_400..19_900),
+    ] {
         let (mut world, [_, dead, _]) = start_match(2);
         world.is_running[dead] = false;
-        world.players[0].set_link_up(false);
-        (world.players[1].uplink.is_blocked, world.players[1].downlink.is_blocked) =
-            ([!has_uplink; 3], [!has_downlink; 3]);
+        for (index, player) in world.players.iter_mut().enumerate() {
+            player.set_link_up(Some(index) == connected_index);
+            player.downlink.is_blocked = [!has_downlink || Some(index) != connected_index; 3];
+        }
         world.run_for_ms(500);
         let index = world.add_player(&world.get_token(0), SessionConfig::default());
-        let wait_ms = (0..2000).find(|_| {
+        let wait_ms = (0..21_000).find(|_| {
             world.run_for_ms(1);
             world.players[index].session.get_history().is_some_and(|history| history.get_seats()[0].claim_count == 2)
         });
         assert!(wait_ms.is_some_and(|wait_ms| expected_ms.contains(&wait_ms)), "{wait_ms:?} is not in {expected_ms:?}");
+        world.run_for_ms(3000);
+        world.measure_for_ms(500);
+        let stats = &world.players[index].stats;
+        assert!(stats.confirmed_frame_count >= 25 && stats.missed_count == 0, "{connected_index:?}: {stats:?}");
     }
+}
+
+#[test]
+fn a_lone_relaunched_app_keeps_its_seat_while_it_waits_longer_than_the_reconnect_window() {
+    let mut world = World::with_players(SETTINGS.with_seat_count(1).with_reconnect_window_ms(3000), Default::default());
+    world.run_for_ms(1500);
+    let leader = world.get_leader();
+    world.is_running[leader] = false;
+    world.players[0].set_link_up(false);
+    world.run_for_ms(2000);
+    let index = world.add_player(&world.get_token(0), SessionConfig::default());
+    world.run_for_ms(22_000);
+    world.measure_for_ms(500);
+    world.players[index].assert_plays_cleanly(30);
 }
 
 #[test]
@@ -145,7 +167,9 @@ fn a_lone_relaunched_app_gets_an_end_that_only_two_replicas_have() {
     world.players[0].set_link_up(false);
     assert_eq!(end_room(&mut world), None);
     let index = world.add_player(&world.get_token(0), SessionConfig::default());
-    world.run_for_ms(1500);
+    world.run_for_ms(16_000);
+    assert!(!has_ended(&world, index));
+    world.run_for_ms(2500);
     assert!(has_ended(&world, index));
     assert_eq!(end_room(&mut world), Some(world.players[index].get_confirmed_frame_count()));
 }

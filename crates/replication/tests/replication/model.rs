@@ -9,7 +9,7 @@
 use std::hash::{Hash, Hasher};
 use std::ops::Range;
 
-use framelog_replication::BLOCK_ENTRY_COUNT;
+use framelog_replication::{BLOCK_ENTRY_COUNT, Replica};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use crate::node::{Node, Slot, get_node_index};
@@ -55,6 +55,10 @@ struct Budget {
     closure_count: u8,
     /// 2 if seat 0 may then be reopened and claimed.
     backfill_step_count: u8,
+    /// How often a leader makes its committed entries stable without an acknowledgement.
+    release_count: u8,
+    /// A release does not wait for the witnesses' leases to expire, which is unsafe.
+    releases_early: bool,
     /// How often a node replaces its old entries by a checkpoint.
     flush_count: u8,
     /// A bit for each node that starts with a checkpoint. The room then starts with a long log.
@@ -106,6 +110,7 @@ enum Action {
     End { leader: usize },
     CloseSeat { leader: usize, is_kick: bool },
     Backfill { leader: usize },
+    Release { leader: usize },
     Retire { node: usize },
     Flush { node: usize },
 }
@@ -328,6 +333,15 @@ impl State {
                 spend(&mut budget.backfill_step_count);
                 world.propose(leader, &encode_backfill_step(world.find_replica(leader)?)?)?;
             }
+            Action::Release { leader } => {
+                spend(&mut budget.release_count);
+                let release = |replica: &mut Replica| replica.is_current_leader() && replica.mark_stable(u32::MAX);
+                world.call(leader, |replica, _, _| release(replica))?.then_some(())?;
+                let sessions = self.sessions.as_mut()?;
+                if !budget.releases_early {
+                    sessions.expire_leases();
+                }
+            }
             Action::Retire { node } => world.update_node(node, |node| node.retire(true)),
             Action::Flush { node } => {
                 spend(&mut budget.flush_count);
@@ -413,6 +427,7 @@ impl State {
             let closures = [true, false].map(|is_kick| Action::CloseSeat { leader, is_kick });
             actions.extend(closures.into_iter().filter(|_| budget.closure_count > 0));
             actions.extend((budget.backfill_step_count > 0).then_some(Action::Backfill { leader }));
+            actions.extend((budget.release_count > 0).then_some(Action::Release { leader }));
             actions.extend((budget.transfer_count > 0).then_some(Action::Transfer { leader }));
             let members = world.find_replica(leader).into_iter().flat_map(|replica| replica.get_members());
             let voters: Vec<usize> = members.map(|member| get_node_index(member.id)).collect();
@@ -451,12 +466,13 @@ impl Model for ReplicationModel {
             state.run_without_faults();
         }
         if self.budget.relaunch_count + self.budget.end_count + self.budget.closure_count > 0 {
-            state.sessions = Some(Sessions::new(self.budget.offline_session_mask));
+            state.sessions = Some(Sessions::default());
             let departure = (self.budget.closure_count > 0).then(|| encode_closure(1, false));
             for payload in [encode_claim(0), encode_claim(1), encode_start()].into_iter().chain(departure) {
                 state.world.propose(0, &payload).expect("node 0 leads");
             }
             state.run_without_faults();
+            state.sessions.iter_mut().for_each(|sessions| sessions.set_offline_mask(self.budget.offline_session_mask));
         }
         for input in (0..LONG_LOG_FRAME_COUNT).filter(|_| self.budget.has_long_log()) {
             state.world.propose(0, &encode_frame(input as u8)).expect("node 0 leads");
@@ -541,6 +557,11 @@ define_checks! {
     deposed_leader: 3, { pause_count: 1, proposal_count: 2, reordering_count: 1 };
     served_result: 3, { end_count: 1, restart_count: 1, disk_fault_count: 1, partition_count: 1, initial_side_mask: 0b010, offline_session_mask: 0b011 };
     superseding_session: 3, { relaunch_count: 1, restart_count: 1, disk_fault_count: 1, partition_count: 1, initial_side_mask: 0b010, offline_session_mask: 0b010 };
+    release: 3, { relaunch_count: 1, release_count: 1, restart_count: 1, disk_fault_count: 1, partition_count: 1, initial_side_mask: 0b010, offline_session_mask: 0b011, restart_exclusion_mask: 0b110 };
+    #[should_panic(expected = "a recovery lost entries that were observed")]
+    early_release_loses_entries: 3, { relaunch_count: 1, release_count: 1, releases_early: true, restart_count: 1, disk_fault_count: 1, partition_count: 1, initial_side_mask: 0b010, offline_session_mask: 0b011, restart_exclusion_mask: 0b110 };
+    #[ignore = "minutes"]
+    deep_release: 3, { relaunch_count: 1, end_count: 1, release_count: 1, restart_count: 1, disk_fault_count: 1, partition_count: 1, initial_side_mask: 0b010, offline_session_mask: 0b011, restart_exclusion_mask: 0b110 };
     last_seat_closure: 3, { closure_count: 1, restart_count: 1, disk_fault_count: 1, partition_count: 1, initial_side_mask: 0b010, offline_session_mask: 0b001, restart_exclusion_mask: 0b110 };
     #[ignore = "minutes"]
     deep_backfill: 3, { closure_count: 1, backfill_step_count: 2, restart_count: 1, disk_fault_count: 1, partition_count: 2, restart_exclusion_mask: 0b110 };

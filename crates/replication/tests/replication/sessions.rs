@@ -1,4 +1,5 @@
-//! The room layer of the model check: two seats, a session that supersedes another, kicks, leaves, backfills and the end of the match.
+//! The room layer of the model check: two seats, a session that supersedes another, kicks, leaves, backfills,
+//! releases and the end of the match.
 //!
 //! Who sees which entries, and whose reports count, is decided by the production rules of `framelog_room`.
 
@@ -6,7 +7,7 @@ use framelog_protocol::{
     Creation, End, EndReason, Entry, FrameDelta, History, INITIAL_CHAIN_HASH, RoomSettings, SeatSet, SessionId,
 };
 use framelog_replication::{Replica, WitnessReport};
-use framelog_room::stable_prefix;
+use framelog_room::stable_prefix::{self, SessionReport};
 
 use crate::world::World;
 
@@ -92,14 +93,32 @@ pub struct Sessions {
     reports: [WitnessReport; 3],
     /// A bit for each session that receives no entries. It still reports.
     offline_mask: u8,
+    /// A bit for each session that has received its own claim.
+    seated_mask: u8,
+    /// A bit for each session whose lease has expired, and that has received nothing since.
+    expired_mask: u8,
+}
+
+impl Default for Sessions {
+    fn default() -> Self {
+        Self {
+            reports: [WitnessReport { length: 0, chain_hash: INITIAL_CHAIN_HASH, highest_epoch: 0 }; 3],
+            offline_mask: 0,
+            seated_mask: 0,
+            expired_mask: 0,
+        }
+    }
 }
 
 impl Sessions {
-    pub fn new(offline_mask: u8) -> Self {
-        Self {
-            reports: [WitnessReport { length: 0, chain_hash: INITIAL_CHAIN_HASH, highest_epoch: 0 }; 3],
-            offline_mask,
-        }
+    /// Replaces the set of sessions that receive no entries.
+    pub fn set_offline_mask(&mut self, offline_mask: u8) {
+        self.offline_mask = offline_mask;
+    }
+
+    /// Lets 20 s pass without an acknowledgement. A session that lacks its claim may have started since.
+    pub fn expire_leases(&mut self) {
+        self.expired_mask |= self.seated_mask;
     }
 
     /// Returns a seated session for which `replica` has entries, and their end.
@@ -110,9 +129,10 @@ impl Sessions {
                 && replica.get_committed_epoch() >= report.highest_epoch
                 && replica.get_commit_length() > report.length;
             let history = can_receive.then(|| decode_history(replica, replica.get_commit_length()))??;
-            let is_seated = history.get_group_state(seats)?.session_id == Some(session_id)
-                || (history.has_ended() && history.get_refusal(seats, 0, session_id).is_none());
             let length = stable_prefix::get_visible_length(replica, &history, seats, session_id);
+            let is_seated = history.get_group_state(seats)?.session_id == Some(session_id)
+                || length > replica.get_stable_length()
+                || (history.has_ended() && history.get_refusal(seats, 0, session_id).is_none());
             let length = limit_to_end(replica, length);
             (is_seated && length > report.length).then_some((index, length))
         })
@@ -127,6 +147,14 @@ impl Sessions {
         world.checker.observe(&replica, length);
         *report =
             WitnessReport { length, chain_hash: log.get_hash(length).expect("it is committed"), highest_epoch: epoch };
+        let has_claim = log.get_payloads(0, length).any(|payload| payload == encode_claim(index));
+        self.seated_mask |= u8::from(has_claim) << index;
+        // A renewal takes a second of contact, by when a replica without a majority has stopped serving new entries.
+        let is_caught_up =
+            |other: usize| world.find_replica(other).is_none_or(|other| other.get_commit_length() <= length);
+        if (0..world.get_node_count()).all(is_caught_up) {
+            self.expired_mask &= !(1 << index);
+        }
         world.call(node, |replica, _, _| stable_prefix::handle_acknowledgement(replica, epoch, length));
     }
 
@@ -136,7 +164,8 @@ impl Sessions {
         stable_prefix::select_reports(replica.get_log(), &history, |_, session_id| {
             let report = &mut self.reports[session_id.0 as usize];
             report.highest_epoch = report.highest_epoch.max(epoch);
-            Some(*report)
+            let is_stale = (self.expired_mask | !self.seated_mask) >> session_id.0 & 1 == 1;
+            Some(SessionReport { report: *report, is_stale })
         })
     }
 

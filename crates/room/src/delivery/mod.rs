@@ -14,7 +14,7 @@ mod tests;
 use std::net::SocketAddr;
 
 use framelog_protocol::{
-    ConnectionId, Downstream, Grant, Hello, History, OpenError, ReplicaList, ReplicaRole, Upstream,
+    ConnectionId, Downstream, Grant, Hello, History, OpenError, Refusal, ReplicaList, ReplicaRole, Upstream,
 };
 use framelog_replication::{Replica, Role};
 
@@ -263,27 +263,25 @@ impl Delivery {
                 deadline_us = deadline_us.into_iter().chain([end_us]).min();
                 continue;
             }
-            let access = history.map_or(Access::Pending, |history| {
+            let Sender { seats, session_id, .. } = sender;
+            let (access, is_served) = history.map_or((Access::Pending, false), |history| {
                 match feed.presence.get_access(now_us, host.get_client_queue_delay_us(), history, sender) {
+                    // A witness's acknowledgement of the entry that refuses it makes the refusal final.
                     Access::Refused(refusal)
-                        if !stable_prefix::is_refusal_final(feed.replica, refusal, sender.seats) =>
+                        if !stable_prefix::is_refusal_final(feed.replica, history, refusal, seats, session_id) =>
                     {
-                        Access::Pending
+                        (Access::Pending, refusal == Refusal::Superseded || sender.is_holder(history))
                     }
-                    access => access,
+                    access => (access, access == Access::Seated),
                 }
             });
             if matches!(access, Access::Refused(_)) {
                 // The refusal takes the place of the entries that are due.
                 connection.request_answer();
             }
-            // The acknowledgement of a holder whose refusal is not final yet makes it final.
-            let is_served = |history: &&History| {
-                access == Access::Seated || (access == Access::Pending && sender.is_holder(history))
-            };
-            let visible_length = history.filter(is_served).map_or(0, |history| {
-                stable_prefix::get_visible_length(feed.replica, history, sender.seats, sender.session_id)
-            });
+            let visible_length = history
+                .filter(|_| is_served)
+                .map_or(0, |history| stable_prefix::get_visible_length(feed.replica, history, seats, session_id));
             feed.address_offer(&mut offer, connection, access, visible_length.min(streamed_length));
             deadline_us = deadline_us.into_iter().chain(connection.send(now_us, &mut offer, host)).min();
         }

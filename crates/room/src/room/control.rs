@@ -49,11 +49,27 @@ impl Room {
             Some(Refusal::Replaced) => Refusal::Replaced,
             _ => return true,
         };
-        if !hello.is_contact_only && is_refusal_final(&self.replica, refusal, seats) {
+        if !hello.is_contact_only && is_refusal_final(&self.replica, history, refusal, seats, hello.session_id) {
             let nonce = (u128::from(host.get_random()) << 64 | u128::from(host.get_random())).to_le_bytes();
             let reply = HelloReply::Refused(refusal);
             host.get_client_datagrams().push_with(source, |buffer| hello.seal_reply(&nonce, &reply, buffer));
         }
         false
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::*;
+
+    #[test]
+    fn an_uncommitted_end_refuses_no_kick() {
+        let (replica, mut host) = create_leader();
+        let mut room = Room::new(0, replica);
+        room.update_replica(0, &mut host, |replica, host| acknowledge_log(replica, 0, host));
+        room.end(&mut host);
+        assert!(room.get_history().is_some() && room.role.get_tail().is_some_and(History::has_ended));
+        assert_eq!(room.handle_control(&Control::Kick { seat: 0, generation: 0 }, &mut host), Ok(None));
     }
 }

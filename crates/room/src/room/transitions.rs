@@ -73,7 +73,7 @@ impl Room {
             self.delivery.take_over_clients(now_us, &mut self.timers);
             if self.replica.is_leader() {
                 self.delivery.notify_players(now_us);
-                self.release.handle_takeover(now_us);
+                self.release.handle_takeover();
             }
             if previous.is_some_and(|previous| previous.is_following()) {
                 // While there was another leader, that one recorded who was heard.

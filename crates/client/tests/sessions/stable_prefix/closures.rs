@@ -138,3 +138,20 @@ fn players_who_leave_during_a_pause_are_witnesses_of_its_recovery() {
     world.run_for_ms(25_000);
     assert!(!inspect_seats(&mut world).contains(&SeatStatus::Claimed));
 }
+
+#[test]
+fn a_player_who_leaves_just_before_a_power_loss_does_not_block_two_servers() {
+    for delay_us in (9000..30_000).step_by(1000) {
+        let (mut world, [leader, first, second]) = start_match(2);
+        world.players[1].set_link_up(false);
+        world.players[0].session.leave();
+        (0..delay_us / 250).for_each(|_| world.run_step(250));
+        world.is_running = [false; 3];
+        world.run_for_ms(100);
+        [first, second].into_iter().for_each(|node| world.restart_node(node));
+        world.is_running = [0, 1, 2].map(|node| node != leader);
+        world.players[1].set_link_up(true);
+        world.measure_for_ms(3000);
+        assert!(world.players[1].stats.confirmed_frame_count > 60, "delay_us = {delay_us}");
+    }
+}

@@ -1,9 +1,9 @@
 //! Whatever a player or the room API was told survives a recovery with an old disk.
 
-use framelog_client::{Feature, Refusal, RoomSettings, SessionConfig, SessionError, SessionState};
+use framelog_client::{Event, Feature, Refusal, RoomSettings, SessionConfig, SessionError, SessionState};
 use framelog_cluster::{ApiRequest, ApiResponse, RoomInfo};
 
-use crate::player::Player;
+use crate::player::{Execution, Player};
 use crate::world::{SETTINGS, World};
 
 /// A running match with backfill, and the length of an old copy of its leader's disk.
@@ -17,7 +17,10 @@ struct Match {
 
 impl Match {
     fn new(settings: RoomSettings) -> Self {
-        let mut world = World::with_players(settings.with_features([Feature::Backfill].into()), Default::default());
+        Self::from_world(World::with_players(settings.with_features([Feature::Backfill].into()), Default::default()))
+    }
+
+    fn from_world(mut world: World) -> Self {
         world.run_for_ms(1500);
         let leader = world.get_leader();
         let batch_count = world.get_batch_count(leader);
@@ -72,6 +75,16 @@ impl Match {
         }
     }
 
+    /// Kicks the only player while it is offline, and checks that a recovery from the present disk undoes no confirmed kick.
+    #[track_caller]
+    fn assert_confirmed_kick_survives(&mut self) {
+        self.set_links_up(false);
+        self.batch_count = self.world.get_batch_count(self.leader);
+        let is_confirmed = self.kick_seat(0);
+        self.recover_with_all_players();
+        assert!(!is_confirmed || self.inspect_room().is_none(), "the kick was undone");
+    }
+
     #[track_caller]
     fn assert_paused(&mut self) {
         assert!(self.inspect_room().is_none(), "the room continued from a log that lacks served entries");
@@ -96,29 +109,37 @@ fn a_backfilled_player_keeps_its_confirmed_frames() {
     assert!(game.world.players[index].stats.confirmed_frame_count > 60);
 }
 
-/// Returns a match in which a second session of seat 0 has played while both first sessions were offline.
-fn supersede_offline_session() -> Match {
-    let mut game = Match::new(SETTINGS);
+#[test]
+fn a_newer_session_keeps_its_confirmed_frames() {
+    for (play_ms, is_connected) in [(2000, true), (2000, false), (22_000, true), (22_000, false)] {
+        let mut game = Match::new(SETTINGS.with_reconnect_window_ms(60_000));
+        game.set_links_up(false);
+        game.stop_lagging_node();
+        let index = game.world.add_player(&game.world.get_token(0), SessionConfig::default());
+        game.world.run_for_ms(play_ms);
+        assert!(play_ms < 20_000 || game.world.players[index].get_confirmed_frame_count() > 1200);
+        game.restore_old_disk();
+        game.set_links_up(true);
+        game.world.players[index].set_link_up(is_connected);
+        game.world.run_for_ms(3000);
+        game.world.is_running = [true; 3];
+        game.world.measure_for_ms(5000);
+        assert!(game.world.players[1].stats.confirmed_frame_count > 60);
+        game.world.assert_histories_agree();
+    }
+}
+
+#[test]
+fn a_connected_newer_session_objects_although_the_old_sessions_clock_has_stopped() {
+    let mut game = Match::new(SETTINGS.with_seat_count(1));
     game.set_links_up(false);
     game.stop_lagging_node();
-    game.play_new_session(&game.world.get_token(0));
-    game
-}
-
-#[test]
-fn a_connected_newer_session_keeps_its_confirmed_frames() {
-    let mut game = supersede_offline_session();
+    let index = game.world.add_player(&game.world.get_token(0), SessionConfig::default());
+    game.world.players[0].execution = Execution::Suspended;
+    game.world.run_for_ms(22_000);
+    assert!(game.world.players[index].get_confirmed_frame_count() > 1200);
+    game.world.players[0].execution = Execution::Running;
     game.recover_with_all_players();
-    game.assert_paused();
-}
-
-#[test]
-#[should_panic(expected = "the room continued from a log that lacks served entries")]
-fn known_issue_an_offline_newer_session_keeps_its_confirmed_frames() {
-    let mut game = supersede_offline_session();
-    game.restore_old_disk();
-    game.set_links_up(true);
-    game.world.players[2].set_link_up(false);
     game.assert_paused();
 }
 
@@ -212,20 +233,36 @@ fn a_backfilled_player_objects_to_a_short_log() {
     game.assert_paused();
 }
 
-#[test]
-fn one_invented_history_does_not_end_a_match_that_three_disks_hold() {
+/// Restarts all servers while one session reports the history of another match, and checks that its roommate plays on.
+fn restart_with_invented_history(is_disk_lost: bool) {
     let mut other = Match::new(SETTINGS).world;
     other.run_for_ms(5000);
     let checkpoint = (other.players[0].session.create_checkpoint(), other.players[0].confirmed_state.clone());
     let mut game = Match::new(SETTINGS);
     game.set_links_up(false);
     let world = &mut game.world;
-    (0..3).for_each(|node| world.restart_node(node));
+    if is_disk_lost {
+        world.wipe_node(0)
+    } else {
+        world.restart_node(0)
+    }
+    (1..3).for_each(|node| world.restart_node(node));
     world.players.push(Player::new(2, &world.get_token(0), SessionConfig::default(), Some(checkpoint), world.now_us));
     world.run_for_ms(4000);
     world.players[1].set_link_up(true);
     world.measure_for_ms(3000);
-    assert!(world.players[1].stats.confirmed_frame_count > 60);
+    assert!(world.players[1].stats.confirmed_frame_count > 60, "one invented history ended the match");
+}
+
+#[test]
+fn one_invented_history_does_not_end_a_match_that_three_disks_hold() {
+    restart_with_invented_history(false);
+}
+
+#[test]
+#[should_panic(expected = "one invented history ended the match")]
+fn known_issue_one_invented_history_does_not_end_a_match_that_two_disks_hold() {
+    restart_with_invented_history(true);
 }
 
 #[test]
@@ -239,4 +276,70 @@ fn players_in_a_long_lobby_stay_current_witnesses() {
     world.players.iter_mut().for_each(|player| player.session.set_ready());
     world.measure_for_ms(4000);
     assert!(world.players[0].stats.confirmed_frame_count > 60);
+}
+
+#[test]
+fn a_session_that_has_not_received_its_claim_is_no_current_witness() {
+    let mut game = Match::new(SETTINGS.with_reconnect_window_ms(60_000));
+    game.set_links_up(false);
+    game.stop_lagging_node();
+    game.world.run_for_ms(19_000);
+    let index = game.world.add_player(&game.world.get_token(0), SessionConfig::default());
+    while !game.world.players[index].events.contains(&Event::Joined) {
+        game.world.run_for_ms(1);
+    }
+    game.set_links_up(false);
+    game.world.run_for_ms(100);
+    game.batch_count = game.world.get_batch_count(game.leader);
+    game.world.run_for_ms(2000);
+    assert!(game.inspect_room().is_some_and(|info| info.frame_count > 1250));
+    game.recover_with_all_players();
+    game.assert_paused();
+}
+
+#[test]
+fn a_session_that_gets_its_claim_by_a_release_is_awaited_again() {
+    let mut game = Match::new(SETTINGS.with_seat_count(1).with_reconnect_window_ms(60_000));
+    game.set_links_up(false);
+    game.stop_lagging_node();
+    game.world.run_for_ms(15_000);
+    let index = game.world.add_player(&game.world.get_token(0), SessionConfig::default());
+    let has_claim = |player: &Player| player.session.get_history().is_some_and(|h| h.get_seats()[0].claim_count == 2);
+    while !has_claim(&game.world.players[index]) {
+        game.world.run_step(250);
+    }
+    game.assert_confirmed_kick_survives();
+}
+
+#[test]
+fn a_player_who_returns_to_a_lobby_after_a_release_is_awaited_again() {
+    let features = [Feature::ReadySignal, Feature::Commands].into();
+    let settings = SETTINGS.with_seat_count(1).with_join_timeout_ms(120_000).with_features(features);
+    let mut game = Match::from_world(World::with_players(settings, SessionConfig::default()));
+    game.set_links_up(false);
+    game.stop_lagging_node();
+    let room_id = game.world.get_room().room_id;
+    game.world.call_api(ApiRequest::SendCommand { room_id, payload: vec![1], idempotency_key: None });
+    game.world.run_for_ms(19_000);
+    game.set_links_up(true);
+    game.world.run_for_ms(4000);
+    game.assert_confirmed_kick_survives();
+}
+
+/// Outside the fault model: two disks are damaged.
+#[test]
+#[should_panic(expected = "the room continued from a log that lacks served entries")]
+fn known_issue_a_player_who_returns_within_its_window_objects_to_a_short_log() {
+    let mut game = Match::new(SETTINGS);
+    game.stop_lagging_node();
+    game.world.run_for_ms(1000);
+    game.set_links_up(false);
+    game.restore_old_disk();
+    game.world.wipe_node(game.follower);
+    game.world.restart_node(game.lagging);
+    game.world.is_running = [true; 3];
+    game.world.run_for_ms(5000);
+    game.set_links_up(true);
+    game.world.run_for_ms(1000);
+    game.assert_paused();
 }
