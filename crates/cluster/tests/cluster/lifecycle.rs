@@ -4,7 +4,7 @@ use framelog_cluster::{ApiRequest, ApiResponse};
 use framelog_protocol::RoomId;
 
 use crate::handover::{NOT_FOUND, count_unavailable_answers, create_keyed_rooms};
-use crate::harness::Network;
+use crate::harness::{Network, build_create_request};
 
 const UNKNOWN_ROOM: ApiRequest = ApiRequest::InspectRoom { room_id: RoomId(7) };
 
@@ -83,19 +83,14 @@ fn two_owners_that_wake_from_a_pause_do_not_answer_alone() {
 #[test]
 fn two_owners_that_are_cut_off_from_a_large_cluster_bind_no_key_after_the_others_have_gone_on() {
     let mut network = Network::new(82).with_servers(100);
+    network.run_for_ms(15_000);
     (0..2).for_each(|index| network.nodes[index].side = 1);
-    network.run_for_ms(13_000);
-    let keys = (0..).map(|index| format!("key {index}"));
-    let has_both_owners = |network: &mut Network, key: &String| {
-        let message_count = network.world.messages.len();
-        let room_id = RoomId((xxhash_rust::xxh3::xxh3_128(key.as_bytes()) >> 64) as u64);
-        network.send_request(0, ApiRequest::InspectRoom { room_id });
-        let receivers = Vec::from_iter(network.world.messages.drain(message_count..).map(|message| message.1));
-        receivers.len() == 2 && receivers.contains(&network.nodes[1].member.peer_address)
-    };
-    let key = keys.take(2000).find(|key| has_both_owners(&mut network, key)).expect("nodes 0 and 1 share no shard");
-    let result = network.create_room(0, Some(&key));
-    assert!(result.is_err(), "{result:?}");
+    network.world.suspected_members.extend(network.nodes[2..].iter().map(|node| node.member.id));
+    network.run_for_ms(14_000);
+    let build_request = |index| build_create_request(Some(&format!("key {index}")));
+    let request_ids = Vec::from_iter((0..2000).map(|index| network.send_request(0, build_request(index))));
+    let responses = request_ids.into_iter().map(|request_id| network.wait_for_response(request_id));
+    assert_eq!(responses.filter(|response| matches!(response, ApiResponse::Created(_))).count(), 0);
 }
 
 #[test]
@@ -121,7 +116,10 @@ fn a_server_that_returns_with_its_disk_revives_no_drained_server() {
         network.start_node(4);
         network.run_for_ms(2000);
         drain_nodes(&mut network, &[4, 5, 6, 7, 8]);
+        // Gossip stops repeating the handovers, and then drops them.
+        network.run_for_ms(10_000);
         network.now_us += 25 * 3600 * 1_000_000;
+        network.run_for_ms(10_000);
         for index in 0..3 {
             if has_empty_disks {
                 network.start_node_with_empty_disk(index)
@@ -153,6 +151,7 @@ fn an_earlier_handover_does_not_cover_the_failure_of_a_later_run() {
     let mut network = Network::new(86).with_servers(6);
     drain_nodes(&mut network, &[5]);
     drain_nodes(&mut network, &[4]);
+    network.run_for_ms(10_000);
     // No gossip record of node 5 is left, and node 4 has its handover on disk.
     (0..4).for_each(|index| network.start_node(index));
     network.run_for_ms(2000);
