@@ -7,6 +7,7 @@ mod handover;
 mod harness;
 mod idempotency;
 mod lifecycle;
+mod lost_keys;
 mod membership;
 mod operator_actions;
 mod pages;

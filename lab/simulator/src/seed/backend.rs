@@ -186,23 +186,28 @@ impl Backend {
         }
     }
 
-    /// Returns the next request, its id, and which of `servers` gets it.
+    /// Returns the next request, its id, and which of `api_servers` gets it.
     pub fn poll_request(
         &mut self,
         now_us: u64,
-        servers: &[usize],
+        api_servers: &[usize],
+        servers: &mut [Server],
         invariants: &Invariants,
     ) -> Option<(usize, u64, ApiRequest)> {
-        if servers.is_empty() || self.pending_operations.len() >= MAX_PENDING_COUNT {
+        if api_servers.is_empty() || self.pending_operations.len() >= MAX_PENDING_COUNT {
             return None;
         }
         let mut operation = self.queued_operations.pop()?;
-        let server = self.random.choose(if self.healthy_servers.is_empty() { servers } else { &self.healthy_servers });
+        let server =
+            self.random.choose(if self.healthy_servers.is_empty() { api_servers } else { &self.healthy_servers });
         let request = match &mut operation {
             Operation::Create { key_index, must_succeed } => {
                 let is_decidable = key_index.is_none_or(|index| {
                     *self.sent_keys.entry(index).or_insert(true)
-                        || self.keyed_rooms[index].is_some_and(|room_id| !invariants.has_competing_room(room_id))
+                        || self.keyed_rooms[index].is_some_and(|room_id| {
+                            !invariants.has_competing_room(room_id)
+                                || self.is_winner_known(room_id, servers, invariants)
+                        })
                 });
                 *must_succeed = is_decidable && !self.healthy_servers.is_empty();
                 let join_timeout_ms = MAX_JOIN_TIMEOUT_MS;
@@ -229,6 +234,17 @@ impl Backend {
         tracing::debug!("BACKEND request {} to server {server}: {request:?}", self.request_count);
         self.pending_operations.insert(self.request_count, PendingOperation { operation, server, sent_us: now_us });
         Some((server, self.request_count, request))
+    }
+
+    /// Returns whether a healthy server knows which room of the key of `room_id` has tokens.
+    fn is_winner_known(&self, room_id: RoomId, servers: &mut [Server], invariants: &Invariants) -> bool {
+        let Some(idempotency_hash) = invariants.rooms[&room_id].idempotency_hash else { return false };
+        self.healthy_servers.iter().any(|index| {
+            servers[*index]
+                .threads
+                .iter_mut()
+                .any(|thread| thread.node.get_cluster().has_chosen_binding(idempotency_hash))
+        })
     }
 
     /// Starts the random requests that are due, and gives up those that have timed out.

@@ -45,13 +45,14 @@ impl Simulation {
 
     fn exchange_backend_messages(&mut self) -> Result<(), String> {
         let (Some(backend), Some(invariants)) = (&mut self.backend, &mut self.invariants) else { return Ok(()) };
-        backend.lost_keys.classify_new_rooms(&mut self.servers, invariants);
+        backend.lost_keys.classify_new_rooms(self.now_us, &mut self.servers, invariants);
         let shard = &mut self.shards[0];
         for (request_id, response) in shard.backend_responses.drain(..) {
             backend.handle_response(self.now_us, request_id, response, &mut self.servers, invariants)?;
         }
         backend.advance(self.now_us, invariants)?;
-        while let Some((server, request_id, request)) = backend.poll_request(self.now_us, &self.api_servers, invariants)
+        while let Some((server, request_id, request)) =
+            backend.poll_request(self.now_us, &self.api_servers, &mut self.servers, invariants)
         {
             shard.send_backend_request(&self.network, self.now_us, server, request_id, request);
         }

@@ -40,11 +40,12 @@ impl FaultTimeline {
     }
 
     /// Returns whether each of `holders`, which have had a key since `interval_us.start`, had lost its disk or
-    /// exceeded the outage limit at `interval_us.end`.
-    pub fn is_key_lost(holders: &[&Self], interval_us: Range<u64>) -> bool {
+    /// exceeded the outage limit at `interval_us.end`. Each comes with whether it has stopped with the room, in which
+    /// case an earlier loss of its disk does not count.
+    pub fn is_key_lost(holders: &[(&Self, bool)], interval_us: Range<u64>) -> bool {
         let limit_us = if holders.len() <= 2 { SHORT_OUTAGE_LIMIT_US } else { LONG_OUTAGE_LIMIT_US };
-        holders.iter().all(|holder| {
-            holder.disk_loss_times_us.iter().any(|time_us| interval_us.contains(time_us))
+        holders.iter().all(|(holder, has_room)| {
+            !has_room && holder.disk_loss_times_us.iter().any(|time_us| interval_us.contains(time_us))
                 || holder
                     .outages_us
                     .iter()
@@ -69,8 +70,9 @@ mod tests {
         killed.record_action(20_000_000, &build_start(DiskState::Intact));
         for (start_s, end_s, expected) in [(1, 14, false), (1, 16, true), (4, 16, false), (1, 21, false)] {
             let interval_us = start_s * 1_000_000..end_s * 1_000_000;
-            assert_eq!(FaultTimeline::is_key_lost(&[&wiped, &killed], interval_us.clone()), expected);
-            assert!(!FaultTimeline::is_key_lost(&[&wiped, &killed, &killed], interval_us));
+            assert_eq!(FaultTimeline::is_key_lost(&[(&wiped, false), (&killed, true)], interval_us.clone()), expected);
+            assert!(!FaultTimeline::is_key_lost(&[(&wiped, true), (&killed, true)], interval_us.clone()));
+            assert!(!FaultTimeline::is_key_lost(&[(&wiped, false), (&killed, true), (&killed, true)], interval_us));
         }
     }
 }

@@ -1,0 +1,88 @@
+//! Keys and rooms whose every holder is out of reach, and the limits of the wait for them.
+
+use framelog_cluster::{ApiError, ApiRequest};
+use framelog_protocol::RoomId;
+
+use crate::handover::NOT_FOUND;
+use crate::harness::{Network, get_node_index};
+
+/// Creates a room and stops all servers. Returns the room, its holders, and the others, which run again.
+fn restart_all_but_holders(network: &mut Network) -> (RoomId, [usize; 3], Vec<usize>) {
+    let room_id = network.create_room(0, Some("key")).unwrap().room_id;
+    let holders = network.world.rooms[&room_id].members.map(|member| get_node_index(&member));
+    let others = Vec::from_iter((0..network.nodes.len()).filter(|index| !holders.contains(index)));
+    holders.iter().for_each(|index| network.stop_node(*index));
+    others.iter().for_each(|index| network.restore_node(*index));
+    (room_id, holders, others)
+}
+
+#[track_caller]
+fn assert_key_is_kept(network: &mut Network, index: usize, room_id: RoomId, duration_ms: u64) {
+    let end_us = network.now_us + duration_ms * 1000;
+    while network.now_us < end_us {
+        network.run_for_ms(1000);
+        match network.create_room(index, Some("key")) {
+            Ok(room) => assert_eq!(room.room_id, room_id, "the key made a second room"),
+            Err(error) => assert!(matches!(error, ApiError::Unavailable { .. }), "{error}"),
+        }
+    }
+}
+
+#[test]
+fn two_failed_holders_are_awaited_for_a_minute_if_the_third_has_lost_its_disk() {
+    for (seed, delay_ms) in [(0, 0), (1, 0), (2, 5000), (3, 20_000)] {
+        let mut network = Network::new(seed).with_servers(7);
+        network.run_for_ms(20_000);
+        let (room_id, holders, others) = restart_all_but_holders(&mut network);
+        network.run_for_ms(delay_ms);
+        network.start_node_with_empty_disk(holders[0]);
+        assert_key_is_kept(&mut network, others[0], room_id, 57_000 - delay_ms);
+        network.run_for_ms(15_000);
+        assert!(network.create_room(others[0], Some("other key")).is_ok(), "seed {seed}");
+    }
+}
+
+#[test]
+fn two_failures_without_a_restart_refuse_no_key_after_20_seconds() {
+    let mut network = Network::new(4).with_servers(6);
+    network.run_for_ms(20_000);
+    (4..6).for_each(|index| network.stop_node(index));
+    network.run_for_ms(20_000);
+    (0..50).for_each(|index| _ = network.create_room(0, Some(&format!("key {index}"))).unwrap());
+}
+
+#[test]
+#[should_panic(expected = "the key made a second room")]
+fn known_issue_a_key_outlasts_a_long_outage_of_all_its_holders() {
+    let mut network = Network::new(5).with_servers(9);
+    let (room_id, _, others) = restart_all_but_holders(&mut network);
+    assert_key_is_kept(&mut network, others[0], room_id, 120_000);
+}
+
+#[test]
+#[should_panic(expected = "an unreachable room was denied")]
+fn known_issue_a_room_behind_a_partition_of_six_hours_is_not_denied() {
+    let mut network = Network::new(6).with_servers(7);
+    (5..7).for_each(|index| network.nodes[index].side = 1);
+    network.run_for_ms(20_000);
+    network.now_us += 6 * 3600 * 1_000_000;
+    network.run_for_ms(20_000);
+    let room_id = network.create_room(6, None).unwrap().room_id;
+    assert_ne!(network.call_api(0, ApiRequest::InspectRoom { room_id }), NOT_FOUND, "an unreachable room was denied");
+}
+
+#[test]
+#[should_panic(expected = "the key is refused")]
+fn known_issue_a_key_with_two_rooms_finds_the_winner_after_a_power_loss() {
+    let mut network = Network::new(7).with_servers(3);
+    let room_id = network.create_room(0, Some("key")).unwrap().room_id;
+    // The room of an interrupted attempt commits late.
+    let creation = network.world.rooms[&room_id].history.get_creation().clone();
+    let members = [0, 1, 2].map(|index| network.nodes[index].member);
+    network.call_node(0, |_, _, host| host.create_room(RoomId(room_id.0 ^ 1), members, &creation));
+    network.run_for_ms(1000);
+    assert_eq!(network.create_room(1, Some("key")).unwrap().room_id, room_id);
+    (0..3).for_each(|index| network.restore_node(index));
+    network.run_for_ms(20_000);
+    assert_eq!(network.create_room(0, Some("key")).expect("the key is refused").room_id, room_id);
+}
