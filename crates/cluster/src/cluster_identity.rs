@@ -110,6 +110,11 @@ impl ClusterIdentity {
         self.shared.cluster_id.is_some()
     }
 
+    pub fn is_cluster_older_than_run(&self) -> bool {
+        let (age_us, time_us) = self.age_at_us;
+        age_us > time_us - self.started_us
+    }
+
     pub fn get_seed_addresses(&self) -> &BTreeSet<SocketAddr> {
         &self.seed_addresses
     }
@@ -135,7 +140,7 @@ impl ClusterIdentity {
         let Some(other_id) = other.cluster_id else { return };
         if self.shared.cluster_id.is_none() {
             self.age_at_us = (age_us, now_us);
-            if age_us > now_us - self.started_us {
+            if self.is_cluster_older_than_run() {
                 self.joinable_seeds.clear();
             }
         }

@@ -159,7 +159,11 @@ impl Membership {
 
     /// Returns whether a node is about to be listed as down, unless it objects.
     pub fn has_suspects(&self) -> bool {
-        self.foca.iter_members().any(|record| record.state() == State::Suspect)
+        let is_refuted = |identity: &Identity| {
+            identity.member.id.boot_id == BootId::UNKNOWN
+                && self.departures.has_later_handover(identity.addr(), identity.generation)
+        };
+        self.foca.iter_members().any(|record| record.state() == State::Suspect && !is_refuted(record.id()))
     }
 
     pub fn take_departed_members(&mut self) -> Vec<Member> {
@@ -550,6 +554,8 @@ impl Membership {
                 has_changed: changed_members.contains_key(&member.id),
                 is_voter: state != NodeState::Down || failed_voters.contains_key(&node_id),
                 restarted_us,
+                has_earlier_run: old_entry.is_some_and(|old| old.has_earlier_run || old.member.id != member.id)
+                    || node_id == self.foca.identity().addr() && self.cluster_identity.is_cluster_older_than_run(),
                 down_since_us: earlier_down_us.or(Some(now_us)).filter(|_| state == NodeState::Down),
                 member,
             }

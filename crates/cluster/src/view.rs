@@ -13,6 +13,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::NodeState;
 use crate::admission::compute_admission_share;
 
+/// A node that restarts this long before others are listed as down may not have its copies from them again.
+const RESTART_MARGIN_US: u64 = 15_000_000;
+
 /// The nodes that hold one directory shard, in order of preference.
 pub(crate) type Owners = ArrayVec<Member, 3>;
 
@@ -90,6 +93,8 @@ pub(crate) struct ViewEntry {
     pub is_voter: bool,
     /// When this run was first seen, unless the node is known to have had no earlier one.
     pub restarted_us: Option<u64>,
+    /// The local list had another run of the node before this one. For the local node: the cluster is older than its run.
+    pub has_earlier_run: bool,
     pub down_since_us: Option<u64>,
 }
 
@@ -137,7 +142,7 @@ pub(crate) struct View {
     pub is_settled: bool,
     /// Whether the running nodes are a majority of the voters.
     pub has_majority: bool,
-    /// Enough servers have failed together to hold every replica of a room, which nobody then publishes.
+    /// Enough servers have failed or restarted together to hold every replica of a room, which nobody then publishes.
     pub has_mass_failure: bool,
     pub voter_count: u32,
     /// The nodes that may have unpublished rooms.
@@ -172,12 +177,22 @@ impl View {
         view.recent_node_count = entries.iter().filter(|entry| entry.may_have_unpublished_rooms()).count() as u32;
         view.has_majority = is_majority(&entries, |entry| entry.state != NodeState::Down);
         view.entries = entries;
-        let failed = view.entries.iter().filter(|entry| entry.is_missing() && entry.has_changed && entry.is_voter);
-        let failed = Vec::from_iter(failed.map(|entry| &*entry.member));
-        let server_count =
-            failed.chunk_by(|left, right| left.id.node_id.server_id == right.id.node_id.server_id).count();
-        view.has_mass_failure = server_count >= 3 && !view.is_one_failure_domain(&failed);
+        view.has_mass_failure = view.detect_mass_failure();
         view
+    }
+
+    /// Two failed servers are enough beside one that has restarted, because that one may have lost its disk.
+    fn detect_mass_failure(&self) -> bool {
+        let failed = self.entries.iter().filter(|entry| entry.is_missing() && entry.has_changed && entry.is_voter);
+        let Some(first_failure_us) = failed.clone().filter_map(|entry| entry.down_since_us).min() else { return false };
+        let failed = Vec::from_iter(failed.map(|entry| &*entry.member));
+        let server_ids = BTreeSet::from_iter(failed.iter().map(|member| member.id.node_id.server_id));
+        let has_restarted = |entry: &ViewEntry| {
+            entry.has_earlier_run
+                && !server_ids.contains(&entry.member.id.node_id.server_id)
+                && entry.restarted_us.is_some_and(|restarted_us| restarted_us + RESTART_MARGIN_US >= first_failure_us)
+        };
+        (server_ids.len() >= 3 || self.entries.iter().any(has_restarted)) && !self.is_one_failure_domain(&failed)
     }
 
     /// Returns whether `members` are on one server, or in one zone while two others are running.

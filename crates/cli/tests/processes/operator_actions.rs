@@ -137,28 +137,31 @@ impl Run {
     }
 }
 
-#[test]
-#[ignore = "takes 3 minutes"]
-fn slow_random_operator_actions_cause_no_wrong_answer_and_no_lasting_refusal() {
-    for seed in 0..2 {
-        let mut run = Run {
-            servers: BTreeMap::new(),
-            hosts: Hosts::new(),
-            rng: StdRng::seed_from_u64(seed),
-            rooms: Vec::new(),
-            key_count: 0,
-            description: format!("seed {seed}"),
-        };
-        ALL_HOSTS.into_iter().for_each(|host| run.start_server(host));
+fn run_seed(seed: u64) {
+    let mut run = Run {
+        servers: BTreeMap::new(),
+        hosts: Hosts::new(),
+        rng: StdRng::seed_from_u64(seed),
+        rooms: Vec::new(),
+        key_count: 0,
+        description: format!("seed {seed}"),
+    };
+    ALL_HOSTS.into_iter().for_each(|host| run.start_server(host));
+    run.wait_until_api_is_complete();
+    let mut actions = ACTIONS.repeat(2);
+    actions.shuffle(&mut run.rng);
+    for action in actions {
+        // The rooms end, and their results are copied.
+        sleep(Duration::from_secs(2));
+        run.description += &format!(", {action:?}");
+        run.apply_action(action);
         run.wait_until_api_is_complete();
-        let mut actions = ACTIONS.repeat(2);
-        actions.shuffle(&mut run.rng);
-        for action in actions {
-            // The rooms end, and their results are copied.
-            sleep(Duration::from_secs(2));
-            run.description += &format!(", {action:?}");
-            run.apply_action(action);
-            run.wait_until_api_is_complete();
-        }
     }
+}
+
+#[test]
+#[ignore = "takes 4 minutes"]
+fn slow_random_operator_actions_cause_no_wrong_answer_and_no_lasting_refusal() {
+    let seed_count = std::env::var("FRAMELOG_SEED_COUNT").map_or(2, |text| text.parse().unwrap());
+    std::thread::scope(|scope| (0..seed_count).for_each(|seed| _ = scope.spawn(move || run_seed(seed))));
 }
