@@ -17,4 +17,4 @@ Adopting every server at a seed's address was rejected: `two_clusters_stay_apart
 **Cost.** A new cluster with the same secret joins an old one that contacts it, if two of its seeds are also the old one's.
 
 **Limit.** Three servers with empty disks form their own cluster if all of their seeds are among them and they share fewer seeds with the rest, or
-if the rest still runs `c8de75d`.
+if their list was edited while the rest still runs `c8de75d`.

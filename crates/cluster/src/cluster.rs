@@ -135,7 +135,8 @@ impl Cluster {
         let introduction = match postcard::from_bytes(bytes).ok()? {
             Handshake::Introduction(introduction) => *introduction,
             Handshake::Rejection(rejection) => {
-                self.state.membership.cluster_identity.handle_rejection(now_us, &rejection);
+                let address = self.state.membership.cluster_identity.handle_rejection(now_us, &rejection)?;
+                self.state.membership.request_sync(address);
                 return None;
             }
         };

@@ -254,9 +254,9 @@ impl Membership {
         }
     }
 
-    /// Makes the next digest go to `member`, and soon.
-    pub fn request_sync(&mut self, member: &Member) {
-        self.sync_target = Some(member.into());
+    /// Makes the next digest go to `destination`, and soon.
+    pub fn request_sync(&mut self, destination: impl Into<Destination>) {
+        self.sync_target = Some(destination.into());
     }
 
     pub fn handle_message(&mut self, context: &mut Context, sender: &Member, message: MembershipMessage) {
