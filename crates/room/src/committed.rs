@@ -1,8 +1,9 @@
 //! The state of the match after the entries that this replica knows to be committed.
 
 use framelog_protocol::{Action, DecodeError, Entry, History, HistoryCheckpoint, SeatState, SlotKinds};
-use framelog_replication::{Log, Replica};
+use framelog_replication::{EntryRun, Log, Replica};
 
+use crate::ages::{Ages, Milestone};
 use crate::end_confirmation::has_confirmation;
 use crate::frame_index::FrameIndex;
 use crate::release::ACKNOWLEDGEMENT_TIMEOUT_US;
@@ -68,8 +69,8 @@ pub(crate) struct CommittedLog {
     examined_lengths: (u32, u32),
     /// Why an entry of the log does not decode. Only a faulty peer or disk can put one there.
     corruption: Option<Box<DecodeError>>,
-    /// Present once an entry other than a frame has followed a frame.
-    frame_index: Option<Box<FrameIndex>>,
+    frame_index: Box<FrameIndex>,
+    pub ages: Box<Ages>,
     /// Present once a digest is committed.
     snapshot_index: Option<Box<SnapshotIndex>>,
     /// Present once entry 0 is committed.
@@ -103,7 +104,8 @@ impl CommittedLog {
             stable_history: None,
             examined_lengths: (0, 0),
             corruption: None,
-            frame_index: None,
+            frame_index: Box::default(),
+            ages: Box::default(),
             snapshot_index: None,
         }
     }
@@ -130,28 +132,26 @@ impl CommittedLog {
         self.ending.as_ref().map_or(self.get_length(), |ending| ending.length)
     }
 
-    /// Returns a length with at most `frame_count` frames, or `None` if no other entry is known to precede those.
-    pub fn find_frame_length(&self, frame_count: u32) -> Option<u32> {
-        self.frame_index.as_ref()?.find_length(frame_count)
+    /// Returns a length with at most `frame_count` frames and, if that is 0, no command.
+    pub fn find_frame_length(&self, frame_count: u32) -> u32 {
+        self.frame_index.find_length(frame_count).unwrap_or(self.started_length.unwrap_or(self.get_length()) + frame_count)
+    }
+
+    /// Takes in a verified part of the log before its checkpoint. The parts come from the newest to the oldest.
+    pub fn index_prefix_run(&mut self, run: &EntryRun) {
+        if let Some(history) = &self.history {
+            self.frame_index.prepend_entries(run.get_start(), run.get_stream(), history);
+        }
     }
 
     pub fn get_snapshot_index(&self) -> Option<&SnapshotIndex> {
         self.snapshot_index.as_deref()
     }
 
-    pub fn get_started_length(&self) -> Option<u32> {
-        self.started_length
-    }
-
     /// Returns when the newest frame was committed here, or before the first frame, the newest entry.
     #[inline]
     pub fn get_frame_commit_us(&self) -> u64 {
         self.frame_commit_us
-    }
-
-    /// Returns when this replica was created or restored.
-    pub fn get_created_us(&self) -> u64 {
-        self.created_us
     }
 
     pub fn get_ended_us(&self) -> Option<u64> {
@@ -209,6 +209,7 @@ impl CommittedLog {
 
     pub fn discount_stall(&mut self, now_us: u64, stall_us: u64) {
         self.created_us = now_us.min(self.created_us + stall_us);
+        self.ages.discount_stall(now_us, stall_us);
         self.ending.iter_mut().for_each(|ending| ending.committed_us = now_us.min(ending.committed_us + stall_us));
     }
 
@@ -218,7 +219,7 @@ impl CommittedLog {
         let mut changes = LogChanges::default();
         if replica.take_truncated_length().is_some_and(|length| length < self.get_length()) {
             (self.history, self.started_length, self.ending, self.snapshot_index) = (None, None, None, None);
-            (self.frame_index, self.stable_history, self.event_length, self.examined_lengths) = (None, None, 0, (0, 0));
+            (self.frame_index, self.stable_history, self.event_length, self.examined_lengths) = (Box::default(), None, 0, (0, 0));
             (self.history_before_end, self.has_reported_stop, changes.has_new_status) = (None, false, true);
         }
         let (old_length, length) = (self.get_length(), replica.get_commit_length());
@@ -237,6 +238,16 @@ impl CommittedLog {
             self.settle_entries(now_us, old_length, replica, &mut changes);
         }
         changes
+    }
+
+    /// Starts the ages of the milestones that `changes` has reached.
+    pub fn start_ages(&mut self, now_us: u64, changes: LogChanges, replica: &Replica) {
+        if self.ages.get_age_us(Milestone::Creation, now_us).is_none() {
+            self.ages.start_age(Milestone::Creation, now_us, now_us.saturating_sub(self.created_us), replica);
+        }
+        if changes.stop.is_some() {
+            self.ages.start_age(Milestone::LastFrame, now_us, now_us.saturating_sub(self.frame_commit_us), replica);
+        }
     }
 
     /// Follows the entries other than frames until they are stable. `old_length` entries were applied before this update.
@@ -274,7 +285,7 @@ impl CommittedLog {
         if self.get_length() < log.get_tail_start() {
             let HistoryCheckpoint { history, started_length } = decode_checkpoint(log)?;
             self.is_stable_without_acknowledgement = is_stable_without_acknowledgement(&history);
-            FrameIndex::record_history(&mut self.frame_index, &history);
+            *self.frame_index = FrameIndex::from_checkpoint(&history);
             (self.history, self.started_length, changes.has_new_status) = (Some(history), started_length, true);
         }
         let start = self.get_length();
@@ -309,6 +320,8 @@ impl CommittedLog {
             if is_reported_event(&entry) {
                 self.event_length = history.get_length();
             }
+            let is_command =
+ matches!(entry, Entry::Action { action: Action::Command { .. }, .. } | Entry::BackendCommand { .. });
             match entry {
                 Entry::Frame(_) => {
                     changes.has_new_absence |= history.get_slot_kinds() != SlotKinds::default()
@@ -329,7 +342,7 @@ impl CommittedLog {
             }
             self.is_stable_without_acknowledgement = is_stable_without_acknowledgement(history);
             self.unsettled_length = history.get_length();
-            FrameIndex::record_history(&mut self.frame_index, history);
+            self.frame_index.record_entry(history, is_command);
         }
         if history.has_all_frames() && !self.has_reported_stop {
             self.has_reported_stop = true;

@@ -23,6 +23,10 @@ impl FinalDelivery {
         }
     }
 
+    pub fn has_delayed_spectator(&self) -> bool {
+        self.max_spectator_delay_ms > 0
+    }
+
     /// The first acknowledgement on a connection is no progress: the client may only have connected again.
     #[cold]
     pub fn handle_acknowledgement(&mut self, now_us: u64, connection_id: ConnectionId, length: u32) {

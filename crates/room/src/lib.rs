@@ -20,6 +20,7 @@
 //! | `stable_history` | Keeps the state that the room API reports during that wait |
 //! | `recovery` | Collects the players' reports on logs that may be old copies |
 
+mod ages;
 mod agreed_frames;
 mod committed;
 mod delivery;

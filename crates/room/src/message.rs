@@ -8,6 +8,7 @@ use framelog_protocol::{
 use framelog_replication::Replica;
 
 use crate::Host;
+use crate::ages::Milestone;
 
 const MAX_ROOM_MESSAGE_BYTES: usize = 1120;
 /// What a relayed message has room for beside its fixed fields.
@@ -100,6 +101,8 @@ pub(crate) enum RoomMessage<'a> {
     Relay { sender: Sender, upstream: Upstream<'a> },
     /// From any replica.
     Contact(ContactReport),
+    /// From any replica. It is encoded as a contact without seats, which a server that lacks it ignores.
+    Age { milestone: Milestone, age_ms: u32 },
     /// From a replica that may be unable to serve its clients of this kind.
     TakeoverRequest(ClientKind),
 }
@@ -129,6 +132,10 @@ impl<'a> RoomMessage<'a> {
                 writer.write_u16(seats.0);
                 writer.write_varint(end_room_time_us);
                 writer.write_varint(remaining_us);
+            }
+            Self::Age { milestone, age_ms } => {
+                writer.write_bytes(&[3, 0, 0, milestone as u8]);
+                writer.write_varint(age_ms);
             }
             Self::TakeoverRequest(ClientKind::Player) => writer.write_u8(8),
             Self::TakeoverRequest(ClientKind::Spectator) => writer.write_u8(9),
@@ -172,6 +179,14 @@ impl<'a> RoomMessage<'a> {
                     claim_count: reader.read_u8()?,
                 },
                 upstream: Upstream::decode(reader.read_remaining())?,
+            },
+            3 if reader.get_remaining().starts_with(&[0, 0]) => Self::Age {
+                milestone: match reader.read_array()? {
+                    [_, _, 0] => Milestone::Creation,
+                    [_, _, 1] => Milestone::LastFrame,
+                    _ => return Err(DecodeError::Invalid("milestone")),
+                },
+                age_ms: reader.read_varint()?,
             },
             3 => Self::Contact(ContactReport {
                 seats: SeatSet(reader.read_u16()?),

@@ -11,6 +11,8 @@ pub(crate) enum Timer {
     SpectatorDelivery,
     /// The contacts that the log does not show are reported to the other replicas.
     ContactReport,
+    /// The age of the creation or of the last frame is reported to the other replicas.
+    AgeReport,
     /// The result stops waiting for the end to become stable.
     Result,
     /// A recovery stops waiting for silent seats.
@@ -63,6 +65,7 @@ impl Timers {
             (Timer::PlayerDelivery, Stage::Deliver),
             (Timer::SpectatorDelivery, Stage::Deliver),
             (Timer::ContactReport, Stage::Report),
+            (Timer::AgeReport, Stage::Report),
             (Timer::Result, Stage::Replicate),
             (Timer::Recovery, Stage::Replicate),
             (Timer::Progress, Stage::Report),

@@ -3,6 +3,7 @@
 mod cadence;
 mod checksums;
 mod confirmed_end;
+mod delayed_spectators;
 mod features;
 mod history_files;
 mod hostile_clients;

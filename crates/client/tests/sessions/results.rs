@@ -143,3 +143,21 @@ fn pause_timeout_does_not_count_a_stall_of_the_game() {
         world.players[0].assert_plays_cleanly(30);
     }
 }
+
+#[test]
+fn join_timeout_runs_from_the_creation_through_restarts() {
+    for (has_disks, interval_ms) in [(true, 500), (false, 3000), (true, 0)] {
+        let mut world = World::with_room(SETTINGS.with_join_timeout_ms(20_000), Vec::new());
+        let deadline_us = world.now_us + 20_000_000;
+        world.add_player(&world.get_token(0), SessionConfig::default());
+        world.run_for_ms(8000);
+        for index in 0..3 {
+            if has_disks { world.restart_node(index) } else { world.wipe_node(index) }
+            world.run_for_ms(interval_ms);
+        }
+        world.run_for_ms((deadline_us - world.now_us) / 1000 - 100);
+        assert!(!world.players[0].events.contains(&Event::Started));
+        world.run_for_ms(1300);
+        assert!(world.players[0].events.contains(&Event::Started), "has_disks = {has_disks}, {interval_ms} ms");
+    }
+}

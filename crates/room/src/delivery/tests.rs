@@ -94,7 +94,7 @@ fn spectator_sees_the_stable_prefix_less_its_delay() {
     let mut committed = start_match();
     commit_frames(&mut committed, 0, 10 * SECOND_US, SlotKind::Input);
     let lengths = [0, 1000, 60_000].map(|delay_ms| spectators::get_visible_length(0, &committed, 300, delay_ms));
-    assert_eq!(lengths, [300, 249, committed.get_started_length().unwrap()]);
+    assert_eq!(lengths, [300, 249, committed.get_length() - committed.get_frame_count()]);
 }
 
 #[test]

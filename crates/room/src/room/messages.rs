@@ -5,6 +5,8 @@ use std::net::SocketAddr;
 use framelog_protocol::{ConnectionId, DecodeError, Hello, Member, MemberId, Transfer, Upstream};
 
 use super::Room;
+use crate::ages::{AGE_REPORT_INTERVAL_US, Milestone};
+use crate::timers::Timer;
 use crate::message::{RoomMessage, Sender};
 use crate::presence::Access;
 use crate::recovery::is_witness;
@@ -30,6 +32,9 @@ impl Room {
             self.due_stages.insert(StageSet::ALL_WORK);
         }
         self.cold.final_delivery.handle_grant(hello.grant);
+        if self.find_reported_milestone().is_some() {
+            self.timers.set_earlier(Timer::AgeReport, now_us + AGE_REPORT_INTERVAL_US);
+        }
         let claim_count =
             self.get_newest_history().map_or(0, |history| history.get_claim_count(hello.grant.get_seats()));
         if !hello.is_contact_only {
@@ -55,6 +60,13 @@ impl Room {
                 self.cold.agreed_frames.handle_report(report.agreed_frame_count, &mut self.replica, host);
             }
             (RoomMessage::Contact(report), _) => self.presence.handle_report(now_us, report, &self.committed),
+            (RoomMessage::Age { milestone, age_ms }, role) => {
+                if self.committed.ages.handle_report(milestone, now_us, age_ms)
+                    && let (Milestone::Creation, Role::Leader(leader)) = (milestone, role)
+                {
+                    leader.sequencer.limit_join_deadline(now_us, u64::from(age_ms) * 1000);
+                }
+            }
             (RoomMessage::Relay { sender, upstream }, _) => {
                 self.handle_relayed_message(now_us, sender, &upstream, peer.id, host)
             }

@@ -88,6 +88,11 @@ impl Room {
         self.timers.is_running(Timer::SpectatorDelivery)
     }
 
+    /// Returns whether a spectator is connected, whichever replica streams to it.
+    pub fn has_connected_spectators(&mut self) -> bool {
+        self.delivery.has_spectators()
+    }
+
     /// Returns whether a player whose game lacks the last frame is still within its reconnect window.
     pub fn has_unfinished_players(&self, now_us: u64) -> bool {
         self.get_history().is_some_and(|history| self.presence.has_unfinished_players(now_us, history))

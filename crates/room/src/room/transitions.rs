@@ -1,8 +1,10 @@
 //! The rare work of a room: the node's commands, changes of the role, recoveries, the end and reports.
 
-use framelog_protocol::{EndReason, MemberId};
+use framelog_protocol::{EndReason, MemberId, Phase};
+use framelog_replication::EntryRun;
 
 use super::Room;
+use crate::ages::{AGE_REPORT_INTERVAL_US, Milestone};
 use crate::committed::LogChanges;
 use crate::end_confirmation::propose_confirmation;
 use crate::progress::{assume_schedule, send_progress_report};
@@ -66,6 +68,10 @@ impl Room {
         // `advance_transition` starts these again if they still apply.
         self.timers.set(Timer::Recovery, None);
         self.timers.set(Timer::Result, None);
+        self.committed.start_ages(now_us, changes, &self.replica);
+        if self.find_reported_milestone().is_some() && (changes.has_new_status || changes.stop.is_some()) {
+            self.timers.set(Timer::AgeReport, Some(now_us));
+        }
         let previous = self.leadership.get_state();
         let has_new_leadership = self.leadership.is_outdated(&self.replica);
         if has_new_leadership {
@@ -112,8 +118,8 @@ impl Room {
             return Role::default();
         }
         let Some(tail) = self.committed.decode_tail(self.replica.get_log()) else { return Role::default() };
-        let created_us = self.committed.get_created_us();
-        let mut sequencer = Sequencer::new(&mut self.split_role(now_us).1, tail, created_us);
+        let age_us = self.committed.ages.get_age_us(Milestone::Creation, now_us).unwrap_or(0);
+        let mut sequencer = Sequencer::new(&mut self.split_role(now_us).1, tail, age_us);
         sequencer.inherit_agreed_frame_count(self.cold.agreed_frames.get_frame_count(&self.replica));
         Role::Leader(Leader::new(now_us, sequencer))
     }
@@ -153,7 +159,26 @@ impl Room {
         self.due_stages.insert(StageSet::ALL_WORK);
     }
 
+    /// Takes in a verified part of the log before its checkpoint.
+    pub fn index_prefix_run(&mut self, run: &EntryRun) {
+        self.committed.index_prefix_run(run);
+    }
+
+    /// Returns the milestone whose age a timeout of this room depends on.
+    pub(super) fn find_reported_milestone(&self) -> Option<Milestone> {
+        let history = self.committed.get_history()?;
+        match history.get_phase() {
+            Phase::Waiting => Some(Milestone::Creation),
+            _ => (history.has_all_frames() && self.cold.final_delivery.has_delayed_spectator()).then_some(Milestone::LastFrame),
+        }
+    }
+
     pub(super) fn send_reports(&mut self, now_us: u64, host: &mut impl Host) {
+        if self.timers.is_due(Timer::AgeReport, now_us) {
+            let milestone = self.find_reported_milestone();
+            milestone.inspect(|milestone| self.committed.ages.send_report(*milestone, now_us, &mut self.replica, host));
+            self.timers.set(Timer::AgeReport, milestone.map(|_| now_us + AGE_REPORT_INTERVAL_US));
+        }
         if self.timers.is_due(Timer::Progress, now_us)
             && let (Role::Leader(leader), Some(schedule)) = (&self.role, self.schedule)
         {

@@ -77,11 +77,15 @@ pub(crate) struct Sequencer {
     resumed_at: ClockReading,
 }
 
+fn get_join_deadline_us(now_us: u64, age_us: u64, history: &History) -> u64 {
+    let join_timeout_us = u64::from(history.get_settings().join_timeout_ms) * 1000;
+    now_us + join_timeout_us.saturating_sub(age_us).max(join_timeout_us.min(TAKEOVER_JOIN_GRACE_US))
+}
+
 impl Sequencer {
-    /// Takes over a log that ends in `tail`, on a replica that has existed since `created_us`.
-    pub fn new(context: &mut SequencerContext, tail: History, created_us: u64) -> Self {
-        let join_timeout_us = u64::from(tail.get_settings().join_timeout_ms) * 1000;
-        let earliest_start_us = context.now_us + join_timeout_us.min(TAKEOVER_JOIN_GRACE_US);
+    /// Takes over a log that ends in `tail`, in a room that was created `age_us` ago.
+    pub fn new(context: &mut SequencerContext, tail: History, age_us: u64) -> Self {
+        let join_deadline_us = get_join_deadline_us(context.now_us, age_us, &tail);
         Self {
             frames: FrameCloser::new(context, &tail),
             resumed_at: ClockReading::before_next_frame(context.now_us, &tail),
@@ -90,7 +94,7 @@ impl Sequencer {
             checksums: None,
             inherited_agreed_frame_count: 0,
             deferred_outcomes: Vec::new(),
-            join_deadline_us: (created_us + join_timeout_us).max(earliest_start_us),
+            join_deadline_us,
             checksum_deadline_us: None,
         }
     }
@@ -99,6 +103,11 @@ impl Sequencer {
     #[inline]
     pub fn get_tail(&self) -> &History {
         &self.tail
+    }
+
+    /// Takes in that the room is `age_us` old, which is more than this replica knew.
+    pub fn limit_join_deadline(&mut self, now_us: u64, age_us: u64) {
+        self.join_deadline_us = self.join_deadline_us.min(get_join_deadline_us(now_us, age_us, &self.tail));
     }
 
     pub fn inherit_agreed_frame_count(&mut self, frame_count: u32) {

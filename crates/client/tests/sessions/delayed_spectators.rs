@@ -1,0 +1,112 @@
+//! A delayed spectator gets its frames evenly, and nothing early.
+
+use framelog_client::{Event, Feature, RoomSettings, SeatSet, SessionConfig};
+
+use crate::features::add_spectator;
+use crate::world::{SETTINGS, World};
+
+const MAX_GAP_US: u64 = 300_000;
+
+/// Returns a match whose last client is a spectator that has begun to watch.
+fn start_match(settings: RoomSettings, delay_ms: u32) -> World {
+    let mut world = World::with_players(settings.with_features([Feature::Commands].into()), SessionConfig::default());
+    add_spectator(&mut world, delay_ms);
+    world.run_for_ms(u64::from(delay_ms) + 1500);
+    world.measure_for_ms(0);
+    world
+}
+
+fn send_commands(world: &mut World, count: usize) {
+    for seat in 0..world.players.len() - 1 {
+        (0..count).for_each(|_| world.players[seat].session.send_command(seat, &[]).unwrap());
+    }
+}
+
+#[track_caller]
+fn assert_even_playback(world: &World) {
+    let stats = &world.players.last().unwrap().stats;
+    assert!(stats.confirmed_frame_count > 0 && stats.max_receipt_gap_us < MAX_GAP_US, "{} us", stats.max_receipt_gap_us);
+}
+
+#[track_caller]
+fn assert_spectator_has_ended(world: &World, frame_count: u32) {
+    assert_eq!(world.players.last().unwrap().events.last(), Some(&Event::Ended { frame_count }));
+}
+
+#[test]
+fn delay_outlasts_the_lifetime_of_an_ended_room() {
+    let mut world = start_match(SETTINGS.with_tick_hz(10).with_frame_limit(100), 75_000);
+    world.run_for_ms(11_000);
+    assert_spectator_has_ended(&world, 100);
+}
+
+#[test]
+fn frames_go_on_while_the_leader_waits_for_the_last_checksums() {
+    let mut world = start_match(SETTINGS.with_frame_limit(480), 4000);
+    world.run_for_ms(2400);
+    world.players[1].set_link_up(false);
+    world.run_for_ms(6000);
+    assert_even_playback(&world);
+    assert_spectator_has_ended(&world, 480);
+}
+
+#[test]
+fn restarts_after_the_end_do_not_start_the_delay_again() {
+    for has_disks in [true, false] {
+        let mut world = start_match(SETTINGS.with_frame_limit(600), 15_000);
+        for index in 0..3 {
+            if has_disks { world.restart_node(index) } else { world.wipe_node(index) }
+            world.run_for_ms(3000);
+        }
+        world.run_for_ms(1000);
+        assert_spectator_has_ended(&world, 600);
+    }
+}
+
+#[test]
+fn restart_of_all_nodes_after_the_end_costs_at_most_a_second_of_the_delay() {
+    let mut world = start_match(SETTINGS.with_frame_limit(300), 15_000);
+    (0..3).for_each(|index| world.restart_node(index));
+    world.run_for_ms(5500);
+    assert_spectator_has_ended(&world, 300);
+}
+
+#[test]
+fn cluster_of_commands_does_not_hold_back_frames() {
+    let mut world = start_match(SETTINGS.with_seat_count(4).with_tick_hz(20), 3000);
+    for count in [3, 1, 0].into_iter().cycle().take(24) {
+        send_commands(&mut world, count);
+        world.run_for_ms(450);
+    }
+    assert_even_playback(&world);
+}
+
+#[test]
+fn nodes_that_start_from_a_checkpoint_keep_the_delay() {
+    let mut world = start_match(SETTINGS.with_seat_count(4).with_input_bytes(128), 20_000);
+    world.players.iter_mut().for_each(|player| player.change_probability = 1.0);
+    for step in 0..160 {
+        if step >= 100 && step % 20 == 0 {
+            world.wipe_node(step / 20 - 5);
+        }
+        send_commands(&mut world, 1);
+        world.run_for_ms(250);
+    }
+    let [live_count, delayed_count] =
+        [0, 4].map(|index| world.players[index].session.get_history().unwrap().get_frame_count());
+    assert!((1200..=1212).contains(&(live_count - delayed_count)), "{live_count} and {delayed_count} frames");
+    assert_even_playback(&world);
+}
+
+#[test]
+fn commands_of_frame_0_are_delayed() {
+    let settings = SETTINGS.with_features([Feature::Commands, Feature::ReadySignal].into());
+    let mut world = World::with_players(settings.with_join_timeout_ms(2000), SessionConfig::default());
+    let index = add_spectator(&mut world, 3000);
+    world.run_for_ms(500);
+    world.players[0].session.send_command(0, b"pick").unwrap();
+    for (duration_ms, expected_count) in [(4500, 0), (1000, 1)] {
+        world.run_for_ms(duration_ms);
+        assert_eq!(world.players[index].session.get_history().unwrap().get_command_count(SeatSet(1)), expected_count);
+    }
+}
