@@ -55,6 +55,9 @@ impl Ages {
 
     /// A stall looks like a jump of the clock. If it was none, the next report of another replica restores the ages.
     pub fn discount_stall(&mut self, now_us: u64, stall_us: u64) {
-        self.times_us.iter_mut().flatten().for_each(|time_us| *time_us = (now_us as i64).min(*time_us + stall_us as i64));
+        self.times_us
+            .iter_mut()
+            .flatten()
+            .for_each(|time_us| *time_us = (now_us as i64).min(*time_us + stall_us as i64));
     }
 }

@@ -134,7 +134,9 @@ impl CommittedLog {
 
     /// Returns a length with at most `frame_count` frames and, if that is 0, no command.
     pub fn find_frame_length(&self, frame_count: u32) -> u32 {
-        self.frame_index.find_length(frame_count).unwrap_or(self.started_length.unwrap_or(self.get_length()) + frame_count)
+        self.frame_index
+            .find_length(frame_count)
+            .unwrap_or(self.started_length.unwrap_or(self.get_length()) + frame_count)
     }
 
     /// Takes in a verified part of the log before its checkpoint. The parts come from the newest to the oldest.
@@ -219,7 +221,8 @@ impl CommittedLog {
         let mut changes = LogChanges::default();
         if replica.take_truncated_length().is_some_and(|length| length < self.get_length()) {
             (self.history, self.started_length, self.ending, self.snapshot_index) = (None, None, None, None);
-            (self.frame_index, self.stable_history, self.event_length, self.examined_lengths) = (Box::default(), None, 0, (0, 0));
+            (self.frame_index, self.stable_history, self.event_length, self.examined_lengths) =
+                (Box::default(), None, 0, (0, 0));
             (self.history_before_end, self.has_reported_stop, changes.has_new_status) = (None, false, true);
         }
         let (old_length, length) = (self.get_length(), replica.get_commit_length());
@@ -321,7 +324,7 @@ impl CommittedLog {
                 self.event_length = history.get_length();
             }
             let is_command =
- matches!(entry, Entry::Action { action: Action::Command { .. }, .. } | Entry::BackendCommand { .. });
+                matches!(entry, Entry::Action { action: Action::Command { .. }, .. } | Entry::BackendCommand { .. });
             match entry {
                 Entry::Frame(_) => {
                     changes.has_new_absence |= history.get_slot_kinds() != SlotKinds::default()

@@ -25,7 +25,11 @@ fn send_commands(world: &mut World, count: usize) {
 #[track_caller]
 fn assert_even_playback(world: &World) {
     let stats = &world.players.last().unwrap().stats;
-    assert!(stats.confirmed_frame_count > 0 && stats.max_receipt_gap_us < MAX_GAP_US, "{} us", stats.max_receipt_gap_us);
+    assert!(
+        stats.confirmed_frame_count > 0 && stats.max_receipt_gap_us < MAX_GAP_US,
+        "{} us",
+        stats.max_receipt_gap_us
+    );
 }
 
 #[track_caller]
@@ -55,7 +59,11 @@ fn restarts_after_the_end_do_not_start_the_delay_again() {
     for has_disks in [true, false] {
         let mut world = start_match(SETTINGS.with_frame_limit(600), 15_000);
         for index in 0..3 {
-            if has_disks { world.restart_node(index) } else { world.wipe_node(index) }
+            if has_disks {
+                world.restart_node(index)
+            } else {
+                world.wipe_node(index)
+            }
             world.run_for_ms(3000);
         }
         world.run_for_ms(1000);

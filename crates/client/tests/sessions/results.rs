@@ -152,7 +152,11 @@ fn join_timeout_runs_from_the_creation_through_restarts() {
         world.add_player(&world.get_token(0), SessionConfig::default());
         world.run_for_ms(8000);
         for index in 0..3 {
-            if has_disks { world.restart_node(index) } else { world.wipe_node(index) }
+            if has_disks {
+                world.restart_node(index)
+            } else {
+                world.wipe_node(index)
+            }
             world.run_for_ms(interval_ms);
         }
         world.run_for_ms((deadline_us - world.now_us) / 1000 - 100);

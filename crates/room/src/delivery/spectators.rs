@@ -10,8 +10,10 @@ pub(super) fn get_visible_length(now_us: u64, committed: &CommittedLog, stable_l
     let Some(history) = committed.get_history() else { return 0 };
     let length = committed.get_deliverable_length();
     let released_length = stable_length.min(length);
-    let get_stop_age_us = || committed.ages.get_age_us(Milestone::LastFrame, now_us).filter(|_| history.has_all_frames());
-    let delay_us = if delay_ms == 0 { 0 } else { (u64::from(delay_ms) * 1000).saturating_sub(get_stop_age_us().unwrap_or(0)) };
+    let get_stop_age_us =
+        || committed.ages.get_age_us(Milestone::LastFrame, now_us).filter(|_| history.has_all_frames());
+    let delay_us =
+        if delay_ms == 0 { 0 } else { (u64::from(delay_ms) * 1000).saturating_sub(get_stop_age_us().unwrap_or(0)) };
     if delay_us == 0 {
         return released_length;
     }

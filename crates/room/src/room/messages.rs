@@ -6,11 +6,11 @@ use framelog_protocol::{ConnectionId, DecodeError, Hello, Member, MemberId, Tran
 
 use super::Room;
 use crate::ages::{AGE_REPORT_INTERVAL_US, Milestone};
-use crate::timers::Timer;
 use crate::message::{RoomMessage, Sender};
 use crate::presence::Access;
 use crate::recovery::is_witness;
 use crate::role::Role;
+use crate::timers::Timer;
 use crate::{Host, StageSet};
 
 impl Room {

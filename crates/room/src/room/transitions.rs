@@ -169,7 +169,8 @@ impl Room {
         let history = self.committed.get_history()?;
         match history.get_phase() {
             Phase::Waiting => Some(Milestone::Creation),
-            _ => (history.has_all_frames() && self.cold.final_delivery.has_delayed_spectator()).then_some(Milestone::LastFrame),
+            _ => (history.has_all_frames() && self.cold.final_delivery.has_delayed_spectator())
+                .then_some(Milestone::LastFrame),
         }
     }
 
