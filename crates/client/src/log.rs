@@ -153,6 +153,11 @@ impl ReceivedLog {
         self.backlog_count
     }
 
+    /// Returns the length of the log at the server that sent the latest span.
+    pub fn get_available_length(&self) -> u32 {
+        self.get_length().saturating_add(self.backlog_count)
+    }
+
     /// Returns the entries that were sent and have not arrived, if there are any. The link fills in the echoed sequence.
     pub fn build_gap_report<'a>(&self, ranges: &'a mut GapRanges) -> Option<GapReport<'a>> {
         let length = self.get_length();

@@ -91,9 +91,13 @@ impl Session {
                 message.upstream_loss_mask,
             );
         }
+        let old_available_length = self.log.get_available_length();
         let has_grown = message
             .entries
             .is_some_and(|span| self.log.receive_span((source, message.epoch), &span, &self.settings, observer));
+        if self.log.get_available_length() > old_available_length {
+            self.room_growth_us = now_us;
+        }
         if has_grown {
             self.input_repeats.handle_progress(now_us, self.settings.get_round_us());
         }

@@ -133,7 +133,11 @@ impl Session {
     fn sample_inputs(&mut self, observer: &mut impl Observer) -> u32 {
         let received_count = self.log.get_frame_count();
         let due_end = self.clock.get_tick_count();
-        let room_frame_count = received_count.saturating_add(self.log.get_backlog_count());
+        // The backlog counts all entries, but has no frame that was not due when the log last grew.
+        let closed_end =
+            due_end.saturating_sub(self.settings.count_frames(self.now_us.saturating_sub(self.room_growth_us)));
+        let room_frame_count =
+            received_count.saturating_add(self.log.get_backlog_count()).min(closed_end).max(received_count);
         let unused_delay_frames = MAX_INPUT_DELAY_FRAMES - self.input_delay.get_frames();
         let queue_end = room_frame_count.saturating_add(self.local_inputs.get_capacity_frames() - unused_delay_frames);
         // The room may be paused, and its schedule rebased afterwards, so inputs must not run further ahead.

@@ -3,6 +3,7 @@
 use framelog_client::{Event, Feature, SessionConfig, SessionState};
 use framelog_cluster::{ApiRequest, ApiResponse};
 
+use crate::player::Execution;
 use crate::player::Player;
 use crate::world::{SETTINGS, World};
 
@@ -77,4 +78,25 @@ fn spectator_with_snapshots_is_served_by_the_leader_until_it_reaches_a_follower(
     let spectator = &world.players[index];
     assert!(spectator.downlink.datagram_counts[leader] <= 1 && spectator.stats.confirmed_frame_count >= 55);
     world.assert_histories_agree();
+}
+
+#[test]
+fn pause_during_a_catch_up_costs_no_inputs_afterwards() {
+    let settings = SETTINGS.with_seat_count(4).with_input_bytes(32).with_features([Feature::Commands].into());
+    let mut world = World::with_players(settings, SessionConfig::default());
+    for _ in 0..150 {
+        (0..4).for_each(|seat| world.players[seat].session.send_command(seat, &[]).unwrap());
+        world.run_for_ms(250);
+    }
+    world.players[3].execution = Execution::Suspended;
+    let index = world.add_player(&world.get_token(3), SessionConfig::default());
+    world.players[index].set_rtt_ms(100);
+    world.run_for_ms(400);
+    assert!(world.players[index].get_confirmed_frame_count() < 1500, "the catch-up is under way");
+    world.is_running = [false; 3];
+    world.run_for_ms(8000);
+    world.is_running = [true; 3];
+    world.run_for_ms(3000);
+    world.measure_for_ms(1000);
+    world.players[index].assert_plays_cleanly(60);
 }
