@@ -4,9 +4,10 @@
 
 **Cause.** A press took the first frame of a batch of ticks. That frame is due first, so it is missed whenever any is, and so was each retry.
 
-**Fix.** After a confirmed miss, presses take the newest frame of the next batch. My first version reserved as many of the newest frames as presses
-were waiting, and still lost 10 of 66: until the clock has learned the render rate, only the very last frame of a batch is in time.
+**Fix.** After a confirmed miss in a game that renders below 10 Hz, presses take the newest frame of the next batch. My first version reserved as many of the newest frames as presses
+were waiting, and still lost 10 of 66: until the clock has learned the render rate, only the very last frame of a batch is in time. My second version applied
+after any miss. The simulator's press checker then failed 1 seed in 20, rightly: a press after an ordinary loss came a tick late for nothing.
 
 **Test.** `presses_arrive_at_a_render_rate_that_misses_half_of_the_frames` failed before the fix.
 
-**Cost.** After a miss, a press is up to one rendered frame later.
+**Cost.** After a miss below 10 Hz, a press is up to one rendered frame later.

@@ -10,6 +10,8 @@ use crate::{FrameInputs, InputError, Observer, SeatInput};
 const PRESS_TIMEOUT_US: u64 = 1_000_000;
 /// The timeout at tick rates so low that a second has hardly any frames.
 const MIN_PRESS_TIMEOUT_TICKS: u64 = 10;
+/// A game whose last two rendered frames each took longer may be too slow for the first ticks of a batch.
+const LONG_INTERVAL_US: u64 = 100_000;
 const MAX_PRESS_COUNT: usize = 4096;
 
 /// The press bits of one byte of one `add_local_input` call.
@@ -33,6 +35,9 @@ pub(crate) struct PressLatch {
     presses: Vec<Press>,
     /// A local input was confirmed as missed since the previous ticks.
     has_missed_input: bool,
+    /// The time of the previous `advance`, and the number of consecutive long intervals before it.
+    advance_us: u64,
+    long_interval_count: u8,
 }
 
 /// Clears the bits of `mask` in each seat's part of `inputs`.
@@ -78,14 +83,17 @@ impl PressLatch {
 
     /// Starts the timeout of the new presses, and drops the waiting ones whose timeout has passed.
     pub fn expire_presses(&mut self, now_us: u64, tick_us: u64) {
+        let is_long = now_us.saturating_sub(std::mem::replace(&mut self.advance_us, now_us)) > LONG_INTERVAL_US;
+        self.long_interval_count = if is_long { self.long_interval_count.saturating_add(1) } else { 0 };
         let expiry_us = now_us + PRESS_TIMEOUT_US.max(MIN_PRESS_TIMEOUT_TICKS * tick_us);
         self.presses.retain_mut(|press| now_us < *press.expiry_us.get_or_insert(expiry_us) || press.frame.is_some());
     }
 
     /// Like [`LocalInputs::sample_until`], with at most one waiting press of each bit in each frame.
     pub fn sample_until(&mut self, inputs: &mut LocalInputs, end_frame: u32, observer: &mut impl Observer) {
-        // The oldest frames of a batch are due first, so after a miss only the newest one takes presses.
-        let first_frame = if std::mem::take(&mut self.has_missed_input) { end_frame.saturating_sub(1) } else { 0 };
+        // The oldest frames of a batch are due first, so in a game that misses them only the newest one takes presses.
+        let is_too_slow = std::mem::take(&mut self.has_missed_input) && self.long_interval_count >= 2;
+        let first_frame = if is_too_slow { end_frame.saturating_sub(1) } else { 0 };
         for frame in inputs.get_next_frame()..end_frame {
             let current = inputs.get_current_mut();
             clear_press_bits(current, &self.mask);

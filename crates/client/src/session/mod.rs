@@ -80,7 +80,8 @@ enum Lifecycle {
     Failed(SessionError),
 }
 
-/// One client's participation in one room, without I/O. Times are microseconds on any monotonic clock.
+/// One client's participation in one room, without I/O. Times are microseconds on a monotonic clock that keeps running
+/// while the device sleeps.
 ///
 /// On a datagram, call `handle_datagram`. On each rendered frame, or at `get_next_deadline_us`, call
 /// `add_local_input`, `advance`, `poll_request` until it is empty, `transmit`, and `poll_event` until it is empty.

@@ -262,6 +262,11 @@ impl Repair {
     fn finish_step(&mut self, run: &EntryRun, environment: &mut Environment) -> Step {
         self.failed_sources.iter_mut().for_each(|(_, has_refused)| *has_refused = false);
         environment.update_replica(self.id.room_id, |replica, _| replica.confirm_stored_run(run));
+        if let Some(index) = environment.rooms.find_index(self.id.room_id)
+            && let Some(slot) = environment.rooms.get_slot(index)
+        {
+            slot.room.index_prefix_run(run);
+        }
         let (room_id, local_id) = (self.id.room_id, environment.context.get_local().id);
         let learner = environment.find_replica(room_id).filter(|replica| !replica.is_voter(local_id));
         if let Some(&leader) = learner.and_then(|learner| learner.get_leader()) {

@@ -136,6 +136,10 @@ impl ConnectionTable {
         }
     }
 
+    pub fn has_spectators(&self) -> bool {
+        self.connections.len() > self.player_count
+    }
+
     /// Removes idle spectators. A player's connections stay, so that the first datagram of a return is recognized.
     pub fn remove_idle(&mut self, now_us: u64) {
         for index in (self.player_count..self.ids.len()).rev() {

@@ -116,6 +116,10 @@ impl Delivery {
         self.connections.get_count()
     }
 
+    pub fn has_spectators(&self) -> bool {
+        self.connections.has_spectators()
+    }
+
     #[inline]
     pub fn prefetch_players(&self) {
         if self.players_active_until_us.is_some() {

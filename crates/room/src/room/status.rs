@@ -90,7 +90,7 @@ impl Room {
 
     /// Returns whether a spectator is connected, whichever replica streams to it.
     pub fn has_connected_spectators(&self) -> bool {
-        self.delivery.get_connection_count() > 0
+        self.delivery.has_spectators()
     }
 
     /// Returns whether a player whose game lacks the last frame is still within its reconnect window.

@@ -8,8 +8,8 @@ use crate::room_table::{Slot, SlotIndex};
 
 /// How long an ended room keeps serving its players.
 const ENDED_ROOM_LIFETIME_US: u64 = 60_000_000;
-/// Delayed spectators and returning players keep an ended room for at most this long.
-const MAX_ENDED_ROOM_LIFETIME_US: u64 = 3_600_000_000;
+/// Delayed spectators and returning players keep an ended room for at most this long. It outlasts the longest delay.
+const MAX_ENDED_ROOM_LIFETIME_US: u64 = 3_720_000_000;
 /// A replica without a leader is given up once all members have answered it for this long.
 const LEADERLESS_LIFETIME_US: u64 = 900_000_000;
 /// The time that a member which has returned gets to answer the offers of retired files.
@@ -57,7 +57,7 @@ impl Node {
     /// record must therefore be on a second disk first.
     fn is_ended_room_expired(&self, slot: &Slot, ended_us: u64) -> bool {
         let (now_us, room) = (self.context.now_us, &slot.room);
-        let has_readers = room.has_active_spectators() || room.has_unfinished_players(now_us);
+        let has_readers = room.has_connected_spectators() || room.has_unfinished_players(now_us);
         let lifetime_us = if has_readers { MAX_ENDED_ROOM_LIFETIME_US } else { ENDED_ROOM_LIFETIME_US };
         let is_removed = room.get_replica().is_removed() && self.cluster.has_result(slot.room_id);
         (is_removed || now_us > ended_us + lifetime_us)
