@@ -149,6 +149,15 @@ impl Archive {
         Some((self.store.get_clock_ms().saturating_sub(end_ms).max(0) as u64).saturating_mul(1000))
     }
 
+    /// Returns the age of the oldest record, or 0.
+    pub fn get_max_age_us(&self) -> u64 {
+        self.iter_stored_rooms().filter_map(|room_id| self.get_age_us(room_id)).max().unwrap_or(0)
+    }
+
+    pub fn set_time(&mut self, now_us: u64) {
+        self.store.set_time(now_us);
+    }
+
     /// Returns `None` unless [`Self::read_replay`] is expected to succeed.
     pub fn get_replay_size(&self, host: &dyn Host, room_id: RoomId) -> Option<u64> {
         match self.store.get_intact_record(room_id) {

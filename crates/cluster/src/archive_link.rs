@@ -61,20 +61,23 @@ impl State {
     pub fn open_archive(&mut self, file_system: &dyn FileSystem, directory: &Path) -> io::Result<()> {
         let files = ArchiveFiles::open(file_system, directory)?;
         self.archive = Archive::new(self.now_us, self.local, self.config.get_retention_us(), files);
-        for room_id in Vec::from_iter(self.archive.iter_stored_rooms()) {
+        let mut room_ids = Vec::from_iter(self.archive.iter_stored_rooms());
+        room_ids.sort_by_cached_key(|room_id| self.archive.get_lifetime_us(*room_id));
+        for room_id in room_ids {
             self.index_archived_room(room_id);
         }
         Ok(())
     }
 
-    /// Has the room published until its retention ends.
+    /// Enters a record that did not end on this run into the feed, and has it published until its retention ends.
     fn index_archived_room(&mut self, room_id: RoomId) {
+        self.result_log.append_copy(&self.archive, room_id);
         let expiry_us = self.now_us + self.archive.get_lifetime_us(room_id).unwrap_or(0);
         self.local_rooms.insert_ended_room(room_id, expiry_us);
     }
 
-    pub fn archive_room(&mut self, room_id: RoomId, room: LocalRoom, expiry_us: u64) {
-        let position = self.result_log.append_original(&self.archive, room_id, expiry_us);
+    pub fn archive_room(&mut self, room_id: RoomId, room: LocalRoom) {
+        let position = self.result_log.append_original(&self.archive, room_id);
         let replica_ids = Vec::from_iter(room.replicas.iter().map(|member| member.id));
         self.archive.insert_room(self.now_us, room_id, encode_result(room_id, room, position), &replica_ids);
     }
@@ -85,7 +88,6 @@ impl State {
         }
         self.archive.advance(context.now_us, context, self.membership.get_view());
         while let Some(room_id) = self.archive.poll_copied_room() {
-            self.result_log.append_copy(&self.archive, room_id);
             self.index_archived_room(room_id);
         }
         for ((room_id, offset, _), caller) in std::mem::take(&mut self.pending_reads) {

@@ -20,9 +20,13 @@ struct Origin {
     has_players: bool,
 }
 
-pub(crate) fn encode_result(room_id: RoomId, room: LocalRoom, position: Option<LogPosition>) -> Vec<u8> {
+pub(crate) fn encode_result(room_id: RoomId, room: LocalRoom, position: LogPosition) -> Vec<u8> {
     let origin = Origin { creation: room.history.get_creation().clone(), has_players: room.has_players() };
     let info = RoomInfo { leader: None, replicas: Vec::new(), ..RoomInfo::new(room_id, room) };
+    encode_fields(info, origin, Some(position))
+}
+
+fn encode_fields(info: RoomInfo, origin: Origin, position: Option<LogPosition>) -> Vec<u8> {
     postcard::to_stdvec(&(RESULT_VERSION, info, origin, position)).expect("a result is serializable")
 }
 

@@ -23,6 +23,8 @@ pub struct ClusterConfig {
     pub has_colocated_players: bool,
     /// How long the result and replay of an ended room stay available. Values below 60 count as 60.
     pub replay_retention_s: u32,
+    /// The wall clock at monotonic time 0. It measures the outage of a feed's reader if all nodes restart during it.
+    pub clock_origin_unix_ms: i64,
     /// A client address that reaches some running server, such as a load balancer's. Tokens carry it after the
     /// replicas' addresses, for a client that returns after all of its room's replicas have moved.
     pub bootstrap_address: Option<BootstrapAddress>,
@@ -32,8 +34,12 @@ impl ClusterConfig {
     /// The longest interval between a running node's messages to absent seeds.
     pub const SEED_CONTACT_INTERVAL_US: u64 = crate::membership::MAX_SYNC_INTERVAL_US;
 
+    pub(crate) fn get_retention_s(&self) -> u32 {
+        self.replay_retention_s.max(MIN_RETENTION_S)
+    }
+
     pub(crate) fn get_retention_us(&self) -> u64 {
-        u64::from(self.replay_retention_s.max(MIN_RETENTION_S)) * 1_000_000
+        u64::from(self.get_retention_s()) * 1_000_000
     }
 }
 
@@ -46,6 +52,7 @@ impl Default for ClusterConfig {
             room_capacity: 450,
             has_colocated_players: false,
             replay_retention_s: 3600,
+            clock_origin_unix_ms: 0,
             bootstrap_address: None,
         }
     }

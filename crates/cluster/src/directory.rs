@@ -5,14 +5,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use arrayvec::ArrayVec;
-use framelog_protocol::{Creation, NodeId, RoomId, ServerAddress};
+use framelog_protocol::{Creation, MemberId, NodeId, RoomId, ServerAddress};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::LocalRoom;
 use crate::owner_scan::OwnerScan;
 use crate::publisher::{Publication, RecordId};
-use crate::view::Shard;
+use crate::view::{Shard, View};
+use crate::{LocalRoom, NodeState};
 
 pub(crate) const MAX_HOLDER_COUNT: usize = 6;
 /// How long the publication of a live room and its key binding last. Holders renew them at half this time.
@@ -111,10 +111,18 @@ struct KeyRecord {
     owners_hash: u64,
 }
 
+/// One node's publication of a room.
+#[derive(Clone, Copy)]
+struct Holder {
+    member_id: MemberId,
+    expiry_s: u32,
+    /// When the room's retention ends by the local node's setting, if that is before `expiry_s`.
+    local_expiry_s: u32,
+}
+
 #[derive(Default)]
 pub(crate) struct Directory {
-    /// Each holder with the time at which its publication expires.
-    holders: FxHashMap<RoomId, ArrayVec<(NodeId, u32), MAX_HOLDER_COUNT>>,
+    holders: FxHashMap<RoomId, ArrayVec<Holder, MAX_HOLDER_COUNT>>,
     /// The rooms that a coordinator has bound and no holder has published yet, each with its expiry.
     unpublished_rooms: FxHashMap<RoomId, u32>,
     keys: BTreeMap<u128, KeyRecord>,
@@ -133,17 +141,31 @@ impl Directory {
         self.holders.len() + self.keys.len()
     }
 
-    pub fn publish_holder(&mut self, now_us: u64, room_id: RoomId, node_id: NodeId, lifetime_s: u32) {
+    /// `excess_retention_s` is by how much the holder's retention exceeds the local one.
+    pub fn publish_holder(
+        &mut self,
+        now_us: u64,
+        room_id: RoomId,
+        member_id: MemberId,
+        lifetime_s: u32,
+        excess_retention_s: u32,
+    ) {
         self.unpublished_rooms.remove(&room_id);
         let holders = self.holders.entry(room_id).or_default();
-        let earlier = holders.iter().position(|holder| holder.0 == node_id).map(|index| holders.remove(index));
+        let earlier = holders
+            .iter()
+            .position(|holder| holder.member_id.node_id == member_id.node_id)
+            .map(|index| holders.remove(index));
         if lifetime_s > 0 {
             if holders.is_full() {
                 holders.remove(0);
             }
             // A delayed publication of a live room must not shorten the retention that its end has published.
-            let min_expiry_s = earlier.filter(|_| lifetime_s == PUBLICATION_LIFETIME_S).map_or(0, |holder| holder.1);
-            holders.push((node_id, (convert_to_seconds(now_us) + 1).saturating_add(lifetime_s).max(min_expiry_s)));
+            let is_live = lifetime_s == PUBLICATION_LIFETIME_S;
+            let min_expiry_s = earlier.filter(|_| is_live).map_or(0, |holder| holder.expiry_s);
+            let expiry_s = (convert_to_seconds(now_us) + 1).saturating_add(lifetime_s).max(min_expiry_s);
+            let local_expiry_s = if is_live { expiry_s } else { expiry_s.saturating_sub(excess_retention_s) };
+            holders.push(Holder { member_id, expiry_s, local_expiry_s });
         }
     }
 
@@ -234,13 +256,21 @@ impl Directory {
         is_added
     }
 
-    pub fn find_holders(&self, now_us: u64, room_id: RoomId) -> ArrayVec<NodeId, MAX_HOLDER_COUNT> {
+    /// A run that has stopped withdraws nothing, and its successor may have a lower retention. So its publications last
+    /// only for the local retention.
+    pub fn find_holders(&self, now_us: u64, room_id: RoomId, view: &View) -> ArrayVec<NodeId, MAX_HOLDER_COUNT> {
+        let get_expiry_s = |holder: &Holder| {
+            let entry = view.get_entry(holder.member_id.node_id);
+            let is_running =
+                entry.is_some_and(|entry| entry.member.id == holder.member_id && entry.state != NodeState::Down);
+            if is_running { holder.expiry_s } else { holder.local_expiry_s }
+        };
         self.holders
             .get(&room_id)
             .into_iter()
             .flatten()
-            .filter(|holder| holder.1 > convert_to_seconds(now_us))
-            .map(|holder| holder.0)
+            .filter(|holder| get_expiry_s(holder) > convert_to_seconds(now_us))
+            .map(|holder| holder.member_id.node_id)
             .collect()
     }
 
@@ -331,7 +361,7 @@ impl Directory {
             self.keys.retain(|_, record| record.expiry_s >= now_s);
             self.stalled_keys.retain(|idempotency_hash| self.keys.contains_key(idempotency_hash));
             self.holders.retain(|_, holders| {
-                holders.retain(|holder| holder.1 >= now_s);
+                holders.retain(|holder| holder.expiry_s >= now_s);
                 !holders.is_empty()
             });
             self.unpublished_rooms.retain(|_, expiry_s| *expiry_s >= now_s);

@@ -78,7 +78,7 @@ impl LocalRoomIndex {
         self.ended_rooms.contains_key(&room_id)
     }
 
-    pub fn get_expiry_us(&self, room_id: RoomId) -> Option<u64> {
+    fn get_expiry_us(&self, room_id: RoomId) -> Option<u64> {
         Some(self.ended_rooms.get(&room_id)?.expiry_us)
     }
 
@@ -106,12 +106,6 @@ impl LocalRoomIndex {
 
     pub fn iter_ended_rooms(&self, range: impl RangeBounds<RoomId>) -> impl Iterator<Item = RoomId> {
         self.ended_rooms.range(range).map(|(room_id, _)| *room_id)
-    }
-
-    pub fn list_ended_rooms_by_expiry(&self) -> Vec<RoomId> {
-        let mut rooms = Vec::from_iter(self.ended_rooms.iter().map(|(room_id, room)| (room.expiry_us, *room_id)));
-        rooms.sort_unstable();
-        rooms.into_iter().map(|(_, room_id)| room_id).collect()
     }
 
     pub fn insert_ended_room(&mut self, room_id: RoomId, expiry_us: u64) {
@@ -146,7 +140,11 @@ impl LocalRoomIndex {
 
     pub fn get_publication_lifetime_s(&self, now_us: u64, room_id: RoomId) -> u32 {
         match self.get_expiry_us(room_id) {
-            Some(expiry_us) => expiry_us.saturating_sub(now_us).div_ceil(1_000_000) as u32,
+            Some(expiry_us) => {
+                let lifetime_s = expiry_us.saturating_sub(now_us).div_ceil(1_000_000) as u32;
+                // The owners recognize a live room by its lifetime.
+                lifetime_s + u32::from(lifetime_s == PUBLICATION_LIFETIME_S)
+            }
             None if self.live_rooms.contains_key(&room_id) => PUBLICATION_LIFETIME_S,
             None => 0,
         }

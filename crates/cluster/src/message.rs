@@ -11,11 +11,11 @@ use crate::completeness::CompletenessMessage;
 use crate::copysets::CopysetMessage;
 use crate::directory::{Ballot, KeyBinding, KeyEvidence, MAX_HOLDER_COUNT};
 use crate::duplicate_id::DuplicateIdMessage;
-use crate::feed_cursor::RunId;
+use crate::feed_cursor::{ReadPositions, RunId};
 use crate::membership::MembershipMessage;
 use crate::placement::Placement;
 use crate::publisher::PublicationMessage;
-use crate::result_log::{ReadPositions, ResultBatch};
+use crate::result_log::ResultBatch;
 use crate::room_listing::{RoomBatch, RoomBatchRequest};
 use crate::{Host, MAX_MESSAGE_BYTES, NodeLoad, RoomInfo, UnavailableReason};
 

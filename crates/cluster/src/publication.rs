@@ -78,7 +78,7 @@ impl State {
 
     pub fn send_publications(&mut self, context: &mut Context) {
         let now_us = context.now_us;
-        self.publisher.send_batches(context, |host, record_id| match record_id {
+        self.publisher.send_batches(context, self.config.get_retention_s(), |host, record_id| match record_id {
             RecordId::LiveRoom(room_id) | RecordId::EndedRoom(room_id) => {
                 let binding = self.local_rooms.find_binding(host, &self.archive, &self.local, room_id);
                 let binding = binding.filter(|binding| {
@@ -93,8 +93,11 @@ impl State {
 
     pub fn handle_publication_message(&mut self, context: &mut Context, sender: &Member, message: PublicationMessage) {
         match message {
-            PublicationMessage::Batch { batch_id, publications } => {
-                publications.into_iter().for_each(|publication| self.store_publication(sender, publication));
+            PublicationMessage::Batch { batch_id, publications, retention_s } => {
+                let excess_retention_s = retention_s.saturating_sub(self.config.get_retention_s());
+                publications
+                    .into_iter()
+                    .for_each(|publication| self.store_publication(sender, publication, excess_retention_s));
                 context.send_message(sender, Message::Publication(PublicationMessage::Acknowledgement { batch_id }));
             }
             PublicationMessage::Acknowledgement { batch_id } => {
@@ -112,10 +115,10 @@ impl State {
         }
     }
 
-    fn store_publication(&mut self, sender: &Member, publication: Publication) {
+    fn store_publication(&mut self, sender: &Member, publication: Publication, excess_retention_s: u32) {
         match publication {
             Publication::Room { room_id, lifetime_s, binding } => {
-                self.directory.publish_holder(self.now_us, room_id, sender.id.node_id, lifetime_s);
+                self.directory.publish_holder(self.now_us, room_id, sender.id, lifetime_s, excess_retention_s);
                 binding.into_iter().for_each(|binding| self.store_binding(binding, PUBLICATION_LIFETIME_S));
             }
             Publication::Key { idempotency_hash, lifetime_s, binding, is_chosen, stalled_room_ids } => {

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use framelog_protocol::{Member, MemberId, RoomId, ServerId};
+use framelog_protocol::{Member, MemberId, RoomId, ServerId, deserialize_trailing_field};
 use serde::{Deserialize, Serialize};
 
 use crate::Host;
@@ -51,8 +51,16 @@ pub(crate) enum Publication {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum PublicationMessage {
-    Batch { batch_id: u64, publications: Vec<Publication> },
-    Acknowledgement { batch_id: u64 },
+    Batch {
+        batch_id: u64,
+        publications: Vec<Publication>,
+        /// The sender's retention, from which the lifetimes of its ended rooms follow. 0 if it is unknown.
+        #[serde(deserialize_with = "deserialize_trailing_field")]
+        retention_s: u32,
+    },
+    Acknowledgement {
+        batch_id: u64,
+    },
 }
 
 struct Batch {
@@ -146,6 +154,7 @@ impl Publisher {
     pub fn send_batches(
         &mut self,
         context: &mut Context,
+        retention_s: u32,
         describe_record: impl Fn(&dyn Host, RecordId) -> Option<Publication>,
     ) {
         for queue in self.queues.values_mut() {
@@ -160,7 +169,7 @@ impl Publisher {
                 batch.next_transmission_us = now_us + context.round_trip_us + batch.retransmit_interval_us;
                 batch.retransmit_interval_us = (2 * batch.retransmit_interval_us).min(MAX_RETRANSMIT_INTERVAL_US);
                 let (batch_id, publications) = (batch.batch_id, batch.publications.clone());
-                let message = PublicationMessage::Batch { batch_id, publications };
+                let message = PublicationMessage::Batch { batch_id, publications, retention_s };
                 context.send_message(&queue.owner, Message::Publication(message));
             }
         }

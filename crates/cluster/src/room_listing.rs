@@ -57,7 +57,9 @@ impl State {
         let max_count = request.max_count.min(MAX_BATCH_ROOM_COUNT);
         let range = (request.previous_room_id.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
         let is_requested = |room_id: &RoomId| {
-            range.contains(room_id) && (request.includes_ended || !self.local_rooms.has_ended(*room_id))
+            range.contains(room_id)
+                && !self.archive.has_expired(*room_id)
+                && (request.includes_ended || !self.local_rooms.has_ended(*room_id))
         };
         let ended_count = if request.includes_ended { max_count + 1 } else { 0 };
         let room_ids = (self.local_rooms.iter_live_rooms(range).take(max_count + 1))

@@ -126,7 +126,7 @@ impl State {
                 self.build_scan_reply(Batch::Rooms(self.list_local_rooms(context.host, request)))
             }
             Request::ReadResults(positions) => {
-                let batch = self.result_log.read_batch(now_us, &self.archive, &self.local_rooms, &positions);
+                let batch = self.read_results(&positions);
                 self.build_scan_reply(Batch::Results(batch))
             }
         })
@@ -144,7 +144,7 @@ impl State {
 
     fn find_holders(&self, room_id: RoomId) -> Reply {
         let view = self.membership.get_view();
-        let node_ids = self.directory.find_holders(self.now_us, room_id);
+        let node_ids = self.directory.find_holders(self.now_us, room_id, view);
         let may_be_unreachable =
             node_ids.is_empty() && (self.membership.has_suspects() || self.completeness.is_awaiting_arrivals());
         Reply::Holders {

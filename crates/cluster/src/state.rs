@@ -106,7 +106,7 @@ impl State {
             copysets: Copysets::default(),
             directory: Directory::default(),
             local_rooms: LocalRoomIndex::default(),
-            result_log: ResultLog::new(local.id.into()),
+            result_log: ResultLog::new(local.id.into(), now_us),
             recent_removals: RecentRemovals::default(),
             pending_reads: PendingReads::new(),
             recent_creations: RecentCreations::default(),
@@ -203,6 +203,7 @@ impl State {
         let (view, generation) = (self.membership.get_view(), self.membership.get_generation());
         let departures = self.membership.get_departures();
         self.completeness.handle_view(self.now_us, view, departures, generation, &departed_members);
+        self.result_log.handle_view(self.now_us, view);
         if self.scanned_fingerprint != view.fingerprint {
             self.scanned_fingerprint = view.fingerprint;
             self.restart_owner_scans();
@@ -337,14 +338,15 @@ impl State {
 
     /// Brings the load, the archive and the directory up to date with a local replica.
     pub fn synchronize_room(&mut self, context: &mut Context, room_id: RoomId) {
-        let needs_publication = match context.host.get_room(room_id) {
+        // A replica can outlive its result, and then counts as removed.
+        self.archive.set_time(context.now_us);
+        let needs_publication = match context.host.get_room(room_id).filter(|_| !self.archive.has_expired(room_id)) {
             room if self.local_rooms.has_ended(room_id) => {
                 room.is_some() && find_archived_evidence(&self.archive, &self.local, room_id).is_none()
             }
             Some(room) if room.history.has_ended() => {
-                let expiry_us = context.now_us + self.config.get_retention_us();
-                self.archive_room(room_id, room, expiry_us);
-                self.local_rooms.insert_ended_room(room_id, expiry_us);
+                self.archive_room(room_id, room);
+                self.local_rooms.insert_ended_room(room_id, context.now_us + self.config.get_retention_us());
                 true
             }
             Some(room) => self.local_rooms.update_live_room(room_id, &room, self.local.id),

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow};
 use framelog_cluster::ClusterConfig;
@@ -86,6 +86,7 @@ pub async fn serve(
         has_colocated_players: config.has_colocated_players,
         room_capacity: config.max_rooms_per_thread.unwrap_or_else(|| estimate_room_capacity(config.thread_count)),
         replay_retention_s: config.retention.as_secs() as u32,
+        clock_origin_unix_ms: UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64,
         bootstrap_address: config.bootstrap_address.clone(),
     };
     let clock = Clock { io_factory, start: Instant::now() };

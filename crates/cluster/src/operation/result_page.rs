@@ -6,84 +6,113 @@ use std::collections::{BTreeMap, BTreeSet};
 use framelog_protocol::RoomId;
 
 use super::scan::{KeyedEntries, PageBuilder};
-use crate::feed_cursor::{LogPosition, RunId};
+use crate::feed_cursor::{CursorFields, PageEvidence, ReadRange, RetentionReport, RunId};
 use crate::message::{Batch, Request};
-use crate::result_log::{ReadPositions, ResultEntry};
+use crate::result_log::ResultEntry;
 use crate::{ApiResponse, FeedCursor, ResultPage, RoomInfo};
 
 /// A cursor keeps as many past runs as there are running nodes, and at least this many. Without a run's position, the
 /// results that originate there are returned again when they are copied or their holder restarts.
 const MIN_PAST_RUN_COUNT: usize = 64;
+/// The runs whose ranges one request carries.
+const MAX_REQUESTED_RANGE_COUNT: usize = 16;
 
 struct SourceState {
-    /// The last entry that the page has consumed.
-    consumed_sequence: u64,
-    /// The last entry that was received, followed by the cursor's positions for the origins that the node has sent.
-    read_positions: ReadPositions,
+    /// The entries that the page has consumed.
+    consumed: ReadRange,
+    /// The entries that were received, followed by the cursor's ranges for the origins that the node has sent.
+    request_ranges: Vec<(RunId, ReadRange)>,
+    has_answered: bool,
+    report: Option<RetentionReport>,
+}
+
+pub(crate) enum PageEntry {
+    Result(ResultEntry),
+    /// The entries that expired before the cursor got to them, and the range that it has after them.
+    Expired {
+        range: ReadRange,
+        has_originals: bool,
+    },
 }
 
 pub(crate) struct ResultPageBuilder {
     cursor: Option<FeedCursor>,
     /// The content of `cursor`.
-    cursor_sequences: BTreeMap<RunId, u64>,
+    cursor_ranges: BTreeMap<RunId, ReadRange>,
     limit: usize,
     sources: BTreeMap<RunId, SourceState>,
     rooms: Vec<RoomInfo>,
     room_ids: BTreeSet<RoomId>,
-    has_gap: bool,
+    has_passed_expired_entries: bool,
+    has_passed_expired_originals: bool,
 }
 
 impl ResultPageBuilder {
     pub fn new(cursor: Option<FeedCursor>, limit: usize) -> Self {
-        let positions = cursor.iter().flat_map(|cursor| &cursor.0);
         Self {
-            cursor_sequences: positions.map(|position| (position.run_id, position.sequence)).collect(),
+            cursor_ranges: cursor.iter().flat_map(|cursor| cursor.0.positions.iter_ranges()).collect(),
             cursor,
             limit,
             sources: BTreeMap::new(),
             rooms: Vec::new(),
             room_ids: BTreeSet::new(),
-            has_gap: false,
+            has_passed_expired_entries: false,
+            has_passed_expired_originals: false,
         }
     }
 }
 
 impl PageBuilder for ResultPageBuilder {
-    type Entry = ResultEntry;
+    type Entry = PageEntry;
 
     fn build_request(&mut self, run_id: RunId) -> Request {
         let source = self.sources.entry(run_id).or_insert_with(|| {
-            let sequence = self.cursor_sequences.get(&run_id).copied().unwrap_or(0);
-            let read_positions = ReadPositions::from_iter([LogPosition { run_id, sequence }]);
-            SourceState { consumed_sequence: sequence, read_positions }
+            let consumed = self.cursor_ranges.get(&run_id).copied().unwrap_or_default();
+            SourceState { consumed, request_ranges: vec![(run_id, consumed)], has_answered: false, report: None }
         });
-        Request::ReadResults(Box::new(source.read_positions.clone()))
+        Request::ReadResults(Box::new(source.request_ranges.iter().copied().collect()))
     }
 
     fn accept_batch(&mut self, run_id: RunId, sent_us: u64, batch: Batch) -> Option<KeyedEntries<Self::Entry>> {
-        let Batch::Results(mut batch) = batch else { return None };
-        let SourceState { consumed_sequence, read_positions } = self.sources.get_mut(&run_id)?;
-        self.has_gap |= batch.has_gap && self.cursor.is_some();
-        if *consumed_sequence == read_positions[0].sequence {
-            *consumed_sequence = batch.previous_sequence;
+        let Batch::Results(batch) = batch else { return None };
+        let SourceState { request_ranges, has_answered, report, .. } = self.sources.get_mut(&run_id)?;
+        (*has_answered, *report) = (true, batch.report);
+        let (mut entries, received) = (Vec::new(), &mut request_ranges[0].1);
+        if received.sequence != batch.previous_sequence {
+            received.sequence = batch.previous_sequence;
+            if batch.has_gap {
+                received.missed_sequence = batch.previous_sequence;
+            }
+            entries.push((0, PageEntry::Expired { range: *received, has_originals: batch.has_gap }));
         }
-        for entry in &mut batch.entries {
-            read_positions[0].sequence = entry.sequence;
+        for mut entry in batch.entries {
+            request_ranges[0].1.sequence = entry.sequence;
             if let Some(origin) = entry.origin
-                && let Some(&sequence) = self.cursor_sequences.get(&origin.run_id)
-                && origin.sequence <= sequence
+                && let Some(&range) = self.cursor_ranges.get(&origin.run_id)
+                && range.contains_origin(origin.sequence)
             {
                 entry.room = None;
-                if !read_positions.is_full() && read_positions.iter().all(|known| known.run_id != origin.run_id) {
-                    read_positions.push(LogPosition { sequence, ..origin });
+                if request_ranges.len() < MAX_REQUESTED_RANGE_COUNT
+                    && request_ranges.iter().all(|known| known.0 != origin.run_id)
+                {
+                    request_ranges.push((origin.run_id, range));
                 }
             }
+            entries.push((entry.lifetime_ms.saturating_add(sent_us / 1000), PageEntry::Result(entry)));
         }
-        let add_key = |entry: ResultEntry| (entry.lifetime_ms.saturating_add(sent_us / 1000), entry);
-        Some((batch.entries.into_iter().map(add_key).collect(), batch.has_more))
+        Some((entries, batch.has_more))
     }
 
     fn push_entry(&mut self, run_id: RunId, entry: Self::Entry) -> bool {
+        let entry = match entry {
+            PageEntry::Result(entry) => entry,
+            PageEntry::Expired { range, has_originals } => {
+                self.has_passed_expired_entries = true;
+                self.has_passed_expired_originals |= has_originals;
+                self.sources.entry(run_id).and_modify(|source| source.consumed = range);
+                return true;
+            }
+        };
         if let Some(room) = entry.room.filter(|room| !self.room_ids.contains(&room.room_id)) {
             if self.rooms.len() == self.limit {
                 return false;
@@ -91,22 +120,29 @@ impl PageBuilder for ResultPageBuilder {
             self.room_ids.insert(room.room_id);
             self.rooms.push(*room);
         }
-        self.sources.entry(run_id).and_modify(|source| source.consumed_sequence = entry.sequence);
+        self.sources.entry(run_id).and_modify(|source| source.consumed.sequence = entry.sequence);
         true
     }
 
     fn build_response(&mut self, has_more: bool, is_exhaustive: bool) -> ApiResponse {
-        let positions =
-            self.sources.iter().map(|(&run_id, source)| LogPosition { run_id, sequence: source.consumed_sequence });
-        let past_positions = (self.cursor.take().into_iter().flat_map(|cursor| cursor.0))
-            .filter(|position| !self.sources.contains_key(&position.run_id))
+        let evidence = PageEvidence {
+            reports: self.sources.iter().filter_map(|(run_id, source)| Some((*run_id, source.report?))).collect(),
+            has_silent_nodes: self.sources.values().any(|source| !source.has_answered),
+            has_more,
+            has_passed_expired_entries: self.has_passed_expired_entries,
+        };
+        let previous_age = self.cursor.as_mut().and_then(|cursor| cursor.0.unread_age.take());
+        let (unread_age, may_have_gap) = evidence.update_unread_age(previous_age);
+        let ranges = self.sources.iter().map(|(run_id, source)| (*run_id, source.consumed));
+        let past_ranges = (self.cursor.iter().flat_map(|cursor| cursor.0.positions.iter_ranges()))
+            .filter(|(run_id, _)| !self.sources.contains_key(run_id))
             .take(self.sources.len().max(MIN_PAST_RUN_COUNT));
         ApiResponse::Results(ResultPage {
             rooms: std::mem::take(&mut self.rooms),
-            cursor: FeedCursor(positions.chain(past_positions).collect()),
+            cursor: FeedCursor(Box::new(CursorFields { positions: ranges.chain(past_ranges).collect(), unread_age })),
             has_more,
             is_complete: is_exhaustive && !has_more,
-            has_gap: self.has_gap,
+            has_gap: may_have_gap || self.has_passed_expired_originals && self.cursor.is_some(),
         })
     }
 }

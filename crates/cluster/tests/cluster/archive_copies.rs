@@ -1,4 +1,4 @@
-use framelog_cluster::ApiError;
+use framelog_cluster::{ApiError, ApiRequest, ApiResponse};
 use framelog_fs::read_file;
 use framelog_protocol::RoomId;
 
@@ -112,5 +112,55 @@ fn a_corrupt_replay_is_neither_served_nor_copied_and_is_replaced() {
         }
         wait_until_replicated(&mut network);
         assert_eq!(count_copies(&network, room_id), 3, "node {corrupt_index}, is_restarted = {is_restarted}");
+    }
+}
+
+#[test]
+fn a_replica_that_outlives_its_result_is_not_archived_again() {
+    let mut network = Network::new(55);
+    network.config.replay_retention_s = 60;
+    let mut network = network.with_servers(3);
+    let room_id = create_replays(&mut network, 1)[0];
+    network.run_for_ms(56_900);
+    // A change in each step meets every order of the archive's expiry and the directory's.
+    for elapsed_ms in 0..10_000 {
+        if elapsed_ms == 5000 {
+            (0..3).for_each(|index| network.restore_node(index));
+        }
+        network.mark_room_changed(room_id);
+        network.run_for_ms(1);
+    }
+    assert!(network.get_metrics().iter().all(|metrics| metrics.archived_room_count == 0));
+    // The owners deny no room of a shard while one of its replicas has an unhandled change.
+    network.run_for_ms(5000);
+    assert_eq!(download_replay(&mut network, 0, room_id), Err(ApiError::RoomNotFound));
+    let request = ApiRequest::ListRooms { previous_room_id: None, phase: None, limit: 10 };
+    assert!(matches!(network.call_api(0, request), ApiResponse::Rooms(page) if page.rooms.is_empty()));
+}
+
+#[test]
+fn a_changed_retention_gives_the_replay_within_the_shorter_one_and_404_once_no_server_has_it() {
+    // Each combination of kept and empty disks.
+    for (disk_mask, [old_retention_s, new_retention_s]) in (0..8).zip([[3600, 60]; 8]).chain([(0, [60, 3600])]) {
+        let mut network = Network::new(56);
+        network.config.replay_retention_s = old_retention_s;
+        let mut network = network.with_servers(3);
+        let old_room_id = create_replays(&mut network, 1)[0];
+        network.run_for_ms(50_000);
+        let new_room_id = create_replays(&mut network, 1)[0];
+        network.config.replay_retention_s = new_retention_s;
+        for index in 0..3 {
+            assert_eq!(download_replay(&mut network, index, old_room_id), Ok(build_replay(old_room_id)));
+            match disk_mask >> index & 1 {
+                0 => network.start_node(index),
+                _ => network.start_node_with_empty_disk(index),
+            }
+            network.run_for_ms(5000);
+            assert_eq!(download_replay(&mut network, index, new_room_id), Ok(build_replay(new_room_id)));
+        }
+        let expected = if new_retention_s == 60 { Err(ApiError::RoomNotFound) } else { Ok(build_replay(old_room_id)) };
+        for index in 0..3 {
+            assert_eq!(download_replay(&mut network, index, old_room_id), expected, "disk_mask = {disk_mask}");
+        }
     }
 }

@@ -13,6 +13,7 @@ struct FeedReader {
     cursor: Option<FeedCursor>,
     /// With repetitions.
     room_ids: Vec<RoomId>,
+    has_had_gap: bool,
 }
 
 impl FeedReader {
@@ -20,15 +21,20 @@ impl FeedReader {
     fn store_page(&mut self, response: ApiResponse) -> ResultPage {
         let ApiResponse::Results(page) = response else { panic!("unexpected response {response:?}") };
         self.room_ids.extend(page.rooms.iter().map(|room| room.room_id));
-        self.cursor = Some(page.cursor.clone());
+        self.cursor = FeedCursor::decode(&page.cursor.encode());
+        self.has_had_gap |= page.has_gap;
         page
+    }
+
+    fn read_page(&mut self, network: &mut Network, index: usize, limit: usize) -> ResultPage {
+        let request = ApiRequest::ReadResults { cursor: self.cursor.clone(), limit };
+        self.store_page(network.call_api(index, request))
     }
 
     /// Reads until `has_more` is false, and returns that page.
     fn read_pages(&mut self, network: &mut Network, index: usize, limit: usize) -> ResultPage {
         loop {
-            let request = ApiRequest::ReadResults { cursor: self.cursor.clone(), limit };
-            let page = self.store_page(network.call_api(index, request));
+            let page = self.read_page(network, index, limit);
             assert!(page.rooms.len() <= limit);
             if !page.has_more {
                 return page;
@@ -86,7 +92,6 @@ fn restarts_and_copies_neither_omit_nor_repeat_a_result() {
         assert_eq!(reader.take_sorted_room_ids(), room_ids);
         restart_node(&mut network, index % 6);
         network.run_for_ms(3000);
-        // Results that end before a run's first read have no origin, and may be repeated.
         assert_eq!(reader.read_pages(&mut network, 0, 100).rooms, []);
     }
 }
@@ -99,7 +104,7 @@ fn an_old_cursor_gets_every_result_after_all_disks_were_replaced() {
     create_rooms(&mut network, 30, true);
     for index in 0..4 {
         network.start_node_with_empty_disk(index);
-        // Another reader has the node build its result log before the copies arrive.
+        // Another reader passes the node's result log before the copies arrive.
         FeedReader::default().read_pages(&mut network, index, 100);
         network.run_for_ms(3000);
     }
@@ -152,12 +157,114 @@ fn only_a_reader_that_missed_an_expired_result_is_told_of_a_gap() {
     assert!((0..2).all(|_| !new.read_pages(&mut network, 0, 10).has_gap));
     assert_eq!([(); 2].map(|()| absent.read_pages(&mut network, 0, 10).has_gap), [true, false]);
 
-    // These runs have no result log when their result expires.
+    // These runs have not been read when their result expires.
     (0..3).for_each(|index| network.start_node(index));
     network.run_for_ms(5000);
     create_rooms(&mut network, 1, true);
     network.run_for_ms(61_000);
     assert!(absent.read_pages(&mut network, 0, 10).has_gap);
+}
+
+fn start_servers_with_short_retention(seed: u64, server_count: usize) -> Network {
+    let mut network = Network::new(seed);
+    network.config.replay_retention_s = 60;
+    network.with_servers(server_count)
+}
+
+/// Restarts the first three servers, one at a time.
+fn deploy_with_empty_disks(network: &mut Network) {
+    for index in 0..3 {
+        network.start_node_with_empty_disk(index);
+        network.run_for_ms(3000);
+    }
+}
+
+#[test]
+fn results_that_end_before_the_first_read_and_expire_after_it_are_a_gap() {
+    for is_deployed in [false, true] {
+        let (mut network, mut reader) = (start_servers_with_short_retention(89, 3), FeedReader::default());
+        create_rooms(&mut network, 5, true);
+        network.run_for_ms(2000);
+        if is_deployed {
+            deploy_with_empty_disks(&mut network);
+        }
+        assert!(reader.read_page(&mut network, 0, 2).has_more);
+        network.run_for_ms(61_000);
+        assert_eq!([(); 2].map(|()| reader.read_pages(&mut network, 0, 10).has_gap), [true, false]);
+    }
+}
+
+#[test]
+fn a_result_that_expires_behind_a_younger_one_is_a_gap() {
+    let (mut network, mut reader) = (start_servers_with_short_retention(90, 3), FeedReader::default());
+    // Records are copied in the order of their ids, so some older ones follow younger ones.
+    let old_room_ids = create_rooms(&mut network, 10, true);
+    network.run_for_ms(30_000);
+    create_rooms(&mut network, 30, true);
+    network.run_for_ms(2000);
+    deploy_with_empty_disks(&mut network);
+    reader.read_page(&mut network, 0, 1);
+    network.run_for_ms(25_000);
+    reader.read_pages(&mut network, 0, 100);
+    assert!(old_room_ids.iter().any(|room_id| !reader.room_ids.contains(room_id)) && reader.has_had_gap);
+}
+
+#[test]
+fn a_gap_is_reported_after_every_server_that_had_the_result_has_restarted() {
+    // With five servers, some run outlasts the outage, and the wall clock does not matter.
+    for (server_count, wall_clock_step_ms) in [(3, 0), (5, 0), (5, -75_000), (5, 7_200_000)] {
+        let mut network = start_servers_with_short_retention(91, server_count);
+        let [mut polling, mut absent] = [(); 2].map(|()| FeedReader::default());
+        absent.read_pages(&mut network, 0, 10);
+        let room_ids = create_rooms(&mut network, 1, true);
+        let holder_indices = network.world.rooms[&room_ids[0]].members.map(|member| get_node_index(&member));
+        network.config.clock_origin_unix_ms += wall_clock_step_ms;
+        for elapsed_s in 0..75 {
+            if let Some(index) = [63, 66, 69].iter().position(|restart_s| *restart_s == elapsed_s) {
+                network.start_node_with_empty_disk(holder_indices[index]);
+            }
+            network.run_for_ms(1000);
+            polling.read_pages(&mut network, elapsed_s % server_count, 10);
+        }
+        assert!(!polling.has_had_gap && polling.room_ids == room_ids);
+        assert_eq!([(); 2].map(|()| absent.read_pages(&mut network, 0, 10).has_gap), [true, false]);
+    }
+}
+
+#[test]
+fn neither_a_full_restart_nor_a_dead_server_is_a_gap_for_a_reader_that_keeps_up() {
+    let (mut network, mut reader) = (start_servers_with_short_retention(92, 4), FeedReader::default());
+    for round_index in 0..8 {
+        create_rooms(&mut network, 3, true);
+        reader.read_pages(&mut network, 0, 2);
+        match round_index {
+            2 => (0..4).for_each(|index| network.start_node(index)),
+            3 => network.stop_node(3),
+            _ => {}
+        }
+        network.run_for_ms(30_000);
+    }
+    assert!(!reader.has_had_gap);
+    assert!(BTreeSet::from_iter(reader.room_ids).iter().eq(network.world.rooms.keys()));
+}
+
+#[test]
+fn a_new_reader_gets_a_copy_that_has_outlived_its_origin() {
+    let mut network = start_servers_with_short_retention(93, 3);
+    FeedReader::default().read_pages(&mut network, 0, 10);
+    let room_ids = create_rooms(&mut network, 40, true);
+    network.run_for_ms(2000);
+    network.start_node_with_empty_disk(2);
+    network.run_for_ms(5000);
+    network.stop_node(2);
+    network.run_for_ms(15_000);
+    network.start_node(2);
+    network.run_for_ms(40_000);
+    for limit in [1, 15] {
+        let mut reader = FeedReader::default();
+        assert!(reader.read_pages(&mut network, 0, limit).is_complete);
+        assert_eq!(reader.take_sorted_room_ids(), room_ids);
+    }
 }
 
 #[test]
@@ -248,7 +355,7 @@ fn one_reader_follows_900_ends_a_second_on_300_servers() {
 
     run_region_load(&mut network, 15, None);
     for limit in [1000, 10_000] {
-        let mut reader = FeedReader { cursor: reader.cursor.clone(), room_ids: Vec::new() };
+        let mut reader = FeedReader { cursor: reader.cursor.clone(), ..FeedReader::default() };
         let start_us = network.now_us;
         assert!(reader.read_pages(&mut network, 0, limit).is_complete);
         let duration_ms = (network.now_us - start_us) / 1000;

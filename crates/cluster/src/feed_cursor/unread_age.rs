@@ -1,0 +1,84 @@
+//! Finds the gaps that no result log remembers, because the runs that had the result have ended.
+//!
+//! A cursor carries an upper bound on the age of the results that it has not returned. Below the retention, none of them
+//! has expired. Otherwise only the logs can rule out a gap, and only if no node has come or gone since the previous page.
+
+use arrayvec::ArrayVec;
+use serde::{Deserialize, Serialize};
+
+use super::RunId;
+
+/// The nodes answer a page at different times, up to its timeout.
+const PAGE_DURATION_MS: u64 = 3000;
+/// The clock readings in a cursor. They are spread over the runs, so that one of these probably outlasts a deploy step.
+const CLOCK_READING_COUNT: usize = 4;
+
+/// What a node adds to each batch of results.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct RetentionReport {
+    /// Monotonic within a run, at whose start it equals the wall clock.
+    pub clock_ms: i64,
+    pub retention_ms: u64,
+    /// That of the oldest local result, or 0.
+    pub max_age_ms: u64,
+    /// The time since the run began, or since it last saw a node join, leave or restart.
+    pub stable_duration_ms: u64,
+    /// The node lists a majority as running, and no failure that could take every copy of a result.
+    pub has_quorum: bool,
+}
+
+/// The part of a cursor that dates its page.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct UnreadAge {
+    /// No result that the cursor had not returned was older at that page.
+    age_ms: u64,
+    /// The shortest retention of the nodes at that page.
+    retention_ms: u64,
+    clock_readings: ArrayVec<(RunId, i64), CLOCK_READING_COUNT>,
+}
+
+/// What one page has learned from the nodes.
+pub(crate) struct PageEvidence {
+    /// The latest report of each node that has sent one.
+    pub reports: Vec<(RunId, RetentionReport)>,
+    pub has_silent_nodes: bool,
+    pub has_more: bool,
+    /// The cursor has passed an entry that expired before it got there. It may have returned another copy.
+    pub has_passed_expired_entries: bool,
+}
+
+impl UnreadAge {
+    /// Uses the wall clock only if no run of `clock_readings` is left. A step back then counts as elapsed time too.
+    fn measure_elapsed_ms(&self, reports: &[(RunId, RetentionReport)]) -> Option<u64> {
+        let find_report = |run_id| reports.iter().find(|report| report.0 == run_id);
+        let same_run = self.clock_readings.iter().find_map(|reading| Some((reading, find_report(reading.0)?)));
+        let ((_, earlier_ms), (_, report)) = same_run.or(self.clock_readings.first().zip(reports.first()))?;
+        Some(report.clock_ms.abs_diff(*earlier_ms))
+    }
+}
+
+impl PageEvidence {
+    /// Returns the age for the next cursor, and whether a result may have expired unread since the page of `previous`.
+    pub fn update_unread_age(&self, previous: Option<UnreadAge>) -> (Option<UnreadAge>, bool) {
+        let reports = || self.reports.iter().map(|(_, report)| report);
+        let Some(retention_ms) = reports().map(|report| report.retention_ms).min() else { return (previous, false) };
+        let reaches_all_results = !self.has_silent_nodes && reports().all(|report| report.has_quorum);
+        let max_age_ms = reports().map(|report| report.max_age_ms).max().unwrap_or(0);
+        let (mut age_ms, mut has_gap) = (if self.has_more { max_age_ms } else { 0 }, false);
+        if let Some(previous) = previous
+            && let Some(elapsed_ms) = previous.measure_elapsed_ms(&self.reports)
+        {
+            let carried_age_ms = previous.age_ms.saturating_add(elapsed_ms);
+            let may_have_expired =
+                carried_age_ms.saturating_add(PAGE_DURATION_MS) >= retention_ms.min(previous.retention_ms);
+            let has_changed = reports().any(|report| report.stable_duration_ms <= elapsed_ms);
+            has_gap = may_have_expired && (self.has_passed_expired_entries || has_changed || !reaches_all_results);
+            if !has_gap {
+                age_ms = if reaches_all_results { age_ms.min(carried_age_ms) } else { carried_age_ms };
+            }
+        }
+        let reading_reports = self.reports.iter().step_by(self.reports.len().div_ceil(CLOCK_READING_COUNT));
+        let clock_readings = reading_reports.map(|(run_id, report)| (*run_id, report.clock_ms)).collect();
+        (Some(UnreadAge { age_ms, retention_ms, clock_readings }), has_gap)
+    }
+}

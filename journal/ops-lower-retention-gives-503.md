@@ -1,0 +1,17 @@
+# Expired rooms gave 503 after the retention was lowered
+
+**Found by** a tester of the operator's tools. After a rolling restart from 3,600 s to 60 s, older rooms gave 503 `timeout` instead of 404, for the
+rest of the old retention.
+
+**Cause.** The directory kept the publications of the last server's earlier run for their old lifetime, and a listed holder that does not know
+a room is no proof that the room is gone.
+
+**Fix.** A batch of publications carries its sender's retention, from which the owner derives when each room ended. Once the publishing run has
+stopped, its publication counts only until the owner's own retention has passed since then. With equal retentions nothing changes.
+
+**Rejected.** Withdrawing the records that are found expired at the start, as the report suggested, misses a restart with an empty disk or a new id.
+Applying the owner's retention to running holders too would give 404 for retained rooms while the retention is being raised.
+
+**Test.** `a_changed_retention_gives_the_replay_within_the_shorter_one_and_404_once_no_server_has_it`, for every combination of kept and empty disks.
+
+**Cost.** A directory record has 148 bytes instead of 76. Publications of `c8de75d` carry no retention, and keep their lifetime.
