@@ -1,7 +1,9 @@
 //! The archive of one node: its interface, and the order of its work.
 
 use std::collections::VecDeque;
+use std::io;
 
+use framelog_fs::FileSystem;
 use framelog_protocol::{BootId, Member, MemberId, NodeId, RoomId};
 
 use crate::copies::{Body, Downloads, Evidence, Holders, Offer, OfferQueue, ReceivedOffer, Tracker, Uploads};
@@ -151,11 +153,22 @@ impl Archive {
 
     /// Returns the age of the oldest record, or 0.
     pub fn get_max_age_us(&self) -> u64 {
-        self.iter_stored_rooms().filter_map(|room_id| self.get_age_us(room_id)).max().unwrap_or(0)
+        self.store.get_oldest_room_id().and_then(|room_id| self.get_age_us(room_id)).unwrap_or(0)
     }
 
     pub fn set_time(&mut self, now_us: u64) {
         self.store.set_time(now_us);
+    }
+
+    /// Returns up to 32 KiB of the start of a stored replay. It blocks.
+    pub fn read_first_block(&self, file_system: &dyn FileSystem, room_id: RoomId) -> io::Result<Vec<u8>> {
+        let record = self.store.get_record(room_id).ok_or(io::ErrorKind::NotFound)?;
+        record.read_blocks(file_system, self.store.get_directory(), 0, 1)
+    }
+
+    /// Replaces the result of a stored record for this run, and in the copies that it uploads.
+    pub fn replace_result(&mut self, room_id: RoomId, result: Vec<u8>) {
+        self.store.replace_result(room_id, result.into());
     }
 
     /// Returns `None` unless [`Self::read_replay`] is expected to succeed.

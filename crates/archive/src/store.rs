@@ -138,6 +138,14 @@ impl Store {
         self.records.range((start, Bound::Unbounded)).map(|(_, stored)| &stored.record)
     }
 
+    pub fn get_oldest_room_id(&self) -> Option<RoomId> {
+        self.expiry_order.first().map(|(_, room_id)| *room_id)
+    }
+
+    pub fn replace_result(&mut self, room_id: RoomId, result: Box<[u8]>) {
+        self.records.entry(room_id).and_modify(|stored| stored.record.header.result = result);
+    }
+
     pub fn get_damaged_room_ids(&self) -> &BTreeSet<RoomId> {
         &self.damaged_room_ids
     }

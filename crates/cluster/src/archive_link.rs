@@ -9,7 +9,7 @@ use framelog_file_queue::{ChunkStream, FileQueue};
 use framelog_fs::FileSystem;
 use framelog_protocol::{Member, NodeId, RoomId};
 
-use crate::archived_result::{decode_result, encode_result};
+use crate::archived_result::{decode_result, encode_result, upgrade_result};
 use crate::message::{Caller, Context, Message, REPLAY_PIECE_BYTES, Reply};
 use crate::state::State;
 use crate::view::View;
@@ -64,6 +64,9 @@ impl State {
         let mut room_ids = Vec::from_iter(self.archive.iter_stored_rooms());
         room_ids.sort_by_cached_key(|room_id| self.archive.get_lifetime_us(*room_id));
         for room_id in room_ids {
+            if let Some(result) = upgrade_result(&self.archive, file_system, room_id) {
+                self.archive.replace_result(room_id, result);
+            }
             self.index_archived_room(room_id);
         }
         Ok(())

@@ -1,12 +1,13 @@
 //! What the archive stores of an ended room besides its replay: its result, and the request that created it.
 
 use framelog_archive::Archive;
-use framelog_protocol::{Creation, MAX_WAIT_MS, Member, RoomId, RoomSettings};
+use framelog_fs::FileSystem;
+use framelog_protocol::{Creation, MAX_WAIT_MS, Member, Replay, RoomId, RoomSettings};
 use serde::{Deserialize, Serialize};
 
 use crate::directory::{KeyBinding, KeyEvidence};
 use crate::feed_cursor::LogPosition;
-use crate::{LocalRoom, RoomInfo};
+use crate::{LocalRoom, RoomInfo, SeatStatus};
 
 /// The first byte of a stored result. [`RoomInfo`], [`Origin`] and an optional [`LogPosition`] follow in postcard's
 /// encoding.
@@ -28,6 +29,16 @@ pub(crate) fn encode_result(room_id: RoomId, room: LocalRoom, position: LogPosit
 
 fn encode_fields(info: RoomInfo, origin: Origin, position: Option<LogPosition>) -> Vec<u8> {
     postcard::to_stdvec(&(RESULT_VERSION, info, origin, position)).expect("a result is serializable")
+}
+
+/// Results of earlier versions have no [`Origin`]. Returns such a result in the current version, with the request from
+/// its replay, unless its key has expired. It blocks.
+pub(crate) fn upgrade_result(archive: &Archive, file_system: &dyn FileSystem, room_id: RoomId) -> Option<Vec<u8>> {
+    archive.get_age_us(room_id).filter(|age_us| *age_us < KEY_RETENTION_US)?;
+    let info = decode_result(archive.get_result(room_id).filter(|bytes| !bytes.starts_with(&[RESULT_VERSION]))?)?;
+    let history = Replay::decode_first_entry(&archive.read_first_block(file_system, room_id).ok()?).ok()?;
+    let has_players = info.seats.iter().any(|status| matches!(status, SeatStatus::Claimed | SeatStatus::Left));
+    Some(encode_fields(info, Origin { creation: history.get_creation().clone(), has_players }, None))
 }
 
 /// Returns the position in a result log that [`encode_result`] was given.

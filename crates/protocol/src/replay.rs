@@ -31,14 +31,24 @@ impl<'a> Replay<'a> {
         file.split_last_chunk().is_some_and(|(content, digest)| blake3::hash(content) == *digest)
     }
 
-    /// Checks the digest and every entry of `file`.
-    pub fn decode(file: &'a [u8]) -> Result<Self, DecodeError> {
+    /// Returns the room id, and a reader of what follows the header.
+    fn read_header(file: &'a [u8]) -> Result<(RoomId, Reader<'a>), DecodeError> {
         let mut reader = Reader::new(file);
         if reader.read_array()? != *MAGIC {
             return Err(DecodeError::Invalid("file signature: this is not a framelog replay"));
         }
         reader.read_stored_version("replay", REPLAY_VERSION)?;
-        let room_id = RoomId(reader.read_u64()?);
+        Ok((RoomId(reader.read_u64()?), reader))
+    }
+
+    /// Returns the state after entry 0, from the start of a file. It does not check the digest.
+    pub fn decode_first_entry(prefix: &'a [u8]) -> Result<History, DecodeError> {
+        History::from_first_entry(Self::read_header(prefix)?.1.read_prefixed()?)
+    }
+
+    /// Checks the digest and every entry of `file`.
+    pub fn decode(file: &'a [u8]) -> Result<Self, DecodeError> {
+        let (room_id, mut reader) = Self::read_header(file)?;
         let (stream, _) =
             reader.read_remaining().split_last_chunk::<{ blake3::OUT_LEN }>().ok_or(DecodeError::Truncated)?;
         if !Self::has_valid_digest(file) {

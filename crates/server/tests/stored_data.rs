@@ -103,7 +103,7 @@ fn idempotency_keys_still_name_their_rooms() {
     for release in list_releases() {
         let cluster = StoredCluster::start(&release);
         let authorization = format!("Bearer {API_KEY}");
-        for (name, frame_limit) in [("ended", Some(120)), ("running", None)] {
+        for (name, frame_limit) in [("archived", Some(120)), ("ended", Some(120)), ("running", None)] {
             let headers = [("Authorization", authorization.as_str()), ("Idempotency-Key", name)];
             let body =
                 json!({"seat_count": 2, "tick_hz": 120, "input_bytes": 4, "frame_limit": frame_limit}).to_string();
