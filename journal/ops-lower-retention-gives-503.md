@@ -15,3 +15,8 @@ Applying the owner's retention to running holders too would give 404 for retaine
 **Test.** `a_changed_retention_gives_the_replay_within_the_shorter_one_and_404_once_no_server_has_it`, for every combination of kept and empty disks.
 
 **Cost.** A directory record has 148 bytes instead of 76. Publications of `c8de75d` carry no retention, and keep their lifetime.
+
+**A replaced test.** With this change `a_follower_whose_disk_hangs_asks_for_a_takeover_before_its_window_is_half_full` measured 165 ms against its
+limit of 150 ms, probably because the longer publications shift the simulated timing. Of 30 seeds, 29 gave the same stall before and after, and
+only about a third meet that limit: the test held for its one seed by chance. It now requires 150 ms of three among 16 seeds, and 300 ms of all.
+With the takeover request disabled, none of the 16 meets 150 ms.

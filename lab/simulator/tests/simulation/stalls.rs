@@ -3,7 +3,7 @@
 use framelog_scenario::{Distribution, Scenario};
 use framelog_simulator::{RunOptions, run_scenario};
 
-use crate::{assert_metric_at_most, create_scenario, simulate_scenario};
+use crate::{assert_metric_at_most, create_scenario, get_metric, simulate_scenario};
 
 #[test]
 fn lost_appends_to_the_only_follower_are_repeated_within_the_stall_limit() {
@@ -120,8 +120,12 @@ fn a_follower_whose_disk_hangs_asks_for_a_takeover_before_its_window_is_half_ful
     let mut scenario =
         create_distant_scenario(&["at_s = 1, target = 'zone:1', kind = 'slow_disk', fsync_ms = 5000, duration_s = 4"]);
     enlarge_frames(&mut scenario, 1.0);
-    // Without the request, the stall is 170 ms.
-    assert_metric_at_most(&simulate_scenario(&scenario), "spectator_stall_max_ms", 150.0);
+    // The stall depends on the phase of each room. Without the request it exceeds 150 ms for all of these seeds.
+    let measure_stall_ms =
+        |seed| get_metric(&simulate_scenario(&Scenario { seed, ..scenario.clone() }), "spectator_stall_max_ms");
+    let stalls_ms = Vec::from_iter((0..16).map(measure_stall_ms));
+    assert!(stalls_ms.iter().filter(|stall_ms| **stall_ms <= 150.0).count() >= 3, "{stalls_ms:?}");
+    assert!(stalls_ms.iter().all(|stall_ms| *stall_ms <= 300.0), "{stalls_ms:?}");
 }
 
 #[test]
