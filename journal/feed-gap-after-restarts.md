@@ -17,7 +17,8 @@ time between them. Below the retention nothing unread can have expired. Above it
 restarted since, and all have answered. Otherwise the page has `has_gap`.
 
 The time comes from the monotonic clock of one of four runs that the cursor names. Only if all four have ended are two readings of the wall
-clock compared, each taken at a server's start. Nothing else in a server reads the wall clock, so its steps cannot affect an expiry.
+clock compared, each taken at a server's start. That is an exception to the lint against the wall clock: without it, every full restart would have to
+count as a gap. No expiry depends on it.
 
 **Tests.** `a_gap_is_reported_after_every_server_that_had_the_result_has_restarted`, with steps of the wall clock in both directions, and
 `neither_a_full_restart_nor_a_dead_server_is_a_gap_for_a_reader_that_keeps_up`.

@@ -86,6 +86,10 @@ pub async fn serve(
         has_colocated_players: config.has_colocated_players,
         room_capacity: config.max_rooms_per_thread.unwrap_or_else(|| estimate_room_capacity(config.thread_count)),
         replay_retention_s: config.retention.as_secs() as u32,
+        #[expect(
+            clippy::disallowed_methods,
+            reason = "only the feed's has_gap uses it, once no monotonic clock is left"
+        )]
         clock_origin_unix_ms: UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64,
         bootstrap_address: config.bootstrap_address.clone(),
     };
