@@ -16,7 +16,6 @@ MANUAL_NAMES = {
     # These take 4 to 17 minutes.
     "edge-browser-loses-seat-within-window",
     # These build earlier releases from the Git history.
-    "archive-upgrade-forgets-keys",
     # Its 400 processes starve the other scripts.
     "fleet-known-1-cold-start",
     # These need the programs of fleet-lib/tools, whose sources are missing.
