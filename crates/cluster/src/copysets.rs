@@ -128,6 +128,14 @@ impl Copysets {
         self.copysets.iter().filter(move |copyset| copyset.is_usable(now_us)).map(|copyset| &copyset.peers)
     }
 
+    /// Returns whether all usable copysets lack `zone` and have two members in another, and proposals may still succeed.
+    pub fn is_seeking_zone(&self, now_us: u64, zone: Zone) -> bool {
+        let mut usable = self.copysets.iter().filter(|copyset| copyset.is_usable(now_us)).peekable();
+        self.failure_count <= FAILURE_COUNT_FOR_FEWER_ZONES
+            && usable.peek().is_some()
+            && usable.all(|copyset| copyset.zone_count < 3 && copyset.peers.iter().all(|peer| peer.zone != zone))
+    }
+
     pub fn get_peer_members(&self) -> Vec<Member> {
         let mut members: Vec<Member> = self.copysets.iter().flat_map(|copyset| copyset.peers).collect();
         members.sort_unstable_by_key(|member| member.id);

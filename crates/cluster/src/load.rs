@@ -190,6 +190,13 @@ impl NodeLoad {
         self.get_replica_share() + self.get_capacity_share(cost as f32 / 3.0) <= priority.get_max_replica_share()
     }
 
+    /// Returns the cost of the largest replica for which [`Self::has_replica_capacity`] holds in a rebalancing.
+    pub(crate) fn get_spare_cost(&self) -> u32 {
+        let spare_share = ReplicaPriority::Rebalancing.get_max_replica_share() - self.get_replica_share();
+        // One less, so that rounding cannot promise what the node then refuses.
+        ((spare_share / self.get_capacity_share(1.0 / 3.0)) as u32).saturating_sub(1)
+    }
+
     fn get_reader_cost(&self) -> f32 {
         self.spectator_cost as f32 + self.ended_room_count as f32 * ENDED_REPLICA_COST as f32
     }

@@ -37,6 +37,8 @@ pub(crate) enum RepairMessage {
     /// From a node that has started, and knows of `running_node_count` nodes.
     ReadinessRequest {
         running_node_count: u32,
+        /// The cost of the largest room that may still move to it without need. `c8de75d` does not send it.
+        spare_cost: u32,
     },
     /// Nothing that the sender holds lacks the copy that the recipient's node had.
     ReadinessConfirmation,
@@ -74,9 +76,10 @@ impl RepairMessage {
                 writer.write_u64(room_id.0);
                 writer.write_bool(is_granted);
             }
-            Self::ReadinessRequest { running_node_count } => {
+            Self::ReadinessRequest { running_node_count, spare_cost } => {
                 writer.write_u8(READINESS_REQUEST);
                 writer.write_u32(running_node_count);
+                writer.write_u32(spare_cost);
             }
             Self::ReadinessConfirmation => writer.write_u8(READINESS_CONFIRMATION),
             Self::DrainConfirmation { room_id } => {
@@ -108,7 +111,10 @@ impl RepairMessage {
             RESERVATION_REPLY => {
                 Self::ReservationReply { room_id: RoomId(reader.read_u64()?), is_granted: reader.read_bool()? }
             }
-            READINESS_REQUEST => Self::ReadinessRequest { running_node_count: reader.read_u32()? },
+            READINESS_REQUEST => Self::ReadinessRequest {
+                running_node_count: reader.read_u32()?,
+                spare_cost: if reader.is_empty() { 0 } else { reader.read_u32()? },
+            },
             READINESS_CONFIRMATION => Self::ReadinessConfirmation,
             DRAIN_CONFIRMATION => Self::DrainConfirmation { room_id: RoomId(reader.read_u64()?) },
             PREFIX_PROGRESS => {

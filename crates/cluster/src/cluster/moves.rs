@@ -3,7 +3,7 @@
 #[path = "storage.rs"]
 mod storage;
 
-use framelog_protocol::{LeaderPreference, Member, NodeId};
+use framelog_protocol::{LeaderPreference, Member, NodeId, Zone};
 
 use super::Cluster;
 use crate::{Host, MoveRequest, NodeLoad, NodeReport, NodeState};
@@ -48,6 +48,16 @@ impl Cluster {
 
     pub fn get_load(&self, host: &dyn Host) -> NodeLoad {
         self.state.get_load(host)
+    }
+
+    /// Returns the cost of the largest room that has capacity to move here without need.
+    pub fn get_spare_cost(&self) -> u32 {
+        NodeLoad { room_capacity: self.state.config.room_capacity, ..self.state.local_rooms.load }.get_spare_cost()
+    }
+
+    /// Returns whether this node would put two replicas of a new room in one zone, until it soon has a copyset in `zone`.
+    pub fn is_seeking_copyset_in(&self, zone: Zone) -> bool {
+        zone != self.state.local.zone && self.state.copysets.is_seeking_zone(self.state.now_us, zone)
     }
 
     pub fn get_capacity_share(&self, cost: u32) -> f32 {

@@ -3,6 +3,7 @@
 //! With an empty disk it cannot know which copies its server had, so it asks every running node. A deploy that waits for this
 //! before it stops the next server never leaves a room or a replay with one copy. See journal/copies-that-count.md.
 
+use framelog_cluster::get_room_cost;
 use framelog_protocol::{Member, MemberId, RoomId};
 use framelog_replication::Recoverability;
 use rustc_hash::FxHashSet;
@@ -89,7 +90,8 @@ impl Node {
     }
 
     pub(super) fn advance_readiness(&mut self) {
-        let (now_us, local_id) = (self.context.now_us, self.context.get_local().id);
+        let (now_us, local) = (self.context.now_us, *self.context.get_local());
+        let (local_id, spare_cost) = (local.id, self.cluster.get_spare_cost());
         let Readiness::Asking { confirmed_ids, running_ids, skip_count, next_request_us } = &mut self.readiness else {
             return;
         };
@@ -108,7 +110,7 @@ impl Node {
             *next_request_us = now_us + CONFIRMATION_DISCARD_US;
             return;
         }
-        let request = RepairMessage::ReadinessRequest { running_node_count: running_node_count as u32 };
+        let request = RepairMessage::ReadinessRequest { running_node_count: running_node_count as u32, spare_cost };
         let unconfirmed = members.filter(|member| member.id != local_id && !confirmed_ids.contains(&member.id));
         let unconfirmed_count = unconfirmed.clone().count();
         if unconfirmed_count > 0 {
@@ -118,33 +120,48 @@ impl Node {
             *skip_count = (*skip_count + MAX_REQUEST_COUNT) % unconfirmed_count;
         } else if !self.cluster.is_catching_up()
             && self.cluster.count_replays_awaiting(local_id) == 0
-            && self.find_awaited_room(local_id).is_none()
+            && self.find_awaited_room(&local, spare_cost).is_none()
         {
             self.readiness = Readiness::Confirmed { wal_sequence: self.context.wal.get_newest_sequence() };
         }
     }
 
-    pub(super) fn handle_readiness_request(&mut self, sender: &Member, running_node_count: u32) {
+    pub(super) fn handle_readiness_request(&mut self, sender: &Member, running_node_count: u32, spare_cost: u32) {
         // A sender that knows fewer nodes does not ask all of them.
         let is_view_shared = self.cluster.get_member(sender.id.node_id).is_some_and(|member| member.id == sender.id)
             && running_node_count as usize >= self.cluster.iter_running_members().count();
         let replay_count = self.cluster.count_replays_awaiting(sender.id);
-        let room_id = self.find_awaited_room(sender.id);
-        if is_view_shared && replay_count == 0 && room_id.is_none() {
+        let room_id = self.find_awaited_room(sender, spare_cost);
+        let is_placing_without_zone = spare_cost > 0 && self.cluster.is_seeking_copyset_in(sender.zone);
+        if is_view_shared && replay_count == 0 && room_id.is_none() && !is_placing_without_zone {
             self.context.send_repair_message(sender, RepairMessage::ReadinessConfirmation);
         } else {
             let room = room_id.map(tracing::field::display);
-            tracing::debug!(node = %sender.id.node_id, is_view_shared, replay_count, room, "a node is not ready yet");
+            tracing::debug!(node = %sender.id.node_id, is_view_shared, replay_count, room, is_placing_without_zone, "a node is not ready yet");
         }
     }
 
-    /// Returns a room that keeps `member_id` unready.
-    fn find_awaited_room(&self, member_id: MemberId) -> Option<RoomId> {
+    /// Returns a room that keeps `member` unready.
+    fn find_awaited_room(&self, member: &Member, spare_cost: u32) -> Option<RoomId> {
         // Two servers cannot hold a third copy, and must still get API requests.
         let can_repair = self.cluster.count_staying_servers() >= 3;
-        let is_awaited =
-            |slot: &&Slot| self.is_awaiting_copy(slot, member_id) || can_repair && self.is_missing_any_copy(slot);
+        let is_awaited = |slot: &&Slot| {
+            self.is_awaiting_copy(slot, member.id)
+                || can_repair && (self.is_missing_any_copy(slot) || self.is_awaiting_zone(slot, member, spare_cost))
+        };
         self.rooms.iter().find(is_awaited).map(|slot| slot.room_id)
+    }
+
+    /// Returns whether the room has two replicas in one zone, which a deploy may wipe next, and one can move to `member`.
+    /// A full node is not awaited, or the first server of a returning zone would block the start of the second.
+    fn is_awaiting_zone(&self, slot: &Slot, member: &Member, spare_cost: u32) -> bool {
+        let (now_us, room, replica) = (self.context.now_us, &slot.room, slot.room.get_replica());
+        (room.get_ended_us().is_none() || room.has_undelivered_frames(now_us))
+            && room.get_leaderless_since_us().is_none_or(|since_us| now_us <= since_us + MAX_AWAITED_RECOVERY_US)
+            && replica.is_voter(self.context.get_local().id)
+            && room.get_history().is_some_and(|history| get_room_cost(history.get_settings()) <= spare_cost)
+            && replica.get_members().all(|voter| voter.zone != member.zone)
+            && FxHashSet::from_iter(replica.get_members().map(|voter| voter.zone)).len() < 3
     }
 
     /// Returns whether some voter lacks its copy or its prefix. Followers check what they can see, because leadership
