@@ -39,8 +39,9 @@ const SPEEDUP_DIVISOR: i64 = 3;
 const SLOWDOWN_DIVISOR: i64 = 64;
 /// A tick is shortened or stretched by at most its length divided by this.
 const MAX_SLEW_DIVISOR: i64 = 5;
-/// A clock that is further behind or ahead than this steps instead of slewing.
+/// A clock that is further behind than this steps instead of slewing.
 const MAX_SLEW_BEHIND_US: i64 = 40_000;
+/// A clock that is further ahead than this runs at half speed.
 const MAX_SLEW_AHEAD_US: i64 = 300_000;
 /// A delay that exceeds the whole round trip by this much means that one of the two clocks stepped.
 const CLOCK_STEP_THRESHOLD_US: i64 = 10_000;
@@ -211,9 +212,13 @@ impl TickClock {
                     .contains(&(schedule.base_origin_us.get() - origin_us))
         }) else {
             self.tick_count = self.tick_count.min(next_input_frame);
+            let target_origin_us = origin_us - margin_us - self.render_pace.get_lead_us();
+            // The game may have predicted much further into a pause than the room has caught up. It must not wait.
+            let current_origin_us = now_us - self.settings.get_frame_time_us(self.tick_count) as i64;
+            let is_far_ahead = self.tick_count > 0 && target_origin_us - current_origin_us > MAX_SLEW_AHEAD_US;
             self.schedule = Some(Schedule {
                 id: timing.schedule_id,
-                origin_us: origin_us - margin_us - self.render_pace.get_lead_us(),
+                origin_us: if is_far_ahead { current_origin_us } else { target_origin_us },
                 base_origin_us: WindowedMaximum::new(now_us, origin_us),
                 base_receipt_us: WindowedMaximum::new(now_us, receipt_us),
                 late_run: None,
@@ -264,7 +269,8 @@ impl TickClock {
         let excess_lead_us = (error_us - SLOWDOWN_DEADBAND_US - lead_us * DEADBAND_LEAD_PERCENT / 100).max(0);
         let max_slew_us = i64::from(tick_count) * self.tick_us / MAX_SLEW_DIVISOR;
         schedule.origin_us += match error_us {
-            _ if !(-MAX_SLEW_BEHIND_US..=MAX_SLEW_AHEAD_US).contains(&error_us) => error_us,
+            _ if error_us < -MAX_SLEW_BEHIND_US => error_us,
+            _ if error_us > MAX_SLEW_AHEAD_US => error_us.min(i64::from(tick_count) * self.tick_us),
             ..0 => (error_us / SPEEDUP_DIVISOR).max(-max_slew_us),
             _ => (excess_lead_us * i64::from(tick_count).min(SLOWDOWN_DIVISOR) / SLOWDOWN_DIVISOR).min(max_slew_us),
         };

@@ -100,3 +100,27 @@ fn pause_during_a_catch_up_costs_no_inputs_afterwards() {
     world.measure_for_ms(1000);
     world.players[index].assert_plays_cleanly(60);
 }
+
+#[test]
+fn game_that_predicted_far_into_a_pause_goes_on_with_the_room() {
+    for (tick_hz, windows) in [(60, [240, 240]), (60, [120, 30]), (10, [30, 8])] {
+        let mut world = World::with_room(SETTINGS.with_tick_hz(tick_hz), Vec::new());
+        for (seat, prediction_window_frames) in windows.into_iter().enumerate() {
+            world.add_player(&world.get_token(seat), SessionConfig { prediction_window_frames, ..Default::default() });
+        }
+        world.run_for_ms(2000);
+        world.is_running = [true, false, false];
+        world.run_for_ms(5000);
+        (1..3).for_each(|index| world.restart_node(index));
+        world.is_running = [true; 3];
+        world.run_for_ms(1000);
+        for step in 0..20 {
+            world.measure_for_ms(400);
+            let stats = &world.players[0].stats;
+            assert!(stats.new_frame_count > 0 && stats.missed_count == 0, "{windows:?}, step {step}: {stats:?}");
+        }
+        world.measure_for_ms(1000);
+        world.players.iter().for_each(|player| player.assert_plays_cleanly(tick_hz));
+        assert!(world.players[0].stats.max_prediction_frames < 8);
+    }
+}
