@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::{fmt, io};
 
-use framelog_fs::{File, FileSystem, create_directories, get_parent_directory, ignore_not_found};
+use framelog_fs::{File, FileSystem, create_directories, get_parent_directory, ignore_not_found, is_disk_full};
 use framelog_protocol::{Reader, RoomId};
 use framelog_replication::{BLOCK_ENTRY_COUNT, Boundary, EntryRun, Log, MAX_PAYLOAD_BYTES};
 use rand::Rng;
@@ -57,8 +57,9 @@ impl fmt::Display for SyncError {
 impl std::error::Error for SyncError {}
 
 /// Returns whether an `error` of [`HistoryFiles::write_run`] may have discarded earlier writes that were not synced.
-pub(super) fn is_sync_error(error: &io::Error) -> bool {
-    error.get_ref().is_some_and(|source| source.is::<SyncError>())
+/// Only a write that is refused for lack of space is known to leave them alone.
+pub(super) fn may_have_discarded_writes(error: &io::Error) -> bool {
+    !is_disk_full(error) || error.get_ref().is_some_and(|source| source.is::<SyncError>())
 }
 
 /// What the index says of one block.

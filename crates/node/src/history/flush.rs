@@ -9,7 +9,7 @@ use framelog_protocol::{HistoryCheckpoint, RoomId};
 use framelog_replication::EntryRun;
 
 use super::Environment;
-use super::files::{FileId, SYNC_COUNT, is_sync_error};
+use super::files::{FileId, SYNC_COUNT, may_have_discarded_writes};
 use super::retired::RetiredFiles;
 
 /// Bounds the copies of tails that wait for the disk. Other rooms keep their entries until their next inspection.
@@ -74,7 +74,7 @@ impl Flusher {
                     counters.error_total += 1;
                     tracing::warn!(room = %room_id, %error, "cannot write a history file; the entries stay in memory");
                     // A failed sync also discards the unsynced runs of a repair, and no later sync reports that.
-                    if is_sync_error(&error)
+                    if may_have_discarded_writes(&error)
                         && environment.find_replica(room_id).is_some_and(|replica| !replica.has_prefix())
                     {
                         environment.update_replica(room_id, |replica, _| replica.reset_prefix_verification());

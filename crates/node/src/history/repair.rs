@@ -11,7 +11,7 @@ use framelog_file_queue::{Cost, FileTask, Priority};
 use framelog_protocol::{Member, NodeId, Reader, RoomId};
 use framelog_replication::{EntryRun, Fragment, PrefixStatus, Reassembly};
 
-use super::files::{FileId, SYNC_COUNT, is_sync_error};
+use super::files::{FileId, SYNC_COUNT, may_have_discarded_writes};
 use super::message::{HistoryMessage, Request};
 use super::retired::OFFER_LIFETIME_US;
 use super::{BULK_RUN_BYTES, Environment};
@@ -155,7 +155,7 @@ impl Repair {
             Step::Writing(mut task) => match task.take_result() {
                 None => Step::Writing(task),
                 Some(Ok(run)) => self.finish_step(&run, environment),
-                Some(Err(error)) if is_sync_error(&error) => {
+                Some(Err(error)) if may_have_discarded_writes(&error) => {
                     environment.report_damage(self.id, &error);
                     Step::Stopped
                 }
