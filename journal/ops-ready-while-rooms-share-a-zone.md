@@ -14,5 +14,10 @@ returning zone, which cannot hold all rooms, would never be ready, and a deploy 
 **Test.** `a_returning_zone_is_not_ready_while_rooms_have_two_replicas_in_another`. With 100 rooms it passed without the fix, because they moved before the
 other conditions of readiness held. With 600, 185 replicas were in doubled rooms. The script now holds, also with its control and with a drained first zone.
 
-**Cost.** Readiness takes as long as the moves: 1.3 s in the script. A returning server that is slow, low on disk space or crashing gets no such move, and
+**Cost.** Readiness takes as long as the moves: 1.3 s in the script. A returning server that is slow or low on disk space gets no such move, and
 stays unready while doubled rooms run. A zone that is too small for all rooms is ready once it is full, with some rooms still doubled.
+
+**Still open.** The first version also waited for a server that had failed three times, which gets no optional replica for 60 s. That kept it unready for
+longer than the seeds' limit of 30 s in 8 of about 3,300 (9000798, 9001601). Such a server is now not awaited, so a deploy that follows within those 60 s can
+still wipe a doubled zone: `known_issue_a_zone_that_kept_crashing_is_ready_while_rooms_lack_it`. Removing the exception closes that, and needs a limit of 90 s
+for such servers.

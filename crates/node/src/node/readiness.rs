@@ -131,6 +131,8 @@ impl Node {
         let is_view_shared = self.cluster.get_member(sender.id.node_id).is_some_and(|member| member.id == sender.id)
             && running_node_count as usize >= self.cluster.iter_running_members().count();
         let replay_count = self.cluster.count_replays_awaiting(sender.id);
+        // A node that keeps failing gets neither copysets nor optional replicas, so waiting for those is futile.
+        let spare_cost = if self.cluster.is_unstable(sender.id.node_id) { 0 } else { spare_cost };
         let room_id = self.find_awaited_room(sender, spare_cost);
         let is_placing_without_zone = spare_cost > 0 && self.cluster.is_seeking_copyset_in(sender.zone);
         if is_view_shared && replay_count == 0 && room_id.is_none() && !is_placing_without_zone {
