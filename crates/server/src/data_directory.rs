@@ -17,7 +17,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use framelog_archive::ArchiveFiles;
 use framelog_fs::{DiskSpace, FileSystem, create_directories, get_parent_directory, read_file, write_file_atomically};
-use framelog_protocol::ServerId;
+use framelog_protocol::{BootId, ServerId};
 use framelog_wal::Quarantine;
 use serde::{Deserialize, Serialize};
 
@@ -106,6 +106,21 @@ impl DataDirectory {
 
     pub fn get_replay_path(&self, thread_index: u16) -> PathBuf {
         self.path.join("replays").join(thread_index.to_string())
+    }
+
+    fn get_drain_marker_path(&self, thread_index: u16) -> PathBuf {
+        self.path.join(format!("drained-{thread_index}"))
+    }
+
+    /// Records that the run `boot_id` of a thread has completed its drain.
+    pub fn write_drain_marker(&self, thread_index: u16, boot_id: BootId) -> io::Result<()> {
+        write_file_atomically(&*self.file_system, &self.get_drain_marker_path(thread_index), &boot_id.0.to_le_bytes())
+    }
+
+    /// Returns the latest run of a thread that is known to have completed its drain.
+    pub fn read_drain_marker(&self, thread_index: u16) -> Option<BootId> {
+        let bytes = read_file(&*self.file_system, &self.get_drain_marker_path(thread_index)).ok()?;
+        Some(BootId(u64::from_le_bytes(bytes.try_into().ok()?)))
     }
 
     /// Hands the replays of a removed thread to `successor_index`.

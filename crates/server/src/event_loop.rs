@@ -87,8 +87,8 @@ impl EventLoop {
         }
     }
 
-    /// Returns when the node is drained or stopped.
-    pub fn run(mut self) -> Result<()> {
+    /// Returns when the node is drained or stopped. It calls `record_drain` before it reports a complete drain.
+    pub fn run(mut self, record_drain: impl FnOnce(&Node)) -> Result<()> {
         set_timer_slack(TIMER_SLACK);
         self.answer_waiting_clients()?;
         loop {
@@ -101,12 +101,17 @@ impl EventLoop {
             let end_us = self.io.clock.get_time_us();
             let drain_failure =
                 self.drain.as_ref().and_then(|(timeout_us, _)| self.node.find_drain_failure(*timeout_us));
-            if self.is_stopped || self.node.is_drained() || drain_failure.is_some() {
+            let is_drained = self.node.is_drained();
+            if self.is_stopped || is_drained || drain_failure.is_some() {
                 self.node.leave(end_us);
                 self.emit_output(end_us);
                 self.send_client_datagrams(usize::MAX);
                 if let Some((_, sender)) = self.drain.take() {
-                    _ = sender.send(drain_failure.or(self.node.get_drain_interruption()));
+                    let failure = drain_failure.or(self.node.get_drain_interruption());
+                    if is_drained && failure.is_none() {
+                        record_drain(&self.node);
+                    }
+                    _ = sender.send(failure);
                 }
                 return Ok(());
             }

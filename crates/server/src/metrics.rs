@@ -201,7 +201,7 @@ const HISTOGRAMS: &[MetricDefinition<Histogram>] = &[
 ];
 
 #[derive(Debug)]
-struct ThreadCollector(Vec<ThreadSnapshot>);
+struct ThreadCollector(Vec<Option<ThreadSnapshot>>);
 
 impl ThreadCollector {
     fn encode_definitions<T, M: EncodeMetric>(
@@ -214,6 +214,7 @@ impl ThreadCollector {
         for (name, help, read_value) in definitions {
             let mut family = encoder.encode_descriptor(name, help, None, metric_type)?;
             for (thread_index, snapshot) in self.0.iter().enumerate() {
+                let Some(snapshot) = snapshot else { continue };
                 create_metric(read_value(snapshot)).encode(family.encode_family(&[("thread", thread_index)])?)?;
             }
         }
@@ -229,7 +230,7 @@ impl Collector for ThreadCollector {
     }
 }
 
-pub(crate) fn encode_metrics(snapshots: &[ThreadSnapshot], http: &HttpMetrics, disk: &DiskMetrics) -> String {
+pub(crate) fn encode_metrics(snapshots: Vec<Option<ThreadSnapshot>>, http: &HttpMetrics, disk: &DiskMetrics) -> String {
     let mut registry = Registry::with_prefix("framelog");
     registry.register("api_responses", "Responses under /v1 by HTTP status", http.responses.clone());
     registry.register("disk_available_bytes", "Free space for the data directory", disk.available_bytes.clone());
@@ -237,7 +238,7 @@ pub(crate) fn encode_metrics(snapshots: &[ThreadSnapshot], http: &HttpMetrics, d
     registry.register("wal_quarantined_bytes", "Damaged WALs that await repair", disk.quarantined_bytes.clone());
     let dropped_line_count = ConstCounter::new(crate::logging::get_dropped_line_count());
     registry.register("dropped_log_lines", "Log lines that standard error did not take", dropped_line_count);
-    registry.register_collector(Box::new(ThreadCollector(snapshots.to_vec())));
+    registry.register_collector(Box::new(ThreadCollector(snapshots)));
     let mut output = String::new();
     text::encode(&mut output, &registry).expect("writing to a String cannot fail");
     output

@@ -146,6 +146,13 @@ impl ServerContext {
         })?;
         let clock = self.clock.clone();
         let io = LoopIo { clock, client_socket, peer_socket, wal, file_jobs, commands, notifier };
-        EventLoop::new(node, io).run()
+        EventLoop::new(node, io).run(|node| {
+            // Thread 0 is never removed.
+            if thread_index > 0
+                && let Err(error) = self.data_directory.write_drain_marker(thread_index, node.get_boot_id())
+            {
+                tracing::warn!(%error, "cannot record the drain, so a start with fewer --threads may be refused");
+            }
+        })
     }
 }

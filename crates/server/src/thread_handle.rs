@@ -45,6 +45,11 @@ impl ThreadHandle {
         Ok((Self { commands, notifier: Arc::new(Notifier::new()?) }, receiver))
     }
 
+    /// Returns whether the event loop has returned. Unless its drain is over, that ends the server at once.
+    pub fn has_ended(&self) -> bool {
+        self.commands.is_closed()
+    }
+
     /// Waits for space in the queue. The command is dropped if the event loop has ended.
     pub async fn send_command(&self, command: Command) {
         if self.commands.send(command).await.is_ok() {

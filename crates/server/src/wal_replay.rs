@@ -98,11 +98,14 @@ pub(crate) fn replay_wal(context: &ServerContext, threads: Vec<SyncSender<Replay
 fn retire_thread(context: &ServerContext, thread_index: u16, mut node: Node) -> Result<Vec<u8>> {
     let (thread_count, directory) = (context.config.thread_count, &context.data_directory);
     let (now_us, successor_index) = (context.clock.get_time_us(), thread_index % thread_count);
+    if let Some(boot_id) = directory.read_drain_marker(thread_index) {
+        node.retire_drained_rooms(now_us, boot_id);
+    }
     let room_count = node.count_live_rooms(now_us);
     ensure!(
         room_count == 0,
         "--threads is {thread_count}, but {} holds {room_count} live rooms of thread {thread_index}: start with \
-         the earlier thread count and stop with SIGTERM, which moves them to other servers",
+         the earlier thread count and stop with SIGTERM, which hands them to other servers",
         directory.get_wal_path().display()
     );
     directory.move_replays(thread_index, successor_index)?;

@@ -180,3 +180,51 @@ fn the_example_configuration_is_valid() {
     };
     assert_eq!(options.resolve().unwrap().peer_advertised_address.to_string(), "10.0.0.1:7800");
 }
+
+#[test]
+fn the_example_unit_restarts_the_server_without_a_limit() {
+    let unit = std::fs::read_to_string("../../deploy/framelog.service").unwrap();
+    let (unit_section, service_section) = unit.split_once("[Service]").unwrap();
+    assert!(unit_section.contains("\nStartLimitIntervalSec=0\n") && service_section.contains("\nRestart=on-failure\n"));
+}
+
+#[test]
+fn one_of_three_servers_starts_with_fewer_threads_only_after_a_complete_drain() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut options = build_options(3, directory.path());
+    options.iter_mut().for_each(|options| options.threads = Some(2));
+    let mut servers = start_cluster(&options);
+    let (mut players, reduced_options) = (Vec::new(), ServeOptions { threads: Some(1), ..options[2].clone() });
+    let has_live_replicas = |server: &TestServer| {
+        let text = String::from_utf8(server.call("GET", "/metrics", "").bytes).unwrap();
+        text.lines().any(|line| line.starts_with("framelog_live_replicas{thread=\"1\"}") && !line.ends_with(" 0"))
+    };
+    // A drain of an earlier run does not count.
+    servers[2].request_drain();
+    assert_eq!(servers.remove(2).wait_for_exit(), None);
+    servers.extend(start_cluster(&options[2..]));
+    while !has_live_replicas(&servers[2]) {
+        players.extend(servers[0].create_match().1);
+    }
+    let play_match = |players: &mut [common::Player]| play_frames(players.last_chunk_mut::<2>().unwrap(), 30);
+    play_match(&mut players);
+    drop(servers.remove(2));
+    assert!(TestServer::start(&reduced_options).wait_for_exit().unwrap().contains("live rooms of thread 1"));
+
+    servers.extend(start_cluster(&options[2..]));
+    wait_until("thread 1 has a replica", || {
+        has_live_replicas(&servers[2]) || {
+            players.extend(servers[0].create_match().1);
+            false
+        }
+    });
+    servers[2].request_drain();
+    play_until("the drain ends", &mut players, |_| servers[2].has_exited());
+    assert_eq!(servers.remove(2).wait_for_exit(), None);
+    let server = TestServer::start(&reduced_options);
+    play_until("the server is ready", &mut players, |_| {
+        assert!(!server.has_exited(), "the start was refused");
+        server.try_call("GET", "/readyz", &[], "").is_some_and(|response| response.status == 200)
+    });
+    play_match(&mut players);
+}

@@ -156,11 +156,15 @@ fn six_of_nine_servers_drain_a_full_archive() {
 fn a_drain_with_no_server_that_stays_fails_and_keeps_the_results_on_disk() {
     let mut cluster = start_servers(3);
     let rooms = create_ended_rooms(&cluster, 5);
-    for (index, status) in drain_servers(&mut cluster, &[0, 1, 2]) {
+    // A server that acts on its signal 100 ms before the others hands its results to them, and may lose its disk.
+    let statuses = drain_servers(&mut cluster, &[0, 1, 2]);
+    assert!(statuses.values().any(|status| !status.success()), "no server has kept the results");
+    for (index, status) in statuses {
         let log_tail = cluster.read_log_tail(index);
-        assert!(!status.success() && log_tail.contains("5 results"), "server {index} ended with {status}: {log_tail}");
+        assert!(status.success() || log_tail.contains("5 results"), "server {index} ended with {status}: {log_tail}");
+        let state = if status.success() { DiskState::Empty } else { DiskState::Intact };
+        cluster.start_server(index, RestartDisk { state, ..RestartDisk::default() }).unwrap();
     }
-    (0..3).for_each(|index| cluster.start_server(index, RestartDisk::default()).unwrap());
     cluster.wait_until_ready().unwrap();
     assert_served(&cluster, &[0, 1, 2], &rooms);
 }

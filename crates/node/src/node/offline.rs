@@ -1,7 +1,7 @@
 //! The file work of a node that may send nothing: its boot is not yet durable, or its thread has been removed.
 
 use framelog_fs::FileSystem;
-use framelog_protocol::RoomId;
+use framelog_protocol::{BootId, RoomId};
 
 use super::Node;
 
@@ -37,6 +37,25 @@ impl Node {
         self.begin_call(now_us);
         self.apply_restored_logs();
         self.get_metrics().live_replica_count
+    }
+
+    pub fn get_boot_id(&self) -> BootId {
+        self.context.get_local().id.boot_id
+    }
+
+    /// Discards the live rooms of a node that will not run, if its latest run is `drained_boot_id`. A complete drain
+    /// leaves those replicas on the disk that had no other server to move to.
+    pub fn retire_drained_rooms(&mut self, now_us: u64, drained_boot_id: BootId) {
+        self.begin_call(now_us);
+        if !self.context.wal.boot_ids.ends_with(&[drained_boot_id, self.get_boot_id()]) {
+            return;
+        }
+        self.apply_restored_logs();
+        for index in 0..self.rooms.get_index_limit() {
+            if self.rooms.get_room(index).is_some_and(|room| room.get_ended_us().is_none()) {
+                self.rooms.retire(&mut self.context, index);
+            }
+        }
     }
 
     /// Stores the missing records of the ended rooms of a node that will not run, and then discards those rooms' logs.

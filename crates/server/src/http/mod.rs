@@ -15,6 +15,7 @@ use axum::http::{StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
+use framelog_node::ReadinessError;
 use subtle::ConstantTimeEq;
 
 pub(crate) use self::connections::{MAX_CONNECTION_COUNT, serve_connections};
@@ -37,25 +38,34 @@ struct ApiState {
 impl ApiState {
     /// Any node answers for the whole cluster, so the threads take turns.
     fn choose_thread(&self) -> &ThreadHandle {
-        &self.threads[self.request_count.fetch_add(1, Ordering::Relaxed) % self.threads.len()]
+        self.find_running_thread(self.request_count.fetch_add(1, Ordering::Relaxed) % self.threads.len())
     }
 
-    async fn collect_snapshots(&self) -> Result<Vec<ThreadSnapshot>, HttpError> {
+    /// Returns the first thread from `start_index` on that has not finished its drain, if there is one.
+    fn find_running_thread(&self, start_index: usize) -> &ThreadHandle {
+        let mut threads = self.threads[start_index..].iter().chain(&self.threads);
+        threads.find(|thread| !thread.has_ended()).unwrap_or(&self.threads[start_index])
+    }
+
+    /// Returns an element for each thread, which is `None` if the thread has finished its drain.
+    async fn collect_snapshots(&self) -> Result<Vec<Option<ThreadSnapshot>>, HttpError> {
         let mut snapshots = Vec::new();
         for (thread_index, thread) in self.threads.iter().enumerate() {
-            snapshots.push(thread.take_snapshot().await.ok_or_else(|| {
-                HttpError::from_unavailable(
-                    "timeout",
-                    format!("the event loop of thread {thread_index} does not respond"),
-                    1,
-                )
-            })?);
+            let snapshot = thread.take_snapshot().await;
+            if snapshot.is_none() && !thread.has_ended() {
+                let message = format!("the event loop of thread {thread_index} does not respond");
+                return Err(HttpError::from_unavailable("timeout", message, 1));
+            }
+            snapshots.push(snapshot);
         }
         Ok(snapshots)
     }
 
     async fn check_readiness(&self) -> Result<(), HttpError> {
-        let readiness = self.collect_snapshots().await?.iter().try_for_each(|snapshot| snapshot.readiness);
+        let mut snapshots = self.collect_snapshots().await?.into_iter();
+        let readiness = snapshots.try_for_each(|snapshot| {
+            snapshot.map_or(Err(ReadinessError::CannotCreateRooms), |snapshot| snapshot.readiness)
+        });
         readiness.map_err(|error| HttpError::from_unavailable("not_ready", error.get_message(), 1))
     }
 }
@@ -124,6 +134,57 @@ async fn check_readiness(State(state): State<Arc<ApiState>>) -> Result<&'static 
 }
 
 async fn get_metrics(State(state): State<Arc<ApiState>>) -> Result<impl IntoResponse, HttpError> {
-    let text = encode_metrics(&state.collect_snapshots().await?, &state.metrics, &state.disk_metrics);
+    let text = encode_metrics(state.collect_snapshots().await?, &state.metrics, &state.disk_metrics);
     Ok(([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text))
+}
+
+#[cfg(test)]
+mod tests {
+    use framelog_cluster::ApiRequest;
+
+    use super::*;
+    use crate::thread_handle::Command;
+
+    #[tokio::test]
+    async fn a_drained_thread_fails_only_readiness_and_gets_no_requests() {
+        let [(drained_thread, drained_commands), (thread, mut commands)] =
+            [(); 2].map(|()| ThreadHandle::create_channel().unwrap());
+        drop(drained_commands);
+        let state = Arc::new(ApiState {
+            threads: vec![drained_thread, thread],
+            api_keys: Vec::new(),
+            request_count: AtomicUsize::new(0),
+            metrics: HttpMetrics::default(),
+            disk_metrics: DiskMetrics::default(),
+        });
+        assert!(check_health(State(state.clone())).await.is_err(), "thread 1 is stuck");
+        let event_loop = tokio::spawn(async move {
+            let mut request_count = 0;
+            while let Some(command) = commands.recv().await {
+                match command {
+                    Command::TakeSnapshot(sender) => {
+                        let (node, event_loop, wal) = Default::default();
+                        _ = sender.send(ThreadSnapshot {
+                            readiness: Ok(()),
+                            is_overloaded: false,
+                            node,
+                            event_loop,
+                            wal,
+                        });
+                    }
+                    _ => request_count += 1,
+                }
+            }
+            request_count
+        });
+        assert!(check_health(State(state.clone())).await.is_ok());
+        assert!(check_readiness(State(state.clone())).await.is_err());
+        let text = encode_metrics(state.collect_snapshots().await.ok().unwrap(), &state.metrics, &state.disk_metrics);
+        assert!(text.contains("framelog_ready{thread=\"1\"}") && !text.contains("thread=\"0\""), "{text}");
+        for _ in 0..2 {
+            state.choose_thread().call_api(ApiRequest::GetStatus).await;
+        }
+        drop(state);
+        assert_eq!(event_loop.await.unwrap(), 2);
+    }
 }

@@ -155,10 +155,11 @@ pub(super) async fn download_replay(
 ) -> Result<impl IntoResponse, HttpError> {
     let (room_id, thread) = (parse_room_id(path)?, state.choose_thread().clone());
     let read_chunk = move |offset| {
-        let thread = thread.clone();
+        let (state, thread) = (state.clone(), thread.clone());
         async move {
             let start = Instant::now();
             loop {
+                let thread = if thread.has_ended() { state.choose_thread() } else { &thread };
                 match thread.call_api(ApiRequest::ReadReplay { room_id, offset }).await {
                     ApiResponse::ReplayChunk { bytes, total_bytes } => return Ok((bytes, total_bytes)),
                     ApiResponse::Error(ApiError::Unavailable { .. })
@@ -193,7 +194,7 @@ pub(super) async fn download_replay(
 }
 
 pub(super) async fn get_status(State(state): State<Arc<ApiState>>) -> Result<Json<StatusResponse>, HttpError> {
-    match state.threads[0].call_api(ApiRequest::GetStatus).await {
+    match state.find_running_thread(0).call_api(ApiRequest::GetStatus).await {
         ApiResponse::Status(status) => {
             Ok(Json(StatusResponse { is_ready: state.check_readiness().await.is_ok(), ..(*status).into() }))
         }
