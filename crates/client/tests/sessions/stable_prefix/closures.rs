@@ -4,7 +4,7 @@ use framelog_client::{Refusal, SessionError, SessionState};
 use framelog_cluster::{ApiError, ApiRequest, ApiResponse, SeatStatus};
 
 use super::start_match;
-use crate::world::World;
+use crate::world::{SETTINGS, World};
 
 /// Returns the seats in the response to `request`, which must take less than `timeout_ms`.
 #[track_caller]
@@ -154,4 +154,28 @@ fn a_player_who_leaves_just_before_a_power_loss_does_not_block_two_servers() {
         world.measure_for_ms(3000);
         assert!(world.players[1].stats.confirmed_frame_count > 60, "delay_us = {delay_us}");
     }
+}
+
+#[test]
+#[should_panic(expected = "the recovery waits for the kicked player")]
+fn known_issue_a_power_loss_that_erases_the_commit_of_a_kick_does_not_block_two_servers() {
+    let mut world = World::with_players(SETTINGS.with_tick_hz(1).with_frame_limit(100), Default::default());
+    world.run_for_ms(1500);
+    let leader = world.get_leader();
+    let followers = [1, 2].map(|offset| (leader + offset) % 3);
+    world.players[1].set_link_up(false);
+    let (kick, old_count) = (build_kick(&world), world.get_batch_count(followers[0]));
+    world.send_api_request(kick);
+    while world.get_batch_count(followers[0]) == old_count {
+        world.run_step(250);
+    }
+    // At 1 Hz no entry follows, and nothing waits for the sync of the next batch, which has the commit.
+    let batch_counts = followers.map(|node| world.get_batch_count(node));
+    world.run_for_ms(30);
+    assert!(world.players[0].session.is_closed());
+    world.is_running[leader] = false;
+    (0..2).for_each(|index| world.restart_node_with_old_disk(followers[index], batch_counts[index]));
+    world.players[1].set_link_up(true);
+    world.measure_for_ms(5000);
+    assert!(world.players[1].stats.confirmed_frame_count > 0, "the recovery waits for the kicked player");
 }

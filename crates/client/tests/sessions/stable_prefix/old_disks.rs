@@ -145,15 +145,21 @@ fn a_connected_newer_session_objects_although_the_old_sessions_clock_has_stopped
 
 #[test]
 fn a_confirmed_kick_of_the_last_player_is_not_undone() {
-    for is_connected in [true, false] {
-        let mut game = Match::new(SETTINGS.with_seat_count(1));
+    for (is_connected, retry_count) in [(true, 0), (false, 0), (false, 8)] {
+        let mut game = Match::new(SETTINGS.with_seat_count(1).with_reconnect_window_ms(60_000));
         game.set_links_up(is_connected);
         game.stop_lagging_node();
-        let is_confirmed = game.kick_seat(0);
+        let is_confirmed = (0..=retry_count).any(|_| game.kick_seat(0));
+        assert_eq!(is_confirmed, is_connected || retry_count > 0);
         game.world.run_for_ms(200);
         game.recover_with_all_players();
+        assert_eq!(game.inspect_room().is_none(), is_confirmed);
+
+        game.world.is_running = [true; 3];
+        game.world.run_for_ms(3000);
         let state = game.world.players[0].session.get_state();
-        assert_eq!(state == SessionState::Failed(SessionError::Refused(Refusal::Kicked)), is_confirmed);
+        assert_eq!(state == SessionState::Failed(SessionError::Refused(Refusal::Kicked)), is_confirmed, "{state:?}");
+        assert_eq!(game.inspect_room().map(|info| info.has_ended()), Some(is_confirmed));
     }
 }
 
@@ -193,11 +199,10 @@ fn the_room_api_reports_no_frame_or_expiry_that_a_recovery_discards() {
         game.world.players[1].downlink.is_blocked = [true; 3];
         game.stop_lagging_node();
         game.world.run_for_ms(6000);
-        let earlier = game.inspect_room();
-        assert!(earlier.is_some() || window_ms == 3000);
+        let earlier = game.inspect_room().expect("two servers are running");
         game.recover_with_all_players();
         let later = game.inspect_room().expect("the room has recovered");
-        assert!(earlier.is_none_or(|earlier| earlier.frame_count <= later.frame_count && earlier.seats == later.seats));
+        assert!(earlier.frame_count <= later.frame_count && earlier.seats == later.seats);
     }
 }
 
