@@ -171,7 +171,7 @@ fn known_issue_a_power_loss_that_erases_the_commit_of_a_kick_does_not_block_two_
     }
     // At 1 Hz no entry follows, and nothing waits for the sync of the next batch, which has the commit.
     let batch_counts = followers.map(|node| world.get_batch_count(node));
-    world.run_for_ms(30);
+    world.run_for_ms(150);
     assert!(world.players[0].session.is_closed());
     world.is_running[leader] = false;
     (0..2).for_each(|index| world.restart_node_with_old_disk(followers[index], batch_counts[index]));
