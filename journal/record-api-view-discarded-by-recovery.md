@@ -8,9 +8,8 @@ recovery with one old disk.
 **Fix.** `Room::is_current` is false while an entry that changes the view is unstable, and `frame_count` counts stable frames. A second `History` at
 the stable length would avoid the 503, but would answer with states older than those that players have seen.
 
-**Test.** `the_room_api_reports_no_frame_or_expiry_that_a_recovery_discards` failed before. The script no longer completes (status 2): it expects a
-recovery from the short log after the API has reported the expiry. By reading, that request now waits until the expiry is stable, so the room rightly
-stays paused. The test replaces it. Its control passes.
+**Test.** `the_room_api_reports_no_frame_or_expiry_that_a_recovery_discards` failed before. The script first asserts that the API reports the
+unstable expiry, so the test replaces it. See review-of-recovery-rules.md.
 
-**Cost.** While a server is down and no player acknowledges such an entry, requests give 503 for up to 20 s. Directly after a failover `frame_count`
+**Cost.** While a server is down and no player acknowledges such an entry, the API reports the earlier state for up to 20 s (closures-wait-with-a-server-down.md). Directly after a failover `frame_count`
 can be slightly lower than before it.

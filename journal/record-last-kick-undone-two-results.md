@@ -6,9 +6,8 @@
 
 **Fix.** That rule is gone.
 
-**Test.** `a_confirmed_kick_of_the_last_player_is_not_undone` failed before, and the model `last_seat_closure` fails with the old rule. The script no
-longer completes (status 2, also with `--control`), because its kick gets no 200. Probably the room has ended and been archived when the kick becomes
-stable.
+**Test.** `a_confirmed_kick_of_the_last_player_is_not_undone` failed before, and the model `last_seat_closure` fails with the old rule. The script passes,
+with and without `--control`.
 
 **Cost.** With a server down, the kick or early expiry of a last player who is offline takes up to 20 s to become stable. See
 closures-wait-with-a-server-down.md.

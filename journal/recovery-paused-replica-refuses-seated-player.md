@@ -6,8 +6,7 @@
 
 **Fix.** That exception is gone.
 
-**Test.** `a_resumed_follower_refuses_no_session_for_a_discarded_expiry` failed before. The script no longer completes (status 2): it expects a
-recovery from the short log after the API has reported the expiry. By reading, that request now waits until the expiry is stable, so the room rightly
-stays paused. The test replaces it.
+**Test.** `a_resumed_follower_refuses_no_session_for_a_discarded_expiry` failed before. The script first asserts that the API reports the
+unstable expiry, so the test replaces it. See review-of-recovery-rules.md.
 
 **Cost.** A refusal waits for the third copy or a roommate's acknowledgement, or else 20 s.

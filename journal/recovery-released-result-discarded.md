@@ -16,4 +16,4 @@ make results, repairs, drains and lone relaunches wait three times as long after
 **Test.** `players_who_were_offline_during_a_release_do_not_discard_the_result`, which was not run on the old rules, and
 `connected_players_stay_current_witnesses`. The script passes, with and without `--control`.
 
-**Cost.** A recovery from two servers must begin within about 16 s of the pause. Later the room waits for the third.
+**Cost.** A recovery from two servers must begin within about 16 s of the pause. Later the room waits for the third. So it does in the first 2 s after such a pause.

@@ -1,7 +1,7 @@
 //! The state of the match after the entries that this replica knows to be committed.
 
 use framelog_protocol::{Action, DecodeError, Entry, History, HistoryCheckpoint, SeatState, SlotKinds};
-use framelog_replication::{EntryRun, Log, Replica};
+use framelog_replication::{EntryRun, Log, RecoveryRule, Replica};
 
 use crate::ages::{Ages, Milestone};
 use crate::end_confirmation::has_confirmation;
@@ -85,6 +85,12 @@ fn decode_checkpoint(log: &Log) -> Result<HistoryCheckpoint, DecodeError> {
     is_matching.then_some(checkpoint).ok_or(DecodeError::Invalid("checkpoint: its state is of another log"))
 }
 
+/// Returns whether the stable prefix has the newest recovery from a restart, which resets the stable length.
+fn is_restart_stable(replica: &Replica) -> bool {
+    let restart = replica.get_recoveries().find(|recovery| recovery.rule != RecoveryRule::Majority);
+    restart.is_none_or(|recovery| recovery.length <= replica.get_stable_length())
+}
+
 impl CommittedLog {
     /// The size of the prefix of this type that the commit of a steady frame touches.
     pub const FRAME_STATE_BYTES: usize = std::mem::offset_of!(Self, history) + History::FRAME_STATE_BYTES;
@@ -165,9 +171,10 @@ impl CommittedLog {
         self.history_before_end.as_deref().or(self.history.as_ref())
     }
 
-    /// Returns whether the seats, phase, outcomes and desync of the history are those of the stable prefix.
+    /// Returns whether the seats, phase, outcomes and desync of the history are those of the stable prefix, and that
+    /// prefix is not one that a restart has shortened.
     pub fn are_events_stable(&self, replica: &Replica) -> bool {
-        self.event_length <= replica.get_stable_length()
+        self.event_length <= replica.get_stable_length() && is_restart_stable(replica)
     }
 
     /// Returns the state without the unstable events, once a leader has waited long enough for them.
@@ -177,7 +184,7 @@ impl CommittedLog {
             |history: &History| history.has_ended() && !history.get_seats().iter().all(SeatState::is_closed);
         let stable_history =
             self.stable_history.as_ref().filter(|_| !self.history.as_ref().is_some_and(has_delivered_end));
-        stable_history?.get_overdue_history(now_us, replica)
+        stable_history?.get_overdue_history(now_us, replica).filter(|_| is_restart_stable(replica))
     }
 
     /// Returns until when the result waits for the committed end to become stable, unless it does not wait.

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use framelog_client::SessionConfig;
+use framelog_cluster::{ApiRequest, ApiResponse};
 use framelog_fs::{FileSystem, MemoryFileSystem, read_file};
 
 use crate::world::{SETTINGS, World};
@@ -66,4 +67,26 @@ fn a_repair_writes_again_what_the_failed_sync_of_a_flush_has_discarded() {
 
     file_system.drop_unsynced_writes();
     assert!(read_file(&file_system, &path).unwrap().starts_with(&expected));
+}
+
+#[test]
+fn the_reported_frame_count_does_not_fall_to_the_checkpoint_after_a_recovery_from_two_servers() {
+    let mut world = start_large_match();
+    world.run_for_ms(6000);
+    let request = ApiRequest::InspectRoom { room_id: world.get_room().room_id };
+    let ApiResponse::Room(earlier) = world.call_api(request.clone()) else { panic!("the room is unavailable") };
+    world.players.iter_mut().for_each(|player| player.set_rtt_ms(500));
+    world.is_running[2] = false;
+    (0..2).for_each(|index| world.restart_node(index));
+    let mut answer_count = 0;
+    for _ in 0..100 {
+        world.send_api_request(request.clone());
+        world.run_for_ms(50);
+        while let Some((_, response)) = world.get_node(0).poll_api_response() {
+            let ApiResponse::Room(info) = response else { continue };
+            assert!(info.frame_count >= earlier.frame_count, "{} after {}", info.frame_count, earlier.frame_count);
+            answer_count += 1;
+        }
+    }
+    assert!(answer_count > 0);
 }
