@@ -132,6 +132,16 @@ impl LivenessChecker<'_> {
         self.windows.select_permitted_pauses().flat_map(select_pauses).chain(self.harness_stalls.iter().copied())
     }
 
+    /// Returns the parts of the permitted pauses in which no player was connected, so that the record cannot show a pause.
+    fn iter_unobserved_fault_times(&self) -> impl Iterator<Item = Interval> {
+        let players = self.room.clients.iter().filter(|client| client.info.role.get_seat().is_some());
+        let connected_times = Vec::from_iter(players.flat_map(|player| {
+            let end_us = self.room.get_client_end_us(player);
+            Interval::new(player.joined_us.unwrap_or(end_us), end_us).subtract(self.iter_absences(player))
+        }));
+        self.windows.select_permitted_pauses().flat_map(move |window| window.subtract(connected_times.iter().copied()))
+    }
+
     /// P20: a repeated creation request makes one room, under any fault. A server that cannot tell must refuse.
     fn check_idempotency(&mut self) {
         let Some((reply_us, room_id)) = self.room.second_creation else { return };
@@ -232,13 +242,11 @@ impl LivenessChecker<'_> {
         let Some(play_time) = self.room.play_time else {
             return;
         };
-        let unreachable_times: Vec<_> = (self.windows.faults.iter())
-            .map(|fault| match fault.record.expect {
-                Expectation::Failover => {
-                    Interval::new(fault.window.start_us, fault.window.start_us + FAILOVER_ALLOWANCE_US)
-                }
-                _ => fault.window,
-            })
+        let failovers = self.windows.select_fault_windows(|fault| fault.record.expect == Expectation::Failover);
+        let unreachable_times: Vec<_> = failovers
+            .map(|window| Interval::new(window.start_us, window.start_us + FAILOVER_ALLOWANCE_US))
+            .chain(self.iter_excused_pauses())
+            .chain(self.iter_unobserved_fault_times())
             .chain(self.room.stalls.iter().copied())
             .collect();
         for silence in &client.attempts.silences {

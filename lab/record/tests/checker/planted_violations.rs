@@ -332,7 +332,13 @@ fn a_failover_does_not_restart_the_reconnect_timer_but_a_pause_stops_it() {
     let mut run = create_run_with_absence(22_000);
     run.add_fault(Expectation::Failover, 15 * SECOND_US..18 * SECOND_US);
     assert_violation(&run, SeatViolations, "got its seat back");
+    // The room confirmed frames throughout, although it was allowed to pause.
     run.timeline.faults[0].expect = Expectation::Pause;
+    assert_violation(&run, SeatViolations, "got its seat back");
+
+    let (absence_us, stall_us) = (5 * SECOND_US..27 * SECOND_US, 15 * SECOND_US..18 * SECOND_US);
+    let mut run = Run::from_script(Script { absence_us, stall_us: stall_us.clone(), ..Script::default() });
+    run.add_fault(Expectation::Pause, stall_us);
     assert_clean(&run);
 }
 
