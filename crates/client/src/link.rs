@@ -160,7 +160,7 @@ impl Link {
     pub fn send_hello_if_due(
         &mut self,
         now_us: u64,
-        sequence: u32,
+        (sequence, session_age_ms): (u32, u32),
         create_hello: impl FnOnce() -> Hello,
         datagrams: &mut DatagramQueue,
         observer: &mut impl Observer,
@@ -170,7 +170,7 @@ impl Link {
             return;
         }
         let hello = self.hello.get_or_insert_with(|| Box::new(create_hello()));
-        hello.sequence = sequence;
+        (hello.sequence, hello.session_age_ms) = (sequence, Some(session_age_ms));
         self.route.send(datagrams, |buffer| hello.seal(buffer));
         observer.on_handshake_sent(self.address);
         self.next_hello_us = now_us + self.hello_interval_us;

@@ -62,6 +62,15 @@ impl Route {
         }
     }
 
+    pub fn has_several_candidates(&self) -> bool {
+        self.iter_candidates().count() > 1
+    }
+
+    /// Like [`Self::send`] in a race, without starting one.
+    pub fn send_to_all(&self, datagrams: &mut DatagramQueue, encode: impl FnOnce(&mut Vec<u8>)) {
+        Self { is_racing: true, ..*self }.send(datagrams, encode);
+    }
+
     /// Queues the datagram that `encode` appends.
     #[inline]
     pub fn send(&self, datagrams: &mut DatagramQueue, encode: impl FnOnce(&mut Vec<u8>)) {

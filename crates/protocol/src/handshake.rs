@@ -36,6 +36,8 @@ pub struct Hello {
     pub is_contact_only: bool,
     /// The features that the client supports.
     pub features: FeatureSet,
+    /// The time since the session's first hello, which orders the sessions of one token. A client may omit it.
+    pub session_age_ms: Option<u32>,
     client_key: ClientKey,
 }
 
@@ -92,6 +94,7 @@ impl Hello {
             sequence: 0,
             is_contact_only: false,
             features: FeatureSet::ALL,
+            session_age_ms: None,
             client_key,
         }
     }
@@ -108,6 +111,7 @@ impl Hello {
         buffer.write_u32(self.sequence);
         buffer.write_bool(self.is_contact_only);
         buffer.write_u32(self.features.0);
+        buffer.write_u32(self.session_age_ms.map_or(0, |age_ms| age_ms.saturating_add(1)));
         buffer.resize(start + SIGNED_BYTES, 0);
         let signature = blake3::keyed_hash(&self.client_key.0, &buffer[start..]);
         buffer.write_bytes(signature.as_bytes());
@@ -131,6 +135,7 @@ impl Hello {
             sequence: reader.read_u32()?,
             is_contact_only: reader.read_bool()?,
             features: FeatureSet(reader.read_u32()?),
+            session_age_ms: reader.read_u32()?.checked_sub(1),
             client_key,
         })
     }

@@ -85,6 +85,10 @@ pub(crate) struct ContactReport {
     pub end_room_time_us: u64,
     /// The time until the end on the sender's clock. It is zero if the sender has restarted since the contact.
     pub remaining_us: u64,
+    /// The replica that had the contact knows no leader, and so cannot serve the player. A report may end before it.
+    pub is_leaderless: bool,
+    /// The sender passes on another replica's report. A report may end before it.
+    pub is_forwarded: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -127,11 +131,13 @@ impl<'a> RoomMessage<'a> {
                 writer.write_signed_varint(room_time_us);
                 writer.write_varint(agreed_frame_count);
             }
-            Self::Contact(ContactReport { seats, end_room_time_us, remaining_us }) => {
+            Self::Contact(ContactReport { seats, end_room_time_us, remaining_us, is_leaderless, is_forwarded }) => {
                 writer.write_u8(3);
                 writer.write_u16(seats.0);
                 writer.write_varint(end_room_time_us);
                 writer.write_varint(remaining_us);
+                writer.write_bool(is_leaderless);
+                writer.write_bool(is_forwarded);
             }
             Self::Age { milestone, age_ms } => {
                 writer.write_bytes(&[3, 0, 0, milestone as u8]);
@@ -192,6 +198,8 @@ impl<'a> RoomMessage<'a> {
                 seats: SeatSet(reader.read_u16()?),
                 end_room_time_us: reader.read_varint()?,
                 remaining_us: reader.read_varint()?,
+                is_leaderless: !reader.is_empty() && reader.read_bool()?,
+                is_forwarded: !reader.is_empty() && reader.read_bool()?,
             }),
             8 => Self::TakeoverRequest(ClientKind::Player),
             9 => Self::TakeoverRequest(ClientKind::Spectator),

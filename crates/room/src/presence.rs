@@ -5,13 +5,15 @@
 //! Windows merge by their maximum, whether they come from the log, a datagram, another replica or this replica's disk.
 //! A seat expires when the merged window has passed on both clocks, and the client socket has been read up to its end.
 
+mod sessions;
 #[cfg(test)]
 mod tests;
 
-use framelog_protocol::{Entry, Hello, History, MAX_CLAIM_COUNT, MAX_SEAT_COUNT, Refusal, SeatSet, SessionId};
+use framelog_protocol::{Entry, Hello, History, MAX_SEAT_COUNT, Member, Refusal, SeatSet, SlotKind};
 use framelog_replication::Replica;
 use smallvec::SmallVec;
 
+use self::sessions::Sessions;
 use crate::Host;
 use crate::committed::{CommittedLog, LogChanges, StopAge};
 use crate::message::{ContactReport, RoomMessage, Sender};
@@ -76,18 +78,38 @@ struct Window {
 
 impl Window {
     /// Returns the window that `history` shows for `seats`, if its newest frame was confirmed at `frame_us`. The
-    /// presence timeout had passed by the first absent frame.
+    /// presence timeout had passed by the first absent frame, and a late frame may be the one before that.
     #[inline]
     fn from_log(history: &History, seats: SeatSet, frame_us: u64) -> Self {
         let settings = history.get_settings();
-        let absence_us = match history.get_group_state(seats).map_or(0, |state| state.absent_frame_count) {
+        let (state, tick_us) = (history.get_group_state(seats), settings.get_frame_time_us(1));
+        let initial_absence_us = match state.and_then(|state| state.session_id) {
+            Some(_) => get_presence_timeout_us(settings),
+            // An unclaimed seat is absent from the first frame after the start or its reopening.
+            None => tick_us.max(UNREPORTED_CONTACT_US),
+        };
+        let absence_us = match state.map_or(0, |state| state.absent_frame_count) {
+            0 if get_slot_kind(history, seats) == Some(SlotKind::Late) => initial_absence_us.saturating_sub(tick_us),
             0 => 0,
-            frame_count => settings.get_frame_time_us(frame_count - 1) + get_presence_timeout_us(settings),
+            frame_count => settings.get_frame_time_us(frame_count - 1) + initial_absence_us,
         };
         Self {
             end_room_time_us: (get_room_time_us(history) + get_window_us(history)).saturating_sub(absence_us),
             end_us: (frame_us + get_window_us(history)).saturating_sub(absence_us),
         }
+    }
+
+    /// Returns the longest window of `seats` that needs no report. A late frame stands for any contact within the
+    /// presence timeout, so if that timeout is long, the contacts of a present player are all reported.
+    #[inline]
+    fn from_unreported_contact(history: &History, seats: SeatSet, frame_us: u64) -> Self {
+        let (logged, timeout_us) =
+            (Self::from_log(history, seats, frame_us), get_presence_timeout_us(history.get_settings()));
+        let is_imprecise =
+            timeout_us > UNREPORTED_CONTACT_US && !is_absent(history, seats) && !history.has_all_frames();
+        let shift =
+            |end_us: u64| if is_imprecise { end_us.saturating_sub(timeout_us) } else { end_us + UNREPORTED_CONTACT_US };
+        Self { end_room_time_us: shift(logged.end_room_time_us), end_us: shift(logged.end_us) }
     }
 
     #[inline]
@@ -128,14 +150,14 @@ fn get_room_time_us(history: &History) -> u64 {
     history.get_settings().get_frame_time_us(history.get_frame_count())
 }
 
-/// Returns by how much a window of `seats` may outlast the log's without a report. While frames show the seats as
-/// present, each of them extends the log's window, and the reports are checked again when that stops.
 #[inline]
-fn get_report_tolerance_us(history: &History, seats: SeatSet) -> u64 {
-    match is_absent(history, seats) || history.has_all_frames() {
-        true => UNREPORTED_CONTACT_US,
-        false => get_presence_timeout_us(history.get_settings()),
-    }
+fn get_slot_kind(history: &History, seats: SeatSet) -> Option<SlotKind> {
+    seats.iter().next().map(|seat| history.get_slot_kinds().get(seat))
+}
+
+#[inline]
+fn lacks_input(history: &History, seats: SeatSet) -> bool {
+    matches!(get_slot_kind(history, seats), Some(SlotKind::Late | SlotKind::Absent))
 }
 
 #[inline]
@@ -148,11 +170,38 @@ fn limit_window_end(end_room_time_us: u64, history: &History) -> u64 {
     end_room_time_us.min(get_room_time_us(history) + PAUSE_ALLOWANCE_US + get_window_us(history))
 }
 
+/// Returns whether `report` is of a contact since the previous report.
+pub(crate) fn is_recent_contact(report: ContactReport, history: &History) -> bool {
+    report.remaining_us > get_window_us(history) - REPORT_INTERVAL_US
+}
+
+/// Passes on the `report` of `peer` once, because `peer` may not reach a replica that needs it: the leader, or any
+/// replica after the last frame.
+pub(crate) fn forward_report(
+    report: ContactReport,
+    peer: &Member,
+    history: &History,
+    replica: &Replica,
+    host: &mut impl Host,
+) {
+    if report.is_forwarded {
+        return;
+    }
+    let (local_id, leader_id) = (host.get_local().id, replica.get_leader().map(|leader| leader.id));
+    let is_needed_by_leader = report.is_leaderless || lacks_input(history, report.seats);
+    let needs_report =
+        |member: &&Member| history.has_all_frames() || (is_needed_by_leader && Some(member.id) == leader_id);
+    for member in replica.get_members().filter(needs_report).filter(|member| ![local_id, peer.id].contains(&member.id))
+    {
+        RoomMessage::Contact(ContactReport { is_forwarded: true, ..report }).send(member, host);
+    }
+}
+
 /// The windows of one token's holder.
 #[derive(Clone, Copy, Debug, Default)]
 struct Player {
     seats: SeatSet,
-    /// From this replica's own contacts and its terms as the leader. Only these are reported: each hop adds its delay.
+    /// From this replica's own contacts and its terms as the leader. Only these are repeated: each hop adds its delay.
     direct: Window,
     /// From the other replicas, and from the log once it has its last frame.
     indirect: Window,
@@ -185,8 +234,10 @@ struct ColdState {
     recovery: Option<ClockReading>,
     /// The seats from which a hello has reached this replica.
     hello_seats: SeatSet,
-    /// The highest [`Hello::sequence`] of each session.
-    hello_sequences: Vec<(SeatSet, SessionId, u32)>,
+    sessions: Sessions,
+    /// Until this time the other replicas may know of contacts that this one does not. It is `u64::MAX` while this
+    /// replica hears none of them.
+    missing_reports_until_us: u64,
     /// The generation of each seat that its bit in `finished_seats` is about.
     finished_generations: [u8; MAX_SEAT_COUNT],
 }
@@ -216,6 +267,37 @@ impl Presence {
         if is_admitted { Access::Seated } else { Access::Refused(Refusal::RoomEnded) }
     }
 
+    /// Returns whether `sender` may not claim its seats, because it started before their holder in `history`.
+    #[inline]
+    pub fn precedes_holder(&self, history: &History, sender: Sender) -> bool {
+        !sender.is_holder(history)
+            && !history.has_ended()
+            && sender.get_refusal(history).is_none()
+            && self.cold.sessions.precedes_holder(history, sender)
+    }
+
+    /// Takes in whether `replica` hears another one, which reports its own contacts and forwards the third one's.
+    pub fn update_peer_contact(&mut self, now_us: u64, replica: &Replica, host: &impl Host) {
+        let is_heard = |member: &Member| member.id != host.get_local().id && !host.is_suspected(member.id);
+        self.cold.missing_reports_until_us = match replica.get_contacts().any(is_heard) {
+            true => self.cold.missing_reports_until_us.min(now_us + 2 * REPORT_INTERVAL_US),
+            false => u64::MAX,
+        };
+    }
+
+    /// Returns whether a window that has passed here may still be open on another replica.
+    pub fn may_lack_reports(&self, now_us: u64) -> bool {
+        now_us < self.cold.missing_reports_until_us
+    }
+
+    /// Returns how many frames after `tail` close within the presence timeout of the latest known contact with `seats`.
+    pub fn count_present_frames(&self, tail: &History, seats: SeatSet) -> u32 {
+        let window = self.find_player(seats).map(Player::get_window).unwrap_or_default();
+        let end_room_time_us = window.merge(Window::from_log(tail, seats, 0)).end_room_time_us;
+        let absent_us = end_room_time_us + get_presence_timeout_us(tail.get_settings());
+        tail.get_settings().count_frames(absent_us.saturating_sub(get_room_time_us(tail) + get_window_us(tail) + 1))
+    }
+
     /// Returns how long it is until `seats` expire if frames go on, or zero if they expire now. The leader closed the
     /// newest frame of `tail` at `frame_us`, less than one tick ago.
     pub fn get_time_to_expiry_us(
@@ -228,7 +310,13 @@ impl Presence {
     ) -> u64 {
         let player = self.find_player(seats).copied().unwrap_or_default();
         let mut logged = Window::from_log(tail, seats, frame_us);
-        logged.end_room_time_us += if seats.is_subset(self.cold.hello_seats) { 0 } else { REDIRECT_ALLOWANCE_US };
+        if !seats.is_subset(self.cold.hello_seats) {
+            // The log dates a contact up to a tick too late, and both together may exceed `MAX_EXCESS_US`.
+            let is_claimed = tail.get_group_state(seats).is_some_and(|state| state.session_id.is_some());
+            let max_error_us = if is_claimed { tail.get_settings().get_frame_time_us(1) } else { 0 };
+            let error_us = logged.end_room_time_us.saturating_sub(player.get_window().end_room_time_us);
+            logged.end_room_time_us += REDIRECT_ALLOWANCE_US.saturating_sub(error_us.min(max_error_us));
+        }
         let window = player.get_window().merge(logged);
         let room_time_end_us = (frame_us + window.end_room_time_us).saturating_sub(get_room_time_us(tail));
         (window.end_us.max(room_time_end_us) + queue_delay_us).saturating_sub(now_us)
@@ -259,11 +347,12 @@ impl Presence {
             && !history.has_finished(seats)
     }
 
-    /// Returns whether a player whose game lacks the last frame is still within its reconnect window.
+    /// Returns whether a player whose game lacks the last frame may still be within its reconnect window.
     pub fn has_unfinished_players(&self, now_us: u64, history: &History) -> bool {
-        self.players
-            .iter()
-            .any(|player| now_us < player.get_window().end_us && self.is_unfinished(player.seats, history))
+        self.players.iter().any(|player| {
+            (now_us < player.get_window().end_us || self.may_lack_reports(now_us))
+                && self.is_unfinished(player.seats, history)
+        })
     }
 
     pub fn get_finished_seats(&self) -> SeatSet {
@@ -288,19 +377,13 @@ impl Presence {
     pub fn handle_hello(&mut self, arrival: Arrival, hello: &Hello, committed: &CommittedLog, timers: &mut Timers) {
         let (seats, session_id) = (hello.grant.get_seats(), hello.session_id);
         self.cold.hello_seats.0 |= seats.0;
-        let Some(history) = committed.get_history().filter(|_| self.find_player(seats).is_some()) else { return };
+        let is_new = !seats.is_empty() && self.cold.sessions.record_hello(arrival.now_us, hello);
+        let Some(history) = committed.get_history().filter(|_| is_new) else { return };
         let sender = Sender { seats, generation: hello.grant.get_generation(), session_id, claim_count: 0 };
-        if matches!(self.get_access(arrival.now_us, arrival.queue_delay_us, history, sender), Access::Refused(_)) {
-            return;
+        let access = self.get_access(arrival.now_us, arrival.queue_delay_us, history, sender);
+        if !matches!(access, Access::Refused(_)) && !self.precedes_holder(history, sender) {
+            self.handle_contact(arrival, seats, committed, timers);
         }
-        let sequences = &mut self.cold.hello_sequences;
-        let session_count = sequences.iter().filter(|(other_seats, ..)| *other_seats == seats).count();
-        match sequences.iter_mut().find(|entry| (entry.0, entry.1) == (seats, session_id)) {
-            Some((.., sequence)) if hello.sequence > *sequence => *sequence = hello.sequence,
-            None if session_count < usize::from(MAX_CLAIM_COUNT) => sequences.push((seats, session_id, hello.sequence)),
-            _ => return,
-        }
-        self.handle_contact(arrival, seats, committed, timers);
     }
 
     /// Takes in a datagram from a session of `seats` that is not refused.
@@ -318,8 +401,7 @@ impl Presence {
         player.direct = player.direct.merge(window);
         // If a leader was stalled for long, either the room was paused or the frame that records this does not commit.
         self.unrecorded_seats.0 |= if arrival.is_recent() || arrival.is_at_leader { seats.0 } else { 0 };
-        let logged_end_us = Window::from_log(history, seats, frame_us).end_us;
-        if window.end_us > logged_end_us + get_report_tolerance_us(history, seats)
+        if window.end_us > Window::from_unreported_contact(history, seats, frame_us).end_us
             && !timers.is_running(Timer::ContactReport)
         {
             timers.set(Timer::ContactReport, Some(arrival.now_us));
@@ -335,8 +417,7 @@ impl Presence {
             remaining_us => now_us + remaining_us.min(get_window_us(history)),
         };
         player.indirect = player.indirect.merge(Window { end_room_time_us, end_us });
-        self.unrecorded_seats.0 |=
-            if report.remaining_us > get_window_us(history) - REPORT_INTERVAL_US { report.seats.0 } else { 0 };
+        self.unrecorded_seats.0 |= if is_recent_contact(report, history) { report.seats.0 } else { 0 };
     }
 
     /// Writes each window that outlasts the log's to the disk and to the other replicas. Returns when to repeat that.
@@ -354,18 +435,20 @@ impl Presence {
             let (end_us, remaining_us) = (direct.end_us, direct.end_us.saturating_sub(now_us));
             let local_end_room_time_us = if remaining_us > 0 { get_room_time_us(history) + remaining_us } else { 0 };
             let end_room_time_us = direct.end_room_time_us.max(local_end_room_time_us);
-            let logged = Window::from_log(history, seats, committed.get_frame_commit_us());
-            let tolerance_us = get_report_tolerance_us(history, seats);
-            let is_later_in_room_time = is_absent(history, seats)
+            let unreported = Window::from_unreported_contact(history, seats, committed.get_frame_commit_us());
+            let is_later_in_room_time = lacks_input(history, seats)
                 && !history.has_all_frames()
-                && end_room_time_us > get_room_time_us(history).max(logged.end_room_time_us + tolerance_us);
+                && end_room_time_us > get_room_time_us(history).max(unreported.end_room_time_us);
             if is_later_in_room_time {
                 let frame_count = settings.count_frames(end_room_time_us.saturating_sub(get_window_us(history)) + 1);
                 replica.set_note(index, frame_count.max(replica.get_note(index)), host);
             }
-            let is_later = is_later_in_room_time || end_us > now_us.max(logged.end_us + tolerance_us);
+            let is_later = is_later_in_room_time || end_us > now_us.max(unreported.end_us);
             if is_later && !(history.has_all_frames() && seats.is_subset(self.finished_seats)) {
-                RoomMessage::Contact(ContactReport { seats, end_room_time_us, remaining_us }).broadcast(replica, host);
+                let is_leaderless = replica.get_leader().is_none();
+                let report =
+                    ContactReport { seats, end_room_time_us, remaining_us, is_leaderless, is_forwarded: false };
+                RoomMessage::Contact(report).broadcast(replica, host);
                 next_us = Some(now_us + REPORT_INTERVAL_US);
             }
         }
@@ -393,6 +476,19 @@ impl Presence {
         for (seat, state) in history.get_seats().iter().enumerate() {
             if std::mem::replace(&mut self.cold.finished_generations[seat], state.generation) != state.generation {
                 self.finished_seats.0 &= !SeatSet::from_seat(seat).0;
+                self.cold.hello_seats.0 &= !SeatSet::from_seat(seat).0;
+                // The log dates a reopening only to within a tick.
+                let is_recent =
+                    history.get_settings().get_frame_time_us(state.absent_frame_count) < UNREPORTED_CONTACT_US;
+                let group = history.get_creation().seat_groups.iter().find(|group| group.contains(seat));
+                if let Some(&seats) = group.filter(|_| replica.is_leader() && state.session_id.is_none() && is_recent) {
+                    self.handle_contact(
+                        Arrival { now_us, queue_delay_us: 0, is_at_leader: true },
+                        seats,
+                        committed,
+                        timers,
+                    );
+                }
             }
         }
         if let Some(age) = changes.stop {

@@ -1,5 +1,5 @@
 //! Players who do not reach the leader: a follower or a former leader forwards their messages, and leadership moves if
-//! most players depend on that.
+//! most players depend on that, or if a player reaches only a follower that the leader does not.
 
 use framelog_protocol::{History, MemberId, SeatSet, Upstream};
 use framelog_replication::Replica;
@@ -17,6 +17,8 @@ const RELAY_INTERVAL_US: u64 = 2_000;
 const RELAY_BURST_COUNT: u64 = 64;
 /// How long most players must have been relayed before leadership follows them.
 const TRANSFER_DELAY_US: u64 = 500_000;
+/// The longest gap in the reports of a player who keeps reaching one replica. They pause while a frame shows a contact.
+const MAX_REPORT_GAP_US: u64 = 1_000_000;
 
 /// The forwarding side.
 #[derive(Debug, Default)]
@@ -92,6 +94,8 @@ struct RelayedPlayer {
 #[derive(Debug, Default)]
 pub(crate) struct RelayedPlayers {
     players: Vec<RelayedPlayer>,
+    /// The first and the latest report of a player who reaches only a replica that is cut off from this leader.
+    cut_off_reports_us: Option<Box<(u64, u64)>>,
 }
 
 impl RelayedPlayers {
@@ -103,7 +107,7 @@ impl RelayedPlayers {
     #[inline]
     pub fn handle_message(&mut self, now_us: u64, seats: SeatSet, upstream: &Upstream, relay_id: Option<MemberId>) {
         match relay_id {
-            Some(relay_id) if upstream.wants_relay && self.players.iter().all(|player| player.seats != seats) => {
+            Some(relay_id) if upstream.wants_relay && !self.contains(seats) => {
                 self.players.push(RelayedPlayer { seats, relay_id, since_us: now_us });
             }
             // A relayed client that has lost only the leader's datagrams still probes it, without asking for entries.
@@ -112,6 +116,19 @@ impl RelayedPlayers {
             }
             _ => {}
         }
+    }
+
+    pub fn contains(&self, seats: SeatSet) -> bool {
+        self.players.iter().any(|player| player.seats == seats)
+    }
+
+    /// Takes in a report of a player who reaches only a replica that is cut off from this leader. Returns whether that
+    /// has lasted for long enough to transfer leadership.
+    pub fn handle_cut_off_report(&mut self, now_us: u64) -> bool {
+        self.cut_off_reports_us.take_if(|times_us| now_us > times_us.1 + MAX_REPORT_GAP_US);
+        let (first_us, latest_us) = &mut **self.cut_off_reports_us.get_or_insert_with(|| Box::new((now_us, now_us)));
+        *latest_us = now_us;
+        now_us >= *first_us + TRANSFER_DELAY_US
     }
 
     /// Returns a relaying follower and starts over, if more than half of `present_players` have been relayed for a while.

@@ -150,6 +150,9 @@ impl Room {
         {
             self.due_stages.insert(StageSet::ALL_WORK);
         }
+        if self.get_newest_history().is_some_and(|history| self.presence.precedes_holder(history, sender)) {
+            return;
+        }
         let old_length = self.replica.get_log().get_length();
         if let (Role::Leader(leader), mut context) = self.split_role(now_us)
             && leader.sequencer.handle_upstream(&mut context, sender, upstream, host)

@@ -100,6 +100,10 @@ pub(crate) struct Connections {
     mismatched_version: Option<u8>,
     /// The number of calls of `send`, which is the sequence of the hellos in the latest one.
     round_count: u32,
+    /// The times of the first and the latest call of `send`.
+    round_times_us: Option<(u64, u64)>,
+    /// A timing report since the latest round has shown that the local clock was stopped.
+    was_clock_stopped: bool,
     session_id: SessionId,
     pub allows_racing: bool,
     discovery: Box<Discovery>,
@@ -131,6 +135,8 @@ impl Connections {
             next_probe_us: 0,
             mismatched_version: None,
             round_count: 0,
+            round_times_us: None,
+            was_clock_stopped: false,
             session_id: SessionId(rng.random()),
             allows_racing: true,
             discovery: Box::default(),
@@ -217,6 +223,13 @@ impl Connections {
     ) {
         let now_us = round.now_us;
         self.round_count = self.round_count.saturating_add(1);
+        let is_first_round = self.round_times_us.is_none();
+        let (first_round_us, previous_round_us) = self.round_times_us.unwrap_or((now_us, now_us));
+        self.round_times_us = Some((first_round_us, now_us));
+        let session_age_ms = u32::try_from(now_us.saturating_sub(first_round_us) / 1000).unwrap_or(u32::MAX);
+        // An app that was suspended has just read old datagrams, which make its links look alive.
+        let has_resumed =
+            std::mem::take(&mut self.was_clock_stopped) || now_us >= previous_round_us + INTERRUPTION_TIMEOUT_US;
         let silence_us = now_us.saturating_sub(self.primary_heard_us);
         let unreached_us = now_us.saturating_sub(self.primary_reached_us);
         if unreached_us >= BOOTSTRAP_TIMEOUT_US {
@@ -278,7 +291,21 @@ impl Connections {
                     link.route.start_race();
                 }
             }
-            link.send_hello_if_due(now_us, self.round_count, create_hello, datagrams, observer);
+            link.send_hello_if_due(now_us, (self.round_count, session_age_ms), create_hello, datagrams, observer);
+            // A return may be over before a restarted replica can say that it does not know the channel, or before a
+            // race finds the address family that works.
+            let is_contact_due = has_resumed
+                || (is_first_round && self.allows_racing && link.route.has_several_candidates())
+                || (is_probe_due && link.is_open() && now_us >= link.last_received_us + INTERRUPTION_TIMEOUT_US);
+            if is_contact_due && !self.is_spectator {
+                let mut hello = Hello::new(&self.token, self.session_id, Default::default());
+                (hello.sequence, hello.is_contact_only) = (self.round_count, true);
+                hello.session_age_ms = Some(session_age_ms);
+                match self.allows_racing {
+                    true => link.route.send_to_all(datagrams, |buffer| hello.seal(buffer)),
+                    false => link.route.send(datagrams, |buffer| hello.seal(buffer)),
+                }
+            }
             if !link.is_open() {
                 continue;
             }
@@ -344,12 +371,6 @@ impl Connections {
                 if is_padded { link.take_padded_size(now_us, &message, &self.token.settings) } else { 0 };
             link.send(now_us, &message, padded_bytes, datagrams, observer);
             observer.on_acknowledgement_sent(link.address, round.frame_count);
-            // A replica that has restarted cannot open the probe, and the return may be over before it can say so.
-            if is_probe_due && !self.is_spectator && now_us >= link.last_received_us + INTERRUPTION_TIMEOUT_US {
-                let mut hello = Hello::new(&self.token, self.session_id, Default::default());
-                (hello.sequence, hello.is_contact_only) = (self.round_count, true);
-                link.route.send(datagrams, |buffer| hello.seal(buffer));
-            }
         }
     }
 }

@@ -19,6 +19,8 @@ const RELAY_EXIT_ANSWER_COUNT: u8 = 4;
 /// A request for testimony is ignored until the leader has been silent for this long. Testifying means discarding the
 /// leader's epoch, and the request may come from former replicas that have missed their removal.
 const WITNESS_DELAY_US: u64 = 150_000;
+/// If a replica has held a datagram for this much longer than it is old by the local clock, that clock was stopped.
+const MAX_EXCESS_HOLD_US: u64 = 100_000;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct FollowerReports {
@@ -127,6 +129,9 @@ impl Connections {
         link.unavailable_s = Some(message.unavailable_s);
         let is_reached = link.update_echo(message.timing);
         let sent_us = message.timing.and_then(|timing| link.get_send_time_us(now_us, timing.echoed_sequence));
+        self.was_clock_stopped |= sent_us
+            .zip(message.timing)
+            .is_some_and(|(sent_us, timing)| timing.hold_time_us > now_us - sent_us + MAX_EXCESS_HOLD_US);
         if let Some(replicas) = &message.replicas {
             let has_changed =
                 ![0, replicas.version].contains(&std::mem::replace(&mut link.replica_list_version, replicas.version));

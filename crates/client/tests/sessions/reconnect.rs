@@ -1,5 +1,9 @@
 //! Failover, relay, reconnects, refusals and pauses.
 
+mod partitions;
+mod session_order;
+mod window_limits;
+
 use framelog_client::{Checkpoint, Event, JoinError, Refusal, Session, SessionConfig, SessionError, SessionState};
 
 use crate::player::{Execution, Player};

@@ -35,6 +35,8 @@ pub struct World {
     pub is_running: [bool; 3],
     /// A node without it exchanges datagrams with clients only.
     pub has_peer_link: [bool; 3],
+    /// Whether the datagrams from the node of the first index to that of the second are dropped.
+    pub is_peer_link_blocked: [[bool; 3]; 3],
     /// What the driver tells each node about its client socket.
     pub has_client_backlog: [bool; 3],
     nodes: Vec<Node>,
@@ -80,6 +82,7 @@ impl World {
             file_systems: Default::default(),
             is_file_worker_running: [true; 3],
             has_peer_link: [true; 3],
+            is_peer_link_blocked: Default::default(),
             nodes: (0..3).map(|index| create_node(index, 0)).collect(),
             has_client_backlog: [false; 3],
             room: None,
@@ -249,7 +252,8 @@ impl World {
         let peer_datagrams = std::mem::take(node.get_peer_datagrams());
         let client_datagrams = std::mem::take(node.get_client_datagrams());
         for (destination, bytes) in peer_datagrams.iter() {
-            if self.has_peer_link[index] && find_node(destination).is_some_and(|peer| self.has_peer_link[peer]) {
+            let is_reached = |peer: usize| self.has_peer_link[peer] && !self.is_peer_link_blocked[index][peer];
+            if self.has_peer_link[index] && find_node(destination).is_some_and(is_reached) {
                 self.send(now_us + PEER_DELAY_US, get_node_address(index, PEER_PORT), destination, bytes);
             }
         }

@@ -157,6 +157,10 @@ impl Node {
                 has_spare_capacity(peer.utilization, room_share, 1.0) && !room.is_taking_over(now_us)
             });
         }
+        // The room may have moved here because the previous leader did not reach the relay.
+        if room.has_relayed_players(now_us) {
+            return None;
+        }
         if let Some(preference) = &creation.leader_preference {
             let may_return = !preference.matches_member(self.context.get_local()) && !room.is_taking_over(now_us);
             let target = choose_target(&|peer| {

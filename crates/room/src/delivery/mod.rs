@@ -270,6 +270,17 @@ impl Delivery {
             let Sender { seats, session_id, .. } = sender;
             let (access, is_served) = history.map_or((Access::Pending, false), |history| {
                 match feed.presence.get_access(now_us, host.get_client_queue_delay_us(), history, sender) {
+                    // The replica that would log or relay the claim refuses it, once the holder's claim is stable.
+                    Access::Pending
+                        if (feed.replica.is_leader() || connection.wants_relay())
+                            && feed.committed.are_events_stable(feed.replica)
+                            && feed.presence.precedes_holder(history, sender) =>
+                    {
+                        (Access::Refused(Refusal::Superseded), false)
+                    }
+                    Access::Refused(Refusal::RoomEnded) if feed.presence.may_lack_reports(now_us) => {
+                        (Access::Pending, false)
+                    }
                     // A witness's acknowledgement of the entry that refuses it makes the refusal final.
                     Access::Refused(refusal)
                         if !stable_prefix::is_refusal_final(feed.replica, history, refusal, seats, session_id) =>

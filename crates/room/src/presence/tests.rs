@@ -1,4 +1,4 @@
-use framelog_protocol::{End, EndReason, SlotKind};
+use framelog_protocol::{End, EndReason, SessionId};
 
 use super::*;
 use crate::test_support::*;

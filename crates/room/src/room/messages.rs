@@ -6,8 +6,8 @@ use framelog_protocol::{ConnectionId, DecodeError, Hello, Member, MemberId, Tran
 
 use super::Room;
 use crate::ages::{AGE_REPORT_INTERVAL_US, Milestone};
-use crate::message::{RoomMessage, Sender};
-use crate::presence::Access;
+use crate::message::{ContactReport, RoomMessage, Sender};
+use crate::presence::{Access, forward_report, is_recent_contact};
 use crate::recovery::is_witness;
 use crate::role::Role;
 use crate::timers::Timer;
@@ -59,7 +59,7 @@ impl Room {
                 self.schedule = Some(estimator.handle_report(sent_us, report));
                 self.cold.agreed_frames.handle_report(report.agreed_frame_count, &mut self.replica, host);
             }
-            (RoomMessage::Contact(report), _) => self.presence.handle_report(now_us, report, &self.committed),
+            (RoomMessage::Contact(report), _) => self.handle_contact_report(now_us, report, peer, host),
             (RoomMessage::Age { milestone, age_ms }, role) => {
                 if self.committed.ages.handle_report(milestone, now_us, age_ms)
                     && let (Milestone::Creation, Role::Leader(leader)) = (milestone, role)
@@ -76,6 +76,23 @@ impl Room {
             (RoomMessage::Progress(_), _) => {}
         }
         Ok(())
+    }
+
+    fn handle_contact_report(&mut self, now_us: u64, report: ContactReport, peer: &Member, host: &mut impl Host) {
+        self.presence.handle_report(now_us, report, &self.committed);
+        let Some(history) = self.committed.get_history() else { return };
+        forward_report(report, peer, history, &self.replica, host);
+        let is_cut_off = report.is_forwarded
+            && is_recent_contact(report, history)
+            && self.inputs.iter_present(now_us).all(|seats| seats != report.seats)
+            && (report.is_leaderless || self.replica.get_members().any(|member| host.is_suspected(member.id)));
+        if let Role::Leader(leader) = &mut self.role
+            && is_cut_off
+            && leader.relayed_players.handle_cut_off_report(now_us)
+        {
+            // `peer` reaches both replicas, so the player's replica can follow it and relay.
+            self.plan_transfer(now_us, peer.id);
+        }
     }
 
     /// Takes in a client's message about a snapshot.

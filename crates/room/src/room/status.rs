@@ -83,6 +83,12 @@ impl Room {
         matches!(&self.role, Role::Leader(leader) if leader.is_taking_over(now_us))
     }
 
+    /// Returns whether this replica leads a present player through a follower, which another leader may not reach.
+    pub fn has_relayed_players(&self, now_us: u64) -> bool {
+        let Role::Leader(leader) = &self.role else { return false };
+        self.inputs.iter_present(now_us).any(|seats| leader.relayed_players.contains(seats))
+    }
+
     /// Returns whether a spectator is still receiving from this replica.
     pub fn has_active_spectators(&self) -> bool {
         self.timers.is_running(Timer::SpectatorDelivery)
@@ -93,7 +99,7 @@ impl Room {
         self.delivery.has_spectators()
     }
 
-    /// Returns whether a player whose game lacks the last frame is still within its reconnect window.
+    /// Returns whether a player whose game lacks the last frame may still be within its reconnect window.
     pub fn has_unfinished_players(&self, now_us: u64) -> bool {
         self.get_history().is_some_and(|history| self.presence.has_unfinished_players(now_us, history))
     }

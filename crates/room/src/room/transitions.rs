@@ -18,6 +18,7 @@ impl Room {
     /// Takes in that a member has become suspected or live. Run all stages afterwards.
     pub fn handle_liveness_change(&mut self, now_us: u64, host: &mut impl Host) {
         self.update_replica(now_us, host, |replica, host| replica.handle_liveness_change(now_us, host));
+        self.presence.update_peer_contact(now_us, &self.replica, host);
         // A leader gains clients only if they are relayed, have not yet switched, or do not know the other follower.
         let keeps_its_clients = matches!(&self.role, Role::Leader(leader) if leader.relayed_players.is_empty())
             && !self.is_taking_over(now_us)
@@ -106,6 +107,7 @@ impl Room {
             self.timers.set(Timer::Progress, self.role.is_leader().then_some(now_us));
             self.delivery.announce_members(now_us, &self.replica, &mut self.timers);
         }
+        self.presence.update_peer_contact(now_us, &self.replica, host);
         self.presence.handle_log_changes(now_us, changes, &self.committed, &self.replica, &mut self.timers);
     }
 
@@ -131,6 +133,8 @@ impl Room {
         self.replica.advance(now_us, host);
         self.follow_log(now_us, host);
         if self.leadership.is_leaderless() {
+            // A restarted peer is known only from its answer.
+            self.presence.update_peer_contact(now_us, &self.replica, host);
             let deadline_us = self.cold.recovery.advance(now_us, &mut self.replica, &self.committed, host);
             self.timers.set(Timer::Recovery, deadline_us);
             self.follow_log(now_us, host);

@@ -36,7 +36,7 @@ impl FrameCloser {
     /// Takes over the inputs and the schedule that this replica has kept as a follower.
     pub fn new(context: &mut SequencerContext, tail: &History) -> Self {
         let now_us = context.now_us;
-        context.inputs.prepare_takeover(now_us, tail);
+        context.inputs.prepare_takeover(now_us, tail, context.presence);
         // An inherited schedule that is far ahead comes from a report that was delayed.
         let latest_due_us = now_us + if tail.get_frame_count() == 0 { START_LEAD_US } else { MAX_SCHEDULE_LEAD_US };
         let previous_frame = tail.get_frame_count().saturating_sub(1);

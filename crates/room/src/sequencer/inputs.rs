@@ -5,6 +5,7 @@ use smallvec::SmallVec;
 
 use super::input_buffer::{FrameArrivals, InputBuffer};
 use crate::message::Sender;
+use crate::presence::Presence;
 
 /// The time that a returning player gets to align its clock.
 const RETURN_SYNC_US: u64 = 1_000_000;
@@ -15,6 +16,12 @@ const RETURN_SYNC_US: u64 = 1_000_000;
 pub(crate) fn get_presence_timeout_us(settings: &RoomSettings) -> u64 {
     let min_timeout_us = if settings.tick_hz >= 10 { 250_000 } else { 2_500_000 / u64::from(settings.tick_hz) };
     min_timeout_us.max(u64::from(settings.max_wait_ms) * 2000)
+}
+
+/// Returns the most frames after a contact that record a player as connected.
+#[inline]
+fn get_presence_frame_count(settings: &RoomSettings) -> u32 {
+    settings.count_frames(get_presence_timeout_us(settings)) + 1
 }
 
 /// The state of the seats of one token.
@@ -30,7 +37,7 @@ struct Player {
     is_playing: bool,
     /// A message has arrived since the latest frame closed.
     has_new_message: bool,
-    /// The frames that this leader has closed since the latest contact. Stalls prolong presence, but not this count.
+    /// The frames that have closed since the latest contact. Stalls prolong presence, but not this count.
     silent_frame_count: u16,
     wait_tolerance_2ms: u8,
 }
@@ -150,7 +157,7 @@ impl Inputs {
     #[inline]
     pub(super) fn finish_frame(&mut self, now_us: u64, tail: &History, contacted_seats: SeatSet) -> SeatSet {
         let (settings, received) = (tail.get_settings(), self.get_arrivals(tail.get_frame_count()).received);
-        let presence_frame_count = settings.count_frames(get_presence_timeout_us(settings)) + 1;
+        let presence_frame_count = get_presence_frame_count(settings);
         let mut present_seats = SeatSet::EMPTY;
         for player in &mut self.players {
             let is_present = player.is_present(now_us);
@@ -168,11 +175,14 @@ impl Inputs {
     }
 
     /// Discards the inputs of sessions that have lost their seats in `tail` since this replica last heard them, and
-    /// starts counting silence anew. A player who has no input in the latest frame may still be returning.
-    pub(super) fn prepare_takeover(&mut self, now_us: u64, tail: &History) {
+    /// counts silence from the latest contact in `presence` or the log. A player who has no input in the latest frame
+    /// may still be returning.
+    pub(super) fn prepare_takeover(&mut self, now_us: u64, tail: &History, presence: &Presence) {
         self.initialize(tail);
         for player in &mut self.players {
-            (player.has_new_message, player.silent_frame_count) = (false, 0);
+            let present_frame_count = presence.count_present_frames(tail, player.seats);
+            let silent_frame_count = get_presence_frame_count(tail.get_settings()).saturating_sub(present_frame_count);
+            (player.has_new_message, player.silent_frame_count) = (false, silent_frame_count as u16);
             let has_input = player.seats.iter().all(|seat| tail.get_slot_kinds().get(seat) == SlotKind::Input);
             if tail.get_frame_count() > 0 && !has_input {
                 player.returning_until_us = now_us + RETURN_SYNC_US;

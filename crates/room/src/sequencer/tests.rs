@@ -115,7 +115,7 @@ fn successor_does_not_await_a_player_whose_latest_input_was_missed() {
     fixture.send_inputs(3);
     fixture.run_until(|tail| tail.get_frame_count() == 1);
     let (mut inputs, now_us, tail) = (Inputs::default(), fixture.now_us, fixture.get_tail());
-    inputs.prepare_takeover(now_us, tail);
+    inputs.prepare_takeover(now_us, tail, &Presence::default());
     inputs.handle_upstream(now_us, tail, create_sender(3), &Upstream { is_playing: true, ..Upstream::default() });
     assert_eq!(inputs.find_awaited_seats(now_us, tail), SeatSet::from_count(3));
 }

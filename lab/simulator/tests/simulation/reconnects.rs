@@ -74,10 +74,10 @@ fn a_player_who_reaches_only_former_members_keeps_its_seat() {
 }
 
 #[test]
-fn a_brief_return_without_a_route_to_a_replica_does_not_restart_the_window() {
+fn the_first_hellos_of_a_relaunched_app_restart_the_window_on_any_address_family() {
     let mut scenario = create_scenario(3, 60, "");
     (scenario.room_classes[0].tick_hz, scenario.rooms.probe_fraction) = (10.0.into(), 0.0);
-    // If `interval_s` is less than `absence_s`, the app sends only its first hellos, over IPv4, between two restarts.
+    // If `interval_s` is less than `absence_s`, the app sends only its first hellos between two restarts.
     let restart = "kind = 'app_restart'\nfraction = 1\nabsence_s = 12\nack_rewind_frames = 0
         interval_s = { dist = 'uniform', min = 1, max = 24 }";
     scenario.behaviors.push(toml::from_str(restart).unwrap());
@@ -86,6 +86,6 @@ fn a_brief_return_without_a_route_to_a_replica_does_not_restart_the_window() {
         let outcome = run_scenario(&scenario, &options, |_, _| {}).unwrap();
         assert_eq!(outcome.report.violation_count, 0, "is_dual_stack = {is_dual_stack}: {}", outcome.report);
         // Only a dual-stack run has IPv6-only clients.
-        assert_eq!(outcome.coverage.get_count("room.expired_seats") > 0, is_dual_stack);
+        assert_eq!(outcome.coverage.get_count("room.expired_seats"), 0, "is_dual_stack = {is_dual_stack}");
     }
 }

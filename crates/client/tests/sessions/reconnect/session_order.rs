@@ -1,0 +1,55 @@
+//! Of two sessions on one token, the one that started later wins, whichever claim arrives last.
+
+use super::*;
+
+const SUPERSEDED: SessionState = SessionState::Failed(SessionError::Refused(Refusal::Superseded));
+
+fn assert_newer_session_wins(world: &mut World, older: usize, newer: usize) {
+    world.run_for_ms(3000);
+    let states = [older, newer].map(|index| world.players[index].session.get_state());
+    assert_eq!(states, [SUPERSEDED, SessionState::Playing]);
+    world.measure_for_ms(1000);
+    world.players[newer].assert_plays_cleanly(60);
+}
+
+#[test]
+fn slower_link_does_not_win_when_two_sessions_start_in_one_pause() {
+    for running_index in 0..3 {
+        let mut world = World::start_match();
+        world.is_running = std::array::from_fn(|index| index == running_index);
+        world.run_for_ms(500);
+        let older = world.add_player(&world.get_token(0), SessionConfig::default());
+        world.players[older].set_rtt_ms(80);
+        world.run_for_ms(2000);
+        let newer = world.add_player(&world.get_token(0), SessionConfig::default());
+        world.run_for_ms(500);
+        world.is_running = [true; 3];
+        assert_newer_session_wins(&mut world, older, newer);
+    }
+}
+
+#[test]
+fn session_that_was_held_up_before_its_claim_does_not_supersede_a_newer_one() {
+    for (execution, has_sent_hello) in
+        [(Execution::Stalled, true), (Execution::Suspended, true), (Execution::Running, false)]
+    {
+        for (has_failover, is_relayed) in [(false, false), (true, false), (false, true)] {
+            let mut world = World::start_match();
+            let older = world.add_player(&world.get_token(0), SessionConfig::default());
+            world.players[older].set_link_up(has_sent_hello);
+            world.run_for_ms(5);
+            world.players[older].execution = execution;
+            world.run_for_ms(2000);
+            let newer = world.add_player(&world.get_token(0), SessionConfig::default());
+            world.run_for_ms(3000);
+            if has_failover {
+                stop_leader(&mut world);
+            }
+            world.players[older].execution = Execution::Running;
+            world.players[older].set_link_up(true);
+            let leader = world.get_leader();
+            world.players[older].uplink.is_blocked[leader] = is_relayed;
+            assert_newer_session_wins(&mut world, older, newer);
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! The reconnect window of slow rooms, backfilled seats and suspended apps.
+
+use framelog_client::Feature;
+use framelog_cluster::{ApiRequest, ApiResponse};
+
+use super::*;
+
+#[test]
+fn failovers_do_not_extend_the_window_at_any_tick_rate() {
+    for (tick_hz, failover_ms) in [(1, 700), (1, 2400), (2, 1200), (10, 380), (60, 380)] {
+        for (absence_ms, is_seated) in [(19_400, true), (21_000, false)] {
+            let settings = SETTINGS.with_tick_hz(tick_hz).with_frame_limit(10_000);
+            let mut world = World::with_players(settings, SessionConfig::default());
+            world.run_for_ms(3000);
+            world.players[0].set_link_up(false);
+            for _ in 0..2 {
+                world.run_for_ms(failover_ms);
+                world.restart_node(world.get_leader());
+            }
+            let state = reconnect_after(&mut world, absence_ms - 2 * failover_ms);
+            assert_eq!(state != SEAT_EXPIRED, is_seated, "{tick_hz} Hz, {failover_ms} ms, {absence_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn failover_does_not_shorten_the_window_of_a_slow_room() {
+    for phase_ms in [0, 250, 500, 750] {
+        for failover_ms in [300, 1100, 2100] {
+            let mut world = World::with_players(SETTINGS.with_tick_hz(1).with_frame_limit(10_000), Default::default());
+            world.run_for_ms(5000 + phase_ms);
+            world.players[0].set_link_up(false);
+            world.run_for_ms(failover_ms);
+            stop_leader(&mut world);
+            assert_ne!(reconnect_after(&mut world, 19_400 - failover_ms), SEAT_EXPIRED, "{phase_ms}, {failover_ms}");
+        }
+    }
+}
+
+#[test]
+fn backfilled_seat_has_the_whole_window_at_any_tick_rate() {
+    for (tick_hz, phase_ms, has_failover) in
+        [(1, 0, false), (1, 500, true), (1, 800, false), (2, 0, true), (60, 0, false)]
+    {
+        for (delay_ms, is_seated) in [(19_400, true), (21_000, false)] {
+            let settings = SETTINGS.with_tick_hz(tick_hz).with_features([Feature::Backfill].into());
+            let mut world = World::with_players(settings.with_frame_limit(10_000), SessionConfig::default());
+            let room_id = world.get_room().room_id;
+            world.run_for_ms(3000);
+            world.call_api(ApiRequest::KickSeat { room_id, seat: 0, generation: None });
+            world.run_for_ms(2000 + phase_ms);
+            let response = world.call_api(ApiRequest::CreateSeatToken { room_id, seat: 0, is_backfill: true });
+            let ApiResponse::SeatToken { token, .. } = response else { panic!("{response:?}") };
+            world.run_for_ms(5000);
+            if has_failover {
+                stop_leader(&mut world);
+            }
+            world.run_for_ms(delay_ms - 5000);
+            let index = world.add_player(&token, SessionConfig::default());
+            world.run_for_ms(2000);
+            let state = world.players[index].session.get_state();
+            assert_eq!(state != SEAT_EXPIRED, is_seated, "{tick_hz} Hz, phase {phase_ms} ms, {delay_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn brief_return_of_a_suspended_app_counts_at_restarted_replicas() {
+    for execution in [Execution::Stalled, Execution::Suspended] {
+        let mut world = World::start_match();
+        world.players[0].set_rtt_ms(160);
+        world.run_for_ms(2000);
+        // The app's socket keeps the datagrams that arrive.
+        world.players[0].execution = execution;
+        for index in 0..3 {
+            world.run_for_ms(3000);
+            world.restart_node(index);
+        }
+        world.run_for_ms(6000);
+        world.players[0].execution = Execution::Running;
+        world.run_for_ms(150);
+        world.players[0].execution = execution;
+        world.run_for_ms(10_000);
+        world.players[0].execution = Execution::Running;
+        world.run_for_ms(4000);
+        assert_eq!(world.players[0].session.get_state(), SessionState::Playing, "{execution:?}");
+    }
+}

@@ -1,0 +1,61 @@
+//! What hellos show about the sessions of each token: which hellos are new, and which session started first.
+
+use framelog_protocol::{Hello, History, MAX_CLAIM_COUNT, SeatSet, SessionId};
+
+use crate::message::Sender;
+
+/// An estimated start is late by a hello's delay, so sessions that start closer together are ordered by their claims.
+const MIN_START_DIFFERENCE_US: i64 = 500_000;
+
+#[derive(Debug)]
+struct SessionRecord {
+    seats: SeatSet,
+    generation: u8,
+    id: SessionId,
+    highest_sequence: u32,
+    /// The latest local time at which the session can have started. It is negative before the clock's origin.
+    start_us: i64,
+    /// Whether a handshake has stated the session's age. Otherwise it may have started long before `start_us`.
+    has_age: bool,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Sessions {
+    records: Vec<SessionRecord>,
+}
+
+impl Sessions {
+    /// Records a player's `hello`. Returns false if it may be a replay of one that this replica has had.
+    pub fn record_hello(&mut self, now_us: u64, hello: &Hello) -> bool {
+        let (seats, generation, id) = (hello.grant.get_seats(), hello.grant.get_generation(), hello.session_id);
+        let start_us = now_us as i64 - i64::from(hello.session_age_ms.unwrap_or(0)) * 1000;
+        let has_age = hello.session_age_ms.is_some() && !hello.is_contact_only;
+        self.records.retain(|record| record.seats != seats || record.generation >= generation);
+        let has_same_token = |record: &SessionRecord| (record.seats, record.generation) == (seats, generation);
+        if let Some(record) = self.records.iter_mut().find(|record| has_same_token(record) && record.id == id) {
+            let is_new = hello.sequence > record.highest_sequence;
+            record.highest_sequence = record.highest_sequence.max(hello.sequence);
+            (record.start_us, record.has_age) = (record.start_us.min(start_us), record.has_age || has_age);
+            return is_new;
+        }
+        let has_capacity = self.records.iter().filter(|record| has_same_token(record)).count() < MAX_CLAIM_COUNT.into();
+        if has_capacity {
+            let highest_sequence = hello.sequence;
+            self.records.push(SessionRecord { seats, generation, id, highest_sequence, start_us, has_age });
+        }
+        has_capacity
+    }
+
+    /// Returns whether `sender` started before the session that holds its seats in `history`.
+    #[cold]
+    pub fn precedes_holder(&self, history: &History, sender: Sender) -> bool {
+        let find_record = |id| {
+            let key = (sender.seats, sender.generation, id);
+            self.records.iter().find(|record| (record.seats, record.generation, record.id) == key)
+        };
+        let holder = history.get_group_state(sender.seats).and_then(|state| find_record(state.session_id?));
+        holder.zip(find_record(sender.session_id)).is_some_and(|(holder, record)| {
+            holder.has_age && record.start_us + MIN_START_DIFFERENCE_US < holder.start_us
+        })
+    }
+}
