@@ -2,22 +2,117 @@
 
 use std::collections::BTreeMap;
 
-use framelog_protocol::{Member, ServerId, Zone};
+use framelog_protocol::{Member, MemberId, NodeId, ServerId, Zone};
+
+use crate::NodeState;
+use crate::view::{View, ViewEntry, hash_member_id, mix_bits};
 
 const MIN_SHARE: f32 = 0.5;
 const MAX_SHARE: f32 = 0.9;
+/// One server is asked for its capacity in this time.
+const REQUEST_INTERVAL_US: u64 = 300_000;
+/// The view's fingerprints do not cover the nodes that are down.
+const MAX_UPDATE_INTERVAL_US: u64 = 2_000_000;
 
-/// `members` includes the failed nodes, so that the reserve is released as `alive_count` falls.
-pub(crate) fn compute_admission_share<'a>(members: impl Iterator<Item = &'a Member>, alive_count: usize) -> f32 {
-    let mut node_counts = BTreeMap::<Zone, BTreeMap<ServerId, usize>>::new();
-    for member in members {
-        *node_counts.entry(member.zone).or_default().entry(member.id.node_id.server_id).or_default() += 1;
-    }
-    let zones = Vec::from_iter(node_counts.values().map(|servers| ZoneSize::new(servers.values().copied())));
-    (count_admissible_nodes(&zones) / alive_count.max(1) as f32).min(1.0)
+/// The room capacity of each thread of a server, with the run that has reported it.
+#[derive(Clone, Copy)]
+struct CapacityReport {
+    server_id: ServerId,
+    room_capacity: u32,
+    thread_index: u16,
+    /// The low bits of the boot id.
+    boot_bits: u16,
 }
 
-/// Both sizes are in nodes.
+#[derive(Default)]
+pub(crate) struct Admission {
+    /// Ordered by server id.
+    reports: Vec<CapacityReport>,
+    /// The rooms that the cluster admits. A failure does not lower it, which releases the reserve, and a server that
+    /// replaces a failed one does not raise it, which restores the reserve.
+    admitted_capacity: f32,
+    /// The capacity of the running and the failed nodes.
+    listed_capacity: usize,
+    share: f32,
+    view_fingerprints: (u64, u64),
+    next_update_us: u64,
+    next_request_us: u64,
+}
+
+impl Admission {
+    pub fn get_share(&self) -> f32 {
+        self.share
+    }
+
+    pub fn record_capacity(&mut self, member_id: MemberId, room_capacity: u32) {
+        let NodeId { server_id, thread_index } = member_id.node_id;
+        let report = CapacityReport { server_id, room_capacity, thread_index, boot_bits: member_id.boot_id.0 as u16 };
+        match self.reports.binary_search_by_key(&server_id, |report| report.server_id) {
+            Ok(index) if std::mem::replace(&mut self.reports[index], report).room_capacity == room_capacity => return,
+            Ok(_) => {}
+            Err(index) => self.reports.insert(index, report),
+        }
+        self.next_update_us = 0;
+    }
+
+    fn find_report(&self, member: &Member) -> Option<&CapacityReport> {
+        let index = self.reports.binary_search_by_key(&member.id.node_id.server_id, |report| report.server_id);
+        Some(&self.reports[index.ok()?])
+    }
+
+    /// Returns a node to ask for its capacity.
+    pub fn advance(&mut self, now_us: u64, view: &View) -> Option<Member> {
+        let fingerprints = (view.fingerprint, view.running_fingerprint);
+        if std::mem::replace(&mut self.view_fingerprints, fingerprints) != fingerprints || now_us >= self.next_update_us
+        {
+            self.next_update_us = now_us + MAX_UPDATE_INTERVAL_US;
+            self.reports.retain(|report| !view.get_server_entries(report.server_id).is_empty());
+            self.reports.shrink_to_fit();
+            self.update_share(view);
+        }
+        if now_us < self.next_request_us {
+            return None;
+        }
+        self.next_request_us = now_us + REQUEST_INTERVAL_US;
+        let unknown_members = view.iter_alive().filter(|member| !self.is_known(view, member));
+        unknown_members.min_by_key(|member| mix_bits(hash_member_id(member.id) ^ now_us)).copied()
+    }
+
+    fn is_known(&self, view: &View, member: &Member) -> bool {
+        self.find_report(member).is_some_and(|&CapacityReport { server_id, thread_index, boot_bits, .. }| {
+            let entry = view.get_entry(NodeId { server_id, thread_index });
+            entry.is_some_and(|entry| entry.state == NodeState::Alive && entry.member.id.boot_id.0 as u16 == boot_bits)
+        })
+    }
+
+    fn update_share(&mut self, view: &View) {
+        let known_total: usize = self.reports.iter().map(|report| report.room_capacity as usize).sum();
+        let mean_capacity = known_total / self.reports.len().max(1);
+        let get_capacity =
+            |member: &Member| self.find_report(member).map_or(mean_capacity, |report| report.room_capacity as usize);
+        let measure_zones = |is_included: fn(&ViewEntry) -> bool| {
+            let mut zones = BTreeMap::<Zone, BTreeMap<ServerId, usize>>::new();
+            for ViewEntry { member, .. } in view.get_entries().iter().filter(|entry| is_included(entry)) {
+                *zones.entry(member.zone).or_default().entry(member.id.node_id.server_id).or_default() +=
+                    get_capacity(member);
+            }
+            Vec::from_iter(zones.values().map(|servers| ZoneSize::new(servers.values().copied())))
+        };
+        let alive_capacity: usize = view.iter_alive().map(get_capacity).sum();
+        let running_zones = measure_zones(|entry| entry.state != NodeState::Down);
+        let listed_zones = measure_zones(|entry| entry.state != NodeState::Down || entry.has_failed);
+        let listed_capacity = listed_zones.iter().map(|zone| zone.total).sum();
+        // A server that has drained is not expected back.
+        let removed_capacity =
+            std::mem::replace(&mut self.listed_capacity, listed_capacity).saturating_sub(listed_capacity);
+        self.admitted_capacity = (self.admitted_capacity - removed_capacity as f32)
+            .min(compute_admissible_capacity(&listed_zones))
+            .max(compute_admissible_capacity(&running_zones));
+        self.share = (self.admitted_capacity / alive_capacity.max(1) as f32).min(1.0);
+    }
+}
+
+/// Both sizes are in rooms.
 struct ZoneSize {
     total: usize,
     largest_server: usize,
@@ -29,9 +124,9 @@ impl ZoneSize {
     }
 }
 
-/// Returns how many nodes' capacity may be used. One or two zones reserve their largest server, and more zones their
+/// Returns how much capacity may be used. One or two zones reserve their largest server, and more zones their
 /// largest zone. A further zone never lowers what two of them admit by themselves, so no added server does.
-fn count_admissible_nodes(zones: &[ZoneSize]) -> f32 {
+fn compute_admissible_capacity(zones: &[ZoneSize]) -> f32 {
     let subtract_reserve = |total: usize, reserve: usize| {
         ((total - reserve) as f32).clamp(MIN_SHARE * total as f32, MAX_SHARE * total as f32)
     };
@@ -53,7 +148,7 @@ mod tests {
 
     fn count_nodes(zones: &[Vec<usize>]) -> f32 {
         let zones = zones.iter().filter(|servers| !servers.is_empty());
-        count_admissible_nodes(&Vec::from_iter(zones.map(|servers| ZoneSize::new(servers.iter().copied()))))
+        compute_admissible_capacity(&Vec::from_iter(zones.map(|servers| ZoneSize::new(servers.iter().copied()))))
     }
 
     #[test]

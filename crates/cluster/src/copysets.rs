@@ -7,10 +7,11 @@
 
 use std::collections::BTreeMap;
 
-use framelog_protocol::{Member, MemberId, Zone};
+use framelog_protocol::{Member, MemberId, Zone, deserialize_trailing_field};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
+use crate::admission::Admission;
 use crate::message::{Context, Message};
 use crate::stability::Stability;
 use crate::view::{View, count_zones, hash_member_id, hash_members, mix_bits};
@@ -54,6 +55,13 @@ pub(crate) enum CopysetMessage {
     Report {
         load: NodeLoad,
         copysets: Vec<(u64, bool)>,
+        #[serde(deserialize_with = "deserialize_trailing_field")]
+        is_address_unproven: bool,
+    },
+    /// For a node that gets no reports from the sender's server.
+    Capacity {
+        room_capacity: u32,
+        needs_reply: bool,
     },
 }
 
@@ -103,6 +111,7 @@ pub(crate) struct Copysets {
     copysets: Vec<Copyset>,
     pub peers: BTreeMap<MemberId, Peer>,
     pub stability: Stability,
+    pub admission: Admission,
     zones: BTreeMap<Zone, ZoneHealth>,
     reported_load: NodeLoad,
     next_report_us: u64,
@@ -184,7 +193,16 @@ impl Copysets {
                 self.handle_proposal(context, &members, limit, load);
             }
             CopysetMessage::Dissolve { copyset_id } => self.copysets.retain(|copyset| copyset.id != copyset_id),
-            CopysetMessage::Report { load: sender_load, copysets } => {
+            CopysetMessage::Capacity { room_capacity, needs_reply } => {
+                self.admission.record_capacity(sender.id, room_capacity);
+                if needs_reply {
+                    let reply = CopysetMessage::Capacity { room_capacity: load.room_capacity, needs_reply: false };
+                    context.send_message(sender, Message::Copyset(reply));
+                }
+            }
+            CopysetMessage::Report { load: sender_load, copysets, is_address_unproven } => {
+                let sender_load = NodeLoad { is_address_unproven, ..sender_load };
+                self.admission.record_capacity(sender.id, sender_load.room_capacity);
                 let (now_us, mut recipients) = (context.now_us, Vec::new());
                 for copyset in &mut self.copysets {
                     if let Some((_, is_connected)) = copysets.iter().find(|(id, _)| *id == copyset.id)
@@ -244,7 +262,7 @@ impl Copysets {
         for peer in peers {
             let shared = self.copysets.iter().filter(|copyset| copyset.peers.iter().any(|other| other.id == peer.id));
             let copysets = shared.map(|copyset| (copyset.id, copyset.is_connected(context.now_us))).collect();
-            let report = CopysetMessage::Report { load, copysets };
+            let report = CopysetMessage::Report { load, copysets, is_address_unproven: load.is_address_unproven };
             context.send_message(peer, Message::Copyset(report));
         }
     }
@@ -284,6 +302,11 @@ impl Copysets {
                 thread_count > 1 && view.alive_server_count >= MIN_SERVER_COUNT_FOR_FEWER_COPYSETS;
         }
         self.stability.advance(now_us, view);
+        self.admission.record_capacity(context.local.id, load.room_capacity);
+        if let Some(member) = self.admission.advance(now_us, view) {
+            let request = CopysetMessage::Capacity { room_capacity: load.room_capacity, needs_reply: true };
+            context.send_message(&member, Message::Copyset(request));
+        }
         for peer in self.peers.values().filter(|peer| peer.is_reporting(now_us) && peer.load.is_fit()) {
             if !context.host.is_suspected(peer.member.id) && !self.stability.is_unstable(peer.member.id.node_id) {
                 self.zones.entry(peer.member.zone).or_insert(ZoneHealth::new(now_us)).record_fit_peer(now_us);

@@ -100,6 +100,7 @@ pub struct NodeReport {
     pub is_slow: bool,
     pub max_lateness_us: u32,
     pub client_address_state: ClientAddressState,
+    pub is_address_unproven: bool,
 }
 
 impl NodeReport {
@@ -113,6 +114,7 @@ impl NodeReport {
             is_slow: self.is_slow,
             max_lateness_us: self.max_lateness_us,
             client_address_state: self.client_address_state,
+            is_address_unproven: self.is_address_unproven,
             ..load
         }
     }
@@ -142,6 +144,9 @@ pub struct NodeLoad {
     pub spectator_cost: u32,
     #[serde(default)]
     pub client_address_state: ClientAddressState,
+    /// No player has reached the node since its start. Only the reports to its peers carry this.
+    #[serde(skip)]
+    pub is_address_unproven: bool,
 }
 
 impl NodeLoad {

@@ -18,6 +18,9 @@ pub const ZONE_WAIT_US: u64 = 20_000_000;
 pub const MIN_BALANCED_UTILIZATION: f32 = 0.5;
 /// One in this many requests for a move to an emptier node is considered, so that its reports keep up with the moves.
 const MOVED_ROOM_INTERVAL: u64 = 8;
+/// Exceeds any utilization. One replica that players reach keeps a room running, and lets the other two detect that
+/// players do not reach them.
+const UNPROVEN_ADDRESSES_PENALTY: u32 = 1_000_000_000;
 
 /// A running room that looks for a node to move a replica to.
 pub struct MoveRequest<'a> {
@@ -42,7 +45,7 @@ pub(crate) struct Placement {
     pub members: [Member; 3],
     /// The number of members known to be running and to have capacity.
     verified_member_count: u8,
-    /// The members' scores in millionths, weighted by their share of the room's work.
+    /// The members' scores in millionths, weighted by their share of the room's work, and any penalty.
     utilization: u32,
 }
 
@@ -123,7 +126,10 @@ impl Planner<'_> {
         let utilization = leader.get_leader_score() * LEADER_WEIGHT
             + (left.get_follower_score() + right.get_follower_score()) * FOLLOWER_WEIGHT;
         let verified = members.iter().filter(|member| self.get_suitability(member, demand) == Suitability::Available);
-        Placement { members, verified_member_count: verified.count() as u8, utilization: (utilization * 1e6) as u32 }
+        let is_unproven = [leader, left, right].iter().all(|load| load.is_address_unproven);
+        let penalty = if is_unproven { UNPROVEN_ADDRESSES_PENALTY } else { 0 };
+        let utilization = ((utilization * 1e6) as u32).saturating_add(penalty);
+        Placement { members, verified_member_count: verified.count() as u8, utilization }
     }
 
     /// Returns the least loaded choice of copyset and leader, which is `leader_id` if that is given. `salt` breaks ties.

@@ -145,7 +145,7 @@ impl State {
         if is_zone_lost {
             1.0
         } else {
-            (view.admission_share / self.copysets.stability.get_stable_share(view)).min(1.0)
+            (self.copysets.admission.get_share() / self.copysets.stability.get_stable_share(view)).min(1.0)
         }
     }
 

@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::NodeState;
-use crate::admission::compute_admission_share;
 
 /// A node that restarts this long before others are listed as down may not have its copies from them again.
 const RESTART_MARGIN_US: u64 = 15_000_000;
@@ -132,8 +131,6 @@ pub(crate) struct View {
     pub alive_zone_count: usize,
     pub alive_server_count: usize,
     pub known_server_count: usize,
-    /// The share of its capacity up to which a node takes new rooms.
-    pub admission_share: f32,
     /// Changes when the set of alive members does.
     pub fingerprint: u64,
     /// Equal on two nodes that list the same node ids as alive and as draining, whatever their boot ids.
@@ -171,8 +168,6 @@ impl View {
 
         view.alive_server_count = entries.chunk_by(is_same_server).filter(|server| server.iter().any(is_alive)).count();
         view.known_server_count = entries.chunk_by(is_same_server).count();
-        let counted = entries.iter().filter(|entry| entry.state != NodeState::Down || entry.has_failed);
-        view.admission_share = compute_admission_share(counted.map(|entry| &*entry.member), view.candidates.len());
         view.voter_count = entries.iter().filter(|entry| entry.is_voter).count() as u32;
         view.recent_node_count = entries.iter().filter(|entry| entry.may_have_unpublished_rooms()).count() as u32;
         view.has_majority = is_majority(&entries, |entry| entry.state != NodeState::Down);

@@ -7,6 +7,8 @@ use framelog_cluster::ClientAddressState;
 
 /// The maintenance cycles, of a second each, in which players play and none is heard. Their keepalives come every 3 s.
 const SILENT_CYCLE_LIMIT: u32 = 5;
+/// One player's silence may be that player's own routes.
+const MIN_SILENT_PLAYER_COUNT: usize = 2;
 /// Only a player can show that the address works again, so after this long the node follows a room as a trial.
 const TRIAL_DELAY_US: u64 = 60_000_000;
 const PROBE_INTERVAL_US: u64 = 100_000;
@@ -25,7 +27,7 @@ pub(crate) struct Reachability {
     is_address_proven: bool,
     /// Both cover the current cycle.
     has_heard_client: bool,
-    has_playing_room: bool,
+    playing_player_count: usize,
     silent_cycle_count: u32,
     trial_start_us: u64,
 }
@@ -40,7 +42,7 @@ impl Reachability {
             has_duplicate: false,
             is_address_proven: false,
             has_heard_client: false,
-            has_playing_room: false,
+            playing_player_count: 0,
             silent_cycle_count: 0,
             trial_start_us: 0,
         }
@@ -52,19 +54,25 @@ impl Reachability {
         (self.has_heard_client, self.is_address_proven) = (true, true);
     }
 
-    /// Notes a local replica that has recently got a frame with a player's input.
-    pub fn record_playing_room(&mut self) {
-        self.has_playing_room = true;
+    /// Notes a local replica that has recently got a frame with the inputs of `player_count` players.
+    pub fn record_playing_players(&mut self, player_count: usize) {
+        self.playing_player_count += player_count;
+    }
+
+    /// Returns whether a datagram for the advertised address has arrived here since the start.
+    pub fn is_address_proven(&self) -> bool {
+        self.is_address_proven
     }
 
     pub fn finish_cycle(&mut self, now_us: u64) {
+        let is_on_trial = self.silent_cycle_count >= SILENT_CYCLE_LIMIT;
         if self.has_heard_client {
             self.silent_cycle_count = 0;
-        } else if self.has_playing_room {
+        } else if self.playing_player_count >= if is_on_trial { 1 } else { MIN_SILENT_PLAYER_COUNT } {
             self.silent_cycle_count = self.silent_cycle_count.saturating_add(1);
             self.trial_start_us = now_us + TRIAL_DELAY_US;
         }
-        (self.has_heard_client, self.has_playing_room) = (false, false);
+        (self.has_heard_client, self.playing_player_count) = (false, 0);
     }
 
     /// Sets whether another running node advertises the same address.
@@ -116,7 +124,7 @@ mod tests {
 
     fn run_playing_cycles(reachability: &mut Reachability, cycle_count: u32) {
         for _ in 0..cycle_count {
-            reachability.record_playing_room();
+            reachability.record_playing_players(2);
             reachability.finish_cycle(0);
         }
     }
@@ -133,6 +141,20 @@ mod tests {
         reachability.record_client_message();
         run_playing_cycles(&mut reachability, 1);
         assert_eq!(reachability.get_state(), Usable);
+    }
+
+    #[test]
+    fn one_silent_player_is_no_evidence_except_in_a_trial() {
+        let mut reachability = Reachability::new([1; 16]);
+        for _ in 0..100 {
+            reachability.record_playing_players(1);
+            reachability.finish_cycle(0);
+        }
+        assert_eq!(reachability.get_state(), Usable);
+        run_playing_cycles(&mut reachability, SILENT_CYCLE_LIMIT);
+        reachability.record_playing_players(1);
+        reachability.finish_cycle(TRIAL_DELAY_US);
+        assert!(!reachability.can_accept_rooms(TRIAL_DELAY_US));
     }
 
     #[test]

@@ -123,6 +123,7 @@ fn run_phases(simulation: &mut Simulation, mut report_progress: impl FnMut(u64, 
             figures.under_replicated_room_count += metrics.under_replicated_room_count;
             figures.peer_count += metrics.monitored_peer_count;
             figures.replica_count += metrics.live_replica_count;
+            figures.paused_room_count += metrics.paused_room_count;
             figures.wal_disk_bytes += crate::disk::count_wal_bytes(&thread.file_system) as usize;
         }
         figures

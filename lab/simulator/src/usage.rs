@@ -76,6 +76,7 @@ pub struct ServerFigures {
     pub peak_replica_count: usize,
     pub peak_utilization: f32,
     pub under_replicated_room_count: usize,
+    pub paused_room_count: usize,
     pub wal_disk_bytes: usize,
     /// The nodes with which this server exchanges heartbeats.
     pub peer_count: usize,

@@ -192,8 +192,8 @@ fn assert_server_gets_no_rooms(
     cluster.wait_until_ready().unwrap();
     let mut players = Vec::new();
     wait_until("server 3 reports its address", || {
-        if read_gauge(&cluster, 3, "live_replicas") == 0 && players.len() < 40 {
-            players.push(Player::start(&create_room(&cluster, 1).tokens[0]));
+        if read_gauge(&cluster, 3, "live_replicas") == 0 && players.len() < 80 {
+            players.extend(create_room(&cluster, 2).tokens.iter().map(|token| Player::start(token)));
             sleep(Duration::from_millis(100));
         }
         read_gauge(&cluster, 3, gauge_name) == 1

@@ -260,3 +260,52 @@ fn a_creation_outlasts_an_overload_that_ends_within_400_ms() {
     }
     unwrap_creation(network.wait_for_response(request_id)).unwrap();
 }
+
+/// Asserts that the cluster admits `expected_count` rooms, less what the rounding on each node costs.
+#[track_caller]
+fn assert_admitted_count(network: &mut Network, expected_count: usize) {
+    network.create_rooms(0, 2 * expected_count, 200);
+    let room_count = network.world.rooms.len();
+    assert!((expected_count * 97 / 100..=expected_count).contains(&room_count), "{room_count} rooms were admitted");
+}
+
+#[test]
+fn a_smaller_server_does_not_lower_admission() {
+    let mut network = Network::new(21);
+    network.config.room_capacity = 375;
+    let mut network = network.with_servers(3);
+    network.config.room_capacity = 100;
+    assert_admitted_count(&mut network.with_servers(1), 750);
+}
+
+#[test]
+fn the_reserve_returns_once_failed_servers_are_replaced_in_any_zone() {
+    for zone_offset in [0, 2] {
+        let mut network = Network::new(22);
+        network.config.room_capacity = 100;
+        let mut network = network.with_servers(3);
+        for index in [1, 2] {
+            network.stop_node(index);
+            network.run_for_ms(10_000);
+            assert_eq!(network.call_node(0, |cluster, _, host| cluster.get_admission_share(host)), 1.0);
+            network.add_server(index + zone_offset, 1);
+            network.run_for_ms(10_000);
+        }
+        network.run_for_ms(70_000);
+        assert_admitted_count(&mut network, 200);
+    }
+}
+
+#[test]
+fn no_room_is_placed_only_on_new_servers_that_no_player_has_reached() {
+    let mut network = Network::new(23).with_servers(3);
+    assert_eq!(network.create_rooms(0, 150, 200), 150);
+    let mut network = network.with_servers(3);
+    (3..6).for_each(|index| {
+        network.call_node(index, |cluster, _, _| cluster.get_node_report().is_address_unproven = true)
+    });
+    network.run_for_ms(1000);
+    assert_eq!(network.create_rooms(0, 150, 200), 150);
+    let count_new_members = |members: &[Member; 3]| members.iter().filter(|member| get_node_index(member) >= 3).count();
+    assert_eq!(network.world.rooms.values().map(|room| count_new_members(&room.members)).max(), Some(2));
+}

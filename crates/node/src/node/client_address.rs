@@ -21,6 +21,7 @@ impl Node {
             self.context.client_datagrams.push(address, probe);
         }
         self.context.health.has_unusable_address = !self.reachability.can_accept_rooms(now_us);
+        self.cluster.get_node_report().is_address_unproven = !self.reachability.is_address_proven();
         let state = self.reachability.get_state();
         if std::mem::replace(&mut self.cluster.get_node_report().client_address_state, state) == state {
             return;
@@ -40,12 +41,12 @@ impl Node {
 }
 
 impl Slot {
-    /// Returns whether the log grew in the last cycle, and its newest frame has a player's input.
-    pub fn has_playing_player(&self) -> bool {
+    /// Returns how many tokens have an input in the newest frame, if the log grew in the last cycle.
+    pub fn count_playing_players(&self) -> usize {
         let history = self.room.get_history().filter(|history| !history.has_ended() && self.length_samples.has_grown());
-        history.is_some_and(|history| {
-            history.get_frame_count() > 0
-                && (0..history.get_seats().len()).any(|seat| matches!(history.get_slot(seat), SeatSlot::Input(_)))
+        history.filter(|history| history.get_frame_count() > 0).map_or(0, |history| {
+            let has_input = |seat| matches!(history.get_slot(seat), SeatSlot::Input(_));
+            history.get_creation().seat_groups.iter().filter(|seats| seats.iter().any(has_input)).count()
         })
     }
 }

@@ -106,8 +106,8 @@ impl Node {
         let Some(slot) = self.rooms.get_slot(index) else { return };
         slot.length_samples.add_sample(slot.room.get_replica().get_log().get_length());
         // Players do not know a learner.
-        if slot.room.get_replica().is_voter(self.context.get_local().id) && slot.has_playing_player() {
-            self.reachability.record_playing_room();
+        if slot.room.get_replica().is_voter(self.context.get_local().id) {
+            self.reachability.record_playing_players(slot.count_playing_players());
         }
         let room = &mut slot.room;
         room.remove_idle_connections(now_us);

@@ -233,10 +233,11 @@ impl Slot {
             .is_some_and(|ended_us| self.room.has_undelivered_frames(now_us.max(ended_us + MAX_UNREPAIRED_DURATION_US)))
     }
 
-    /// Returns whether this replica knows no leader, or has an entry that has not committed within a second.
+    /// Returns whether this replica knows no leader, or has an entry that has not committed within a second. A replica
+    /// that has only voted knows nothing of the room, which may be running without it.
     pub fn is_paused(&self) -> bool {
         let replica = self.room.get_replica();
-        replica.get_leader().is_none()
+        replica.get_leader().is_none() && replica.get_log().get_length() > 0
             || replica.get_commit_length() < self.length_samples.older.min(replica.get_log().get_length())
     }
 }

@@ -23,13 +23,15 @@ fn a_room_with_a_large_history_survives_a_second_death_after_six_seconds() {
     assert!(outcome.servers.0.iter().all(|server| server.under_replicated_room_count == 0), "{}", outcome.servers);
 }
 
-/// Runs one large room on servers 0 to 2. Two more servers start after 148 s, and need many seconds to fetch its prefix.
-fn simulate_slow_prefix_moves(faults: &str) {
+/// Runs one large room on servers 0 to 2. Two more servers start at `start_s`, and need several seconds to fetch
+/// its prefix. The times of `faults` count from `start_s`.
+fn simulate_slow_prefix_moves(start_s: u32, faults: &str) {
     let faults = format!(
-        "{{ at_s = 148, kind = 'add_servers', target = 'spares' }},
-        {{ at_s = 149, kind = 'slow_disk', target = 'spares', fsync_ms = 35, expect = 'failover' }}, {faults}"
+        "{{ at_s = 0, kind = 'add_servers', target = 'spares' }},
+        {{ at_s = 1, kind = 'slow_disk', target = 'spares', fsync_ms = 35, expect = 'failover' }}, {faults}"
     );
-    let mut scenario = create_scenario(3, 162, &faults);
+    let mut scenario = create_scenario(3, start_s + 12, &faults);
+    scenario.faults.iter_mut().for_each(|fault| fault.at_s += f64::from(start_s));
     let size = &mut scenario.size.single_machine;
     (size.spare_servers, size.rooms, scenario.infrastructure.zones) = (2, 1, 5);
     // Each run of the prefix takes several round trips.
@@ -46,11 +48,12 @@ fn simulate_slow_prefix_moves(faults: &str) {
 fn a_dead_voter_is_replaced_while_the_prefix_of_a_draining_one_moves() {
     // In one of the two orders the follower dies first.
     for (first, second) in [(1, 2), (2, 1)] {
-        simulate_slow_prefix_moves(&format!(
-            "{{ at_s = 150, kind = 'remove_servers', target = 'zone:0', expect = 'failover', grace_s = 60 }},
-            {{ at_s = 151, kind = 'power_loss', target = 'zone:{first}', expect = 'failover' }},
-            {{ at_s = 156.5, kind = 'power_loss', target = 'zone:{second}', expect = 'failover' }}"
-        ));
+        let faults = format!(
+            "{{ at_s = 2, kind = 'remove_servers', target = 'zone:0', expect = 'failover', grace_s = 60 }},
+            {{ at_s = 3, kind = 'power_loss', target = 'zone:{first}', expect = 'failover' }},
+            {{ at_s = 9, kind = 'power_loss', target = 'zone:{second}', expect = 'failover' }}"
+        );
+        simulate_slow_prefix_moves(300, &faults);
     }
 }
 
@@ -58,10 +61,11 @@ fn a_dead_voter_is_replaced_while_the_prefix_of_a_draining_one_moves() {
 fn the_replacement_of_a_cut_off_follower_votes_before_it_has_the_prefix() {
     // One of the three pairs is that of the followers.
     for (first, second) in [(0, 1), (0, 2), (1, 2)] {
-        simulate_slow_prefix_moves(&format!(
-            "{{ at_s = 150, kind = 'partition', target = 'zone:{first}', peer = 'zone:{second}', expect = 'failover' }},
-            {{ at_s = 155, kind = 'power_loss', target = 'busiest', expect = 'failover' }}"
-        ));
+        let faults = format!(
+            "{{ at_s = 2, kind = 'partition', target = 'zone:{first}', peer = 'zone:{second}', expect = 'failover' }},
+            {{ at_s = 7, kind = 'power_loss', target = 'busiest', expect = 'failover' }}"
+        );
+        simulate_slow_prefix_moves(148, &faults);
     }
 }
 

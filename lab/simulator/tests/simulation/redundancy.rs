@@ -209,6 +209,27 @@ fn a_learner_that_restarts_before_each_promotion_is_displaced() {
 }
 
 #[test]
+fn a_learner_that_votes_after_its_leader_has_died_leaves_no_paused_room() {
+    const SLOW_ROOM_COUNT: usize = 60;
+    // The leader dies about one round trip after its learners have got their first entries.
+    for (pause_s, kill_s, duration_s) in [(3.35, 4.41, 12), (3.4, 4.4, 12), (3.35, 4.41, 70)] {
+        let faults = format!(
+            "{{ at_s = 1, kind = 'pause', target = 'zone:0', expect = 'pause', duration_s = {pause_s} }},
+            {{ at_s = {kill_s}, kind = 'kill', target = 'zone:1', expect = 'pause', restart_after_s = 0.02 }}"
+        );
+        let mut scenario = create_scenario(4, duration_s, &faults);
+        scenario.size.single_machine.rooms = SLOW_ROOM_COUNT;
+        let infrastructure = "zones = 5\ninter_zone_rtt_ms = 100\nfsync_ms = 1\nserver_jitter_ms = { dist = 'uniform', min = 0, max = 10 }";
+        scenario.infrastructure = toml::from_str(infrastructure).unwrap();
+        (scenario.room_classes[0].players, scenario.room_classes[0].tick_hz) = (1.0.into(), 10.0.into());
+        let servers = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap().servers;
+        assert!(servers.0.iter().all(|server| server.paused_room_count == 0), "{servers:?}");
+        let replica_count: usize = servers.0.iter().map(|server| server.replica_count).sum();
+        assert!(duration_s < 70 || replica_count == 3 * SLOW_ROOM_COUNT, "{replica_count} replicas remain");
+    }
+}
+
+#[test]
 fn rooms_that_expire_during_a_drain_do_not_prolong_its_redirects() {
     let faults = r#"
         { at_s = 45, kind = "add_servers", target = "spares" },

@@ -12,6 +12,8 @@ const ENDED_ROOM_LIFETIME_US: u64 = 60_000_000;
 const MAX_ENDED_ROOM_LIFETIME_US: u64 = 3_720_000_000;
 /// A replica without a leader is given up once all members have answered it for this long.
 const LEADERLESS_LIFETIME_US: u64 = 900_000_000;
+/// A replica that has voted and got no entries polls nobody, and so cannot learn that the room has gone on without it.
+const EMPTY_REPLICA_LIFETIME_US: u64 = 60_000_000;
 /// The time that a member which has returned gets to answer the offers of retired files.
 const OFFER_REPLY_TIMEOUT_US: u64 = 60_000_000;
 
@@ -36,6 +38,11 @@ impl Node {
         let slot = self.rooms.find_slot(room_id).expect("the slot has a room");
         if let Some(ended_us) = slot.room.get_ended_us() {
             if !self.is_ended_room_expired(slot, ended_us) {
+                return;
+            }
+        } else if slot.room.get_replica().get_log().get_length() == 0 {
+            if slot.room.get_leaderless_since_us().is_none_or(|since_us| now_us <= since_us + EMPTY_REPLICA_LIFETIME_US)
+            {
                 return;
             }
         } else {
