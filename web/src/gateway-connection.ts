@@ -1,10 +1,13 @@
+import { SilenceTimer } from "./silence-timer.js";
+
 export type GatewayProtocol = "WebSocket" | "WebTransport";
 
-/** A server answers every datagram of a live session, so this much silence after one means that the path is dead. */
-const REPLY_TIMEOUT_MS = 3000;
-/** Datagrams are dropped, not queued, behind this many unsent ones: each later one repeats their content. */
-const MAX_UNSENT_COUNT = 16;
-const MAX_UNSENT_BYTES = 8192;
+/**
+ * Datagrams are dropped, not queued, behind this many unsent ones. The limits admit a whole burst of 52 snapshot
+ * chunks beside the inputs: a session sends them in one task, and no later datagram repeats them.
+ */
+const MAX_UNSENT_COUNT = 80;
+const MAX_UNSENT_BYTES = MAX_UNSENT_COUNT * 1200;
 /** The WebSocket stays open this long after the switch to WebTransport, for the replies that are on their way. */
 const SWITCH_OVERLAP_MS = 1000;
 /** How long WebTransport may hold a datagram before it is dropped. */
@@ -19,14 +22,14 @@ interface OpenWebTransport {
 export class GatewayConnection {
   readonly startTimeMs = performance.now();
   hasOpened = false;
-  #isClosed = false;
+  closeTimeMs: number | undefined;
   readonly #url: URL;
   readonly #onDatagram: (datagram: Uint8Array) => void;
   readonly #socket: WebSocket;
   #webTransport: OpenWebTransport | undefined;
   /** The newest datagram that was sent before the WebSocket opened. */
   #earlyDatagram: Uint8Array<ArrayBuffer> | undefined;
-  #unansweredSinceMs: number | undefined;
+  readonly #silenceTimer = new SilenceTimer();
   #unsentCount = 0;
 
   constructor(url: URL, onDatagram: (datagram: Uint8Array) => void) {
@@ -62,10 +65,8 @@ export class GatewayConnection {
   }
 
   send(datagram: Uint8Array<ArrayBuffer>): void {
-    this.#unansweredSinceMs ??= performance.now();
-    if (performance.now() - this.#unansweredSinceMs > REPLY_TIMEOUT_MS) {
-      this.close();
-    } else if (this.#webTransport) {
+    this.#silenceTimer.recordSend();
+    if (this.#webTransport) {
       void this.#sendOverWebTransport(this.#webTransport, datagram);
     } else if (this.#socket.readyState === WebSocket.CONNECTING) {
       this.#earlyDatagram = datagram;
@@ -77,16 +78,34 @@ export class GatewayConnection {
     }
   }
 
+  closeIfSilent(timeoutMs: number): void {
+    if (this.#silenceTimer.elapsedMs > timeoutMs) {
+      this.close();
+    }
+  }
+
+  /** Unlike a WebSocket, a WebTransport session discards its queued datagrams when it is closed. */
+  closeAfterFlush(): void {
+    const session = this.#webTransport?.session;
+    this.#webTransport = undefined;
+    this.close();
+    if (session) {
+      setTimeout(() => session.close(), MAX_DATAGRAM_AGE_MS);
+    }
+  }
+
   close(): void {
-    this.#isClosed = true;
+    this.closeTimeMs ??= performance.now();
     this.#socket.close();
     this.#webTransport?.session.close();
     this.#webTransport = undefined;
   }
 
   #handleDatagram(datagram: Uint8Array): void {
-    this.#unansweredSinceMs = undefined;
-    this.#onDatagram(datagram);
+    if (this.closeTimeMs === undefined) {
+      this.#silenceTimer.reset();
+      this.#onDatagram(datagram);
+    }
   }
 
   /** `certificateHash` is hexadecimal, or empty if the gateway has a certificate that browsers trust. */
@@ -94,7 +113,7 @@ export class GatewayConnection {
     const opened = await openWebTransport(this.#url, certificateHash).catch(
       () => undefined,
     );
-    if (!opened || this.#isClosed) {
+    if (!opened || this.closeTimeMs !== undefined) {
       opened?.session.close();
       return;
     }

@@ -2,43 +2,77 @@ import {
   GatewayConnection,
   type GatewayProtocol,
 } from "./gateway-connection.js";
+import { SilenceTimer } from "./silence-timer.js";
 
 /** A connection that has ended is replaced, or its gateway probed, at most this often. */
 const RETRY_INTERVAL_MS = 250;
+/** Browsers open at most six connections to a host, so only one probe at a time gets the long timeout. */
 const PROBE_TIMEOUT_MS = 1000;
-/** A WebSocket is tried this often without an answered probe, which a proxy or the page's policy may block. */
+const LONG_PROBE_TIMEOUT_MS = 3000;
+/** A WebSocket that has failed is repeated this often without an answered probe, until probes are known to work. */
 const UNPROBED_RETRY_INTERVAL_MS = 3000;
+/** After that it is repeated only this often, in case a proxy blocks the probes of this one gateway. */
+const FALLBACK_RETRY_INTERVAL_MS = 30_000;
+/** After this much silence of all servers, the page's network is presumed to be down. */
+const OFFLINE_TIMEOUT_MS = 500;
+/** The successor answers only a keepalive, every 3 s, and a lost one is repeated. */
+const REPLY_TIMEOUT_MS = 5000;
+const OFFLINE_REPLY_TIMEOUT_MS = 3000;
+
+/** What the routes of one transport know about the page's network. */
+export class NetworkState {
+  readonly silenceTimer = new SilenceTimer();
+  /** Neither a proxy nor the page's policy blocks probes. */
+  hasAnsweredProbe = false;
+
+  isOffline(): boolean {
+    return this.silenceTimer.elapsedMs >= OFFLINE_TIMEOUT_MS;
+  }
+}
 
 /**
  * The connection to one client port of one server, replaced whenever it ends.
  *
- * After repeated failures, browsers delay each new WebSocket by seconds, which could cost a player the seat. So once a
- * WebSocket has failed, HTTP requests probe the gateway, and their first answer starts the next one.
+ * Failed WebSockets make browsers delay later ones by seconds, which could cost a player the seat. So HTTP requests
+ * probe an unreachable gateway, and only their answer starts a WebSocket. While the page is offline, each probe
+ * carries a datagram, so that the first one to arrive restarts the reconnect window.
  */
 export class GatewayRoute {
+  readonly #network: NetworkState;
   readonly #getUrl: () => URL | undefined;
   readonly #onDatagram: (datagram: Uint8Array) => void;
   #connection: GatewayConnection | undefined;
   #retryTimeMs = -Infinity;
-  /** A probe has been answered since the latest connection was started. */
+  /** A probe has been answered since the latest connection was started, and that connection has not been open since. */
   #isProbeAnswered = false;
   /** The latest connection was started for an answered probe. */
   #followsProbe = false;
+  /** The timeout in milliseconds of each pending probe. */
+  readonly #probeTimeouts = new Map<AbortController, number>();
 
   constructor(
+    network: NetworkState,
     getUrl: () => URL | undefined,
     onDatagram: (datagram: Uint8Array) => void,
   ) {
+    this.#network = network;
     this.#getUrl = getUrl;
     this.#onDatagram = onDatagram;
   }
 
   send(datagram: Uint8Array<ArrayBuffer>): void {
+    this.#network.silenceTimer.recordSend();
+    const isOffline = this.#network.isOffline();
+    this.#connection?.closeIfSilent(
+      isOffline ? OFFLINE_REPLY_TIMEOUT_MS : REPLY_TIMEOUT_MS,
+    );
+    const isOpen = this.getProtocol() !== undefined;
+    this.#isProbeAnswered &&= !isOpen;
     if (
-      this.getProtocol() === undefined &&
+      (!isOpen || isOffline) &&
       performance.now() - this.#retryTimeMs >= RETRY_INTERVAL_MS
     ) {
-      this.#retry();
+      this.#retry(datagram);
     }
     this.#connection?.send(datagram);
   }
@@ -48,47 +82,94 @@ export class GatewayRoute {
   }
 
   close(): void {
-    this.#connection?.close();
+    this.#probeTimeouts.forEach((_, controller) => controller.abort());
+    this.#connection?.closeAfterFlush();
   }
 
-  #retry(): void {
-    const [url, previous, nowMs] = [
-      this.#getUrl(),
-      this.#connection,
-      performance.now(),
-    ];
-    this.#retryTimeMs = nowMs;
+  #retry(datagram: Uint8Array): void {
+    this.#retryTimeMs = performance.now();
+    const url = this.#getUrl();
     if (url === undefined) {
       return;
     }
-    if (
-      previous &&
-      !previous.hasOpened &&
-      !this.#isProbeAnswered &&
-      nowMs - previous.startTimeMs < UNPROBED_RETRY_INTERVAL_MS
-    ) {
-      // If a WebSocket is slow or fails although its probe was answered, more probes would only repeat that.
-      if (!this.#followsProbe) {
-        void this.#probeGateway(url, previous);
-      }
-      return;
+    if (this.#isConnectionDue()) {
+      this.#startConnection(url);
+    } else if (this.#network.isOffline()) {
+      const digits = Array.from(datagram, (byte) =>
+        byte.toString(16).padStart(2, "0"),
+      );
+      void this.#probeGateway(new URL(`?datagram=${digits.join("")}`, url));
+    } else if (!this.#isProbeAnswered) {
+      void this.#probeGateway(url);
     }
-    previous?.close();
+  }
+
+  #isConnectionDue(): boolean {
+    const [previous, nowMs] = [this.#connection, performance.now()];
+    if (!previous) {
+      return true;
+    }
+    if (this.getProtocol() !== undefined) {
+      return false;
+    }
+    const isIntervalOver =
+      nowMs - previous.startTimeMs >= UNPROBED_RETRY_INTERVAL_MS;
+    if (this.#isProbeAnswered) {
+      // If a WebSocket is slow or fails although its probe was answered, an immediate one would only repeat that.
+      return previous.hasOpened || !this.#followsProbe || isIntervalOver;
+    }
+    if (!this.#network.hasAnsweredProbe) {
+      return previous.hasOpened || isIntervalOver;
+    }
+    return (
+      (previous.hasOpened && !this.#network.isOffline()) ||
+      nowMs - (previous.closeTimeMs ?? nowMs) >= FALLBACK_RETRY_INTERVAL_MS
+    );
+  }
+
+  #startConnection(url: URL): void {
+    this.#connection?.close();
     [this.#followsProbe, this.#isProbeAnswered] = [
       this.#isProbeAnswered,
       false,
     ];
-    this.#connection = new GatewayConnection(url, this.#onDatagram);
+    let hasReceived = false;
+    this.#connection = new GatewayConnection(url, (datagram) => {
+      if (!hasReceived && !this.#network.hasAnsweredProbe) {
+        // An outage is too late to learn whether probes work.
+        void this.#probeGateway(url);
+      }
+      hasReceived = true;
+      this.#network.silenceTimer.reset();
+      this.#onDatagram(datagram);
+    });
   }
 
-  async #probeGateway(url: URL, connection: GatewayConnection): Promise<void> {
+  async #probeGateway(url: URL): Promise<void> {
+    const [connection, controller] = [this.#connection, new AbortController()];
+    const timeoutMs = [...this.#probeTimeouts.values()].includes(
+      LONG_PROBE_TIMEOUT_MS,
+    )
+      ? PROBE_TIMEOUT_MS
+      : LONG_PROBE_TIMEOUT_MS;
+    this.#probeTimeouts.set(controller, timeoutMs);
+    const timer = setTimeout(() => controller.abort(), timeoutMs);
     const response = await fetch(url, {
       method: "HEAD",
       cache: "no-store",
-      signal: AbortSignal.timeout(PROBE_TIMEOUT_MS),
+      signal: controller.signal,
     }).catch(() => undefined);
-    if (response?.ok && connection === this.#connection) {
-      [this.#isProbeAnswered, this.#retryTimeMs] = [true, -Infinity];
+    clearTimeout(timer);
+    this.#probeTimeouts.delete(controller);
+    if (!response?.ok) {
+      return;
+    }
+    this.#network.hasAnsweredProbe = true;
+    if (connection === this.#connection && this.getProtocol() === undefined) {
+      this.#isProbeAnswered = true;
+      if (this.#isConnectionDue()) {
+        this.#retryTimeMs = -Infinity;
+      }
     }
   }
 }

@@ -1,5 +1,5 @@
 import type { GatewayProtocol } from "./gateway-connection.js";
-import { GatewayRoute } from "./gateway-route.js";
+import { GatewayRoute, NetworkState } from "./gateway-route.js";
 import type { Transport } from "./types.js";
 
 export type { GatewayProtocol };
@@ -17,6 +17,7 @@ export interface GatewayOptions {
 export class GatewayTransport implements Transport {
   onDatagram: Transport["onDatagram"] = () => undefined;
   readonly #options: GatewayOptions;
+  readonly #network = new NetworkState();
   readonly #routes = new Map<string, GatewayRoute>();
   readonly #addressesWithoutGateway = new Set<string>();
 
@@ -28,6 +29,7 @@ export class GatewayTransport implements Transport {
     let route = this.#routes.get(destination);
     if (!route) {
       route = new GatewayRoute(
+        this.#network,
         () => this.#findUrl(destination),
         (received) => this.onDatagram(destination, received),
       );

@@ -2,18 +2,21 @@
 //!
 //! A browser opens one connection per replica, at the path `/v1/datagrams/PORT`, where `PORT` is one of this server's
 //! advertised client ports. Each WebTransport datagram, unidirectional stream or binary WebSocket message is one
-//! framelog datagram, still encrypted end to end. The gateway holds no key, and reaches no other address.
+//! framelog datagram, still encrypted end to end. The gateway has no key to them, and reaches no other address.
 
 mod certificate;
+mod congestion;
 mod http3;
+mod probe;
 mod relay;
 mod scheduling;
+mod stateless_reset;
 mod web_socket;
 mod web_transport;
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 use std::path::PathBuf;
-use std::sync::{Arc, RwLock};
+use std::sync::{Arc, RwLock, mpsc};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -21,12 +24,16 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
-use wtransport::quinn::Endpoint;
+use tokio::task::AbortHandle;
+use wtransport::quinn::{Endpoint, TokioRuntime};
 
 use crate::certificate::Credentials;
+pub use crate::stateless_reset::StatelessResetKey;
 
-/// How long a browser may take from its first packet to an open connection.
+/// How long a browser may take from its first packet to the server's answer to a hello, which only a token gets.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a stop waits for the packets that close the QUIC connections to be sent.
+const CLOSE_TIMEOUT: Duration = Duration::from_millis(100);
 const CERTIFICATE_RELOAD_INTERVAL: Duration = Duration::from_secs(3600);
 /// File descriptors that the gateway leaves to the WALs, the replays and the API.
 const RESERVED_FILE_COUNT: u64 = 2048;
@@ -50,6 +57,7 @@ pub struct GatewayConfig {
     pub routes: Vec<(u16, SocketAddr)>,
     pub thread_count: usize,
     pub max_connection_count: usize,
+    pub stateless_reset_key: StatelessResetKey,
 }
 
 struct SharedState {
@@ -69,11 +77,18 @@ impl SharedState {
     }
 }
 
-/// A running gateway. It stops on drop.
+/// A running gateway. On drop it closes its connections, which blocks for at most 100 ms.
 #[derive(Debug)]
 pub struct Gateway {
     runtime: Option<Runtime>,
+    listeners: Option<Listeners>,
     local_address: SocketAddr,
+}
+
+#[derive(Debug)]
+struct Listeners {
+    endpoint: Endpoint,
+    web_socket_task: AbortHandle,
 }
 
 impl Gateway {
@@ -87,8 +102,8 @@ impl Gateway {
             .build()?;
         let local_address = config.listen_address;
         let startup = runtime.spawn(start_listeners(config));
-        let mut gateway = Self { runtime: Some(runtime), local_address };
-        gateway.local_address = startup.await??;
+        let mut gateway = Self { runtime: Some(runtime), listeners: None, local_address };
+        gateway.local_address = gateway.listeners.insert(startup.await??).endpoint.local_addr()?;
         Ok(gateway)
     }
 
@@ -99,9 +114,18 @@ impl Gateway {
 
 impl Drop for Gateway {
     fn drop(&mut self) {
-        if let Some(runtime) = self.runtime.take() {
-            runtime.shutdown_background();
+        let Some(runtime) = self.runtime.take() else { return };
+        if let Some(Listeners { endpoint, web_socket_task }) = self.listeners.take() {
+            web_socket_task.abort();
+            let (sender, receiver) = mpsc::channel();
+            runtime.spawn(async move {
+                endpoint.close(web_transport::H3_NO_ERROR.into(), b"");
+                endpoint.wait_idle().await;
+                sender.send(())
+            });
+            _ = receiver.recv_timeout(CLOSE_TIMEOUT);
         }
+        runtime.shutdown_background();
     }
 }
 
@@ -119,14 +143,16 @@ fn limit_connection_count(requested_count: usize) -> Result<usize> {
     Ok(requested_count.min(possible_count as usize))
 }
 
-async fn start_listeners(config: GatewayConfig) -> Result<SocketAddr> {
+async fn start_listeners(config: GatewayConfig) -> Result<Listeners> {
     let credentials = Credentials::load(config.certificate_files.as_ref()).await?;
     let describe_failure =
         |protocol| format!("cannot bind {protocol} address {} for the gateway", config.listen_address);
     let listener = TcpListener::bind(config.listen_address).await.with_context(|| describe_failure("TCP"))?;
     let address = listener.local_addr()?;
-    let endpoint = Endpoint::server(web_transport::build_config(address, &credentials), address);
-    let endpoint = endpoint.with_context(|| describe_failure("UDP"))?;
+    let socket = UdpSocket::bind(address).with_context(|| describe_failure("UDP"))?;
+    let (endpoint_config, server_config) =
+        (config.stateless_reset_key.build_endpoint_config(), web_transport::build_config(address, &credentials));
+    let endpoint = Endpoint::new(endpoint_config, Some(server_config), socket, Arc::new(TokioRuntime))?;
     let max_connection_count = limit_connection_count(config.max_connection_count)?;
     tracing::info!(%address, max_connection_count, has_tls = config.certificate_files.is_some(), "started the gateway");
     let state = Arc::new(SharedState {
@@ -134,7 +160,8 @@ async fn start_listeners(config: GatewayConfig) -> Result<SocketAddr> {
         credentials: RwLock::new(Arc::new(credentials)),
         connection_permits: Arc::new(Semaphore::new(max_connection_count)),
     });
-    tokio::spawn(web_socket::accept_connections(listener, state.clone()));
+    let web_socket_task = tokio::spawn(web_socket::accept_connections(listener, state.clone())).abort_handle();
+    let listeners = Listeners { endpoint: endpoint.clone(), web_socket_task };
     tokio::spawn(web_transport::accept_connections(endpoint.clone(), state.clone()));
     tokio::spawn(async move {
         loop {
@@ -144,7 +171,7 @@ async fn start_listeners(config: GatewayConfig) -> Result<SocketAddr> {
             }
         }
     });
-    Ok(address)
+    Ok(listeners)
 }
 
 /// Picks up renewed files, or replaces the self-signed certificate, which browsers accept for only two weeks.

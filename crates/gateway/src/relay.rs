@@ -9,8 +9,6 @@ use framelog_protocol::{MAX_DATAGRAM_BYTES, PacketKind};
 use tokio::net::UdpSocket;
 use tokio::time::{Instant, timeout_at};
 
-/// The server answers a hello only if it comes from a token, so this bounds how long anyone else holds a connection.
-const FIRST_REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 /// The server forgets a silent client after this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Limits a connection to 400 datagrams a second, over three times what a client sends at the highest tick rate.
@@ -43,10 +41,11 @@ impl Relay {
         }
     }
 
-    /// Passes the server's datagrams to `sink` until either side fails or no client is being served.
-    pub async fn forward_downstream(&self, sink: &mut impl DatagramSink) -> Result<()> {
+    /// Passes the server's datagrams to `sink` until either side fails or no client is being served. The server
+    /// must answer a token before `handshake_deadline`.
+    pub async fn forward_downstream(&self, sink: &mut impl DatagramSink, handshake_deadline: Instant) -> Result<()> {
         let mut buffer = [0; MAX_DATAGRAM_BYTES];
-        let (mut deadline, mut has_shown_token) = (Instant::now() + FIRST_REPLY_TIMEOUT, false);
+        let (mut deadline, mut has_shown_token) = (handshake_deadline, false);
         loop {
             let forward_datagram = async {
                 let byte_count = self.socket.recv(&mut buffer).await?;

@@ -1,6 +1,4 @@
 //! WebSocket connections. The first message is text: the hash with which the browser can then open WebTransport.
-//!
-//! A request other than `GET` is answered with 204, so that a browser can test its path without failing a WebSocket.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,23 +7,24 @@ use anyhow::{Context, Result};
 use framelog_protocol::MAX_DATAGRAM_BYTES;
 use futures_util::stream::SplitSink;
 use futures_util::{SinkExt, StreamExt};
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::time::{sleep, timeout};
-use tokio_tungstenite::tungstenite::error::ProtocolError;
+use tokio::time::{Instant, sleep, timeout_at};
+use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::handshake::server::{ErrorResponse, Request, Response};
 use tokio_tungstenite::tungstenite::http::StatusCode;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
-use tokio_tungstenite::tungstenite::{Error, Message};
 use tokio_tungstenite::{WebSocketStream, accept_hdr_async_with_config};
 
+use crate::probe::{answer_probe, is_probe};
 use crate::relay::{DatagramSink, Relay};
 use crate::{HANDSHAKE_TIMEOUT, SharedState};
 
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const READ_BUFFER_BYTES: usize = 4096;
 const MAX_WRITE_BUFFER_BYTES: usize = 16 * 1024;
-const PROBE_RESPONSE: &[u8] = b"HTTP/1.1 204 No Content\r\nAccess-Control-Allow-Origin: *\r\nConnection: close\r\n\r\n";
+/// The buffer with which the first byte is inspected. Larger reads bypass it.
+const PEEK_BUFFER_BYTES: usize = 512;
 
 pub(crate) async fn accept_connections(listener: TcpListener, state: Arc<SharedState>) {
     loop {
@@ -46,13 +45,24 @@ pub(crate) async fn accept_connections(listener: TcpListener, state: Arc<SharedS
 
 async fn serve_tcp_stream(stream: TcpStream, state: &SharedState) -> Result<()> {
     stream.set_nodelay(true)?;
+    let deadline = Instant::now() + HANDSHAKE_TIMEOUT;
     match &state.get_credentials().web_socket_acceptor {
-        Some(acceptor) => serve_connection(timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??, state).await,
-        None => serve_connection(stream, state).await,
+        Some(acceptor) => {
+            serve_connection(timeout_at(deadline, acceptor.accept(stream)).await??, deadline, state).await
+        }
+        None => serve_connection(stream, deadline, state).await,
     }
 }
 
-async fn serve_connection(mut stream: impl AsyncRead + AsyncWrite + Send + Unpin, state: &SharedState) -> Result<()> {
+async fn serve_connection(
+    stream: impl AsyncRead + AsyncWrite + Send + Unpin,
+    handshake_deadline: Instant,
+    state: &SharedState,
+) -> Result<()> {
+    let mut stream = BufReader::with_capacity(PEEK_BUFFER_BYTES, stream);
+    if timeout_at(handshake_deadline, is_probe(&mut stream)).await?? {
+        return timeout_at(handshake_deadline, answer_probe(stream, state)).await?;
+    }
     let mut route = None;
     #[allow(clippy::result_large_err, reason = "tungstenite defines the callback's signature")]
     let select_route = |request: &Request, response: Response| {
@@ -69,19 +79,11 @@ async fn serve_connection(mut stream: impl AsyncRead + AsyncWrite + Send + Unpin
         .max_write_buffer_size(MAX_WRITE_BUFFER_BYTES)
         .max_frame_size(Some(MAX_DATAGRAM_BYTES))
         .max_message_size(Some(MAX_DATAGRAM_BYTES));
-    let handshake = accept_hdr_async_with_config(&mut stream, select_route, Some(config));
-    let mut socket = match timeout(HANDSHAKE_TIMEOUT, handshake).await? {
-        Err(Error::Protocol(ProtocolError::WrongHttpMethod)) => {
-            let respond = async {
-                stream.write_all(PROBE_RESPONSE).await?;
-                stream.shutdown().await
-            };
-            return Ok(timeout(HANDSHAKE_TIMEOUT, respond).await??);
-        }
-        result => result?,
-    };
+    let handshake = accept_hdr_async_with_config(stream, select_route, Some(config));
+    let mut socket = timeout_at(handshake_deadline, handshake).await??;
     let relay = Relay::open(route.context("the handshake selected no route")?).await?;
-    timeout(HANDSHAKE_TIMEOUT, socket.send(Message::text(state.get_credentials().certificate_hash.clone()))).await??;
+    let hash_message = Message::text(state.get_credentials().certificate_hash.clone());
+    timeout_at(handshake_deadline, socket.send(hash_message)).await??;
     let (mut sink, mut messages) = socket.split();
     let forward_upstream = async {
         while let Some(message) = messages.next().await {
@@ -93,7 +95,7 @@ async fn serve_connection(mut stream: impl AsyncRead + AsyncWrite + Send + Unpin
     };
     tokio::select! {
         result = forward_upstream => result,
-        result = relay.forward_downstream(&mut sink) => result,
+        result = relay.forward_downstream(&mut sink, handshake_deadline) => result,
     }
 }
 

@@ -14,6 +14,7 @@ use wtransport::quinn::{self, Connection, Endpoint, Incoming};
 use wtransport::tls::WEBTRANSPORT_ALPN;
 
 use crate::certificate::Credentials;
+use crate::congestion::FixedWindow;
 use crate::http3::{Session, discard_stream};
 use crate::relay::{DatagramSink, Relay};
 use crate::{HANDSHAKE_TIMEOUT, SharedState};
@@ -22,14 +23,16 @@ use crate::{HANDSHAKE_TIMEOUT, SharedState};
 const BUFFER_BYTES: u32 = 64 * 1024;
 /// HTTP/3 itself takes one bidirectional and three unidirectional streams.
 const MAX_BIDIRECTIONAL_STREAM_COUNT: u32 = 2;
-const MAX_UNIDIRECTIONAL_STREAM_COUNT: u32 = 32;
-const H3_NO_ERROR: u32 = 0x100;
+/// A burst of 52 snapshot chunks may need a stream for each, and a quarter of the limit may await its renewal.
+const MAX_UNIDIRECTIONAL_STREAM_COUNT: u32 = 80;
+pub(crate) const H3_NO_ERROR: u32 = 0x100;
 
 pub(crate) fn build_config(address: SocketAddr, credentials: &Credentials) -> quinn::ServerConfig {
     let mut tls_config = credentials.tls_config.clone();
     tls_config.alpn_protocols = vec![WEBTRANSPORT_ALPN.to_vec()];
     let mut transport = QuicTransportConfig::default();
     transport
+        .congestion_controller_factory(Arc::new(FixedWindow))
         .max_concurrent_bidi_streams(MAX_BIDIRECTIONAL_STREAM_COUNT.into())
         .max_concurrent_uni_streams(MAX_UNIDIRECTIONAL_STREAM_COUNT.into())
         .receive_window(BUFFER_BYTES.into())
@@ -92,7 +95,7 @@ async fn serve_session(connection: &Connection, handshake_deadline: Instant, sta
         biased;
         result = session.receive_datagrams(|datagram| relay.send_upstream(datagram)) => result,
         result = forward_streams(connection, &session, &relay) => result,
-        result = relay.forward_downstream(&mut sink) => result,
+        result = relay.forward_downstream(&mut sink, handshake_deadline) => result,
         result = discard_stream(request_stream) => result,
     }
 }

@@ -1,19 +1,20 @@
 //! A gateway in front of a UDP echo socket that stands for the server's client port.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use framelog_gateway::{CertificateFiles, Gateway, GatewayConfig};
-use framelog_protocol::MAX_DATAGRAM_BYTES;
+use framelog_gateway::{CertificateFiles, Gateway, GatewayConfig, StatelessResetKey};
+use framelog_protocol::{MAX_DATAGRAM_BYTES, ServerId};
 use futures_util::{SinkExt, StreamExt};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, UdpSocket};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::{self, RootCertStore};
 use tokio_tungstenite::tungstenite::{Error, Message};
 use tokio_tungstenite::{WebSocketStream, client_async};
+use wtransport::proto::session::SessionRequest;
 use wtransport::tls::Sha256Digest;
 use wtransport::{ClientConfig, Connection, Endpoint, Identity, quinn};
 
@@ -29,7 +30,14 @@ async fn build_config() -> GatewayConfig {
         }
     });
     let listen_address = "127.0.0.1:0".parse().unwrap();
-    GatewayConfig { listen_address, certificate_files: None, routes, thread_count: 1, max_connection_count: 8 }
+    GatewayConfig {
+        listen_address,
+        certificate_files: None,
+        routes,
+        thread_count: 1,
+        max_connection_count: 8,
+        stateless_reset_key: StatelessResetKey::derive("secret", ServerId(1)),
+    }
 }
 
 /// Returns the socket and the certificate hash.
@@ -50,6 +58,42 @@ async fn build_client_config(address: SocketAddr) -> anyhow::Result<ClientConfig
 async fn open_web_transport(address: SocketAddr, port: u16) -> anyhow::Result<Connection> {
     let endpoint = Endpoint::client(build_client_config(address).await?)?;
     Ok(endpoint.connect(format!("https://{address}/v1/datagrams/{port}")).await?)
+}
+
+/// The faults of a UDP proxy between one QUIC client and a gateway.
+struct ProxyState {
+    gateway_address: SocketAddr,
+    drops_upstream: bool,
+    drops_every_third_downstream: bool,
+}
+
+async fn open_web_transport_through_proxy(gateway_address: SocketAddr) -> (Connection, Arc<Mutex<ProxyState>>) {
+    let state = ProxyState { gateway_address, drops_upstream: false, drops_every_third_downstream: false };
+    let (state, socket) = (Arc::new(Mutex::new(state)), UdpSocket::bind("127.0.0.1:0").await.unwrap());
+    let (proxy_address, shared_state) = (socket.local_addr().unwrap(), state.clone());
+    tokio::spawn(async move {
+        let (mut buffer, mut client_address, mut downstream_count) = ([0; 2048], None, 0_u32);
+        while let Ok((byte_count, source)) = socket.recv_from(&mut buffer).await {
+            let (state, client_address) = (shared_state.lock().unwrap(), *client_address.get_or_insert(source));
+            if source != client_address {
+                downstream_count += 1;
+                if !(state.drops_every_third_downstream && downstream_count.is_multiple_of(3)) {
+                    _ = socket.try_send_to(&buffer[..byte_count], client_address);
+                }
+            } else if !state.drops_upstream {
+                _ = socket.try_send_to(&buffer[..byte_count], state.gateway_address);
+            }
+        }
+    });
+    let endpoint = Endpoint::client(build_client_config(gateway_address).await.unwrap()).unwrap();
+    (endpoint.connect(format!("https://{proxy_address}/v1/datagrams/{ADVERTISED_PORT}")).await.unwrap(), state)
+}
+
+/// Returns a gateway and the socket that stands for its server, which does not echo.
+async fn start_gateway_without_echo() -> (Gateway, UdpSocket) {
+    let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let routes = vec![(ADVERTISED_PORT, socket.local_addr().unwrap())];
+    (Gateway::start(GatewayConfig { routes, ..build_config().await }).await.unwrap(), socket)
 }
 
 #[tokio::test]
@@ -187,4 +231,99 @@ async fn quic_connection_that_stalls_in_http3_is_closed() {
         timeout(Duration::from_secs(20), connection.closed()).await.expect("the connection is still open");
     };
     tokio::join!(stall_connection(0), stall_connection(8));
+}
+
+#[tokio::test]
+async fn late_request_does_not_extend_the_time_without_a_token() {
+    const REQUEST_DELAY: Duration = Duration::from_secs(4);
+    let gateway = Gateway::start(build_config().await).await.unwrap();
+    let address = gateway.get_local_address();
+    let url = format!("://{address}/v1/datagrams/{ADVERTISED_PORT}");
+    let hold_web_socket = async {
+        let stream = TcpStream::connect(address).await.unwrap();
+        sleep(REQUEST_DELAY).await;
+        let Ok((mut socket, _)) = client_async(format!("ws{url}"), stream).await else { return };
+        while let Some(Ok(_)) = socket.next().await {}
+    };
+    let config = build_client_config(address).await.unwrap().quic_config().clone();
+    let endpoint = quinn::Endpoint::client("127.0.0.1:0".parse().unwrap()).unwrap();
+    let connection = endpoint.connect_with(config, address, "localhost").unwrap().await.unwrap();
+    let hold_web_transport = async {
+        let (mut stream, _response_stream) = connection.open_bi().await.unwrap();
+        let mut bytes = Vec::new();
+        SessionRequest::new(format!("https{url}")).unwrap().headers().generate_frame().write(&mut bytes).unwrap();
+        sleep(REQUEST_DELAY).await;
+        _ = stream.write_all(&bytes).await;
+        connection.closed().await;
+    };
+    let limit = REQUEST_DELAY + Duration::from_millis(4500);
+    let results = tokio::join!(timeout(limit, hold_web_socket), timeout(limit, hold_web_transport));
+    assert_eq!(results, (Ok(()), Ok(())));
+}
+
+#[tokio::test]
+async fn head_request_carries_a_datagram_to_an_advertised_port() {
+    let (gateway, server_socket) = start_gateway_without_echo().await;
+    for target in ["7701?datagram=01", "7700?datagram=xy", "7700", "7700?datagram=02ff"] {
+        let mut stream = TcpStream::connect(gateway.get_local_address()).await.unwrap();
+        let request = format!("HEAD /v1/datagrams/{target} HTTP/1.1\r\nHost: localhost\r\n\r\n");
+        stream.write_all(request.as_bytes()).await.unwrap();
+        let mut response = String::new();
+        stream.read_to_string(&mut response).await.unwrap();
+        assert!(response.starts_with("HTTP/1.1 204"), "{target}: {response}");
+    }
+    let mut buffer = [0; 8];
+    let byte_count = timeout(Duration::from_secs(10), server_socket.recv(&mut buffer)).await.unwrap().unwrap();
+    assert_eq!(buffer[..byte_count], [2, 255]);
+}
+
+#[tokio::test]
+async fn stop_closes_web_transport_sessions() {
+    let gateway = Gateway::start(build_config().await).await.unwrap();
+    let connection = open_web_transport(gateway.get_local_address(), ADVERTISED_PORT).await.unwrap();
+    drop(gateway);
+    timeout(Duration::from_secs(10), connection.closed()).await.expect("the session is still open");
+}
+
+#[tokio::test]
+async fn restarted_gateway_resets_the_sessions_of_its_previous_process() {
+    let gateway = Gateway::start(build_config().await).await.unwrap();
+    let (connection, proxy) = open_web_transport_through_proxy(gateway.get_local_address()).await;
+    connection.send_datagram(b"token").unwrap();
+    connection.receive_datagram().await.unwrap();
+    let replace_gateway = async |server_id, duration| {
+        let stateless_reset_key = StatelessResetKey::derive("secret", ServerId(server_id));
+        let gateway = Gateway::start(GatewayConfig { stateless_reset_key, ..build_config().await }).await.unwrap();
+        proxy.lock().unwrap().gateway_address = gateway.get_local_address();
+        connection.send_datagram([0; 32]).unwrap();
+        timeout(duration, connection.quic_connection().closed()).await.ok()
+    };
+    assert_eq!(replace_gateway(2, Duration::from_millis(200)).await, None);
+    assert_eq!(replace_gateway(1, Duration::from_secs(10)).await, Some(quinn::ConnectionError::Reset));
+}
+
+#[tokio::test]
+async fn loss_does_not_make_the_gateway_queue_datagrams() {
+    let (gateway, server_socket) = start_gateway_without_echo().await;
+    let (connection, proxy) = open_web_transport_through_proxy(gateway.get_local_address()).await;
+    connection.send_datagram(b"token").unwrap();
+    server_socket.connect(server_socket.peek_sender().await.unwrap()).await.unwrap();
+    proxy.lock().unwrap().drops_every_third_downstream = true;
+    for _ in 0..100 {
+        server_socket.send(&[7; 1000]).await.unwrap();
+        sleep(Duration::from_millis(2)).await;
+    }
+    // A long round trip: no acknowledgement arrives while the next 40 kB are sent.
+    *proxy.lock().unwrap() = ProxyState {
+        gateway_address: gateway.get_local_address(),
+        drops_upstream: true,
+        drops_every_third_downstream: false,
+    };
+    let receive_burst = async {
+        for _ in 0..40 {
+            server_socket.send(&[8; 1000]).await.unwrap();
+            while connection.receive_datagram().await.unwrap()[0] != 8 {}
+        }
+    };
+    timeout(Duration::from_secs(10), receive_burst).await.expect("the gateway waits for acknowledgements");
 }

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use framelog_gateway::GatewayConfig;
+use framelog_gateway::{GatewayConfig, StatelessResetKey};
 use framelog_protocol::{BootstrapAddress, ServerAddress, ServerId, Zone};
 use serde::Deserialize;
 
@@ -206,6 +206,7 @@ impl ServeOptions {
             .map(|text| text.trim().parse().with_context(|| format!("cannot use --bootstrap-address {text:?}")));
         let max_rooms_per_thread = self.max_rooms_per_thread.or(file.max_rooms_per_thread);
         ensure!(max_rooms_per_thread != Some(0), "--max-rooms-per-thread must be at least 1");
+        let stateless_reset_key = StatelessResetKey::derive(cluster_secrets[0].get_text(), ServerId(server_id));
         Ok(ServerConfig {
             server_id: ServerId(server_id),
             zone: zone.context("--zone must have between 1 and 32 bytes")?,
@@ -234,6 +235,7 @@ impl ServeOptions {
                 client_listen,
                 client_advertised.get_primary().port(),
                 thread_count,
+                stateless_reset_key,
             )?,
         })
     }

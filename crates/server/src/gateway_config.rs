@@ -4,7 +4,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
-use framelog_gateway::{CertificateFiles, GatewayConfig};
+use framelog_gateway::{CertificateFiles, GatewayConfig, StatelessResetKey};
 
 use crate::config::{MAX_THREAD_COUNT, ServeOptions};
 
@@ -37,6 +37,7 @@ impl GatewayOptions {
         client_listen: SocketAddr,
         advertised_port: u16,
         server_thread_count: u16,
+        stateless_reset_key: StatelessResetKey,
     ) -> Result<Option<GatewayConfig>> {
         let certificate_files =
             match (self.certificate_file.or(file.certificate_file), self.private_key_file.or(file.private_key_file)) {
@@ -71,6 +72,7 @@ impl GatewayOptions {
             routes: (0..server_thread_count).map(build_route).collect(),
             thread_count: thread_count.into(),
             max_connection_count: usize::from(thread_count) * MAX_CONNECTIONS_PER_THREAD,
+            stateless_reset_key,
         }))
     }
 }

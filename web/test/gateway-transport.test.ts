@@ -1,0 +1,243 @@
+// GatewayTransport in Node.js, on virtual time and with fakes of the browser's network interfaces.
+import assert from "node:assert/strict";
+import { type TestContext, test } from "node:test";
+import { setImmediate } from "node:timers/promises";
+import { GatewayTransport } from "framelog-client";
+
+const ADDRESSES = [
+  "192.0.2.1:7700",
+  "192.0.2.2:7700",
+  "192.0.2.3:7700",
+] as const;
+const [LEADER, SUCCESSOR] = ADDRESSES;
+const STEP_MS = 50;
+const SNAPSHOT_BURST_COUNT = 52;
+
+/** A page with one transport, and gateways that echo each datagram in the next step. */
+class FakePage {
+  readonly transport = new GatewayTransport({
+    getGatewayUrl: (address) => `http://${address}`,
+  });
+  readonly unreachableHosts = new Set<string>();
+  readonly silentHosts = new Set<string>();
+  hasWebTransport = false;
+  blocksProbes = false;
+  delaysWebSockets = false;
+  probeDurationMs = 0;
+  webSocketCount = 0;
+  /** The datagrams that have reached a gateway on a connection. */
+  deliveredCount = 0;
+  /** The queries of the probes that have reached a gateway. */
+  readonly probeQueries: string[] = [];
+  #timeMs = 0;
+  readonly #context: TestContext;
+
+  constructor(context: TestContext) {
+    this.#context = context;
+    context.mock.timers.enable({ apis: ["setTimeout"] });
+    context.mock.method(performance, "now", () => this.#timeMs);
+    context.mock.method(
+      globalThis,
+      "fetch",
+      (url: URL, { signal }: { signal: AbortSignal }) =>
+        this.#answerProbe(url, signal),
+    );
+    Object.assign(globalThis, {
+      WebSocket: createWebSocketClass(this),
+      WebTransport: createWebTransportClass(this),
+    });
+  }
+
+  /** Sends a datagram to each of `addresses` in every step. */
+  async runSteps(
+    durationMs: number,
+    addresses: readonly string[] = ADDRESSES,
+  ): Promise<void> {
+    for (let elapsedMs = 0; elapsedMs < durationMs; elapsedMs += STEP_MS) {
+      addresses.forEach((address) =>
+        this.transport.send(address, Uint8Array.of(1, 254)),
+      );
+      this.#timeMs += STEP_MS;
+      this.#context.mock.timers.tick(STEP_MS);
+      await setImmediate();
+    }
+  }
+
+  async dropPacketsFor(durationMs: number): Promise<void> {
+    ADDRESSES.forEach((address) => this.unreachableHosts.add(address));
+    await this.runSteps(durationMs);
+    this.unreachableHosts.clear();
+  }
+
+  countOpenRoutes(): number {
+    return ADDRESSES.filter((address) => this.transport.getProtocol(address))
+      .length;
+  }
+
+  #answerProbe(url: URL, signal: AbortSignal): Promise<Response> {
+    return new Promise((resolve, reject) => {
+      signal.onabort = () => reject(new Error("aborted"));
+      if (!this.blocksProbes && !this.unreachableHosts.has(url.host)) {
+        this.probeQueries.push(url.search);
+        setTimeout(() => resolve(new Response()), this.probeDurationMs);
+      }
+    });
+  }
+}
+
+function createWebSocketClass(page: FakePage): unknown {
+  return class FakeWebSocket {
+    static readonly CONNECTING = 0;
+    static readonly OPEN = 1;
+    static readonly CLOSED = 3;
+    readyState = FakeWebSocket.CONNECTING;
+    bufferedAmount = 0;
+    onopen?: () => void;
+    onmessage?: (event: { data: unknown }) => void;
+    readonly #host: string;
+
+    constructor(url: string) {
+      this.#host = new URL(url).host;
+      page.webSocketCount++;
+      if (!page.unreachableHosts.has(this.#host) && !page.delaysWebSockets) {
+        setTimeout(() => {
+          this.readyState = FakeWebSocket.OPEN;
+          this.onopen?.();
+          if (page.hasWebTransport) {
+            this.onmessage?.({ data: "" });
+          }
+        }, 0);
+      }
+    }
+
+    send(datagram: Uint8Array): void {
+      this.bufferedAmount += datagram.length;
+      setTimeout(() => {
+        this.bufferedAmount -= datagram.length;
+        if (
+          !page.unreachableHosts.has(this.#host) &&
+          !page.silentHosts.has(this.#host)
+        ) {
+          page.deliveredCount++;
+          this.onmessage?.({ data: datagram.buffer });
+        }
+      }, 0);
+    }
+
+    close(): void {
+      this.readyState = FakeWebSocket.CLOSED;
+    }
+  };
+}
+
+/** Its sessions do not echo. As in Chromium, `close` discards the datagrams that are not yet sent. */
+function createWebTransportClass(page: FakePage): unknown {
+  return class FakeWebTransport {
+    #isClosed = false;
+    readonly ready = Promise.resolve();
+    readonly closed = new Promise(() => undefined);
+    readonly incomingUnidirectionalStreams = new ReadableStream();
+    readonly datagrams = {
+      maxDatagramSize: 1200,
+      readable: new ReadableStream(),
+      writable: new WritableStream({
+        write: () =>
+          void setTimeout(
+            () => (page.deliveredCount += Number(!this.#isClosed)),
+            0,
+          ),
+      }),
+    };
+
+    close(): void {
+      this.#isClosed = true;
+    }
+  };
+}
+
+async function connectPage(
+  context: TestContext,
+  options: Partial<FakePage> = {},
+): Promise<FakePage> {
+  const page = Object.assign(new FakePage(context), options);
+  await page.runSteps(500);
+  await page.runSteps(200, []);
+  assert.equal(page.countOpenRoutes(), 3);
+  [page.webSocketCount, page.deliveredCount] = [0, 0];
+  return page;
+}
+
+await test("an outage starts no WebSocket that could fail or stay pending", async (context) => {
+  const page = await connectPage(context);
+  await page.dropPacketsFor(19_000);
+  assert.equal(page.webSocketCount, 0);
+  await page.runSteps(450);
+  assert.deepEqual([page.countOpenRoutes(), page.webSocketCount], [3, 3]);
+});
+
+await test("a dead server fails too few WebSockets to delay those of the others", async (context) => {
+  const page = await connectPage(context);
+  page.unreachableHosts.add(SUCCESSOR);
+  await page.runSteps(240_000);
+  assert.ok(page.webSocketCount <= 8, `webSocketCount=${page.webSocketCount}`);
+});
+
+await test("a datagram arrives after an outage although WebSockets are delayed", async (context) => {
+  for (const outageMs of [1000, 19_000]) {
+    const page = await connectPage(context);
+    await page.dropPacketsFor(outageMs);
+    ADDRESSES.forEach((address) => page.silentHosts.add(address));
+    [page.delaysWebSockets, page.probeQueries.length] = [true, 0];
+    await page.runSteps(250);
+    assert.deepEqual(page.probeQueries, Array(3).fill("?datagram=01fe"));
+    context.mock.reset();
+  }
+});
+
+await test("a page returns if its probes have become slow", async (context) => {
+  const page = await connectPage(context);
+  await page.dropPacketsFor(5000);
+  page.probeDurationMs = 1500;
+  await page.runSteps(5000);
+  assert.equal(page.countOpenRoutes(), 3);
+});
+
+await test("a page whose probes are blocked returns within 3 s", async (context) => {
+  const page = await connectPage(context, { blocksProbes: true });
+  await page.dropPacketsFor(10_000);
+  await page.runSteps(3300);
+  assert.equal(page.countOpenRoutes(), 3);
+});
+
+await test("the successor's connection survives a lost keepalive", async (context) => {
+  const page = await connectPage(context);
+  page.silentHosts.add(SUCCESSOR);
+  page.probeQueries.length = 0;
+  await page.runSteps(3750);
+  assert.deepEqual(
+    [page.countOpenRoutes(), page.webSocketCount, page.probeQueries],
+    [3, 0, []],
+  );
+});
+
+for (const hasWebTransport of [false, true]) {
+  const protocol = hasWebTransport ? "WebTransport" : "WebSocket";
+
+  await test(`${protocol} delivers a burst of snapshot chunks`, async (context) => {
+    const page = await connectPage(context, { hasWebTransport });
+    assert.equal(page.transport.getProtocol(LEADER), protocol);
+    for (let index = 0; index < SNAPSHOT_BURST_COUNT; index++) {
+      page.transport.send(LEADER, new Uint8Array(1200));
+    }
+    await page.runSteps(200, []);
+    assert.equal(page.deliveredCount, SNAPSHOT_BURST_COUNT);
+  });
+
+  await test(`${protocol} delivers a datagram that is sent just before close`, async (context) => {
+    const page = await connectPage(context, { hasWebTransport });
+    page.transport.send(LEADER, Uint8Array.of(1));
+    page.transport.close();
+    await page.runSteps(500, []);
+    assert.equal(page.deliveredCount, 1);
+  });
+}
