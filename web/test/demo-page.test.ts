@@ -221,6 +221,85 @@ await test("a failed download names the next step", async (context) => {
   await waitForText(page, "status", /Reload it/);
 });
 
+await test("a failed script download names the next step", async (context) => {
+  const page = await createPage(context, LAPTOP);
+  await page.route("**/match.js", (route) => route.abort());
+  await page.goto(demo.url);
+  await waitForText(page, "status", /Reload it/);
+});
+
+await test("a touch starts no gesture, and a slide changes the button", async (context) => {
+  const page = await createPage(context, PHONE);
+  await page.goto(demo.url);
+  await waitForMatch(page);
+  const preventedFlags = await page.evaluateHandle(() => {
+    const flags: boolean[] = [];
+    addEventListener("touchstart", (event) =>
+      flags.push(event.defaultPrevented),
+    );
+    return flags;
+  });
+  const devtools = await page.context().newCDPSession(page);
+  for (const [type, name] of [
+    ["touchStart", "left"],
+    ["touchMove", "right"],
+  ] as const) {
+    const box = await page.locator(`#touch-${name}`).boundingBox();
+    assert.ok(box);
+    await devtools.send("Input.dispatchTouchEvent", {
+      type,
+      touchPoints: [{ x: box.x + box.width / 2, y: box.y + box.height / 2 }],
+    });
+    await waitForText(page, "confirmed-input", new RegExp(`^${name}$`));
+  }
+  assert.deepEqual(await preventedFlags.jsonValue(), [true]);
+});
+
+await test("a slider agrees with its label after going back", async (context) => {
+  const page = await createPage(context, LAPTOP);
+  await page.goto(demo.url);
+  await page.locator("#lag").fill("200");
+  await page.goto(`${demo.url}style.css`);
+  await page.goBack();
+  await waitForMatch(page);
+  assert.equal(
+    await page.locator("#lag-value").textContent(),
+    `${await page.locator("#lag").inputValue()} ms`,
+  );
+});
+
+await test("the countdown of a new match shows none of the previous figures", async (context) => {
+  const page = await createPage(context, LAPTOP);
+  await page.goto(demo.url);
+  await waitForText(page, "time-left", /^59:/);
+  await page.locator("#new-match").click();
+  const figures = await page.waitForFunction(() => {
+    const [status, ...texts] = ["status", "time-left", "confirmed", "rtt"].map(
+      (id) => document.getElementById(id)?.textContent,
+    );
+    return status?.startsWith("Starting in") && texts;
+  });
+  assert.deepEqual(await figures.jsonValue(), ["60:00", "0", "–"]);
+});
+
+await test("a restart of the demo's program names the next step", async (context) => {
+  const page = await createPage(context, LAPTOP);
+  await page.goto(demo.url);
+  await waitForMatch(page);
+  await page.locator("#kill").click();
+  await waitForText(page, "failover", /Killed server \d/);
+  const newServer = {
+    clientAddress: "127.0.0.1:1",
+    gatewayUrl: "http://127.0.0.1:1",
+    isRunning: true,
+  };
+  await page.route("**/demo/servers", (route) =>
+    route.fulfill({ json: [newServer] }),
+  );
+  await waitForText(page, "status", /restarted.*Press New match/);
+  await waitForText(page, "failover", /^Sends SIGKILL/);
+});
+
 for (const action of ["New match", "a reload"]) {
   await test(`${action} with two servers down starts a match when they are back`, async (context) => {
     const page = await createPage(context, LAPTOP);

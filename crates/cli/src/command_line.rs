@@ -22,15 +22,27 @@ pub fn parse_arguments<T: CommandFactory + FromArgMatches>() -> T {
     T::from_arg_matches(&command.get_matches()).unwrap_or_else(|error| error.exit())
 }
 
-/// Hides an unexpected argument that is long enough to be a secret and is no flag, as in `--api-key OLD, NEW`.
+/// Hides the part of an unexpected argument that may be a secret, as in `--api-key OLD, NEW` or `"--api-key KEY"`.
 fn redact_stray_value(mut error: clap::Error) -> clap::Error {
     if error.kind() == ErrorKind::UnknownArgument
         && let Some(ContextValue::String(argument)) = error.get(ContextKind::InvalidArg)
-        && argument.len() >= framelog_protocol::MIN_SECRET_BYTES
-        && !argument.starts_with("--")
+        && let (flag, value) = argument.split_at(find_value_start(argument))
+        && value.len() >= framelog_protocol::MIN_SECRET_BYTES
     {
-        let placeholder = format!("<redacted value of {} bytes>", argument.len());
+        let placeholder = format!("{flag}<redacted value of {} bytes>", value.len());
         error.insert(ContextKind::InvalidArg, ContextValue::String(placeholder));
+        // A suggestion to pass the argument after `--` would quote it.
+        error.remove(ContextKind::Suggested);
     }
     error
+}
+
+/// Returns the byte index at which `argument` stops being a flag.
+fn find_value_start(argument: &str) -> usize {
+    if !argument.starts_with("--") {
+        return 0;
+    }
+    let mut secret_flags = SECRET_OPTIONS.iter().map(|[id, _]| format!("--{}", id.replace('_', "-")));
+    let secret_flag = secret_flags.find(|flag| argument.starts_with(flag));
+    argument.find(' ').map(|index| index + 1).or(secret_flag.map(|flag| flag.len())).unwrap_or(argument.len())
 }

@@ -45,6 +45,9 @@ fn errors_do_not_print_a_key() {
         (&["--config=file"][..], format!("api_key = {KEY}"), "quoted string"),
         (&["--config=file"], format!("api_key_file = \"{KEY}\""), "cannot read"),
         (&["--api-key", "fedcba9876543210,", KEY], String::new(), "unexpected argument"),
+        (&[format!("--api-key {KEY}").as_str()], String::new(), "'--api-key <redacted"),
+        (&[format!("--api-key{KEY}").as_str()], String::new(), "'--api-key<redacted"),
+        (&["--gateway-certificate-fiel"], String::new(), "'--gateway-certificate-fiel'"),
     ] {
         let error = get_serve_error(arguments, &[], &file_text);
         assert!(error.contains(expected) && !error.contains(KEY), "{error}");

@@ -49,11 +49,18 @@ export class Controls {
       element?.addEventListener("pointerdown", (event) =>
         this.#pressButton(event.pointerId, 1 << bit),
       );
+      // Chromium defers a page's timers for 100 ms after a touch that might start a scroll.
+      element?.addEventListener(
+        "touchstart",
+        (event) => event.preventDefault(),
+        { passive: false },
+      );
       // A long press would open the context menu and cancel the pointer.
       element?.addEventListener("contextmenu", (event) =>
         event.preventDefault(),
       );
     });
+    addEventListener("pointermove", (event) => this.#followPointer(event));
     for (const type of ["pointerup", "pointercancel"] as const) {
       addEventListener(type, (event) =>
         this.#heldButtons.delete(event.pointerId),
@@ -74,6 +81,19 @@ export class Controls {
 
   clearTaps(): void {
     this.#tappedButtons = 0;
+  }
+
+  /** A pointer that slides from one on-screen button to another presses that one instead. */
+  #followPointer({ pointerId, clientX, clientY }: PointerEvent): void {
+    const heldButton = this.#heldButtons.get(pointerId);
+    if (heldButton === undefined) {
+      return;
+    }
+    const id = document.elementFromPoint(clientX, clientY)?.id;
+    const bit = BUTTON_NAMES.findIndex((name) => id === `touch-${name}`);
+    if (bit >= 0 && heldButton !== 1 << bit) {
+      this.#pressButton(pointerId, 1 << bit);
+    }
   }
 
   #pressButton(source: string | number, button: number): void {

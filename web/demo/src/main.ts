@@ -19,6 +19,7 @@ import {
 import { ImpairedTransport, type Impairment } from "./impaired-transport.js";
 import { Match, PREDICTION_WINDOW_FRAMES } from "./match.js";
 import {
+  BACKEND_RESTARTED,
   BACKEND_UNREACHABLE,
   PAGE_ERROR,
   SERVERS_UNAVAILABLE,
@@ -29,6 +30,16 @@ const POLL_INTERVAL_MS = 250;
 const TICK_HZ = 60;
 const RETRY_INTERVAL_MS = 500;
 const COUNTDOWN_S = 3;
+const INITIAL_FIGURES = {
+  "time-left": "",
+  protocol: "–",
+  rtt: "–",
+  confirmed: "0",
+  "confirmed-input": "–",
+  "rollback-depth": "–",
+  freezes: "0",
+  missed: "0",
+};
 
 interface CurrentMatch {
   match: Match;
@@ -132,11 +143,13 @@ async function playMatch(
 ): Promise<void> {
   current?.match.leave();
   current = undefined;
+  clearFigures();
   hasPageError = false;
   startStatus = "Creating a match…";
   const newMatchButton = findElement("new-match", HTMLButtonElement);
   newMatchButton.disabled = true;
   const ticket = await createMatchWithRetry();
+  renderTimeLeft(ticket.frameLimit);
   // The room starts when its last seat is claimed, so the countdown precedes the connection.
   for (let remainingS = COUNTDOWN_S; remainingS > 0; remainingS--) {
     startStatus = `Starting in ${remainingS}…`;
@@ -191,12 +204,24 @@ async function pollBackend(): Promise<void> {
   }
 }
 
+/** A restarted `framelog play` has new servers, which do not know the match. */
+function isFromPreviousBackend({ leaderAddress }: Match): boolean {
+  return leaderAddress !== undefined && findServerIndex(leaderAddress) < 0;
+}
+
 function getStatus(): string {
   if (hasPageError) {
     return PAGE_ERROR;
   }
   if (!isBackendReachable) {
     return BACKEND_UNREACHABLE;
+  }
+  if (
+    current &&
+    !current.match.stats.isClosed &&
+    isFromPreviousBackend(current.match)
+  ) {
+    return BACKEND_RESTARTED;
   }
   return current
     ? describeStatus(current.match, current.botHashes)
@@ -205,7 +230,7 @@ function getStatus(): string {
 
 function describeFailover(match?: Match): string {
   const failover = match?.failovers.at(-1);
-  if (!failover) {
+  if (!failover || findServerIndex(failover.killedAddress) < 0) {
     return "Sends SIGKILL to the process. It restarts after 4 s.";
   }
   const {
@@ -250,19 +275,27 @@ function renderServers(match?: Match): void {
   setText("failover", describeFailover(match));
 }
 
+function renderTimeLeft(remainingFrameCount: number): void {
+  const remainingS = Math.ceil(remainingFrameCount / TICK_HZ);
+  setText(
+    "time-left",
+    `${Math.floor(remainingS / 60)}:${String(remainingS % 60).padStart(2, "0")}`,
+  );
+}
+
+function clearFigures(): void {
+  Object.entries(INITIAL_FIGURES).forEach(([id, text]) => setText(id, text));
+  findElement("rollback-meter", HTMLMeterElement).value = 0;
+  findContext("timeline").reset();
+}
+
 function renderMatch({ match, ticket, gateways }: CurrentMatch): void {
   renderScene(
     match.arena.describeScene(),
     match.arena.describeScene(match.confirmedSlot),
   );
   drawTimeline(findContext("timeline"), match);
-  const remainingS = Math.ceil(
-    (ticket.frameLimit - match.confirmedFrameCount) / TICK_HZ,
-  );
-  setText(
-    "time-left",
-    `${Math.floor(remainingS / 60)}:${String(remainingS % 60).padStart(2, "0")}`,
-  );
+  renderTimeLeft(ticket.frameLimit - match.confirmedFrameCount);
   setText("protocol", gateways.getProtocol(match.leaderAddress ?? "") ?? "–");
   setText("rtt", `${Math.round(match.stats.rttMs)} ms`);
   setText("confirmed", match.confirmedFrameCount);

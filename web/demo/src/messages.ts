@@ -7,6 +7,7 @@ import type { Match } from "./match.js";
 const NEXT_STEP = "Press New match to play again.";
 export const BACKEND_UNREACHABLE =
   "The demo's program does not answer. If it has stopped, run web/play again; this page reconnects by itself.";
+export const BACKEND_RESTARTED = `The demo's program was restarted, which ended this match. ${NEXT_STEP}`;
 export const SERVERS_UNAVAILABLE =
   "Too few servers are up for a new match. It starts by itself when they are back, in a few seconds.";
 export const PAGE_ERROR =
