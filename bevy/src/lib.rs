@@ -53,14 +53,20 @@ fn simulate_frame(world: &mut World) {
 }
 
 fn run_session(world: &mut World) {
-    if world.resource_mut::<FramelogSession>().poll_setup_request() {
-        set_up_match(world);
-    }
+    set_up_match_if_due(world);
     world.run_schedule(ReadInputs);
+    if let Some(mut session) = world.get_resource_mut::<FramelogSession>() {
+        session.run_due_ticks();
+    }
+    // The metadata can arrive together with frames and the match's end.
+    set_up_match_if_due(world);
     world.try_resource_scope(|world, mut session: Mut<FramelogSession>| session.advance_world(world));
 }
 
-fn set_up_match(world: &mut World) {
+fn set_up_match_if_due(world: &mut World) {
+    if !world.get_resource_mut::<FramelogSession>().is_some_and(|mut session| session.poll_setup_request()) {
+        return;
+    }
     let mut query = world.query_filtered::<Entity, (With<Rollback>, Allow<RollbackDespawned>)>();
     for entity in query.iter(world).collect::<Vec<_>>() {
         // A child may already have been despawned with its parent.

@@ -64,8 +64,12 @@ impl FramelogSession {
         self.session.get_metadata().is_some() && !std::mem::replace(&mut self.is_set_up, true)
     }
 
-    pub(crate) fn advance_world(&mut self, world: &mut World) {
+    pub(crate) fn run_due_ticks(&mut self) {
         self.report = self.session.advance();
+    }
+
+    /// Performs the pending requests, and then writes the events.
+    pub(crate) fn advance_world(&mut self, world: &mut World) {
         world.insert_resource(ConfirmedFrameCount(self.oldest_loadable_frame as i32));
         while self.is_set_up
             && let Some(request) = self.session.poll_request()

@@ -1,0 +1,26 @@
+# Browsers lost their seats within the reconnect window
+
+**Found by** a model tester of the client-facing edge (Chromium, 19 s offline after four minutes of play: 6 of 6 seats) and a model tester
+of the clients (Firefox, in a page's second to fourth outage of 18 s: 6 of 6 runs).
+
+**Cause.** A return counted only once a WebSocket had opened, and the browser decides when that is. Each route still started a WebSocket
+without a probe every 3 s. Chromium delays new WebSockets after such failures. In Firefox the WebSocket after an answered probe hung for up
+to 3 s, probably on a socket that an abandoned attempt had left in SYN backoff; that was not proven. With TLS, a probe and then a WebSocket
+also took six round trips.
+
+**Fix.**
+
+- A page probes once when it first connects. If probes work, an outage starts no WebSocket. One is tried every 30 s, in case a proxy blocks
+  the probes of one gateway. A dead server used to fail one every 3 s too, which would have delayed those of the others.
+- After 500 ms of silence from all servers, each probe carries the session's current datagram, and the gateway forwards it. The window
+  restarts with the first probe that arrives, whatever the browser does with the WebSocket. This also covers a connection that still looks open.
+- One probe at a time may take 3 s. With only the 1 s timeout, a TLS link of over 333 ms would never have answered one.
+
+**Wrong guess.** I first measured the silence for each connection. The successor gets standby copies that it does not answer, so its normal
+silence is 2.9 s. That also explains a tester's lead: with the timeout of 3 s, one lost keepalive closed this connection. The timeout is now
+5 s while another server answers.
+
+**Tests.** `web/test/gateway-transport.test.ts` on virtual time, and `head_request_carries_a_datagram_to_an_advertised_port`.
+
+**Cost.** Three more requests at a join, and probes from 0.5 s of silence instead of 3 s. Encrypted datagrams can appear in a proxy's access
+log. A gateway of `c8de75d` answers the probe and ignores its datagram. A page whose probes are all blocked is no better off than before.
