@@ -14,7 +14,6 @@ MAX_RUN_COUNT = 3
 TIMEOUT_S = 420
 MANUAL_NAMES = {
     # These take 4 to 17 minutes.
-    "edge-browser-loses-seat-within-window",
     # These build earlier releases from the Git history.
     # Its 400 processes starve the other scripts.
     "fleet-known-1-cold-start",
