@@ -50,7 +50,10 @@ impl RoomInfo {
             StoredChecksums::Version1Agreed { frame } => (Some(frame), SeatSet::EMPTY),
             StoredChecksums::Final { last_agreed_frame, reporting_seats } => (last_agreed_frame, reporting_seats),
         };
-        let is_silent = |seat: &usize| self.seats[*seat] == SeatStatus::Claimed && !reporting_seats.contains(*seat);
+        let were_seats_asked = matches!(result.checksums, StoredChecksums::Final { .. });
+        let is_silent = |seat: &usize| {
+            were_seats_asked && self.seats[*seat] == SeatStatus::Claimed && !reporting_seats.contains(*seat)
+        };
         let silent_seats: SeatSet = (0..self.seats.len().min(MAX_SEAT_COUNT)).filter(is_silent).collect();
         let (agreement, last_agreed_frame) = match self.desync {
             Some(_) => (ChecksumAgreement::Disagreed, None),

@@ -84,9 +84,9 @@ fn ended_rooms_keep_their_results_and_replays() {
                 let result = server.call("GET", &format!("{path}/result"), "").json;
                 let mut expected_result = release.read_json_fixture(&format!("{name}.result.json"));
                 if release.name != RELEASE_C8DE75D.name {
-                    // The stored logs hold no comparison of the last frame.
+                    // The stored logs hold no comparison of the last frame, so no seat was asked for one.
                     expected_result["checksum_agreement"] = "unreported".into();
-                    assert!(!result["silent_seats"].as_array().unwrap().is_empty(), "room {name}: {result}");
+                    expected_result["silent_seats"] = json!([]);
                 }
                 for (field, expected) in expected_result.as_object().unwrap() {
                     assert_eq!(&result[field], expected, "{field} of room {name}: {result}");

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use framelog_cluster::{ApiRequest, ApiResponse, FeedCursor, ResultPage, RoomPage, RoomPhase};
+use framelog_fs::{MemoryFileSystem, create_directories, read_file, write_file_atomically};
 use framelog_protocol::RoomId;
 
 use crate::handover::keep_one_uncommitted_replica;
@@ -265,6 +266,35 @@ fn a_new_reader_gets_a_copy_that_has_outlived_its_origin() {
         assert!(reader.read_pages(&mut network, 0, limit).is_complete);
         assert_eq!(reader.take_sorted_room_ids(), room_ids);
     }
+}
+
+#[test]
+fn no_page_is_complete_without_the_rooms_that_a_restored_backup_lacks() {
+    let mut network = Network::new(94).with_servers(3);
+    create_rooms(&mut network, 5, true);
+    network.run_for_ms(2000);
+    let backup = MemoryFileSystem::default();
+    for (path, _) in network.nodes[0].disk.list_files() {
+        create_directories(&backup, path.parent().unwrap()).unwrap();
+        write_file_atomically(&backup, &path, &read_file(&network.nodes[0].disk, &path).unwrap()).unwrap();
+    }
+    create_rooms(&mut network, 5, true);
+    network.run_for_ms(2000);
+    network.nodes[0].disk = backup;
+    network.start_node(0);
+    for side in [1, 0] {
+        network.nodes[0].side = side;
+        for _ in 0..100 {
+            let mut reader = FeedReader::default();
+            let is_complete = reader.read_pages(&mut network, 0, 100).is_complete;
+            assert!(!is_complete || BTreeSet::from_iter(reader.room_ids).len() == 10);
+            let listing = list_rooms(&mut network, 0, None, 100);
+            assert!(!listing.is_complete || listing.rooms.len() == 10);
+            network.run_for_ms(200);
+        }
+    }
+    assert!(FeedReader::default().read_pages(&mut network, 0, 100).is_complete);
+    assert_eq!(network.get_metrics()[0].archived_room_count, 10);
 }
 
 #[test]
