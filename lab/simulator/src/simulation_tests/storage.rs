@@ -303,3 +303,18 @@ fn a_restart_releases_the_wal_up_to_the_snapshots_of_the_previous_run() {
     simulation.run_until(simulation.now_us + 500_000);
     assert!(get_release_sequence(&mut simulation) >= sequence);
 }
+
+#[test]
+fn a_server_with_a_new_id_is_not_ready_before_it_has_the_replays_of_its_predecessor() {
+    let mut simulation = start_cluster(3, 4, &format!("{SMALL_ROOM}, match_length_s = 2"));
+    simulation.run_for_s(15);
+    let count_replays = |simulation: &Simulation, server: usize| {
+        simulation.servers[server].threads[0].node.get_metrics().cluster.archived_room_count
+    };
+    let replay_count = count_replays(&simulation, 0);
+    simulation.execute_action(0, ServerAction::Kill);
+    simulation.start_server(3, DiskState::Empty);
+    assert!(replay_count > 0 && simulation.poll_readiness(3, 40));
+    assert_eq!(simulation.sum_metric(|metrics| metrics.cluster.under_replicated_replay_count), 0);
+    assert!(count_replays(&simulation, 3) >= replay_count);
+}
