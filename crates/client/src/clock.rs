@@ -196,8 +196,8 @@ impl TickClock {
 
     /// Takes the server's report on the datagram sent at `sent_us`. On a new schedule the ticks continue from
     /// `next_input_frame`, because those that ran during a pause sampled no inputs. A leader whose clock was frozen
-    /// reports such a step under the old schedule's id.
-    pub fn handle_timing(&mut self, now_us: u64, sent_us: u64, timing: &Timing, next_input_frame: u32) {
+    /// reports such a step under the old schedule's id. Returns whether the schedule is new.
+    pub fn handle_timing(&mut self, now_us: u64, sent_us: u64, timing: &Timing, next_input_frame: u32) -> bool {
         let (now_us, sent_us) = (now_us as i64, sent_us as i64);
         let rtt_us = (now_us - sent_us - timing.hold_time_us as i64).max(0);
         let origin_us = sent_us - timing.arrival_room_time_us.clamp(-(1 << 50), 1 << 50);
@@ -224,11 +224,11 @@ impl TickClock {
                 late_run: None,
                 sampled_sent_us: sent_us,
             });
-            return;
+            return true;
         };
         let interval_us = sent_us - std::mem::replace(&mut schedule.sampled_sent_us, sent_us);
         if interval_us == 0 {
-            return;
+            return false;
         }
         schedule.base_origin_us.update(now_us, origin_us);
         schedule.base_receipt_us.update(now_us, receipt_us);
@@ -243,6 +243,7 @@ impl TickClock {
         if self.tick_count == 0 {
             schedule.origin_us = schedule.base_origin_us.get() - margin_us;
         }
+        false
     }
 
     /// Runs the ticks that are due, and returns their number.

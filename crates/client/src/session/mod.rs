@@ -95,8 +95,8 @@ pub struct Session {
     now_us: u64,
     /// The time without progress in the room. Time in which the app did not run is not counted.
     stalled_us: u64,
-    /// When the room's log, received or not, was last seen to grow.
-    room_growth_us: u64,
+    /// How many entries of the room's log, received or not, the clock has shown to be no frames.
+    other_entry_count: u32,
     /// The time up to which `stalled_us` is counted.
     stall_check_us: u64,
     /// The interval before the latest `advance` was too long to be a rendered frame.
@@ -175,7 +175,7 @@ impl Session {
             is_seated: log.has_ended(),
             now_us,
             stalled_us: 0,
-            room_growth_us: now_us,
+            other_entry_count: 0,
             stall_check_us: now_us,
             was_suspended: false,
             witness_lease: witness_lease::WitnessLease::new(now_us),

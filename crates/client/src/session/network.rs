@@ -80,7 +80,9 @@ impl Session {
             self.checksums.set_acknowledged(frame_count);
         }
         if let Some((sent_us, timing)) = sent_us.zip(message.timing) {
-            self.clock.handle_timing(now_us, sent_us, &timing, self.local_inputs.get_next_frame());
+            if self.clock.handle_timing(now_us, sent_us, &timing, self.local_inputs.get_next_frame()) {
+                self.other_entry_count = 0;
+            }
             let round_trip_start_us = sent_us.saturating_add(timing.hold_time_us).min(now_us);
             self.link_quality.handle_round_trip(now_us - round_trip_start_us);
             let downlink_delay_us = self.downlink_queue.handle_timing(now_us, &timing);
@@ -91,13 +93,9 @@ impl Session {
                 message.upstream_loss_mask,
             );
         }
-        let old_available_length = self.log.get_available_length();
         let has_grown = message
             .entries
             .is_some_and(|span| self.log.receive_span((source, message.epoch), &span, &self.settings, observer));
-        if self.log.get_available_length() > old_available_length {
-            self.room_growth_us = now_us;
-        }
         if has_grown {
             self.input_repeats.handle_progress(now_us, self.settings.get_round_us());
         }

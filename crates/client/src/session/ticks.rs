@@ -133,11 +133,12 @@ impl Session {
     fn sample_inputs(&mut self, observer: &mut impl Observer) -> u32 {
         let received_count = self.log.get_frame_count();
         let due_end = self.clock.get_tick_count();
-        // The backlog counts all entries, but has no frame that was not due when the log last grew.
-        let closed_end =
-            due_end.saturating_sub(self.settings.count_frames(self.now_us.saturating_sub(self.room_growth_us)));
+        // The backlog counts entries of every kind, but never has a frame that is not due.
+        let available_length = self.log.get_available_length();
+        self.other_entry_count = self.other_entry_count.max(available_length.saturating_sub(due_end));
+        let max_frame_count = received_count.saturating_add(self.log.get_backlog_count());
         let room_frame_count =
-            received_count.saturating_add(self.log.get_backlog_count()).min(closed_end).max(received_count);
+            available_length.saturating_sub(self.other_entry_count).clamp(received_count, max_frame_count);
         let unused_delay_frames = MAX_INPUT_DELAY_FRAMES - self.input_delay.get_frames();
         let queue_end = room_frame_count.saturating_add(self.local_inputs.get_capacity_frames() - unused_delay_frames);
         // The room may be paused, and its schedule rebased afterwards, so inputs must not run further ahead.

@@ -82,6 +82,11 @@ fn spectator_with_snapshots_is_served_by_the_leader_until_it_reaches_a_follower(
 
 #[test]
 fn pause_during_a_catch_up_costs_no_inputs_afterwards() {
+    (100..=450).step_by(50).for_each(assert_no_inputs_are_lost_after_a_pause);
+}
+
+/// Pauses the room `delay_ms` after the relaunch of a player.
+fn assert_no_inputs_are_lost_after_a_pause(delay_ms: u64) {
     let settings = SETTINGS.with_seat_count(4).with_input_bytes(32).with_features([Feature::Commands].into());
     let mut world = World::with_players(settings, SessionConfig::default());
     for _ in 0..150 {
@@ -91,13 +96,14 @@ fn pause_during_a_catch_up_costs_no_inputs_afterwards() {
     world.players[3].execution = Execution::Suspended;
     let index = world.add_player(&world.get_token(3), SessionConfig::default());
     world.players[index].set_rtt_ms(100);
-    world.run_for_ms(400);
+    world.run_for_ms(delay_ms);
     assert!(world.players[index].get_confirmed_frame_count() < 1500, "the catch-up is under way");
     world.is_running = [false; 3];
     world.run_for_ms(8000);
     world.is_running = [true; 3];
     world.run_for_ms(3000);
     world.measure_for_ms(1000);
+    assert_eq!(world.players[index].stats.missed_count, 0, "{delay_ms} ms");
     world.players[index].assert_plays_cleanly(60);
 }
 
