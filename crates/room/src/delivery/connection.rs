@@ -167,6 +167,12 @@ impl Connection {
         (!self.is_unsolicited && !self.is_silent(now_us)).then_some(self.last_received_us)
     }
 
+    /// Returns whether the client has been sent a timing report on this connection.
+    #[inline]
+    pub fn has_timing(&self) -> bool {
+        self.next_timing_us > 0
+    }
+
     pub fn is_established(&self) -> bool {
         self.is_established
     }

@@ -35,6 +35,8 @@ use crate::timers::{Timer, Timers};
 const SPECTATOR_ROUND_US: u64 = 5_000;
 /// No stream outlasts its latest request by this long, at any tick rate.
 const ACTIVITY_TIMEOUT_US: u64 = 2_500_000;
+/// A room that is further behind its schedule is paused. A client's queue of inputs covers this.
+const MAX_LAG_US: u64 = 700_000;
 
 /// What the room has for its clients.
 pub(crate) struct Feed<'a> {
@@ -67,6 +69,15 @@ impl Feed<'_> {
             ..Downstream::default()
         };
         Offer { status, log: replica.get_log(), visible_length: 0, schedule: self.schedule }
+    }
+
+    /// Returns whether the room is far behind `schedule`, which will then move. A client that starts its clock on it
+    /// would take the other entries of its backlog for frames of the pause, and sample inputs beyond those.
+    #[cold]
+    fn is_paused(&self, now_us: u64, schedule: Schedule) -> bool {
+        self.committed.get_history().is_some_and(|history| {
+            now_us.saturating_sub(schedule.get_due_us(history.get_settings(), history.get_frame_count())) > MAX_LAG_US
+        })
     }
 
     /// Sets the part of `offer` that depends on the client.
@@ -298,6 +309,8 @@ impl Delivery {
                 .filter(|_| is_served)
                 .map_or(0, |history| stable_prefix::get_visible_length(feed.replica, history, seats, session_id));
             feed.address_offer(&mut offer, connection, access, visible_length.min(streamed_length));
+            offer.schedule =
+                feed.schedule.filter(|schedule| connection.has_timing() || !feed.is_paused(now_us, *schedule));
             deadline_us = deadline_us.into_iter().chain(connection.send(now_us, &mut offer, host)).min();
         }
         self.players_active_until_us.take_if(|until_us| now_us >= *until_us);
