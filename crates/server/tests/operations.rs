@@ -63,9 +63,9 @@ fn the_unarchived_rooms_of_a_removed_thread_keep_their_results_and_replays() {
     options.iter_mut().for_each(|options| options.threads = Some(3));
     let servers = start_cluster(&options);
     let paths: Vec<_> = (0..12).map(|_| servers[0].create_match().0).collect();
-    for path in &paths {
-        wait_until("the room ends", || servers[0].call("POST", &format!("{path}/end"), "{}").status == 200);
-    }
+    let end_room =
+        |path| wait_until("the room ends", || servers[0].call("POST", &format!("{path}/end"), "{}").status == 200);
+    std::thread::scope(|scope| paths.iter().for_each(|path| _ = scope.spawn(move || end_room(path))));
     let sum_metric = |name: &str| -> f64 {
         let texts = servers.iter().map(|server| String::from_utf8(server.call("GET", "/metrics", "").bytes).unwrap());
         let get_value =
