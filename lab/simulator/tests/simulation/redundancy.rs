@@ -199,6 +199,15 @@ fn a_replica_does_not_move_between_the_threads_of_a_server_that_players_cannot_r
 }
 
 #[test]
+#[should_panic(expected = "a lone player keeps a replica that it cannot reach")]
+fn known_issue_a_lone_player_keeps_a_replica_that_it_cannot_reach() {
+    let mut scenario = create_sick_zone_scenario(4, &[r#"kind = "partition", peer = "clients""#]);
+    scenario.room_classes[0].players = 1.0.into();
+    let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
+    assert_eq!(outcome.servers.0[1].replica_count, 0, "a lone player keeps a replica that it cannot reach");
+}
+
+#[test]
 fn a_learner_that_restarts_before_each_promotion_is_displaced() {
     // Two of five servers are too many to count as unstable.
     let faults = [
