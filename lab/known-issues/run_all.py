@@ -18,7 +18,6 @@ MANUAL_NAMES = {
     # Its 400 processes starve the other scripts.
     "fleet-known-1-cold-start",
     # These need the programs of fleet-lib/tools, whose sources are missing.
-    "fleet-one-player-marks-servers-unreachable",
     "fleet-xdp-stale-next-hop",
 }
 
