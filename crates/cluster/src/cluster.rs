@@ -2,17 +2,18 @@
 
 mod moves;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
 
 use framelog_fs::FileSystem;
-use framelog_protocol::{BootId, Member, MemberId, NodeId, RoomId};
+use framelog_protocol::{BootId, Member, MemberId, NodeId, RoomId, ServerId};
 use rand::RngExt;
 
 use crate::cluster_identity::Handshake;
 use crate::directory::{Ballot, KeyEvidence};
-use crate::member_file::{Annotations, Content, decode_member_file};
+use crate::member_file::{Annotations, Content, Standing, decode_member_file};
 use crate::message::{Context, Message, Outbox};
 use crate::operation::{
     ControlRequest, CreationRequest, QueryKind, ResultPageBuilder, RoomPageBuilder, RoomQuery, Scan, StatusQuery,
@@ -69,6 +70,8 @@ pub struct Cluster {
     /// [`View::has_heard_of_most_servers`](crate::view::View::has_heard_of_most_servers) has held since the start. Until
     /// then the others may list this node as handed over, and would deny a room that it created.
     has_joined_majority: bool,
+    /// The voters of the member file. They count for `has_joined_majority` even after they have ceased to be voters.
+    restored_server_ids: BTreeSet<ServerId>,
 }
 
 impl Cluster {
@@ -77,6 +80,7 @@ impl Cluster {
             state: State::new(config, local, random_seed, now_us),
             outbox: Outbox::default(),
             has_joined_majority: false,
+            restored_server_ids: BTreeSet::new(),
         }
     }
 
@@ -98,7 +102,24 @@ impl Cluster {
     }
 
     fn is_isolated_since_start(&self) -> bool {
-        !self.has_joined_majority && !self.state.membership.get_view().has_heard_of_most_servers()
+        let view = self.state.membership.get_view();
+        !self.has_joined_majority && (!view.has_heard_of_most_servers() || self.find_unheard_server().is_some())
+    }
+
+    /// Returns a voter of the member file of which no run is known, until the known servers have outnumbered those.
+    pub fn find_unheard_server(&self) -> Option<ServerId> {
+        if self.has_joined_majority || self.restored_server_ids.is_empty() {
+            return None;
+        }
+        let (mut unheard_ids, mut known_ids) = (self.restored_server_ids.clone(), BTreeSet::new());
+        for entry in self.state.membership.get_view().get_entries() {
+            let MemberId { node_id, boot_id } = entry.member.id;
+            if entry.has_handed_over || boot_id != BootId::UNKNOWN {
+                unheard_ids.remove(&node_id.server_id);
+                known_ids.extend(Some(node_id.server_id).filter(|_| !entry.has_handed_over));
+            }
+        }
+        unheard_ids.first().copied().filter(|_| unheard_ids.len() >= known_ids.len())
     }
 
     /// Handles what `sender` passed to [`Host::send_message`].
@@ -225,6 +246,11 @@ impl Cluster {
     /// Returns the result of a search. A failed search yields nothing.
     pub fn poll_room_location(&mut self) -> Option<(RoomId, RoomLocation)> {
         self.state.room_locations.pop_front()
+    }
+
+    /// Returns a room for which a search has found a replay, and no replica that has the room's end.
+    pub fn poll_archived_room(&mut self) -> Option<RoomId> {
+        self.state.archived_room_ids.pop()
     }
 
     /// Replaces [`ClusterConfig::seed_addresses`], as when their host names resolve differently.
@@ -377,6 +403,8 @@ impl Cluster {
             Some(Content { members, annotations, departures }) => {
                 let Annotations { identity, stalled_rooms, unconfirmed_nodes } = annotations;
                 self.state.membership.cluster_identity.handle_gossip(now_us, (identity, u64::MAX));
+                let voters = members.iter().filter(|stored| stored.standing == Standing::Voter);
+                self.restored_server_ids = voters.map(|stored| stored.member.id.node_id.server_id).collect();
                 self.state.membership.restore_members(now_us, members, departures);
                 self.state.publish_stalled_rooms(stalled_rooms);
                 let view = self.state.membership.get_view();

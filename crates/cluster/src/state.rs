@@ -69,6 +69,7 @@ pub(crate) struct State {
     /// The rooms being located for clients, and those among them whose query has not started.
     pub locating_rooms: BTreeSet<RoomId>,
     pub unstarted_locations: Vec<RoomId>,
+    pub archived_room_ids: Vec<RoomId>,
     pub room_locations: VecDeque<(RoomId, crate::RoomLocation)>,
     pub api_responses: VecDeque<(u64, ApiResponse)>,
     pub created_room_total: u64,
@@ -115,6 +116,7 @@ impl State {
             changed_rooms: BTreeSet::new(),
             locating_rooms: BTreeSet::new(),
             unstarted_locations: Vec::new(),
+            archived_room_ids: Vec::new(),
             room_locations: VecDeque::new(),
             api_responses: VecDeque::new(),
             created_room_total: 0,
@@ -271,7 +273,8 @@ impl State {
                     context.send_reply(caller, reply.clone());
                 }
             }
-            Outcome::Located { room_id, location } => {
+            Outcome::Located { room_id, location, is_archived } => {
+                self.archived_room_ids.extend(is_archived.then_some(room_id));
                 self.locating_rooms.remove(&room_id);
                 self.room_locations.extend(location.map(|location| (room_id, location)));
             }

@@ -6,6 +6,7 @@ mod client_address;
 mod client_input;
 mod drain;
 mod handshake;
+mod leaderless_rooms;
 mod locations;
 mod maintenance;
 mod offline;
@@ -31,10 +32,10 @@ pub(crate) use self::background_rooms::is_serving_clients;
 use self::balance::Balance;
 use self::drain::Drain;
 pub use self::drain::DrainError;
+use self::leaderless_rooms::LeaderlessSearches;
 use self::locations::RoomLocations;
 use self::maintenance::Maintenance;
 use self::readiness::Readiness;
-pub use self::readiness::ReadinessError;
 use self::redirects::Redirects;
 pub(crate) use self::redundancy::LengthSamples;
 use self::redundancy::PeerReports;
@@ -82,6 +83,7 @@ pub struct Node {
     replacements: Replacements,
     peer_reports: PeerReports,
     readiness: Readiness,
+    leaderless_searches: LeaderlessSearches,
     reachability: Reachability,
     balance: Balance,
     maintenance: Maintenance,
@@ -108,6 +110,7 @@ impl Node {
             replacements: Replacements::default(),
             peer_reports: PeerReports::default(),
             readiness: Readiness::default(),
+            leaderless_searches: LeaderlessSearches::default(),
             balance: Balance::default(),
             maintenance: Maintenance::default(),
             expected_advance_us: u64::MAX,

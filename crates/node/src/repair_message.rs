@@ -5,6 +5,7 @@ use framelog_protocol::{DecodeError, Member, MemberId, Reader, RoomId, Writer};
 
 use crate::context::Context;
 use crate::peer_message::PeerMessage;
+use crate::readiness_error::ReadinessBlocker;
 
 const SUSPICION: u8 = 0;
 const RESERVATION_REQUEST: u8 = 1;
@@ -13,6 +14,7 @@ const READINESS_REQUEST: u8 = 3;
 const READINESS_CONFIRMATION: u8 = 4;
 const DRAIN_CONFIRMATION: u8 = 5;
 const PREFIX_PROGRESS: u8 = 6;
+const READINESS_REPLY: u8 = 7;
 
 /// A leader's question whether the recipient can take a replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,6 +27,37 @@ pub(crate) struct ReservationRequest {
     pub follower: Member,
 }
 
+/// From a node that has started, and knows of `running_node_count` nodes. `c8de75d` has only that field.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct ReadinessRequest {
+    pub running_node_count: u32,
+    /// The cost of the largest room that may still move to it without need.
+    pub spare_cost: u32,
+    pub probe: Option<ReadinessProbe>,
+}
+
+/// Makes `target_id` reply to a request of `origin_id` even if it cannot confirm. A third node relays both.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct ReadinessProbe {
+    pub origin_id: MemberId,
+    pub target_id: MemberId,
+    /// Lets the origin ignore a confirmation from before a node stopped.
+    pub generation: u32,
+}
+
+impl ReadinessProbe {
+    fn encode(&self, writer: &mut impl Writer) {
+        self.origin_id.encode(writer);
+        self.target_id.encode(writer);
+        writer.write_u32(self.generation);
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let (origin_id, target_id) = (MemberId::decode(reader)?, MemberId::decode(reader)?);
+        Ok(Self { origin_id, target_id, generation: reader.read_u32()? })
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum RepairMessage {
     /// The sender suspects this member, with which it shares a room.
@@ -34,11 +67,11 @@ pub(crate) enum RepairMessage {
         room_id: RoomId,
         is_granted: bool,
     },
-    /// From a node that has started, and knows of `running_node_count` nodes.
-    ReadinessRequest {
-        running_node_count: u32,
-        /// The cost of the largest room that may still move to it without need. `c8de75d` does not send it.
-        spare_cost: u32,
+    ReadinessRequest(ReadinessRequest),
+    /// The answer to a request with a probe. Without a `blocker` it is a confirmation.
+    ReadinessReply {
+        probe: ReadinessProbe,
+        blocker: Option<ReadinessBlocker>,
     },
     /// Nothing that the sender holds lacks the copy that the recipient's node had.
     ReadinessConfirmation,
@@ -76,10 +109,16 @@ impl RepairMessage {
                 writer.write_u64(room_id.0);
                 writer.write_bool(is_granted);
             }
-            Self::ReadinessRequest { running_node_count, spare_cost } => {
+            Self::ReadinessRequest(ReadinessRequest { running_node_count, spare_cost, probe }) => {
                 writer.write_u8(READINESS_REQUEST);
                 writer.write_u32(running_node_count);
                 writer.write_u32(spare_cost);
+                probe.inspect(|probe| probe.encode(writer));
+            }
+            Self::ReadinessReply { probe, blocker } => {
+                writer.write_u8(READINESS_REPLY);
+                probe.encode(writer);
+                ReadinessBlocker::encode_optional(blocker, writer);
             }
             Self::ReadinessConfirmation => writer.write_u8(READINESS_CONFIRMATION),
             Self::DrainConfirmation { room_id } => {
@@ -111,9 +150,14 @@ impl RepairMessage {
             RESERVATION_REPLY => {
                 Self::ReservationReply { room_id: RoomId(reader.read_u64()?), is_granted: reader.read_bool()? }
             }
-            READINESS_REQUEST => Self::ReadinessRequest {
+            READINESS_REQUEST => Self::ReadinessRequest(ReadinessRequest {
                 running_node_count: reader.read_u32()?,
                 spare_cost: if reader.is_empty() { 0 } else { reader.read_u32()? },
+                probe: if reader.is_empty() { None } else { Some(ReadinessProbe::decode(reader)?) },
+            }),
+            READINESS_REPLY => Self::ReadinessReply {
+                probe: ReadinessProbe::decode(reader)?,
+                blocker: ReadinessBlocker::decode_optional(reader)?,
             },
             READINESS_CONFIRMATION => Self::ReadinessConfirmation,
             DRAIN_CONFIRMATION => Self::DrainConfirmation { room_id: RoomId(reader.read_u64()?) },

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use anyhow::{Context, Result, anyhow};
 use framelog_cluster::ClusterConfig;
 use framelog_gateway::Gateway;
+use framelog_node::ReadinessError;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
@@ -125,7 +126,7 @@ pub async fn serve(
     let result = tokio::select! {
         Some(failure) = failures.recv() => Err(failure),
         result = drain_on_request => result,
-        never = warn_until_ready(config, &threads[0]) => match never {},
+        never = warn_while_unready(config, &threads) => match never {},
         never = serve_connections(listener, router, MAX_CONNECTION_COUNT) => match never {},
         never = announce_seeds(config, &threads) => match never {},
         Err(error) = monitor_disk(&context, &threads) => Err(error),
@@ -167,22 +168,28 @@ async fn broadcast_command(threads: &[ThreadHandle], build_command: impl Fn() ->
     }
 }
 
-/// A server with wrong seeds or a wrong cluster secret gets no answer, so it has no other error to report.
-async fn warn_until_ready(config: &ServerConfig, thread: &ThreadHandle) -> std::convert::Infallible {
-    let mut next_warning = Instant::now() + READINESS_WARNING_INTERVAL;
-    let alone = Err(framelog_node::ReadinessError::CannotCreateRooms);
-    while thread.take_snapshot().await.is_none_or(|snapshot| snapshot.readiness == alone) {
-        if Instant::now() >= next_warning {
-            next_warning = Instant::now() + READINESS_WARNING_INTERVAL;
-            tracing::warn!(
-                seeds = config.seeds.join(","),
-                "not ready: a cluster needs three servers; check that they run, that --seeds has their peer addresses, \
-                 that UDP reaches those, and that all have the same cluster secret"
-            );
+/// Logs what the first thread that is not ready waits for.
+async fn warn_while_unready(config: &ServerConfig, threads: &[ThreadHandle]) -> std::convert::Infallible {
+    loop {
+        sleep(READINESS_WARNING_INTERVAL).await;
+        for (thread_index, thread) in threads.iter().enumerate() {
+            match thread.take_snapshot().await.map(|snapshot| snapshot.readiness) {
+                Some(Ok(()) | Err(ReadinessError::Draining)) => continue,
+                None if thread.has_ended() => continue,
+                None => tracing::warn!(thread_index, "not ready: the event loop is replaying the WAL, or is stuck"),
+                // A server with wrong seeds or a wrong cluster secret gets no answer, so it has no other error to report.
+                Some(Err(ReadinessError::TooFewServers)) => tracing::warn!(
+                    seeds = config.seeds.join(","),
+                    peer_address = %config.peer_advertised_address,
+                    "not ready: a cluster needs three servers; check that they run, that --seeds has their peer \
+                     addresses, that UDP reaches those and this server's peer_address (--peer-advertise), and that \
+                     all have the same cluster secret"
+                ),
+                Some(Err(error)) => tracing::warn!(thread_index, "not ready: {error}"),
+            }
+            break;
         }
-        sleep(Duration::from_secs(1)).await;
     }
-    std::future::pending().await
 }
 
 async fn announce_seeds(config: &ServerConfig, threads: &[ThreadHandle]) -> std::convert::Infallible {

@@ -41,7 +41,7 @@ const INITIAL_REQUEST_COUNT: u64 = 32;
 pub(crate) enum Outcome {
     Response { request_id: u64, response: ApiResponse },
     Coordinated { idempotency_hash: u128, result: Result<KeyBinding, UnavailableReason> },
-    Located { room_id: RoomId, location: Option<crate::RoomLocation> },
+    Located { room_id: RoomId, location: Option<crate::RoomLocation>, is_archived: bool },
 }
 
 pub(crate) trait Operation: Send {

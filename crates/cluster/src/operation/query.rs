@@ -79,7 +79,7 @@ impl RoomQuery {
 
     fn respond(&self, result: Result<ApiResponse, ApiError>) -> Option<Outcome> {
         Some(match self.kind {
-            QueryKind::Locate => Outcome::Located { room_id: self.room_id, location: None },
+            QueryKind::Locate => Outcome::Located { room_id: self.room_id, location: None, is_archived: false },
             _ => Outcome::Response { request_id: self.request_id, response: result.unwrap_or_else(ApiResponse::Error) },
         })
     }
@@ -191,7 +191,9 @@ impl RoomQuery {
                     true => locate_ended_room(round, context, is_exhaustive)?,
                     false => RoomLocation::Nodes(client_addresses),
                 };
-                Some(Outcome::Located { room_id: self.room_id, location: Some(location) })
+                let is_archived = replay_size.is_some()
+                    && get_descriptions().all(|(_, other, ..)| !other.has_ended() || other.replicas.is_empty());
+                Some(Outcome::Located { room_id: self.room_id, location: Some(location), is_archived })
             }
             (QueryKind::SpectatorToken { .. }, _) if info.has_ended() => self.respond(Err(ApiError::InvalidRequest {
                 field: "room_id",

@@ -200,3 +200,19 @@ fn a_server_with_fewer_threads_hands_over_for_the_removed_ones() {
     network.run_for_ms(8000);
     assert_api_complete(&mut network, staying_nodes);
 }
+
+#[test]
+fn a_minority_that_restarts_alone_does_not_become_ready_by_waiting() {
+    let mut network = Network::new(89).with_servers(6);
+    network.run_for_ms(1000);
+    (0..6).for_each(|index| network.stop_node(index));
+    (0..2).for_each(|index| network.start_node(index));
+    network.run_for_ms(700_000);
+    assert!(!network.call_node(0, |cluster, _, _| cluster.is_ready()));
+    assert!(network.call_node(0, |cluster, _, _| cluster.find_unheard_server()).is_some());
+    assert!(network.create_room(0, None).is_err());
+    // The operator's confirmation that the others are gone for good.
+    network.start_node(0);
+    network.run_for_ms(3000);
+    assert!(network.call_node(0, |cluster, _, _| cluster.is_ready()));
+}

@@ -4,13 +4,13 @@
 use std::fmt;
 
 use framelog_protocol::RoomId;
-use framelog_replication::Recoverability;
+use framelog_replication::{Envelope, Recoverability, Replica};
 use framelog_room::Room;
 use rustc_hash::FxHashSet;
 
 use super::Node;
-use super::readiness::Readiness;
 use crate::failure_detector::Peer;
+use crate::room_table::Slot;
 
 /// A room that was placed here just before the drain began may be on its way for this long. By then the node has
 /// also heard of the drains that began with its own.
@@ -21,11 +21,14 @@ const MOVE_TIMEOUT_US: u64 = 1_000_000;
 
 /// A recovery that needs no client takes less than this.
 const MAX_AWAITED_RECOVERY_US: u64 = 5_000_000;
+const LOG_INTERVAL_US: u64 = 10_000_000;
 
 /// What a draining node still holds alone.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 struct Remainder {
     has_live_rooms: bool,
+    /// One of those that has no leader, and so cannot move.
+    leaderless_room_id: Option<RoomId>,
     /// Ended rooms whose last frames a client lacks, and can get from no server that stays.
     undelivered_room_count: usize,
     replay_count: usize,
@@ -37,6 +40,29 @@ struct Remainder {
 impl Remainder {
     fn count_items(self) -> usize {
         usize::from(self.has_live_rooms) + self.undelivered_room_count + self.replay_count
+    }
+}
+
+impl fmt::Display for Remainder {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let Remainder {
+            has_live_rooms,
+            leaderless_room_id,
+            undelivered_room_count,
+            replay_count,
+            has_directory_records,
+            has_redirects,
+        } = *self;
+        let items = [
+            has_live_rooms.then(|| "live rooms".to_owned()),
+            leaderless_room_id.map(|room_id| format!("room {room_id} without a leader")),
+            (undelivered_room_count > 0).then(|| format!("the last frames of {undelivered_room_count} ended rooms")),
+            (replay_count > 0).then(|| format!("{replay_count} results and replays")),
+            has_directory_records.then(|| "directory records".to_owned()),
+            has_redirects.then(|| "redirects for absent players".to_owned()),
+        ];
+        let items = Vec::from_iter(items.into_iter().flatten()).join(", ");
+        formatter.write_str(if items.is_empty() { "unknown" } else { &items })
     }
 }
 
@@ -65,17 +91,7 @@ impl fmt::Display for DrainError {
             FailureCause::UnsyncedBoot => "no WAL sync has completed since the start; check the disk".to_owned(),
             FailureCause::Interrupted => "the server was told to stop".to_owned(),
         };
-        let Remainder { has_live_rooms, undelivered_room_count, replay_count, has_directory_records, has_redirects } =
-            self.remainder;
-        let items = [
-            has_live_rooms.then(|| "live rooms".to_owned()),
-            (undelivered_room_count > 0).then(|| format!("the last frames of {undelivered_room_count} ended rooms")),
-            (replay_count > 0).then(|| format!("{replay_count} results and replays")),
-            has_directory_records.then(|| "directory records".to_owned()),
-            has_redirects.then(|| "redirects for absent players".to_owned()),
-        ];
-        let items = Vec::from_iter(items.into_iter().flatten()).join(", ");
-        let items = if items.is_empty() { "unknown" } else { &items };
+        let items = self.remainder;
         write!(
             formatter,
             "the drain is incomplete, because {cause}. Not handed over: {items}. Keep the data directory and start \
@@ -90,6 +106,7 @@ impl std::error::Error for DrainError {}
 pub(super) struct Drain {
     start_us: u64,
     progress_us: u64,
+    logged_us: u64,
     /// As of the latest maintenance step.
     remainder: Remainder,
     is_complete: bool,
@@ -108,6 +125,7 @@ impl Node {
             self.drain = Some(Drain {
                 start_us: now_us,
                 progress_us: now_us,
+                logged_us: now_us,
                 remainder,
                 is_complete: false,
                 uploaded_byte_total: 0,
@@ -117,10 +135,11 @@ impl Node {
     }
 
     /// Returns whether this draining node ignores rooms that it does not hold. On three servers every new room names it,
-    /// and each replica that it took would prolong the drain. A node that was never ready may be needed for a recovery.
-    pub(super) fn is_refusing_replicas(&self) -> bool {
-        matches!(self.readiness, Readiness::Confirmed { .. })
-            && self.drain.as_ref().is_some_and(|drain| self.context.now_us >= drain.start_us + ANNOUNCEMENT_DURATION_US)
+    /// and each replica that it took would prolong the drain. A node that was never ready may be needed for a recovery,
+    /// so it ignores only leaders.
+    pub(super) fn is_refusing_replica(&self, envelope: &Envelope) -> bool {
+        self.drain.as_ref().is_some_and(|drain| self.context.now_us >= drain.start_us + ANNOUNCEMENT_DURATION_US)
+            && (self.readiness.is_confirmed() || Replica::is_from_leader(envelope))
     }
 
     /// Returns whether the node can exit, and its disk be discarded, with no loss and no interruption of a match.
@@ -175,6 +194,10 @@ impl Node {
         if remainder != drain.remainder {
             tracing::debug!(?remainder, "the drain's remainder changed");
         }
+        if now_us >= drain.logged_us + LOG_INTERVAL_US {
+            drain.logged_us = now_us;
+            tracing::info!("the drain has yet to hand over: {remainder}");
+        }
         // Rooms that go on ending add replays, so their acknowledgements are no progress while live rooms are stuck.
         let has_published = pending_publication_count
             .is_none_or(|count| drain.pending_publication_count.is_none_or(|previous_count| count < previous_count));
@@ -187,6 +210,7 @@ impl Node {
                     || is_awaiting_clients);
         *drain = Drain {
             start_us: drain.start_us,
+            logged_us: drain.logged_us,
             progress_us: if has_progressed { now_us } else { drain.progress_us.max(self.repair.last_move_us) },
             remainder,
             is_complete: remainder == Remainder::default() && now_us >= self.repair.last_move_us + quiet_us,
@@ -196,8 +220,11 @@ impl Node {
     }
 
     fn measure_remainder(&self) -> Remainder {
+        let is_needed = |slot: &Slot| self.is_replica_needed(slot.room_id, &slot.room);
+        let mut leaderless_rooms = self.iter_live_rooms().filter(|slot| slot.room.get_leaderless_since_us().is_some());
         let mut remainder = Remainder {
-            has_live_rooms: self.iter_live_rooms().any(|slot| self.is_replica_needed(slot.room_id, &slot.room)),
+            has_live_rooms: self.iter_live_rooms().any(is_needed),
+            leaderless_room_id: leaderless_rooms.find(|slot| is_needed(slot)).map(|slot| slot.room_id),
             undelivered_room_count: 0,
             replay_count: self.cluster.count_replays_to_hand_over() + self.history.count_dependent_rooms(),
             has_directory_records: !self.cluster.is_directory_handed_over(),

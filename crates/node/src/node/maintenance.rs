@@ -82,6 +82,7 @@ impl Node {
         self.history.advance_retired_files(find_member, &mut self.context, &mut self.rooms);
         self.exchange_reports();
         self.forward_hellos();
+        self.retire_finished_rooms();
         self.advance_readiness();
         self.balance_leadership();
         self.wake_background_rooms();

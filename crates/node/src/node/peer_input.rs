@@ -126,7 +126,7 @@ impl Node {
             });
         } else if !self.rooms.is_full() {
             let base_sequence = self.context.wal.get_open_sequence();
-            let is_refusing_replicas = self.is_refusing_replicas();
+            let is_refusing_replicas = self.is_refusing_replica(&envelope);
             let host = &mut self.context.get_host(room_id);
             let state = match self.rooms.tombstones.get_mut(&room_id) {
                 Some(slot) => {

@@ -3,77 +3,50 @@
 //! With an empty disk it cannot know which copies its server had, so it asks every running node. A deploy that waits for this
 //! before it stops the next server never leaves a room or a replay with one copy. See journal/copies-that-count.md.
 
-use framelog_cluster::get_room_cost;
-use framelog_protocol::{Member, MemberId, RoomId};
-use framelog_replication::Recoverability;
+mod rooms;
+
+use framelog_protocol::{Member, MemberId};
 use rustc_hash::FxHashSet;
 
 use super::Node;
-use super::redundancy::CopyDefect;
-use crate::repair_message::RepairMessage;
-use crate::room_table::Slot;
+use crate::readiness_error::{ReadinessBlocker, ReadinessError};
+use crate::repair_message::{ReadinessProbe, ReadinessRequest, RepairMessage};
 
 const REQUEST_INTERVAL_US: u64 = 50_000;
 /// How long confirmations are ignored after a node has stopped. It exceeds the longest supported round trip.
 const CONFIRMATION_DISCARD_US: u64 = 300_000;
 /// The nodes that are asked at a time.
 const MAX_REQUEST_COUNT: usize = 64;
-/// The default pause timeout of clients. A room that has had no leader for longer has lost its match already.
-const MAX_AWAITED_PAUSE_US: u64 = 60_000_000;
-/// The same for a room without clients. A recovery that is possible takes less, and a lone leftover replica, of an
-/// interrupted creation for example, must not keep all servers out of a load balancer.
-const MAX_AWAITED_RECOVERY_US: u64 = 5_000_000;
+/// One round of requests in this many has probes, which ask for the cause and also go through a third node.
+const PROBE_ROUND_INTERVAL: usize = 20;
+const MAX_PROBED_NODE_COUNT: usize = 8;
 
-/// Why a node is not ready.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ReadinessError {
-    CannotCreateRooms,
-    HungDisk,
-    MissingCopies,
-}
-
-impl ReadinessError {
-    pub fn get_message(self) -> &'static str {
-        match self {
-            Self::CannotCreateRooms => "the server is draining or knows too few running servers",
-            Self::HungDisk => "a sync of the server's WAL does not complete",
-            Self::MissingCopies => {
-                "not all running servers have confirmed that this one has its rooms and replays again"
-            }
-        }
-    }
-}
-
-#[derive(Debug)]
-pub(super) enum Readiness {
-    Asking {
-        confirmed_ids: FxHashSet<MemberId>,
-        /// The nodes that have been listed as running since `confirmed_ids` was cleared. A confirmation may count on their copies.
-        running_ids: FxHashSet<MemberId>,
-        /// How many of the unconfirmed nodes the next requests skip.
-        skip_count: usize,
-        next_request_us: u64,
-    },
-    /// All have confirmed, and this WAL batch holds the last of what they sent. It is final, so that the failure of
-    /// another server does not take this one out of a load balancer.
-    Confirmed { wal_sequence: u64 },
-}
-
-impl Default for Readiness {
-    fn default() -> Self {
-        Self::Asking {
-            confirmed_ids: FxHashSet::default(),
-            running_ids: FxHashSet::default(),
-            skip_count: 0,
-            next_request_us: 0,
-        }
-    }
+#[derive(Debug, Default)]
+pub(super) struct Readiness {
+    /// Set once all have confirmed: the WAL batch that holds the last of what they sent. It is final, so that the
+    /// failure of another server does not take this one out of a load balancer.
+    wal_sequence: Option<u64>,
+    confirmed_ids: FxHashSet<MemberId>,
+    /// The nodes that have been listed as running since `confirmed_ids` was cleared. A confirmation may count on their copies.
+    running_ids: FxHashSet<MemberId>,
+    /// How often `confirmed_ids` has been cleared.
+    generation: u32,
+    round_count: usize,
+    next_request_us: u64,
+    /// The latest negative reply.
+    refusal: Option<(MemberId, ReadinessBlocker)>,
+    /// What the latest round waited for.
+    error: Option<ReadinessError>,
 }
 
 impl Readiness {
+    pub fn is_confirmed(&self) -> bool {
+        self.wal_sequence.is_some()
+    }
+
     pub fn add_confirmation(&mut self, member_id: MemberId) {
-        if let Self::Asking { confirmed_ids, .. } = self {
-            confirmed_ids.insert(member_id);
+        if !self.is_confirmed() {
+            self.confirmed_ids.insert(member_id);
         }
     }
 }
@@ -81,143 +54,155 @@ impl Readiness {
 impl Node {
     /// Succeeds if the node can create rooms, and a deploy may go on to the next server.
     pub fn check_readiness(&self) -> Result<(), ReadinessError> {
-        match self.readiness {
+        match self.readiness.wal_sequence {
+            _ if self.drain.is_some() => Err(ReadinessError::Draining),
             _ if self.context.health.has_hung_disk() => Err(ReadinessError::HungDisk),
-            _ if !self.cluster.is_ready() => Err(ReadinessError::CannotCreateRooms),
-            Readiness::Confirmed { wal_sequence } if wal_sequence <= self.context.wal.get_synced_sequence() => Ok(()),
-            _ => Err(ReadinessError::MissingCopies),
+            _ if !self.cluster.is_ready() => {
+                Err(self.cluster.find_unheard_server().map_or(ReadinessError::TooFewServers, ReadinessError::Isolated))
+            }
+            Some(wal_sequence) if wal_sequence <= self.context.wal.get_synced_sequence() => Ok(()),
+            Some(_) => Err(ReadinessError::UnsyncedCopies),
+            None => Err(self.readiness.error.unwrap_or(ReadinessError::CatchingUp)),
         }
     }
 
     pub(super) fn advance_readiness(&mut self) {
-        let (now_us, local) = (self.context.now_us, *self.context.get_local());
-        let (local_id, spare_cost) = (local.id, self.cluster.get_spare_cost());
-        let Readiness::Asking { confirmed_ids, running_ids, skip_count, next_request_us } = &mut self.readiness else {
-            return;
-        };
-        if now_us < *next_request_us || !self.cluster.is_ready() {
+        let (now_us, local_id, readiness) = (self.context.now_us, self.context.get_local().id, &mut self.readiness);
+        if readiness.is_confirmed() || now_us < readiness.next_request_us || !self.cluster.is_ready() {
             return;
         }
-        *next_request_us = now_us + REQUEST_INTERVAL_US;
+        readiness.next_request_us = now_us + REQUEST_INTERVAL_US;
         let members = self.cluster.iter_running_members();
-        let running_node_count = members.clone().count();
-        if running_ids.is_empty() {
-            confirmed_ids.clear();
+        if readiness.running_ids.is_empty() {
+            readiness.confirmed_ids.clear();
+            readiness.generation += 1;
         }
-        running_ids.extend(members.clone().map(|member| member.id));
-        if running_ids.len() > running_node_count {
-            running_ids.clear();
-            *next_request_us = now_us + CONFIRMATION_DISCARD_US;
+        readiness.running_ids.extend(members.clone().map(|member| member.id));
+        if readiness.running_ids.len() > members.clone().count() {
+            readiness.running_ids.clear();
+            readiness.next_request_us = now_us + CONFIRMATION_DISCARD_US;
             return;
         }
-        let request = RepairMessage::ReadinessRequest { running_node_count: running_node_count as u32, spare_cost };
-        let unconfirmed = members.filter(|member| member.id != local_id && !confirmed_ids.contains(&member.id));
-        let unconfirmed_count = unconfirmed.clone().count();
-        if unconfirmed_count > 0 {
-            for member in unconfirmed.cycle().skip(*skip_count).take(unconfirmed_count.min(MAX_REQUEST_COUNT)) {
-                self.context.send_repair_message(member, request);
-            }
-            *skip_count = (*skip_count + MAX_REQUEST_COUNT) % unconfirmed_count;
-        } else if !self.cluster.is_catching_up()
-            && self.cluster.count_replays_awaiting(local_id) == 0
-            && self.find_awaited_room(&local, spare_cost).is_none()
-        {
-            self.readiness = Readiness::Confirmed { wal_sequence: self.context.wal.get_newest_sequence() };
+        let is_unconfirmed = |member: &&Member| member.id != local_id && !readiness.confirmed_ids.contains(&member.id);
+        let unconfirmed = Vec::from_iter(members.filter(is_unconfirmed).copied());
+        let refusal = readiness.refusal.filter(|(id, _)| unconfirmed.iter().any(|member| member.id == *id));
+        self.readiness.error = match (refusal, unconfirmed.first()) {
+            (Some((member_id, blocker)), _) => Some(ReadinessError::Blocked(member_id.node_id, blocker)),
+            (None, Some(member)) => Some(ReadinessError::NoConfirmation(member.id.node_id)),
+            (None, None) => self.find_local_readiness_error(),
+        };
+        if self.readiness.error.is_none() {
+            self.readiness =
+                Readiness { wal_sequence: Some(self.context.wal.get_newest_sequence()), ..Readiness::default() };
+        } else if !unconfirmed.is_empty() {
+            self.request_confirmations(&unconfirmed);
         }
     }
 
-    pub(super) fn handle_readiness_request(&mut self, sender: &Member, running_node_count: u32, spare_cost: u32) {
-        // A sender that knows fewer nodes does not ask all of them.
-        let is_view_shared = self.cluster.get_member(sender.id.node_id).is_some_and(|member| member.id == sender.id)
-            && running_node_count as usize >= self.cluster.iter_running_members().count();
-        let replay_count = self.cluster.count_replays_awaiting(sender.id);
-        // A node that keeps failing gets neither copysets nor optional replicas, so waiting for those is futile.
-        let spare_cost = if self.cluster.is_unstable(sender.id.node_id) { 0 } else { spare_cost };
-        let room_id = self.find_awaited_room(sender, spare_cost);
-        let is_placing_without_zone = spare_cost > 0 && self.cluster.is_seeking_copyset_in(sender.zone);
-        if is_view_shared && replay_count == 0 && room_id.is_none() && !is_placing_without_zone {
-            self.context.send_repair_message(sender, RepairMessage::ReadinessConfirmation);
+    fn find_local_readiness_error(&self) -> Option<ReadinessError> {
+        let local = self.context.get_local();
+        let has_data = || self.rooms.iter().next().is_some() || self.cluster.get_metrics().archived_room_count > 0;
+        if self.cluster.is_catching_up() {
+            Some(ReadinessError::CatchingUp)
+        } else if let Some(blocker) = self.find_missing_copies(local, self.cluster.get_spare_cost()) {
+            Some(ReadinessError::Blocked(local.id.node_id, blocker))
         } else {
-            let room = room_id.map(tracing::field::display);
-            tracing::debug!(node = %sender.id.node_id, is_view_shared, replay_count, room, is_placing_without_zone, "a node is not ready yet");
+            // The next step of a deploy with empty disks would leave one copy. The other server still gets API requests.
+            let has_new_disk = self.context.wal.boot_ids.len() == 1;
+            (has_new_disk && self.cluster.count_staying_servers() < 3 && has_data())
+                .then_some(ReadinessError::NoThirdServer)
         }
     }
 
-    /// Returns a room that keeps `member` unready.
-    fn find_awaited_room(&self, member: &Member, spare_cost: u32) -> Option<RoomId> {
-        // Two servers cannot hold a third copy, and must still get API requests.
-        let can_repair = self.cluster.count_staying_servers() >= 3;
-        let is_awaited = |slot: &&Slot| {
-            self.is_awaiting_copy(slot, member.id)
-                || can_repair && (self.is_missing_any_copy(slot) || self.is_awaiting_zone(slot, member, spare_cost))
+    fn request_confirmations(&mut self, unconfirmed: &[Member]) {
+        let Self { readiness, cluster, context, .. } = self;
+        let (origin_id, round_index) = (context.get_local().id, readiness.round_count);
+        readiness.round_count += 1;
+        let (running_node_count, spare_cost) = (readiness.running_ids.len() as u32, cluster.get_spare_cost());
+        let build_message =
+            |probe| RepairMessage::ReadinessRequest(ReadinessRequest { running_node_count, spare_cost, probe });
+        let select_members = |batch_index: usize, max_count: usize| {
+            let members = unconfirmed.iter().cycle().skip(batch_index * max_count % unconfirmed.len());
+            members.take(max_count.min(unconfirmed.len()))
         };
-        self.rooms.iter().find(is_awaited).map(|slot| slot.room_id)
-    }
-
-    /// Returns whether the room has two replicas in one zone, which a deploy may wipe next, and one can move to `member`.
-    /// A full node is not awaited, or the first server of a returning zone would block the start of the second.
-    fn is_awaiting_zone(&self, slot: &Slot, member: &Member, spare_cost: u32) -> bool {
-        let (now_us, room, replica) = (self.context.now_us, &slot.room, slot.room.get_replica());
-        (room.get_ended_us().is_none() || room.has_undelivered_frames(now_us))
-            && room.get_leaderless_since_us().is_none_or(|since_us| now_us <= since_us + MAX_AWAITED_RECOVERY_US)
-            && replica.is_voter(self.context.get_local().id)
-            && room.get_history().is_some_and(|history| get_room_cost(history.get_settings()) <= spare_cost)
-            && replica.get_members().all(|voter| voter.zone != member.zone)
-            && FxHashSet::from_iter(replica.get_members().map(|voter| voter.zone)).len() < 3
-    }
-
-    /// Returns whether some voter lacks its copy or its prefix. Followers check what they can see, because leadership
-    /// may move to a node that has confirmed already.
-    fn is_missing_any_copy(&self, slot: &Slot) -> bool {
-        let (room, replica) = (&slot.room, slot.room.get_replica());
-        let has_stopped =
-            |voter: &Member| self.cluster.get_member(voter.id.node_id).is_none_or(|member| member.id != voter.id);
-        if room.get_ended_us().is_some() {
-            return room.has_undelivered_frames(self.context.now_us) && replica.get_members().any(has_stopped)
-                || self.cluster.needs_entries(slot.room_id) && !replica.is_prefix_replicated();
+        for member in select_members(round_index, MAX_REQUEST_COUNT) {
+            context.send_repair_message(member, build_message(None));
         }
-        let is_defective = |voter: &Member| match replica.is_leader() {
-            // A busy leader always has a new room whose entry 0 is in flight.
-            true => self
-                .find_defect(slot, voter.id)
-                .is_some_and(|defect| defect != CopyDefect::Lagging || slot.length_samples.has_older_sample()),
-            false => self.context.detector.is_suspected(voter.id),
+        if !readiness.round_count.is_multiple_of(PROBE_ROUND_INTERVAL) {
+            return;
+        }
+        // A node that has confirmed is likely to have a link to this one.
+        let relays = cluster.iter_running_members().filter(|member| readiness.confirmed_ids.contains(&member.id));
+        let (relays, probe_index) = (Vec::from_iter(relays), round_index / PROBE_ROUND_INTERVAL);
+        for member in select_members(probe_index, MAX_PROBED_NODE_COUNT) {
+            let probe = ReadinessProbe { origin_id, target_id: member.id, generation: readiness.generation };
+            let relay = probe_index.checked_rem(relays.len()).map(|index| relays[index]);
+            for recipient in relay.into_iter().chain([member]) {
+                context.send_repair_message(recipient, build_message(Some(probe)));
+            }
+        }
+    }
+
+    pub(super) fn handle_readiness_request(&mut self, sender: &Member, request: ReadinessRequest) {
+        match request.probe {
+            Some(probe) if probe.target_id != self.context.get_local().id => {
+                self.relay_message(sender, probe.origin_id, probe.target_id, RepairMessage::ReadinessRequest(request))
+            }
+            Some(probe) => {
+                let blocker = self.find_readiness_blocker(probe.origin_id, request);
+                self.context.send_repair_message(sender, RepairMessage::ReadinessReply { probe, blocker });
+            }
+            None => match self.find_readiness_blocker(sender.id, request) {
+                None => self.context.send_repair_message(sender, RepairMessage::ReadinessConfirmation),
+                Some(blocker) => tracing::debug!(node = %sender.id.node_id, %blocker, "a node is not ready yet"),
+            },
+        }
+    }
+
+    pub(super) fn handle_readiness_reply(
+        &mut self,
+        sender: &Member,
+        probe: ReadinessProbe,
+        blocker: Option<ReadinessBlocker>,
+    ) {
+        if probe.origin_id != self.context.get_local().id {
+            let message = RepairMessage::ReadinessReply { probe, blocker };
+            self.relay_message(sender, probe.target_id, probe.origin_id, message);
+        } else if let Some(blocker) = blocker {
+            self.readiness.refusal = Some((probe.target_id, blocker));
+        } else if probe.generation == self.readiness.generation {
+            self.readiness.add_confirmation(probe.target_id);
+        }
+    }
+
+    /// Forwards `message` to `recipient_id` if it comes directly from `author_id`, so that it is relayed only once.
+    fn relay_message(&mut self, sender: &Member, author_id: MemberId, recipient_id: MemberId, message: RepairMessage) {
+        if let Some(recipient) = self.find_running_member(recipient_id).filter(|_| sender.id == author_id) {
+            self.context.send_repair_message(&recipient, message);
+        }
+    }
+
+    fn find_running_member(&self, member_id: MemberId) -> Option<Member> {
+        self.cluster.get_member(member_id.node_id).filter(|member| member.id == member_id)
+    }
+
+    fn find_readiness_blocker(&self, member_id: MemberId, request: ReadinessRequest) -> Option<ReadinessBlocker> {
+        // A node that knows fewer nodes does not ask all of them.
+        let is_view_shared = request.running_node_count as usize >= self.cluster.iter_running_members().count();
+        let Some(member) = self.find_running_member(member_id).filter(|_| is_view_shared) else {
+            return Some(ReadinessBlocker::MemberList);
         };
-        replica.get_leader().is_some()
-            && replica.is_voter(self.context.get_local().id)
-            && (!replica.is_prefix_replicated()
-                || replica.get_members().any(|voter| has_stopped(voter) || is_defective(voter)))
+        // A node that keeps failing gets neither copysets nor optional replicas, so waiting for those is futile.
+        let spare_cost = if self.cluster.is_unstable(member_id.node_id) { 0 } else { request.spare_cost };
+        self.find_missing_copies(&member, spare_cost).or_else(|| {
+            (spare_cost > 0 && self.cluster.is_seeking_copyset_in(member.zone)).then_some(ReadinessBlocker::Copyset)
+        })
     }
 
-    /// Returns false if the room has had no leader for so long that waiting for one would only keep `member_id` unready.
-    fn is_recovery_awaited(&self, slot: &Slot, member_id: MemberId) -> bool {
-        let (room, replica) = (&slot.room, slot.room.get_replica());
-        let Some(since_us) = room.get_leaderless_since_us() else { return true };
-        let has_answered = member_id == self.context.get_local().id || replica.has_answer(member_id);
-        let max_pause_us = match replica.get_recoverability().filter(|_| !self.cluster.has_result(slot.room_id)) {
-            Some(Recoverability::Recoverable) => return true,
-            Some(Recoverability::Unknown) if !has_answered => return true,
-            Some(Recoverability::NeedsClient) => MAX_AWAITED_PAUSE_US,
-            _ if room.get_connection_count() > 0 => MAX_AWAITED_PAUSE_US,
-            _ => MAX_AWAITED_RECOVERY_US,
-        };
-        self.context.now_us <= since_us + max_pause_us
-    }
-
-    /// Returns whether the room counts on a copy at the node of `member_id` that this run of it does not have yet.
-    fn is_awaiting_copy(&self, slot: &Slot, member_id: MemberId) -> bool {
-        let (now_us, room, replica) = (self.context.now_us, &slot.room, slot.room.get_replica());
-        let has_earlier_run =
-            replica.get_members().any(|voter| voter.id.node_id == member_id.node_id && voter.id != member_id);
-        if room.get_ended_us().is_some() {
-            return has_earlier_run && room.has_undelivered_frames(now_us);
-        }
-        if !self.is_recovery_awaited(slot, member_id) {
-            return false;
-        }
-        let is_defective = || replica.is_leader() && self.find_defect(slot, member_id).is_some();
-        has_earlier_run
-            || replica.is_voter(member_id)
-                && (replica.is_changing_membership() || !replica.is_prefix_replicated() || is_defective())
+    fn find_missing_copies(&self, member: &Member, spare_cost: u32) -> Option<ReadinessBlocker> {
+        self.find_awaited_room(member, spare_cost).or_else(|| {
+            let replay_count = self.cluster.count_replays_awaiting(member.id) as u32;
+            (replay_count > 0).then_some(ReadinessBlocker::Replays { replay_count })
+        })
     }
 }

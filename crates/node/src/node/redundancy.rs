@@ -212,9 +212,8 @@ impl Node {
             RepairMessage::PrefixProgress { room_id, missing_count } => {
                 self.replacements.handle_prefix_progress(self.context.now_us, room_id, sender.id, missing_count)
             }
-            RepairMessage::ReadinessRequest { running_node_count, spare_cost } => {
-                self.handle_readiness_request(sender, running_node_count, spare_cost)
-            }
+            RepairMessage::ReadinessRequest(request) => self.handle_readiness_request(sender, request),
+            RepairMessage::ReadinessReply { probe, blocker } => self.handle_readiness_reply(sender, probe, blocker),
             RepairMessage::ReadinessConfirmation => self.readiness.add_confirmation(sender.id),
         }
         Ok(())

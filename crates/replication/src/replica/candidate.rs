@@ -260,6 +260,19 @@ impl Replica {
         self.get_answers().iter().any(|answer| answer.member.id == member_id)
     }
 
+    /// Returns whether `member_id` has answered that its disk has all that its node has acknowledged as a member.
+    pub fn has_kept_log(&self, member_id: MemberId) -> bool {
+        let mut voters = self.get_members().filter(|voter| voter.id.node_id == member_id.node_id);
+        let answer = self.get_answers().iter().find(|answer| answer.member.id == member_id);
+        answer.is_some_and(|answer| voters.all(|voter| answer.status.covers(voter.id)))
+    }
+
+    /// Returns whether a node without a usable log has answered with a floor above this log, which vetoes its recovery.
+    pub fn is_log_ruled_out(&self) -> bool {
+        let mut statuses = self.get_answers().iter().map(|answer| &answer.status);
+        statuses.any(|status| status.activity == Activity::Empty && status.position > self.log.get_last_position())
+    }
+
     /// Returns whether some member's node `has_departed`, and all others but the local one have reported no entries.
     pub fn is_last_log(&self, local_id: NodeId, has_departed: impl Fn(NodeId) -> bool) -> bool {
         let is_empty = |node_id| {

@@ -133,6 +133,11 @@ impl Replica {
         }
     }
 
+    /// Returns whether `envelope` has entries or a checkpoint, which only a leader sends.
+    pub fn is_from_leader(envelope: &Envelope) -> bool {
+        matches!(Message::open(envelope), Some(Message::Append { .. } | Message::Checkpoint { .. }))
+    }
+
     pub(crate) fn from_parts(
         now_us: u64,
         mut state: PersistentState,

@@ -63,10 +63,9 @@ impl ApiState {
 
     async fn check_readiness(&self) -> Result<(), HttpError> {
         let mut snapshots = self.collect_snapshots().await?.into_iter();
-        let readiness = snapshots.try_for_each(|snapshot| {
-            snapshot.map_or(Err(ReadinessError::CannotCreateRooms), |snapshot| snapshot.readiness)
-        });
-        readiness.map_err(|error| HttpError::from_unavailable("not_ready", error.get_message(), 1))
+        let readiness = snapshots
+            .try_for_each(|snapshot| snapshot.map_or(Err(ReadinessError::Draining), |snapshot| snapshot.readiness));
+        readiness.map_err(|error| HttpError::from_unavailable("not_ready", error.to_string(), 1))
     }
 }
 

@@ -75,15 +75,9 @@ impl Node {
     /// Returns whether a member that has not answered may return with a log, and so recover the room with this one.
     fn is_awaiting_silent_member(&self, slot: &Slot) -> bool {
         let (cluster, replica) = (&self.cluster, slot.room.get_replica());
-        let is_silent = |node_id: NodeId| {
-            node_id != self.context.get_local().id.node_id
-                && !cluster.get_member(node_id).is_some_and(|member| replica.has_answer(member.id))
-                // Fewer than three servers cannot have gone on without it.
-                && !(cluster.has_node_departed(node_id) && cluster.count_staying_servers() >= 3)
-        };
         replica.get_commit_length() > 0
             && !cluster.has_result(slot.room_id)
             && replica.get_recoverability() != Some(Recoverability::Unrecoverable)
-            && replica.get_members().any(|member| is_silent(member.id.node_id))
+            && self.find_silent_member(replica).is_some()
     }
 }

@@ -1,0 +1,67 @@
+//! What a replica without a leader waits for, and how it learns that its room has ended elsewhere.
+
+use framelog_protocol::NodeId;
+use framelog_replication::{Recoverability, Replica};
+use framelog_room::Room;
+
+use super::Node;
+
+/// How long a replica has no leader before it asks the directory, and how often it asks again.
+const SEARCH_INTERVAL_US: u64 = 3_000_000;
+/// The searches that are started at a time, so that clients' searches do not wait behind those of many paused rooms.
+const MAX_SEARCH_COUNT: usize = 64;
+const BATCH_INTERVAL_US: u64 = 500_000;
+
+#[derive(Debug, Default)]
+pub(super) struct LeaderlessSearches {
+    next_search_us: u64,
+    batch_index: usize,
+}
+
+impl Node {
+    /// Returns the node of a member that has not answered `replica`.
+    pub(super) fn find_silent_member(&self, replica: &Replica) -> Option<NodeId> {
+        replica.get_members().map(|member| member.id.node_id).find(|&node_id| {
+            node_id != self.context.get_local().id.node_id
+                && !self.cluster.get_member(node_id).is_some_and(|member| replica.has_answer(member.id))
+                && !self.has_left_for_good(node_id)
+        })
+    }
+
+    /// Fewer than three servers cannot have gone on without a node that has departed.
+    pub(super) fn has_left_for_good(&self, node_id: NodeId) -> bool {
+        self.cluster.has_node_departed(node_id) && self.cluster.count_staying_servers() >= 3
+    }
+
+    /// Retires the replicas that have missed the end of their room. No tombstone tells them after a deploy with empty disks.
+    pub(super) fn retire_finished_rooms(&mut self) {
+        while let Some(room_id) = self.cluster.poll_archived_room() {
+            if let Some(index) = self.rooms.find_index(room_id)
+                && self.rooms.get_room(index).is_some_and(|room| self.is_stuck_without_leader(room))
+            {
+                tracing::debug!(room = %room_id, "discarding a replica of a room that another server has archived");
+                self.history.retain_entries(room_id, &mut self.context, &mut self.rooms);
+                self.cluster.mark_room_changed(room_id);
+                self.rooms.retire(&mut self.context, index);
+            }
+        }
+        if self.context.now_us < self.leaderless_searches.next_search_us {
+            return;
+        }
+        let slots = self.rooms.iter().filter(|slot| self.is_stuck_without_leader(&slot.room));
+        let room_ids = Vec::from_iter(slots.map(|slot| slot.room_id));
+        let searches = &mut self.leaderless_searches;
+        let batch = room_ids.chunks(MAX_SEARCH_COUNT).nth(searches.batch_index).unwrap_or_default();
+        batch.iter().for_each(|room_id| self.cluster.locate_room(*room_id));
+        let has_more = (searches.batch_index + 1) * MAX_SEARCH_COUNT < room_ids.len();
+        searches.batch_index = if has_more { searches.batch_index + 1 } else { 0 };
+        searches.next_search_us = self.context.now_us + if has_more { BATCH_INTERVAL_US } else { SEARCH_INTERVAL_US };
+    }
+
+    fn is_stuck_without_leader(&self, room: &Room) -> bool {
+        let replica = room.get_replica();
+        room.get_leaderless_since_us().is_some_and(|since_us| self.context.now_us >= since_us + SEARCH_INTERVAL_US)
+            && room.get_ended_us().is_none()
+            && (replica.get_recoverability() != Some(Recoverability::Recoverable) || replica.is_log_ruled_out())
+    }
+}

@@ -1,0 +1,111 @@
+//! Readiness and drains end by evidence and not by a timeout, and name what they wait for.
+
+use framelog_scenario::{DiskState, FaultDirection, Impairment, Impairments, PacketEffect, RemoteSet, ServerAction};
+
+use super::{SECOND_US, SMALL_ROOM, start_cluster};
+use crate::simulation::Simulation;
+
+fn start_long_matches(server_count: usize, room_count: usize) -> Simulation {
+    let room_class = format!("{SMALL_ROOM}, match_length_s = 100, start_at_warmup = true");
+    let mut simulation = start_cluster(server_count, room_count, &room_class);
+    simulation.run_for_s(3);
+    simulation
+}
+
+impl Simulation {
+    fn get_readiness_message(&self, server: usize) -> String {
+        self.servers[server].threads[0].node.check_readiness().unwrap_err().to_string()
+    }
+
+    fn cut_links(&mut self, server: usize, remote_servers: &[usize]) {
+        let remotes = RemoteSet::Servers(remote_servers.to_vec());
+        let (direction, effect) = (FaultDirection::Both, PacketEffect::Drop { probability: 1.0 });
+        let impairments = Impairments(vec![Impairment::Network { remotes, direction, effect }]);
+        self.execute_action(server, ServerAction::SetImpairments(impairments));
+    }
+
+    fn kill_servers(&mut self, servers: &[usize]) {
+        servers.iter().for_each(|server| self.execute_action(*server, ServerAction::Kill));
+    }
+}
+
+#[test]
+fn an_empty_disk_is_not_ready_while_a_paused_room_waits_for_another_server() {
+    let mut simulation = start_long_matches(4, 12);
+    simulation.kill_servers(&[1, 2]);
+    simulation.start_server(1, DiskState::Empty);
+    assert!(!simulation.poll_readiness(1, 70), "the server is ready while rooms lack its copy");
+    let message = simulation.get_readiness_message(1);
+    assert!(message.contains("has no leader, and waits for node"), "{message}");
+    simulation.start_server(2, DiskState::Intact);
+    assert!(simulation.poll_readiness(1, 30), "{}", simulation.get_readiness_message(1));
+}
+
+#[test]
+fn a_server_without_one_of_its_links_becomes_ready() {
+    let mut simulation = start_long_matches(9, 1);
+    let has_no_room = |server: &usize| simulation.servers[*server].threads[0].node.get_rooms().next().is_none();
+    let servers = Vec::from_iter((0..9).filter(has_no_room));
+    simulation.cut_links(servers[0], &[servers[1]]);
+    simulation.kill_servers(&servers[..1]);
+    simulation.start_server(servers[0], DiskState::Intact);
+    assert!(simulation.poll_readiness(servers[0], 30), "{}", simulation.get_readiness_message(servers[0]));
+}
+
+#[test]
+#[should_panic(expected = "a server is ready behind a partition")]
+fn known_issue_a_server_that_starts_beside_a_running_minority_is_not_ready() {
+    let mut simulation = start_cluster(6, 1, &format!("{SMALL_ROOM}, match_length_s = 100, start_at_warmup = true"));
+    simulation.run_for_s(3);
+    let has_no_room = |server: &usize| simulation.servers[*server].threads[0].node.get_rooms().next().is_none();
+    let minority = Vec::from_iter((0..6).filter(has_no_room).take(2));
+    let majority = Vec::from_iter((0..6).filter(|server| !minority.contains(server)));
+    minority.iter().for_each(|server| simulation.cut_links(*server, &majority));
+    simulation.run_for_s(15);
+    simulation.kill_servers(&minority[..1]);
+    simulation.start_server(minority[0], DiskState::Intact);
+    assert!(!simulation.poll_readiness(minority[0], 70), "a server is ready behind a partition");
+}
+
+#[test]
+fn a_server_that_was_never_ready_drains_while_rooms_are_created() {
+    let mut simulation = start_cluster(3, 300, &format!("{SMALL_ROOM}, match_length_s = 6"));
+    simulation.run_for_s(9);
+    simulation.kill_servers(&[0]);
+    simulation.start_server(0, DiskState::Intact);
+    assert!(simulation.poll_until(5, |simulation| simulation.servers[0].threads[0].node.get_cluster().is_ready()));
+    assert!(!simulation.servers[0].is_ready());
+    simulation.drain_server(0, 8);
+}
+
+#[test]
+fn a_returning_server_discards_the_replicas_of_rooms_that_are_archived() {
+    let mut simulation = start_cluster(5, 10, &format!("{SMALL_ROOM}, match_length_s = 10, start_at_warmup = true"));
+    simulation.run_for_s(3);
+    let room_ids = Vec::from_iter(simulation.servers[4].threads[0].node.get_rooms().map(|(room_id, _)| room_id));
+    assert!(!room_ids.is_empty());
+    simulation.kill_servers(&[4]);
+    simulation.run_for_s(15);
+    for server in 0..4 {
+        simulation.kill_servers(&[server]);
+        simulation.start_server(server, DiskState::Empty);
+        assert!(simulation.poll_readiness(server, 30), "{}", simulation.get_readiness_message(server));
+    }
+    simulation.start_server(4, DiskState::Intact);
+    simulation.run_for_s(10);
+    let node = &simulation.servers[4].threads[0].node;
+    assert!(room_ids.iter().all(|room_id| node.get_room(*room_id).is_none()), "a finished room is paused");
+    simulation.drain_server(4, 30);
+}
+
+#[test]
+fn a_drain_of_all_servers_at_one_instant_fails_on_each() {
+    let mut simulation = start_cluster(3, 4, &format!("{SMALL_ROOM}, match_length_s = 2"));
+    simulation.run_for_s(8);
+    (0..3).for_each(|server| simulation.execute_action(server, ServerAction::Terminate));
+    simulation.run_for_s(40);
+    for server in &simulation.servers[..3] {
+        let error = server.threads[0].node.find_drain_failure(25 * SECOND_US).unwrap();
+        assert!(error.to_string().contains("results and replays"), "{error}");
+    }
+}
