@@ -1,6 +1,6 @@
 //! Resolves `--advertise` and `--peer-advertise`.
 
-use std::net::{Ipv6Addr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr, SocketAddrV4, ToSocketAddrs, UdpSocket};
 
 use anyhow::{Context, Result, bail, ensure};
 use framelog_protocol::ServerAddress;
@@ -24,6 +24,35 @@ pub(crate) fn resolve_advertised_address(
     listen_address: SocketAddr,
 ) -> Result<SocketAddr> {
     resolve_host(flag, &text.unwrap_or_else(|| listen_address.to_string()), listen_address.is_ipv6())
+}
+
+/// Returns the IP address that a wildcard `--peer-listen` advertises by default. Behind NAT, `client_ip` is public and
+/// only forwards the players' port, so a local address in the private /16 network of a seed takes precedence.
+pub(crate) fn choose_peer_ip(client_ip: IpAddr, seeds: &[String]) -> IpAddr {
+    choose_peer_ip_with_routes(client_ip, seeds, |seed_address| {
+        // Connecting a UDP socket sends nothing.
+        let socket = UdpSocket::bind("0.0.0.0:0").ok()?;
+        socket.connect(seed_address).and_then(|()| socket.local_addr()).ok().map(|address| address.ip())
+    })
+}
+
+fn choose_peer_ip_with_routes(
+    client_ip: IpAddr,
+    seeds: &[String],
+    find_source_ip: impl Fn(SocketAddrV4) -> Option<IpAddr>,
+) -> IpAddr {
+    let seed_addresses = seeds.iter().filter_map(|seed| seed.trim().parse::<SocketAddrV4>().ok());
+    let find_neighbor_ip = |seed_address: SocketAddrV4| {
+        let is_neighbor =
+            |ip: &IpAddr| matches!(ip, IpAddr::V4(ip) if ip.octets()[..2] == seed_address.ip().octets()[..2]);
+        find_source_ip(seed_address).filter(is_neighbor)
+    };
+    match client_ip {
+        IpAddr::V4(ip) if !ip.is_private() => {
+            seed_addresses.filter(|address| address.ip().is_private()).find_map(find_neighbor_ip).unwrap_or(client_ip)
+        }
+        _ => client_ip,
+    }
 }
 
 /// `text` is one address, or one of each family with a comma between them.
@@ -51,6 +80,20 @@ pub(crate) fn resolve_client_address(text: Option<String>, listen_address: Socke
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_wildcard_behind_nat_advertises_its_address_in_the_private_network_of_the_seeds() {
+        for (client_ip, seed, source_ip, expected) in [
+            ("203.0.113.4", "10.0.0.1:7800", "10.0.3.4", "10.0.3.4"),
+            ("203.0.113.4", "10.0.0.1:7800", "172.17.0.2", "203.0.113.4"),
+            ("203.0.113.4", "203.0.113.1:7800", "10.0.3.4", "203.0.113.4"),
+            ("10.0.0.4", "10.0.0.1:7800", "10.0.3.4", "10.0.0.4"),
+        ] {
+            let actual =
+                choose_peer_ip_with_routes(client_ip.parse().unwrap(), &[seed.into()], |_| source_ip.parse().ok());
+            assert_eq!(actual.to_string(), expected, "client_ip={client_ip} seed={seed} source_ip={source_ip}");
+        }
+    }
 
     #[test]
     fn two_addresses_need_both_families_one_port_and_a_dual_stack_listener() {

@@ -9,7 +9,7 @@ use framelog_gateway::{GatewayConfig, StatelessResetKey};
 use framelog_protocol::{BootstrapAddress, ServerAddress, ServerId, Zone};
 use serde::Deserialize;
 
-use crate::advertised_address::{resolve_advertised_address, resolve_client_address};
+use crate::advertised_address::{choose_peer_ip, resolve_advertised_address, resolve_client_address};
 use crate::gateway_config::GatewayOptions;
 use crate::secrets::{Secret, read_secrets};
 
@@ -177,9 +177,11 @@ impl ServeOptions {
         let peer_listen =
             self.peer_listen.or(file.peer_listen).unwrap_or((client_listen.ip(), DEFAULT_PEER_PORT).into());
         let client_advertised = resolve_client_address(self.advertise.or(file.advertise), client_listen)?;
+        let mut seeds = self.seeds.or(file.seeds).unwrap_or_default();
         let peer_advertise = self.peer_advertise.or(file.peer_advertise).or_else(|| {
             let is_wildcard = peer_listen.ip().is_unspecified();
-            is_wildcard.then(|| SocketAddr::new(client_advertised.get_primary().ip(), peer_listen.port()).to_string())
+            let client_ip = client_advertised.get_primary().ip();
+            is_wildcard.then(|| SocketAddr::new(choose_peer_ip(client_ip, &seeds), peer_listen.port()).to_string())
         });
         let peer_advertised = resolve_advertised_address("peer-advertise", peer_advertise, peer_listen)?;
         for (flag, address) in [
@@ -194,7 +196,6 @@ impl ServeOptions {
                 "the port of --{flag} must be between 1 and {max_port}, but is {port}"
             );
         }
-        let mut seeds = self.seeds.or(file.seeds).unwrap_or_default();
         seeds = seeds.iter().map(|seed| seed.trim().to_owned()).filter(|seed| !seed.is_empty()).collect();
         for seed in &seeds {
             let is_host = |host: &str| !host.is_empty() && !host.contains(['/', ' ']);
