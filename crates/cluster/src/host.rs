@@ -87,3 +87,19 @@ pub(crate) fn list_client_addresses(replicas: &[Member], leader: Option<MemberId
     replicas.sort_unstable_by_key(|replica| (Some(replica.id) != leader, replica.id));
     replicas.iter().map(|replica| replica.client_address).collect()
 }
+
+/// Returns the addresses for a token: those of three replicas, and the first port of one of their servers among `members`.
+/// That port stays open, and redirects, if the servers restart with fewer threads.
+pub(crate) fn list_token_addresses<'a>(
+    replica_addresses: &[ServerAddress],
+    members: impl IntoIterator<Item = &'a Member>,
+) -> Vec<ServerAddress> {
+    let replica_addresses = &replica_addresses[..replica_addresses.len().min(3)];
+    let get_first_port = |member: &Member| {
+        let (address, thread_index) = (member.client_address, member.id.node_id.thread_index);
+        let port = address.get_primary().port().checked_sub(thread_index)?;
+        (thread_index > 0 && replica_addresses.contains(&address)).then(|| (member.id.node_id, address.with_port(port)))
+    };
+    let first_port = members.into_iter().filter_map(get_first_port).min_by_key(|(node_id, _)| *node_id);
+    replica_addresses.iter().copied().chain(first_port.map(|(_, address)| address)).collect()
+}

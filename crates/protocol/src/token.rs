@@ -39,18 +39,19 @@ pub struct Token {
     pub grant: Grant,
     pub settings: RoomSettings,
     pub client_key: ClientKey,
-    /// The room's replicas when the token was issued, the leader first, then possibly a bootstrap address.
+    /// The room's replicas when the token was issued, the leader first, then possibly a bootstrap address or a
+    /// server's first port.
     pub addresses: AddressList,
     pub bootstrap_name: Option<NamedAddress>,
 }
 
 impl Token {
-    /// Keeps the first three addresses, and adds `bootstrap_address`.
+    /// Adds `bootstrap_address`, if there is one, in place of the addresses after the first three.
     pub fn with_bootstrap_address(self, bootstrap_address: Option<&BootstrapAddress>) -> Self {
         let (literal_address, bootstrap_name) = match bootstrap_address {
             Some(BootstrapAddress::Literal(address)) => (Some((*address).into()), None),
             Some(BootstrapAddress::Named(name)) => (None, Some(name.clone())),
-            None => (None, None),
+            None => return self,
         };
         let addresses = self.addresses.iter().copied().take(MAX_REPLICA_COUNT).chain(literal_address).collect();
         Self { addresses, bootstrap_name, ..self }

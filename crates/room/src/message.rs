@@ -83,7 +83,7 @@ pub(crate) struct ProgressReport {
 pub(crate) struct ContactReport {
     pub seats: SeatSet,
     pub end_room_time_us: u64,
-    /// The time until the end on the sender's clock. It is zero if the sender has restarted since the contact.
+    /// The time until the end on the sender's clock. It is zero if the sender has dated the contact only in room time.
     pub remaining_us: u64,
     /// The replica that had the contact knows no leader, and so cannot serve the player. A report may end before it.
     pub is_leaderless: bool,

@@ -26,6 +26,8 @@ const MAX_SHORTFALL_US: u64 = 500_000;
 /// A contact this soon after the last one that the log shows is not reported.
 const UNREPORTED_CONTACT_US: u64 = 400_000;
 const _: () = assert!(UNREPORTED_CONTACT_US < MAX_SHORTFALL_US);
+/// Room time counts as stopped once a frame is this late.
+const MAX_FRAME_DELAY_US: u64 = 300_000;
 
 /// A return is refused at most this long after the window, so no allowance below may reach it.
 const MAX_EXCESS_US: u64 = 1_000_000;
@@ -165,6 +167,15 @@ fn is_absent(history: &History, seats: SeatSet) -> bool {
     history.get_group_state(seats).is_some_and(|state| state.absent_frame_count > 0)
 }
 
+/// Returns whether room time is current at `time_us`, and the log shows `seats` as connected.
+#[inline]
+fn is_present_in_running_log(history: &History, seats: SeatSet, frame_us: u64, time_us: u64) -> bool {
+    time_us < frame_us + history.get_settings().get_frame_time_us(1) + MAX_FRAME_DELAY_US
+        && history.get_frame_count() > 0
+        && !history.has_all_frames()
+        && !is_absent(history, seats)
+}
+
 /// Limits the end of a window from another log, which a recovery may have shortened, to what a contact could start now.
 fn limit_window_end(end_room_time_us: u64, history: &History) -> u64 {
     end_room_time_us.min(get_room_time_us(history) + PAUSE_ALLOWANCE_US + get_window_us(history))
@@ -201,8 +212,10 @@ pub(crate) fn forward_report(
 #[derive(Clone, Copy, Debug, Default)]
 struct Player {
     seats: SeatSet,
-    /// From this replica's own contacts and its terms as the leader. Only these are repeated: each hop adds its delay.
+    /// From this replica's own contacts. Only these and `leader_end_us` are repeated: each hop adds its delay.
     direct: Window,
+    /// The local end from this replica's term as the leader, until it follows another.
+    leader_end_us: u64,
     /// From the other replicas, and from the log once it has its last frame.
     indirect: Window,
 }
@@ -210,7 +223,12 @@ struct Player {
 impl Player {
     #[inline]
     fn get_window(&self) -> Window {
-        self.direct.merge(self.indirect)
+        self.get_reported_window().merge(self.indirect)
+    }
+
+    #[inline]
+    fn get_reported_window(&self) -> Window {
+        Window { end_us: self.direct.end_us.max(self.leader_end_us), ..self.direct }
     }
 }
 
@@ -328,8 +346,12 @@ impl Presence {
     pub fn extend_window(&mut self, reading: ClockReading, tail: &History, frame_us: u64, seats: SeatSet) {
         let Some(player) = self.players.iter_mut().find(|player| player.seats == seats) else { return };
         let logged = Window::from_log(tail, seats, frame_us);
-        let end_us = reading.convert_window_end(player.get_window().merge(logged).end_room_time_us, tail);
-        player.direct.end_us = player.direct.end_us.max(end_us);
+        let end_room_time_us = player.get_window().merge(logged).end_room_time_us;
+        let end_us = reading.convert_window_end(end_room_time_us, tail);
+        if end_us + get_room_time_us(tail) <= frame_us + end_room_time_us {
+            return;
+        }
+        player.leader_end_us = player.leader_end_us.max(end_us);
         self.needs_report |= end_us > frame_us.max(logged.end_us + UNREPORTED_CONTACT_US);
     }
 
@@ -398,7 +420,10 @@ impl Presence {
             end_room_time_us: end_room_time_us.saturating_sub(frame_us),
             end_us: time_us + get_window_us(history),
         };
-        player.direct = player.direct.merge(window);
+        // Room time suffices while frames go on. A local time would be too late if this node's clock then stopped.
+        let needs_local_time = !is_present_in_running_log(history, seats, frame_us, time_us);
+        player.direct =
+            player.direct.merge(Window { end_us: if needs_local_time { window.end_us } else { 0 }, ..window });
         // If a leader was stalled for long, either the room was paused or the frame that records this does not commit.
         self.unrecorded_seats.0 |= if arrival.is_recent() || arrival.is_at_leader { seats.0 } else { 0 };
         if window.end_us > Window::from_unreported_contact(history, seats, frame_us).end_us
@@ -430,16 +455,18 @@ impl Presence {
     ) -> Option<u64> {
         let history = committed.get_history()?;
         let (settings, mut next_us) = (history.get_settings(), None);
-        for (index, &Player { seats, direct, .. }) in self.players.iter().enumerate() {
+        for (index, player) in self.players.iter().enumerate() {
+            let (seats, direct) = (player.seats, player.get_reported_window());
             // The frames that were queued in a pause may have advanced room time by more than local time.
             let (end_us, remaining_us) = (direct.end_us, direct.end_us.saturating_sub(now_us));
             let local_end_room_time_us = if remaining_us > 0 { get_room_time_us(history) + remaining_us } else { 0 };
             let end_room_time_us = direct.end_room_time_us.max(local_end_room_time_us);
             let unreported = Window::from_unreported_contact(history, seats, committed.get_frame_commit_us());
-            let is_later_in_room_time = lacks_input(history, seats)
+            let is_running = is_present_in_running_log(history, seats, committed.get_frame_commit_us(), now_us);
+            let is_later_in_room_time = (is_running || lacks_input(history, seats))
                 && !history.has_all_frames()
                 && end_room_time_us > get_room_time_us(history).max(unreported.end_room_time_us);
-            if is_later_in_room_time {
+            if is_later_in_room_time && lacks_input(history, seats) {
                 let frame_count = settings.count_frames(end_room_time_us.saturating_sub(get_window_us(history)) + 1);
                 replica.set_note(index, frame_count.max(replica.get_note(index)), host);
             }
@@ -469,6 +496,12 @@ impl Presence {
             self.players = groups.map(|&seats| Player { seats, ..Player::default() }).collect();
         }
         let now = ClockReading { room_time_us: get_room_time_us(history), time_us: now_us };
+        if !replica.is_leader() && replica.get_leader().is_some() && !history.has_all_frames() {
+            // This replica may have lost its leadership in a stop that its clock has not counted.
+            for player in &mut self.players {
+                player.indirect.end_us = player.indirect.end_us.max(std::mem::take(&mut player.leader_end_us));
+            }
+        }
         if changes.has_recovered && !history.has_all_frames() {
             self.restore_windows(now, history, replica);
             timers.set(Timer::ContactReport, Some(now_us));
@@ -512,7 +545,9 @@ impl Presence {
     fn restore_windows(&mut self, now: ClockReading, history: &History, replica: &Replica) {
         self.cold.recovery = replica.is_leader().then_some(now);
         for player in self.players.iter_mut().filter(|_| replica.is_leader()) {
-            player.direct = player.direct.merge(Window::from_log(history, player.seats, now.time_us));
+            let logged = Window::from_log(history, player.seats, now.time_us);
+            player.direct = player.direct.merge(Window { end_us: 0, ..logged });
+            player.leader_end_us = player.leader_end_us.max(logged.end_us);
         }
         for (index, player) in self.players.iter_mut().enumerate().filter(|(index, _)| replica.get_note(*index) > 0) {
             let noted_end_us =

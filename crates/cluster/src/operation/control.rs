@@ -3,7 +3,7 @@
 use framelog_protocol::{Control, ControlError, Grant, MAX_COMMAND_BYTES};
 
 use super::creation::hash_idempotency_key;
-use crate::host::list_client_addresses;
+use crate::host::{list_client_addresses, list_token_addresses};
 use crate::{ApiError, ApiResponse, Host, RoomInfo, SeatStatus};
 
 #[derive(Clone, PartialEq, Eq)]
@@ -70,7 +70,8 @@ impl ControlRequest {
                     _ => info.generations[seat],
                 };
                 let seats = info.seat_groups.iter().copied().find(|group| group.contains(seat)).unwrap_or_default();
-                let addresses = list_client_addresses(&info.replicas, info.leader);
+                let addresses =
+                    list_token_addresses(&list_client_addresses(&info.replicas, info.leader), &info.replicas);
                 let token =
                     host.issue_token(info.room_id, Grant::Player { seats, generation }, &info.settings, &addresses);
                 ApiResponse::SeatToken { token, generation }

@@ -4,6 +4,7 @@ use framelog_protocol::{Creation, Grant, LeaderPreference, MAX_METADATA_BYTES, M
 
 use super::{JOIN_TIMEOUT_US, Operation, Outcome, Round, SILENCE_TIMEOUT_US};
 use crate::directory::{KEYLESS_HASH_MASK, KeyBinding};
+use crate::host::list_token_addresses;
 use crate::message::{Context, Reply, Request};
 use crate::view::{Shard, View};
 use crate::{ApiError, ApiResponse, CreatedRoom, MAX_IDEMPOTENCY_KEY_BYTES, SeatToken, UnavailableReason};
@@ -70,12 +71,13 @@ pub(crate) struct CreationRequest {
 }
 
 impl CreationRequest {
-    fn issue_tokens(&self, context: &Context, binding: &KeyBinding) -> Result<ApiResponse, ApiError> {
+    fn issue_tokens(&self, context: &Context, view: &View, binding: &KeyBinding) -> Result<ApiResponse, ApiError> {
         if binding.creation != self.creation {
             return Err(ApiError::IdempotencyConflict);
         }
         let (room_id, settings) = (binding.room_id, self.creation.settings);
-        let addresses = &binding.client_addresses;
+        let members = view.get_entries().iter().map(|entry| &*entry.member);
+        let addresses = &list_token_addresses(&binding.client_addresses, members);
         let tokens = self.creation.seat_groups.iter().map(|&seats| SeatToken {
             seats,
             token: context.host.issue_token(room_id, Grant::Player { seats, generation: 0 }, &settings, addresses),
@@ -130,7 +132,7 @@ impl Operation for CreationRequest {
             Reply::Bound(binding) => Some(binding),
             _ => None,
         });
-        let answer = binding.map(|binding| self.issue_tokens(context, binding));
+        let answer = binding.map(|binding| self.issue_tokens(context, view, binding));
         let answer = answer.or_else(|| Some(Err(find_final_refusal(round)?.into())));
         let result = answer.or_else(|| Some(Err(self.ask_coordinator(round, context, view).err()?.into())))?;
         Some(Outcome::Response { request_id: self.request_id, response: result.unwrap_or_else(ApiResponse::Error) })

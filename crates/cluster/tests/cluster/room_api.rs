@@ -215,3 +215,19 @@ fn a_zone_that_is_cut_off_reports_no_live_room_as_missing() {
         }
     }
 }
+
+#[test]
+fn every_token_names_a_port_that_stays_open_with_fewer_threads() {
+    let mut network = Network::new(32);
+    (0..3).for_each(|zone_index| network.add_server(zone_index, 4));
+    network.run_for_ms(5000);
+    let first_ports = [0, 4, 8].map(|index| format!("{:?}", network.nodes[index].member.client_address));
+    for _ in 0..20 {
+        let room = network.create_room(0, None).unwrap();
+        let request = ApiRequest::CreateSeatToken { room_id: room.room_id, seat: 0, is_backfill: false };
+        let ApiResponse::SeatToken { token, .. } = network.call_api(1, request) else { panic!("no seat token") };
+        for token in [&room.tokens[0].token, &token] {
+            assert!(first_ports.iter().any(|address| token.contains(address)), "{token}");
+        }
+    }
+}
