@@ -126,6 +126,10 @@ impl Round {
             // A later run of the target has forgotten the promises and values that the caller counts on.
             (Some(call), _) if call.request.is_vote() && call.target.id != sender.id => {}
             (Some(call), Reply::InProgress) => call.heard_us = now_us,
+            // A later run of the target is no voter of the rooms that name the target.
+            (Some(call), reply @ Reply::Room { .. }) if call.reply.is_none() => {
+                (call.target, call.reply) = (*sender, Some(reply));
+            }
             (Some(call), reply) => _ = call.reply.get_or_insert(reply),
             (None, _) => {}
         }

@@ -348,3 +348,25 @@ fn known_issue_a_player_who_returns_within_its_window_objects_to_a_short_log() {
     game.world.run_for_ms(1000);
     game.assert_paused();
 }
+
+#[test]
+fn restarted_voters_do_not_show_the_api_that_a_deposed_leader_is_current() {
+    for step_count in (0..400).step_by(20) {
+        let Match { mut world, leader, lagging, follower, .. } = Match::new(SETTINGS);
+        world.is_running[leader] = false;
+        assert!(super::end_room(&mut world).is_some());
+        world.players.clear();
+        [lagging, follower].into_iter().for_each(|node| world.wipe_node(node));
+        (0..step_count).for_each(|_| world.run_step(250));
+        world.is_running[leader] = true;
+        let request = ApiRequest::InspectRoom { room_id: world.get_room().room_id };
+        for _ in 0..300 {
+            let now_us = world.now_us;
+            world.get_node(leader).handle_api_request(now_us, now_us, request.clone());
+            world.run_for_ms(1);
+            while let Some((_, response)) = world.get_node(leader).poll_api_response() {
+                assert!(!matches!(&response, ApiResponse::Room(info) if !info.has_ended()), "{response:?}");
+            }
+        }
+    }
+}
