@@ -26,7 +26,8 @@ fn machines_inject_their_faults_and_a_missing_one_fails_the_report() {
         command.arg("region").args(arguments.split_whitespace()).current_dir(directory.path());
         command
     };
-    let start_unix_s = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64() + 1.5;
+    // The processes get 1.5 s to start, and a new cluster's seeds wait 2 s for an existing one.
+    let start_unix_s = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64() + 1.5 + 2.0;
     // The process id keeps concurrent runs of this test on different addresses.
     let [low, middle, high, _] = std::process::id().to_le_bytes();
     let hosts = [0, 1, 2, 3].map(|index| format!("127.{}.{middle}.{low}", 4 + high % 15 * 4 + index)).join(",");
