@@ -43,6 +43,8 @@ impl Node {
             && room.get_leaderless_since_us().is_none_or(|since_us| now_us <= since_us + MAX_AWAITED_RECOVERY_US)
             && replica.is_voter(self.context.get_local().id)
             && room.get_history().is_some_and(|history| get_room_cost(history.get_settings()) <= spare_cost)
+            // Only the leader knows whether it takes `member` for unstable, and so moves nothing there.
+            && (replica.is_leader() || replica.get_leader().is_none())
             && replica.get_members().all(|voter| voter.zone != member.zone)
             && FxHashSet::from_iter(replica.get_members().map(|voter| voter.zone)).len() < 3
     }
