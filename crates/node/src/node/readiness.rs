@@ -17,6 +17,10 @@ const REQUEST_INTERVAL_US: u64 = 50_000;
 const CONFIRMATION_DISCARD_US: u64 = 300_000;
 /// The nodes that are asked at a time.
 const MAX_REQUEST_COUNT: usize = 64;
+/// After this many rounds, a node sends at most `MAX_SUSTAINED_REQUEST_COUNT` requests per `REQUEST_INTERVAL_US` on average.
+/// Each costs its recipient a pass over its rooms and records, and after a full restart every node asks every other.
+const UNLIMITED_ROUND_COUNT: usize = 40;
+const MAX_SUSTAINED_REQUEST_COUNT: usize = 8;
 /// One round of requests in this many has probes, which ask for the cause and also go through a third node.
 const PROBE_ROUND_INTERVAL: usize = 20;
 const MAX_PROBED_NODE_COUNT: usize = 8;
@@ -49,6 +53,11 @@ impl Readiness {
             self.confirmed_ids.insert(member_id);
         }
     }
+}
+
+fn get_round_interval_us(round_index: usize, unconfirmed_count: usize) -> u64 {
+    let request_count = if round_index < UNLIMITED_ROUND_COUNT { 1 } else { unconfirmed_count.min(MAX_REQUEST_COUNT) };
+    request_count.div_ceil(MAX_SUSTAINED_REQUEST_COUNT) as u64 * REQUEST_INTERVAL_US
 }
 
 impl Node {
@@ -118,6 +127,7 @@ impl Node {
         let Self { readiness, cluster, context, .. } = self;
         let (origin_id, round_index) = (context.get_local().id, readiness.round_count);
         readiness.round_count += 1;
+        readiness.next_request_us = context.now_us + get_round_interval_us(round_index, unconfirmed.len());
         let (running_node_count, spare_cost) = (readiness.running_ids.len() as u32, cluster.get_spare_cost());
         let build_message =
             |probe| RepairMessage::ReadinessRequest(ReadinessRequest { running_node_count, spare_cost, probe });
@@ -204,5 +214,19 @@ impl Node {
             let replay_count = self.cluster.count_replays_awaiting(member.id) as u32;
             (replay_count > 0).then_some(ReadinessBlocker::Replays { replay_count })
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_stays_unready_sends_at_most_160_requests_a_second() {
+        for unconfirmed_count in 1..=1000 {
+            let request_count = unconfirmed_count.min(MAX_REQUEST_COUNT) as u64;
+            assert_eq!(get_round_interval_us(0, unconfirmed_count), REQUEST_INTERVAL_US);
+            assert!(request_count * 1_000_000 <= 160 * get_round_interval_us(100, unconfirmed_count));
+        }
     }
 }
