@@ -1,6 +1,7 @@
 //! The interface between a node and its control plane.
 
 mod moves;
+mod storage;
 
 use std::collections::BTreeSet;
 use std::io;

@@ -1,8 +1,5 @@
 //! The part of the interface through which a node decides where the replicas of its running rooms go.
 
-#[path = "storage.rs"]
-mod storage;
-
 use framelog_protocol::{LeaderPreference, Member, NodeId, Zone};
 
 use super::Cluster;
