@@ -22,7 +22,7 @@ interface OpenWebTransport {
 export class GatewayConnection {
   readonly startTimeMs = performance.now();
   hasOpened = false;
-  closeTimeMs: number | undefined;
+  #isClosed = false;
   readonly #url: URL;
   readonly #onDatagram: (datagram: Uint8Array) => void;
   readonly #socket: WebSocket;
@@ -35,7 +35,7 @@ export class GatewayConnection {
   constructor(url: URL, onDatagram: (datagram: Uint8Array) => void) {
     this.#url = url;
     this.#onDatagram = onDatagram;
-    this.#socket = new WebSocket(url.href.replace(/^http/, "ws"));
+    this.#socket = openWebSocket(url);
     this.#socket.binaryType = "arraybuffer";
     this.#socket.onopen = () => {
       this.hasOpened = true;
@@ -95,14 +95,14 @@ export class GatewayConnection {
   }
 
   close(): void {
-    this.closeTimeMs ??= performance.now();
+    this.#isClosed = true;
     this.#socket.close();
     this.#webTransport?.session.close();
     this.#webTransport = undefined;
   }
 
   #handleDatagram(datagram: Uint8Array): void {
-    if (this.closeTimeMs === undefined) {
+    if (!this.#isClosed) {
       this.#silenceTimer.reset();
       this.#onDatagram(datagram);
     }
@@ -113,7 +113,7 @@ export class GatewayConnection {
     const opened = await openWebTransport(this.#url, certificateHash).catch(
       () => undefined,
     );
-    if (!opened || this.closeTimeMs !== undefined) {
+    if (!opened || this.#isClosed) {
       opened?.session.close();
       return;
     }
@@ -161,6 +161,10 @@ export class GatewayConnection {
       this.#unsentCount--;
     }
   }
+}
+
+export function openWebSocket(url: URL): WebSocket {
+  return new WebSocket(url.href.replace(/^http/, "ws"));
 }
 
 /** Rejects if the browser lacks WebTransport, the page is not a secure context, or the network blocks QUIC. */

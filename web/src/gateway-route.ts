@@ -1,6 +1,7 @@
 import {
   GatewayConnection,
   type GatewayProtocol,
+  openWebSocket,
 } from "./gateway-connection.js";
 import { SilenceTimer } from "./silence-timer.js";
 
@@ -9,10 +10,17 @@ const RETRY_INTERVAL_MS = 250;
 /** Browsers open at most six connections to a host, so only one probe at a time gets the long timeout. */
 const PROBE_TIMEOUT_MS = 1000;
 const LONG_PROBE_TIMEOUT_MS = 3000;
-/** A WebSocket that has failed is repeated this often without an answered probe, until probes are known to work. */
+/** A WebSocket that does not open is repeated this often without an answered probe. */
 const UNPROBED_RETRY_INTERVAL_MS = 3000;
-/** After that it is repeated only this often, in case a proxy blocks the probes of this one gateway. */
-const FALLBACK_RETRY_INTERVAL_MS = 30_000;
+/** It is repeated only this often while other servers answer and probes are known to work. */
+const FALLBACK_RETRY_INTERVAL_MS = 10_000;
+/** Separates the routes' attempts in an outage, so that their SYNs, which TCP repeats after whole seconds, interleave. */
+const ATTEMPT_SPACING_MS = 650;
+/**
+ * Chromium delays a WebSocket by up to 5 s once 16 have failed for each that opened in the last two to four minutes.
+ * Opening a spare one this often keeps the attempts of an outage far below that ratio.
+ */
+const SPARE_WEB_SOCKET_INTERVAL_MS = 30_000;
 /** After this much silence of all servers, the page's network is presumed to be down. */
 const OFFLINE_TIMEOUT_MS = 500;
 /** The successor answers only a keepalive, every 3 s, and a lost one is repeated. */
@@ -24,6 +32,8 @@ export class NetworkState {
   readonly silenceTimer = new SilenceTimer();
   /** Neither a proxy nor the page's policy blocks probes. */
   hasAnsweredProbe = false;
+  attemptTimeMs = -Infinity;
+  spareWebSocketTimeMs = performance.now();
 
   isOffline(): boolean {
     return this.silenceTimer.elapsedMs >= OFFLINE_TIMEOUT_MS;
@@ -33,9 +43,10 @@ export class NetworkState {
 /**
  * The connection to one client port of one server, replaced whenever it ends.
  *
- * Failed WebSockets make browsers delay later ones by seconds, which could cost a player the seat. So HTTP requests
- * probe an unreachable gateway, and only their answer starts a WebSocket. While the page is offline, each probe
- * carries a datagram, so that the first one to arrive restarts the reconnect window.
+ * Failed WebSockets make browsers delay later ones by seconds, which could cost a player the seat. So WebSockets are
+ * repeated slowly, and HTTP requests probe an unreachable gateway in between. While the page is offline, each probe
+ * carries a datagram, so that the first one to arrive restarts the reconnect window. Probes alone do not suffice: if
+ * packets are dropped, Chromium queues them on six sockets in SYN backoff, and only a WebSocket gets a new socket.
  */
 export class GatewayRoute {
   readonly #network: NetworkState;
@@ -47,6 +58,7 @@ export class GatewayRoute {
   #isProbeAnswered = false;
   /** The latest connection was started for an answered probe. */
   #followsProbe = false;
+  #wasStartedOffline = false;
   /** The timeout in milliseconds of each pending probe. */
   readonly #probeTimeouts = new Map<AbortController, number>();
 
@@ -68,9 +80,11 @@ export class GatewayRoute {
     );
     const isOpen = this.getProtocol() !== undefined;
     this.#isProbeAnswered &&= !isOpen;
+    const isRetryDue =
+      performance.now() - this.#retryTimeMs >= RETRY_INTERVAL_MS;
+    // The spacing of attempts must not be rounded up to the interval of probes.
     if (
-      (!isOpen || isOffline) &&
-      performance.now() - this.#retryTimeMs >= RETRY_INTERVAL_MS
+      isOffline ? isRetryDue || this.#isAttemptDue() : isRetryDue && !isOpen
     ) {
       this.#retry(datagram);
     }
@@ -118,13 +132,37 @@ export class GatewayRoute {
       // If a WebSocket is slow or fails although its probe was answered, an immediate one would only repeat that.
       return previous.hasOpened || !this.#followsProbe || isIntervalOver;
     }
-    if (!this.#network.hasAnsweredProbe) {
-      return previous.hasOpened || isIntervalOver;
+    if (this.#network.isOffline()) {
+      return this.#isAttemptDue();
     }
+    if (previous.hasOpened) {
+      return true;
+    }
+    return this.#network.hasAnsweredProbe && !this.#wasStartedOffline
+      ? nowMs - previous.startTimeMs >= FALLBACK_RETRY_INTERVAL_MS
+      : isIntervalOver;
+  }
+
+  /** Returns whether it is this route's turn for a WebSocket while the page is offline. */
+  #isAttemptDue(): boolean {
+    const nowMs = performance.now();
     return (
-      (previous.hasOpened && !this.#network.isOffline()) ||
-      nowMs - (previous.closeTimeMs ?? nowMs) >= FALLBACK_RETRY_INTERVAL_MS
+      this.#connection !== undefined &&
+      this.getProtocol() === undefined &&
+      nowMs - this.#connection.startTimeMs >= UNPROBED_RETRY_INTERVAL_MS &&
+      nowMs - this.#network.attemptTimeMs >= ATTEMPT_SPACING_MS
     );
+  }
+
+  #openSpareWebSocketIfDue(url: URL): void {
+    if (
+      performance.now() - this.#network.spareWebSocketTimeMs >=
+      SPARE_WEB_SOCKET_INTERVAL_MS
+    ) {
+      this.#network.spareWebSocketTimeMs = performance.now();
+      const socket = openWebSocket(url);
+      socket.onopen = () => socket.close();
+    }
   }
 
   #startConnection(url: URL): void {
@@ -133,6 +171,8 @@ export class GatewayRoute {
       this.#isProbeAnswered,
       false,
     ];
+    this.#wasStartedOffline = this.#network.isOffline();
+    this.#network.attemptTimeMs = performance.now();
     let hasReceived = false;
     this.#connection = new GatewayConnection(url, (datagram) => {
       if (!hasReceived && !this.#network.hasAnsweredProbe) {
@@ -140,6 +180,7 @@ export class GatewayRoute {
         void this.#probeGateway(url);
       }
       hasReceived = true;
+      this.#openSpareWebSocketIfDue(url);
       this.#network.silenceTimer.reset();
       this.#onDatagram(datagram);
     });

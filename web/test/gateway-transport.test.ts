@@ -25,6 +25,7 @@ class FakePage {
   delaysWebSockets = false;
   probeDurationMs = 0;
   webSocketCount = 0;
+  readonly attempts: { timeMs: number; hasOpened: boolean }[] = [];
   /** The datagrams that have reached a gateway on a connection. */
   deliveredCount = 0;
   /** The queries of the probes that have reached a gateway. */
@@ -99,9 +100,12 @@ function createWebSocketClass(page: FakePage): unknown {
     constructor(url: string) {
       this.#host = new URL(url).host;
       page.webSocketCount++;
+      const attempt = { timeMs: performance.now(), hasOpened: false };
+      page.attempts.push(attempt);
       if (!page.unreachableHosts.has(this.#host) && !page.delaysWebSockets) {
         setTimeout(() => {
           this.readyState = FakeWebSocket.OPEN;
+          attempt.hasOpened = true;
           this.onopen?.();
           if (page.hasWebTransport) {
             this.onmessage?.({ data: "" });
@@ -167,19 +171,38 @@ async function connectPage(
   return page;
 }
 
-await test("an outage starts no WebSocket that could fail or stay pending", async (context) => {
-  const page = await connectPage(context);
-  await page.dropPacketsFor(19_000);
-  assert.equal(page.webSocketCount, 0);
-  await page.runSteps(450);
-  assert.deepEqual([page.countOpenRoutes(), page.webSocketCount], [3, 3]);
-});
+for (const deadCount of [0, 1]) {
+  await test(`an outage after five minutes with ${deadCount} dead servers does not make Chromium delay WebSockets`, async (context) => {
+    const page = await connectPage(context);
+    ADDRESSES.slice(0, deadCount).forEach((address) =>
+      page.unreachableHosts.add(address),
+    );
+    await page.runSteps(300_000);
+    await page.dropPacketsFor(19_000);
+    for (const periodMs of [120_000, 240_000]) {
+      const attempts = page.attempts.filter(
+        ({ timeMs }) => timeMs > performance.now() - periodMs,
+      );
+      const openedCount = attempts.filter(({ hasOpened }) => hasOpened).length;
+      const failureRatio = (attempts.length - openedCount) / (openedCount + 1);
+      // With three pending WebSockets, the delay is then at most 160 ms.
+      assert.ok(failureRatio <= 8, `failureRatio=${failureRatio}`);
+    }
+    await page.runSteps(450);
+    assert.equal(page.countOpenRoutes(), 3);
+  });
+}
 
-await test("a dead server fails too few WebSockets to delay those of the others", async (context) => {
-  const page = await connectPage(context);
-  page.unreachableHosts.add(SUCCESSOR);
-  await page.runSteps(240_000);
-  assert.ok(page.webSocketCount <= 8, `webSocketCount=${page.webSocketCount}`);
+await test("a page returns although its probes wait on sockets in SYN backoff", async (context) => {
+  for (let outageMs = 12_000; outageMs < 15_000; outageMs += 250) {
+    const page = await connectPage(context);
+    page.blocksProbes = true;
+    await page.dropPacketsFor(outageMs);
+    // The fake does not repeat a SYN, so only a new WebSocket opens.
+    await page.runSteps(2000);
+    assert.ok(page.countOpenRoutes() > 0, `outageMs=${outageMs}`);
+    context.mock.reset();
+  }
 });
 
 await test("a datagram arrives after an outage although WebSockets are delayed", async (context) => {
