@@ -10,11 +10,19 @@ also took six round trips.
 
 **Fix.**
 
-- A page probes once when it first connects. If probes work, an outage starts no WebSocket. One is tried every 30 s, in case a proxy blocks
-  the probes of one gateway. A dead server used to fail one every 3 s too, which would have delayed those of the others.
+- Chromium's delay depends on the ratio of failed to opened WebSockets in the last two to four minutes. A page now opens and closes a spare one
+  every 30 s. A dead server's route, which failed one every 3 s, tries every 10 s if probes work; a page probes once at its join to learn that.
+- In an outage the routes' attempts are 650 ms apart, so that their SYNs interleave.
 - After 500 ms of silence from all servers, each probe carries the session's current datagram, and the gateway forwards it. The window
   restarts with the first probe that arrives, whatever the browser does with the WebSocket. This also covers a connection that still looks open.
 - One probe at a time may take 3 s. With only the 1 s timeout, a TLS link of over 333 ms would never have answered one.
+
+**Failed attempt** (`1db8a3e`): no WebSocket in an outage until a probe is answered, as the report suggested. Both testers' scripts passed, but
+with TLS at 200 ms RTT 3 of 3 seats expired. Chromium keeps the sockets of aborted requests, at most six for each host, and queues later probes on
+them. `ss` showed most of their next SYNs 7 s away, 13 s into an outage. The Chromium script had passed because Linux repeats a SYN after 19 s.
+
+**Still open.** A return needs new TCP and TLS handshakes before any server hears it. With TLS and an outage of 19 s, 0 of 3 seats expired at 100 ms RTT
+and 1 of 3 at 200 ms: `lab/known-issues/edge-browser-slow-handshake-loses-seat`. A datagram in the WebSocket's URL would save one round trip; it was not tried.
 
 **Wrong guess.** I first measured the silence for each connection. The successor gets standby copies that it does not answer, so its normal
 silence is 2.9 s. That also explains a tester's lead: with the timeout of 3 s, one lost keepalive closed this connection. The timeout is now
@@ -22,5 +30,5 @@ silence is 2.9 s. That also explains a tester's lead: with the timeout of 3 s, o
 
 **Tests.** `web/test/gateway-transport.test.ts` on virtual time, and `head_request_carries_a_datagram_to_an_advertised_port`.
 
-**Cost.** Three more requests at a join, and probes from 0.5 s of silence instead of 3 s. Encrypted datagrams can appear in a proxy's access
-log. A gateway of `c8de75d` answers the probe and ignores its datagram. A page whose probes are all blocked is no better off than before.
+**Cost.** One more handshake every 30 s, three more requests at a join, and probes from 0.5 s of silence instead of 3 s. Encrypted datagrams can appear in a proxy's access
+log. A gateway of `c8de75d` answers the probe and ignores its datagram.
