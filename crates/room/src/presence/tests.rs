@@ -133,3 +133,19 @@ fn finished_flag_does_not_pass_to_the_next_player_of_a_seat() {
     let history = fixture.committed.get_history().unwrap();
     assert_eq!(fixture.presence.get_access(FRAME_US, 0, history, relaunched), Access::Seated);
 }
+
+#[test]
+#[should_panic(expected = "a stopped clock extends the window")]
+fn known_issue_a_stopped_clock_extends_the_window_of_a_brief_return() {
+    let (mut sender, mut receiver, stop_us) = (Fixture::new(), Fixture::new(), 2 * SECOND_US);
+    sender.handle_contact(FRAME_US, 0);
+    commit_frames(&mut sender.committed, FRAME_US, stop_us, SlotKind::Absent);
+    commit_frames(&mut receiver.committed, FRAME_US + stop_us, stop_us, SlotKind::Absent);
+    sender.send_reports(FRAME_US);
+    let Ok(RoomMessage::Contact(report)) = RoomMessage::decode(&sender.host.room_messages[0]) else {
+        panic!("no report")
+    };
+    receiver.presence.handle_report(FRAME_US + stop_us, report, &receiver.committed);
+    let remainder_us = receiver.get_remainder_us(FRAME_US + stop_us, 0);
+    assert!(remainder_us < WINDOW_US - stop_us + MAX_EXCESS_US, "a stopped clock extends the window");
+}

@@ -90,26 +90,18 @@ fn the_first_hellos_of_a_relaunched_app_restart_the_window_on_any_address_family
     }
 }
 
-/// Asserts that a return after 21.1 to 22 s is refused, although `faults` pause servers and their clocks.
-fn simulate_frozen_clocks(tick_hz: f64, faults: &[&str]) {
-    let faults = faults.iter().map(|fields| format!("{{ {fields}, expect = 'pause', freeze_monotonic_clock = true }}"));
-    let mut scenario = create_scenario(3, 35, &Vec::from_iter(faults).join(","));
-    (scenario.room_classes[0].tick_hz, scenario.rooms.probe_fraction) = (tick_hz.into(), 0.0);
-    let event = "at_s = 5\nkind = 'outage'\nselect = 'seats:0'\nabsence_s = { dist = 'uniform', min = 21.1, max = 22 }";
-    scenario.client_events.push(toml::from_str(event).unwrap());
-    simulate_scenario(&scenario);
-}
-
 #[test]
 fn a_server_whose_clock_stops_does_not_extend_the_window() {
-    for tick_hz in [2.0, 10.0] {
-        simulate_frozen_clocks(tick_hz, &["at_s = 7, kind = 'pause', target = 'busiest', duration_s = 2.5"]);
-        simulate_frozen_clocks(
-            tick_hz,
-            &[
-                "at_s = 9, kind = 'pause', target = 'busiest', duration_s = 1",
-                "at_s = 13, kind = 'pause', target = 'busiest', duration_s = 2.5",
-            ],
-        );
+    let fields = "kind = 'pause', duration_s = 2.5, expect = 'pause', freeze_monotonic_clock = true";
+    let each_zone = [0, 1, 2].map(|zone| format!("{{ at_s = {}, target = 'zone:{zone}', {fields} }}", 7 + 4 * zone));
+    for faults in [format!("{{ at_s = 5.2, target = 'busiest', {fields} }}"), each_zone.join(",")] {
+        for tick_hz in [2.0, 10.0] {
+            let mut scenario = create_scenario(3, 35, &faults);
+            (scenario.room_classes[0].tick_hz, scenario.rooms.probe_fraction) = (f64::into(tick_hz), 0.0);
+            let event = "at_s = 5\nkind = 'outage'\nselect = 'seats:0'
+                absence_s = { dist = 'uniform', min = 21.1, max = 22 }";
+            scenario.client_events.push(toml::from_str(event).unwrap());
+            simulate_scenario(&scenario);
+        }
     }
 }
