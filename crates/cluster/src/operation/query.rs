@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use framelog_protocol::{Control, Grant, Member, MemberId, RoomId};
 
 use super::{ControlRequest, Operation, Outcome, Round, SILENCE_TIMEOUT_US, STRAGGLER_TIMEOUT_US};
-use crate::host::list_client_addresses;
+use crate::host::{list_client_addresses, list_token_addresses};
 use crate::message::{Context, REPLAY_PIECE_BYTES, Reply, Request};
 use crate::view::{Shard, View};
 use crate::{ApiError, ApiResponse, NodeState, RoomInfo, RoomLocation, SeatStatus, UnavailableReason};
@@ -201,7 +201,8 @@ impl RoomQuery {
             })),
             (&QueryKind::SpectatorToken { delay_ms }, _) => {
                 let grant = Grant::Spectator { delay_ms };
-                let token = context.host.issue_token(self.room_id, grant, &info.settings, &client_addresses);
+                let addresses = list_token_addresses(&client_addresses, &info.replicas);
+                let token = context.host.issue_token(self.room_id, grant, &info.settings, &addresses);
                 self.respond(Ok(ApiResponse::SpectatorToken(token)))
             }
             (QueryKind::Replay { .. }, _) if !info.has_ended() => self.respond(Err(ApiError::RoomNotEnded)),
