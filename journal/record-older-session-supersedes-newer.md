@@ -11,6 +11,9 @@ A holder's start is used only if its handshake stated an age, so a client of an 
 
 **Rejected.** Refusing a session whose first hello preceded the holder's claim. Two sessions that start in one pause both meet that condition.
 
+**A flaw in my first version.** If a server's clock stopped just after the holder had joined, the age of a relaunch during that stop dated it before the holder. A session's start
+now counts as of its first hello, or of the holder's latest one (`session_that_starts_while_the_local_clock_is_stopped_is_not_older`). That error now also needs the loss of the relaunch's first hellos.
+
 **Limits.** The later claim still wins between sessions that start within 0.5 s, and if the deciding replica has had no handshake of the holder since its restart.
 If a session's clock stops before any of its hellos has arrived, that time is not part of its age.
 

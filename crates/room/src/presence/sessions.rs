@@ -15,6 +15,11 @@ struct SessionRecord {
     highest_sequence: u32,
     /// The latest local time at which the session can have started. It is negative before the clock's origin.
     start_us: i64,
+    /// `start_us` at the first hello. Later hellos lower `start_us` by any stop of the local clock, so it can be compared
+    /// only with that of a session which has sent a hello since.
+    first_start_us: i64,
+    /// The other session that has sent the latest hello, and `start_us` at that time.
+    comparable_start: Option<(SessionId, i64)>,
     /// Whether a handshake has stated the session's age. Otherwise it may have started long before `start_us`.
     has_age: bool,
 }
@@ -32,6 +37,9 @@ impl Sessions {
         let has_age = hello.session_age_ms.is_some() && !hello.is_contact_only;
         self.records.retain(|record| record.seats != seats || record.generation >= generation);
         let has_same_token = |record: &SessionRecord| (record.seats, record.generation) == (seats, generation);
+        for record in self.records.iter_mut().filter(|record| has_same_token(record) && record.id != id) {
+            record.comparable_start = Some((id, record.start_us));
+        }
         if let Some(record) = self.records.iter_mut().find(|record| has_same_token(record) && record.id == id) {
             let is_new = hello.sequence > record.highest_sequence;
             record.highest_sequence = record.highest_sequence.max(hello.sequence);
@@ -41,7 +49,16 @@ impl Sessions {
         let has_capacity = self.records.iter().filter(|record| has_same_token(record)).count() < MAX_CLAIM_COUNT.into();
         if has_capacity {
             let highest_sequence = hello.sequence;
-            self.records.push(SessionRecord { seats, generation, id, highest_sequence, start_us, has_age });
+            self.records.push(SessionRecord {
+                seats,
+                generation,
+                id,
+                highest_sequence,
+                start_us,
+                first_start_us: start_us,
+                comparable_start: None,
+                has_age,
+            });
         }
         has_capacity
     }
@@ -55,7 +72,34 @@ impl Sessions {
         };
         let holder = history.get_group_state(sender.seats).and_then(|state| find_record(state.session_id?));
         holder.zip(find_record(sender.session_id)).is_some_and(|(holder, record)| {
-            holder.has_age && record.start_us + MIN_START_DIFFERENCE_US < holder.start_us
+            let comparable_start = record.comparable_start.filter(|(id, _)| *id == holder.id);
+            let start_us = comparable_start.map_or(record.first_start_us, |(_, start_us)| start_us);
+            holder.has_age && start_us + MIN_START_DIFFERENCE_US < holder.start_us
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use framelog_protocol::{Grant, KeyRing, RoomId};
+
+    use super::*;
+    use crate::test_support::*;
+
+    #[test]
+    fn session_that_starts_while_the_local_clock_is_stopped_is_not_older() {
+        let (committed, holder, mut sessions) = (start_match(), create_sender(0), Sessions::default());
+        let grant = Grant::Player { seats: holder.seats, generation: 0 };
+        let token = KeyRing::new([[7; 32]]).unwrap().issue_token(RoomId(1), grant, SETTINGS, []);
+        let (newer, older) = (SessionId(98), SessionId(99));
+        let hellos = [(5, holder.session_id, 0), (6, newer, 0), (6, newer, 3000), (6, older, 3000)];
+        for (now_s, session_id, age_ms) in hellos {
+            let mut hello = Hello::new(&token, session_id, [0; 16]);
+            hello.session_age_ms = Some(age_ms);
+            sessions.record_hello(now_s * SECOND_US, &hello);
+        }
+        let precedes_holder =
+            |session_id| sessions.precedes_holder(committed.get_history().unwrap(), Sender { session_id, ..holder });
+        assert_eq!([newer, older].map(precedes_holder), [false, true]);
     }
 }
