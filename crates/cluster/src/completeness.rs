@@ -24,6 +24,10 @@ pub(crate) const MAX_FAILED_NODE_COUNT: usize = 48;
 const SINGLE_FAULT_TIMEOUT_US: u64 = 15_000_000;
 /// The requests in one call of [`Completeness::advance`].
 const BATCH_SIZE: usize = 32;
+/// Beyond the first few, each request of a batch defers the next batch by this much until it is answered. All nodes of a
+/// cluster may be asking at once, and must not lengthen each other's queues.
+const UNANSWERED_REQUEST_DELAY_US: u64 = 30_000;
+const FREE_REQUEST_COUNT: usize = 4;
 /// The bounds of the delay before a round that only asks again about excluded shards.
 const MIN_REPETITION_DELAY_US: u64 = 250_000;
 const MAX_REPETITION_DELAY_US: u64 = 16_000_000;
@@ -55,6 +59,9 @@ struct ConfirmationRound {
     /// Whether a holder has named a failed node that the local list lacks.
     has_unknown_failures: bool,
     last_asked_id: Option<MemberId>,
+    /// The nodes of the last batch that have not replied.
+    unanswered_members: Vec<MemberId>,
+    last_batch_us: u64,
     /// The last of each node's unconfirmed nodes that it has sent so far.
     page_cursors: BTreeMap<MemberId, NodeId>,
     exclusions: Exclusions,
@@ -155,6 +162,7 @@ impl Completeness {
         has_unknown_failures: bool,
     ) {
         let Some(round) = self.round.as_mut().filter(|round| round.started_us == round_id) else { return };
+        round.unanswered_members.retain(|member_id| *member_id != sender_id);
         round.has_unknown_failures |= has_unknown_failures;
         let Some(pending_shards) = pending_shards.filter(|_| !has_unknown_failures) else {
             round.busy_members.insert(sender_id);
@@ -287,15 +295,20 @@ impl ConfirmationRound {
     }
 
     fn send_requests(&mut self, context: &mut Context, view: &View, page_request: PageRequest) {
+        let delay_us =
+            self.unanswered_members.len().saturating_sub(FREE_REQUEST_COUNT) as u64 * UNANSWERED_REQUEST_DELAY_US;
+        if context.now_us < self.last_batch_us + delay_us {
+            return;
+        }
         let entries = view.get_entries();
         let is_awaited = |entry: &&ViewEntry| entry.state != NodeState::Down && !self.is_confirmed(entry);
         // Each node starts after itself, so that the requests of all nodes do not arrive at the same few together.
         let last_id = self.last_asked_id.unwrap_or(context.local.id);
         let (earlier, later) = entries.split_at(entries.partition_point(|entry| entry.member.id <= last_id));
-        for entry in Vec::from_iter(later.iter().chain(earlier).filter(is_awaited).take(BATCH_SIZE)) {
-            self.send_request(context, view, &entry.member, page_request);
-            self.last_asked_id = Some(entry.member.id);
-        }
+        let batch = Vec::from_iter(later.iter().chain(earlier).filter(is_awaited).take(BATCH_SIZE));
+        batch.iter().for_each(|entry| self.send_request(context, view, &entry.member, page_request));
+        self.unanswered_members = batch.iter().map(|entry| entry.member.id).collect();
+        (self.last_asked_id, self.last_batch_us) = (self.unanswered_members.last().copied(), context.now_us);
     }
 }
 

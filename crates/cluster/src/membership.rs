@@ -18,13 +18,16 @@ use crate::departures::{self, BucketHashes, Departure, Departures};
 use crate::identity::{BUCKET_COUNT, DRAIN_GENERATION_COUNT, Identity, Phase, Record, get_bucket, is_down};
 use crate::member_file::{Standing, StoredMember};
 use crate::message::{Context, Destination, Message};
-use crate::round_trip::RoundTripEstimator;
+use crate::round_trip::{QueueingDelay, RoundTripEstimator};
 use crate::view::{View, ViewEntry, get_server_address, hash_member_id, mix_bits};
 use crate::{ClusterConfig, MAX_MESSAGE_BYTES, NodeState};
 
 const MAX_PAYLOAD_BYTES: usize = MAX_MESSAGE_BYTES - 8;
 const MIN_SYNC_INTERVAL_US: u64 = 100_000;
 pub(crate) const MAX_SYNC_INTERVAL_US: u64 = 2_000_000;
+/// A node sends at most 40,000 records a second in answers to digests, after a burst of as many.
+const SENT_RECORD_COST_US: u64 = 25;
+const SENT_RECORD_BURST_US: u64 = 1_000_000;
 /// While no seed runs, all nodes together contact the seeds about this often.
 const SEED_SEARCH_INTERVAL_US: u64 = 50_000;
 /// The seeds that a starting node asks in one round, so that a small cluster knows itself after one round trip.
@@ -82,6 +85,7 @@ pub(crate) struct Membership {
     pub cluster_identity: ClusterIdentity,
     departures: Departures,
     round_trip: RoundTripEstimator,
+    queueing_delay: QueueingDelay,
     rng: SmallRng,
     view: View,
     is_view_stale: bool,
@@ -100,6 +104,8 @@ pub(crate) struct Membership {
     next_challenge_us: u64,
     last_sync_us: Option<u64>,
     sync_interval_us: u64,
+    /// When the records that were sent in answers to digests will have been paid for.
+    sent_records_until_us: u64,
     /// The latest node whose member list is known to differ from the local one.
     sync_target: Option<Destination>,
     has_left: bool,
@@ -131,6 +137,7 @@ impl Membership {
             cluster_identity: ClusterIdentity::new(local, now_us),
             departures: Departures::default(),
             round_trip: RoundTripEstimator::default(),
+            queueing_delay: QueueingDelay::default(),
             rng: SmallRng::seed_from_u64(!random_seed),
             view: View::default(),
             is_view_stale: true,
@@ -144,6 +151,7 @@ impl Membership {
             next_challenge_us: 0,
             last_sync_us: None,
             sync_interval_us: MIN_SYNC_INTERVAL_US,
+            sent_records_until_us: 0,
             sync_target: None,
             has_left: false,
         };
@@ -273,25 +281,14 @@ impl Membership {
                     Some(departure) => send_records(context, sender, vec![departure]),
                     None => self.apply_record(context, sender, *record),
                 }
-                let local_hashes = self.compute_bucket_hashes();
-                let is_different = |record: &Record| {
-                    let bucket = get_bucket(record.id().addr());
-                    local_hashes[bucket] != bucket_hashes[bucket]
-                };
-                // A node that knows too few servers to place a room also needs to hear of those that are down.
-                let is_needed =
-                    |record: &Record| is_different(record) || (self.view.alive_server_count < 3 && is_down(record));
-                let records: Vec<Record> = self.iter_records().filter(is_needed).collect();
-                send_records(context, sender, records);
-                let entries = departure_hashes.map(|hashes| self.departures.list_differing_entries(&hashes));
-                for page in entries.unwrap_or_default().chunks(departures::MAX_PAGE_LENGTH) {
-                    context.send_message(sender, Message::Membership(MembershipMessage::Departures(page.to_vec())));
-                }
+                self.send_differences(context, sender, &bucket_hashes, departure_hashes.as_deref());
             }
             MembershipMessage::Departures(entries) => self.is_view_stale |= self.departures.merge_entries(entries),
             MembershipMessage::DigestReply { timestamp, identity } => {
                 if timestamp.receiver_boot_id == sender.id.boot_id {
-                    self.round_trip.add_sample(context.now_us.saturating_sub(timestamp.sent_us));
+                    let round_trip_us = context.now_us.saturating_sub(timestamp.sent_us);
+                    self.round_trip.add_sample(round_trip_us);
+                    self.queueing_delay.add_sample(context.now_us, sender.id.node_id.server_id, round_trip_us);
                 }
                 self.cluster_identity.handle_gossip(context.now_us, identity);
             }
@@ -302,6 +299,34 @@ impl Membership {
             }
         }
         self.flush_runtime(context);
+    }
+
+    /// Answers a digest, unless the node has sent too many records. All nodes of a starting cluster ask the same few seeds.
+    fn send_differences(
+        &mut self,
+        context: &mut Context,
+        receiver: &Member,
+        bucket_hashes: &BucketHashes,
+        departure_hashes: Option<&BucketHashes>,
+    ) {
+        if self.sent_records_until_us > context.now_us + SENT_RECORD_BURST_US {
+            return;
+        }
+        let local_hashes = self.compute_bucket_hashes();
+        let is_different = |record: &Record| {
+            let bucket = get_bucket(record.id().addr());
+            local_hashes[bucket] != bucket_hashes[bucket]
+        };
+        // A node that knows too few servers to place a room also needs to hear of those that are down.
+        let is_needed = |record: &Record| is_different(record) || (self.view.alive_server_count < 3 && is_down(record));
+        let records = Vec::from_iter(self.iter_records().filter(is_needed));
+        self.sent_records_until_us =
+            self.sent_records_until_us.max(context.now_us) + records.len() as u64 * SENT_RECORD_COST_US;
+        send_records(context, receiver, records);
+        let entries = departure_hashes.map(|hashes| self.departures.list_differing_entries(hashes));
+        for page in entries.unwrap_or_default().chunks(departures::MAX_PAGE_LENGTH) {
+            context.send_message(receiver, Message::Membership(MembershipMessage::Departures(page.to_vec())));
+        }
     }
 
     pub fn advance(&mut self, context: &mut Context) {
@@ -330,6 +355,7 @@ impl Membership {
         self.update_settling(now_us);
 
         let interval_us = if self.sync_target.is_some() { MIN_SYNC_INTERVAL_US } else { self.sync_interval_us };
+        let interval_us = interval_us + 4 * self.queueing_delay.get_estimate_us(now_us);
         if self.last_sync_us.is_none_or(|last_sync_us| now_us >= last_sync_us + interval_us) {
             self.last_sync_us = Some(now_us);
             self.send_digests(context);
@@ -356,7 +382,8 @@ impl Membership {
         if context.now_us < self.next_challenge_us {
             return;
         }
-        self.next_challenge_us = context.now_us + CHALLENGE_INTERVAL_US;
+        self.next_challenge_us =
+            context.now_us + CHALLENGE_INTERVAL_US + self.queueing_delay.get_estimate_us(context.now_us);
         let suspects = self.timers.values().filter_map(|timer| match timer {
             Timer::ChangeSuspectToDown { member_id, incarnation, .. } => {
                 Some(Record::new(member_id.clone(), *incarnation, State::Suspect))
@@ -447,7 +474,9 @@ impl Membership {
         let is_news = match known {
             Some(known) if *known.id() == identity => {
                 if is_down(&record) && !is_down(known) && !self.disputed_records.contains_key(&identity.addr()) {
-                    let deadline_us = context.now_us + SUSPICION_TIMEOUT.as_micros() as u64;
+                    let deadline_us = context.now_us
+                        + SUSPICION_TIMEOUT.as_micros() as u64
+                        + 4 * self.queueing_delay.get_estimate_us(context.now_us);
                     self.disputed_records.insert(identity.addr(), (record, deadline_us));
                 }
                 return;
@@ -588,7 +617,13 @@ impl Membership {
             context.send_message(&*target.member, Message::Membership(MembershipMessage::Swim(bytes.into())));
         }
         while let Some((delay, timer)) = runtime.to_schedule() {
-            self.schedule_timer(context.now_us, delay, timer);
+            // A false suspicion costs more messages, which would lengthen the queues further.
+            let round_trip_count = match timer {
+                Timer::ProbeRandomMember(_) | Timer::ChangeSuspectToDown { .. } => 4,
+                _ => 1,
+            };
+            let extension_us = round_trip_count * self.queueing_delay.get_estimate_us(context.now_us);
+            self.schedule_timer(context.now_us, delay + Duration::from_micros(extension_us), timer);
         }
         while let Some(notification) = runtime.to_notify() {
             if let foca::OwnedNotification::MemberDown(identity) = notification {

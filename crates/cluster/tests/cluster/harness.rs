@@ -205,6 +205,8 @@ pub struct Network {
     pub loss_probability: f64,
     /// Added to the step that each message takes.
     pub delay_us: u64,
+    /// The cost of the messages that all nodes together handle in a step: 1 each, and 1 for each 256 bytes. The rest wait.
+    pub max_step_cost: usize,
     /// Each with its time of arrival.
     delayed_messages: VecDeque<(u64, SentMessage)>,
     /// The pairs of sender and receiver between which all messages are lost.
@@ -227,6 +229,7 @@ impl Network {
             config: ClusterConfig { seed_addresses, ..ClusterConfig::default() },
             loss_probability: 0.0,
             delay_us: 0,
+            max_step_cost: usize::MAX,
             delayed_messages: VecDeque::new(),
             blocked_links: BTreeSet::new(),
             is_commit_suspended: false,
@@ -354,8 +357,12 @@ impl Network {
         let messages =
             messages.filter(|(sender, _, bytes)| bytes.len() <= self.nodes[get_node_index(sender)].max_message_bytes);
         self.delayed_messages.extend(messages.map(|message| (self.now_us + self.delay_us, message)));
-        for _ in 0..self.delayed_messages.partition_point(|(arrival_us, _)| *arrival_us <= self.now_us) {
+        let mut step_cost = 0;
+        while step_cost < self.max_step_cost
+            && self.delayed_messages.front().is_some_and(|(arrival_us, _)| *arrival_us <= self.now_us)
+        {
             let (_, (sender, destination, bytes)) = self.delayed_messages.pop_front().unwrap();
+            step_cost += 1 + bytes.len() / 256;
             let index = usize::from(destination.port() - FIRST_PORT);
             if self.is_reachable(get_node_index(&sender), index) && !self.rng.random_bool(self.loss_probability) {
                 self.call_node(index, |cluster, now_us, host| cluster.handle_message(now_us, host, &sender, &bytes));

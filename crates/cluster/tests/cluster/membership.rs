@@ -117,3 +117,15 @@ fn a_restarted_node_tells_a_drained_server_from_a_dead_one() {
     }
     assert!(network.call_node(0, |cluster, _, _| cluster.has_node_departed(drained_id)));
 }
+
+#[test]
+#[ignore = "takes 30 s of CPU time"]
+fn slow_cold_start_of_400_servers_on_shared_cores_ends_within_30_seconds() {
+    let mut network = Network::new(8);
+    // About four times the traffic of the idle cluster.
+    network.max_step_cost = 100;
+    (0..400).for_each(|index| network.add_server(index % 3, 1));
+    network.run_for_ms(30_000);
+    assert!(network.get_metrics().iter().all(|metrics| metrics.alive_node_count == 400));
+    (0..10).for_each(|index| _ = network.create_room(40 * index, Some(&format!("key {index}"))).unwrap());
+}
