@@ -26,3 +26,6 @@ From reading the code. `/readyz` names the current wait, and the log repeats it 
 
 **Not fixed.** A lone log whose voter has no date recovers only when a client asks ([lone logs](lone-logs.md)). No running server can tell it from a room that ended long ago.
 Until it is given up after 15 minutes, it fails a drain, and keeps a member with an empty disk unready.
+
+Eight seeds that had failed on such waits now pass: 9057361, 9058357, 9104460, 9003716, 5949748, 8043432, 4201794 and 2369156. They were not diagnosed, and
+later changes alter a seed's course, so that does not show that their causes are gone.
