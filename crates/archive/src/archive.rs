@@ -119,6 +119,11 @@ impl Archive {
         self.tracker.get_holders(room_id).is_some()
     }
 
+    /// Returns whether another node's record of the room has been requested. It will replace a local one.
+    pub fn is_downloading(&self, room_id: RoomId) -> bool {
+        self.downloads.contains_room(room_id)
+    }
+
     /// Returns whether the room's retention has ended. It stays true while [`Host::has_replica`] is, across restarts.
     pub fn has_expired(&self, room_id: RoomId) -> bool {
         self.get_lifetime_us(room_id)

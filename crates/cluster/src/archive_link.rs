@@ -80,7 +80,13 @@ impl State {
     }
 
     pub fn archive_room(&mut self, room_id: RoomId, room: LocalRoom) {
-        let position = self.result_log.append_original(&self.archive, room_id);
+        // The downloaded record is older and expires earlier, which would be a gap if the entry were an original.
+        let position = if self.archive.is_downloading(room_id) {
+            self.result_log.append_copy(&self.archive, room_id);
+            None
+        } else {
+            Some(self.result_log.append_original(&self.archive, room_id))
+        };
         let replica_ids = Vec::from_iter(room.replicas.iter().map(|member| member.id));
         self.archive.insert_room(self.now_us, room_id, encode_result(room_id, room, position), &replica_ids);
     }

@@ -21,10 +21,10 @@ struct Origin {
     has_players: bool,
 }
 
-pub(crate) fn encode_result(room_id: RoomId, room: LocalRoom, position: LogPosition) -> Vec<u8> {
+pub(crate) fn encode_result(room_id: RoomId, room: LocalRoom, position: Option<LogPosition>) -> Vec<u8> {
     let origin = Origin { creation: room.history.get_creation().clone(), has_players: room.has_players() };
     let info = RoomInfo { leader: None, replicas: Vec::new(), ..RoomInfo::new(room_id, room) };
-    encode_fields(info, origin, Some(position))
+    encode_fields(info, origin, position)
 }
 
 fn encode_fields(info: RoomInfo, origin: Origin, position: Option<LogPosition>) -> Vec<u8> {

@@ -27,6 +27,13 @@ pub(crate) struct Ages {
     times_us: [Option<i64>; 2],
 }
 
+impl Milestone {
+    /// Returns the age that [`Ages::send_report`] last wrote to the disk of `replica`, or 0.
+    pub fn get_stored_age_us(self, replica: &Replica) -> u64 {
+        u64::from(replica.get_note(FIRST_NOTE_INDEX + self as usize)) * 1000
+    }
+}
+
 impl Ages {
     pub fn get_age_us(&self, milestone: Milestone, now_us: u64) -> Option<u64> {
         self.times_us[milestone as usize].map(|time_us| (now_us as i64).saturating_sub(time_us).max(0) as u64)
@@ -34,7 +41,7 @@ impl Ages {
 
     /// Starts the age of `milestone` at `age_us`, or at the value on the disk of `replica` if that is higher.
     pub fn start_age(&mut self, milestone: Milestone, now_us: u64, age_us: u64, replica: &Replica) {
-        let stored_us = u64::from(replica.get_note(FIRST_NOTE_INDEX + milestone as usize)) * 1000;
+        let stored_us = milestone.get_stored_age_us(replica);
         self.times_us[milestone as usize] = Some(now_us as i64 - age_us.max(stored_us) as i64);
     }
 

@@ -62,11 +62,17 @@ struct StoredCluster {
 
 impl StoredCluster {
     fn start(release: &Release) -> Self {
+        Self::start_without_files(release, &[])
+    }
+
+    /// `missing_paths` are relative to `fixtures/*/data`.
+    fn start_without_files(release: &Release, missing_paths: &[String]) -> Self {
         let address_lock = lock_addresses();
         let directory = tempfile::tempdir().unwrap();
         let copy_status =
             Command::new("cp").arg("-R").arg(release.get_fixture_path("data/.")).arg(directory.path()).status();
         assert!(copy_status.unwrap().success());
+        missing_paths.iter().for_each(|path| fs::remove_file(directory.path().join(path)).unwrap());
         let servers = start_cluster(&build_options_in_subnet(release.subnet, 3, directory.path()));
         Self { servers, _directory: directory, _address_lock: address_lock }
     }
@@ -96,6 +102,19 @@ fn ended_rooms_keep_their_results_and_replays() {
             }
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "seats that were not asked are listed as silent")]
+fn known_issue_an_old_room_that_is_archived_from_its_log_has_no_silent_seats() {
+    let release = list_releases().find(|release| release.name == "402d2b3").unwrap();
+    let room_id = release.read_json_fixture("ended.creation.json")["room_id"].take();
+    let room_id = room_id.as_str().unwrap();
+    let replay_paths = [0, 1, 2].map(|server| format!("{server}/replays/0/{room_id}.replay"));
+    let cluster = StoredCluster::start_without_files(&release, &replay_paths);
+    let request_result = || cluster.servers[0].call("GET", &format!("/v1/rooms/{room_id}/result"), "");
+    wait_until("the room has a result", || request_result().status == 200);
+    assert_eq!(request_result().json["silent_seats"], json!([]), "seats that were not asked are listed as silent");
 }
 
 #[test]

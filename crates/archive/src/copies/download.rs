@@ -49,6 +49,10 @@ impl Downloads {
         !self.downloads.is_empty()
     }
 
+    pub fn contains_room(&self, room_id: RoomId) -> bool {
+        self.reserved_room_ids.contains(&room_id)
+    }
+
     fn find_index(&self, sender: &Member, transfer_id: u64) -> Option<usize> {
         self.downloads
             .iter()

@@ -157,19 +157,45 @@ fn files_of_the_released_format_move_into_a_pack_and_corrupt_ones_stay() {
     }
 }
 
+const REMOVED_DIRECTORY: &str = "/removed";
+
+fn move_to_removed_directory(disk: &MemoryFileSystem) {
+    disk.create_directory(Path::new(REMOVED_DIRECTORY)).unwrap();
+    for (path, _) in disk.list_files() {
+        disk.rename_file(&path, &Path::new(REMOVED_DIRECTORY).join(path.file_name().unwrap())).unwrap();
+    }
+}
+
+/// Restarts node 0 as the successor of the thread that owned `REMOVED_DIRECTORY`.
+fn adopt_removed_records(network: &mut Network) {
+    let disk = &network.nodes[0].disk;
+    let removed = ArchiveFiles::open(disk, Path::new(REMOVED_DIRECTORY)).unwrap();
+    ArchiveFiles::open(disk, Path::new(DIRECTORY)).unwrap().adopt_records(disk, removed).unwrap();
+    network.start_node(0);
+}
+
+#[test]
+#[should_panic(expected = "expired records were adopted again")]
+fn known_issue_a_pack_with_a_corrupt_record_is_adopted_only_once() {
+    let mut network = create_isolated_nodes(8);
+    network.end_rooms(3, 50_000);
+    network.run_for_ms(2000);
+    network.nodes[0].disk.flip_bit(&network.list_files(0, "pack")[0], 8 * 1000);
+    move_to_removed_directory(&network.nodes[0].disk);
+    adopt_removed_records(&mut network);
+    network.run_for_ms(RETENTION_MS + 5000);
+    assert_eq!(network.get_metrics(0).record_count, 0);
+    adopt_removed_records(&mut network);
+    assert_eq!(network.get_metrics(0).record_count, 0, "expired records were adopted again");
+}
+
 #[test]
 fn adopted_records_keep_their_age() {
     let mut network = create_isolated_nodes(8);
     let room_ids = network.end_rooms(3, 50_000);
     network.run_for_ms(30_500);
-    let (disk, removed_directory) = (&network.nodes[0].disk, Path::new("/removed"));
-    disk.create_directory(removed_directory).unwrap();
-    for (path, _) in disk.list_files() {
-        disk.rename_file(&path, &removed_directory.join(path.file_name().unwrap())).unwrap();
-    }
-    let removed = ArchiveFiles::open(disk, removed_directory).unwrap();
-    ArchiveFiles::open(disk, Path::new(DIRECTORY)).unwrap().adopt_records(disk, removed).unwrap();
-    network.start_node(0);
+    move_to_removed_directory(&network.nodes[0].disk);
+    adopt_removed_records(&mut network);
     assert_eq!(network.get_archive(0).get_lifetime_us(room_ids[0]), Some(70_000_000));
     assert_eq!(network.list_files(0, "pack"), [Path::new(DIRECTORY).join("0.pack")]);
     network.assert_served(0, &room_ids);

@@ -26,6 +26,11 @@ impl Cluster {
         self.state.archive.is_only_copy(room_id)
     }
 
+    /// Returns whether the retention of a local replica's record has ended.
+    pub fn has_record_expired(&self, room_id: RoomId) -> bool {
+        self.state.archive.has_expired(room_id)
+    }
+
     /// Stores the records of the changed rooms and deletes expired ones, in place of [`Self::advance`]. It sends nothing.
     pub fn advance_archive_offline(&mut self, now_us: u64, host: &mut dyn Host) {
         self.run_action(now_us, host, |state, context| {

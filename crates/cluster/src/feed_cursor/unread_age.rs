@@ -74,7 +74,9 @@ impl PageEvidence {
             let has_changed = reports().any(|report| report.stable_duration_ms <= elapsed_ms);
             has_gap = may_have_expired && (self.has_passed_expired_entries || has_changed || !reaches_all_results);
             if !has_gap {
-                age_ms = if reaches_all_results { age_ms.min(carried_age_ms) } else { carried_age_ms };
+                // `max_age_ms` omits the expired entries, which a page with `has_more` may not have reached.
+                let covers_all_unread = reaches_all_results && !(may_have_expired && self.has_more);
+                age_ms = if covers_all_unread { age_ms.min(carried_age_ms) } else { carried_age_ms };
             }
         }
         let reading_reports = self.reports.iter().step_by(self.reports.len().div_ceil(CLOCK_READING_COUNT));

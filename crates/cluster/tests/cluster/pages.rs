@@ -197,15 +197,26 @@ fn results_that_end_before_the_first_read_and_expire_after_it_are_a_gap() {
 
 #[test]
 fn a_result_that_expires_behind_a_younger_one_is_a_gap() {
+    assert_gap_behind_younger_results([10, 30], 0);
+}
+
+#[test]
+fn a_page_that_ends_before_an_expired_result_does_not_hide_the_gap() {
+    assert_gap_behind_younger_results([2, 100], 1);
+}
+
+/// After the expiry, the reader requests `short_page_count` pages of one result before it reads the rest.
+fn assert_gap_behind_younger_results([old_count, young_count]: [usize; 2], short_page_count: usize) {
     let (mut network, mut reader) = (start_servers_with_short_retention(90, 3), FeedReader::default());
     // Records are copied in the order of their ids, so some older ones follow younger ones.
-    let old_room_ids = create_rooms(&mut network, 10, true);
+    let old_room_ids = create_rooms(&mut network, old_count, true);
     network.run_for_ms(30_000);
-    create_rooms(&mut network, 30, true);
+    create_rooms(&mut network, young_count, true);
     network.run_for_ms(2000);
     deploy_with_empty_disks(&mut network);
     reader.read_page(&mut network, 0, 1);
     network.run_for_ms(25_000);
+    assert!((0..short_page_count).all(|_| !reader.read_page(&mut network, 0, 1).has_gap));
     reader.read_pages(&mut network, 0, 100);
     assert!(old_room_ids.iter().any(|room_id| !reader.room_ids.contains(room_id)) && reader.has_had_gap);
 }
@@ -233,6 +244,39 @@ fn a_gap_is_reported_after_every_server_that_had_the_result_has_restarted() {
 }
 
 #[test]
+#[should_panic(expected = "no page has has_gap")]
+fn known_issue_a_gap_is_reported_after_a_full_restart_and_a_backward_clock_step() {
+    let (mut network, mut reader) = (start_servers_with_short_retention(95, 3), FeedReader::default());
+    reader.read_pages(&mut network, 0, 10);
+    create_rooms(&mut network, 1, true);
+    network.run_for_ms(63_000);
+    network.config.clock_origin_unix_ms -= 72_000;
+    deploy_with_empty_disks(&mut network);
+    assert!(reader.read_pages(&mut network, 0, 10).is_complete && reader.room_ids.is_empty());
+    assert!(reader.has_had_gap, "no page has has_gap");
+}
+
+#[test]
+#[should_panic(expected = "no page has has_gap")]
+fn known_issue_a_result_that_expires_on_unreachable_servers_is_a_gap() {
+    let (mut network, mut reader) = (start_servers_with_short_retention(82, 7), FeedReader::default());
+    (0..2).for_each(|index| network.nodes[index].side = 1);
+    network.run_for_ms(8000);
+    create_rooms(&mut network, 1, true);
+    for _ in 0..15 {
+        assert!(!reader.read_pages(&mut network, 6, 10).is_complete);
+        network.run_for_ms(5000);
+    }
+    for index in 0..2 {
+        network.start_node(index);
+        network.nodes[index].side = 0;
+    }
+    network.run_for_ms(15_000);
+    assert!(reader.read_pages(&mut network, 6, 10).is_complete && reader.room_ids.is_empty());
+    assert!(reader.has_had_gap, "no page has has_gap");
+}
+
+#[test]
 fn neither_a_full_restart_nor_a_dead_server_is_a_gap_for_a_reader_that_keeps_up() {
     let (mut network, mut reader) = (start_servers_with_short_retention(92, 4), FeedReader::default());
     for round_index in 0..8 {
@@ -247,6 +291,25 @@ fn neither_a_full_restart_nor_a_dead_server_is_a_gap_for_a_reader_that_keeps_up(
     }
     assert!(!reader.has_had_gap);
     assert!(BTreeSet::from_iter(reader.room_ids).iter().eq(network.world.rooms.keys()));
+}
+
+#[test]
+fn a_replica_that_ends_during_the_download_of_its_record_is_no_gap() {
+    let (mut network, mut reader) = (start_servers_with_short_retention(96, 3), FeedReader::default());
+    let room_ids = create_rooms(&mut network, 100, true);
+    network.run_for_ms(45_000);
+    reader.read_pages(&mut network, 0, 1000);
+    network.start_node_with_empty_disk(2);
+    // The replicas arrive before, during and after the downloads.
+    for room_id in room_ids {
+        let members = &mut network.world.rooms.get_mut(&room_id).unwrap().members;
+        *members = members.map(|member| network.nodes[get_node_index(&member)].member);
+        network.mark_room_changed(room_id);
+        network.run_for_ms(10);
+    }
+    network.run_for_ms(20_000);
+    assert!(reader.read_pages(&mut network, 0, 1000).is_complete);
+    assert!(!reader.has_had_gap);
 }
 
 #[test]

@@ -4,6 +4,7 @@ use framelog_protocol::{DecodeError, Entry, History};
 use framelog_replication::Replica;
 
 use super::Room;
+use crate::ages::Milestone;
 use crate::role::Role;
 use crate::timers::Timer;
 
@@ -97,6 +98,11 @@ impl Room {
     /// Returns whether a spectator is connected, whichever replica streams to it.
     pub fn has_connected_spectators(&self) -> bool {
         self.delivery.has_spectators()
+    }
+
+    /// Returns whether this replica has had a spectator with a delay. After the last frame, that survives a restart.
+    pub fn has_had_delayed_spectator(&self) -> bool {
+        self.cold.final_delivery.has_delayed_spectator() || Milestone::LastFrame.get_stored_age_us(&self.replica) > 0
     }
 
     /// Returns whether a player whose game lacks the last frame may still be within its reconnect window.

@@ -201,6 +201,7 @@ impl Server {
         let cluster = ClusterConfig {
             seed_addresses: seed_servers.map(|server| get_node_address(server, 0, SocketKind::Peer).into()).collect(),
             room_capacity: self.settings.room_capacity,
+            replay_retention_s: self.settings.replay_retention_s,
             has_colocated_players: self.settings.has_colocated_players,
             bootstrap_address: self
                 .settings

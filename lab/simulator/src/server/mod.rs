@@ -39,6 +39,7 @@ pub(crate) struct ServerSettings {
     /// The servers advertise both address families, and most players have only one.
     pub is_dual_stack: bool,
     pub room_capacity: u32,
+    pub replay_retention_s: u32,
     pub has_colocated_players: bool,
     pub segment_bytes: usize,
     pub flush_threshold_bytes: usize,
@@ -60,6 +61,7 @@ impl ServerSettings {
             bootstrap_server: None,
             is_dual_stack: false,
             room_capacity: ClusterConfig::default().room_capacity,
+            replay_retention_s: ClusterConfig::default().replay_retention_s,
             has_colocated_players: false,
             segment_bytes: DEFAULT_SEGMENT_BYTES,
             flush_threshold_bytes: HistoryConfig::DEFAULT_FLUSH_THRESHOLD_BYTES,
@@ -103,7 +105,7 @@ pub(crate) struct Server {
     pub usage: ServerUsage,
     /// The counters of the processes that have ended.
     coverage: Coverage,
-    settings: Arc<ServerSettings>,
+    pub settings: Arc<ServerSettings>,
     link: ServerLink,
     clock: Clock,
     drift_ppm: f64,

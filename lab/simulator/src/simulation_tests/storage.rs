@@ -1,6 +1,7 @@
 //! Low disks, long outages and restarts, after which no log or history file may be missing or left over.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use framelog_fs::{FileSystem, MemoryFileSystem};
 use framelog_protocol::RoomId;
@@ -129,6 +130,43 @@ fn the_tombstones_of_two_servers_do_not_remove_the_log_of_an_unstored_record() {
     simulation.free_disk(0);
     assert!(simulation.poll_until(5, |simulation| count_logs(simulation, 0) == 0));
     assert_eq!(simulation.count_stored_records(0, &room_ids), room_ids.len());
+}
+
+/// Returns a cluster with a retention of 60 s whose servers have restarted in turn about 40 s after its first rooms
+/// ended, and those rooms. It returns about 50 s after their end.
+fn restart_before_expiry() -> (Simulation, Vec<RoomId>) {
+    let mut simulation = start_cluster(3, 4, &format!("{SMALL_ROOM}, match_length_s = 6, start_at_warmup = true"));
+    simulation.run_for_s(3);
+    let room_ids = simulation.list_room_ids(0);
+    assert!(simulation.poll_until(20, |simulation| simulation.count_stored_records(0, &room_ids) == room_ids.len()));
+    simulation.run_for_s(38);
+    for server in 0..3 {
+        Arc::make_mut(&mut simulation.servers[server].settings).replay_retention_s = 60;
+        simulation.restart_server(server, DiskState::Intact);
+        simulation.run_for_s(4);
+    }
+    assert_eq!(simulation.count_stored_records(0, &room_ids), 4);
+    (simulation, room_ids)
+}
+
+#[test]
+fn an_empty_disk_does_not_archive_an_expired_room_again() {
+    let (mut simulation, room_ids) = restart_before_expiry();
+    simulation.run_for_s(14);
+    assert!((0..3).all(|server| simulation.count_stored_records(server, &room_ids) == 0));
+    simulation.restart_server(2, DiskState::Empty);
+    let has_record =
+        |simulation: &mut Simulation| (0..3).any(|server| simulation.count_stored_records(server, &room_ids) > 0);
+    assert!(!simulation.poll_until(15, has_record), "an expired room has a record again");
+}
+
+#[test]
+#[should_panic(expected = "a record has outlived its retention")]
+fn known_issue_an_empty_disk_does_not_restart_the_retention_of_an_ended_replica() {
+    let (mut simulation, room_ids) = restart_before_expiry();
+    simulation.restart_server(2, DiskState::Empty);
+    simulation.run_for_s(25);
+    assert_eq!(simulation.count_stored_records(2, &room_ids), 0, "a record has outlived its retention");
 }
 
 /// Returns a cluster in which the followers of the only room have been down for 15.2 minutes, and the room's servers.
@@ -274,6 +312,19 @@ fn the_tail_of_a_removed_replica_is_written_once_the_disk_has_space() {
     simulation.run_for_s(2);
     simulation.free_disk(follower);
     assert!(simulation.poll_until(10, |simulation| simulation.get_history_bytes(follower) >= byte_count));
+}
+
+#[test]
+#[should_panic(expected = "the WAL has released a tail that is only in memory")]
+fn known_issue_the_wal_keeps_the_tail_of_a_removed_replica_while_its_write_fails() {
+    let (mut simulation, follower, byte_count) = start_removal();
+    simulation.fill_disk_to_reserve(follower);
+    let log_sequence = simulation.servers[follower].threads[0].synced_sequence;
+    assert!(simulation.poll_until(10, |simulation| simulation.find_replica(follower).is_none()));
+    simulation.run_for_s(15);
+    assert!(simulation.get_history_bytes(follower) < byte_count);
+    let release_sequence = simulation.servers[follower].threads[0].node.get_wal_release_sequence();
+    assert!(release_sequence < log_sequence, "the WAL has released a tail that is only in memory");
 }
 
 #[test]

@@ -67,7 +67,10 @@ impl Node {
         let has_readers = room.has_connected_spectators() || room.has_unfinished_players(now_us);
         let lifetime_us = if has_readers { MAX_ENDED_ROOM_LIFETIME_US } else { ENDED_ROOM_LIFETIME_US };
         let is_removed = room.get_replica().is_removed() && self.cluster.has_result(slot.room_id);
-        (is_removed || now_us > ended_us + lifetime_us)
+        // A restart resets `ended_us`. A replica that outlives its record would be archived again on an empty disk.
+        let has_outlived_record =
+            !has_readers && !room.has_had_delayed_spectator() && self.cluster.has_record_expired(slot.room_id);
+        (is_removed || has_outlived_record || now_us > ended_us + lifetime_us)
             && !self.cluster.needs_entries(slot.room_id)
             && !self.cluster.has_only_record(slot.room_id)
     }
