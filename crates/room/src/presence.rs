@@ -399,7 +399,8 @@ impl Presence {
     pub fn handle_hello(&mut self, arrival: Arrival, hello: &Hello, committed: &CommittedLog, timers: &mut Timers) {
         let (seats, session_id) = (hello.grant.get_seats(), hello.session_id);
         self.cold.hello_seats.0 |= seats.0;
-        let is_new = !seats.is_empty() && self.cold.sessions.record_hello(arrival.now_us, hello);
+        let is_new =
+            !seats.is_empty() && self.cold.sessions.record_hello(arrival.now_us, arrival.queue_delay_us, hello);
         let Some(history) = committed.get_history().filter(|_| is_new) else { return };
         let sender = Sender { seats, generation: hello.grant.get_generation(), session_id, claim_count: 0 };
         let access = self.get_access(arrival.now_us, arrival.queue_delay_us, history, sender);

@@ -20,8 +20,8 @@ struct SessionRecord {
     first_start_us: i64,
     /// The other session that has sent the latest hello, and `start_us` at that time.
     comparable_start: Option<(SessionId, i64)>,
-    /// Whether a handshake has stated the session's age. Otherwise it may have started long before `start_us`.
-    has_age: bool,
+    /// The earliest local time at which the session can have started, if a handshake has stated its age.
+    earliest_start_us: Option<i64>,
 }
 
 #[derive(Debug, Default)]
@@ -31,10 +31,11 @@ pub(super) struct Sessions {
 
 impl Sessions {
     /// Records a player's `hello`. Returns false if it may be a replay of one that this replica has had.
-    pub fn record_hello(&mut self, now_us: u64, hello: &Hello) -> bool {
+    pub fn record_hello(&mut self, now_us: u64, queue_delay_us: u64, hello: &Hello) -> bool {
         let (seats, generation, id) = (hello.grant.get_seats(), hello.grant.get_generation(), hello.session_id);
         let start_us = now_us as i64 - i64::from(hello.session_age_ms.unwrap_or(0)) * 1000;
         let has_age = hello.session_age_ms.is_some() && !hello.is_contact_only;
+        let earliest_start_us = has_age.then_some(start_us - queue_delay_us as i64);
         self.records.retain(|record| record.seats != seats || record.generation >= generation);
         let has_same_token = |record: &SessionRecord| (record.seats, record.generation) == (seats, generation);
         for record in self.records.iter_mut().filter(|record| has_same_token(record) && record.id != id) {
@@ -43,7 +44,8 @@ impl Sessions {
         if let Some(record) = self.records.iter_mut().find(|record| has_same_token(record) && record.id == id) {
             let is_new = hello.sequence > record.highest_sequence;
             record.highest_sequence = record.highest_sequence.max(hello.sequence);
-            (record.start_us, record.has_age) = (record.start_us.min(start_us), record.has_age || has_age);
+            record.start_us = record.start_us.min(start_us);
+            record.earliest_start_us = record.earliest_start_us.max(earliest_start_us);
             return is_new;
         }
         let has_capacity = self.records.iter().filter(|record| has_same_token(record)).count() < MAX_CLAIM_COUNT.into();
@@ -57,7 +59,7 @@ impl Sessions {
                 start_us,
                 first_start_us: start_us,
                 comparable_start: None,
-                has_age,
+                earliest_start_us,
             });
         }
         has_capacity
@@ -74,7 +76,9 @@ impl Sessions {
         holder.zip(find_record(sender.session_id)).is_some_and(|(holder, record)| {
             let comparable_start = record.comparable_start.filter(|(id, _)| *id == holder.id);
             let start_us = comparable_start.map_or(record.first_start_us, |(_, start_us)| start_us);
-            holder.has_age && start_us + MIN_START_DIFFERENCE_US < holder.start_us
+            holder
+                .earliest_start_us
+                .is_some_and(|earliest_us| start_us + MIN_START_DIFFERENCE_US < earliest_us.min(holder.start_us))
         })
     }
 }
@@ -96,10 +100,27 @@ mod tests {
         for (now_s, session_id, age_ms) in hellos {
             let mut hello = Hello::new(&token, session_id, [0; 16]);
             hello.session_age_ms = Some(age_ms);
-            sessions.record_hello(now_s * SECOND_US, &hello);
+            sessions.record_hello(now_s * SECOND_US, 0, &hello);
         }
         let precedes_holder =
             |session_id| sessions.precedes_holder(committed.get_history().unwrap(), Sender { session_id, ..holder });
         assert_eq!([newer, older].map(precedes_holder), [false, true]);
+    }
+
+    #[test]
+    fn hello_that_waited_in_the_socket_does_not_date_the_holder_after_its_successor() {
+        let (committed, holder, mut sessions) = (start_match(), create_sender(0), Sessions::default());
+        let grant = Grant::Player { seats: holder.seats, generation: 0 };
+        let token = KeyRing::new([[7; 32]]).unwrap().issue_token(RoomId(1), grant, SETTINGS, []);
+        let newer = Sender { session_id: SessionId(98), ..holder };
+        // The holder started at 3 s, and its successor at 4 s.
+        for (now_s, queue_delay_s, session_id, age_ms) in
+            [(5, 2, holder.session_id, 0), (11, 0, newer.session_id, 7000)]
+        {
+            let mut hello = Hello::new(&token, session_id, [0; 16]);
+            hello.session_age_ms = Some(age_ms);
+            sessions.record_hello(now_s * SECOND_US, queue_delay_s * SECOND_US, &hello);
+        }
+        assert!(!sessions.precedes_holder(committed.get_history().unwrap(), newer));
     }
 }
