@@ -10,3 +10,4 @@ ranks below every other with capacity and as many zones. One reachable replica k
 
 **Still open.** The room is lost if none of the three nodes that suggest its placement has such a copyset, or if three servers become unreachable together
 after players have reached them. Refusing unproven servers would keep a new cluster from ever getting its first room.
+`known_issue_no_room_is_placed_only_on_unreached_servers_while_the_others_are_full` and `known_issue_a_room_moves_off_three_servers_that_players_cannot_reach` show both.

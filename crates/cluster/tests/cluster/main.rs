@@ -6,6 +6,7 @@ mod denials;
 mod handover;
 mod harness;
 mod idempotency;
+mod known_issues;
 mod lifecycle;
 mod lost_keys;
 mod membership;

@@ -59,20 +59,22 @@ fn a_paused_leader_does_not_replace_a_later_epoch_with_a_lower_number() {
 }
 
 /// Node 0 fails to recover with the restarted node 1, which never hears of it, and then commits an epoch with node 2.
-/// Node 0 is paused, and node 2 returns with an old disk. No player has heard of either epoch.
-fn hide_epoch_after_failed_recovery() -> Simulation {
-    let mut simulation = Simulation::start(3);
-    let record_count = simulation.get_record_count(2);
+/// After `epoch_count` such epochs node 0 is paused, and node 2 returns with an old disk. No player has heard of any.
+pub fn hide_epoch_after_failed_recovery(mut simulation: Simulation, epoch_count: usize) -> Simulation {
+    let (record_count, initial_epoch) = (simulation.get_record_count(2), simulation.get_replica(1).get_ballot().epoch);
     simulation.is_player_connected = false;
-    simulation.isolate(2);
-    simulation.is_link_down[0][1] = true;
-    simulation.cut_power(1);
-    simulation.wait_until(|simulation| simulation.get_replica(0).get_ballot().epoch > 0);
-    simulation.reconnect(2);
-    simulation.isolate(1);
-    simulation.wait_until(|simulation| simulation.get_replica(0).get_committed_epoch() > 0);
-    simulation.play_frames(3);
-    assert_eq!(simulation.get_replica(1).get_ballot().epoch, 0);
+    for _ in 0..epoch_count {
+        let previous_epoch = simulation.get_replica(0).get_ballot().epoch;
+        simulation.isolate(2);
+        (simulation.is_link_down[0][1], simulation.is_link_down[1][0]) = (true, false);
+        simulation.cut_power(1);
+        simulation.wait_until(|simulation| simulation.get_replica(0).get_ballot().epoch > previous_epoch);
+        simulation.reconnect(2);
+        simulation.isolate(1);
+        simulation.wait_until(|simulation| simulation.get_replica(0).get_committed_epoch() > previous_epoch);
+        simulation.play_frames(3);
+    }
+    assert_eq!(simulation.get_replica(1).get_ballot().epoch, initial_epoch);
     simulation.is_paused[0] = true;
     simulation.isolate(0);
     simulation.run_for(10);
@@ -85,7 +87,7 @@ fn hide_epoch_after_failed_recovery() -> Simulation {
 #[test]
 fn a_hidden_epoch_replaces_no_frame_whenever_the_second_fault_strikes() {
     for (delay_ms, restarted_nodes) in (0..30).flat_map(|delay_ms| [(delay_ms, 0..0), (delay_ms, 1..3)]) {
-        let mut simulation = hide_epoch_after_failed_recovery();
+        let mut simulation = hide_epoch_after_failed_recovery(Simulation::start(3), 1);
         simulation.wait_until(|simulation| simulation.world.checker.player.highest_epoch > 0);
         for _ in 0..delay_ms {
             simulation.propose_frame(7);
@@ -102,7 +104,7 @@ fn a_hidden_epoch_replaces_no_frame_whenever_the_second_fault_strikes() {
 /// A roommate may receive the first entries of the recovery at the same moment.
 #[test]
 fn a_witness_discards_the_committed_entries_of_a_hidden_epoch() {
-    let mut simulation = hide_epoch_after_failed_recovery();
+    let mut simulation = hide_epoch_after_failed_recovery(Simulation::start(3), 1);
     simulation.wait_until(|simulation| simulation.world.checker.player.highest_epoch > 0);
     assert!(!simulation.world.checker.player.can_receive(simulation.get_replica(0)));
 }

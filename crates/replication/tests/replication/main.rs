@@ -8,6 +8,7 @@ mod election;
 mod flushed_runs;
 mod forgotten_epochs;
 mod hostile_input;
+mod known_issues;
 mod log;
 mod lone_logs;
 mod lossy_links;

@@ -62,6 +62,8 @@ pub struct TestHost {
     acknowledgements: AcknowledgementQueue,
     /// Without a seed, `get_random` returns a constant, which makes every backoff of a boot equally long.
     pub random_seed: Option<u64>,
+    /// Replaces the low 32 bits of that constant, which an epoch takes.
+    pub random_low_bits: Option<u32>,
 }
 
 impl TestHost {
@@ -85,6 +87,7 @@ impl TestHost {
             batches: BatchSender::default(),
             acknowledgements: AcknowledgementQueue::default(),
             random_seed: None,
+            random_low_bits: None,
         }
     }
 
@@ -170,7 +173,9 @@ impl Host for TestHost {
             *seed = SmallRng::seed_from_u64(*seed).random();
             return *seed;
         }
-        u64::from(u32::MAX) - (self.local.id.boot_id.0 * 8 + get_node_index(self.local.id) as u64) * 1_000_003
+        let constant =
+            u64::from(u32::MAX) - (self.local.id.boot_id.0 * 8 + get_node_index(self.local.id) as u64) * 1_000_003;
+        self.random_low_bits.map_or(constant, |bits| constant << 32 | u64::from(bits))
     }
 }
 

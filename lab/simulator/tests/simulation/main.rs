@@ -5,6 +5,7 @@ mod determinism;
 mod failover;
 mod gray_failures;
 mod history;
+mod known_issues;
 mod leader_preferences;
 mod loss_recovery;
 mod operations;

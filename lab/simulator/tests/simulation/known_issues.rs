@@ -1,0 +1,50 @@
+//! Open bugs that a scenario or a seed shows. Each test asserts the promise, and is expected to fail.
+
+use framelog_scenario::Scenario;
+use framelog_simulator::{RunOptions, run_scenario, run_seed};
+
+use crate::create_scenario;
+
+#[test]
+#[should_panic(expected = "no replica moves to a server that players can reach")]
+fn known_issue_a_room_moves_off_three_servers_that_players_cannot_reach() {
+    let fault = r#"{ at_s = 2, kind = "partition", target = "zone:0,1,2", peer = "clients", expect = "pause" }"#;
+    let scale_out = r#"{ at_s = 0.5, kind = "add_servers", target = "spares" }"#;
+    let mut scenario = create_scenario(3, 32, &format!("{scale_out}, {fault}"));
+    (scenario.size.single_machine.rooms, scenario.size.single_machine.spare_servers) = (1, 3);
+    (scenario.infrastructure.zones, scenario.room_classes[0].tick_hz) = (6, 20.0.into());
+    let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
+    let has_moved = outcome.servers.0[3..].iter().any(|server| server.peak_replica_count > 0);
+    assert!(has_moved, "no replica moves to a server that players can reach");
+}
+
+#[test]
+#[should_panic(expected = "got its seat back")]
+fn known_issue_a_recovery_at_1_hz_does_not_extend_the_reconnect_window() {
+    let text = r#"
+        schema_version = 1
+        name = "slow-recovery"
+        seed = 731
+        warmup_s = 2
+        duration_s = 44
+        size.single_machine = { servers = 3, rooms = 6 }
+        infrastructure = { zones = 3, inter_zone_rtt_ms = 1, fsync_ms = 1 }
+        rooms = { probe_fraction = 0, load_curve = [[0, 1], [0.001, 0]] }
+        room_classes = [{ name = "b", share = 1, players = 3, tick_hz = 1, input_bytes = 8, input_changes_per_s = 1, match_length_s = 46, start_at_warmup = true }]
+        network_mix.probe = 1
+        profiles.probe.base_rtt_ms = 40
+        faults = [{ at_s = 13.5, target = "random:2", expect = "pause", kind = "kill", restart_after_s = 0.31 }]
+        client_events = [{ at_s = 5.17, kind = "outage", select = "seats:0", absence_s = { dist = "uniform", min = 21.1, max = 26 } }]
+        "#;
+    let report = run_scenario(&Scenario::parse(text).unwrap(), &RunOptions::default(), |_, _| {}).unwrap().report;
+    assert_eq!(report.violation_count, 0, "{report}");
+}
+
+#[test]
+#[should_panic(expected = "seeds break a promise")]
+fn known_issue_the_reported_seeds_pass() {
+    let outcomes = [10154, 4001702].map(run_seed);
+    let failures =
+        Vec::from_iter(outcomes.iter().filter_map(|outcome| Some((outcome.seed, outcome.failure.as_ref()?))));
+    assert!(failures.is_empty(), "seeds break a promise: {failures:#?}");
+}
