@@ -285,6 +285,11 @@ impl Presence {
         if is_admitted { Access::Seated } else { Access::Refused(Refusal::RoomEnded) }
     }
 
+    /// Takes in a message that `sender`, which does not hold its seats, has sent on a connection to this replica.
+    pub fn handle_claim_message(&mut self, sender: Sender) {
+        self.cold.sessions.record_handshake(sender);
+    }
+
     /// Returns whether `sender` may not claim its seats, because it started before their holder in `history`.
     #[inline]
     pub fn precedes_holder(&self, history: &History, sender: Sender) -> bool {

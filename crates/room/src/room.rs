@@ -150,6 +150,9 @@ impl Room {
         {
             self.due_stages.insert(StageSet::ALL_WORK);
         }
+        if relay_id.is_none() && !self.committed.get_history().is_some_and(|history| sender.is_holder(history)) {
+            self.presence.handle_claim_message(sender);
+        }
         if self.get_newest_history().is_some_and(|history| self.presence.precedes_holder(history, sender)) {
             return;
         }

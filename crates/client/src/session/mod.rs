@@ -70,8 +70,8 @@ enum Lifecycle {
     Active,
     /// The leave request is repeated until the server confirms it, for at most this many more rounds.
     Leaving {
-        /// By then the seats have expired if no request has arrived.
-        deadline_us: u64,
+        /// By then the seats have expired if no request has arrived. The first request sets it.
+        deadline_us: Option<u64>,
     },
     Left,
     /// The game has all frames, and the last acknowledgement is yet to be sent.
@@ -317,7 +317,7 @@ impl Session {
         if self.lifecycle == Lifecycle::Active {
             self.next_round_us = self.now_us;
             self.lifecycle = match self.is_departure_pending() {
-                true => Lifecycle::Leaving { deadline_us: self.now_us + self.settings.get_reconnect_window_us() },
+                true => Lifecycle::Leaving { deadline_us: None },
                 false => Lifecycle::Left,
             };
         }

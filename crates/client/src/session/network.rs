@@ -213,8 +213,11 @@ impl Session {
             now_us + if self.is_spectator() { SPECTATOR_ROUND_INTERVAL_US } else { IDLE_ROUND_INTERVAL_US };
         self.lifecycle = match self.lifecycle {
             Lifecycle::Ending if self.rollback.requests.is_drained() => Lifecycle::Ended,
-            Lifecycle::Leaving { deadline_us } if now_us >= deadline_us || !self.is_departure_pending() => {
-                Lifecycle::Left
+            Lifecycle::Leaving { deadline_us } => {
+                match deadline_us.unwrap_or(now_us + self.settings.get_reconnect_window_us()) {
+                    deadline_us if now_us >= deadline_us || !self.is_departure_pending() => Lifecycle::Left,
+                    deadline_us => Lifecycle::Leaving { deadline_us: Some(deadline_us) },
+                }
             }
             lifecycle => lifecycle,
         };

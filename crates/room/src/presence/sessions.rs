@@ -65,6 +65,16 @@ impl Sessions {
         has_capacity
     }
 
+    /// Takes in that `sender` has completed a handshake with this replica. It repeated its hello until then, so its last
+    /// one had not waited long.
+    #[cold]
+    pub fn record_handshake(&mut self, sender: Sender) {
+        let key = (sender.seats, sender.generation, sender.session_id);
+        for record in self.records.iter_mut().filter(|record| (record.seats, record.generation, record.id) == key) {
+            record.earliest_start_us = record.earliest_start_us.map(|_| record.start_us);
+        }
+    }
+
     /// Returns whether `sender` started before the session that holds its seats in `history`.
     #[cold]
     pub fn precedes_holder(&self, history: &History, sender: Sender) -> bool {
@@ -122,5 +132,7 @@ mod tests {
             sessions.record_hello(now_s * SECOND_US, queue_delay_s * SECOND_US, &hello);
         }
         assert!(!sessions.precedes_holder(committed.get_history().unwrap(), newer));
+        sessions.record_handshake(holder);
+        assert!(sessions.precedes_holder(committed.get_history().unwrap(), newer), "a live holder's hello is recent");
     }
 }
