@@ -34,6 +34,13 @@ fn redact_stray_value(mut error: clap::Error) -> clap::Error {
         // A suggestion to pass the argument after `--` would quote it.
         error.remove(ContextKind::Suggested);
     }
+    // Several options in one argument are the value of the first.
+    if let Some(ContextValue::String(value)) = error.get(ContextKind::InvalidValue)
+        && let Some(index) = value.find(" --")
+    {
+        let placeholder = format!("{} <redacted options>", &value[..index]);
+        error.insert(ContextKind::InvalidValue, ContextValue::String(placeholder));
+    }
     error
 }
 

@@ -61,3 +61,9 @@ fn flag_works_in_a_command_without_its_file_form() {
     let error = String::from_utf8(output.stderr).unwrap();
     assert!(error.contains("missing.toml") && !error.contains("panicked"), "{error}");
 }
+
+#[test]
+fn invalid_value_that_contains_further_options_is_redacted() {
+    let error = get_serve_error(&[&format!("--threads=2 --api-key={KEY}")], &[], "");
+    assert!(error.contains("--threads") && !error.contains(KEY), "{error}");
+}
