@@ -126,7 +126,7 @@ export class GatewayConnection {
         () => undefined,
       );
     };
-    await Promise.allSettled([
+    const readResults = Promise.allSettled([
       readChunks(datagrams.readable as ReadableStream<Uint8Array>, (datagram) =>
         this.#handleDatagram(datagram),
       ),
@@ -134,6 +134,11 @@ export class GatewayConnection {
         incomingUnidirectionalStreams as ReadableStream<ReadableStream>,
         handleStream,
       ),
+    ]);
+    // Firefox leaves one of the two reads pending when the session ends.
+    await Promise.race([
+      opened.session.closed.catch(() => undefined),
+      readResults,
     ]);
     this.close();
   }

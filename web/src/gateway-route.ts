@@ -21,6 +21,8 @@ const ATTEMPT_SPACING_MS = 650;
  * Opening a spare one this often keeps the attempts of an outage far below that ratio.
  */
 const SPARE_WEB_SOCKET_INTERVAL_MS = 30_000;
+/** Browsers allow one connecting WebSocket for each endpoint, so a spare one must end before an outage's first attempt. */
+const SPARE_WEB_SOCKET_TIMEOUT_MS = 3000;
 /** After this much silence of all servers, the page's network is presumed to be down. */
 const OFFLINE_TIMEOUT_MS = 500;
 /** The successor answers only a keepalive, every 3 s, and a lost one is repeated. */
@@ -162,6 +164,7 @@ export class GatewayRoute {
       this.#network.spareWebSocketTimeMs = performance.now();
       const socket = openWebSocket(url);
       socket.onopen = () => socket.close();
+      setTimeout(() => socket.close(), SPARE_WEB_SOCKET_TIMEOUT_MS);
     }
   }
 
