@@ -1,5 +1,6 @@
 //! Readiness, drains and placement follow from evidence: of copies that count, of capacity, and of players.
 
+use std::collections::BTreeSet;
 use std::net::UdpSocket;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
@@ -155,6 +156,76 @@ fn slow_an_ended_room_that_owes_frames_outlives_its_three_servers() {
     absent_player.state.is_suspended.store(false, Relaxed);
     wait_until("the player's session ends", || absent_player.thread.is_finished());
     assert_eq!(absent_player.thread.join().unwrap(), Some(Event::Ended { frame_count }));
+}
+
+/// Starts six servers and a spare one, and ends a room that has a spectator with a delay of 10 minutes.
+fn start_ended_room_with_spectator() -> (LocalCluster, String, Player) {
+    let options = ClusterOptions { spare_server_count: 1, ..ClusterOptions::new(PROGRAM, 6) };
+    let mut cluster = LocalCluster::start(options).unwrap();
+    cluster.add_server_argument(format!("--bootstrap-address={}", cluster.get_client_addresses(0)[0]));
+    for index in 0..6 {
+        cluster.start_server(index, RestartDisk::default()).unwrap();
+        cluster.wait_until_ready().unwrap();
+    }
+    let (room, api) = (create_room(&cluster, 1), cluster.get_api_client(0).clone());
+    let spectator = Player::start(&api.create_spectator_token(room.room_id.parse().unwrap(), 600_000).unwrap());
+    let player = Player::start(&room.tokens[0]);
+    (0..4).for_each(|_| player.wait_for_frames());
+    api.end_room(&room.room_id).unwrap();
+    wait_until("the player's session ends", || player.thread.is_finished());
+    (cluster, room.room_id, spectator)
+}
+
+fn list_replica_indexes(cluster: &LocalCluster, room_id: &str) -> Vec<usize> {
+    let index = (0..6).find(|index| cluster.is_running(*index)).unwrap();
+    let replicas = cluster.get_api_client(index).inspect_room(room_id).map_or(Vec::new(), |room| room.replicas);
+    replicas.iter().map(|replica| replica.server_id as usize).collect()
+}
+
+fn drain_servers(cluster: &mut LocalCluster, indexes: &[usize]) {
+    indexes.iter().for_each(|index| cluster.terminate_server(*index));
+    for _ in indexes {
+        wait_until("a server has drained", || cluster.poll_exit().inspect(|exit| assert!(exit.1.success())).is_some());
+    }
+}
+
+#[test]
+#[ignore = "restarts six servers in real time"]
+fn slow_an_ended_room_that_owes_frames_moves_back_to_a_returning_zone() {
+    let (mut cluster, room_id, _spectator) = start_ended_room_with_spectator();
+    let wait_for_zones = |cluster: &LocalCluster, zone_count: usize| {
+        wait_until(&format!("the room is in {zone_count} zones"), || {
+            let indexes = list_replica_indexes(cluster, &room_id);
+            indexes.len() == 3 && BTreeSet::from_iter(indexes.iter().map(|index| index % 3)).len() == zone_count
+        })
+    };
+    drain_servers(&mut cluster, &[2, 5]);
+    wait_for_zones(&cluster, 2);
+    [2, 5].into_iter().for_each(|index| cluster.start_server(index, RestartDisk::default()).unwrap());
+    cluster.wait_until_ready().unwrap();
+    wait_for_zones(&cluster, 3);
+}
+
+#[test]
+#[ignore = "restarts six servers in real time"]
+fn slow_an_ended_room_that_owes_frames_keeps_a_majority_when_two_replicas_drain() {
+    let (mut cluster, room_id, _spectator) = start_ended_room_with_spectator();
+    let indexes = list_replica_indexes(&cluster, &room_id);
+    drain_servers(&mut cluster, &indexes[..2]);
+    wait_until("three running servers hold the room", || {
+        list_replica_indexes(&cluster, &room_id).iter().filter(|index| cluster.is_running(**index)).count() == 3
+    });
+}
+
+#[test]
+#[ignore = "restarts six servers in real time"]
+fn slow_an_ended_room_without_a_majority_does_not_keep_a_new_server_unready() {
+    let (mut cluster, room_id, _spectator) = start_ended_room_with_spectator();
+    let indexes = list_replica_indexes(&cluster, &room_id);
+    indexes[..2].iter().for_each(|index| cluster.kill_server(*index));
+    sleep(Duration::from_secs(10));
+    cluster.start_server(6, RestartDisk::default()).unwrap();
+    wait_until("the new server is ready", || cluster.get_api_client(6).is_ready());
 }
 
 #[test]

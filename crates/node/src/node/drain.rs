@@ -21,6 +21,8 @@ const MOVE_TIMEOUT_US: u64 = 1_000_000;
 
 /// A recovery that needs no client takes less than this.
 const MAX_AWAITED_RECOVERY_US: u64 = 5_000_000;
+/// For how long after the latest move a drain waits for an ended room's move. One replica that stays serves its clients.
+const ENDED_ROOM_MOVE_TIMEOUT_US: u64 = 10_000_000;
 const LOG_INTERVAL_US: u64 = 10_000_000;
 
 /// What a draining node still holds alone.
@@ -29,7 +31,7 @@ struct Remainder {
     has_live_rooms: bool,
     /// One of those that has no leader, and so cannot move.
     leaderless_room_id: Option<RoomId>,
-    /// Ended rooms whose last frames a client lacks, and can get from no server that stays.
+    /// Ended rooms whose last frames a client lacks, and can get from no server that stays, or that must move first.
     undelivered_room_count: usize,
     replay_count: usize,
     has_directory_records: bool,
@@ -231,12 +233,15 @@ impl Node {
             has_redirects: self.is_needed_for_redirects(),
         };
         let now_us = self.context.now_us;
-        for (room_id, room) in self.get_rooms() {
+        for slot in self.rooms.iter() {
+            let (room_id, room) = (slot.room_id, &slot.room);
             // The archive hears of an end later in the turn.
             let has_just_ended = room.get_ended_us().is_some_and(|ended_us| now_us < ended_us + MOVE_TIMEOUT_US);
             remainder.replay_count += usize::from(has_just_ended && !self.cluster.has_result(room_id));
-            remainder.undelivered_room_count +=
-                usize::from(room.has_undelivered_frames(now_us) && !self.has_staying_replica(room));
+            remainder.undelivered_room_count += usize::from(
+                room.has_undelivered_frames(now_us) && self.count_staying_replicas(room) == 0
+                    || self.is_needed_for_repair(slot),
+            );
         }
         remainder
     }
@@ -271,9 +276,17 @@ impl Node {
                 .is_address_needed(local_address, |address| *address != local_address && addresses.contains(address))
     }
 
-    /// The replicas of an ended room do not move.
-    fn has_staying_replica(&self, room: &Room) -> bool {
-        let mut peers = room.get_replica().get_members().filter_map(|member| self.context.detector.get_peer(member.id));
-        peers.any(|peer| peer.suspected_since_us.is_none() && !peer.condition.is_draining)
+    /// Returns whether an ended room that needs repair could lose its majority if this node exited now.
+    fn is_needed_for_repair(&self, slot: &Slot) -> bool {
+        let (now_us, replica) = (self.context.now_us, slot.room.get_replica());
+        slot.needs_repair_after_end(now_us)
+            && now_us < self.repair.last_move_us + ENDED_ROOM_MOVE_TIMEOUT_US
+            && replica.is_voter(self.context.get_local().id)
+            && (replica.is_changing_membership() || self.count_staying_replicas(&slot.room) < 2)
+    }
+
+    fn count_staying_replicas(&self, room: &Room) -> usize {
+        let peers = room.get_replica().get_members().filter_map(|member| self.context.detector.get_peer(member.id));
+        peers.filter(|peer| peer.suspected_since_us.is_none() && !peer.condition.is_draining).count()
     }
 }

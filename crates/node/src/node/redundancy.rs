@@ -225,11 +225,17 @@ impl Slot {
         self.room.get_replica().is_leader() && self.room.get_ended_us().is_none()
     }
 
+    /// Returns whether the voters are in fewer than three zones.
+    pub fn has_doubled_zone(&self) -> bool {
+        BTreeSet::from_iter(self.room.get_replica().get_members().map(|voter| voter.zone)).len() < 3
+    }
+
     /// Returns whether the match has ended, and its clients may need its frames for over [`MAX_UNREPAIRED_DURATION_US`].
     pub fn needs_repair_after_end(&self, now_us: u64) -> bool {
         let ended_us = self.room.get_ended_us();
-        ended_us
-            .is_some_and(|ended_us| self.room.has_undelivered_frames(now_us.max(ended_us + MAX_UNREPAIRED_DURATION_US)))
+        ended_us.is_some_and(|ended_us| {
+            self.room.may_have_undelivered_frames(now_us.max(ended_us + MAX_UNREPAIRED_DURATION_US))
+        })
     }
 
     /// Returns whether this replica knows no leader, or has an entry that has not committed within a second. A replica

@@ -204,15 +204,18 @@ impl Node {
         let Some(room_id) = self.rooms.get_slot(index).map(|slot| slot.room_id) else { return };
         let is_available = |member: &Member| self.context.detector.get_peer(member.id).is_none_or(Peer::is_available);
         let Some(slot) = self.find_led_room(room_id) else { return };
-        if !slot.is_live_and_led() {
-            // A download or a spectator can make an ended room need repair without a change of its status.
-            self.repair.add_led_room(room_id);
-        } else if self.can_start_move(slot, MAX_SPREADING_REPLACEMENT_COUNT, false)
+        let is_live = slot.is_live_and_led();
+        if (is_live || slot.has_doubled_zone())
+            && self.can_start_move(slot, MAX_SPREADING_REPLACEMENT_COUNT, false)
             && self.context.transport.condition.is_fit()
             && slot.room.get_replica().get_members().all(is_available)
             && self.is_fully_replicated(slot)
         {
             self.start_move(room_id, None);
+        }
+        if !is_live {
+            // A download or a spectator can make an ended room need repair without a change of its status.
+            self.repair.add_led_room(room_id);
         }
     }
 
@@ -238,7 +241,13 @@ impl Node {
         let has_usable_learner =
             room.get_replica().get_replacement().is_some_and(|(_, learner)| !replacements.has_failed(learner.id));
         let cost = get_room_cost(room.get_history()?.get_settings());
-        let preference = room.get_history()?.get_creation().leader_preference.as_deref().copied();
+        let preference = room
+            .get_history()?
+            .get_creation()
+            .leader_preference
+            .as_deref()
+            .copied()
+            .filter(|_| room.get_ended_us().is_none());
         let mut priority = if departure.is_some() { ReplicaPriority::Repair } else { ReplicaPriority::Rebalancing };
         let replacements = &*replacements;
         // A node that has refused because it cannot reach the leaving voter may well replace it.

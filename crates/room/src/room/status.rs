@@ -113,11 +113,21 @@ impl Room {
     /// Returns whether the match has ended, and a spectator or a player who may still return lacks its last frames.
     /// Clients that keep sending and get no further count only for one reconnect window.
     pub fn has_undelivered_frames(&self, now_us: u64) -> bool {
+        self.is_before_delivery_deadline(now_us)
+            && (self.has_active_spectators() || self.has_unfinished_players(now_us))
+    }
+
+    /// Returns whether [`Self::has_undelivered_frames`] may hold at any replica. A spectator is active at only one.
+    pub fn may_have_undelivered_frames(&self, now_us: u64) -> bool {
+        self.is_before_delivery_deadline(now_us)
+            && (self.has_connected_spectators() || self.has_unfinished_players(now_us))
+    }
+
+    fn is_before_delivery_deadline(&self, now_us: u64) -> bool {
         let window_us = self.get_history().map_or(0, |history| history.get_settings().get_reconnect_window_us());
         self.committed
             .get_ended_us()
             .is_some_and(|ended_us| now_us < self.cold.final_delivery.get_deadline_us(ended_us, window_us))
-            && (self.has_active_spectators() || self.has_unfinished_players(now_us))
     }
 
     /// Returns the log length that includes the end of the room, once that is committed.

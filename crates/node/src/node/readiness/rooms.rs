@@ -3,7 +3,6 @@
 use framelog_cluster::get_room_cost;
 use framelog_protocol::{Member, MemberId};
 use framelog_replication::Recoverability;
-use rustc_hash::FxHashSet;
 
 use crate::node::Node;
 use crate::node::redundancy::CopyDefect;
@@ -39,14 +38,14 @@ impl Node {
     /// A full node is not awaited, or the first server of a returning zone would block the start of the second.
     fn is_awaiting_zone(&self, slot: &Slot, member: &Member, spare_cost: u32) -> bool {
         let (now_us, room, replica) = (self.context.now_us, &slot.room, slot.room.get_replica());
-        (room.get_ended_us().is_none() || room.has_undelivered_frames(now_us))
+        (room.get_ended_us().is_none() || room.has_undelivered_frames(now_us) || slot.needs_repair_after_end(now_us))
             && room.get_leaderless_since_us().is_none_or(|since_us| now_us <= since_us + MAX_AWAITED_RECOVERY_US)
             && replica.is_voter(self.context.get_local().id)
             && room.get_history().is_some_and(|history| get_room_cost(history.get_settings()) <= spare_cost)
             // Only the leader knows whether it takes `member` for unstable, and so moves nothing there.
             && (replica.is_leader() || replica.get_leader().is_none())
             && replica.get_members().all(|voter| voter.zone != member.zone)
-            && FxHashSet::from_iter(replica.get_members().map(|voter| voter.zone)).len() < 3
+            && slot.has_doubled_zone()
     }
 
     /// Returns whether some voter lacks its copy or its prefix. Followers check what they can see, because leadership
@@ -56,7 +55,11 @@ impl Node {
         let has_stopped =
             |voter: &Member| self.cluster.get_member(voter.id.node_id).is_none_or(|member| member.id != voter.id);
         if room.get_ended_us().is_some() {
-            return room.has_undelivered_frames(self.context.now_us) && replica.get_members().any(has_stopped)
+            // No repair is possible without a majority of the voters' nodes.
+            let is_running = |voter: &&Member| self.cluster.get_member(voter.id.node_id).is_some();
+            return room.has_undelivered_frames(self.context.now_us)
+                && replica.get_members().filter(is_running).count() >= 2
+                && replica.get_members().any(has_stopped)
                 || self.cluster.needs_entries(slot.room_id) && !replica.is_prefix_replicated();
         }
         let is_defective = |voter: &Member| match replica.is_leader() {
