@@ -108,12 +108,17 @@ impl Node {
         }
     }
 
+    /// Returns 0 while the disk is low, because the node then refuses the moves that it would await.
+    fn get_spare_cost(&self) -> u32 {
+        if self.context.health.is_low_on_disk_space { 0 } else { self.cluster.get_spare_cost() }
+    }
+
     fn find_local_readiness_error(&self) -> Option<ReadinessError> {
         let local = self.context.get_local();
         let has_data = || self.rooms.iter().next().is_some() || self.cluster.get_metrics().archived_room_count > 0;
         if self.cluster.is_catching_up() {
             Some(ReadinessError::CatchingUp)
-        } else if let Some(blocker) = self.find_missing_copies(local, self.cluster.get_spare_cost()) {
+        } else if let Some(blocker) = self.find_missing_copies(local, self.get_spare_cost()) {
             Some(ReadinessError::Blocked(local.id.node_id, blocker))
         } else {
             // The next step of a deploy with empty disks would leave one copy. The other server still gets API requests.
@@ -124,11 +129,12 @@ impl Node {
     }
 
     fn request_confirmations(&mut self, unconfirmed: &[Member]) {
+        let spare_cost = self.get_spare_cost();
         let Self { readiness, cluster, context, .. } = self;
         let (origin_id, round_index) = (context.get_local().id, readiness.round_count);
         readiness.round_count += 1;
         readiness.next_request_us = context.now_us + get_round_interval_us(round_index, unconfirmed.len());
-        let (running_node_count, spare_cost) = (readiness.running_ids.len() as u32, cluster.get_spare_cost());
+        let running_node_count = readiness.running_ids.len() as u32;
         let build_message =
             |probe| RepairMessage::ReadinessRequest(ReadinessRequest { running_node_count, spare_cost, probe });
         let select_members = |batch_index: usize, max_count: usize| {
