@@ -7,7 +7,7 @@ the reconnect window or the delay was over.
 
 **Fix.** The leader also moves an ended room that needs repair and has a doubled zone. It ignores the room's leader preference.
 
-That alone failed the test: a spectator is active at one follower, so the leader saw it only during a hedge. The leader now counts connected spectators.
+A spectator is active at one follower, so the leader saw it only during a hedge. The leader now counts connected spectators.
 
 **Test.** `slow_an_ended_room_that_owes_frames_moves_back_to_a_returning_zone`.
 

@@ -11,3 +11,4 @@ ended room with fewer than two running nodes.
 
 **Cost.** A drain waits up to 10 s after its latest move if the room cannot move, and then leaves it on the one server that stays, as before. Readiness does not
 protect that last copy; its server's drain does, by waiting for the clients.
+In the tester's script the new server is ready after 17 s, against 0.5 s beside running rooms. The cause of that wait is not known.

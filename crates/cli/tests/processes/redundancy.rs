@@ -176,10 +176,14 @@ fn start_ended_room_with_spectator() -> (LocalCluster, String, Player) {
     (cluster, room.room_id, spectator)
 }
 
+/// Asks a server that holds a replica, because another one may answer from its archive.
 fn list_replica_indexes(cluster: &LocalCluster, room_id: &str) -> Vec<usize> {
-    let index = (0..6).find(|index| cluster.is_running(*index)).unwrap();
-    let replicas = cluster.get_api_client(index).inspect_room(room_id).map_or(Vec::new(), |room| room.replicas);
-    replicas.iter().map(|replica| replica.server_id as usize).collect()
+    let list_at_server = |index: usize| {
+        let replicas = cluster.get_api_client(index).inspect_room(room_id).ok()?.replicas;
+        let indexes = Vec::from_iter(replicas.iter().map(|replica| replica.server_id as usize));
+        indexes.contains(&index).then_some(indexes)
+    };
+    (0..6).filter(|index| cluster.is_running(*index)).find_map(list_at_server).unwrap_or_default()
 }
 
 fn drain_servers(cluster: &mut LocalCluster, indexes: &[usize]) {
