@@ -84,7 +84,7 @@ pub(crate) fn replay_wal(context: &ServerContext, threads: Vec<SyncSender<Replay
         );
     }
     for (thread_index, node) in removed_nodes {
-        wal.set_snapshot(thread_index, retire_thread(context, thread_index, node)?);
+        retire_thread(context, thread_index, node, &mut wal)?;
     }
     let quarantines = directory.list_quarantines()?;
     let has_quarantine =
@@ -94,8 +94,8 @@ pub(crate) fn replay_wal(context: &ServerContext, threads: Vec<SyncSender<Replay
 }
 
 /// Refuses to drop a thread that may hold the only copy of a live room. Otherwise it moves the thread's replays and
-/// ended rooms to the archive of a running one, and returns a batch with its tombstones.
-fn retire_thread(context: &ServerContext, thread_index: u16, mut node: Node) -> Result<Vec<u8>> {
+/// ended rooms to the archive of a running one, and passes a batch with its tombstones to `wal`.
+fn retire_thread(context: &ServerContext, thread_index: u16, mut node: Node, wal: &mut SharedWal) -> Result<()> {
     let (thread_count, directory) = (context.config.thread_count, &context.data_directory);
     let (now_us, successor_index) = (context.clock.get_time_us(), thread_index % thread_count);
     if let Some(boot_id) = directory.read_drain_marker(thread_index) {
@@ -110,7 +110,8 @@ fn retire_thread(context: &ServerContext, thread_index: u16, mut node: Node) -> 
     );
     directory.move_replays(thread_index, successor_index)?;
     if node.get_rooms().next().is_none() {
-        return Ok(node.create_wal_snapshot(now_us));
+        wal.set_snapshot(thread_index, node.create_wal_snapshot(now_us));
+        return Ok(());
     }
     let (file_system, replay_path) = (directory.get_file_system(), directory.get_replay_path(successor_index));
     node.get_cluster().open_files(now_us, &*file_system, &replay_path)?;
@@ -121,5 +122,9 @@ fn retire_thread(context: &ServerContext, thread_index: u16, mut node: Node) -> 
             replay_path.display()
         );
     }
-    Ok(node.create_wal_snapshot(now_us))
+    // The first sync stores the tombstones. Otherwise a start after the retention would archive the rooms again.
+    let snapshot = node.create_wal_snapshot(now_us);
+    wal.add_offline_batch(thread_index, &snapshot);
+    wal.set_snapshot(thread_index, snapshot);
+    Ok(())
 }

@@ -56,23 +56,55 @@ fn a_match_resumes_from_the_wals_which_also_guard_the_thread_count() {
     play_frames(&mut matches[0].1, 30);
 }
 
-#[test]
-fn the_unarchived_rooms_of_a_removed_thread_keep_their_results_and_replays() {
-    let directory = tempfile::tempdir().unwrap();
-    let mut options = build_options(3, directory.path());
+/// Returns the value of the metric `name` for each thread of `server`, or no value while its API does not answer.
+fn get_thread_metrics(server: &TestServer, name: &str) -> Vec<f64> {
+    let bytes = server.try_call("GET", "/metrics", &[], "").map(|response| response.bytes).unwrap_or_default();
+    let get_value = |line: &str| line.strip_prefix(name)?.strip_prefix('{')?.rsplit(' ').next()?.parse().ok();
+    String::from_utf8(bytes).unwrap().lines().filter_map(get_value).collect()
+}
+
+/// Starts a cluster of three threads per server, and returns it with the paths of 12 rooms that all servers have archived.
+fn start_cluster_with_ended_rooms(options: &mut [ServeOptions]) -> (Vec<TestServer>, Vec<String>) {
     options.iter_mut().for_each(|options| options.threads = Some(3));
-    let servers = start_cluster(&options);
+    let servers = start_cluster(options);
     let paths: Vec<_> = (0..12).map(|_| servers[0].create_match().0).collect();
     let end_room =
         |path| wait_until("the room ends", || servers[0].call("POST", &format!("{path}/end"), "{}").status == 200);
     std::thread::scope(|scope| paths.iter().for_each(|path| _ = scope.spawn(move || end_room(path))));
-    let sum_metric = |name: &str| -> f64 {
-        let texts = servers.iter().map(|server| String::from_utf8(server.call("GET", "/metrics", "").bytes).unwrap());
-        let get_value =
-            |line: &str| line.strip_prefix(name)?.strip_prefix('{')?.rsplit(' ').next()?.parse::<f64>().ok();
-        texts.map(|text| text.lines().filter_map(get_value).sum::<f64>()).sum()
+    let count_records =
+        || servers.iter().flat_map(|server| get_thread_metrics(server, "framelog_archived_rooms")).sum::<f64>();
+    wait_until("all replicas have the end", || count_records() == 3.0 * paths.len() as f64);
+    (servers, paths)
+}
+
+#[test]
+fn the_rooms_of_a_removed_thread_are_archived_by_one_start_only() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut options = build_options(3, directory.path());
+    let (servers, paths) = start_cluster_with_ended_rooms(&mut options);
+    let first_thread_count = get_thread_metrics(&servers[0], "framelog_archived_rooms")[0];
+    assert!(first_thread_count < paths.len() as f64, "threads 1 and 2 have no room");
+    drop(servers);
+
+    options[0].threads = Some(1);
+    let count_records_after_start = || {
+        // This leaves the archive as the end of the retention does. No peer runs that could restore a record.
+        std::fs::remove_dir_all(options[0].data_directory.as_ref().unwrap().join("replays")).unwrap();
+        let server = TestServer::start(&options[0]);
+        let has_synced = || get_thread_metrics(&server, "framelog_wal_written_bytes_total").iter().sum::<f64>() > 0.0;
+        wait_until("the WAL is synchronized", has_synced);
+        get_thread_metrics(&server, "framelog_archived_rooms")[0]
     };
-    wait_until("all replicas have the end", || sum_metric("framelog_archived_rooms") == 3.0 * paths.len() as f64);
+    assert!(count_records_after_start() > 0.0);
+    let record_count = count_records_after_start();
+    assert!(record_count <= first_thread_count, "{record_count} records, but thread 0 had {first_thread_count} rooms");
+}
+
+#[test]
+fn the_unarchived_rooms_of_a_removed_thread_keep_their_results_and_replays() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut options = build_options(3, directory.path());
+    let (servers, paths) = start_cluster_with_ended_rooms(&mut options);
     let replays: Vec<_> =
         paths.iter().map(|path| servers[0].call("GET", &format!("{path}/replay"), "").bytes).collect();
     drop(servers);

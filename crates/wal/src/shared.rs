@@ -101,6 +101,12 @@ impl SharedWal {
         self.snapshots.insert(thread_index, batch);
     }
 
+    /// Adds the next batch of a thread that does not run to the group. Its earlier batches are not released.
+    pub fn add_offline_batch(&mut self, thread_index: u16, bytes: &[u8]) {
+        assert!(!self.is_group_written, "a group cannot grow between its write and its sync");
+        self.group.push(Batch { thread_index, sequence: self.get_synced_sequence(thread_index) + 1, bytes });
+    }
+
     /// Writes the group, unless it is written or empty. [`Self::sync_group`] does that too.
     pub fn write_group(&mut self) -> io::Result<()> {
         if !self.is_group_written && !self.group.is_empty() {

@@ -155,3 +155,40 @@ impl Takeover {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::create_leader;
+
+    /// Appends an entry of `payload_bytes` every `interval_us` without a sync, and returns the time of the first request.
+    fn measure_request_delay_us(kind: ClientKind, payload_bytes: usize, interval_us: u64) -> Option<u64> {
+        let ((mut replica, mut host), mut takeover) = (create_leader(), Takeover::default());
+        replica.advance(0, &mut host);
+        (0..1_000_000).step_by(interval_us as usize).find(|now_us| {
+            replica.propose(&vec![1; payload_bytes], &mut host).unwrap();
+            takeover.check_disk(*now_us, kind, &replica, &mut host);
+            !host.room_messages.is_empty()
+        })
+    }
+
+    #[test]
+    fn a_takeover_is_requested_once_a_sync_has_been_pending_for_100_ms() {
+        for kind in [ClientKind::Player, ClientKind::Spectator] {
+            for interval_us in [1000, 8333, 20_000, 100_000] {
+                let expected_us = 100_000_u64.next_multiple_of(interval_us);
+                assert_eq!(measure_request_delay_us(kind, 1, interval_us), Some(expected_us));
+            }
+        }
+    }
+
+    #[test]
+    fn a_takeover_is_requested_with_the_entry_that_exceeds_8_kib_of_unsynced_entries() {
+        for kind in [ClientKind::Player, ClientKind::Spectator] {
+            // Each payload has a length prefix of 2 bytes.
+            for (payload_bytes, entry_count) in [(200, 41), (510, 17), (511, 16), (1000, 9)] {
+                assert_eq!(measure_request_delay_us(kind, payload_bytes, 1000), Some((entry_count - 1) * 1000));
+            }
+        }
+    }
+}
