@@ -1,0 +1,21 @@
+# After `threads` was lowered, a later restart brought expired rooms back
+
+**Found by** a tester of the storage fixes. Three servers went from three threads to one, 30 ended rooms expired, and one server
+restarted. About 20 rooms gave 200 again and were new results in the feed.
+
+**Cause.** A regression of [the fix for unarchived rooms](archive-fewer-threads-drop-unarchived-rooms.md). `retire_thread` archived a
+removed thread's ended rooms and replaced them with tombstones, but the WAL stored that snapshot only once a release was overdue. Until
+then each start restored the logs, and archived them with an age of 0 if their records had expired.
+
+**Fix.** A start that archives such rooms puts the snapshot into the WAL's first group (`SharedWal::add_offline_batch`), which is durable
+before the server is ready. The thread's earlier batches are released as before.
+
+**Test.** `the_rooms_of_a_removed_thread_are_archived_by_one_start_only`. Without the fix, the second start has 12 records for 4.
+
+**Cost.** One more WAL batch for each removed thread that has ended rooms.
+
+**Still open**, without a test:
+
+- If `c8de75d` lowered `threads`, the upgrade archives the removed threads' ended rooms once more, also expired ones. Skipping the threads
+  that an earlier start has retired would lose the rooms that never had a record, which that release left in the same state.
+- `history/THREAD/` of a removed thread is not deleted.
