@@ -13,12 +13,8 @@ BUG_EXIT_STATUS = 1
 MAX_RUN_COUNT = 3
 TIMEOUT_S = 420
 MANUAL_NAMES = {
-    # These take 4 to 17 minutes.
-    # These build earlier releases from the Git history.
     # Its 400 processes starve the other scripts.
     "fleet-known-1-cold-start",
-    # These need the programs of fleet-lib/tools, whose sources are missing.
-    "fleet-xdp-stale-next-hop",
 }
 
 

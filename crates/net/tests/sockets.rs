@@ -156,6 +156,44 @@ fn xdp_takes_only_its_own_ipv6_ports_on_all_queues() {
     check_xdp(["2001:db8::1", "2001:db8::3", "2001:db8::2", "2001:db8:1::1"].map(|ip| ip.parse().unwrap()));
 }
 
+/// Echoes until a round bypasses the kernel in both directions, so that the next hop has just been cached.
+fn wait_until_bypassed(server: &mut XdpSocket, clients: &[UdpSocket]) {
+    let (address, start) = (server.get_local_address(), Instant::now());
+    loop {
+        assert!(start.elapsed() < TIMEOUT, "no round bypassed the kernel");
+        let bypassed_count = server.count_bypassed_datagrams();
+        check_echo(server, address, clients, 10);
+        if server.count_bypassed_datagrams() - bypassed_count == 2 * clients.len() as u64 {
+            return;
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs root and iproute2"]
+fn xdp_follows_a_changed_neighbor_or_route_before_the_next_refresh() {
+    // Each change leads to a link-layer address that nobody has.
+    for change in [
+        "neighbor replace 192.0.2.2 lladdr 02:00:00:00:00:09 dev server",
+        "route replace 198.51.100.0/24 via 192.0.2.9",
+    ] {
+        let clients = create_network(|| [bind_client([198, 51, 100, 1].into())]);
+        run_ip_commands("neighbor add 192.0.2.9 lladdr 02:00:00:00:00:09 dev server");
+        let mut server = attach_ports([192, 0, 2, 1].into(), &[7700]).unwrap().remove(0);
+        wait_until_bypassed(&mut server, &clients);
+        run_ip_commands(change);
+        let mut datagrams = DatagramQueue::default();
+        datagrams.push(clients[0].local_addr().unwrap(), b"probe");
+        clients[0].set_read_timeout(Some(Duration::from_millis(200))).unwrap();
+        let has_changed = (0..100).any(|_| {
+            std::thread::sleep(Duration::from_millis(10));
+            server.send(&datagrams);
+            clients[0].recv(&mut [0; 16]).is_err()
+        });
+        assert!(has_changed, "the old next hop was used for 1 s after `ip {change}`");
+    }
+}
+
 #[test]
 #[ignore = "needs root and iproute2"]
 fn a_flooded_xdp_port_does_not_starve_another() {

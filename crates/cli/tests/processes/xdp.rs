@@ -151,9 +151,9 @@ fn xdp_starts_16_threads_on_32_queues_or_names_the_file_limit() {
         command
     };
     let message = String::from_utf8(build_command("1024:1024").output().unwrap().stderr).unwrap();
-    assert!(message.contains("is 1024: set `LimitNOFILE` or `ulimit -n` to at least 1600"), "{message}");
+    assert!(message.contains("is 1024: set `LimitNOFILE` or `ulimit -n` to at least 1632"), "{message}");
 
-    let (mut command, log_path) = (build_command("1024:1600"), directory.path().join("server.log"));
+    let (mut command, log_path) = (build_command("1024:1632"), directory.path().join("server.log"));
     command.stderr(std::fs::File::create(&log_path).unwrap());
     let mut server = ChildProcess::spawn(command, &[]).unwrap();
     wait_until("the server has started", || {

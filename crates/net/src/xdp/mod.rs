@@ -92,8 +92,8 @@ pub fn attach_xdp_sockets(kernel_sockets: Vec<BatchedUdpSocket>) -> Result<Vec<X
     let ports: Vec<u16> = kernel_sockets.iter().map(|socket| socket.get_local_address().port()).collect();
     let interface = Interface::find(ip)?;
     let queue_count = interface.get_queue_count();
-    // Each port also has its kernel socket and a netlink socket.
-    reserve_descriptors(ports.len() as u64 * (u64::from(queue_count) + 2))?;
+    // Each port also has its kernel socket and two netlink sockets.
+    reserve_descriptors(ports.len() as u64 * (u64::from(queue_count) + 3))?;
     let get_send_queue_index = |port_index| port_index % queue_count as usize;
     let ring_size = (RECEIVE_CAPACITY / queue_count).next_power_of_two().max(MIN_RING_SIZE);
     let program = Arc::new(RedirectProgram::attach(&interface, ip, &ports)?);
