@@ -14,8 +14,12 @@ before the server is ready. The thread's earlier batches are released as before.
 
 **Cost.** One more WAL batch for each removed thread that has ended rooms.
 
-**Still open**, without a test:
+**The same kind, found by reading.**
 
-- If `c8de75d` lowered `threads`, the upgrade archives the removed threads' ended rooms once more, also expired ones. Skipping the threads
-  that an earlier start has retired would lose the rooms that never had a record, which that release left in the same state.
-- `history/THREAD/` of a removed thread is not deleted.
+- A removed thread's pack stayed if one of its records was corrupt, so each start adopted its other records again, with their old age. The pack is now deleted, and peers restore
+  the corrupt record. Any other read error fails the start and keeps the pack. Test: `a_pack_with_a_corrupt_record_is_adopted_only_once`.
+- `history/THREAD/` was never emptied. The start now deletes the files of ended rooms, and all files after a complete drain. Deleting all of them in any case was
+  rejected: without a drain, a removed replica's files can be a live room's last copy of its prefix. Test: `only_the_history_files_of_ended_rooms_are_deleted_with_a_thread_that_has_not_drained`.
+
+**Still open**, without a test: if `c8de75d` lowered `threads`, the upgrade archives the removed threads' ended rooms once more, also expired ones. Skipping the threads
+that an earlier start has retired would lose the rooms that never had a record, which that release left in the same state.

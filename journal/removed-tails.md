@@ -14,5 +14,10 @@ Delaying the tombstone until the tail is stored looked simpler. But a removed re
 **Tests,** in the simulator: `the_tail_of_a_removed_replica_survives_a_power_loss_after_its_tombstone`,
 `the_tail_of_a_removed_replica_is_written_once_the_disk_has_space` and `retired_files_do_not_expire_while_their_successors_are_down`.
 
-**Cost.** A restart may write a tail a second time. **Limit.** After a failed write the WAL does release the records, because a WAL that releases
-nothing would fill the low disk and could then never shrink. A low disk and a restart together so count as that disk's loss.
+**A low disk.** At first the WAL released the records after a failed write, because a WAL that releases nothing fills the low disk and can then never
+shrink. A restart then lost the tail. Only keeping the records would have traded that loss for a stopped server. But the write moves bytes out of the WAL,
+so it may now use the first half of the WAL's reserve, and the WAL always keeps the records until it succeeds. Both
+`the_tail_of_a_removed_replica_moves_from_the_wal_to_its_files_on_a_low_disk` and `the_wal_keeps_the_tail_of_a_removed_replica_while_its_write_fails` fail without that.
+A first test with a power loss passed without the fix: the power loss also removed the unsynchronized file that filled the disk.
+
+**Cost.** A restart may write a tail a second time. With less than half of the reserve left, the WAL grows until three voters have the prefix.

@@ -28,7 +28,12 @@ impl DiskSpace {
         self.available_bytes >= 2 * self.get_reserved_bytes()
     }
 
-    /// Returns the space that only the WAL and the member files may use.
+    /// Returns whether a copy of `byte_count` bytes that the WAL can then release leaves it half of the reserve.
+    pub fn can_move_from_wal(self, byte_count: u64) -> bool {
+        self.available_bytes >= self.get_reserved_bytes() / 2 + byte_count
+    }
+
+    /// Returns the space that only the WAL, data that leaves it, and the member files may use.
     pub fn get_reserved_bytes(self) -> u64 {
         MAX_RESERVED_BYTES.min(self.total_bytes / 10)
     }

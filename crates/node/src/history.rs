@@ -14,6 +14,7 @@ use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver, Sender};
 
 use framelog_file_queue::{ChunkStream, Cost, Priority};
+use framelog_fs::{FileSystem, ignore_not_found};
 use framelog_protocol::{DecodeError, Member, NodeId, Reader, RoomId};
 use framelog_replication::{Log, PrefixStatus, Replica};
 
@@ -180,10 +181,20 @@ impl HistoryStore {
         log.get_byte_count() >= self.config.flush_threshold_bytes / 2
     }
 
-    /// Returns whether the WAL must keep the records from before the room's tombstone, until its tail is written. After a
-    /// failed write it need not, because a WAL that releases nothing would fill a low disk.
+    /// Returns whether the WAL must keep the records from before the room's tombstone, until its tail is written.
     pub fn needs_wal_records(&self, room_id: RoomId) -> bool {
-        self.retired.iter_tails(room_id).any(|tail| !tail.has_failed)
+        self.retired.iter_tails(room_id).next().is_some()
+    }
+
+    /// Deletes the files of the rooms for which `is_obsolete` holds, for a node that will not run. It blocks.
+    pub fn delete_files_offline(
+        &self,
+        file_system: &dyn FileSystem,
+        is_obsolete: impl Fn(RoomId) -> bool,
+    ) -> io::Result<()> {
+        let names = ignore_not_found(file_system.list_directory(&self.config.directory))?.unwrap_or_default();
+        let mut ids = names.iter().filter_map(|name| FileId::from_file_name(name)).filter(|id| is_obsolete(id.room_id));
+        ids.try_for_each(|id| HistoryFiles::new(&self.config.directory, id).delete(file_system))
     }
 
     /// Offers or deletes the retired files. `find_member` returns the running boot of a node, if one is known.

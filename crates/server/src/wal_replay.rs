@@ -98,8 +98,10 @@ pub(crate) fn replay_wal(context: &ServerContext, threads: Vec<SyncSender<Replay
 fn retire_thread(context: &ServerContext, thread_index: u16, mut node: Node, wal: &mut SharedWal) -> Result<()> {
     let (thread_count, directory) = (context.config.thread_count, &context.data_directory);
     let (now_us, successor_index) = (context.clock.get_time_us(), thread_index % thread_count);
-    if let Some(boot_id) = directory.read_drain_marker(thread_index) {
-        node.retire_drained_rooms(now_us, boot_id);
+    let has_drained =
+        directory.read_drain_marker(thread_index).is_some_and(|boot_id| node.is_previous_boot(now_us, boot_id));
+    if has_drained {
+        node.retire_drained_rooms();
     }
     let room_count = node.count_live_rooms(now_us);
     ensure!(
@@ -109,9 +111,14 @@ fn retire_thread(context: &ServerContext, thread_index: u16, mut node: Node, wal
         directory.get_wal_path().display()
     );
     directory.move_replays(thread_index, successor_index)?;
+    let delete_history_files = |node: &Node| {
+        node.delete_history_files(&*directory.get_file_system(), has_drained).with_context(|| {
+            format!("cannot delete the files in {}", directory.get_history_path(thread_index).display())
+        })
+    };
     if node.get_rooms().next().is_none() {
         wal.set_snapshot(thread_index, node.create_wal_snapshot(now_us));
-        return Ok(());
+        return delete_history_files(&node);
     }
     let (file_system, replay_path) = (directory.get_file_system(), directory.get_replay_path(successor_index));
     node.get_cluster().open_files(now_us, &*file_system, &replay_path)?;
@@ -126,5 +133,5 @@ fn retire_thread(context: &ServerContext, thread_index: u16, mut node: Node, wal
     let snapshot = node.create_wal_snapshot(now_us);
     wal.add_offline_batch(thread_index, &snapshot);
     wal.set_snapshot(thread_index, snapshot);
-    Ok(())
+    delete_history_files(&node)
 }

@@ -101,6 +101,30 @@ fn the_rooms_of_a_removed_thread_are_archived_by_one_start_only() {
 }
 
 #[test]
+fn only_the_history_files_of_ended_rooms_are_deleted_with_a_thread_that_has_not_drained() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut options = build_options(3, directory.path());
+    let (servers, paths) = start_cluster_with_ended_rooms(&mut options);
+    drop(servers);
+
+    // Each room has a replica on one thread. The other threads have no record of it.
+    let history_directory = options[0].data_directory.as_ref().unwrap().join("history");
+    let get_file_paths = |path: &String| {
+        let name = format!("{}-{:016x}.entries", path.rsplit('/').next().unwrap(), 7);
+        ["1", "2"].map(|thread_index| history_directory.join(thread_index).join(&name))
+    };
+    for file_path in paths.iter().flat_map(get_file_paths) {
+        std::fs::create_dir_all(file_path.parent().unwrap()).unwrap();
+        std::fs::write(file_path, b"entries").unwrap();
+    }
+    options[0].threads = Some(1);
+    let server = TestServer::start(&options[0]);
+    wait_until("the thread runs", || !get_thread_metrics(&server, "framelog_archived_rooms").is_empty());
+    let count_files = |path| get_file_paths(path).iter().filter(|file_path| file_path.exists()).count();
+    assert_eq!(paths.iter().map(count_files).min(), Some(1));
+}
+
+#[test]
 fn the_unarchived_rooms_of_a_removed_thread_keep_their_results_and_replays() {
     let directory = tempfile::tempdir().unwrap();
     let mut options = build_options(3, directory.path());

@@ -110,17 +110,22 @@ impl ArchiveFiles {
         &self.directory
     }
 
-    /// Moves the records of `source`, the archive of a thread that no longer runs, into this one.
+    /// Moves the records of `source`, the archive of a thread that no longer runs, into this one. A damaged record is
+    /// dropped, as in a running archive, and peers restore it.
     pub fn adopt_records(&mut self, file_system: &dyn FileSystem, source: Self) -> io::Result<()> {
+        let (failure_sender, failures) = mpsc::channel();
         for records in source.records.chunk_by(|left, right| left.pack_id == right.pack_id) {
-            let mut batch = Batch::default();
+            let (mut batch, pack_id) = (Batch::default(), records[0].pack_id);
+            let path = source.directory.join(format!("{pack_id}.{PACK_EXTENSION}"));
             for record in records {
                 let end_ms = record.header.end_ms - source.clock_ms + self.clock_ms;
-                batch.push_record(Header { end_ms, ..record.header.clone() }, record.open_stream(&source.directory));
+                let replay =
+                    report_failures(record.open_stream(&source.directory), path.clone(), failure_sender.clone());
+                batch.push_record(Header { end_ms, ..record.header.clone() }, replay);
             }
-            if self.write_pack(file_system, batch)?.is_empty() {
-                remove_pack(file_system, &source.directory, records[0].pack_id)?;
-            }
+            self.write_pack(file_system, batch)?;
+            failures.try_recv().map_or(Ok(()), Err)?;
+            remove_pack(file_system, &source.directory, pack_id)?;
         }
         Ok(())
     }

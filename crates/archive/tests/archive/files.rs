@@ -175,8 +175,7 @@ fn adopt_removed_records(network: &mut Network) {
 }
 
 #[test]
-#[should_panic(expected = "expired records were adopted again")]
-fn known_issue_a_pack_with_a_corrupt_record_is_adopted_only_once() {
+fn a_pack_with_a_corrupt_record_is_adopted_only_once() {
     let mut network = create_isolated_nodes(8);
     network.end_rooms(3, 50_000);
     network.run_for_ms(2000);

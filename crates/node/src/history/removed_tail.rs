@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use framelog_file_queue::{Cost, FileTask, Priority};
+use framelog_fs::is_disk_full;
 use framelog_replication::{BLOCK_ENTRY_COUNT, Log};
 
 use super::Environment;
@@ -21,13 +22,12 @@ pub(super) struct RemovedTail {
     /// Peers are served from it until the write has succeeded.
     pub log: Arc<Log>,
     write: Write,
-    pub has_failed: bool,
 }
 
 impl RemovedTail {
     pub fn new(id: FileId, log: Log, environment: &mut Environment) -> Self {
         let log = Arc::new(log);
-        Self { id, write: start_write(id, log.clone(), environment), log, has_failed: false }
+        Self { id, write: start_write(id, log.clone(), environment), log }
     }
 
     /// Returns whether the tail is durable in the files.
@@ -38,9 +38,9 @@ impl RemovedTail {
                 Some(Ok(())) => return true,
                 Some(Err(error)) => {
                     let room = self.id.room_id;
-                    tracing::warn!(%room, %error, "cannot write the tail of a removed replica; it stays in memory");
+                    tracing::warn!(%room, %error, "cannot write the tail of a removed replica; it stays in the WAL");
                     environment.context.history_counters.error_total += 1;
-                    (self.write, self.has_failed) = (Write::Failed { retry_us: now_us + RETRY_INTERVAL_US }, true);
+                    self.write = Write::Failed { retry_us: now_us + RETRY_INTERVAL_US };
                 }
                 None => {}
             },
@@ -56,8 +56,18 @@ impl RemovedTail {
 fn start_write(id: FileId, log: Arc<Log>, environment: &mut Environment) -> Write {
     let (files, cost) =
         (environment.get_files(id), Cost { byte_count: log.get_tail_byte_count(), sync_count: SYNC_COUNT });
+    let directory = environment.config.directory.clone();
     Write::Running(environment.context.file_queue.submit(Priority::Background, cost, move |file_system| {
-        let run = log.copy_tail_blocks(log.get_length() - log.get_length() % BLOCK_ENTRY_COUNT, usize::MAX);
-        run.map_or(Ok(()), |run| files.write_run(file_system, &run, true))
+        let end = log.get_length() - log.get_length() % BLOCK_ENTRY_COUNT;
+        let Some(run) = log.copy_tail_blocks(end, usize::MAX) else { return Ok(()) };
+        let result = files.write_run(file_system, &run, true);
+        // The WAL releases nothing until this write succeeds, so it may use some of the WAL's space.
+        if result.as_ref().is_err_and(is_disk_full)
+            && let Some(file_system) = file_system.unlock_reserve()
+            && file_system.get_disk_space(&directory)?.can_move_from_wal(log.get_tail_byte_count() as u64)
+        {
+            return files.write_run(file_system, &run, true);
+        }
+        result
     }))
 }

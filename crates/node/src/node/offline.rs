@@ -1,5 +1,7 @@
 //! The file work of a node that may send nothing: its boot is not yet durable, or its thread has been removed.
 
+use std::io;
+
 use framelog_fs::FileSystem;
 use framelog_protocol::{BootId, RoomId};
 
@@ -43,13 +45,22 @@ impl Node {
         self.context.get_local().id.boot_id
     }
 
-    /// Discards the live rooms of a node that will not run, if its latest run is `drained_boot_id`. A complete drain
-    /// leaves those replicas on the disk that had no other server to move to.
-    pub fn retire_drained_rooms(&mut self, now_us: u64, drained_boot_id: BootId) {
+    /// Returns whether `boot_id` is the latest run that the restored WAL lists.
+    pub fn is_previous_boot(&mut self, now_us: u64, boot_id: BootId) -> bool {
         self.begin_call(now_us);
-        if !self.context.wal.boot_ids.ends_with(&[drained_boot_id, self.get_boot_id()]) {
-            return;
-        }
+        self.context.wal.boot_ids.ends_with(&[boot_id, self.get_boot_id()])
+    }
+
+    /// Deletes the history files of a node that will not run. Unless it `has_drained`, the files of a room that has not
+    /// ended here may be that room's last copy, and stay.
+    pub fn delete_history_files(&self, file_system: &dyn FileSystem, has_drained: bool) -> io::Result<()> {
+        let has_ended = |room_id| self.rooms.tombstones.get(&room_id).is_some_and(|slot| slot.tombstone.is_ended());
+        self.history.delete_files_offline(file_system, |room_id| has_drained || has_ended(room_id))
+    }
+
+    /// Discards the live rooms of a node that will not run, and whose latest run has drained. A complete drain
+    /// leaves those replicas on the disk that had no other server to move to.
+    pub fn retire_drained_rooms(&mut self) {
         self.apply_restored_logs();
         for index in 0..self.rooms.get_index_limit() {
             if self.rooms.get_room(index).is_some_and(|room| room.get_ended_us().is_none()) {

@@ -30,6 +30,12 @@ impl Simulation {
         disk.set_capacity_bytes(disk.get_used_bytes() * 100 / 91);
     }
 
+    /// Leaves 4% of the disk available, which is too little for the tail of a removed replica.
+    fn fill_half_of_reserve(&self, server: usize) {
+        self.fill_disk_to_reserve(server);
+        self.get_disk(server).set_capacity_bytes(self.get_disk(server).get_used_bytes() * 100 / 96);
+    }
+
     fn free_disk(&self, server: usize) {
         self.get_disk(server).remove_file(Path::new(FILLER_PATH)).unwrap();
     }
@@ -307,7 +313,7 @@ fn the_tail_of_a_removed_replica_survives_a_power_loss_after_its_tombstone() {
 #[test]
 fn the_tail_of_a_removed_replica_is_written_once_the_disk_has_space() {
     let (mut simulation, follower, byte_count) = start_removal();
-    simulation.fill_disk_to_reserve(follower);
+    simulation.fill_half_of_reserve(follower);
     assert!(simulation.poll_until(10, |simulation| simulation.find_replica(follower).is_none()));
     simulation.run_for_s(2);
     simulation.free_disk(follower);
@@ -315,10 +321,20 @@ fn the_tail_of_a_removed_replica_is_written_once_the_disk_has_space() {
 }
 
 #[test]
-#[should_panic(expected = "the WAL has released a tail that is only in memory")]
-fn known_issue_the_wal_keeps_the_tail_of_a_removed_replica_while_its_write_fails() {
+fn the_tail_of_a_removed_replica_moves_from_the_wal_to_its_files_on_a_low_disk() {
     let (mut simulation, follower, byte_count) = start_removal();
     simulation.fill_disk_to_reserve(follower);
+    let log_sequence = simulation.servers[follower].threads[0].synced_sequence;
+    assert!(simulation.poll_until(10, |simulation| simulation.find_replica(follower).is_none()));
+    simulation.run_for_s(15);
+    assert!(simulation.servers[follower].threads[0].node.get_wal_release_sequence() >= log_sequence);
+    assert!(simulation.get_history_bytes(follower) >= byte_count, "the WAL has released a tail that is only in memory");
+}
+
+#[test]
+fn the_wal_keeps_the_tail_of_a_removed_replica_while_its_write_fails() {
+    let (mut simulation, follower, byte_count) = start_removal();
+    simulation.fill_half_of_reserve(follower);
     let log_sequence = simulation.servers[follower].threads[0].synced_sequence;
     assert!(simulation.poll_until(10, |simulation| simulation.find_replica(follower).is_none()));
     simulation.run_for_s(15);
