@@ -100,7 +100,7 @@ fn the_first_server_of_a_returning_zone_stays_within_its_capacity() {
 
 #[test]
 #[ignore = "takes over half an hour of CPU time"]
-fn a_zone_of_a_hundred_servers_returns_one_at_a_time() {
+fn deep_a_zone_of_a_hundred_servers_returns_one_at_a_time() {
     check_returning_zone(300, 100, 50);
 }
 
