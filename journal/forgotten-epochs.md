@@ -54,4 +54,16 @@ few steps of each other: about one chance in 2^24 for each hidden attempt.
 `a_hidden_epoch_replaces_no_frame_whenever_the_second_fault_strikes` tries both second faults at each of 30 ms, and
 `a_witness_discards_the_committed_entries_of_a_hidden_epoch` covers the fork. Both failed before, on virtual time. Neither was reproduced on real processes.
 
+## Without luck
+
+**Found.** A review of the known issues asked for the chance of 2^-24 to be closed. `a_recovery_by_witnesses_exceeds_a_hidden_epoch_whatever_the_random_bits` tries 180 combinations
+of extreme draws and hidden epochs, and 28 failed, for two reasons.
+
+- Small steps carried a high draw into the next high half. A large step is now at least 2^31, so it takes 2^23 hidden attempts to match it.
+- The old disk also hid the previous recovery by witnesses, so both drew in the same high half. A report has only the maximum of what the player knew and what it was
+  asked, and so concealed the earlier draw. Equal draws even gave two leaders one ballot. The first remedy alone, which was my first plan, leaves all 24 of these.
+
+The coordinator now reads before it writes, as in Paxos: a first request, one small step up, collects the highest epochs, and the second is a large step above them. Having clients report their
+previous epoch would save that round, but would not cover released games. It costs one more round trip to the players in each recovery by rule 3, and no format changes. Only virtual time showed the bug.
+
 The rule that drops epochs stays. It covers logs of earlier releases, and a player who makes a leader exceed an epoch and then does not report it, which is a lying witness.

@@ -29,10 +29,10 @@ impl Ballot {
         self.raise_epoch(SMALL_STEP_BITS, random)
     }
 
-    /// Returns the ballot that a recovery from two nodes asks the witnesses to record. It also exceeds the small steps
-    /// that an old disk hides from that recovery. See `journal/forgotten-epochs.md`.
+    /// Returns the ballot that a recovery from two nodes asks the witnesses to record. The step is at least 2^31, so it
+    /// also exceeds the small steps that an old disk hides from that recovery. See `journal/forgotten-epochs.md`.
     pub(crate) fn get_next_witnessed_epoch(self, random: u64) -> Option<Self> {
-        self.raise_epoch(LARGE_STEP_BITS, random)
+        self.raise_epoch(LARGE_STEP_BITS, random | 1 << (LARGE_STEP_BITS - 1))
     }
 
     fn raise_epoch(self, random_bit_count: u32, random: u64) -> Option<Self> {

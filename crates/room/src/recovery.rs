@@ -198,6 +198,11 @@ impl Recovery {
         if !matches!(outcome, WitnessOutcome::Accepted) {
             self.history_reports.clear();
         }
+        if outcome == WitnessOutcome::Continued {
+            // The first request has already waited for sessions that the log does not name.
+            self.silence_deadline = replica.get_witness_request().map(|epoch| (epoch, deadline_us));
+            return Some(now_us);
+        }
         None
     }
 

@@ -45,6 +45,8 @@ impl WitnessReport {
 pub enum WitnessOutcome {
     /// The recovery proceeds.
     Accepted,
+    /// The log contains the witnesses' histories. A second request has them record an epoch above all that they know.
+    Continued,
     /// A player has entries that this log lacks. The request stays open, and the room waits for the third node.
     HistoryMissing,
     /// A report ends before the tail, and that part of the log has been requested. Submit the reports again.
@@ -63,8 +65,9 @@ pub struct HistoryCheck {
 /// What a recovery from two nodes has asked of the witnesses.
 #[derive(Clone, Debug, Hash)]
 pub(super) struct WitnessRequest {
-    /// The ballot in which the recovery completes.
     ballot: Ballot,
+    /// Whether the recovery completes in `ballot`. The request before that one reads the witnesses' highest epochs.
+    is_final: bool,
     /// The other members that had promised before the request. The reports hold only for these boots: a later one may
     /// have forgotten an epoch in which a witness received more entries.
     voter_ids: Vec<MemberId>,
@@ -173,11 +176,15 @@ impl Replica {
 
     fn renew_witness_request(&mut self, host: &mut impl Host) {
         let epoch = self.requested_epoch.max(self.state.ballot.epoch);
-        let ballot = Ballot { epoch, term: 0 }.get_next_witnessed_epoch(host.get_random());
+        let ballot = Ballot { epoch, term: 0 }.get_next_epoch(host.get_random());
         let voters = self.get_answers().iter().filter(|answer| answer.has_voted);
         let voter_ids = voters.map(|answer| answer.member.id).collect();
-        self.requested_epoch = ballot.map_or(epoch, |ballot| ballot.epoch);
-        self.get_candidate().witness_request = ballot.map(|ballot| WitnessRequest { ballot, voter_ids });
+        self.set_witness_request(ballot.map(|ballot| WitnessRequest { ballot, is_final: false, voter_ids }));
+    }
+
+    fn set_witness_request(&mut self, request: Option<WitnessRequest>) {
+        self.requested_epoch = request.as_ref().map_or(self.requested_epoch, |request| request.ballot.epoch);
+        self.get_candidate().witness_request = request;
     }
 
     fn get_recovery_phase(&self) -> Option<RecoveryPhase> {
@@ -263,6 +270,11 @@ impl Replica {
             return WitnessOutcome::HistoryMissing;
         }
         let highest_epoch = reports.iter().map(|report| report.highest_epoch).fold(epoch, u64::max);
+        if let Some(request) = self.get_candidate().witness_request.take_if(|request| !request.is_final) {
+            let ballot = Ballot { epoch: highest_epoch, term: 0 }.get_next_witnessed_epoch(host.get_random());
+            self.set_witness_request(ballot.map(|ballot| WitnessRequest { ballot, is_final: true, ..request }));
+            return WitnessOutcome::Continued;
+        }
         if highest_epoch > epoch {
             self.highest_reported_ballot = self.highest_reported_ballot.max(Ballot { epoch: highest_epoch, term: 0 });
             self.back_off(now_us, host);

@@ -130,7 +130,7 @@ fn a_report_from_before_the_tail_is_judged_only_once_that_part_is_loaded() {
     assert_eq!(simulation.world.testify(0), Some(WitnessOutcome::Loading));
     simulation.world.fetch_run(0);
     simulation.world.load_requested_entries(0);
-    assert_eq!(simulation.world.testify(0), Some(WitnessOutcome::Accepted));
+    simulation.world.assert_testimony_accepted(0);
 }
 
 #[test]

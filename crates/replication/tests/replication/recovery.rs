@@ -197,7 +197,7 @@ fn rule_3_a_restarted_node_does_not_vote_away_frames_that_the_player_has() {
 fn rule_3_drops_committed_entries_that_no_player_received_also_at_the_third_node() {
     let mut simulation = create_old_disk_and_lagging_follower(false);
     simulation.wait_until(|simulation| simulation.get_replica(1).get_witness_request().is_some());
-    assert_eq!(simulation.world.testify(1), Some(WitnessOutcome::Accepted));
+    simulation.world.assert_testimony_accepted(1);
     simulation.is_player_connected = true;
     simulation.run_for(100);
     assert_eq!(simulation.get_replica(2).get_commit_length(), 15);
@@ -311,7 +311,7 @@ fn nodes_that_missed_a_move_do_not_run_beside_those_that_made_it() {
     simulation.restart(2, record_count);
     simulation.set_link_down(1, 2, false);
     simulation.wait_until(|simulation| simulation.get_replica(1).get_witness_request().is_some());
-    assert_eq!(simulation.world.testify(1), Some(WitnessOutcome::Accepted));
+    simulation.world.assert_testimony_accepted(1);
     simulation.play_frames(20);
     assert_eq!(simulation.world.get_leaders().collect::<Vec<_>>(), [1]);
 }

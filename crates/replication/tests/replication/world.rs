@@ -266,6 +266,13 @@ impl World {
         let report = self.checker.player.testify(epoch);
         self.call(index, |replica, now_us, host| replica.submit_witness_reports(now_us, epoch, &[report], host))
     }
+
+    /// Has the player answer both requests of a recovery from two nodes.
+    #[track_caller]
+    pub fn assert_testimony_accepted(&mut self, index: usize) {
+        assert_eq!(self.testify(index), Some(WitnessOutcome::Continued));
+        assert_eq!(self.testify(index), Some(WitnessOutcome::Accepted));
+    }
 }
 
 /// Which nodes are silent, and the newest known boot of each.
