@@ -1,15 +1,20 @@
-# A kicked player's commands are confirmed later
+# A kicked player's commands were confirmed as the next player's
 
-**Found by** a model tester of seats and results. In a waiting room, a kicked player's command reached frame 0 under its successor's seat. This bug is open.
+**Found by** a model tester of seats and results. In a waiting room, a kicked player's command reached frame 0 beside its successor's input. At 1 Hz the same happened in a running match.
 
 **Cause.** A command is an entry of its own, and a client gives the next frame all commands before it, whatever kicks lie between.
 
-**Options, by reading. None is built.**
+**Fix.** The frame that takes such commands is still the former player's. The leader marks the seat `Left` in it, as it would without a backfill, and logs the new player's commands only after it.
+In each frame a seat's slot and commands are thus of one generation, also for clients of `c8de75d`. A history derives the condition from its entries. One that starts from a checkpoint
+estimates it from the command budgets, and errs toward the `Left` frame.
 
-| Option | Obstacle |
+| Rejected | Why |
 |---|---|
 | Clients drop a seat's commands at its `Kicked` entry | Clients of the previous release in the same room would simulate other frames, and stored replays would change |
-| The leader delays a backfill until a frame has taken the commands | It closes the case of a running match, but a waiting room has no frames |
-| A new entry that discards a seat's unframed commands | It is right, and leaves old replays alone. Old clients and servers cannot decode it, so it needs a new wire version |
+| The backfill waits until a frame has taken the commands | A waiting room has no frames |
+| The leader logs commands only directly before their frame | A client sends 800 bytes of commands at a time, and its ready signal waits for the rest to be logged |
+| A new entry that discards the commands | A new wire version: every cluster would need a full stop, and every game a rebuild |
 
-**Test.** `lab/known-issues/seats-kicked-players-commands-confirmed-later` is expected to fail.
+**Test.** `no_frame_has_a_command_of_a_kicked_player_beside_a_command_or_an_input_of_its_successor` failed before the fix. It replaces the tester's script, and adds a failover.
+
+**Cost.** In that case only, the new player starts one frame later, so its commands from a lobby are in frame 1. A client of `c8de75d` with over 800 bytes of them delays the start until the join timeout.

@@ -22,7 +22,7 @@ async function joinUntilFailure(hasGateways: boolean): Promise<string> {
     transport: new GatewayTransport({
       getGatewayUrl: (address) => (hasGateways ? urls.get(address) : undefined),
     }),
-    pauseTimeoutMs: hasGateways ? 60_000 : 1000,
+    pauseTimeoutMs: hasGateways ? 3000 : 1000,
   });
   for (;;) {
     await new Promise(requestAnimationFrame);

@@ -100,7 +100,8 @@ impl Outbox {
             sent_command_count += 1;
         }
         // The signal can start the match, so it follows the earlier commands that the budget lets into frame 0.
-        if self.ready_command_count.is_some_and(|count| count <= sent_command_count || is_over_budget)
+        let is_frame_full = is_over_budget || history.has_former_player_commands(seats);
+        if self.ready_command_count.is_some_and(|count| count <= sent_command_count || is_frame_full)
             && is_acceptable(&Action::Ready)
         {
             Action::Ready.encode(&mut bytes);

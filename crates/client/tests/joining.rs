@@ -51,10 +51,10 @@ fn run_until_failure(
 }
 
 #[test]
-fn a_notice_ends_a_join_early_only_with_the_nonce_from_half_of_the_servers_and_without_an_authentic_answer() {
+fn a_notice_with_the_nonce_only_names_the_cause_of_a_timeout() {
     let unreachable = SessionError::Unreachable(UnreachableCause::NameNotResolved);
     for (notice_count, has_nonce, has_authentic_answer, expected) in [
-        (2, true, false, (3000, SessionError::UnknownSecret)),
+        (2, true, false, (CONFIG_TIMEOUT_MS, SessionError::UnknownSecret)),
         (1, true, false, (CONFIG_TIMEOUT_MS, SessionError::UnknownSecret)),
         (3, false, false, (CONFIG_TIMEOUT_MS, unreachable)),
         (2, true, true, (CONFIG_TIMEOUT_MS, SessionError::UnknownSecret)),
@@ -72,6 +72,29 @@ fn a_notice_ends_a_join_early_only_with_the_nonce_from_half_of_the_servers_and_w
         });
         assert_eq!(actual, expected, "{notice_count} notices, {has_nonce}, {has_authentic_answer}");
     }
+}
+
+#[test]
+fn forged_notices_do_not_end_a_join_while_the_servers_are_unreachable() {
+    for is_version_notice in [false, true] {
+        let actual = run_until_failure(create_session(), |session, now_us, destination, bytes| {
+            let reply = match now_us {
+                5_000_000.. => seal_reply(bytes, &HelloReply::Welcome(ConnectionId(1))),
+                _ if is_version_notice => Some(vec![PacketKind::VersionMismatch as u8, WIRE_VERSION + 1]),
+                _ => encode_unknown_secret_notice(bytes).ok().map(Vec::from),
+            };
+            reply.into_iter().for_each(|mut reply| session.handle_datagram(now_us, destination, &mut reply));
+        });
+        assert_eq!(actual, (CONFIG_TIMEOUT_MS, SessionError::TimedOut { timeout_ms: CONFIG_TIMEOUT_MS }));
+    }
+}
+
+#[test]
+fn a_version_notice_names_the_cause_of_a_timeout() {
+    let actual = run_until_failure(create_session(), |session, now_us, destination, _| {
+        session.handle_datagram(now_us, destination, &mut [PacketKind::VersionMismatch as u8, 1]);
+    });
+    assert_eq!(actual, (CONFIG_TIMEOUT_MS, SessionError::VersionMismatch { server_version: 1 }));
 }
 
 #[test]

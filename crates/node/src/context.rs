@@ -6,13 +6,14 @@ mod client_queue;
 use framelog_file_queue::FileQueue;
 use framelog_protocol::{BootId, BootstrapAddress, DatagramQueue, KeyRing, Member, MemberId, RoomId};
 use framelog_replication::ShortAppend;
-use framelog_room::{RoomCounters, SnapshotMemory, TrafficClass};
+use framelog_room::{RoomCounters, SnapshotMemory, TrafficClass, TrafficContent};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use self::append_batches::AppendBatches;
 use self::client_queue::ClientQueue;
 use crate::failure_detector::FailureDetector;
+use crate::fair_budget::FairBudget;
 use crate::health::Health;
 use crate::outage_detector::OutageDetector;
 use crate::peer_message::PeerMessage;
@@ -54,9 +55,9 @@ pub(crate) struct Context {
     replica_catch_up_budget: TokenBucket,
     /// Separate, so that a long prefix cannot starve the catch-up that lets a replacement vote.
     prefix_budget: TokenBucket,
-    client_catch_up_budget: TokenBucket,
+    client_catch_up_budget: FairBudget<(RoomId, TrafficContent)>,
     snapshot_memory: SnapshotMemory,
-    spectator_budget: TokenBucket,
+    spectator_budget: FairBudget<(RoomId, TrafficContent)>,
     notice_budget: TokenBucket,
     outage_detector: OutageDetector,
 }
@@ -88,10 +89,10 @@ impl Context {
             replica_catch_up_budget: TokenBucket::new(room_count * REPLICA_CATCH_UP_BYTES_PER_ROOM_S),
             prefix_budget: TokenBucket::new(room_count * REPLICA_CATCH_UP_BYTES_PER_ROOM_S),
             snapshot_memory: SnapshotMemory::default(),
-            client_catch_up_budget: TokenBucket::new(room_count * BACKGROUND_DATAGRAMS_PER_ROOM_S),
+            client_catch_up_budget: FairBudget::new(room_count * BACKGROUND_DATAGRAMS_PER_ROOM_S),
             notice_budget: TokenBucket::with_burst(room_count * BACKGROUND_DATAGRAMS_PER_ROOM_S, NOTICE_BURST_US),
             outage_detector: OutageDetector::default(),
-            spectator_budget: TokenBucket::new(room_count * BACKGROUND_DATAGRAMS_PER_ROOM_S),
+            spectator_budget: FairBudget::new(room_count * BACKGROUND_DATAGRAMS_PER_ROOM_S),
         }
     }
 
@@ -213,12 +214,12 @@ impl framelog_room::Host for RoomHost<'_> {
         self.context.client_queue.get_delay_us(self.context.now_us)
     }
 
-    fn take_burst_budget(&mut self, class: TrafficClass, datagram_count: u32) -> bool {
+    fn take_datagram_budget(&mut self, class: TrafficClass, content: TrafficContent, datagram_count: u32) -> bool {
         let budget = match class {
             TrafficClass::CatchUp => &mut self.context.client_catch_up_budget,
             TrafficClass::Spectator => &mut self.context.spectator_budget,
         };
-        budget.take(self.context.now_us, datagram_count.into())
+        budget.take_tokens(self.context.now_us, (self.room_id, content), datagram_count.into())
     }
 
     fn get_snapshot_memory(&mut self) -> &mut SnapshotMemory {

@@ -4,6 +4,7 @@
 mod cluster_host;
 mod context;
 mod failure_detector;
+mod fair_budget;
 mod health;
 mod history;
 mod link_ids;

@@ -10,7 +10,7 @@ pub(crate) struct TokenBucket {
 }
 
 /// Bounds the work that one turn of the event loop can start.
-const DEFAULT_BURST_US: u64 = 2000;
+pub(crate) const DEFAULT_BURST_US: u64 = 2000;
 
 impl TokenBucket {
     pub fn new(tokens_per_s: u64) -> Self {

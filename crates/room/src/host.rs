@@ -11,6 +11,13 @@ pub enum TrafficClass {
     Spectator,
 }
 
+/// Each content of each room gets an even share of its class's budget.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum TrafficContent {
+    Entries,
+    Snapshots,
+}
+
 /// Totals over all of a node's rooms.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RoomCounters {
@@ -40,13 +47,8 @@ pub trait Host: framelog_replication::Host {
     /// Returns how long the datagrams that are now read from the client socket may have been queued there.
     fn get_client_queue_delay_us(&self) -> u64;
 
-    /// Returns whether one more datagram of `class` may be sent now, and counts it if so.
-    fn take_datagram_budget(&mut self, class: TrafficClass) -> bool {
-        self.take_burst_budget(class, 1)
-    }
-
-    /// The same for `datagram_count` datagrams, all or none.
-    fn take_burst_budget(&mut self, class: TrafficClass, datagram_count: u32) -> bool;
+    /// Returns whether the room's share of the budget of `class` covers `datagram_count` datagrams, and counts them if so.
+    fn take_datagram_budget(&mut self, class: TrafficClass, content: TrafficContent, datagram_count: u32) -> bool;
 
     /// Returns how long a successor would take to replace this node after a crash.
     fn estimate_failover_us(&self) -> u64;

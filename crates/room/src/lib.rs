@@ -48,7 +48,7 @@ mod test_support;
 mod timers;
 
 pub use delivery::CONNECTION_SERIAL_BITS;
-pub use host::{Host, RoomCounters, TrafficClass};
+pub use host::{Host, RoomCounters, TrafficClass, TrafficContent};
 pub use room::Room;
 pub use sequencer::TICK_PHASE_COUNT;
 pub use snapshot_memory::SnapshotMemory;

@@ -48,12 +48,11 @@ impl SnapshotIndex {
     }
 
     /// Returns whether the first `length` entries show `digest` from the joiner's own `seats`, or from at least two
-    /// tokens that are a majority of the open ones.
+    /// tokens that are a majority of all. A departure must not give that majority to the opponents of a remaining player.
     pub fn is_trusted(&self, history: &History, digest: SnapshotDigest, seats: SeatSet, length: u32) -> bool {
-        let is_open = |group: &&SeatSet| history.get_group_state(**group).is_some_and(|state| !state.is_closed());
-        let open_count = history.get_creation().seat_groups.iter().filter(is_open).count();
+        let token_count = history.get_creation().seat_groups.len();
         self.iter_attesters(history, digest, length).any(|other| other == seats)
-            || self.iter_attesters(history, digest, length).count() > (open_count / 2).max(1)
+            || self.iter_attesters(history, digest, length).count() > (token_count / 2).max(1)
     }
 
     /// Iterates over the digests from the newest frame to the oldest, each once for every attester.

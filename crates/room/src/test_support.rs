@@ -10,7 +10,7 @@ use framelog_replication::{Envelope, Replica, RoomState};
 
 use crate::committed::{CommittedLog, LogChanges};
 use crate::message::Sender;
-use crate::{RoomCounters, TrafficClass};
+use crate::{RoomCounters, TrafficClass, TrafficContent};
 
 pub const SECOND_US: u64 = 1_000_000;
 pub const TICK_US: u64 = 20_000;
@@ -98,7 +98,7 @@ impl crate::Host for TestHost {
         0
     }
 
-    fn take_burst_budget(&mut self, _: TrafficClass, datagram_count: u32) -> bool {
+    fn take_datagram_budget(&mut self, _: TrafficClass, _: TrafficContent, datagram_count: u32) -> bool {
         self.budgeted_datagram_count += datagram_count;
         true
     }

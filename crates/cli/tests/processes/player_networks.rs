@@ -149,6 +149,6 @@ fn a_failed_join_names_its_cause() {
         servers
             .iter_mut()
             .for_each(|server| server.start("--listen=IPV4 --cluster-secret=the-secret-after-a-rotation"));
-        assert_join_fails(&device, &token, 60_000, SessionError::UnknownSecret);
+        assert_join_fails(&device, &token, 3000, SessionError::UnknownSecret);
     });
 }

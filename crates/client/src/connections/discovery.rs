@@ -155,17 +155,12 @@ impl Connections {
         2 * self.links.iter().filter(|link| link.is_secret_unknown).count() >= self.links.len()
     }
 
-    /// Returns the error that ends a join before the pause timeout.
-    pub fn find_join_error(&self) -> Option<SessionError> {
-        match self.get_mismatched_version() {
-            Some(server_version) => Some(SessionError::VersionMismatch { server_version }),
-            None if self.discovery.has_authentic_answer => None,
-            None => self.has_unknown_secret().then_some(SessionError::UnknownSecret),
-        }
-    }
-
-    /// Returns the error of a session that has made no progress for `timeout_ms`.
+    /// Returns the error of a session that has made no progress for `timeout_ms`. Notices are not authenticated, so they
+    /// only name its cause.
     pub fn explain_timeout(&self, timeout_ms: u32) -> SessionError {
+        if let Some(server_version) = self.get_mismatched_version() {
+            return SessionError::VersionMismatch { server_version };
+        }
         let discovery = &self.discovery;
         let cause = match discovery.has_authentic_answer {
             true if self.has_unknown_secret() => return SessionError::UnknownSecret,

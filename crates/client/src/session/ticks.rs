@@ -10,7 +10,7 @@ use crate::{AdvanceReport, Observer};
 
 /// A longer interval between two `advance` calls means that the app was suspended.
 const MAX_CALL_INTERVAL_US: u64 = 1_000_000;
-/// A join fails after this long if servers answer only with another wire version or secret, or with a long pause.
+/// A join fails after this long if servers report a pause that exceeds its timeout.
 const NEGATIVE_ANSWER_TIMEOUT_US: u64 = 3_000_000;
 /// Covers a failover and the jitter of the link.
 const IDLE_MARGIN_US: u64 = 500_000;
@@ -113,9 +113,7 @@ impl Session {
         // A player cannot tell its own outage from a pause, and must not give up a seat that the room still keeps.
         let extension_ms = self.settings.reconnect_window_ms.saturating_sub(RECONNECT_WINDOW_MS);
         let timeout_ms = self.config.pause_timeout_ms.saturating_add(extension_ms);
-        if let Some(error) = self.connections.find_join_error() {
-            self.lifecycle = Lifecycle::Failed(error);
-        } else if self.stalled_us.max(reported_us) >= (u64::from(timeout_ms) * 1000).max(self.get_max_idle_us()) {
+        if self.stalled_us.max(reported_us) >= (u64::from(timeout_ms) * 1000).max(self.get_max_idle_us()) {
             self.lifecycle = Lifecycle::Failed(self.connections.explain_timeout(timeout_ms));
         }
     }

@@ -1,9 +1,10 @@
-//! Replayed hellos, and a player that reports false epochs.
+//! Replayed hellos, a spectator with many connections, and a player that reports false epochs.
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use framelog_client::{Event, SeatSet, SessionConfig, SessionState};
-use framelog_protocol::{Channel, Hello, Phase, SessionId, Upstream};
+use framelog_cluster::{ApiRequest, ApiResponse};
+use framelog_protocol::{Channel, Hello, Phase, RoomId, SessionId, Transfer, Upstream};
 
 use crate::world::{SETTINGS, World};
 
@@ -17,6 +18,10 @@ fn send_datagram(world: &mut World, node_index: usize, write_datagram: impl FnOn
 
 fn open_channel(world: &mut World, node_index: usize, seat: usize) -> Channel {
     let hello = Hello::new(&world.get_token(seat).parse().unwrap(), SessionId(1), [node_index as u8; 16]);
+    complete_handshake(world, node_index, &hello)
+}
+
+fn complete_handshake(world: &mut World, node_index: usize, hello: &Hello) -> Channel {
     send_datagram(world, node_index, |buffer| hello.seal(buffer));
     let replies = world.get_node(node_index).get_client_datagrams();
     replies.iter().find_map(|(_, bytes)| hello.open_reply(&mut bytes.to_vec()).ok()?.1).unwrap()
@@ -80,5 +85,99 @@ fn replayed_hellos_do_not_block_a_join() {
             world.run_for_ms(25);
         }
         assert_eq!(world.players[0].session.get_state(), SessionState::Playing);
+    }
+}
+
+fn create_numbered_hello(token: &str, session_id: u64, sequence: u32) -> Hello {
+    let mut hello = Hello::new(&token.parse().unwrap(), SessionId(session_id), u128::from(sequence).to_le_bytes());
+    hello.sequence = sequence;
+    hello
+}
+
+/// Sends all `hellos` to every node every 50 ms for 1.5 s, each from the address that `get_source` gives its index.
+fn replay_hellos(world: &mut World, hellos: impl Iterator<Item = Hello>, get_source: fn(u32) -> SocketAddr) {
+    let datagrams = Vec::from_iter(hellos.map(|hello| {
+        let mut datagram = Vec::new();
+        hello.seal(&mut datagram);
+        datagram
+    }));
+    for _ in 0..30 {
+        let now_us = world.now_us;
+        for (node_index, (index, datagram)) in
+            (0..3).flat_map(|node| (0..).zip(&datagrams).map(move |pair| (node, pair)))
+        {
+            world.get_node(node_index).handle_client_datagram(now_us, get_source(index), &mut datagram.clone());
+        }
+        world.run_for_ms(50);
+    }
+}
+
+#[test]
+fn replayed_handshakes_of_one_session_from_forged_addresses_do_not_block_a_join() {
+    let mut world = World::with_players(SETTINGS, SessionConfig::default());
+    world.players[0].set_rtt_ms(120);
+    let token = world.get_token(0);
+    let hellos = (0..1100).map(|sequence| create_numbered_hello(&token, 1, sequence));
+    replay_hellos(&mut world, hellos, |index| (Ipv4Addr::from(0xc612_0000 + index), 9).into());
+    assert_eq!(world.players[0].session.get_state(), SessionState::Playing);
+}
+
+#[test]
+fn hellos_of_any_number_of_sessions_from_one_address_do_not_block_a_join() {
+    let mut world = World::with_players(SETTINGS, SessionConfig::default());
+    world.players[0].set_rtt_ms(120);
+    let token = world.get_token(0);
+    replay_hellos(&mut world, (0..1100).map(|session_id| create_numbered_hello(&token, session_id, 1)), |_| {
+        HOSTILE_ADDRESS
+    });
+    assert_eq!(world.players[0].session.get_state(), SessionState::Playing);
+}
+
+fn create_spectator_token(world: &mut World, room_id: RoomId) -> String {
+    match world.call_api(ApiRequest::CreateSpectatorToken { room_id, delay_ms: 0 }) {
+        ApiResponse::SpectatorToken(token) => token,
+        response => panic!("no token was created: {response:?}"),
+    }
+}
+
+#[test]
+fn spectator_with_many_connections_stalls_no_spectator_of_its_own_or_another_room() {
+    for is_same_room in [false, true] {
+        let mut world = World::start_match();
+        let response = world.call_api(ApiRequest::CreateRoom {
+            metadata: String::new(),
+            settings: SETTINGS,
+            seat_groups: Vec::new(),
+            idempotency_key: None,
+            leader_preference: None,
+        });
+        let ApiResponse::Created(other_room) = response else { panic!("no room was created: {response:?}") };
+        let room_id = world.get_room().room_id;
+        let hostile_token = create_spectator_token(&mut world, if is_same_room { room_id } else { other_room.room_id });
+        let token = create_spectator_token(&mut world, room_id);
+        let spectators = [(); 8].map(|()| world.add_player(&token, SessionConfig::default()));
+        world.run_for_ms(500);
+        let mut channels = Vec::from_iter((0..120).map(|index| {
+            let hello = create_numbered_hello(&hostile_token, index as u64, 1);
+            (index % 3, complete_handshake(&mut world, index % 3, &hello))
+        }));
+
+        world.measure_for_ms(0);
+        let query = Transfer::Query.to_bytes();
+        let message = Upstream { is_transfer: true, actions: &query, ..Upstream::default() };
+        for _ in 0..4000 {
+            // A node reads its socket before it runs its rooms.
+            world.now_us += 250;
+            for (node_index, channel) in &mut channels {
+                send_datagram(&mut world, *node_index, |buffer| {
+                    _ = channel.seal(buffer, |buffer| message.encode(buffer))
+                });
+            }
+            world.run_step(0);
+        }
+        for stats in spectators.map(|index| &world.players[index].stats) {
+            let (frame_count, gap_us) = (stats.confirmed_frame_count, stats.max_receipt_gap_us);
+            assert!(frame_count >= 55 && gap_us < 100_000, "frame_count is {frame_count}, and gap_us is {gap_us}");
+        }
     }
 }

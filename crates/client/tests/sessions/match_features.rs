@@ -5,7 +5,7 @@ use framelog_client::{
     SeatSet, SessionConfig, SessionError, SessionState,
 };
 use framelog_cluster::{ApiError, ApiRequest, ApiResponse, RoomInfo, RoomState};
-use framelog_protocol::{ControlError, Hello, HelloReply, Outcome, SessionId, Token};
+use framelog_protocol::{ControlError, Hello, HelloReply, Outcome, SessionId, SlotKind, Token};
 
 use crate::player::{Execution, Player};
 use crate::world::{SETTINGS, World};
@@ -180,6 +180,44 @@ fn backfill_gives_a_kicked_seat_to_a_new_token_only() {
         world.players[1].assert_plays_cleanly(30);
         let expected = [SeatChange::Joined, SeatChange::Left, SeatChange::Joined];
         assert_eq!(list_seat_changes(&world.players[0], 1), expected, "step {failure_step}");
+        world.assert_histories_agree();
+    }
+}
+
+#[test]
+fn no_frame_has_a_command_of_a_kicked_player_beside_a_command_or_an_input_of_its_successor() {
+    for (has_started, has_failover) in [(false, false), (false, true), (true, false), (true, true)] {
+        let settings = SETTINGS.with_tick_hz(if has_started { 1 } else { 60 }).with_frame_limit(1000);
+        let features = [Feature::Commands, Feature::ReadySignal, Feature::Backfill];
+        let mut world = start_match(settings.with_join_timeout_ms(60_000), features);
+        (0..=usize::from(has_started)).for_each(|index| world.players[index].session.set_ready());
+        while has_started && world.players[1].get_confirmed_frame_count() < 2 {
+            world.run_for_ms(1);
+        }
+        world.players[1].session.send_command(1, b"surrender").unwrap();
+        world.run_for_ms(100);
+        kick_seat(&mut world, 1, None);
+        let token = request_token(&mut world, 1, true).unwrap();
+        let successor = world.add_player(&token, SessionConfig::default());
+        // They exceed one message, and the ready signal must not wait for them.
+        (0..3).for_each(|index| world.players[successor].session.send_command(1, &[index; 500]).unwrap());
+        world.players[successor].session.set_ready();
+        if has_failover {
+            kill_leader_after(&mut world, 0);
+        }
+        let mut kinds = Vec::new();
+        for _ in 0..3000 {
+            world.run_for_ms(1);
+            let history = world.players[0].session.get_history().unwrap();
+            kinds.resize(history.get_frame_count() as usize, history.get_slot_kinds().get(1));
+        }
+
+        let commands = &world.players[0].commands;
+        assert_eq!(Vec::from_iter(commands.iter().map(|command| command.2[0])), [b's', 0, 1, 2]);
+        let frame = commands[0].0;
+        assert_eq!(kinds[frame as usize..][..2], [SlotKind::Left, SlotKind::Input], "has_started = {has_started}");
+        assert!(commands[1].0 > frame, "frame {frame} has commands of both players");
+        assert_eq!(&world.players[successor].commands, commands);
         world.assert_histories_agree();
     }
 }

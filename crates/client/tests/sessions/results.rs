@@ -165,3 +165,15 @@ fn join_timeout_runs_from_the_creation_through_restarts() {
         assert!(world.players[0].events.contains(&Event::Started), "has_disks = {has_disks}, {interval_ms} ms");
     }
 }
+
+#[test]
+fn departure_does_not_let_half_of_the_tokens_complete_a_match_against_a_remaining_player() {
+    let mut world = start_match(SETTINGS.with_seat_count(4), [Feature::Outcomes]);
+    world.players[3].session.leave();
+    (0..2).for_each(|index| world.players[index].session.submit_outcome(0, "team 0 wins").unwrap());
+    world.run_for_ms(1000);
+    assert_eq!(inspect_room(&mut world).state, RoomState::Running);
+    world.players[2].session.submit_outcome(50, "team 1 wins").unwrap();
+    world.run_for_ms(1000);
+    assert!(matches!(inspect_room(&mut world).state, RoomState::Ended(_)));
+}

@@ -133,6 +133,20 @@ fn false_snapshot_of_half_the_players_is_not_used() {
 }
 
 #[test]
+fn departure_does_not_make_the_false_snapshot_of_half_the_players_trusted() {
+    for (liar_count, expected_frame) in [(0, 120), (2, 0)] {
+        let mut world = create_match(4);
+        world.players[..liar_count].iter_mut().for_each(|player| player.edit_snapshot = falsify_state);
+        world.run_for_ms(1000);
+        world.players[3].session.leave();
+        world.run_for_ms(1700);
+        let spectator = add_spectator(&mut world, 0);
+        world.run_for_ms(700);
+        assert_eq!(get_first_frame(&world, spectator), expected_frame);
+    }
+}
+
+#[test]
 fn delayed_spectator_gets_no_newer_snapshot_although_one_is_cached() {
     let mut world = create_match(2);
     world.run_for_ms(6700);

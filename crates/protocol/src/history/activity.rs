@@ -40,11 +40,27 @@ impl CommandBudget {
     }
 }
 
+/// The frames of the latest command of a token's seats, and of the latest one from an earlier generation. A snapshot lacks
+/// them, so a decoded history takes the next frame for each that can be it.
+#[derive(Clone, Copy, Debug, Default, Eq)]
+struct CommandFrames {
+    latest: Option<u32>,
+    former: Option<u32>,
+}
+
+/// Two histories of one log are equal, also if one was decoded.
+impl PartialEq for CommandFrames {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct PlayerActivity {
     /// The commands of the session that holds the seats.
     command_count: u32,
     command_budget: CommandBudget,
+    command_frames: CommandFrames,
     next_stats_room_time_us: u64,
     stats: Option<SeatStats>,
     outcome: Option<Outcome>,
@@ -122,13 +138,31 @@ impl History {
         self.cold.activity.as_ref()?.backend_commands.iter().copied().find(|record| record.id == id)
     }
 
-    /// Returns whether more than half of the tokens whose seats are not closed have submitted an outcome.
+    /// Returns whether the outcomes end the match: all tokens with open seats have submitted one, or more than half of
+    /// those and of all tokens. A departure thus gives no minority the end against a remaining player.
     #[inline]
     pub fn has_outcome_majority(&self) -> bool {
-        let is_held = |seats: &&SeatSet| self.get_group_state(**seats).is_some_and(|state| !state.is_closed());
-        let iter_holders = || self.cold.creation.seat_groups.iter().filter(is_held);
-        self.settings.features.contains(Feature::Outcomes)
-            && 2 * iter_holders().filter(|seats| self.get_outcome(**seats).is_some()).count() > iter_holders().count()
+        if !self.settings.features.contains(Feature::Outcomes) {
+            return false;
+        }
+        let (mut open_count, mut open_outcome_count, mut outcome_count) = (0, 0, 0);
+        for &seats in &self.cold.creation.seat_groups {
+            let Some(state) = self.get_group_state(seats) else { continue };
+            let has_outcome = state.status != SeatStatus::Kicked && self.get_outcome(seats).is_some();
+            open_count += usize::from(!state.is_closed());
+            open_outcome_count += usize::from(has_outcome && !state.is_closed());
+            outcome_count += usize::from(has_outcome);
+        }
+        2 * open_outcome_count > open_count
+            && (open_outcome_count == open_count || 2 * outcome_count > self.cold.creation.seat_groups.len())
+    }
+
+    /// Returns whether the next frame has a command from an earlier generation of `seats`. That frame is still the
+    /// former player's: the leader marks the seats as left in it, and logs no command of the new player before it.
+    #[inline]
+    pub fn has_former_player_commands(&self, seats: SeatSet) -> bool {
+        self.settings.features.contains(Feature::Backfill)
+            && self.find_player(seats).is_some_and(|player| player.command_frames.former == Some(self.frame_count))
     }
 
     fn can_accept_command(&self, budget: Option<CommandBudget>, payload: &[u8]) -> bool {
@@ -178,11 +212,13 @@ impl History {
     pub(super) fn apply_action(&mut self, seats: SeatSet, action: &Action) -> Result<(), DecodeError> {
         let index = self.find_group_index(seats).filter(|_| self.can_accept_action(seats, action));
         let (index, room_time_us) = (index.ok_or(DecodeError::Invalid("action"))?, self.get_room_time_us());
+        let next_frame = self.frame_count;
         let player = &mut self.get_or_insert_activity().players[index];
         match *action {
             Action::Ready => seats.iter().for_each(|seat| self.seats[seat].is_ready = true),
             Action::Command { payload, .. } => {
                 player.command_count = player.command_count.wrapping_add(1);
+                player.command_frames.latest = Some(next_frame);
                 let budget = player.command_budget.subtract_command(room_time_us, payload.len());
                 player.command_budget = budget.expect("the budget of an accepted command covers it");
             }
@@ -222,7 +258,9 @@ impl History {
         if let Some((index, activity)) = self.find_group_index(seats).zip(self.cold.activity.as_mut()) {
             let player = &mut activity.players[index];
             (player.command_count, player.stats) = (0, None);
-            player.outcome.take_if(|_| !is_same_player);
+            if !is_same_player {
+                (player.outcome, player.command_frames.former) = (None, player.command_frames.latest);
+            }
         }
     }
 
@@ -283,6 +321,19 @@ impl History {
             let (id, payload_hash, frame) = (reader.read_u64()?, reader.read_u32()?, reader.read_varint()?);
             activity.backend_commands.push_back(BackendCommandRecord { id, payload_hash, frame });
         }
+        self.estimate_command_frames();
         Ok(())
+    }
+
+    /// Sets [`CommandFrames`] from the budgets, which are not full while a command waits for its frame.
+    fn estimate_command_frames(&mut self) {
+        let (frame, room_time_us, cold) = (self.frame_count, self.get_room_time_us(), &mut *self.cold);
+        let players = cold.activity.iter_mut().flat_map(|activity| &mut activity.players);
+        for (player, seats) in players.zip(&cold.creation.seat_groups) {
+            let latest = (player.command_budget.full_room_time_us > room_time_us).then_some(frame);
+            let is_backfilled = seats.iter().any(|seat| self.seats[seat].generation > 0);
+            let former = latest.filter(|_| is_backfilled && player.command_count == 0);
+            player.command_frames = CommandFrames { latest, former };
+        }
     }
 }

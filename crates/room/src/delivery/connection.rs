@@ -14,7 +14,7 @@ use super::path::Path;
 use super::send_window::{SendWindow, SpanKind};
 use crate::message::Sender;
 use crate::sequencer::{Schedule, get_presence_timeout_us};
-use crate::{Host, TrafficClass};
+use crate::{Host, TrafficClass, TrafficContent};
 
 /// A message that arrives this long after the last datagram to its client is answered, even with nothing new. It
 /// exceeds a 60 Hz tick, so live frames suppress answers, and it keeps a waiting leader from looking dead. A leader adds
@@ -155,6 +155,10 @@ impl Connection {
             session_id: self.session_id,
             claim_count: self.claim_count,
         }
+    }
+
+    pub fn get_address(&self) -> SocketAddr {
+        self.path.address
     }
 
     pub fn get_last_received_us(&self) -> u64 {
@@ -394,7 +398,7 @@ impl Connection {
         if let Some(class) = class.filter(|_| selection.is_some()) {
             if now_us < self.last_sent_us + interval_us {
                 retry_us = Some((self.last_sent_us + interval_us).max(now_us + CATCH_UP_INTERVAL_US));
-            } else if !host.take_datagram_budget(class) {
+            } else if !host.take_datagram_budget(class, TrafficContent::Entries, 1) {
                 (self.was_denied_budget, self.is_throttled) = (true, true);
                 retry_us = Some(now_us + BUDGET_RETRY_US);
             }

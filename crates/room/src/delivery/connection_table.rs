@@ -2,6 +2,7 @@
 
 mod hello_filter;
 
+use std::cmp::Reverse;
 use std::net::SocketAddr;
 
 use framelog_protocol::{ConnectionId, Grant, Hello, prefetch};
@@ -31,6 +32,21 @@ pub(super) struct ConnectionTable {
     /// Where the latest pass over the spectators began.
     first_spectator_index: usize,
     hello_filter: Box<HelloFilter>,
+}
+
+/// Chooses the least recently heard connection: of the silent ones, or else of the IP address with the most, so that one
+/// host displaces only its own.
+fn choose_evicted_index<'a>(now_us: u64, connections: impl Iterator<Item = (usize, &'a Connection)>) -> Option<usize> {
+    let mut candidates = Vec::from_iter(
+        connections
+            .map(|(index, connection)| (connection.get_address().ip(), connection.get_last_received_us(), index)),
+    );
+    candidates.sort_unstable();
+    let ranks = candidates.chunk_by(|left, right| left.0 == right.0).map(|host_connections| {
+        let (_, received_us, index) = host_connections[0];
+        (now_us < received_us + HANDSHAKE_TIMEOUT_US, Reverse(host_connections.len()), received_us, index)
+    });
+    ranks.min().map(|(.., index)| index)
 }
 
 impl ConnectionTable {
@@ -106,8 +122,8 @@ impl ConnectionTable {
         claim_count: u8,
         host: &mut impl Host,
     ) -> usize {
-        self.enforce_limit(hello.grant, true, 0);
-        self.enforce_limit(hello.grant, false, 1);
+        self.enforce_limit(now_us, hello.grant, true, 0);
+        self.enforce_limit(now_us, hello.grant, false, 1);
         let id = std::iter::repeat_with(|| ConnectionId(id_prefix | host.get_random() as u32 & SERIAL_MASK))
             .find(|id| self.find_index(*id).is_none())
             .expect("the iterator is endless");
@@ -119,9 +135,9 @@ impl ConnectionTable {
         index
     }
 
-    /// Removes the least recently heard connections of one kind until `spare_count` more fit the limit of `grant`.
+    /// Removes connections of one kind until `spare_count` more fit the limit of `grant`.
     /// A hello, which may be a replay, thereby never displaces an established connection within the limit.
-    fn enforce_limit(&mut self, grant: Grant, is_established: bool, spare_count: usize) {
+    fn enforce_limit(&mut self, now_us: u64, grant: Grant, is_established: bool, spare_count: usize) {
         let seats = grant.get_seats();
         let limit = if seats.is_empty() { MAX_SPECTATOR_CONNECTION_COUNT } else { MAX_PLAYER_CONNECTION_COUNT };
         loop {
@@ -131,8 +147,7 @@ impl ConnectionTable {
             if same_kind.clone().count() + spare_count <= limit {
                 return;
             }
-            let oldest = same_kind.min_by_key(|(_, connection)| connection.get_last_received_us());
-            self.remove(oldest.expect("the count is above the limit").0);
+            self.remove(choose_evicted_index(now_us, same_kind).expect("the count is above the limit"));
         }
     }
 

@@ -11,7 +11,7 @@ use super::{Delivery, spectators};
 use crate::committed::CommittedLog;
 use crate::snapshot_index::SnapshotIndex;
 use crate::snapshot_memory::Reservation;
-use crate::{Host, TrafficClass, stable_prefix};
+use crate::{Host, TrafficClass, TrafficContent, stable_prefix};
 
 const MAX_CACHED_COUNT: usize = 4;
 const CACHE_TIMEOUT_US: u64 = 10_000_000;
@@ -101,8 +101,12 @@ impl SnapshotCache {
         let index = committed.get_snapshot_index().unwrap_or(&empty_index);
         let requester = Requester { seats: sender.seats, visible_length, history, index };
         let supplied_fetch = self.fetch.as_mut().filter(|fetch| fetch.suppliers[0] == sender.seats);
+        let mut take_budget = |count| {
+            connection.take_transfer_budget(now_us, count)
+                && host.take_datagram_budget(class, TrafficContent::Snapshots, count)
+        };
         match (message, supplied_fetch) {
-            (Transfer::Query, _) if connection.take_transfer_budget(now_us, 1) && host.take_datagram_budget(class) => {
+            (Transfer::Query, _) if take_budget(1) => {
                 connection.send_transfer(self.answer_query(now_us, &requester, host), host);
             }
             (Transfer::Request(request), _) => {
@@ -113,8 +117,7 @@ impl SnapshotCache {
                 });
                 let iter_answers = || request.iter_answers(content.map(|(bytes, _)| &bytes[..]));
                 let answer_count = iter_answers().count() as u32;
-                if connection.take_transfer_budget(now_us, answer_count) && host.take_burst_budget(class, answer_count)
-                {
+                if take_budget(answer_count) {
                     iter_answers().for_each(|answer| connection.send_transfer(answer, host));
                 }
             }

@@ -17,7 +17,9 @@ impl Sequencer {
         host: &mut impl Host,
     ) {
         for action in Action::decode_all(actions) {
-            if self.tail.can_accept_action(seats, &action)
+            let is_deferred = matches!(action, Action::Command { .. }) && self.tail.has_former_player_commands(seats);
+            if !is_deferred
+                && self.tail.can_accept_action(seats, &action)
                 && !self.tail.propose(replica, Entry::Action { seats, action }, host)
                 && let Action::Outcome { frame, text } = action
                 && self.deferred_outcomes.iter().all(|(deferred_seats, _)| *deferred_seats != seats)
