@@ -17,4 +17,4 @@ estimates it from the command budgets, and errs toward the `Left` frame.
 
 **Test.** `no_frame_has_a_command_of_a_kicked_player_beside_a_command_or_an_input_of_its_successor` failed before the fix. It replaces the tester's script, and adds a failover.
 
-**Cost.** In that case only, the new player starts one frame later, so its commands from a lobby are in frame 1. A client of `c8de75d` with over 800 bytes of them delays the start until the join timeout.
+**Cost.** In that case only, the new player starts one frame later, so its commands from a lobby are in frame 1.
