@@ -179,10 +179,12 @@ fn close_frame(context: &mut SequencerContext, tail: &mut Tail, host: &mut impl 
     let (received, inputs) = (context.inputs.get_arrivals(frame).received, context.inputs.get_inputs(frame));
     let input_bytes = tail.get_settings().input_bytes;
     for (seat, state) in tail.get_seats().iter().enumerate() {
+        if tail.has_former_player_commands(SeatSet::from_seat(seat)) {
+            kinds.set(seat, SlotKind::Left);
+            continue;
+        }
         match received.contains(seat).then(|| &inputs[seat * input_bytes..][..input_bytes]) {
-            _ if state.is_closed() || tail.has_former_player_commands(SeatSet::from_seat(seat)) => {
-                kinds.set(seat, SlotKind::Left)
-            }
+            _ if state.is_closed() => kinds.set(seat, SlotKind::Left),
             _ if state.status == SeatStatus::Unclaimed => kinds.set(seat, SlotKind::Absent),
             Some(input) if input == tail.get_latest_input(seat) => {}
             Some(input) => {
