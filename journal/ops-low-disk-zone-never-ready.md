@@ -4,8 +4,10 @@
 
 **Cause.** Readiness awaited the move of doubled rooms to the server, which refuses replicas while its disk is low. Its request reported only its room capacity.
 
-**Fix.** A node with a low disk reports no spare capacity, as a full one does.
+**A fix that was undone.** The node reported no spare capacity, as a full one does. Its zone was then ready while rooms had two replicas in another, and a deploy
+that wiped that zone next lost them, which is worse than a deploy that stops.
 
-**Test.** `the_only_server_of_a_zone_becomes_ready_with_a_low_disk`.
+**Now.** The server waits, `/readyz` names the room and the disk space, and it is ready as soon as space is free. Other servers of its zone can take the rooms in its place.
 
-**Cost.** Such a zone is ready while rooms have two replicas in another, like a full one. A server that is only slow still waits until it is no longer slow.
+**Test.** `a_zone_with_a_low_disk_is_ready_only_once_it_has_space_for_the_rooms_that_lack_it`. It replaces `the_only_server_of_a_zone_becomes_ready_with_a_low_disk`,
+which asserted the unsafe answer.

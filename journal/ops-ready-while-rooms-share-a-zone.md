@@ -14,13 +14,30 @@ returning zone, which cannot hold all rooms, would never be ready, and a deploy 
 **Test.** `a_returning_zone_is_not_ready_while_rooms_have_two_replicas_in_another`. With 100 rooms it passed without the fix, because they moved before the
 other conditions of readiness held. With 600, 185 replicas were in doubled rooms. The script now holds, also with its control and with a drained first zone.
 
-**Cost.** Readiness takes as long as the moves: 1.3 s in the script. A returning server that is slow or low on disk space gets no such move, and
-stays unready while doubled rooms run. A zone that is too small for all rooms is ready once it is full, with some rooms still doubled.
+**Cost.** Readiness takes as long as the moves: 1.3 s in the script.
 
-**Still open.** The first version also waited for a server that had failed three times, which gets no optional replica for 60 s. That kept it unready for
-longer than the seeds' limit of 30 s in 8 of about 3,300 (9000798, 9001601). Such a server is now not awaited, so a deploy that follows within those 60 s can
-still wipe a doubled zone: `known_issue_a_zone_that_kept_crashing_is_ready_while_rooms_lack_it`. Removing the exception closes that, and needs a limit of 90 s
-for such servers.
+## The exceptions
 
-Followers checked too at first. One that had seen fewer of the server's failures than its leader then waited for a move that never came (seeds 9001077 and
-9001499). Without them, a doubled room is missed if its leadership passes to a node that has confirmed already.
+The first fix did not wait for a server that could not take the rooms, so the next zone's wipe still lost them. Its author found that by reading.
+
+| Server | Cause | Now |
+|---|---|---|
+| Has failed three times | It got no optional replica for 60 s, and waiting for that exceeded the seeds' limit of 30 s in 8 of about 3,300 (9000798, 9001601) | It is awaited. If rooms need it for a third zone, it is trusted after 20 s without a failure, and its next failure bars it again at once |
+| Low on disk space | It [reported no capacity](ops-low-disk-zone-never-ready.md) | It is awaited, and `/readyz` names the cause |
+| Slow | Zone repair had the priority of rebalancing, which a slow node refuses, so it stayed unready | Zone repair has its own priority, in a trailing field. A slow node accepts it |
+| Full | Zone repair stopped at 90% of its capacity | It goes on to 95%, like new rooms. The server is then ready |
+
+Followers check again too, which they could not while they disagreed with their leader on a server's failures (seeds 9001077 and 9001499). So a room is no longer
+missed if its leadership passes to a node that has confirmed already.
+
+The slow server's test showed one more cause: *new* rooms were doubled after it was ready, because a copyset of three fast nodes in two zones outranked any placement
+with a slow node. Zones now rank above slowness.
+
+**A full server cannot be awaited.** I built that first. Seed 9000576 then failed: five servers in zones of two, two and one are at their admission limit and lose
+power, and the single one is never ready again. Admission must allow that load, because no added server may lower it. The server sees the same in a power loss or a deploy by server,
+which must need no operator, as in a deploy that will wipe a zone next. Nor would waiting protect the first zone of a deploy, before which nothing restarts.
+A drain does: it exits with status 0 only once the rooms no longer need the zone.
+
+**Tests.** `lab/simulator/src/simulation_tests/zones.rs`. Those of the crashed, the low and the slow server failed before the fix.
+
+**Cost.** A zone's only server is ready about 20 s after its third crash, and one that crashes every 20 to 60 s gets its replicas back each time.

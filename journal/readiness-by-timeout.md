@@ -19,5 +19,11 @@
 **Cost.** These waits may need an operator, whom `/readyz` and the log tell what to do. If half of the servers never return from a full stop, the others stay
 unready until they are restarted after 10 minutes. That restart is the only way to tell a dead majority from a cut-off one.
 
-**Still open.** Running servers that are cut off list the majority as failed, and a server that starts among them believes it.
-`known_issue_a_server_that_starts_beside_a_running_minority_is_not_ready` shows that.
+## A start among a running minority
+
+Running servers that are cut off list the majority as failed, and a server that started among them believed it. With an empty disk it does not even hear of the failed ones, so
+the check is at those that confirm: none does while the failed voters outnumber and outweigh the running ones. An equal number does not block, because three servers
+that were replaced under new ids leave three of six. `a_server_that_starts_beside_a_running_minority_is_not_ready` failed before.
+
+After most servers have died, a restart or a replacement is therefore unready for up to 10 minutes. The wait ends when they cease to be voters, for the reason that
+[creation resumes then](indistinguishable-executions.md): the survivors see the same silence whether the others are destroyed or cut off.

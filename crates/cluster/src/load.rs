@@ -38,6 +38,8 @@ pub enum ReplicaPriority {
     /// The room prefers the node as its leader.
     LeaderPreference,
     Creation,
+    /// The room has two replicas in one zone, and none in that of the node.
+    MissingZone,
     /// The room has lost a copy, or is about to.
     Repair,
 }
@@ -46,7 +48,7 @@ impl ReplicaPriority {
     fn get_max_replica_share(self) -> f32 {
         match self {
             Self::Rebalancing | Self::LeaderPreference => 0.9,
-            Self::Creation => 0.95,
+            Self::Creation | Self::MissingZone => 0.95,
             Self::Repair => 1.0,
         }
     }
@@ -187,7 +189,7 @@ impl NodeLoad {
     /// A follower may use the reserve. Otherwise the survivors of a lost zone would block new rooms after its return.
     pub fn can_follow(&self, cost: u32, priority: ReplicaPriority) -> bool {
         self.is_accepting_rooms
-            && (!self.is_slow || matches!(priority, ReplicaPriority::Creation | ReplicaPriority::Repair))
+            && !(self.is_slow && matches!(priority, ReplicaPriority::Rebalancing | ReplicaPriority::LeaderPreference))
             && self.has_replica_capacity(cost, priority)
     }
 
@@ -195,9 +197,9 @@ impl NodeLoad {
         self.get_replica_share() + self.get_capacity_share(cost as f32 / 3.0) <= priority.get_max_replica_share()
     }
 
-    /// Returns the cost of the largest replica for which [`Self::has_replica_capacity`] holds in a rebalancing.
+    /// Returns the cost of the largest replica for which [`Self::has_replica_capacity`] holds if its room lacks this zone.
     pub(crate) fn get_spare_cost(&self) -> u32 {
-        let spare_share = ReplicaPriority::Rebalancing.get_max_replica_share() - self.get_replica_share();
+        let spare_share = ReplicaPriority::MissingZone.get_max_replica_share() - self.get_replica_share();
         // One less, so that rounding cannot promise what the node then refuses.
         ((spare_share / self.get_capacity_share(1.0 / 3.0)) as u32).saturating_sub(1)
     }

@@ -21,6 +21,8 @@ const MOVED_ROOM_INTERVAL: u64 = 8;
 /// Exceeds any utilization. One replica that players reach keeps a room running, and lets the other two detect that
 /// players do not reach them.
 const UNPROVEN_ADDRESSES_PENALTY: u32 = 1_000_000_000;
+/// For each slow member. Only a missing zone or an unverified member is worse.
+const SLOW_MEMBER_PENALTY: u32 = 1_050_000_000;
 
 /// A running room that looks for a node to move a replica to.
 pub struct MoveRequest<'a> {
@@ -125,11 +127,13 @@ impl Planner<'_> {
         let [leader, left, right] = members.map(|member| self.get_load(&member).unwrap_or(self.local_load));
         let utilization = leader.get_leader_score() * LEADER_WEIGHT
             + (left.get_follower_score() + right.get_follower_score()) * FOLLOWER_WEIGHT;
-        let verified = members.iter().filter(|member| self.get_suitability(member, demand) == Suitability::Available);
+        let suitabilities = members.map(|member| self.get_suitability(&member, demand));
+        let count_members = |expected| suitabilities.iter().filter(|actual| **actual == expected).count() as u8;
+        let slow_count = count_members(Suitability::Slow);
         let is_unproven = [leader, left, right].iter().all(|load| load.is_address_unproven);
-        let penalty = if is_unproven { UNPROVEN_ADDRESSES_PENALTY } else { 0 };
+        let penalty = u32::from(is_unproven) * UNPROVEN_ADDRESSES_PENALTY + u32::from(slow_count) * SLOW_MEMBER_PENALTY;
         let utilization = ((utilization * 1e6) as u32).saturating_add(penalty);
-        Placement { members, verified_member_count: verified.count() as u8, utilization }
+        Placement { members, verified_member_count: count_members(Suitability::Available) + slow_count, utilization }
     }
 
     /// Returns the least loaded choice of copyset and leader, which is `leader_id` if that is given. `salt` breaks ties.
@@ -149,7 +153,7 @@ impl Planner<'_> {
             })
             .filter(|members| may_lead(&members[0]))
             .map(|members| self.rate_placement(members, demand))
-            .filter(|placement| placement.verified_member_count == 3)
+            .filter(|placement| placement.verified_member_count == 3 && placement.utilization < SLOW_MEMBER_PENALTY)
             .min_by_key(|placement| {
                 let tie_breaker = hash_members(&placement.members) ^ hash_member_id(placement.members[0].id) >> 1;
                 (placement.get_rank(), mix_bits(tie_breaker ^ salt))
@@ -158,12 +162,28 @@ impl Planner<'_> {
             Some(Placement { mut members, .. }) => {
                 // The first follower takes over after a crash. A random order spreads a node's rooms over all its peers.
                 members.swap(1, 1 + (salt % 2) as usize);
-                members
+                self.place_in_more_zones(count_zones(&members), demand, &may_lead, salt).unwrap_or(members)
             }
             None => self.place_without_copyset(demand, &may_lead, salt)?,
         };
         self.await_missing_zone(&mut members, salt);
         Ok(members)
+    }
+
+    /// Returns verified members in more than `zone_count` zones. The copysets that span those may all have a slow node.
+    fn place_in_more_zones(
+        &self,
+        zone_count: usize,
+        demand: Demand,
+        may_lead: &dyn Fn(&Member) -> bool,
+        salt: u64,
+    ) -> Option<[Member; 3]> {
+        if zone_count >= self.view.alive_zone_count.min(3) {
+            return None;
+        }
+        self.place_without_copyset(demand, may_lead, salt).ok().filter(|members| {
+            count_zones(members) > zone_count && self.rate_placement(*members, demand).verified_member_count == 3
+        })
     }
 
     /// Returns the members of a new room that prefers the local node as its leader, unless that node is unfit or full.
@@ -307,7 +327,7 @@ impl Planner<'_> {
         let shares_zone =
             |member: &Member| members.iter().any(|other| other.id != member.id && other.zone == member.zone);
         let leaving = members.iter().rev().find(|member| member.id != self.local.id && shares_zone(member))?;
-        let demand = Demand { cost: request.cost, priority: ReplicaPriority::Rebalancing };
+        let demand = Demand { cost: request.cost, priority: ReplicaPriority::MissingZone };
         Some((*leaving, self.choose_substitute(request, leaving, demand, zone_count + 1)?))
     }
 
@@ -350,6 +370,7 @@ impl Planner<'_> {
         let worst_suitability = match leaving_suitability {
             _ if !is_optional => Suitability::LastResort,
             Suitability::LastResort => Suitability::Slow,
+            _ if demand.priority == ReplicaPriority::MissingZone => Suitability::Slow,
             _ => Suitability::Unverified,
         };
         // A slow node ranks by its zone, and must not hide a node that the replica may move to.

@@ -5,10 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use framelog_protocol::{BootId, NodeId};
 
 use crate::NodeState;
-use crate::view::View;
+use crate::view::{View, ViewEntry};
 
 /// A node's failures are forgotten once it has had none for this long.
 const STABLE_DURATION_US: u64 = 60_000_000;
+/// A node without which rooms have two replicas in one zone is trusted again after this long. Its zone is not ready before.
+const NEEDED_NODE_STABLE_DURATION_US: u64 = 20_000_000;
 const UNSTABLE_FAILURE_COUNT: u32 = 3;
 /// Failures this close together, as in a power loss, do not show which node is worse.
 const COMMON_CAUSE_DURATION_US: u64 = 5_000_000;
@@ -109,9 +111,19 @@ impl Stability {
             }
             failure_times_us.retain(|_, latest_us| *latest_us > oldest_us + COMMON_CAUSE_DURATION_US);
         }
+        if !failure_times_us.is_empty() {
+            let stable = view.iter_alive().filter(|member| !failure_times_us.contains_key(&member.id.node_id));
+            let stable_zones = BTreeSet::from_iter(stable.map(|member| member.zone));
+            let is_needed = |entry: &ViewEntry| {
+                entry.state == NodeState::Alive && stable_zones.len() < 3 && !stable_zones.contains(&entry.member.zone)
+            };
+            failure_times_us.retain(|node_id, latest_us| {
+                now_us < *latest_us + NEEDED_NODE_STABLE_DURATION_US || !view.get_entry(*node_id).is_some_and(is_needed)
+            });
+        }
         let node_ids = BTreeSet::from_iter(failure_times_us.into_keys());
         for node_id in node_ids.difference(&self.unstable_nodes) {
-            tracing::warn!(%node_id, "a node keeps failing, and gets no rooms until it has been stable for 60 s");
+            tracing::warn!(%node_id, "a node keeps failing, and gets no rooms until it has been stable for 20 to 60 s");
         }
         self.unstable_nodes = node_ids;
     }

@@ -17,6 +17,9 @@ pub enum ReadinessBlocker {
     LeaderlessRoom(RoomId),
     /// The room has no leader, and this node of it does not answer.
     SilentMember(RoomId, NodeId),
+    /// The room has two replicas in one zone, and none in that of the starting node.
+    MissingZone(RoomId),
+    Minority,
 }
 
 impl ReadinessBlocker {
@@ -30,6 +33,8 @@ impl ReadinessBlocker {
             Some(Self::EndedRoom(room_id)) => (5, room_id.0),
             Some(Self::LeaderlessRoom(room_id)) => (6, room_id.0),
             Some(Self::SilentMember(room_id, _)) => (7, room_id.0),
+            Some(Self::MissingZone(room_id)) => (8, room_id.0),
+            Some(Self::Minority) => (9, 0),
         };
         writer.write_u8(kind);
         writer.write_u64(value);
@@ -48,6 +53,8 @@ impl ReadinessBlocker {
             (5, value) => Self::EndedRoom(RoomId(value)),
             (6, value) => Self::LeaderlessRoom(RoomId(value)),
             (7, value) => Self::SilentMember(RoomId(value), NodeId::decode(reader)?),
+            (8, value) => Self::MissingZone(RoomId(value)),
+            (9, _) => Self::Minority,
             _ => return Err(DecodeError::Invalid("readiness blocker")),
         }))
     }
@@ -59,7 +66,17 @@ impl fmt::Display for ReadinessBlocker {
             Self::MemberList => write!(formatter, "the member lists differ"),
             Self::Copyset => write!(formatter, "new rooms are not yet placed in this server's zone"),
             Self::Replays { replay_count } => write!(formatter, "{replay_count} replays lack a copy"),
-            Self::LiveRoom(room_id) => write!(formatter, "room {room_id} lacks a copy or a zone"),
+            Self::LiveRoom(room_id) => write!(formatter, "room {room_id} lacks a copy"),
+            Self::MissingZone(room_id) => write!(
+                formatter,
+                "room {room_id} has two replicas in one zone and none in this server's; if that lasts, this server \
+                 is low on disk space, overloaded, unreachable for players or has kept failing"
+            ),
+            Self::Minority => write!(
+                formatter,
+                "most servers have failed or are cut off; start or reconnect them, or if they are gone for good, wait \
+                 for 10 minutes"
+            ),
             Self::EndedRoom(room_id) => {
                 write!(formatter, "the ended room {room_id} lacks a copy, and a client or the archive needs its frames")
             }

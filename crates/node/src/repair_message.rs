@@ -27,11 +27,26 @@ pub(crate) struct ReservationRequest {
     pub follower: Member,
 }
 
+impl ReservationRequest {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let (room_id, cost, priority_code) = (RoomId(reader.read_u64()?), reader.read_u32()?, reader.read_u8()?);
+        let follower = Member::decode(reader)?;
+        let priority = match priority_code {
+            _ if !reader.is_empty() && reader.read_bool()? => ReplicaPriority::MissingZone,
+            0 => ReplicaPriority::Rebalancing,
+            1 => ReplicaPriority::Repair,
+            2 => ReplicaPriority::LeaderPreference,
+            _ => return Err(DecodeError::Invalid("replica priority")),
+        };
+        Ok(Self { room_id, cost, priority, follower })
+    }
+}
+
 /// From a node that has started, and knows of `running_node_count` nodes. `c8de75d` has only that field.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct ReadinessRequest {
     pub running_node_count: u32,
-    /// The cost of the largest room that may still move to it without need.
+    /// The cost of the largest room that lacks its zone and still has capacity to move to it.
     pub spare_cost: u32,
     pub probe: Option<ReadinessProbe>,
 }
@@ -98,11 +113,13 @@ impl RepairMessage {
                 writer.write_u64(request.room_id.0);
                 writer.write_u32(request.cost);
                 writer.write_u8(match request.priority {
-                    ReplicaPriority::Rebalancing | ReplicaPriority::Creation => 0,
+                    ReplicaPriority::Rebalancing | ReplicaPriority::Creation | ReplicaPriority::MissingZone => 0,
                     ReplicaPriority::Repair => 1,
                     ReplicaPriority::LeaderPreference => 2,
                 });
                 request.follower.encode(writer);
+                // `c8de75d` ignores this field, and takes the request for a rebalancing.
+                writer.write_bool(request.priority == ReplicaPriority::MissingZone);
             }
             Self::ReservationReply { room_id, is_granted } => {
                 writer.write_u8(RESERVATION_REPLY);
@@ -136,17 +153,7 @@ impl RepairMessage {
     pub fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         Ok(match reader.read_u8()? {
             SUSPICION => Self::Suspicion(MemberId::decode(reader)?),
-            RESERVATION_REQUEST => Self::ReservationRequest(ReservationRequest {
-                room_id: RoomId(reader.read_u64()?),
-                cost: reader.read_u32()?,
-                priority: match reader.read_u8()? {
-                    0 => ReplicaPriority::Rebalancing,
-                    1 => ReplicaPriority::Repair,
-                    2 => ReplicaPriority::LeaderPreference,
-                    _ => return Err(DecodeError::Invalid("replica priority")),
-                },
-                follower: Member::decode(reader)?,
-            }),
+            RESERVATION_REQUEST => Self::ReservationRequest(ReservationRequest::decode(reader)?),
             RESERVATION_REPLY => {
                 Self::ReservationReply { room_id: RoomId(reader.read_u64()?), is_granted: reader.read_bool()? }
             }

@@ -3,8 +3,8 @@
 mod known_issues;
 mod readiness;
 mod storage;
+mod zones;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use framelog_node::NodeMetrics;
@@ -147,37 +147,4 @@ fn a_drain_times_out_if_the_boot_record_is_never_synced() {
     node.advance(7 * SECOND_US);
     let error = node.find_drain_failure(5 * SECOND_US).expect("the drain fails at its timeout");
     assert!(error.to_string().contains("WAL"), "{error}");
-}
-
-fn count_doubled_replicas(simulation: &Simulation) -> usize {
-    let threads = simulation.servers.iter().flat_map(|server| &server.threads);
-    let rooms = threads.flat_map(|thread| thread.node.get_rooms());
-    let zones = rooms.map(|(_, room)| BTreeSet::from_iter(room.get_replica().get_members().map(|voter| voter.zone)));
-    zones.filter(|zones| zones.len() == 2).count()
-}
-
-#[test]
-#[should_panic(expected = "a zone that kept crashing is ready while rooms lack it")]
-fn known_issue_a_zone_that_kept_crashing_is_ready_while_rooms_lack_it() {
-    let mut simulation = start_cluster(4, 8, &format!("{SMALL_ROOM}, match_length_s = 200, start_at_warmup = true"));
-    for downtime_s in [2, 2, 25] {
-        simulation.run_for_s(4);
-        simulation.execute_action(1, ServerAction::Kill);
-        simulation.run_for_s(downtime_s);
-        simulation.start_server(1, DiskState::Intact);
-    }
-    assert!(simulation.poll_readiness(1, 90));
-    assert_eq!(count_doubled_replicas(&simulation), 0, "a zone that kept crashing is ready while rooms lack it");
-}
-
-#[test]
-fn a_returning_zone_is_not_ready_while_rooms_have_two_replicas_in_another() {
-    let mut simulation = start_cluster(6, 600, &format!("{SMALL_ROOM}, match_length_s = 100, start_at_warmup = true"));
-    simulation.run_for_s(3);
-    [0, 3].into_iter().for_each(|server| simulation.execute_action(server, ServerAction::Kill));
-    simulation.run_for_s(25);
-    assert!(count_doubled_replicas(&simulation) >= 1000);
-    [0, 3].into_iter().for_each(|server| simulation.start_server(server, DiskState::Empty));
-    assert!([0, 3].into_iter().all(|server| simulation.poll_readiness(server, 30)));
-    assert_eq!(count_doubled_replicas(&simulation), 0);
 }

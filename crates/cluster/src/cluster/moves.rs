@@ -1,5 +1,7 @@
 //! The part of the interface through which a node decides where the replicas of its running rooms go.
 
+use std::collections::BTreeSet;
+
 use framelog_protocol::{LeaderPreference, Member, NodeId, Zone};
 
 use super::Cluster;
@@ -20,11 +22,19 @@ impl Cluster {
         self.state.create_planner(host).choose_replacement(request, leaving, waited_us)
     }
 
-    /// Returns a follower and a better member for its replica, if there is one: in a zone that the room lacks, or else
-    /// on a nearly empty node while the local one is well loaded. Call it once a second for a led room.
-    pub fn choose_better_member(&mut self, host: &dyn Host, request: &MoveRequest) -> Option<(Member, Member)> {
-        let mut planner = self.state.create_planner(host);
-        planner.choose_member_in_missing_zone(request).or_else(|| planner.choose_emptier_member(request))
+    /// Returns a follower that shares a zone, and a node for its replica in a zone that the room lacks.
+    pub fn choose_member_in_missing_zone(
+        &mut self,
+        host: &dyn Host,
+        request: &MoveRequest,
+    ) -> Option<(Member, Member)> {
+        self.state.create_planner(host).choose_member_in_missing_zone(request)
+    }
+
+    /// Returns a follower and a nearly empty node for its replica, while the local node is well loaded. Call it once a
+    /// second for a led room.
+    pub fn choose_emptier_member(&mut self, host: &dyn Host, request: &MoveRequest) -> Option<(Member, Member)> {
+        self.state.create_planner(host).choose_emptier_member(request)
     }
 
     /// For a room with no replica that matches `preference`: returns a member, which may be the local one, and a
@@ -47,7 +57,15 @@ impl Cluster {
         self.state.get_load(host)
     }
 
-    /// Returns the cost of the largest room that has capacity to move here without need.
+    /// Returns whether the recently failed servers, which may run behind a partition, outnumber and outweigh the running
+    /// ones. An equal number does not: it remains when each server has been killed and replaced under a new id.
+    pub fn is_in_minority(&self) -> bool {
+        let view = self.state.membership.get_view();
+        let running_ids = self.iter_running_members().map(|member| member.id.node_id.server_id);
+        !view.has_majority && 2 * BTreeSet::from_iter(running_ids).len() < view.count_voting_servers()
+    }
+
+    /// Returns the cost of the largest room that has capacity to move here because it lacks this zone.
     pub fn get_spare_cost(&self) -> u32 {
         NodeLoad { room_capacity: self.state.config.room_capacity, ..self.state.local_rooms.load }.get_spare_cost()
     }

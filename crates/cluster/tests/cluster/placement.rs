@@ -92,7 +92,7 @@ fn only_well_loaded_leaders_move_replicas_and_only_to_an_empty_node_of_the_same_
             let rooms = Vec::from_iter(network.world.rooms.iter().map(|(room_id, room)| (*room_id, room.members)));
             let choose_move = |(room_id, members): (_, [Member; 3])| {
                 network.call_node(get_node_index(&members[0]), |cluster, _, host| {
-                    cluster.choose_better_member(host, &create_move_request(room_id, &members))
+                    cluster.choose_emptier_member(host, &create_move_request(room_id, &members))
                 })
             };
             rooms.into_iter().filter_map(choose_move).collect()

@@ -108,17 +108,12 @@ impl Node {
         }
     }
 
-    /// Returns 0 while the disk is low, because the node then refuses the moves that it would await.
-    fn get_spare_cost(&self) -> u32 {
-        if self.context.health.is_low_on_disk_space { 0 } else { self.cluster.get_spare_cost() }
-    }
-
     fn find_local_readiness_error(&self) -> Option<ReadinessError> {
         let local = self.context.get_local();
         let has_data = || self.rooms.iter().next().is_some() || self.cluster.get_metrics().archived_room_count > 0;
         if self.cluster.is_catching_up() {
             Some(ReadinessError::CatchingUp)
-        } else if let Some(blocker) = self.find_missing_copies(local, self.get_spare_cost()) {
+        } else if let Some(blocker) = self.find_missing_copies(local, self.cluster.get_spare_cost()) {
             Some(ReadinessError::Blocked(local.id.node_id, blocker))
         } else {
             // The next step of a deploy with empty disks would leave one copy. The other server still gets API requests.
@@ -129,7 +124,7 @@ impl Node {
     }
 
     fn request_confirmations(&mut self, unconfirmed: &[Member]) {
-        let spare_cost = self.get_spare_cost();
+        let spare_cost = self.cluster.get_spare_cost();
         let Self { readiness, cluster, context, .. } = self;
         let (origin_id, round_index) = (context.get_local().id, readiness.round_count);
         readiness.round_count += 1;
@@ -208,14 +203,14 @@ impl Node {
         let Some(member) = self.find_running_member(member_id).filter(|_| is_view_shared) else {
             return Some(ReadinessBlocker::MemberList);
         };
-        // A node that keeps failing gets neither copysets nor optional replicas, so waiting for those is futile.
-        let spare_cost = if self.cluster.is_unstable(member_id.node_id) { 0 } else { request.spare_cost };
-        self.find_missing_copies(&member, spare_cost).or_else(|| {
-            (spare_cost > 0 && self.cluster.is_seeking_copyset_in(member.zone)).then_some(ReadinessBlocker::Copyset)
-        })
+        self.find_missing_copies(&member, request.spare_cost)
+            .or_else(|| self.cluster.is_seeking_copyset_in(member.zone).then_some(ReadinessBlocker::Copyset))
     }
 
     fn find_missing_copies(&self, member: &Member, spare_cost: u32) -> Option<ReadinessBlocker> {
+        if self.cluster.is_in_minority() {
+            return Some(ReadinessBlocker::Minority);
+        }
         self.find_awaited_room(member, spare_cost).or_else(|| {
             let replay_count = self.cluster.count_replays_awaiting(member.id) as u32;
             (replay_count > 0).then_some(ReadinessBlocker::Replays { replay_count })

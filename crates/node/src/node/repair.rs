@@ -270,7 +270,13 @@ impl Node {
                         cluster.choose_preferred_member(&host, &MoveRequest { is_excluded, ..request }, &preference)
                     })
                     .inspect(|_| priority = ReplicaPriority::LeaderPreference)
-                    .or_else(|| cluster.choose_better_member(&host, &request))?
+                    .or_else(|| {
+                        let is_excluded = &get_exclusion(ReplicaPriority::MissingZone);
+                        cluster
+                            .choose_member_in_missing_zone(&host, &MoveRequest { is_excluded, ..request })
+                            .inspect(|_| priority = ReplicaPriority::MissingZone)
+                    })
+                    .or_else(|| cluster.choose_emptier_member(&host, &request))?
             }
         };
         if leaving.id == local_id {

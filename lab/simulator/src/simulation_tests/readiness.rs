@@ -5,7 +5,7 @@ use framelog_scenario::{DiskState, FaultDirection, Impairment, Impairments, Pack
 use super::{SECOND_US, SMALL_ROOM, start_cluster};
 use crate::simulation::Simulation;
 
-fn start_long_matches(server_count: usize, room_count: usize) -> Simulation {
+pub(super) fn start_long_matches(server_count: usize, room_count: usize) -> Simulation {
     let room_class = format!("{SMALL_ROOM}, match_length_s = 100, start_at_warmup = true");
     let mut simulation = start_cluster(server_count, room_count, &room_class);
     simulation.run_for_s(3);
@@ -13,7 +13,7 @@ fn start_long_matches(server_count: usize, room_count: usize) -> Simulation {
 }
 
 impl Simulation {
-    fn get_readiness_message(&self, server: usize) -> String {
+    pub(super) fn get_readiness_message(&self, server: usize) -> String {
         self.servers[server].threads[0].node.check_readiness().unwrap_err().to_string()
     }
 
@@ -24,7 +24,7 @@ impl Simulation {
         self.execute_action(server, ServerAction::SetImpairments(impairments));
     }
 
-    fn kill_servers(&mut self, servers: &[usize]) {
+    pub(super) fn kill_servers(&mut self, servers: &[usize]) {
         servers.iter().for_each(|server| self.execute_action(*server, ServerAction::Kill));
     }
 }
@@ -53,18 +53,22 @@ fn a_server_without_one_of_its_links_becomes_ready() {
 }
 
 #[test]
-#[should_panic(expected = "a server is ready behind a partition")]
-fn known_issue_a_server_that_starts_beside_a_running_minority_is_not_ready() {
-    let mut simulation = start_cluster(6, 1, &format!("{SMALL_ROOM}, match_length_s = 100, start_at_warmup = true"));
-    simulation.run_for_s(3);
-    let has_no_room = |server: &usize| simulation.servers[*server].threads[0].node.get_rooms().next().is_none();
-    let minority = Vec::from_iter((0..6).filter(has_no_room).take(2));
-    let majority = Vec::from_iter((0..6).filter(|server| !minority.contains(server)));
-    minority.iter().for_each(|server| simulation.cut_links(*server, &majority));
-    simulation.run_for_s(15);
-    simulation.kill_servers(&minority[..1]);
-    simulation.start_server(minority[0], DiskState::Intact);
-    assert!(!simulation.poll_readiness(minority[0], 70), "a server is ready behind a partition");
+fn a_server_that_starts_beside_a_running_minority_is_not_ready() {
+    for (server_count, minority_count, disk) in [(6, 2, DiskState::Intact), (7, 3, DiskState::Empty)] {
+        let mut simulation = start_long_matches(server_count, 1);
+        let has_no_room = |server: &usize| simulation.servers[*server].threads[0].node.get_rooms().next().is_none();
+        let minority = Vec::from_iter((0..server_count).filter(has_no_room).take(minority_count));
+        let majority = Vec::from_iter((0..server_count).filter(|server| !minority.contains(server)));
+        minority.iter().for_each(|server| simulation.cut_links(*server, &majority));
+        simulation.run_for_s(15);
+        simulation.kill_servers(&minority[..1]);
+        simulation.start_server(minority[0], disk);
+        assert!(!simulation.poll_readiness(minority[0], 70), "a server is ready behind a partition");
+        let message = simulation.get_readiness_message(minority[0]);
+        assert!(message.contains("most servers have failed or are cut off"), "{message}");
+        minority.iter().for_each(|server| simulation.cut_links(*server, &[]));
+        assert!(simulation.poll_readiness(minority[0], 20), "{}", simulation.get_readiness_message(minority[0]));
+    }
 }
 
 #[test]

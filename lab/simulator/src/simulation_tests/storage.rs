@@ -24,7 +24,7 @@ impl Simulation {
     }
 
     /// Leaves 9% of the disk available, so that the server writes only its WAL.
-    fn fill_disk_to_reserve(&self, server: usize) {
+    pub(super) fn fill_disk_to_reserve(&self, server: usize) {
         let disk = self.get_disk(server);
         disk.create_file(Path::new(FILLER_PATH)).unwrap().append(&vec![0; FILLER_BYTES]).unwrap();
         disk.set_capacity_bytes(disk.get_used_bytes() * 100 / 91);
@@ -36,7 +36,7 @@ impl Simulation {
         self.get_disk(server).set_capacity_bytes(self.get_disk(server).get_used_bytes() * 100 / 96);
     }
 
-    fn free_disk(&self, server: usize) {
+    pub(super) fn free_disk(&self, server: usize) {
         self.get_disk(server).remove_file(Path::new(FILLER_PATH)).unwrap();
     }
 
@@ -384,14 +384,4 @@ fn a_server_with_a_new_id_is_not_ready_before_it_has_the_replays_of_its_predeces
     assert!(replay_count > 0 && simulation.poll_readiness(3, 40));
     assert_eq!(simulation.sum_metric(|metrics| metrics.cluster.under_replicated_replay_count), 0);
     assert!(count_replays(&simulation, 3) >= replay_count);
-}
-
-#[test]
-fn the_only_server_of_a_zone_becomes_ready_with_a_low_disk() {
-    let mut simulation = start_cluster(4, 8, &format!("{SMALL_ROOM}, match_length_s = 100, start_at_warmup = true"));
-    simulation.run_for_s(3);
-    simulation.fill_disk_to_reserve(1);
-    simulation.drain_server(1, 30);
-    simulation.start_server(1, DiskState::Intact);
-    assert!(simulation.poll_readiness(1, 30), "the server awaits moves that it refuses");
 }

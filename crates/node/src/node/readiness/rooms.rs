@@ -23,8 +23,9 @@ impl Node {
             self.is_awaiting_copy(slot, member.id)
                 || can_repair && (self.is_missing_any_copy(slot) || self.is_awaiting_zone(slot, member, spare_cost))
         };
-        let Slot { room_id, room, .. } = self.rooms.iter().find(is_awaited)?;
+        let slot @ Slot { room_id, room, .. } = self.rooms.iter().find(is_awaited)?;
         Some(match room.get_leaderless_since_us() {
+            None if self.is_awaiting_zone(slot, member, spare_cost) => ReadinessBlocker::MissingZone(*room_id),
             _ if room.get_ended_us().is_some() => ReadinessBlocker::EndedRoom(*room_id),
             None => ReadinessBlocker::LiveRoom(*room_id),
             Some(_) => match self.find_silent_member(room.get_replica()) {
@@ -34,16 +35,14 @@ impl Node {
         })
     }
 
-    /// Returns whether the room has two replicas in one zone, which a deploy may wipe next, and one can move to `member`.
-    /// A full node is not awaited, or the first server of a returning zone would block the start of the second.
+    /// Returns whether the room has two replicas in one zone, which a deploy may wipe next, and none in that of `member`.
+    /// Only a cost above `spare_cost` exempts it. See journal/ops-ready-while-rooms-share-a-zone.md.
     fn is_awaiting_zone(&self, slot: &Slot, member: &Member, spare_cost: u32) -> bool {
         let (now_us, room, replica) = (self.context.now_us, &slot.room, slot.room.get_replica());
         (room.get_ended_us().is_none() || room.has_undelivered_frames(now_us) || slot.needs_repair_after_end(now_us))
             && room.get_leaderless_since_us().is_none_or(|since_us| now_us <= since_us + MAX_AWAITED_RECOVERY_US)
             && replica.is_voter(self.context.get_local().id)
             && room.get_history().is_some_and(|history| get_room_cost(history.get_settings()) <= spare_cost)
-            // Only the leader knows whether it takes `member` for unstable, and so moves nothing there.
-            && (replica.is_leader() || replica.get_leader().is_none())
             && replica.get_members().all(|voter| voter.zone != member.zone)
             && slot.has_doubled_zone()
     }
