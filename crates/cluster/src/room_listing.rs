@@ -62,8 +62,8 @@ impl State {
                 && (request.includes_ended || !self.local_rooms.has_ended(*room_id))
         };
         let ended_count = if request.includes_ended { max_count + 1 } else { 0 };
-        let room_ids = (self.local_rooms.iter_live_rooms(range).take(max_count + 1))
-            .chain(self.local_rooms.iter_ended_rooms(range).take(ended_count))
+        let room_ids = (self.local_rooms.iter_live_rooms(range).filter(is_requested).take(max_count + 1))
+            .chain(self.local_rooms.iter_ended_rooms(range).filter(is_requested).take(ended_count))
             .chain(self.changed_rooms.iter().copied().filter(|room_id| host.has_replica(*room_id)))
             .chain(host.list_uncommitted_rooms())
             .chain(self.recent_removals.iter_rooms(self.now_us))

@@ -162,6 +162,58 @@ fn tie_is_reported_once_the_seat_that_could_decide_it_has_left() {
 }
 
 #[test]
+fn a_commit_stall_at_the_last_frame_makes_no_seat_silent() {
+    let mut world = create_match();
+    run_until_frame_count(&mut world, FRAME_LIMIT - 10);
+    let leader = world.get_leader();
+    world.is_disk_stalled = [0, 1, 2].map(|index| index != leader);
+    world.run_for_ms(2500);
+    world.is_disk_stalled = [false; 3];
+    world.run_for_ms(2000);
+    assert_verdict(&mut world, (Agreed, &[], &[]));
+}
+
+/// Plays a match in which the last seat differs for `difference_ms` while seat 0 is offline. Then `remove_player` removes that
+/// seat's player, and the leader dies.
+fn play_difference_and_failover(seat_count: usize, difference_ms: u64, remove_player: fn(&mut World, usize)) -> World {
+    let mut world = create_long_match(seat_count);
+    run_until_frame_count(&mut world, 100);
+    world.players[0].set_link_up(false);
+    world.players[seat_count - 1].desync_frame = Some(120);
+    world.run_for_ms(20 * 1000 / 60 + difference_ms);
+    remove_player(&mut world, seat_count - 1);
+    world.run_for_ms(100);
+    world.is_running[world.get_leader()] = false;
+    world.run_for_ms(6000);
+    world.players[0].set_link_up(true);
+    world.run_for_ms(3000);
+    world
+}
+
+#[test]
+fn a_failover_keeps_the_difference_of_a_seat_that_has_left_or_was_kicked() {
+    let kick_seat = |world: &mut World, seat| {
+        world.call_api(ApiRequest::KickSeat { room_id: world.get_room().room_id, seat, generation: None });
+    };
+    for remove_player in [|world: &mut World, seat: usize| world.players[seat].session.leave(), kick_seat] {
+        assert_verdict(&mut play_difference_and_failover(4, 600, remove_player), (Disagreed, &[3], &[]));
+    }
+}
+
+#[test]
+fn a_failover_keeps_the_difference_of_a_game_that_has_crashed() {
+    let world = play_difference_and_failover(4, 1000, |world, seat| world.players[seat].set_link_up(false));
+    assert!(world.players[1].events.iter().any(|event| matches!(event, Event::Desync { frame: 120, .. })));
+}
+
+#[test]
+#[should_panic(expected = "left: (Disagreed, [], [])")]
+fn known_issue_a_failover_keeps_the_seats_of_an_undecided_tie() {
+    let mut world = play_difference_and_failover(3, 6000, |world, seat| world.players[seat].session.leave());
+    assert_verdict(&mut world, (Disagreed, &[1, 2], &[]));
+}
+
+#[test]
 fn short_difference_during_an_outage_is_found() {
     let mut world = create_long_match(2);
     run_until_frame_count(&mut world, 110);

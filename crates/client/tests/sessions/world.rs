@@ -29,6 +29,8 @@ pub struct World {
     pub file_systems: [MemoryFileSystem; 3],
     /// Whether each node runs its file jobs.
     pub is_file_worker_running: [bool; 3],
+    /// While this is set, the node's WAL batches are not written.
+    pub is_disk_stalled: [bool; 3],
     pub now_us: u64,
     pub players: Vec<Player>,
     /// A node that is not running receives nothing and sends nothing.
@@ -81,6 +83,7 @@ impl World {
             is_running: [true; 3],
             file_systems: Default::default(),
             is_file_worker_running: [true; 3],
+            is_disk_stalled: [false; 3],
             has_peer_link: [true; 3],
             is_peer_link_blocked: Default::default(),
             nodes: (0..3).map(|index| create_node(index, 0)).collect(),
@@ -244,7 +247,9 @@ impl World {
         }
         node.advance(now_us);
         let mut batch = Vec::new();
-        if let Some(sequence) = node.poll_wal_batch(&mut batch) {
+        if !self.is_disk_stalled[index]
+            && let Some(sequence) = node.poll_wal_batch(&mut batch)
+        {
             self.disks[index].push((sequence, batch));
             node.handle_wal_synced(now_us, sequence);
             node.advance(now_us);

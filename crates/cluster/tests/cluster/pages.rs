@@ -379,6 +379,27 @@ fn pages_of_any_size_list_each_room_of_a_phase_once() {
 }
 
 #[test]
+fn a_listing_has_every_retained_room_while_others_expire() {
+    let mut network = Network::new(84);
+    network.config.replay_retention_s = 60;
+    let mut network = network.with_servers(3);
+    // A node removes only a few expired rooms in each tick.
+    for room_id in create_rooms(&mut network, 100, false) {
+        network.send_request(0, ApiRequest::EndRoom { room_id });
+    }
+    network.run_for_ms(20_000);
+    let retained_room_ids = create_rooms(&mut network, 30, true);
+    network.run_for_ms(30_000);
+    for _ in 0..1500 {
+        let listing = list_rooms(&mut network, 0, None, 20);
+        let is_listed = |room_id: &RoomId| listing.rooms.iter().any(|room| room.0 == *room_id);
+        assert!(retained_room_ids.iter().all(is_listed), "{listing:?}");
+        network.run_for_ms(10);
+    }
+    assert_eq!(list_rooms(&mut network, 0, None, 20).rooms.len(), 30);
+}
+
+#[test]
 fn a_room_without_a_leader_passes_every_filter() {
     let mut network = Network::new(85).with_servers(6);
     let room_id = create_rooms(&mut network, 1, false)[0];

@@ -51,7 +51,9 @@ impl Sequencer {
                 self.checksums.iter_mut().for_each(|comparer| comparer.remove_reports(seats, &self.tail));
                 self.deferred_outcomes.retain(|(deferred_seats, _)| *deferred_seats != seats);
             }
+            let kicked_seats = if let Entry::Kicked { seats } = entry { Some(seats) } else { None };
             self.tail.propose(replica, entry, host);
+            kicked_seats.into_iter().for_each(|seats| self.decide_checksums(replica, seats, host));
         }
         Ok(())
     }

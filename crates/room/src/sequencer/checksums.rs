@@ -9,6 +9,8 @@ use super::checksum_vote::{MissingReports, Partition, Vote};
 const FRAME_CAPACITY: u32 = 256;
 /// Bounds the memory for games that differ in another way at each frame.
 const MAX_TIE_COUNT: usize = 16;
+/// A difference that names no seat after this much room time is logged without one. Connected games report sooner.
+const DECISION_TIMEOUT_US: u64 = 400_000;
 
 #[derive(Debug)]
 pub(super) struct ChecksumComparer {
@@ -27,6 +29,8 @@ pub(super) struct ChecksumComparer {
     last_agreed_frame: Option<u32>,
     /// The first frame at which this comparer found a difference.
     desync_frame: Option<u32>,
+    /// The frame count from which a difference is logged even if it names no seat, so that a new leader knows of it.
+    decision_deadline_frame_count: u32,
 }
 
 impl ChecksumComparer {
@@ -42,6 +46,7 @@ impl ChecksumComparer {
             ties: Vec::new(),
             last_agreed_frame: None,
             desync_frame: None,
+            decision_deadline_frame_count: u32::MAX,
         }
     }
 
@@ -64,13 +69,19 @@ impl ChecksumComparer {
         self.decide_ties(history, MissingReports::Skipped);
     }
 
-    /// Discards the stored reports of `seats`, because the seats get a new player. `history` has the seats as closed.
-    pub fn remove_reports(&mut self, seats: SeatSet, history: &History) {
+    /// Decides the frames that `seats` have reported, with the reports that there are. `history` has the seats as closed,
+    /// so their player will not repeat those reports to a new leader.
+    pub fn decide_reports(&mut self, seats: SeatSet, history: &History) {
         for frame in self.next_frame..history.get_frame_count().min(self.next_frame + FRAME_CAPACITY) {
             if seats.is_subset(self.reporters[(frame % FRAME_CAPACITY) as usize]) {
                 self.compare_frame(frame, history, MissingReports::Skipped);
             }
         }
+    }
+
+    /// Discards the stored reports of `seats`, because the seats get a new player. `history` has the seats as closed.
+    pub fn remove_reports(&mut self, seats: SeatSet, history: &History) {
+        self.decide_reports(seats, history);
         self.reporters.iter_mut().chain([&mut self.final_seats]).for_each(|reporters| reporters.0 &= !seats.0);
     }
 
@@ -86,7 +97,8 @@ impl ChecksumComparer {
     pub fn find_unlogged_desync(&self, history: &History) -> Option<Desync> {
         let logged_seats = history.get_desync().map_or(SeatSet::EMPTY, |desync| desync.minority);
         let minority = SeatSet(self.differing_seats.0 & !logged_seats.0);
-        let is_new = !minority.is_empty() || (!self.ties.is_empty() && history.get_desync().is_none());
+        let is_overdue = !self.ties.is_empty() || history.get_frame_count() >= self.decision_deadline_frame_count;
+        let is_new = !minority.is_empty() || (is_overdue && history.get_desync().is_none());
         self.desync_frame.filter(|_| is_new).map(|frame| Desync { frame, minority })
     }
 
@@ -125,6 +137,8 @@ impl ChecksumComparer {
             return;
         }
         self.desync_frame = Some(self.desync_frame.map_or(frame, |first_frame| first_frame.min(frame)));
+        let deadline_frame_count = history.get_frame_count() + history.get_settings().count_frames(DECISION_TIMEOUT_US);
+        self.decision_deadline_frame_count = self.decision_deadline_frame_count.min(deadline_frame_count);
         let partition: Partition = sides.iter().map(|(_, seats)| *seats).collect();
         if !self.decide(&partition, history, missing_reports)
             && missing_reports == MissingReports::Skipped

@@ -71,6 +71,8 @@ pub(crate) struct Sequencer {
     /// checksums of the same messages are kept, and can end the match before a client repeats its outcome.
     deferred_outcomes: Vec<(SeatSet, Outcome)>,
     join_deadline_us: u64,
+    /// The log's length when this leader found it stopped. Players cannot report the last frame before that is committed.
+    stopped_log_length: Option<u32>,
     checksum_deadline_us: Option<u64>,
     /// The takeover, or the end of the latest stall. After a clock jump the players follow the schedule, so the frames
     /// from then on can advance room time faster than real time.
@@ -95,6 +97,7 @@ impl Sequencer {
             inherited_agreed_frame_count: 0,
             deferred_outcomes: Vec::new(),
             join_deadline_us,
+            stopped_log_length: None,
             checksum_deadline_us: None,
         }
     }
@@ -164,7 +167,8 @@ impl Sequencer {
                 self.append_actions(context.replica, seats, upstream.actions, host);
             }
             // A client that has seen the last frame must not escape the comparison of its checksum.
-            if upstream.is_leaving && !self.tail.has_all_frames() {
+            let is_leaving = upstream.is_leaving && !self.tail.has_all_frames();
+            if is_leaving {
                 // The departure removes the seats' outcome from the majority.
                 if self.tail.has_outcome_majority() {
                     self.stop(context.replica, EndReason::Completed, host);
@@ -173,6 +177,9 @@ impl Sequencer {
             }
             if let Some(batch) = upstream.checksums {
                 self.compare_checksums(context, seats, batch, host);
+            }
+            if is_leaving {
+                self.decide_checksums(context.replica, seats, host);
             }
         }
         self.tail.get_length() != old_length || self.frames.may_close(context, &self.tail)
@@ -209,9 +216,15 @@ impl Sequencer {
         match (self.tail.get_phase(), self.tail.get_stop_reason()) {
             (Phase::Ended(_), _) => {}
             (_, Some(reason)) => {
-                let deadline_us = *self.checksum_deadline_us.get_or_insert(now_us + FINAL_CHECKSUM_TIMEOUT_US);
-                if now_us < deadline_us && self.is_awaiting_checksums() {
-                    return Some(deadline_us);
+                if self.is_awaiting_checksums() {
+                    let log_length = *self.stopped_log_length.get_or_insert(context.replica.get_log().get_length());
+                    if context.replica.get_commit_length() < log_length {
+                        return None;
+                    }
+                    let deadline_us = *self.checksum_deadline_us.get_or_insert(now_us + FINAL_CHECKSUM_TIMEOUT_US);
+                    if now_us < deadline_us {
+                        return Some(deadline_us);
+                    }
                 }
                 self.end(context.replica, reason, host);
             }
@@ -301,6 +314,14 @@ impl Sequencer {
         match self.tail.get_stop_reason() {
             Some(reason) if !self.is_awaiting_checksums() => self.end(context.replica, reason, host),
             _ => self.propose_desync(context.replica, host),
+        }
+    }
+
+    /// Logs the differences in the frames that `seats` have reported, if those seats have just been closed.
+    fn decide_checksums(&mut self, replica: &mut Replica, seats: SeatSet, host: &mut impl Host) {
+        if !self.tail.has_ended() && self.tail.get_group_state(seats).is_some_and(SeatState::is_closed) {
+            self.checksums.iter_mut().for_each(|comparer| comparer.decide_reports(seats, &self.tail));
+            self.propose_desync(replica, host);
         }
     }
 
