@@ -44,7 +44,10 @@ impl Fixture {
             frame_commit_us: self.frame_commit_us,
         };
         let create_sequencer = || Sequencer::new(context, History::from_first_entry(&encode_first_entry()).unwrap(), 0);
-        call(sequencer.get_or_insert_with(create_sequencer), context, host)
+        let sequencer = sequencer.get_or_insert_with(create_sequencer);
+        // Like the frames, a stop counts as committed at once.
+        sequencer.stopped_log_length = Some(0);
+        call(sequencer, context, host)
     }
 
     fn advance(&mut self) -> Option<u64> {

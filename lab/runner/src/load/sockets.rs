@@ -66,7 +66,11 @@ impl ClientSockets {
         // Growing the descriptor table of a process with several threads waits for an RCU grace period, which is
         // many milliseconds. Growing it once now keeps that wait out of the run.
         let highest_descriptor = maximum.unwrap_or(u64::MAX).min(1 << 16) - 1;
-        rustix::io::fcntl_dupfd_cloexec(&epoll, highest_descriptor as i32)?;
+        match rustix::io::fcntl_dupfd_cloexec(&epoll, highest_descriptor as i32) {
+            // `EMFILE` means that another thread has that descriptor, so the table has its full size.
+            Ok(_) | Err(rustix::io::Errno::MFILE) => {}
+            Err(error) => return Err(error.into()),
+        }
         Ok(Self {
             epoll,
             events: Vec::with_capacity(MAX_EVENT_COUNT),
