@@ -64,6 +64,12 @@ pub const CASES: &[Case] = &[
         ],
     },
     Case {
+        name: "repeated-cuts",
+        server_count: 3,
+        bootstrap_server_id: None,
+        steps: &[(6, |cluster| cluster.repeat_inbound_cuts(90))],
+    },
+    Case {
         name: "deploy",
         server_count: 3,
         bootstrap_server_id: None,

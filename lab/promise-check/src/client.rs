@@ -8,14 +8,16 @@ use framelog_client::{
     SessionConfig, SessionError,
 };
 
-use crate::record::{Behavior, ClientRecord, ConfirmedFrame, Outcome, advance_state, copy_inputs, get_now_ms};
+use crate::record::{
+    Behavior, ClientRecord, ConfirmedFrame, Outcome, advance_state, copy_inputs, get_now_ms, get_now_us,
+};
 
 /// An absence or a duplicate session begins after this many confirmed frames.
 pub const SCRIPT_START_FRAME_COUNT: usize = 120;
 
 impl Observer for ClientRecord {
     fn on_input_sampled(&mut self, frame: u32, _seat: usize, input: &[u8]) {
-        self.sent_inputs.insert(frame, (get_now_ms(), input.into()));
+        self.sent_inputs.insert(frame, (get_now_us(), input.into()));
     }
 
     fn on_entry_received(&mut self, _source: SocketAddr, index: u32, payload: &[u8]) {
@@ -23,7 +25,7 @@ impl Observer for ClientRecord {
     }
 
     fn on_frame_received(&mut self, source: SocketAddr, frame: u32, _inputs: FrameInputs<'_>) {
-        self.receipts.insert(frame, (get_now_ms(), source.ip()));
+        self.receipts.insert(frame, (get_now_us(), source.ip()));
     }
 }
 

@@ -10,7 +10,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 use crate::api::{API_KEY, CLUSTER_SECRET, LoadBalancer, get_server_ip, send_request};
-use crate::record::{FaultRecord, get_now_ms, sleep_ms};
+use crate::record::{FaultRecord, get_now_ms, get_now_us, sleep_ms};
 
 const READY_TIMEOUT_MS: u64 = 45_000;
 
@@ -115,9 +115,9 @@ impl<'a> Cluster<'a> {
     /// Kills a majority and restarts it after `duration_ms`.
     pub fn restart_majority(&mut self, server_ids: &[u8], duration_ms: u64) -> Result<()> {
         self.terminate_servers(server_ids, Signal::KILL)?;
-        let start_ms = get_now_ms();
+        let start_us = get_now_us();
         sleep_ms(duration_ms);
-        self.faults.pauses_ms.push(start_ms..get_now_ms());
+        self.faults.pauses_us.push(start_us..get_now_us());
         self.start_servers(server_ids.iter().copied())
     }
 
@@ -154,14 +154,24 @@ impl<'a> Cluster<'a> {
         let isolated_ids: Vec<_> = server_ids.filter(|&id| count_peers(id) + 1 == self.processes.len()).collect();
         isolated_ids.iter().for_each(|&server_id| self.api.remove_server(server_id));
         change_rules("add")?;
-        let start_ms = get_now_ms();
+        let start_us = get_now_us();
         sleep_ms(duration_ms);
-        let time_ms = start_ms..get_now_ms();
-        self.faults.isolations_ms.extend(isolated_ids.iter().map(|&id| (get_server_ip(id), time_ms.clone())));
+        let time_us = start_us..get_now_us();
+        self.faults.isolations_us.extend(isolated_ids.iter().map(|&id| (get_server_ip(id), time_us.clone())));
         if isolated_ids.len() == self.processes.len() {
-            self.faults.pauses_ms.push(time_ms);
+            self.faults.pauses_us.push(time_us);
         }
         change_rules("del")
+    }
+
+    /// Blocks the inbound links of each of three servers in turn, for 150 ms of every 400.
+    pub fn repeat_inbound_cuts(&mut self, cut_count: usize) -> Result<()> {
+        for links in [[(2, 1), (3, 1)], [(1, 2), (3, 2)], [(1, 3), (2, 3)]].iter().cycle().take(cut_count) {
+            self.block_links(links, 150)?;
+            sleep_ms(250);
+            self.wait_until_ready()?;
+        }
+        Ok(())
     }
 
     fn check_processes(&mut self) -> Result<()> {

@@ -44,6 +44,9 @@ struct Arguments {
     /// The time between two new rooms of a case.
     #[arg(long, default_value_t = 700)]
     room_interval_ms: u64,
+    /// Also writes the record of a case that passes.
+    #[arg(long)]
+    keep_record: bool,
     /// Set for the child process inside a case's namespace.
     #[arg(long, hide = true)]
     child_case_index: Option<usize>,
@@ -94,7 +97,7 @@ fn run_case(case: &Case, arguments: &Arguments) -> Result<bool> {
         println!("{}: {promise}: {} violations, the first: {}", case.name, messages.len(), messages[0]);
     }
     fs::write(directory.join("violations.json"), serde_json::to_vec_pretty(&messages)?)?;
-    if !messages.is_empty() {
+    if !messages.is_empty() || arguments.keep_record {
         fs::write(directory.join("record.json"), serde_json::to_vec(&record)?)?;
     }
     Ok(messages.is_empty())

@@ -1,4 +1,4 @@
-//! What clients and the HTTP API observed in one case. Times are milliseconds on the clock of [`get_now_ms`].
+//! What clients and the HTTP API observed in one case. All times are on the clock of [`get_now_us`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -15,9 +15,14 @@ pub const TICK_HZ: u64 = 60;
 /// The seat that follows the room's [`Behavior`]. The other seats play normally.
 pub const SCRIPTED_SEAT: usize = 3;
 
-pub fn get_now_ms() -> u64 {
+/// A commit can take under a millisecond, so the rules that order an input and a fault need microseconds.
+pub fn get_now_us() -> u64 {
     static START_TIME: LazyLock<Instant> = LazyLock::new(Instant::now);
-    START_TIME.elapsed().as_millis() as u64
+    START_TIME.elapsed().as_micros() as u64
+}
+
+pub fn get_now_ms() -> u64 {
+    get_now_us() / 1000
 }
 
 pub fn sleep_ms(duration_ms: u64) {
@@ -81,11 +86,11 @@ pub struct ClientRecord {
     pub seat: Option<usize>,
     pub behavior: Behavior,
     pub joined_ms: Option<u64>,
-    /// By frame, when each input was sampled, and its bytes.
+    /// By frame, when each input was sampled in microseconds, and its bytes.
     pub sent_inputs: BTreeMap<u32, (u64, Vec<u8>)>,
     /// Each distinct log index and payload, before the client's de-duplication.
     pub entries: BTreeSet<(u32, Vec<u8>)>,
-    /// By frame, the time and source of its first receipt.
+    /// By frame, the time in microseconds and the source of its first receipt.
     pub receipts: BTreeMap<u32, (u64, IpAddr)>,
     /// In the order in which the game got them.
     pub frames: Vec<ConfirmedFrame>,
@@ -138,9 +143,9 @@ pub struct RoomRecord {
 #[derive(Default, Serialize)]
 pub struct FaultRecord {
     /// When no majority was running and connected.
-    pub pauses_ms: Vec<Range<u64>>,
+    pub pauses_us: Vec<Range<u64>>,
     /// When one server was cut off from all others.
-    pub isolations_ms: Vec<(IpAddr, Range<u64>)>,
+    pub isolations_us: Vec<(IpAddr, Range<u64>)>,
     /// Unplanned exits, failed drains and servers that did not become ready.
     pub server_errors: Vec<String>,
 }

@@ -93,7 +93,7 @@ macro_rules! require {
 
 impl RoomChecker<'_> {
     fn is_paused(&self, time_ms: u64) -> bool {
-        let mut pauses = self.faults.pauses_ms.iter();
+        let mut pauses = self.faults.pauses_us.iter().map(|pause| pause.start / 1000..pause.end / 1000);
         pauses.any(|pause| pause.start <= time_ms + MAX_INJECTION_MS && time_ms < pause.end + MAX_RESUME_MS)
     }
 
@@ -147,14 +147,14 @@ impl RoomChecker<'_> {
                 let senders = self.room.clients.iter().filter(|sender| sender.seat == Some(seat));
                 let sent = senders.filter_map(|sender| sender.sent_inputs.get(&frame)).find(|sent| sent.1 == *bytes);
                 require!(self, "P3", sent.is_some(), "seat {seat} did not send its input of frame {frame}");
-                let Some(((sent_ms, _), (received_ms, source))) = sent.zip(client.receipts.get(&frame)) else {
+                let Some(((sent_us, _), (received_us, source))) = sent.zip(client.receipts.get(&frame)) else {
                     continue;
                 };
-                let is_within = |time_ms: &Range<u64>| time_ms.contains(sent_ms) && time_ms.contains(received_ms);
+                let is_within = |time_us: &Range<u64>| time_us.contains(sent_us) && time_us.contains(received_us);
                 let is_isolated =
-                    self.faults.isolations_ms.iter().any(|(ip, time_ms)| ip == source && is_within(time_ms));
+                    self.faults.isolations_us.iter().any(|(ip, time_us)| ip == source && is_within(time_us));
                 require!(self, "P2", !is_isolated, "the isolated server {source} confirmed frame {frame}");
-                require!(self, "P8", !self.faults.pauses_ms.iter().any(is_within), "frame {frame} had no majority");
+                require!(self, "P8", !self.faults.pauses_us.iter().any(is_within), "frame {frame} had no majority");
             }
         }
         let depth = client.max_prediction_frames;
@@ -189,7 +189,7 @@ impl RoomChecker<'_> {
 
     fn check_progress(&mut self, client: &ClientRecord) {
         let seat = client.seat;
-        let times_ms: Vec<u64> = client.receipts.values().map(|receipt| receipt.0).collect();
+        let times_ms: Vec<u64> = client.receipts.values().map(|receipt| receipt.0 / 1000).collect();
         for gap_ms in times_ms.windows(2).map(|pair| pair[0]..pair[1]) {
             if client
                 .absence_ms
@@ -222,7 +222,8 @@ impl RoomChecker<'_> {
         };
         let is_due = |frame: u32| {
             let receipts = self.room.clients.iter().filter_map(|client| client.receipts.get(&frame));
-            receipts.min().is_some_and(|&(time_ms, _)| time_ms > online_ms + 1000 && !self.is_paused(time_ms))
+            let first_receipt_ms = receipts.map(|receipt| receipt.0 / 1000).min();
+            first_receipt_ms.is_some_and(|time_ms| time_ms > online_ms + 1000 && !self.is_paused(time_ms))
         };
         let due_frames: Vec<_> = client.frames.iter().filter(|confirmed| is_due(confirmed.frame)).collect();
         let (due_count, missed_count) =

@@ -16,10 +16,10 @@ fn create_record(first_missed_frame: u32) -> Record {
         for frame in 0..FRAME_COUNT {
             let get_slot =
                 |seat| if seat == 0 && frame >= first_missed_frame { Err(0) } else { Ok(get_input(frame, seat)) };
-            let (inputs, sent_ms) = ((0..SEAT_COUNT).map(get_slot).collect(), u64::from(frame) * 1000 / TICK_HZ);
+            let (inputs, sent_us) = ((0..SEAT_COUNT).map(get_slot).collect(), u64::from(frame) * 1_000_000 / TICK_HZ);
             state = advance_state(state, &inputs);
-            client.sent_inputs.insert(frame, (sent_ms, get_input(frame, seat)));
-            client.receipts.insert(frame, (sent_ms + 20, get_server_ip(1)));
+            client.sent_inputs.insert(frame, (sent_us, get_input(frame, seat)));
+            client.receipts.insert(frame, (sent_us + 20_000, get_server_ip(1)));
             client.entries.insert((frame, vec![1]));
             client.frames.push(ConfirmedFrame { frame, inputs, state });
         }
@@ -56,7 +56,7 @@ fn assert_violation(promise: &str, expected_text: &str, plant: impl FnOnce(&mut 
 }
 
 fn delay_receipts(room: &mut RoomRecord, delay_ms: u64) {
-    room.clients[0].receipts.range_mut(300..).for_each(|(_, receipt)| receipt.0 += delay_ms);
+    room.clients[0].receipts.range_mut(300..).for_each(|(_, receipt)| receipt.0 += delay_ms * 1000);
 }
 
 fn add_edited_result(room: &mut RoomRecord, edit: impl FnOnce(&mut MatchResult)) {
@@ -70,7 +70,17 @@ fn a_correct_record_passes_with_and_without_a_pause() {
     let mut record = create_record(FRAME_COUNT);
     assert_eq!(check_record(&record).violations, []);
     delay_receipts(&mut record.rooms[0], 2000);
-    record.faults.pauses_ms.push(5000..5010);
+    record.faults.pauses_us.push(5_000_000..5_010_000);
+    assert_eq!(check_record(&record).violations, []);
+}
+
+#[test]
+fn an_input_and_a_cut_in_the_same_millisecond_are_ordered() {
+    // Frame 61 is sampled at 1,016,666 µs, and is the only frame that is sampled and received in this isolation.
+    let create_isolation = |start_us| (get_server_ip(1), start_us..1_040_000);
+    assert_violation("P2", "frame 61", |_, faults| faults.isolations_us.push(create_isolation(1_016_666)));
+    let mut record = create_record(FRAME_COUNT);
+    record.faults.isolations_us.push(create_isolation(1_016_667));
     assert_eq!(check_record(&record).violations, []);
 }
 
@@ -78,10 +88,10 @@ fn a_correct_record_passes_with_and_without_a_pause() {
 fn planted_history_violations_are_found() {
     assert_violation("P1", "entry 7", |room, _| room.clients[1].entries.extend([(7, vec![2])]));
     assert_violation("P1", "frame 7", |room, _| room.clients[1].frames[7].inputs[0] = Err(0));
-    assert_violation("P2", "isolated", |_, faults| faults.isolations_ms.push((get_server_ip(1), 1000..1100)));
+    assert_violation("P2", "isolated", |_, faults| faults.isolations_us.push((get_server_ip(1), 1_000_000..1_100_000)));
     assert_violation("P3", "frame 7", |room, _| room.clients[0].frames[7].inputs[0] = Ok(vec![6, 0]));
     assert_violation("P4", "expected 7", |room, _| room.clients[0].frames.swap(7, 8));
-    assert_violation("P8", "no majority", |_, faults| faults.pauses_ms.push(1000..1100));
+    assert_violation("P8", "no majority", |_, faults| faults.pauses_us.push(1_000_000..1_100_000));
     assert_violation("P11", "replay", |room, _| room.replays.extend([Vec::new()]));
     assert_violation("P12", "frame 7", |room, _| room.clients[0].frames[7].state ^= 1);
     assert_violation("P21", "after 599", |room, _| room.clients[0].frames.truncate(599));
@@ -109,7 +119,7 @@ fn planted_seat_and_progress_violations_are_found() {
     });
     assert_violation("P23", "stalled", |room, faults| {
         delay_receipts(room, 3400);
-        faults.pauses_ms.push(5000..5010);
+        faults.pauses_us.push(5_000_000..5_010_000);
     });
 }
 
