@@ -172,6 +172,12 @@ fn no_order_of_events_confuses_two_rooms_or_commits_one_copy() {
 
 #[test]
 #[ignore = "minutes"]
-fn no_order_of_more_events_confuses_two_rooms_or_commits_one_copy() {
-    explore_states(3, 1);
+fn deep_no_order_of_more_events_confuses_two_rooms_or_commits_one_copy() {
+    explore_states(3, 2);
+}
+
+#[test]
+#[ignore = "minutes"]
+fn deep_no_two_faults_confuse_two_rooms_or_commit_one_copy() {
+    explore_states(2, 2);
 }
