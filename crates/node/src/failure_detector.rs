@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 
 use crate::NodeCounters;
 use crate::peer_message::{Condition, Heartbeat};
-use crate::peer_transport::{HEARTBEAT_INTERVAL_US, PeerTransport};
+use crate::peer_transport::{ECHO_LIFETIME_US, HEARTBEAT_INTERVAL_US, PeerTransport};
 use crate::suspicion_timeout::{MAX_SILENCE_US, SuspicionTimeout};
 
 /// The time that a newly monitored peer gets to start its echoes, besides two round trips: it may first have to
@@ -39,6 +39,8 @@ pub(crate) struct Peer {
     pub first_seen_us: u64,
     /// The link has worked both ways at some time.
     pub has_echoed: bool,
+    /// Its echoes have stopped, so it has not heard this node for `ECHO_LIFETIME_US`.
+    has_lost_echo: bool,
     pub condition: Condition,
     /// Since when `condition` is not fit.
     pub unfit_since_us: Option<u64>,
@@ -90,6 +92,8 @@ pub(crate) struct FailureDetector {
     next_deadline_us: Option<u64>,
     /// The longest timeout of a live peer.
     max_timeout_us: u64,
+    /// When the latest stall of this node ended.
+    stall_end_us: u64,
 }
 
 impl FailureDetector {
@@ -112,6 +116,7 @@ impl FailureDetector {
                 suspected_since_us: None,
                 first_seen_us: now_us,
                 has_echoed: false,
+                has_lost_echo: false,
                 condition: Condition::default(),
                 unfit_since_us: None,
                 unavailable_us: now_us,
@@ -180,7 +185,12 @@ impl FailureDetector {
         if self.has_hung_disk || heartbeat.condition.has_hung_disk {
             return;
         }
-        let Some(echo) = heartbeat.echo else { return };
+        let Some(echo) = heartbeat.echo else {
+            if peer.has_echoed && peer.suspected_since_us.is_none() {
+                (peer.has_lost_echo, self.next_deadline_us) = (true, Some(now_us));
+            }
+            return;
+        };
         let round_trip_us = ((now_us as u32).wrapping_sub(echo.clock_us) as i32).clamp(0, 1_000_000) as u64;
         peer.update_round_trip(now_us, round_trip_us);
         if peer.suspected_since_us.take().is_some() {
@@ -196,11 +206,12 @@ impl FailureDetector {
             self.changed_peers.push(sender.id);
         }
         peer.timeout.handle_heartbeat(now_us);
-        (peer.last_live_us, peer.has_echoed) = (now_us, true);
+        (peer.last_live_us, peer.has_echoed, peer.has_lost_echo) = (now_us, true, false);
     }
 
     /// Discounts a time in which this node did not run, and so could neither hear nor be echoed.
     pub fn handle_local_stall(&mut self, now_us: u64, stall_us: u64) {
+        self.stall_end_us = now_us;
         // A peer that was dropped and added again would get the grace of a first contact.
         for peer in self.peers.values_mut().filter(|peer| peer.is_monitored(now_us.saturating_sub(stall_us))) {
             peer.monitored_until_us = (peer.monitored_until_us + stall_us).min(now_us + INTEREST_TIMEOUT_US);
@@ -236,6 +247,9 @@ impl FailureDetector {
                 self.max_round_trip_us = self.max_round_trip_us.max(round_trip_us);
                 let timeout_us = peer.timeout.get_timeout_us(now_us);
                 self.max_timeout_us = self.max_timeout_us.max(timeout_us);
+                if peer.has_lost_echo && now_us >= self.stall_end_us + MAX_SILENCE_US {
+                    peer.last_live_us = peer.last_live_us.min(now_us - ECHO_LIFETIME_US);
+                }
                 if now_us < peer.last_live_us + timeout_us {
                     deadline_us = deadline_us.min(peer.last_live_us + timeout_us);
                 } else {

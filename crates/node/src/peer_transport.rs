@@ -20,7 +20,7 @@ use crate::unconfirmed_messages::UnconfirmedMessages;
 
 pub(crate) const HEARTBEAT_INTERVAL_US: u64 = 10_000;
 /// A heartbeat is echoed for this long. Afterwards the peer learns that this node does not hear it.
-const ECHO_LIFETIME_US: u64 = 50_000;
+pub(crate) const ECHO_LIFETIME_US: u64 = 50_000;
 /// A link names its ends until it is this old. Before that, the peer's echoes may be of the link that it replaced.
 const MIN_CONFIRMED_LINK_AGE_US: u64 = 1_000_000;
 /// This often, enough datagrams are padded to the full size for their loss to mark the link as lossy. A lightly loaded

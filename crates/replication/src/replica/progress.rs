@@ -16,6 +16,9 @@ use crate::{Ballot, FragmentedValue, Handle, Host, Log, MAX_MESSAGE_BYTES, Prefi
 
 /// This many timeouts of a live peer are taken for loss and cause no backoff, because commits may be waiting for it.
 const LOSS_TIMEOUT_COUNT: u8 = 3;
+/// This many probes follow each other quickly, and before those timeouts, if no voter has acknowledged what they repeat.
+/// That covers the stall limit. See journal/flapping-leader-links.md.
+const MAX_URGENT_PROBE_COUNT: u8 = 16;
 /// Limits the backoff, because a node that has restarted with an empty disk cannot ask for an append.
 const MAX_BACKOFF_COUNT: u8 = 3;
 /// While entries flow no timer fires, so the timeouts also follow the measurements once in this many entries.
@@ -68,6 +71,8 @@ pub(super) struct Progress {
     timeout_count: u8,
     pub member: Member,
     timeouts: Timeouts,
+    /// The urgent probes since the latest acknowledgement. It is valid only if `timeout_count` is not 0.
+    urgent_probe_count: u8,
 }
 
 const _: () = assert!(std::mem::offset_of!(Progress, member.zone) <= 64);
@@ -90,6 +95,7 @@ impl Progress {
             is_append_forced: true,
             is_throttled: false,
             timeout_count: 0,
+            urgent_probe_count: 0,
             reply_timeout_us: Timeouts::default().get_reply_timeout_us() as u32,
             timeouts: Timeouts::default(),
             member,
@@ -110,8 +116,24 @@ impl Progress {
         if self.is_needed(source) && self.timeout_count < LOSS_TIMEOUT_COUNT {
             return self.timeouts.get_degraded_reply_timeout_us();
         }
+        if self.timeout_count == 1 && self.urgent_probe_count > 0 {
+            return self.timeouts.get_urgent_probe_interval_us(self.urgent_probe_count);
+        }
         let backoff_count = self.timeout_count.saturating_sub(if self.is_suspected { 0 } else { LOSS_TIMEOUT_COUNT });
         apply_backoff(self.reply_timeout_us.into(), backoff_count.min(MAX_BACKOFF_COUNT).into())
+    }
+
+    #[cold]
+    fn count_timeout(&mut self, source: &Source) {
+        let probe_count = if self.timeout_count == 0 { 0 } else { self.urgent_probe_count };
+        let blocks_commits = !source.is_degraded
+            && self.half_mask != 0
+            && (source.commit_length..self.sent_length).contains(&self.matched_length);
+        (self.timeout_count, self.urgent_probe_count) = if blocks_commits && probe_count < MAX_URGENT_PROBE_COUNT {
+            (1, probe_count + 1)
+        } else {
+            ((self.timeout_count + 1).min(LOSS_TIMEOUT_COUNT + MAX_BACKOFF_COUNT), probe_count)
+        };
     }
 
     /// Returns whether commits wait for this peer, because another voter is suspected.
@@ -197,7 +219,7 @@ impl Progress {
         if self.deadline.is_due(now_us) {
             self.deadline = Deadline::NEVER;
             if !std::mem::take(&mut self.is_throttled) && !is_current {
-                self.timeout_count = (self.timeout_count + 1).min(LOSS_TIMEOUT_COUNT + MAX_BACKOFF_COUNT);
+                self.count_timeout(source);
                 if self.matched_length < self.sent_length && !self.is_suspected {
                     host.handle_append_timeout(&self.member);
                 }

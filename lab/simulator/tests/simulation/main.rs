@@ -3,6 +3,7 @@
 mod client_scripts;
 mod determinism;
 mod failover;
+mod flapping_links;
 mod gray_failures;
 mod history;
 mod known_issues;

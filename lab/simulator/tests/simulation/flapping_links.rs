@@ -1,0 +1,60 @@
+//! P9 while the links of one server fail again and again, or in one direction.
+
+use framelog_scenario::Scenario;
+use framelog_simulator::{RunOptions, run_scenario};
+
+use crate::{assert_metric_at_most, create_scenario};
+
+/// Cuts server 1 off 30 times, for `down_share` of every `period_ms`.
+fn create_flapping_scenario(period_ms: u32, down_share: f64) -> Scenario {
+    let interval_s = f64::from(period_ms) / 1e3;
+    let fault = format!(
+        "{{ at_s = 0.5, kind = 'partition', target = 'zone:1', peer = 'other_servers', expect = 'failover', \
+         duration_s = {}, repeat_count = 30, repeat_interval_s = {interval_s} }}",
+        interval_s * down_share
+    );
+    let mut scenario = create_scenario(3, 3, &fault);
+    let class = &mut scenario.room_classes[0];
+    (class.input_bytes, class.input_changes_per_s) = (128.0.into(), 120.0.into());
+    scenario
+}
+
+#[track_caller]
+fn assert_stall_at_most(scenario: &Scenario, limit_ms: f64) {
+    assert_metric_at_most(
+        &run_scenario(scenario, &RunOptions::default(), |_, _| {}).unwrap(),
+        "stall_max_ms",
+        limit_ms,
+    );
+}
+
+#[test]
+fn links_that_flap_at_the_rate_of_retransmissions_meet_the_stall_limit() {
+    for period_ms in [41, 43, 45] {
+        assert_stall_at_most(&create_flapping_scenario(period_ms, 0.7), 300.0);
+    }
+}
+
+#[test]
+#[should_panic(expected = "stall_max_ms exceeds 300")]
+fn known_issue_a_leader_that_is_barely_reachable_meets_the_stall_limit() {
+    for period_ms in 40..46 {
+        assert_stall_at_most(&create_flapping_scenario(period_ms, 0.9), 300.0);
+    }
+}
+
+#[test]
+fn a_leader_that_only_cannot_receive_is_replaced_as_soon_as_a_dead_one() {
+    // The pauses raise the suspicion timeouts. The cut comes late in the wait for a player, which is sized so that a
+    // failover ends 270 ms after the latest frame.
+    for at_s in [4.12, 4.14] {
+        let faults_and_events = format!(
+            "{{ at_s = 1, kind = 'pause', target = 'all', expect = 'pause', duration_s = 0.1, repeat_count = 2, \
+             repeat_interval_s = 1 }}, \
+             {{ at_s = {at_s}, kind = 'partition', target = 'zone:1', peer = 'other_servers', direction = 'inbound', \
+             expect = 'failover', duration_s = 1 }}]\n\
+             client_events = [{{ at_s = 4, kind = 'outage', select = 'seats:0', absence_s = 1 }}"
+        );
+        assert_stall_at_most(&create_scenario(3, 6, &faults_and_events), 270.0);
+    }
+}
