@@ -287,9 +287,11 @@ impl Client {
         None
     }
 
-    /// Returns whether the next scripted step follows the end of an absence within `MAX_BRIEF_RETURN_US`.
+    /// Returns whether the next absence follows the end of the previous one within `MAX_BRIEF_RETURN_US`.
     fn is_in_brief_return(&self) -> bool {
-        self.state.absence_end_us.is_some_and(|end_us| self.next_step_us <= end_us + MAX_BRIEF_RETURN_US)
+        self.state
+            .absence_end_us
+            .is_some_and(|end_us| self.state.script.has_absence_start_by(end_us + MAX_BRIEF_RETURN_US))
     }
 
     #[inline]

@@ -39,6 +39,11 @@ impl Script {
         self.0.last().map_or(u64::MAX, |step| step.0)
     }
 
+    pub fn has_absence_start_by(&self, time_us: u64) -> bool {
+        let mut steps = self.0.iter().rev().take_while(|step| step.0 <= time_us);
+        steps.any(|(_, step)| matches!(step, Step::Start(action) if find_absence_kind(action.kind).is_some()))
+    }
+
     #[inline]
     pub fn pop_due_step(&mut self, now_us: u64) -> Option<Step> {
         self.0.pop_if(|step| step.0 <= now_us).map(|step| step.1)

@@ -15,6 +15,8 @@ use crate::{AbsenceKind, ClientInfo, CreationReply, RefusalReason, Role, RoomInf
 pub(crate) const MIN_SILENCE_US: u64 = 1_000_000;
 /// Of a client's shorter stalls, only the longest duration is kept.
 pub(crate) const MIN_KEPT_STALL_US: u64 = 100_000;
+/// The part of a tick period above this is no stall, so that rooms under 10 Hz can meet the same limit.
+pub(crate) const MAX_COUNTED_PERIOD_US: u64 = 100_000;
 
 /// The record of one load generator shard, reduced to what [`ShardRecord::evaluate`] needs.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -113,12 +115,15 @@ impl RoomSummary {
         1_000_000u64.div_ceil(self.info.tick_hz.max(1).into())
     }
 
-    pub fn get_label(&self, role: Option<Role>) -> Label {
-        let room_id = match self.creation_reply {
+    pub fn get_room_id(&self) -> Option<u64> {
+        match self.creation_reply {
             Some((_, CreationReply::Admitted { room_id })) => Some(room_id),
             _ => None,
-        };
-        Label { room_index: self.info.arrival.room_index, room_id, role }
+        }
+    }
+
+    pub fn get_label(&self, role: Option<Role>) -> Label {
+        Label { room_index: self.info.arrival.room_index, room_id: self.get_room_id(), role }
     }
 
     pub fn get_client_end_us(&self, client: &ClientSummary) -> u64 {
@@ -283,6 +288,8 @@ pub(crate) struct ClientSummary {
     /// When the first and the newest of this client's confirmed inputs were sent.
     pub confirmed_input_times: Option<Interval>,
     pub absences: Vec<Absence>,
+    /// When the app first started again, as a new session.
+    pub first_restart_us: Option<u64>,
     /// The client events that selected this client, and when.
     pub selections: Vec<(usize, u64)>,
     pub rebinds: Vec<Rebind>,
@@ -312,6 +319,7 @@ impl ClientSummary {
             stalls: ClientStalls::default(),
             confirmed_input_times: None,
             absences: Vec::new(),
+            first_restart_us: None,
             selections: Vec::new(),
             rebinds: Vec::new(),
             online: Vec::new(),

@@ -1,6 +1,8 @@
 //! What the runner or the simulator did to the servers and measured on them. Times are on the clock of the events.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::ops::Range;
 
 use framelog_scenario::{Expectation, FaultOccurrence, FaultPlan};
 use serde::{Deserialize, Serialize};
@@ -20,6 +22,10 @@ pub struct Timeline {
     pub harness_failures: Vec<String>,
     /// The servers' count of suspected peers that were heard again shortly afterwards. `None` if it was not read.
     pub false_suspicion_count: Option<u64>,
+    /// By room id, the times in which at most one of the room's servers was faulty, so that no fault permits it to
+    /// pause. Empty if the harness does not know the rooms' servers.
+    #[serde(default)]
+    pub majority_times_us: BTreeMap<u64, Vec<Range<u64>>>,
 }
 
 impl Timeline {

@@ -1,6 +1,8 @@
 //! The servers, the load shards and the fault plan of one run, advanced in windows of virtual time.
 
+use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -53,6 +55,8 @@ pub(crate) struct Simulation {
     pub network: Network,
     server_records: Vec<ServerRecord>,
     pub api_servers: Vec<usize>,
+    /// See [`Timeline::majority_times_us`].
+    pub majority_times_us: BTreeMap<u64, Vec<Range<u64>>>,
     next_sample_us: u64,
 }
 
@@ -114,6 +118,7 @@ impl Simulation {
             network,
             server_records,
             api_servers: (0..size.servers).collect(),
+            majority_times_us: BTreeMap::new(),
             next_sample_us: 0,
         })
     }
@@ -241,6 +246,7 @@ impl Simulation {
         let timeline = Timeline {
             harness_failures,
             false_suspicion_count,
+            majority_times_us: self.majority_times_us,
             ..Timeline::from_fault_plan(&self.plan, self.server_records)
         };
         if let Some(directory) = record_directory {

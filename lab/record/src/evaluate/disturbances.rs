@@ -9,21 +9,22 @@ use crate::histogram::Histogram;
 use crate::merge::Merge;
 use crate::plan::{BASELINE_US, EventPlan};
 use crate::series::{Interval, LatencySeries};
-use crate::summary::{ClientSummary, MIN_KEPT_STALL_US, Outcome, RoomSummary, Seconds, Stall};
+use crate::summary::{ClientSummary, MAX_COUNTED_PERIOD_US, MIN_KEPT_STALL_US, Outcome, RoomSummary, Seconds, Stall};
 use crate::{Expectation, MAX_STALL_US, Role};
 
 /// Latency has recovered once it has stayed normal for this long.
 const RECOVERY_QUIET_US: u64 = 1_000_000;
 /// The round trips between servers in a failover: a poll, a vote, a first commit, and one for a voter that lacks entries.
 const FAILOVER_ROUND_TRIP_COUNT: u64 = 4;
-/// The longest round trip between servers that [`MAX_STALL_US`] includes.
-const MAX_COUNTED_ROUND_TRIP_US: u64 = 10_000;
+/// The time for a failure's detection, a wait for late inputs and the syncs.
+const FAILOVER_BASE_US: u64 = 160_000;
 
-/// Returns the limit of P9 for the zones of `scenario`: [`MAX_STALL_US`], plus what longer round trips add to a failover.
-pub fn get_stall_limit_us(scenario: &Scenario) -> u64 {
+/// Returns the limit of P9 for a room with a tick of `period_us`: [`MAX_STALL_US`], unless a tick and a failover between
+/// the zones of `scenario` take longer.
+pub fn get_stall_limit_us(scenario: &Scenario, period_us: u64) -> u64 {
     let round_trip_us = convert_ms_to_us(scenario.infrastructure.inter_zone_rtt_ms.get_bounds().1);
-    let excess_us = round_trip_us.saturating_sub(MAX_COUNTED_ROUND_TRIP_US);
-    MAX_STALL_US.saturating_add(excess_us.saturating_mul(FAILOVER_ROUND_TRIP_COUNT))
+    let base_us = FAILOVER_BASE_US + period_us.min(MAX_COUNTED_PERIOD_US);
+    MAX_STALL_US.max(base_us.saturating_add(round_trip_us.saturating_mul(FAILOVER_ROUND_TRIP_COUNT)))
 }
 
 pub(super) struct DisturbanceMeter<'a> {
@@ -49,8 +50,11 @@ impl DisturbanceMeter<'_> {
             {
                 let (label, profile) = (self.room.get_label(Some(client.info.role)), &client.info.profile);
                 let (start, end, duration) = (Seconds(gap.start_us), Seconds(gap.end_us), Seconds(duration_us));
-                let description = format!("{label}, profile {profile}: {duration} between {start} and {end}");
-                let stall = LongStall { duration_us, start_us: gap.start_us, description };
+                let tick_hz = self.room.info.tick_hz;
+                let description =
+                    format!("{label}, {tick_hz} Hz, profile {profile}: {duration} between {start} and {end}");
+                let stall =
+                    LongStall { duration_us, start_us: gap.start_us, limit_us: self.stall_limit_us, description };
                 result.longest.merge_from(LongestStalls(vec![stall]));
             }
         }

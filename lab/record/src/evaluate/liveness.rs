@@ -200,7 +200,8 @@ impl LivenessChecker<'_> {
         let rivals = || rivals_until(u64::MAX).filter(|_| rivals_until(refused_us).next().is_some());
         let has_winning_rival = rivals().any(|rival| !is_superseded(rival));
         // An app restart makes a third session, which can supersede the rival and then be superseded by nobody.
-        let has_restarted_rival = rivals().any(|rival| !rival.absences.is_empty());
+        let has_restarted_rival = reason == RefusalReason::Superseded
+            && rivals().any(|rival| rival.first_restart_us.is_some_and(|time_us| time_us <= refused_us));
         // A room can end before a join that the client's own link or a pause has held up.
         let wait = Interval::new(client.first_attempt_us, refused_us);
         // Every client is silent before its first attempt, which delays nothing.

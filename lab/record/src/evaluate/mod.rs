@@ -77,7 +77,12 @@ impl RoomEvaluator<'_> {
         self.count_room(match_outcome);
         self.add_load();
         self.find_unprovoked_failovers();
-        let meter = DisturbanceMeter { room, windows, harness_stalls, stall_limit_us: get_stall_limit_us(scenario) };
+        let meter = DisturbanceMeter {
+            room,
+            windows,
+            harness_stalls,
+            stall_limit_us: get_stall_limit_us(scenario, room.get_period_us()),
+        };
         meter.measure_stalls(&mut self.result.stalls);
         for (fault, result) in windows.faults.iter().zip(&mut self.result.faults) {
             meter.measure_fault(fault, result);

@@ -80,6 +80,9 @@ pub struct LongStall {
     /// The part of the gap that the service caused.
     pub duration_us: u64,
     pub start_us: u64,
+    /// The limit of P9 for the client's room.
+    #[serde(default)]
+    pub limit_us: u64,
     pub description: String,
 }
 

@@ -109,5 +109,9 @@ fn locate_fault<'a>(timeline: &Timeline, record: &'a FaultRecord, room: &RoomSum
         Expectation::Failover => record.start_us + FAILOVER_WINDOW_US,
         _ => resumed_us.map_or(u64::MAX, |resumed_us| resumed_us + RESUME_SPREAD_US),
     };
-    RoomFault { record, window: Interval::new(record.start_us, end_us), is_affected, resumed_us }
+    let majority_times_us = room.get_room_id().and_then(|room_id| timeline.majority_times_us.get(&room_id));
+    let majority_time_us = (majority_times_us.into_iter().flatten())
+        .find(|time_us| record.expect == Expectation::Pause && time_us.contains(&record.start_us));
+    let start_us = majority_time_us.map_or(record.start_us, |time_us| time_us.end);
+    RoomFault { record, window: Interval::new(start_us, end_us), is_affected, resumed_us }
 }

@@ -3,14 +3,12 @@
 use framelog_scenario::Direction;
 
 use crate::series::Interval;
-use crate::summary::{ClientStalls, MIN_KEPT_STALL_US, Stall};
+use crate::summary::{ClientStalls, MAX_COUNTED_PERIOD_US, MIN_KEPT_STALL_US, Stall};
 
 /// A lost packet explains the time until the next one, but at most this long: both ends resend sooner.
 const MAX_RESEND_INTERVAL_US: u64 = 120_000;
 /// A loss or an outage explains a gap in the stream for this long, which covers a repair and its repetition.
 const MAX_REPAIR_DURATION_US: u64 = 1_000_000;
-/// The part of a tick period above this is no stall, so that rooms under 10 Hz can meet the same limit.
-const MAX_COUNTED_PERIOD_US: u64 = 100_000;
 /// Shorter uplink outages, such as one lost packet at 60 Hz, are too many to keep.
 const MIN_KEPT_UPLINK_OUTAGE_US: u64 = 30_000;
 /// A packet is held if its delay exceeds that of the previous packet by more than this.
@@ -28,7 +26,7 @@ pub(super) struct StallTracker {
     link_outages: Vec<Interval>,
     /// The start of the outage after a rebind, until the first packet from the new address is delivered.
     rebind_us: Option<u64>,
-    /// The end of the latest outage or loss.
+    /// The end of the latest outage or loss on the downlink. One on the uplink makes no gap in the stream.
     impaired_until_us: Option<u64>,
     /// The greatest length of a `ClientEvent::GapDetected`.
     gap_end_length: u32,
@@ -55,6 +53,7 @@ impl StallTracker {
         let Some(delay_us) = delay_us else { return self.handle_loss(Direction::Uplink, expected_us) };
         self.handle_delivery(Direction::Uplink, expected_us);
         if let Some(rebind_us) = self.rebind_us.take() {
+            self.impaired_until_us = self.impaired_until_us.max(Some(now_us + delay_us));
             self.add_directed_outage(Direction::Uplink, Interval::new(rebind_us, now_us + delay_us));
         }
         if delay_us > self.uplink_delay_us + MAX_UNRECORDED_JITTER_US {
@@ -68,7 +67,9 @@ impl StallTracker {
             self.handle_delivery(direction, time_us);
         }
         self.losses[direction as usize].get_or_insert(Interval::new(time_us, time_us)).end_us = time_us;
-        self.impaired_until_us = self.impaired_until_us.max(Some(time_us));
+        if matches!(direction, Direction::Downlink) {
+            self.impaired_until_us = self.impaired_until_us.max(Some(time_us));
+        }
     }
 
     /// Ends the losses before the packet that entered the link at `time_us`.
@@ -113,7 +114,10 @@ impl StallTracker {
         if matches!(direction, Direction::Uplink) && outage.get_duration_us() >= MIN_KEPT_UPLINK_OUTAGE_US {
             self.stalls.uplink_outages.push(outage);
         }
-        self.add_link_outage(outage);
+        match direction {
+            Direction::Uplink => self.link_outages.push(outage),
+            Direction::Downlink => self.add_link_outage(outage),
+        }
     }
 
     pub fn add_link_outage(&mut self, outage: Interval) {

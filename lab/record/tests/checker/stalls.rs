@@ -46,6 +46,17 @@ fn a_stall_after_the_failover_window_counts_in_a_room_that_is_no_probe() {
 }
 
 #[test]
+fn a_fault_permits_a_pause_only_once_the_room_has_lost_its_majority() {
+    for (majority_end_us, expected) in [(STALL_US.start, &[][..]), (STALL_US.start + 500_000, &["stall_max_ms"])] {
+        let mut run = Run::from_script(Script { stall_us: STALL_US, ..Script::default() });
+        run.add_fault(Expectation::Pause, 15 * SECOND_US..STALL_US.end);
+        let CreationReply::Admitted { room_id } = run.rooms[0].creation_replies[0] else { panic!("no room id") };
+        run.timeline.majority_times_us.entry(room_id).or_default().push(0..majority_end_us);
+        assert_missed_gates(&run, expected);
+    }
+}
+
+#[test]
 fn a_spectator_stall_counts_unless_its_link_lost_or_held_the_packets() {
     assert_missed_gates(&create_run_with_stalled_spectator().0, &["stall_max_ms"]);
     for (event, interval_us, expected) in [
@@ -62,13 +73,17 @@ fn a_spectator_stall_counts_unless_its_link_lost_or_held_the_packets() {
 }
 
 #[test]
-fn new_entries_after_a_gap_end_a_stall_only_if_the_link_lost_a_packet() {
-    for (has_loss, length_step, expected) in
-        [(true, 1, &[][..]), (false, 1, &["stall_max_ms"]), (true, 0, &["stall_max_ms"])]
-    {
+fn new_entries_after_a_gap_end_a_stall_only_if_the_downlink_lost_a_packet() {
+    let (downlink_loss, uplink_loss) = (Some(ClientEvent::DownlinkDropped), Some(create_sent_packet(None)));
+    for (loss, length_step, expected) in [
+        (downlink_loss, 1, &[][..]),
+        (None, 1, &["stall_max_ms"]),
+        (uplink_loss, 1, &["stall_max_ms"]),
+        (downlink_loss, 0, &["stall_max_ms"]),
+    ] {
         let (mut run, spectator) = create_run_with_stalled_spectator();
-        if has_loss {
-            run.rooms[0].add_step(STALL_US.start, spectator, ClientEvent::DownlinkDropped);
+        if let Some(event) = loss {
+            run.rooms[0].add_step(STALL_US.start, spectator, event);
         }
         for (index, time_us) in (0..).zip(STALL_US.step_by(100_000)) {
             run.rooms[0].add_step(time_us + 1, spectator, ClientEvent::GapDetected { length: 1 + index * length_step });
@@ -97,11 +112,17 @@ fn a_spectator_may_wait_for_an_acknowledgement_only_while_a_server_is_faulty() {
 }
 
 #[test]
-fn the_stall_limit_grows_only_with_round_trips_over_10_ms() {
+fn the_stall_limit_grows_only_if_a_tick_and_a_failover_need_it() {
     let mut scenario = Run::from_script(Script::default()).scenario;
-    for (round_trip_ms, expected_us) in [(1.0, 300_000), (10.0, 300_000), (60.0, 500_000)] {
+    for (round_trip_ms, period_us, expected_us) in [
+        (1.0, 100_000, 300_000),
+        (10.0, SECOND_US, 300_000),
+        (60.0, 100_000, 500_000),
+        (30.0, 16_667, 300_000),
+        (60.0, 20_000, 420_000),
+    ] {
         scenario.infrastructure.inter_zone_rtt_ms = round_trip_ms.into();
-        assert_eq!(get_stall_limit_us(&scenario), expected_us);
+        assert_eq!(get_stall_limit_us(&scenario, period_us), expected_us);
     }
 }
 

@@ -8,6 +8,7 @@ mod faults;
 mod health;
 mod liveness;
 mod lost_keys;
+mod majority;
 mod page_reader;
 mod random;
 mod shape;
@@ -18,13 +19,14 @@ mod variation;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use framelog_record::{ViolationKind, get_stall_limit_us};
+use framelog_record::ViolationKind;
 use framelog_scenario::{Scenario, SizeName, convert_ms_to_us};
 
 pub(crate) use self::backend::Backend;
 use self::faults::FaultGenerator;
+use self::majority::MajorityTracker;
 use self::shape::Shape;
-use self::stalls::Phases;
+use self::stalls::{Phases, describe_recent_faults};
 pub use self::summary::{SeedSummary, run_seeds};
 pub use self::variation::FIRST_VARIED_SEED;
 use self::variation::Variation;
@@ -98,7 +100,6 @@ fn check_seed(outcome: &mut SeedOutcome) -> Result<(), String> {
            "seed {}",
            outcome.seed
        );
-    let stall_limit_us = get_stall_limit_us(&scenario);
     let size = scenario.get_size(SizeName::SingleMachine);
     let mut simulation =
         Simulation::new(Arc::new(scenario), size, &thread_counts, settings, None).map_err(|error| error.to_string())?;
@@ -106,6 +107,7 @@ fn check_seed(outcome: &mut SeedOutcome) -> Result<(), String> {
     let result = run_phases(&mut simulation, &variation, heal_us, has_reliable_players, &mut phases, outcome);
     (outcome.coverage, outcome.duration_us) = (simulation.get_coverage(), simulation.now_us);
     let ending = result?;
+    let faults = simulation.plan.get_occurrences().to_vec();
     let report = simulation.into_report(None).map_err(|error| error.to_string())?;
     outcome
         .coverage
@@ -123,10 +125,18 @@ fn check_seed(outcome: &mut SeedOutcome) -> Result<(), String> {
     if let Some((kind, message)) = violations.find(|(kind, message)| !is_excused(kind, message)) {
         return Err(format!("{kind:?}: {message}"));
     }
-    match report.stalls.iter().find(|stall| stall.duration_us > stall_limit_us) {
+    let is_applied = |name: &str| ["creation_max_ms", "missed_run_max_ms"].contains(&name);
+    if let Some(gate) = report.missed_gates.iter().find(|gate| is_applied(&gate.name)) {
+        return Err(format!("a default gate is missed: {gate:?}"));
+    }
+    match report.stalls.iter().find(|stall| stall.duration_us > stall.limit_us) {
         Some(stall) => {
-            let (limit_ms, phase) = (stall_limit_us / 1000, phases.find_phase(stall.start_us));
-            Err(format!("a stall exceeds {limit_ms} ms in the phase {phase}: {}", stall.description))
+            let (limit_ms, phase) = (stall.limit_us / 1000, phases.find_phase(stall.start_us));
+            let recent_faults = describe_recent_faults(&faults, stall);
+            Err(format!(
+                "a stall exceeds {limit_ms} ms in the phase {phase}: {}; faults: {recent_faults}",
+                stall.description
+            ))
         }
         None => Ok(()),
     }
@@ -152,8 +162,10 @@ fn run_phases(
         simulation.fill_capacity(simulation.scenario.get_warmup_end_us())?;
     }
     let mut generator = FaultGenerator::new(simulation, heal_us);
+    let mut majorities = MajorityTracker::default();
     while simulation.now_us < heal_us {
         generator.advance(simulation);
+        majorities.update_rooms(simulation);
         simulation.run_checked(
             generator.get_next_deadline_us().min(simulation.now_us + GENERATOR_INTERVAL_US).min(heal_us),
         )?;
@@ -171,6 +183,8 @@ fn run_phases(
     for episode in &variation.episodes {
         simulation.run_episode(*episode, &mut random, has_reliable_players, phases)?;
     }
+    simulation.majority_times_us = majorities.into_times_us(simulation.now_us);
+    tracing::info!("times with a healthy majority: {:?}", simulation.majority_times_us);
     let mut random = simulation.scenario.derive_stream("ending", 0);
     phases.begin_phase(simulation.now_us, "last_loss");
     if random.draw_bool(0.03) {

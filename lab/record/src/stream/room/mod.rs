@@ -299,6 +299,7 @@ impl RoomChecker {
             }
             ClientEvent::Restarted { next_frame } => {
                 player.summary.delivered_frame_count = next_frame;
+                player.summary.first_restart_us.get_or_insert(now_us);
                 client.received_frame_count = next_frame;
                 client.commands = SessionCommands::default();
                 // A restarted app is a new session, which may take the seat from any other.
