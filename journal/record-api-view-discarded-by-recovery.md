@@ -11,5 +11,4 @@ the stable length would avoid the 503, but would answer with states older than t
 **Test.** `the_room_api_reports_no_frame_or_expiry_that_a_recovery_discards` failed before. The script first asserts that the API reports the
 unstable expiry, so the test replaces it. See review-of-recovery-rules.md.
 
-**Cost.** While a server is down and no player acknowledges such an entry, the API reports the earlier state for up to 20 s (closures-wait-with-a-server-down.md). Directly after a failover `frame_count`
-can be slightly lower than before it.
+**Cost.** While a server is down and no player acknowledges such an entry, the API reports the earlier state for up to 20 s (closures-wait-with-a-server-down.md).

@@ -8,7 +8,7 @@
 
 use framelog_protocol::{Cadence, RoomSettings, Timing};
 
-use crate::estimators::{MissedRunMargin, PercentileEstimate, RenderPace, WindowedMaximum};
+use crate::estimators::{MissedRunMargin, OFFSET_TICK_US, PercentileEstimate, RenderPace, WindowedMaximum};
 use crate::pacing::TickPacer;
 
 /// The share of datagrams, in percent, that the margin covers.
@@ -45,6 +45,11 @@ const MAX_SLEW_BEHIND_US: i64 = 40_000;
 const MAX_SLEW_AHEAD_US: i64 = 300_000;
 /// A delay that exceeds the whole round trip by this much means that one of the two clocks stepped.
 const CLOCK_STEP_THRESHOLD_US: i64 = 10_000;
+
+/// A room that waits this long takes the inputs of a slow game until the ticks have shown its pace.
+const MAX_RENDER_INTERVAL_MS: u32 = 100;
+/// Shorter than a rendered frame that is long enough to make an input late.
+const PACE_PROBE_INTERVAL_US: u64 = 10_000;
 
 /// The part of the render lead that the game simulates. See [`TickClock::get_due_frame`].
 const SIMULATED_LEAD_FRAMES: i64 = 1;
@@ -112,6 +117,7 @@ pub(crate) struct TickClock {
     downlink_jitter_us: PercentileEstimate,
     missed_run_margin_us: MissedRunMargin,
     render_pace: RenderPace,
+    pace_probe_us: Option<u64>,
     pacer: TickPacer,
     /// The render lead in whole ticks, with hysteresis.
     lead_frames: i64,
@@ -132,6 +138,7 @@ impl TickClock {
             downlink_jitter_us: PercentileEstimate::default(),
             missed_run_margin_us: MissedRunMargin::default(),
             render_pace: RenderPace::default(),
+            pace_probe_us: None,
             pacer: TickPacer::default(),
             lead_frames: 0,
             deferred_count: 0,
@@ -241,13 +248,32 @@ impl TickClock {
             self.downlink_jitter_us.update(schedule.base_receipt_us.get() - receipt_us, LATENCY_PERCENTILE);
         }
         if self.tick_count == 0 {
-            schedule.origin_us = schedule.base_origin_us.get() - margin_us;
+            schedule.origin_us = schedule.base_origin_us.get() - margin_us - self.render_pace.get_lead_us();
         }
         false
     }
 
+    /// Returns a deadline before the first tick, which only shows whether the game meets deadlines.
+    pub fn get_pace_probe_us(&self) -> Option<u64> {
+        self.pace_probe_us.filter(|_| self.tick_count == 0)
+    }
+
+    fn probe_pace(&mut self, now_us: u64) {
+        if self.tick_count == 0
+            && self.settings.max_wait_ms < MAX_RENDER_INTERVAL_MS
+            && self.schedule.is_some()
+            && self.pace_probe_us <= Some(now_us)
+            && let Some(due_us) = self.pace_probe_us.replace(now_us + PACE_PROBE_INTERVAL_US)
+        {
+            let interval_us = (now_us + PACE_PROBE_INTERVAL_US - due_us).min(u64::from(MAX_RENDER_INTERVAL_MS) * 1000);
+            self.render_pace.initialize_interval(interval_us as i64);
+            self.render_pace.handle_deadline(now_us as i64, (now_us - due_us) as i64, i64::MAX);
+        }
+    }
+
     /// Runs the ticks that are due, and returns their number.
     pub fn run_ticks(&mut self, now_us: u64) -> u32 {
+        self.probe_pace(now_us);
         let now_us = now_us as i64;
         self.render_pace.handle_call(now_us);
         let lead_us = self.get_margin_us() + self.render_pace.get_lead_us();
@@ -260,7 +286,7 @@ impl TickClock {
         let lateness_us = now_us - schedule.origin_us - self.settings.get_frame_time_us(self.tick_count) as i64;
         self.tick_count = self.tick_count.saturating_add(tick_count);
         self.missed_run_margin_us.apply_decay(i64::from(tick_count) * self.tick_us);
-        self.render_pace.handle_ticks(now_us, lateness_us, tick_count);
+        self.render_pace.handle_deadline(now_us, lateness_us, i64::from(tick_count) * self.tick_us.max(OFFSET_TICK_US));
         let count_lead_frames = |tolerance_us| (self.render_pace.get_lead_us() + tolerance_us) / self.tick_us;
         self.lead_frames =
             self.lead_frames.clamp(count_lead_frames(self.tick_us / 8), count_lead_frames(self.tick_us / 2));

@@ -13,8 +13,9 @@ const MIN_SAMPLES_PER_PERIOD: u32 = 3;
 const RENDER_OFFSET_THRESHOLD_US: i64 = 2000;
 const DEADLINE_OFFSET_THRESHOLD_US: i64 = 1000;
 const RENDER_PACE_EXPIRY_US: i64 = 5_000_000;
-/// The average offset covers about this many ticks.
+/// The average offset covers about this many ticks, each of at most `OFFSET_TICK_US`.
 const OFFSET_TICK_COUNT: i64 = 24;
+pub(crate) const OFFSET_TICK_US: i64 = 16_666;
 /// Each run of missed inputs adds this much margin, which then falls by the elapsed time over the divisor.
 const MARGIN_PER_MISSED_RUN_US: i64 = 6000;
 const MISSED_RUN_DECAY_DIVISOR: i64 = 2000;
@@ -120,6 +121,11 @@ impl RenderPace {
         self.expiry_us.map_or(0, |_| self.mean_interval_us)
     }
 
+    /// Raises the mean interval, which takes a second to grow from zero, to `interval_us`.
+    pub fn initialize_interval(&mut self, interval_us: i64) {
+        self.mean_interval_us = self.mean_interval_us.max(interval_us);
+    }
+
     /// Notes an `advance` call.
     pub fn handle_call(&mut self, now_us: i64) {
         let interval_us = now_us - self.previous_call_us.replace(now_us).unwrap_or(now_us);
@@ -128,10 +134,10 @@ impl RenderPace {
         self.mean_interval_us += (bounded_interval_us - self.mean_interval_us) / 8;
     }
 
-    /// Notes that a call ran `tick_count` ticks, the first of them `lateness_us` after it was due.
-    pub fn handle_ticks(&mut self, now_us: i64, lateness_us: i64, tick_count: u32) {
+    /// Notes that a call came `lateness_us` after a deadline, and stands for the deadlines of `duration_us`.
+    pub fn handle_deadline(&mut self, now_us: i64, lateness_us: i64, duration_us: i64) {
         let offset_us = lateness_us.abs().min(2 * RENDER_OFFSET_THRESHOLD_US);
-        let weight = i64::from(tick_count).min(OFFSET_TICK_COUNT / 4);
+        let weight = (duration_us / OFFSET_TICK_US).min(OFFSET_TICK_COUNT / 4);
         self.mean_offset_us += (offset_us - self.mean_offset_us) * weight / OFFSET_TICK_COUNT;
         let threshold_us =
             if self.expiry_us.is_some() { DEADLINE_OFFSET_THRESHOLD_US } else { RENDER_OFFSET_THRESHOLD_US };

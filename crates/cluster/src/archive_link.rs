@@ -114,7 +114,7 @@ impl State {
             info.replicas.truncate(crate::directory::MAX_HOLDER_COUNT);
         }
         let replay_size = self.archive.get_replay_size(context, room_id);
-        Some(Reply::Room { info: Box::new(info), replay_size, is_current: true })
+        Some(Reply::Room { info: Box::new(info), replay_size, is_current: true, may_lack_frames: false })
     }
 
     /// Returns the reply, unless it is sent once the disk has been read.

@@ -176,6 +176,8 @@ pub(crate) enum Reply {
         info: Box<RoomInfo>,
         replay_size: Option<u64>,
         is_current: bool,
+        #[serde(deserialize_with = "framelog_protocol::deserialize_trailing_field")]
+        may_lack_frames: bool,
     },
     ReplayPiece(Vec<u8>),
     UnknownRoom,
@@ -263,14 +265,26 @@ mod size_tests {
         let mut payload = Vec::new();
         Entry::Created(creation).encode(&mut payload);
         let history = &History::from_first_entry(&payload).unwrap();
-        let room = LocalRoom { history, frame_count: 0, replicas: vec![member; 6], leader: Some(id), is_current: true };
+        let room = LocalRoom {
+            history,
+            frame_count: 0,
+            may_lack_frames: false,
+            replicas: vec![member; 6],
+            leader: Some(id),
+            is_current: true,
+        };
         let binding = KeyBinding::new(RoomId(u64::MAX), &room);
         let (outcome, seats) =
             (Some(Outcome { frame: u32::MAX, text: "o".repeat(MAX_OUTCOME_BYTES) }), SeatSet(u16::MAX));
         let outcomes =
             Some(OutcomeTally { outcome, agreeing_seats: seats, differing_seats: seats, silent_seats: seats });
         let info = Box::new(RoomInfo { outcomes, ..RoomInfo::new(RoomId(u64::MAX), room) });
-        let room_bytes = postcard::to_stdvec(&Reply::Room { info, replay_size: Some(u64::MAX), is_current: true });
+        let room_bytes = postcard::to_stdvec(&Reply::Room {
+            info,
+            replay_size: Some(u64::MAX),
+            is_current: true,
+            may_lack_frames: true,
+        });
         // `Reply::Promised` has a binding, a placement, a ballot and three owners.
         let promise_bytes = postcard::to_stdvec(&(binding, [member; 3], u64::MAX, id, [id.node_id; 3]));
         for bytes in [room_bytes.unwrap(), promise_bytes.unwrap()] {

@@ -57,6 +57,7 @@ impl framelog_cluster::Host for ClusterHost<'_> {
         Some(LocalRoom {
             history: overdue_history.or(room.get_reportable_history())?,
             frame_count: room.get_stable_frame_count(),
+            may_lack_frames: room.may_lack_reported_frames(),
             replicas: replica.get_members().copied().collect(),
             leader: replica.get_leader().map(|leader| leader.id),
             is_current: overdue_history.is_some() || room.is_current(),

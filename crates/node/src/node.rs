@@ -229,7 +229,10 @@ impl Node {
             let has_moved = slot.room.get_replica().is_removed() && !is_archived();
             let members = slot.room.get_replica().get_members().filter(|_| !has_moved);
             let addresses = members.map(|member| member.client_address.get_primary()).collect();
-            let history = slot.room.get_history().filter(|_| slot.needs_repair_after_end(self.context.now_us));
+            let history = slot
+                .room
+                .get_history()
+                .filter(|history| !history.has_ended() || slot.needs_repair_after_end(self.context.now_us));
             let absence_us = history.map_or(0, |history| history.get_settings().get_reconnect_window_us());
             self.redirects.update_room(self.context.now_us, index, slot.room_id, addresses, absence_us);
             if slot.is_live_and_led() {

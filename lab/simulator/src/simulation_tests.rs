@@ -2,6 +2,7 @@
 
 mod known_issues;
 mod readiness;
+mod redirects;
 mod storage;
 mod zones;
 

@@ -193,7 +193,8 @@ impl Session {
         }
         let has_pending_frames = self.log.get_frame_count() > self.rollback.get_confirmed_frame_count();
         let playback_us = if has_pending_frames || self.log.has_ended() { self.next_playback_us } else { u64::MAX };
-        match self.clock.get_next_tick_us() {
+        let probe_us = self.clock.get_pace_probe_us().unwrap_or(u64::MAX);
+        match self.clock.get_next_tick_us().map(|tick_us| tick_us.min(probe_us)) {
             // A stretched tick is waited for, but not one that a rebased schedule has postponed.
             Some(tick_us) if !self.is_spectator() => tick_us.min(playback_us.saturating_add(self.clock.get_tick_us())),
             _ if self.is_spectator() && self.log.get_frame_count() > 0 => {

@@ -177,3 +177,29 @@ fn departure_does_not_let_half_of_the_tokens_complete_a_match_against_a_remainin
     world.run_for_ms(1000);
     assert!(matches!(inspect_room(&mut world).state, RoomState::Ended(_)));
 }
+
+#[test]
+fn the_reported_frame_count_does_not_decrease_after_a_failover() {
+    for (phase_ms, has_lagging_node) in (0..17).step_by(4).flat_map(|phase_ms| [(phase_ms, false), (phase_ms, true)]) {
+        let mut world = World::start_match();
+        let leader = world.get_leader();
+        let request = ApiRequest::InspectRoom { room_id: world.get_room().room_id };
+        // Without the third node, only the players' acknowledgements make frames stable.
+        let lagging = (0..3).rfind(|index| *index != leader).unwrap();
+        world.has_peer_link[lagging] = !has_lagging_node;
+        world.run_for_ms(500 + phase_ms);
+        let ApiResponse::Room(earlier) = world.call_api(request.clone()) else { panic!("the room is unavailable") };
+        world.players.iter_mut().for_each(|player| player.set_link_up(false));
+        (world.is_running[leader], world.has_peer_link[lagging]) = (false, true);
+        world.run_for_ms(300);
+        let token_request =
+            ApiRequest::CreateSeatToken { room_id: world.get_room().room_id, seat: 0, is_backfill: false };
+        assert!(matches!(world.call_api(token_request), ApiResponse::SeatToken { .. }));
+        if let ApiResponse::Room(later) = world.call_api(request) {
+            let (earlier_count, later_count) = (earlier.frame_count, later.frame_count);
+            assert!(later_count >= earlier_count, "frame_count has decreased from {earlier_count} to {later_count}");
+        }
+        world.players[0].set_link_up(true);
+        assert!(inspect_room(&mut world).frame_count >= earlier.frame_count);
+    }
+}

@@ -1,4 +1,4 @@
-//! The reconnect window in rooms whose presence timeout exceeds the window's margin of 0.5 s.
+//! Rooms with a low tick rate: their reconnect window, whose margin is below the presence timeout, and their first inputs.
 
 use framelog_client::{RoomSettings, SessionConfig, SessionState};
 
@@ -42,4 +42,25 @@ fn contact_with_a_follower_counts_if_the_log_still_shows_the_player_as_present()
     world.players[relaunched].set_link_up(true);
     world.run_for_ms(4000);
     assert_eq!(world.players[relaunched].session.get_state(), SessionState::Playing);
+}
+
+#[test]
+fn the_first_inputs_of_a_slow_room_with_a_short_wait_are_not_missed() {
+    for (tick_hz, render_interval_us) in [(10, 33_333), (10, 50_000), (10, 41_000), (2, 33_333), (20, 33_333)] {
+        for phase_ms in (0..33).step_by(4) {
+            let mut world = World::with_room(SLOW_SETTINGS.with_tick_hz(tick_hz).with_max_wait_ms(20), Vec::new());
+            for seat in 0..2 {
+                let index = world.add_player(&world.get_token(seat), SessionConfig::default());
+                world.players[index].render_interval_us = Some(render_interval_us);
+                world.players[index].set_rtt_ms(1);
+                world.run_for_ms(phase_ms);
+            }
+            world.run_for_ms(4000);
+            for player in &world.players {
+                assert!(player.stats.confirmed_frame_count >= 2 * tick_hz, "{:?}", player.stats);
+                let (missed_count, case) = (player.stats.missed_count, (tick_hz, render_interval_us, phase_ms));
+                assert_eq!(missed_count, 0, "{missed_count} timely inputs are marked missed in {case:?}");
+            }
+        }
+    }
 }

@@ -125,8 +125,11 @@ impl RoomQuery {
     fn poll_descriptions(&mut self, round: &mut Round, context: &mut Context, is_exhaustive: bool) -> Option<Outcome> {
         let get_descriptions = || {
             round.iter_replies().filter_map(|(holder, reply)| match reply {
-                Reply::Room { info, replay_size, is_current } if !self.failed_holders.contains(&holder.id) => {
-                    Some((*holder, info, *replay_size, *is_current))
+                Reply::Room { info, replay_size, is_current, may_lack_frames }
+                    if !self.failed_holders.contains(&holder.id) =>
+                {
+                    let is_incomplete = *may_lack_frames && matches!(self.kind, QueryKind::Inspect);
+                    Some((*holder, info, *replay_size, *is_current && !is_incomplete))
                 }
                 _ => None,
             })

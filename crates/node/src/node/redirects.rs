@@ -26,7 +26,7 @@ pub(super) struct Redirects {
 
 impl Redirects {
     /// Notes the addresses of a room's replicas. There are none once the local replica is removed. `absence_us` is for how
-    /// long a client that is known to be away may still return.
+    /// long a player who is away may still return.
     pub fn update_room(
         &mut self,
         now_us: u64,

@@ -17,6 +17,12 @@ impl Room {
         let is_stable =
             |frame| self.committed.are_events_stable(&self.replica) && self.is_command_stable(control, frame, history);
         match control.find_next_step(history) {
+            // The answer to a kick has the frame count.
+            Ok(ControlStep::Done { .. })
+                if matches!(control, Control::Kick { .. }) && self.may_lack_reported_frames() =>
+            {
+                return Ok(None);
+            }
             Ok(ControlStep::Done { frame }) => return Ok(is_stable(Some(frame)).then_some(frame)),
             Err(error) if error != ControlError::RateLimited => {
                 let is_final = (self.replica.is_current_leader() || history.has_ended()) && is_stable(None);

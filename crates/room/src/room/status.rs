@@ -53,6 +53,14 @@ impl Room {
         self.committed.get_frame_count() - unstable_frames.count() as u32
     }
 
+    /// Returns whether [`Self::get_stable_frame_count`] lacks a frame that an earlier leader may have known to be stable.
+    pub fn may_lack_reported_frames(&self) -> bool {
+        let (log, length) = (self.replica.get_log(), self.committed.get_length());
+        let stable_length = self.replica.get_stable_length().min(length);
+        let offset = log.get_payloads(stable_length, length).position(Entry::is_frame);
+        offset.is_some_and(|offset| log.get_ballot(stable_length + offset as u32 + 1) != self.replica.get_ballot())
+    }
+
     /// Iterates over the entries of [`Self::get_history`] that are not stable.
     pub(super) fn iter_unstable_entries(&self) -> impl Iterator<Item = Entry<'_>> {
         let length = self.committed.get_length();
