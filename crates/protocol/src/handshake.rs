@@ -168,9 +168,15 @@ impl Hello {
         Channel::new(connection_id, Direction::FromResponder, self.derive_cipher(server_nonce))
     }
 
+    /// Returns the server nonce of a reply. A player answers a welcome with a contact-only hello that has this nonce as its
+    /// own, which shows that it has stated its age after the welcome.
+    pub fn read_reply_nonce(datagram: &[u8]) -> Result<HandshakeNonce, DecodeError> {
+        PacketKind::HelloReply.read_header(datagram)?.read_array()
+    }
+
     /// Authenticates a reply to this hello. A welcome comes with the client's end of the connection.
     pub fn open_reply(&self, datagram: &mut [u8]) -> Result<(HelloReply, Option<Channel>), OpenError> {
-        let server_nonce: HandshakeNonce = PacketKind::HelloReply.read_header(datagram)?.read_array()?;
+        let server_nonce = Self::read_reply_nonce(datagram)?;
         let cipher = self.derive_cipher(&server_nonce);
         let reader =
             &mut Reader::new(cipher.open(Direction::FromResponder, 0, &mut datagram[1 + server_nonce.len()..])?);

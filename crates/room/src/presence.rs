@@ -9,15 +9,16 @@ mod sessions;
 #[cfg(test)]
 mod tests;
 
-use framelog_protocol::{Entry, Hello, History, MAX_SEAT_COUNT, Member, Refusal, SeatSet, SlotKind};
+use framelog_protocol::{Entry, HandshakeNonce, Hello, SessionId, History, MAX_SEAT_COUNT, Member, Refusal, SeatSet, SlotKind};
 use framelog_replication::Replica;
 use smallvec::SmallVec;
 
+pub(crate) use self::sessions::ClaimVerdict;
 use self::sessions::Sessions;
 use crate::Host;
 use crate::committed::{CommittedLog, LogChanges, StopAge};
 use crate::message::{ContactReport, RoomMessage, Sender};
-use crate::sequencer::get_presence_timeout_us;
+use crate::sequencer::{Schedule, get_presence_timeout_us};
 use crate::timers::{Timer, Timers};
 
 const REPORT_INTERVAL_US: u64 = 250_000;
@@ -56,6 +57,8 @@ pub(crate) struct Arrival {
     /// How long the datagram may have waited in the socket.
     pub queue_delay_us: u64,
     pub is_at_leader: bool,
+    /// The room's schedule as this replica knows it.
+    pub schedule: Option<Schedule>,
 }
 
 impl Arrival {
@@ -63,6 +66,13 @@ impl Arrival {
     #[inline]
     pub fn is_recent(self) -> bool {
         self.queue_delay_us <= QUEUE_ALLOWANCE_US
+    }
+
+    /// Returns whether `history` has the frames that were due at the arrival. A replica that lags commits frames too.
+    fn is_log_on_schedule(self, history: &History) -> bool {
+        let (settings, frame_count) = (history.get_settings(), history.get_frame_count());
+        let is_timely = |schedule: Schedule| self.get_time_us() < schedule.get_due_us(settings, frame_count) + MAX_FRAME_DELAY_US;
+        frame_count > 0 && !history.has_all_frames() && self.schedule.is_some_and(is_timely)
     }
 
     #[inline]
@@ -167,6 +177,11 @@ fn is_absent(history: &History, seats: SeatSet) -> bool {
     history.get_group_state(seats).is_some_and(|state| state.absent_frame_count > 0)
 }
 
+#[inline]
+fn is_claimant(history: &History, sender: Sender) -> bool {
+    !sender.is_holder(history) && !history.has_ended() && sender.get_refusal(history).is_none()
+}
+
 /// Returns whether room time is current at `time_us`, and the log shows `seats` as connected.
 #[inline]
 fn is_present_in_running_log(history: &History, seats: SeatSet, frame_us: u64, time_us: u64) -> bool {
@@ -183,7 +198,11 @@ fn limit_window_end(end_room_time_us: u64, history: &History) -> u64 {
 
 /// Returns whether `report` is of a contact since the previous report.
 pub(crate) fn is_recent_contact(report: ContactReport, history: &History) -> bool {
-    report.remaining_us > get_window_us(history) - REPORT_INTERVAL_US
+    let remaining_us = match report.remaining_us {
+        0 if is_absent(history, report.seats) => report.end_room_time_us.saturating_sub(get_room_time_us(history)),
+        remaining_us => remaining_us,
+    };
+    remaining_us > get_window_us(history) - REPORT_INTERVAL_US
 }
 
 /// Passes on the `report` of `peer` once, because `peer` may not reach a replica that needs it: the leader, or any
@@ -285,18 +304,25 @@ impl Presence {
         if is_admitted { Access::Seated } else { Access::Refused(Refusal::RoomEnded) }
     }
 
-    /// Takes in a message that `sender`, which does not hold its seats, has sent on a connection to this replica.
-    pub fn handle_claim_message(&mut self, sender: Sender) {
-        self.cold.sessions.record_handshake(sender);
+    /// Judges a message of `sender` as a claim against the holder in `history`. A replica `is_deciding` if it leads, or if
+    /// the session reaches the leader only through it.
+    #[cold]
+    pub fn judge_claim(&mut self, now_us: u64, history: &History, sender: Sender, is_deciding: bool) -> ClaimVerdict {
+        match is_claimant(history, sender) {
+            true => self.cold.sessions.judge_claim(now_us, history, sender, is_deciding),
+            false => ClaimVerdict::Accept,
+        }
     }
 
     /// Returns whether `sender` may not claim its seats, because it started before their holder in `history`.
     #[inline]
     pub fn precedes_holder(&self, history: &History, sender: Sender) -> bool {
-        !sender.is_holder(history)
-            && !history.has_ended()
-            && sender.get_refusal(history).is_none()
-            && self.cold.sessions.precedes_holder(history, sender)
+        is_claimant(history, sender) && self.cold.sessions.precedes_holder(history, sender)
+    }
+
+    /// Returns the sessions that are proven to have started before `sender`.
+    pub fn list_older_sessions(&self, sender: Sender) -> Vec<SessionId> {
+        self.cold.sessions.list_older_sessions(sender)
     }
 
     /// Takes in whether `replica` hears another one, which reports its own contacts and forwards the third one's.
@@ -401,11 +427,11 @@ impl Presence {
     }
 
     /// Counts `hello` as a contact, unless its session is refused or it may be a replay of one that this replica has had.
-    pub fn handle_hello(&mut self, arrival: Arrival, hello: &Hello, committed: &CommittedLog, timers: &mut Timers) {
+    pub fn handle_hello(&mut self, arrival: Arrival, hello: &Hello, welcome_nonce: Option<HandshakeNonce>, committed: &CommittedLog, timers: &mut Timers) {
         let (seats, session_id) = (hello.grant.get_seats(), hello.session_id);
         self.cold.hello_seats.0 |= seats.0;
         let is_new =
-            !seats.is_empty() && self.cold.sessions.record_hello(arrival.now_us, arrival.queue_delay_us, hello);
+            !seats.is_empty() && self.cold.sessions.record_hello(arrival.now_us, hello, welcome_nonce);
         let Some(history) = committed.get_history().filter(|_| is_new) else { return };
         let sender = Sender { seats, generation: hello.grant.get_generation(), session_id, claim_count: 0 };
         let access = self.get_access(arrival.now_us, arrival.queue_delay_us, history, sender);
@@ -427,7 +453,7 @@ impl Presence {
             end_us: time_us + get_window_us(history),
         };
         // Room time suffices while frames go on. A local time would be too late if this node's clock then stopped.
-        let needs_local_time = !is_present_in_running_log(history, seats, frame_us, time_us);
+        let needs_local_time = !is_present_in_running_log(history, seats, frame_us, time_us) && !arrival.is_log_on_schedule(history);
         player.direct =
             player.direct.merge(Window { end_us: if needs_local_time { window.end_us } else { 0 }, ..window });
         // If a leader was stalled for long, either the room was paused or the frame that records this does not commit.
@@ -522,7 +548,7 @@ impl Presence {
                 let group = history.get_creation().seat_groups.iter().find(|group| group.contains(seat));
                 if let Some(&seats) = group.filter(|_| replica.is_leader() && state.session_id.is_none() && is_recent) {
                     self.handle_contact(
-                        Arrival { now_us, queue_delay_us: 0, is_at_leader: true },
+                        Arrival { now_us, queue_delay_us: 0, is_at_leader: true, schedule: None },
                         seats,
                         committed,
                         timers,

@@ -150,10 +150,9 @@ impl Room {
         {
             self.due_stages.insert(StageSet::ALL_WORK);
         }
-        if relay_id.is_none() && !self.committed.get_history().is_some_and(|history| sender.is_holder(history)) {
-            self.presence.handle_claim_message(sender);
-        }
-        if self.get_newest_history().is_some_and(|history| self.presence.precedes_holder(history, sender)) {
+        if self.get_newest_history().is_some_and(|history| !sender.is_holder(history))
+            && !self.admit_claim(now_us, sender, upstream.wants_relay)
+        {
             return;
         }
         let old_length = self.replica.get_log().get_length();
@@ -245,7 +244,7 @@ impl Room {
 
     #[inline]
     fn get_arrival(&self, now_us: u64, host: &impl Host) -> Arrival {
-        Arrival { now_us, queue_delay_us: host.get_client_queue_delay_us(), is_at_leader: self.role.is_leader() }
+        Arrival { now_us, queue_delay_us: host.get_client_queue_delay_us(), is_at_leader: self.role.is_leader(), schedule: self.schedule }
     }
 
     #[inline]

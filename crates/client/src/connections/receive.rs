@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use framelog_protocol::{Downstream, HelloReply, PacketKind, ReplicaRole, decode_version_mismatch};
+use framelog_protocol::{Downstream, Hello, HelloReply, PacketKind, ReplicaRole, decode_version_mismatch};
 
 use super::{Connections, INTERRUPTION_TIMEOUT_US, LEADER_PROBE_INTERVAL_US};
 use crate::Observer;
@@ -82,6 +82,7 @@ impl Connections {
                 self.discovery.has_authentic_answer = true;
                 if let Some(channel) = channel {
                     self.links[index].open_channel(channel);
+                    self.links[index].welcome_nonce = Hello::read_reply_nonce(datagram).ok().map(Box::new);
                 }
                 match reply {
                     HelloReply::Welcome(_) => {}

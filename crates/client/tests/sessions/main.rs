@@ -7,7 +7,6 @@ mod delayed_spectators;
 mod features;
 mod history_files;
 mod hostile_clients;
-mod known_issues;
 mod match_end;
 mod match_features;
 mod netcode;

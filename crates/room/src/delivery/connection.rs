@@ -157,6 +157,10 @@ impl Connection {
         }
     }
 
+    pub fn get_server_nonce(&self) -> HandshakeNonce {
+        self.cold.server_nonce
+    }
+
     pub fn get_address(&self) -> SocketAddr {
         self.path.address
     }

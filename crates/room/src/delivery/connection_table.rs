@@ -5,7 +5,7 @@ mod hello_filter;
 use std::cmp::Reverse;
 use std::net::SocketAddr;
 
-use framelog_protocol::{ConnectionId, Grant, Hello, prefetch};
+use framelog_protocol::{ConnectionId, Grant, HandshakeNonce, Hello, prefetch};
 use smallvec::SmallVec;
 
 use self::hello_filter::HelloFilter;
@@ -93,7 +93,8 @@ impl ConnectionTable {
         self.find_index(id).into_iter().for_each(|index| prefetch(&self.connections[index]));
     }
 
-    /// Welcomes `hello`, with the same reply as before if it is a repeat. A replay opens no connection.
+    /// Welcomes `hello`, with the same reply as before if it is a repeat. A replay opens no connection. Returns the server
+    /// nonce of a new one.
     pub fn accept(
         &mut self,
         now_us: u64,
@@ -102,15 +103,17 @@ impl ConnectionTable {
         id_prefix: u32,
         claim_count: u8,
         host: &mut impl Host,
-    ) {
+    ) -> Option<HandshakeNonce> {
         let is_new = self.hello_filter.record_hello(hello);
-        let index = match self.connections.iter().position(|connection| connection.is_opened_by(hello)) {
-            Some(index) if self.connections[index].is_established() => return,
+        let known_index = self.connections.iter().position(|connection| connection.is_opened_by(hello));
+        let index = match known_index {
+            Some(index) if self.connections[index].is_established() => return None,
             Some(index) => index,
-            None if !is_new => return,
+            None if !is_new => return None,
             None => self.insert(now_us, source, hello, id_prefix, claim_count, host),
         };
         self.connections[index].send_welcome(source, hello, host);
+        known_index.is_none().then(|| self.connections[index].get_server_nonce())
     }
 
     fn insert(

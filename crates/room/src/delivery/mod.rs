@@ -14,7 +14,7 @@ mod tests;
 use std::net::SocketAddr;
 
 use framelog_protocol::{
-    ConnectionId, Downstream, Grant, Hello, History, OpenError, Refusal, ReplicaList, ReplicaRole, Upstream,
+    ConnectionId, Downstream, Grant, HandshakeNonce, Hello, SeatSet, SessionId, History, OpenError, Refusal, ReplicaList, ReplicaRole, Upstream,
 };
 use framelog_replication::{Replica, Role};
 
@@ -143,7 +143,8 @@ impl Delivery {
         self.connections.prefetch_connection(id);
     }
 
-    /// Welcomes `hello`. `claim_count` is the number of claims of its seats that this replica knows of.
+    /// Welcomes `hello`. `claim_count` is the number of claims of its seats that this replica knows of. Returns the
+    /// server nonce of a new connection.
     pub fn handle_hello(
         &mut self,
         now_us: u64,
@@ -152,8 +153,8 @@ impl Delivery {
         id_prefix: u32,
         claim_count: u8,
         host: &mut impl Host,
-    ) {
-        self.connections.accept(now_us, source, hello, id_prefix, claim_count, host);
+    ) -> Option<HandshakeNonce> {
+        self.connections.accept(now_us, source, hello, id_prefix, claim_count, host)
     }
 
     /// Opens `datagram`, and takes in what concerns its connection.
@@ -224,6 +225,17 @@ impl Delivery {
 
     pub fn remove_connection(&mut self, id: ConnectionId) {
         self.connections.find_index(id).into_iter().for_each(|index| self.connections.remove(index));
+    }
+
+    /// Makes a player's session repeat its handshake.
+    pub fn remove_session_connections(&mut self, seats: SeatSet, session_id: SessionId) {
+        let is_of_session = |connection: &Connection| {
+            let sender = connection.get_sender();
+            (sender.seats, sender.session_id) == (seats, session_id)
+        };
+        while let Some(index) = self.connections.get_players().iter().position(is_of_session) {
+            self.connections.remove(index);
+        }
     }
 
     pub fn remove_idle_connections(&mut self, now_us: u64) {

@@ -1,11 +1,38 @@
 //! What hellos show about the sessions of each token: which hellos are new, and which session started first.
+//!
+//! Each welcome is a challenge, which the client answers with its age. That is at least its age at the welcome. Another
+//! session's earlier hellos give at most its age at the welcome. Neither a delay nor a stop of the local clock can thus
+//! make a session count as the older one. See `journal/record-older-session-supersedes-newer.md`.
 
-use framelog_protocol::{Hello, History, MAX_CLAIM_COUNT, SeatSet, SessionId};
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+
+use framelog_protocol::{HandshakeNonce, Hello, History, MAX_CLAIM_COUNT, SeatSet, SessionId};
 
 use crate::message::Sender;
 
-/// An estimated start is late by a hello's delay, so sessions that start closer together are ordered by their claims.
-const MIN_START_DIFFERENCE_US: i64 = 500_000;
+/// A claim of a session that seems older waits this long for the holder's age, which is requested twice in that time.
+const HOLDER_TIMEOUT_US: u64 = 2_000_000;
+
+/// How a session that does not hold its seats compares with the one that does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ClaimVerdict {
+    Accept,
+    /// The session is older, or may be.
+    Withhold,
+    /// The same, and this session, the holder, must be made to repeat its handshake.
+    ChallengeHolder(SessionId),
+}
+
+#[derive(Debug)]
+struct Challenge {
+    nonce: HandshakeNonce,
+    sent_us: i64,
+    /// The `start_us` of each other session at that time.
+    rival_starts_us: Vec<(SessionId, i64)>,
+}
 
 #[derive(Debug)]
 struct SessionRecord {
@@ -13,15 +40,15 @@ struct SessionRecord {
     generation: u8,
     id: SessionId,
     highest_sequence: u32,
-    /// The latest local time at which the session can have started. It is negative before the clock's origin.
+    /// The earliest local time of the start that a hello has implied. It is late by that hello's delay, and early by any
+    /// stop of the local clock. It is negative before the clock's origin.
     start_us: i64,
-    /// `start_us` at the first hello. Later hellos lower `start_us` by any stop of the local clock, so it can be compared
-    /// only with that of a session which has sent a hello since.
-    first_start_us: i64,
-    /// The other session that has sent the latest hello, and `start_us` at that time.
-    comparable_start: Option<(SessionId, i64)>,
-    /// The earliest local time at which the session can have started, if a handshake has stated its age.
-    earliest_start_us: Option<i64>,
+    has_stated_age: bool,
+    challenge: Option<Box<Challenge>>,
+    /// The sessions that an answered challenge has compared with this one, and whether each is proven older.
+    rivals: BTreeMap<SessionId, bool>,
+    /// When this session's claim first and last made this replica challenge a holder.
+    holder_challenge_us: Option<(u64, u64)>,
 }
 
 #[derive(Debug, Default)]
@@ -30,109 +57,92 @@ pub(super) struct Sessions {
 }
 
 impl Sessions {
-    /// Records a player's `hello`. Returns false if it may be a replay of one that this replica has had.
-    pub fn record_hello(&mut self, now_us: u64, queue_delay_us: u64, hello: &Hello) -> bool {
+    fn iter_records(&self, seats: SeatSet, generation: u8) -> impl Iterator<Item = &SessionRecord> {
+        self.records.iter().filter(move |record| (record.seats, record.generation) == (seats, generation))
+    }
+
+    fn find_index(&self, seats: SeatSet, generation: u8, id: SessionId) -> Option<usize> {
+        self.records.iter().position(|record| (record.seats, record.generation, record.id) == (seats, generation, id))
+    }
+
+    /// Records a player's `hello`, and the `welcome_nonce` of a connection that it has opened. Returns false if it may be
+    /// a replay of one that this replica has had.
+    pub fn record_hello(&mut self, now_us: u64, hello: &Hello, welcome_nonce: Option<HandshakeNonce>) -> bool {
         let (seats, generation, id) = (hello.grant.get_seats(), hello.grant.get_generation(), hello.session_id);
-        let start_us = now_us as i64 - i64::from(hello.session_age_ms.unwrap_or(0)) * 1000;
-        let has_age = hello.session_age_ms.is_some() && !hello.is_contact_only;
-        let earliest_start_us = has_age.then_some(start_us - queue_delay_us as i64);
+        let (now_us, age_us) = (now_us as i64, i64::from(hello.session_age_ms.unwrap_or(0)) * 1000);
         self.records.retain(|record| record.seats != seats || record.generation >= generation);
-        let has_same_token = |record: &SessionRecord| (record.seats, record.generation) == (seats, generation);
-        for record in self.records.iter_mut().filter(|record| has_same_token(record) && record.id != id) {
-            record.comparable_start = Some((id, record.start_us));
-        }
-        if let Some(record) = self.records.iter_mut().find(|record| has_same_token(record) && record.id == id) {
-            let is_new = hello.sequence > record.highest_sequence;
-            record.highest_sequence = record.highest_sequence.max(hello.sequence);
-            record.start_us = record.start_us.min(start_us);
-            record.earliest_start_us = record.earliest_start_us.max(earliest_start_us);
-            return is_new;
-        }
-        let has_capacity = self.records.iter().filter(|record| has_same_token(record)).count() < MAX_CLAIM_COUNT.into();
-        if has_capacity {
-            let highest_sequence = hello.sequence;
+        let known_index = self.find_index(seats, generation, id);
+        if known_index.is_none() {
+            if self.iter_records(seats, generation).count() >= MAX_CLAIM_COUNT.into() {
+                return false;
+            }
             self.records.push(SessionRecord {
                 seats,
                 generation,
                 id,
-                highest_sequence,
-                start_us,
-                first_start_us: start_us,
-                comparable_start: None,
-                earliest_start_us,
+                highest_sequence: 0,
+                start_us: i64::MAX,
+                has_stated_age: hello.session_age_ms.is_some(),
+                challenge: None,
+                rivals: BTreeMap::new(),
+                holder_challenge_us: None,
             });
         }
-        has_capacity
-    }
-
-    /// Takes in that `sender` has completed a handshake with this replica. It repeated its hello until then, so its last
-    /// one had not waited long.
-    #[cold]
-    pub fn record_handshake(&mut self, sender: Sender) {
-        let key = (sender.seats, sender.generation, sender.session_id);
-        for record in self.records.iter_mut().filter(|record| (record.seats, record.generation, record.id) == key) {
-            record.earliest_start_us = record.earliest_start_us.map(|_| record.start_us);
+        let rivals = self.iter_records(seats, generation).filter(|record| welcome_nonce.is_some() && record.id != id);
+        let rival_starts_us = Vec::from_iter(rivals.map(|record| (record.id, record.start_us)));
+        let index = known_index.unwrap_or(self.records.len() - 1);
+        let record = &mut self.records[index];
+        record.start_us = record.start_us.min(now_us - age_us);
+        if let Some(nonce) = welcome_nonce.filter(|_| !rival_starts_us.is_empty()) {
+            record.challenge = Some(Box::new(Challenge { nonce, sent_us: now_us, rival_starts_us }));
+        } else if let Some(challenge) = record.challenge.take_if(|challenge| challenge.nonce == hello.client_nonce) {
+            // The age is rounded down, and too low if the session's own clock has stopped since an earlier hello.
+            let earliest_start_us = record.start_us.min(challenge.sent_us - age_us - 1000);
+            for (rival_id, rival_start_us) in challenge.rival_starts_us {
+                *record.rivals.entry(rival_id).or_default() |= rival_start_us < earliest_start_us;
+            }
         }
+        let is_new = known_index.is_none() || hello.sequence > record.highest_sequence;
+        record.highest_sequence = record.highest_sequence.max(hello.sequence);
+        is_new
     }
 
-    /// Returns whether `sender` started before the session that holds its seats in `history`.
+    fn find_holder(&self, history: &History, sender: Sender) -> Option<&SessionRecord> {
+        let holder_id = history.get_group_state(sender.seats)?.session_id?;
+        self.find_index(sender.seats, sender.generation, holder_id).map(|index| &self.records[index])
+    }
+
+    /// Returns whether `sender` is proven to have started before the session that holds its seats in `history`.
     #[cold]
     pub fn precedes_holder(&self, history: &History, sender: Sender) -> bool {
-        let find_record = |id| {
-            let key = (sender.seats, sender.generation, id);
-            self.records.iter().find(|record| (record.seats, record.generation, record.id) == key)
-        };
-        let holder = history.get_group_state(sender.seats).and_then(|state| find_record(state.session_id?));
-        holder.zip(find_record(sender.session_id)).is_some_and(|(holder, record)| {
-            let comparable_start = record.comparable_start.filter(|(id, _)| *id == holder.id);
-            let start_us = comparable_start.map_or(record.first_start_us, |(_, start_us)| start_us);
-            holder
-                .earliest_start_us
-                .is_some_and(|earliest_us| start_us + MIN_START_DIFFERENCE_US < earliest_us.min(holder.start_us))
-        })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use framelog_protocol::{Grant, KeyRing, RoomId};
-
-    use super::*;
-    use crate::test_support::*;
-
-    #[test]
-    fn session_that_starts_while_the_local_clock_is_stopped_is_not_older() {
-        let (committed, holder, mut sessions) = (start_match(), create_sender(0), Sessions::default());
-        let grant = Grant::Player { seats: holder.seats, generation: 0 };
-        let token = KeyRing::new([[7; 32]]).unwrap().issue_token(RoomId(1), grant, SETTINGS, []);
-        let (newer, older) = (SessionId(98), SessionId(99));
-        let hellos = [(5, holder.session_id, 0), (6, newer, 0), (6, newer, 3000), (6, older, 3000)];
-        for (now_s, session_id, age_ms) in hellos {
-            let mut hello = Hello::new(&token, session_id, [0; 16]);
-            hello.session_age_ms = Some(age_ms);
-            sessions.record_hello(now_s * SECOND_US, 0, &hello);
-        }
-        let precedes_holder =
-            |session_id| sessions.precedes_holder(committed.get_history().unwrap(), Sender { session_id, ..holder });
-        assert_eq!([newer, older].map(precedes_holder), [false, true]);
+        self.find_holder(history, sender).is_some_and(|holder| holder.rivals.get(&sender.session_id) == Some(&true))
     }
 
-    #[test]
-    fn hello_that_waited_in_the_socket_does_not_date_the_holder_after_its_successor() {
-        let (committed, holder, mut sessions) = (start_match(), create_sender(0), Sessions::default());
-        let grant = Grant::Player { seats: holder.seats, generation: 0 };
-        let token = KeyRing::new([[7; 32]]).unwrap().issue_token(RoomId(1), grant, SETTINGS, []);
-        let newer = Sender { session_id: SessionId(98), ..holder };
-        // The holder started at 3 s, and its successor at 4 s.
-        for (now_s, queue_delay_s, session_id, age_ms) in
-            [(5, 2, holder.session_id, 0), (11, 0, newer.session_id, 7000)]
-        {
-            let mut hello = Hello::new(&token, session_id, [0; 16]);
-            hello.session_age_ms = Some(age_ms);
-            sessions.record_hello(now_s * SECOND_US, queue_delay_s * SECOND_US, &hello);
+    /// Returns the sessions that are proven to have started before `sender`.
+    pub fn list_older_sessions(&self, sender: Sender) -> Vec<SessionId> {
+        let index = self.find_index(sender.seats, sender.generation, sender.session_id);
+        let rivals = index.into_iter().flat_map(|index| &self.records[index].rivals);
+        rivals.filter_map(|(id, is_older)| is_older.then_some(*id)).collect()
+    }
+
+    /// Judges the claim of `sender` against the holder in `history`. Only a replica that `is_deciding` ends a doubt.
+    pub fn judge_claim(&mut self, now_us: u64, history: &History, sender: Sender, is_deciding: bool) -> ClaimVerdict {
+        let index = self.find_index(sender.seats, sender.generation, sender.session_id);
+        let Some((holder, index)) = self.find_holder(history, sender).zip(index) else { return ClaimVerdict::Accept };
+        match holder.rivals.get(&sender.session_id) {
+            Some(true) => return ClaimVerdict::Withhold,
+            None if holder.has_stated_age && self.records[index].start_us < holder.start_us => {}
+            _ => return ClaimVerdict::Accept,
         }
-        assert!(!sessions.precedes_holder(committed.get_history().unwrap(), newer));
-        sessions.record_handshake(holder);
-        assert!(sessions.precedes_holder(committed.get_history().unwrap(), newer), "a live holder's hello is recent");
+        let (holder_id, record) = (holder.id, &mut self.records[index]);
+        match record.holder_challenge_us {
+            Some((first_us, _)) if now_us >= first_us + HOLDER_TIMEOUT_US => ClaimVerdict::Accept,
+            Some((_, last_us)) if now_us < last_us + HOLDER_TIMEOUT_US / 2 => ClaimVerdict::Withhold,
+            _ if !is_deciding => ClaimVerdict::Withhold,
+            times_us => {
+                record.holder_challenge_us = Some((times_us.map_or(now_us, |(first_us, _)| first_us), now_us));
+                ClaimVerdict::ChallengeHolder(holder_id)
+            }
+        }
     }
 }

@@ -18,12 +18,14 @@ struct Fixture {
     timers: Timers,
     replica: Replica,
     host: TestHost,
+    schedule: Option<Schedule>,
 }
 
 impl Fixture {
     fn new() -> Self {
         let ((replica, host), (presence, timers)) = (create_leader(), Default::default());
-        let mut fixture = Self { presence, committed: start_match(), timers, replica, host };
+        let schedule = Some(Schedule { id: 1, origin_us: TICK_US as i64 });
+        let mut fixture = Self { presence, committed: start_match(), timers, replica, host, schedule };
         commit_frames(&mut fixture.committed, FRAME_US, FRAME_US, SlotKind::Absent);
         fixture.handle_changes(0, LogChanges::default());
         fixture.presence.cold.hello_seats = SEATS;
@@ -35,7 +37,7 @@ impl Fixture {
     }
 
     fn handle_contact(&mut self, now_us: u64, queue_delay_us: u64) {
-        let arrival = Arrival { now_us, queue_delay_us, is_at_leader: true };
+        let arrival = Arrival { now_us, queue_delay_us, is_at_leader: true, schedule: self.schedule };
         self.presence.handle_contact(arrival, SEATS, &self.committed, &mut self.timers);
     }
 
@@ -135,8 +137,7 @@ fn finished_flag_does_not_pass_to_the_next_player_of_a_seat() {
 }
 
 #[test]
-#[should_panic(expected = "a stopped clock extends the window")]
-fn known_issue_a_stopped_clock_extends_the_window_of_a_brief_return() {
+fn stopped_clock_does_not_extend_the_window_of_a_brief_return() {
     let (mut sender, mut receiver, stop_us) = (Fixture::new(), Fixture::new(), 2 * SECOND_US);
     sender.handle_contact(FRAME_US, 0);
     commit_frames(&mut sender.committed, FRAME_US, stop_us, SlotKind::Absent);
@@ -148,4 +149,18 @@ fn known_issue_a_stopped_clock_extends_the_window_of_a_brief_return() {
     receiver.presence.handle_report(FRAME_US + stop_us, report, &receiver.committed);
     let remainder_us = receiver.get_remainder_us(FRAME_US + stop_us, 0);
     assert!(remainder_us < WINDOW_US - stop_us + MAX_EXCESS_US, "a stopped clock extends the window");
+}
+
+#[test]
+fn contact_with_a_lagging_replica_has_the_whole_window() {
+    let (mut sender, mut receiver, lag_us) = (Fixture::new(), Fixture::new(), 2 * SECOND_US);
+    commit_frames(&mut sender.committed, FRAME_US + lag_us, TICK_US, SlotKind::Absent);
+    commit_frames(&mut receiver.committed, FRAME_US + lag_us, lag_us, SlotKind::Absent);
+    sender.handle_contact(FRAME_US + lag_us, 0);
+    sender.send_reports(FRAME_US + lag_us);
+    let Ok(RoomMessage::Contact(report)) = RoomMessage::decode(&sender.host.room_messages[0]) else {
+        panic!("no report")
+    };
+    receiver.presence.handle_report(FRAME_US + lag_us, report, &receiver.committed);
+    assert_eq!(receiver.get_remainder_us(FRAME_US + lag_us, 0), WINDOW_US);
 }

@@ -53,3 +53,39 @@ fn session_that_was_held_up_before_its_claim_does_not_supersede_a_newer_one() {
         }
     }
 }
+
+/// Starts two sessions on one token, `interval_ms` apart, and holds back the claim of the older one until the newer one
+/// plays and `disturb` has run.
+#[track_caller]
+fn assert_newer_session_keeps_seat(interval_ms: u64, disturb: fn(&mut World)) {
+    let mut world = World::start_match();
+    let older = world.add_player(&world.get_token(0), SessionConfig::default());
+    world.run_for_ms(5);
+    world.players[older].execution = Execution::Stalled;
+    world.run_for_ms(interval_ms);
+    let newer = world.add_player(&world.get_token(0), SessionConfig::default());
+    world.run_for_ms(3000);
+    assert_eq!(world.players[newer].session.get_state(), SessionState::Playing);
+    world.players[newer].set_link_up(false);
+    disturb(&mut world);
+    world.players[older].execution = Execution::Running;
+    world.run_for_ms(3000);
+    world.players[newer].set_link_up(true);
+    world.run_for_ms(3000);
+    assert_eq!(world.players[newer].session.get_state(), SessionState::Playing, "the newer session has lost its seat");
+}
+
+#[test]
+fn a_session_that_is_newer_by_more_than_a_round_trip_keeps_its_seat() {
+    [40, 300].into_iter().for_each(|interval_ms| assert_newer_session_keeps_seat(interval_ms, |_| {}));
+}
+
+#[test]
+fn a_newer_session_keeps_its_seat_after_a_rolling_restart() {
+    assert_newer_session_keeps_seat(2000, |world| {
+        for index in 0..3 {
+            world.restart_node(index);
+            world.run_for_ms(2000);
+        }
+    });
+}
