@@ -2,7 +2,9 @@
 
 use std::net::SocketAddr;
 
-use framelog_protocol::{Channel, DatagramQueue, GapReport, HandshakeNonce, Hello, MAX_MESSAGE_BYTES, RoomSettings, Timing, Upstream};
+use framelog_protocol::{
+    Channel, DatagramQueue, GapReport, HandshakeNonce, Hello, MAX_MESSAGE_BYTES, RoomSettings, Timing, Upstream,
+};
 
 use crate::Observer;
 use crate::link_state_reports::LinkStateReports;

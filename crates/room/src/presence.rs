@@ -9,7 +9,9 @@ mod sessions;
 #[cfg(test)]
 mod tests;
 
-use framelog_protocol::{Entry, HandshakeNonce, Hello, SessionId, History, MAX_SEAT_COUNT, Member, Refusal, SeatSet, SlotKind};
+use framelog_protocol::{
+    Entry, HandshakeNonce, Hello, History, MAX_SEAT_COUNT, Member, Refusal, SeatSet, SessionId, SlotKind,
+};
 use framelog_replication::Replica;
 use smallvec::SmallVec;
 
@@ -71,7 +73,8 @@ impl Arrival {
     /// Returns whether `history` has the frames that were due at the arrival. A replica that lags commits frames too.
     fn is_log_on_schedule(self, history: &History) -> bool {
         let (settings, frame_count) = (history.get_settings(), history.get_frame_count());
-        let is_timely = |schedule: Schedule| self.get_time_us() < schedule.get_due_us(settings, frame_count) + MAX_FRAME_DELAY_US;
+        let is_timely =
+            |schedule: Schedule| self.get_time_us() < schedule.get_due_us(settings, frame_count) + MAX_FRAME_DELAY_US;
         frame_count > 0 && !history.has_all_frames() && self.schedule.is_some_and(is_timely)
     }
 
@@ -304,12 +307,17 @@ impl Presence {
         if is_admitted { Access::Seated } else { Access::Refused(Refusal::RoomEnded) }
     }
 
-    /// Judges a message of `sender` as a claim against the holder in `history`. A replica `is_deciding` if it leads, or if
-    /// the session reaches the leader only through it.
+    /// Judges a message of `sender` as a claim against the holder in `history`.
     #[cold]
-    pub fn judge_claim(&mut self, now_us: u64, history: &History, sender: Sender, is_deciding: bool) -> ClaimVerdict {
+    pub fn judge_claim(
+        &mut self,
+        now_us: u64,
+        history: &History,
+        sender: Sender,
+        timeout_us: Option<u64>,
+    ) -> ClaimVerdict {
         match is_claimant(history, sender) {
-            true => self.cold.sessions.judge_claim(now_us, history, sender, is_deciding),
+            true => self.cold.sessions.judge_claim(now_us, history, sender, timeout_us),
             false => ClaimVerdict::Accept,
         }
     }
@@ -427,11 +435,17 @@ impl Presence {
     }
 
     /// Counts `hello` as a contact, unless its session is refused or it may be a replay of one that this replica has had.
-    pub fn handle_hello(&mut self, arrival: Arrival, hello: &Hello, welcome_nonce: Option<HandshakeNonce>, committed: &CommittedLog, timers: &mut Timers) {
+    pub fn handle_hello(
+        &mut self,
+        arrival: Arrival,
+        hello: &Hello,
+        welcome_nonce: Option<HandshakeNonce>,
+        committed: &CommittedLog,
+        timers: &mut Timers,
+    ) {
         let (seats, session_id) = (hello.grant.get_seats(), hello.session_id);
         self.cold.hello_seats.0 |= seats.0;
-        let is_new =
-            !seats.is_empty() && self.cold.sessions.record_hello(arrival.now_us, hello, welcome_nonce);
+        let is_new = !seats.is_empty() && self.cold.sessions.record_hello(arrival.now_us, hello, welcome_nonce);
         let Some(history) = committed.get_history().filter(|_| is_new) else { return };
         let sender = Sender { seats, generation: hello.grant.get_generation(), session_id, claim_count: 0 };
         let access = self.get_access(arrival.now_us, arrival.queue_delay_us, history, sender);
@@ -453,7 +467,8 @@ impl Presence {
             end_us: time_us + get_window_us(history),
         };
         // Room time suffices while frames go on. A local time would be too late if this node's clock then stopped.
-        let needs_local_time = !is_present_in_running_log(history, seats, frame_us, time_us) && !arrival.is_log_on_schedule(history);
+        let needs_local_time =
+            !is_present_in_running_log(history, seats, frame_us, time_us) && !arrival.is_log_on_schedule(history);
         player.direct =
             player.direct.merge(Window { end_us: if needs_local_time { window.end_us } else { 0 }, ..window });
         // If a leader was stalled for long, either the room was paused or the frame that records this does not commit.

@@ -161,8 +161,10 @@ mod tests {
         {
             let ((replica, mut host), committed, mut relay) = (create_leader(), start_match(), Relay::default());
             relay.start_handover(0, Some(create_member(1).id));
-            let (arrival, history) =
-                (Arrival { now_us, queue_delay_us, is_at_leader: false }, committed.get_history().unwrap());
+            let (arrival, history) = (
+                Arrival { now_us, queue_delay_us, is_at_leader: false, schedule: None },
+                committed.get_history().unwrap(),
+            );
             let upstream = Upstream { wants_relay: true, ..Upstream::default() };
             (0..100).for_each(|_| {
                 relay.forward_message(arrival, create_sender(0), &upstream, history, &replica, &mut host)

@@ -1,5 +1,6 @@
 //! One replica's components, and the order in which they run: receive, sequence, replicate, deliver.
 
+mod claims;
 mod control;
 mod messages;
 mod prefetch;
@@ -151,7 +152,7 @@ impl Room {
             self.due_stages.insert(StageSet::ALL_WORK);
         }
         if self.get_newest_history().is_some_and(|history| !sender.is_holder(history))
-            && !self.admit_claim(now_us, sender, upstream.wants_relay)
+            && !self.admit_claim(now_us, sender, upstream, host)
         {
             return;
         }
@@ -244,7 +245,12 @@ impl Room {
 
     #[inline]
     fn get_arrival(&self, now_us: u64, host: &impl Host) -> Arrival {
-        Arrival { now_us, queue_delay_us: host.get_client_queue_delay_us(), is_at_leader: self.role.is_leader(), schedule: self.schedule }
+        Arrival {
+            now_us,
+            queue_delay_us: host.get_client_queue_delay_us(),
+            is_at_leader: self.role.is_leader(),
+            schedule: self.schedule,
+        }
     }
 
     #[inline]

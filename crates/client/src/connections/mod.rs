@@ -298,7 +298,8 @@ impl Connections {
                 || (is_first_round && self.allows_racing && link.route.has_several_candidates())
                 || (is_probe_due && link.is_open() && now_us >= link.last_received_us + INTERRUPTION_TIMEOUT_US);
             if (is_contact_due || link.welcome_nonce.is_some()) && !self.is_spectator {
-                let mut hello = Hello::new(&self.token, self.session_id, *link.welcome_nonce.take().unwrap_or_default());
+                let mut hello =
+                    Hello::new(&self.token, self.session_id, *link.welcome_nonce.take().unwrap_or_default());
                 (hello.sequence, hello.is_contact_only) = (self.round_count, true);
                 hello.session_age_ms = Some(session_age_ms);
                 match self.allows_racing && is_contact_due {

@@ -139,6 +139,7 @@ impl Host for TestHost<'_> {
             history: &room.history,
             replicas: room.members.to_vec(),
             leader: Some(room.members[0].id),
+            may_lack_frames: false,
             is_current: room.members[0] == self.local,
         })
     }

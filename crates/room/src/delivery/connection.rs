@@ -215,6 +215,13 @@ impl Connection {
         self.seal(&Downstream { transfer: &message.to_bytes(), ..Downstream::default() }, host);
     }
 
+    /// Makes the client send a message before its next keepalive, by a path challenge.
+    #[cold]
+    pub fn request_reply(&mut self, host: &mut impl Host) {
+        let (role, path_challenge) = (ReplicaRole::Leaderless, Some(host.get_random() as u32));
+        self.seal(&Downstream { role, path_challenge, ..Downstream::default() }, host);
+    }
+
     /// Makes the client hear from this replica, even with nothing new.
     pub fn request_answer(&mut self) {
         self.needs_answer |= self.is_established;

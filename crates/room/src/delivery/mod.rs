@@ -14,7 +14,8 @@ mod tests;
 use std::net::SocketAddr;
 
 use framelog_protocol::{
-    ConnectionId, Downstream, Grant, HandshakeNonce, Hello, SeatSet, SessionId, History, OpenError, Refusal, ReplicaList, ReplicaRole, Upstream,
+    ConnectionId, Downstream, Grant, HandshakeNonce, Hello, History, OpenError, Refusal, ReplicaList, ReplicaRole,
+    SeatSet, SessionId, Upstream,
 };
 use framelog_replication::{Replica, Role};
 
@@ -228,12 +229,13 @@ impl Delivery {
     }
 
     /// Makes a player's session repeat its handshake.
-    pub fn remove_session_connections(&mut self, seats: SeatSet, session_id: SessionId) {
+    pub fn remove_session_connections(&mut self, seats: SeatSet, session_id: SessionId, host: &mut impl Host) {
         let is_of_session = |connection: &Connection| {
             let sender = connection.get_sender();
             (sender.seats, sender.session_id) == (seats, session_id)
         };
         while let Some(index) = self.connections.get_players().iter().position(is_of_session) {
+            self.connections.get(index).request_reply(host);
             self.connections.remove(index);
         }
     }

@@ -13,9 +13,6 @@ use framelog_protocol::{HandshakeNonce, Hello, History, MAX_CLAIM_COUNT, SeatSet
 
 use crate::message::Sender;
 
-/// A claim of a session that seems older waits this long for the holder's age, which is requested twice in that time.
-const HOLDER_TIMEOUT_US: u64 = 2_000_000;
-
 /// How a session that does not hold its seats compares with the one that does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum ClaimVerdict {
@@ -125,8 +122,15 @@ impl Sessions {
         rivals.filter_map(|(id, is_older)| is_older.then_some(*id)).collect()
     }
 
-    /// Judges the claim of `sender` against the holder in `history`. Only a replica that `is_deciding` ends a doubt.
-    pub fn judge_claim(&mut self, now_us: u64, history: &History, sender: Sender, is_deciding: bool) -> ClaimVerdict {
+    /// Judges the claim of `sender` against the holder in `history`. A session that only seems older waits for the
+    /// holder's age, which is requested twice within `timeout_us`. Without that, it waits for another replica's decision.
+    pub fn judge_claim(
+        &mut self,
+        now_us: u64,
+        history: &History,
+        sender: Sender,
+        timeout_us: Option<u64>,
+    ) -> ClaimVerdict {
         let index = self.find_index(sender.seats, sender.generation, sender.session_id);
         let Some((holder, index)) = self.find_holder(history, sender).zip(index) else { return ClaimVerdict::Accept };
         match holder.rivals.get(&sender.session_id) {
@@ -134,11 +138,11 @@ impl Sessions {
             None if holder.has_stated_age && self.records[index].start_us < holder.start_us => {}
             _ => return ClaimVerdict::Accept,
         }
+        let Some(timeout_us) = timeout_us else { return ClaimVerdict::Withhold };
         let (holder_id, record) = (holder.id, &mut self.records[index]);
         match record.holder_challenge_us {
-            Some((first_us, _)) if now_us >= first_us + HOLDER_TIMEOUT_US => ClaimVerdict::Accept,
-            Some((_, last_us)) if now_us < last_us + HOLDER_TIMEOUT_US / 2 => ClaimVerdict::Withhold,
-            _ if !is_deciding => ClaimVerdict::Withhold,
+            Some((first_us, _)) if now_us >= first_us + timeout_us => ClaimVerdict::Accept,
+            Some((_, last_us)) if now_us < last_us + timeout_us / 2 => ClaimVerdict::Withhold,
             times_us => {
                 record.holder_challenge_us = Some((times_us.map_or(now_us, |(first_us, _)| first_us), now_us));
                 ClaimVerdict::ChallengeHolder(holder_id)

@@ -7,7 +7,7 @@ use framelog_protocol::{ConnectionId, DecodeError, Hello, Member, MemberId, Tran
 use super::Room;
 use crate::ages::{AGE_REPORT_INTERVAL_US, Milestone};
 use crate::message::{ContactReport, RoomMessage, Sender};
-use crate::presence::{Access, ClaimVerdict, forward_report, is_recent_contact};
+use crate::presence::{Access, forward_report, is_recent_contact};
 use crate::recovery::is_witness;
 use crate::role::Role;
 use crate::timers::Timer;
@@ -41,19 +41,14 @@ impl Room {
             true => None,
             false => self.delivery.handle_hello(now_us, source, hello, id_prefix, claim_count, host),
         };
-        self.presence.handle_hello(self.get_arrival(now_us, host), hello, welcome_nonce, &self.committed, &mut self.timers);
+        self.presence.handle_hello(
+            self.get_arrival(now_us, host),
+            hello,
+            welcome_nonce,
+            &self.committed,
+            &mut self.timers,
+        );
         self.schedule_contact_report(now_us);
-    }
-
-    /// Returns whether a message of `sender`, which does not hold its seats, may be logged or relayed.
-    #[cold]
-    pub(super) fn admit_claim(&mut self, now_us: u64, sender: Sender, wants_relay: bool) -> bool {
-        let Some(history) = self.role.get_tail().or(self.committed.get_history()) else { return true };
-        let verdict = self.presence.judge_claim(now_us, history, sender, wants_relay || self.role.is_leader());
-        if let ClaimVerdict::ChallengeHolder(holder_id) = verdict {
-            self.delivery.remove_session_connections(sender.seats, holder_id);
-        }
-        verdict == ClaimVerdict::Accept
     }
 
     /// Takes in a message from another replica's [`Host::send_room_message`]. Run all stages afterwards.

@@ -26,7 +26,10 @@ fn complete_handshake(sessions: &mut Sessions, now_s: u64, session_id: SessionId
 fn judge_claim(sessions: &mut Sessions, now_s: u64, session_id: SessionId) -> (ClaimVerdict, bool) {
     let (committed, sender) = (start_match(), Sender { session_id, ..create_sender(0) });
     let history = committed.get_history().unwrap();
-    (sessions.judge_claim(now_s * SECOND_US, history, sender, true), sessions.precedes_holder(history, sender))
+    (
+        sessions.judge_claim(now_s * SECOND_US, history, sender, Some(2 * SECOND_US)),
+        sessions.precedes_holder(history, sender),
+    )
 }
 
 #[test]
@@ -47,7 +50,6 @@ fn hello_that_waited_in_the_socket_does_not_date_the_holder_after_its_successor(
     let (mut sessions, newer_id) = (Sessions::default(), SessionId(98));
     // The holder started at 3 s, and its successor at 4 s.
     open_connection(&mut sessions, 5, HOLDER_ID, 0);
-    sessions.record_hello(5 * SECOND_US, &create_hello(HOLDER_ID, 2000, WELCOME_NONCE), None);
     complete_handshake(&mut sessions, 11, newer_id, 7000);
     // A replay of the dead holder's hello answers no challenge.
     open_connection(&mut sessions, 11, HOLDER_ID, 0);
