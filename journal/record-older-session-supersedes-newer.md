@@ -5,18 +5,29 @@ took the seat from one that had played for 10 s.
 
 **Cause.** The last claim in the log won, and nothing else ordered sessions.
 
-**Fix.** A hello states its session's age, in former padding. Each replica keeps the earliest start that a session's hellos imply. A session that started over 0.5 s before the holder is
-neither logged nor relayed, and is no contact. The replica that would log or relay its claim refuses it, once the holder's claim is stable. The margin covers a hello's delay.
-A holder's start is used only if its handshake stated an age, so a client of an earlier release is never the reason for a refusal.
+**Fix.** A hello states its session's age, in former padding. A client answers each welcome with one more hello, which repeats the welcome's nonce. That age is at least the session's age at the welcome,
+and another session's earlier hellos give at most its own. So a replica can *prove* that a session is the older one, whatever was delayed and however long its clock stood still.
+
+- A proven older session is neither logged nor relayed, is no contact, and is refused once the holder's claim is stable.
+- If it is known at the newer one's claim, the leader logs its claim first. The log then supersedes it for good, so no restart or move forgets the order.
+- If a claimant only seems older, the replica drops the holder's connection, which makes the holder state its age again. Without an answer in 2 s the claimant wins.
 
 **Rejected.** Refusing a session whose first hello preceded the holder's claim. Two sessions that start in one pause both meet that condition.
 
-**A flaw in my first version.** If a server's clock stopped just after the holder had joined, the age of a relaunch during that stop dated it before the holder. A session's start
-now counts as of its first hello, or of the holder's latest one (`session_that_starts_while_the_local_clock_is_stopped_is_not_older`). That error now also needs the loss of the relaunch's first hellos.
+**The first fix was worse than the bug.** It compared estimated starts with a margin of 0.5 s. A server whose clock had stopped dated a relaunch before its dead predecessor, and refused the only live session for good.
+A tester of clients' records showed that in 20 of 20 runs, and so did seed 11002580. It also kept the order only in memory.
 
-**Limits.** The later claim still wins between sessions that start within 0.5 s, and if the deciding replica has had no handshake of the holder since its restart.
-If a session's clock stops before any of its hellos has arrived, that time is not part of its age.
+**What no design can close.** Each pair of executions gives the servers the same messages, and the brief requires a seat for the relaunch in the second.
 
-**Tests.** `slower_link_does_not_win_when_two_sessions_start_in_one_pause`, `session_that_was_held_up_before_its_claim_does_not_supersede_a_newer_one`.
+| First execution | Second execution |
+|---|---|
+| A starts, unheard. B starts, claims and falls silent. A arrives with an age above B's. | B starts, claims and dies. The servers' clocks stop, or all servers are down. A starts meanwhile, and arrives with that age. |
+| A starts 10 ms before B, whose round trip of 40 ms is all downlink. | B starts 10 ms before A, and that round trip is half uplink. |
 
-**Cost.** The wire version is unchanged. Games need the new client.
+**Tests.** `crates/client/tests/sessions/reconnect/session_order.rs`, in which the cases with starts 300 ms apart and with a rolling restart failed before, and `crates/room/src/presence/sessions/tests.rs`.
+
+**Cost.** 128 bytes for each handshake of a player. A contested holder repeats one handshake, and a relaunch that seems older waits 2 s. A launch that died before its claim counts toward the 100 claims.
+The wire version is unchanged, and games need the new client.
+
+**A side effect.** The further datagram changed the losses in `relaunched_players_and_late_spectators_use_snapshots_through_a_power_loss`, which then failed, as did 2 of 16 other seeds. All suppliers of a spectator's snapshot
+had been relaunched, so it replayed the match. A spectator now waits up to its 3 s for the next snapshot.

@@ -15,7 +15,10 @@ it once it follows another leader.
 
 **Rejected.** Limiting every reported window by the receiver's room time. After a burst of frames that refuses a timely player, which is worse.
 
-**Still open.** 2 of 600 further scenarios seated a player after 21.0 and 21.15 s, the second at 1 Hz without a stopped clock. Neither was diagnosed. By design, a contact with an absent
-player or in a pause still has a local time, which a stopped clock extends: `known_issue_a_stopped_clock_extends_the_window_of_a_brief_return`. So does a report that waits in a paused follower's socket.
+**A brief return** still had a local time, because a replica that lags also commits frames, and would date it too early. A replica now compares its log with the room's schedule,
+and uses room time alone if it is current (`stopped_clock_does_not_extend_the_window_of_a_brief_return`, `contact_with_a_lagging_replica_has_the_whole_window`).
+
+**What no design can close.** Only a replica without current frames hears a return, and is paused with its clock. Whether that pause came just after the return or just before, every server sees the same.
+In the second case the brief requires the whole window, so the first gets it too.
 
 **Test.** `a_server_whose_clock_stops_does_not_extend_the_window`. My first version of it passed without the fix, because it paused the leader only after the absence was logged.

@@ -153,7 +153,14 @@ impl SnapshotCache {
         };
         let usable = self.snapshots.iter().filter(|cached| is_recent(cached) && requester.can_use(cached.digest));
         if let Some(cached) = usable.max_by_key(|cached| (cached.content.is_some(), cached.digest.frame)) {
-            return if cached.content.is_some() { Transfer::Offer(cached.digest) } else { Transfer::Unavailable };
+            return match cached.content {
+                Some(_) => Transfer::Offer(cached.digest),
+                // Players whose apps were relaunched supply the next snapshot. A spectator misses no input by waiting.
+                None if requester.seats.is_empty() && !requester.history.has_all_frames() => {
+                    Transfer::Pending { chunk_count: 0 }
+                }
+                None => Transfer::Unavailable,
+            };
         }
         // No joiner has waited for a download whose timeout is long overdue.
         if let Some(fetch) = self.fetch.as_ref().filter(|fetch| now_us < fetch.deadline_us + SUPPLIER_TIMEOUT_US) {
