@@ -24,6 +24,8 @@ const SEARCHED_BINDING_LIFETIME_S: u32 = 20;
 /// For one key. Each is an attempt that was interrupted.
 const MAX_STALLED_ROOM_COUNT: usize = 32;
 const SWEEP_INTERVAL_S: u32 = 5;
+/// The rooms that one call sweeps.
+const SWEEP_BATCH_SIZE: usize = 4096;
 /// These bits are 0 in the hash of a request without a key. It cannot be repeated, so it needs no search or majority.
 pub(crate) const KEYLESS_HASH_MASK: u128 = (1 << 56) - 1;
 
@@ -122,7 +124,8 @@ struct Holder {
 
 #[derive(Default)]
 pub(crate) struct Directory {
-    holders: FxHashMap<RoomId, ArrayVec<Holder, MAX_HOLDER_COUNT>>,
+    /// It can have millions of rooms, for which the growth of a hash table would stall the event loop.
+    holders: BTreeMap<RoomId, ArrayVec<Holder, MAX_HOLDER_COUNT>>,
     /// The rooms that a coordinator has bound and no holder has published yet, each with its expiry.
     unpublished_rooms: FxHashMap<RoomId, u32>,
     keys: BTreeMap<u128, KeyRecord>,
@@ -130,6 +133,8 @@ pub(crate) struct Directory {
     stalled_keys: BTreeSet<u128>,
     key_scan: OwnerScan<u128>,
     next_sweep_s: u32,
+    /// Where the unfinished sweep of `holders` continues.
+    next_swept_room_id: Option<RoomId>,
 }
 
 fn convert_to_seconds(now_us: u64) -> u32 {
@@ -360,12 +365,41 @@ impl Directory {
             self.next_sweep_s = now_s + SWEEP_INTERVAL_S;
             self.keys.retain(|_, record| record.expiry_s >= now_s);
             self.stalled_keys.retain(|idempotency_hash| self.keys.contains_key(idempotency_hash));
-            self.holders.retain(|_, holders| {
-                holders.retain(|holder| holder.expiry_s >= now_s);
-                !holders.is_empty()
-            });
+            self.next_swept_room_id.get_or_insert(RoomId(0));
             self.unpublished_rooms.retain(|_, expiry_s| *expiry_s >= now_s);
             self.unpublished_rooms.shrink_to_fit();
         }
+        self.sweep_holders(now_s);
+    }
+
+    fn sweep_holders(&mut self, now_s: u32) {
+        let Some(first_room_id) = self.next_swept_room_id else { return };
+        let (mut rooms, mut expired_room_ids) = (self.holders.range_mut(first_room_id..), Vec::new());
+        for (room_id, holders) in rooms.by_ref().take(SWEEP_BATCH_SIZE) {
+            holders.retain(|holder| holder.expiry_s >= now_s);
+            expired_room_ids.extend(holders.is_empty().then_some(*room_id));
+        }
+        self.next_swept_room_id = rooms.next().map(|(room_id, _)| *room_id);
+        expired_room_ids.iter().for_each(|room_id| _ = self.holders.remove(room_id));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use framelog_protocol::{BootId, ServerId};
+
+    use super::*;
+
+    #[test]
+    fn a_sweep_of_many_rooms_is_spread_over_calls_and_reaches_every_room() {
+        let mut directory = Directory::default();
+        let member_id = MemberId { node_id: NodeId { server_id: ServerId(0), thread_index: 0 }, boot_id: BootId(1) };
+        for index in 0..100_000 {
+            directory.publish_holder(0, RoomId(index), member_id, if index % 2 == 0 { 1 } else { 1000 }, 0);
+        }
+        directory.remove_expired(10_000_000);
+        assert!(directory.get_record_count() > 90_000, "one call visited over a fifth of the rooms");
+        (0..100).for_each(|_| directory.remove_expired(10_000_000));
+        assert_eq!(directory.get_record_count(), 50_000);
     }
 }
