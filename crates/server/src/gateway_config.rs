@@ -1,6 +1,6 @@
 //! The `--gateway-*` options.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
@@ -60,11 +60,9 @@ impl GatewayOptions {
             (1..=MAX_THREAD_COUNT).contains(&thread_count),
             "--gateway-threads must be between 1 and {MAX_THREAD_COUNT}, but is {thread_count}"
         );
-        let local_ip = match client_listen.ip() {
-            IpAddr::V4(Ipv4Addr::UNSPECIFIED) => Ipv4Addr::LOCALHOST.into(),
-            IpAddr::V6(Ipv6Addr::UNSPECIFIED) => Ipv6Addr::LOCALHOST.into(),
-            ip => ip,
-        };
+        // A socket on `[::]` accepts IPv4 too, and a host may have no `::1`.
+        let local_ip =
+            if client_listen.ip().is_unspecified() { Ipv4Addr::LOCALHOST.into() } else { client_listen.ip() };
         let build_route = |index| (advertised_port + index, SocketAddr::new(local_ip, client_listen.port() + index));
         Ok(Some(GatewayConfig {
             listen_address,
@@ -74,5 +72,20 @@ impl GatewayOptions {
             max_connection_count: usize::from(thread_count) * MAX_CONNECTIONS_PER_THREAD,
             stateless_reset_key,
         }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wildcard_listen_address_needs_no_ipv6_loopback() {
+        let options =
+            GatewayOptions::from(&ServeOptions { gateway_listen: "0.0.0.0:443".parse().ok(), ..Default::default() });
+        let file_options = GatewayOptions::from(&ServeOptions::default());
+        let key = StatelessResetKey::derive("secret", framelog_protocol::ServerId(0));
+        let config = options.resolve(file_options, "[::]:7700".parse().unwrap(), 7700, 1, key);
+        assert_eq!(Vec::from_iter(config.unwrap().unwrap().routes), [(7700, "127.0.0.1:7700".parse().unwrap())]);
     }
 }
