@@ -9,8 +9,8 @@ them. The third is `lab/promise-check`; [testing](../docs/internals/testing.md#t
 
 ### Method
 
-Its only framelog dependency is the client library. Nine cases run plain `framelog serve` processes: a stop, the loss of a
-zone and a second death; kills of all servers and of two; old and empty disks; four kinds of partition; a deploy by
+Its only framelog dependency is the client library. Ten cases run plain `framelog serve` processes: a stop, the loss of a
+zone and a second death; kills of all servers and of two; old and empty disks; four kinds of partition; 90 short cuts; a deploy by
 `/readyz`; and a scale-in and a scale-out with drains, each with and without a bootstrap address. Each case creates a
 room every 0.7 s, with four players and a spectator. One seat is absent for 19.2 or 21.1 s, gets a second session, reports a
 wrong last checksum or none, or never joins. Every 1.5 s each room's key is repeated, and its state, result and replay are fetched.
@@ -270,11 +270,26 @@ stuck before its own 60 s timeout had run.
 every promise held, and the second checker again found all 31 planted violations. The longest failover stall was 79 ms.
 Its scenarios do not reach the second rooms that 13 of 100,000 simulator seeds show at the same commit.
 
-## An open P2 report
+## A P2 report that was a rounding error
 
 At `ec80b9d`, on a busy machine, eight cases passed and `partitions` failed P2 for one frame of one room. The cut was timestamped at 15,502 ms, the frame's
 inputs at 15,501 and 15,502 ms, and the isolated leader's frame was read at 15,506 ms. The other servers later served the same frame.
 
 The record has whole milliseconds, so it cannot order those inputs and the cut. The 21 frames whose last input came 1 to 7 ms after a cut were not confirmed by the isolated
 server. That suggests rounding, but needs a commit within the same millisecond, and two frames from 3 and 4 ms before a cut were not confirmed either. The other candidate is a batch
-acknowledgement, already in the socket, that covers a later append. The check is unchanged and was not rerun. Timestamps in microseconds and many more cuts would decide.
+acknowledgement, already in the socket, that covers a later append.
+
+The check now times inputs, receipts and cuts in microseconds. Its case `repeated-cuts` makes 90 cuts of that kind, in which a server can send but not receive.
+
+| Six runs on real processes at `5e32cf8`, on a busy machine | |
+|---|---|
+| Cuts | 540 |
+| Frames that the isolated server delivered, with their last input from the 3 ms before the cut's timestamp | 72 |
+| The same with an input from after it | 0 |
+| The shortest time from a frame's last input to its receipt | 514 µs |
+
+One of the 72 had an input from 782 µs before the timestamp and in the same millisecond, so **the old rule would have reported it**. The timestamp follows the exit of `ip rule add`,
+and a commit fits into less than a millisecond. The first report has that shape, and the other servers had its frame. Its record cannot be judged again, but the other candidate has no support:
+the model of batch acknowledgements passes with two faults. **Test:** `an_input_and_a_cut_in_the_same_millisecond_are_ordered`.
+
+The new case also found that [a leader that cannot receive was replaced late](leader-that-cannot-receive.md).

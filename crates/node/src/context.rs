@@ -230,6 +230,10 @@ impl framelog_room::Host for RoomHost<'_> {
         self.context.detector.estimate_failover_us()
     }
 
+    fn get_clock_jump_us(&self) -> Option<u64> {
+        self.context.detector.clock_jump_us
+    }
+
     fn record_player_silence(&mut self) {
         self.context.outage_detector.record_silence(self.context.now_us);
     }

@@ -9,6 +9,7 @@ use framelog_replication::MAX_ROUND_TRIP_US;
 use rustc_hash::FxHashMap;
 
 use crate::NodeCounters;
+use crate::peer_clock::PeerClock;
 use crate::peer_message::{Condition, Heartbeat};
 use crate::peer_transport::{ECHO_LIFETIME_US, HEARTBEAT_INTERVAL_US, PeerTransport};
 use crate::suspicion_timeout::{MAX_SILENCE_US, SuspicionTimeout};
@@ -16,6 +17,8 @@ use crate::suspicion_timeout::{MAX_SILENCE_US, SuspicionTimeout};
 /// The time that a newly monitored peer gets to start its echoes, besides two round trips: it may first have to
 /// learn that this node has restarted.
 const FIRST_CONTACT_GRACE_US: u64 = 100_000;
+/// A peer whose clock has jumped echoes again after the next heartbeat.
+const MIN_ECHO_LOSS_US: u64 = 2 * HEARTBEAT_INTERVAL_US;
 /// If any peer is more distant, the measured round trips predict nothing about a new peer's.
 const MAX_NEARBY_ROUND_TRIP_US: u64 = 15_000;
 /// Longer than an overloaded node looks healthy after it has shed its rooms.
@@ -35,12 +38,13 @@ pub(crate) struct Peer {
     /// When a heartbeat last showed that the link works both ways, moved forward by this node's own stalls.
     last_live_us: u64,
     timeout: SuspicionTimeout,
+    clock: PeerClock,
     pub suspected_since_us: Option<u64>,
     pub first_seen_us: u64,
     /// The link has worked both ways at some time.
     pub has_echoed: bool,
-    /// Its echoes have stopped, so it has not heard this node for `ECHO_LIFETIME_US`.
-    has_lost_echo: bool,
+    /// When its echoes stopped. It had then not heard this node for `ECHO_LIFETIME_US`.
+    echo_lost_us: Option<u64>,
     pub condition: Condition,
     /// Since when `condition` is not fit.
     pub unfit_since_us: Option<u64>,
@@ -94,6 +98,8 @@ pub(crate) struct FailureDetector {
     max_timeout_us: u64,
     /// When the latest stall of this node ended.
     stall_end_us: u64,
+    /// The size of the jump of the local clock, if that stall has turned out to be one.
+    pub clock_jump_us: Option<u64>,
 }
 
 impl FailureDetector {
@@ -113,10 +119,11 @@ impl FailureDetector {
                 member: *member,
                 last_live_us: now_us + FIRST_CONTACT_GRACE_US + 2 * round_trip_us,
                 timeout: SuspicionTimeout::new(now_us),
+                clock: PeerClock::default(),
                 suspected_since_us: None,
                 first_seen_us: now_us,
                 has_echoed: false,
-                has_lost_echo: false,
+                echo_lost_us: None,
                 condition: Condition::default(),
                 unfit_since_us: None,
                 unavailable_us: now_us,
@@ -175,6 +182,9 @@ impl FailureDetector {
         let Some(peer) = self.peers.get_mut(&sender.id) else { return };
         (peer.condition, peer.has_good_link) = (heartbeat.condition, heartbeat.has_good_link);
         (peer.utilization, peer.has_colocated_players) = (heartbeat.utilization, heartbeat.has_colocated_players);
+        if let Some(jump_us) = peer.clock.handle_heartbeat(now_us, heartbeat.clock_us) {
+            self.clock_jump_us = Some(jump_us).filter(|_| now_us < self.stall_end_us + MAX_SILENCE_US);
+        }
         if !peer.is_available() {
             peer.unavailable_us = now_us;
         }
@@ -186,8 +196,8 @@ impl FailureDetector {
             return;
         }
         let Some(echo) = heartbeat.echo else {
-            if peer.has_echoed && peer.suspected_since_us.is_none() {
-                (peer.has_lost_echo, self.next_deadline_us) = (true, Some(now_us));
+            if peer.has_echoed {
+                peer.echo_lost_us.get_or_insert(now_us);
             }
             return;
         };
@@ -206,12 +216,12 @@ impl FailureDetector {
             self.changed_peers.push(sender.id);
         }
         peer.timeout.handle_heartbeat(now_us);
-        (peer.last_live_us, peer.has_echoed, peer.has_lost_echo) = (now_us, true, false);
+        (peer.last_live_us, peer.has_echoed, peer.echo_lost_us) = (now_us, true, None);
     }
 
     /// Discounts a time in which this node did not run, and so could neither hear nor be echoed.
     pub fn handle_local_stall(&mut self, now_us: u64, stall_us: u64) {
-        self.stall_end_us = now_us;
+        (self.stall_end_us, self.clock_jump_us) = (now_us, None);
         // A peer that was dropped and added again would get the grace of a first contact.
         for peer in self.peers.values_mut().filter(|peer| peer.is_monitored(now_us.saturating_sub(stall_us))) {
             peer.monitored_until_us = (peer.monitored_until_us + stall_us).min(now_us + INTEREST_TIMEOUT_US);
@@ -247,8 +257,10 @@ impl FailureDetector {
                 self.max_round_trip_us = self.max_round_trip_us.max(round_trip_us);
                 let timeout_us = peer.timeout.get_timeout_us(now_us);
                 self.max_timeout_us = self.max_timeout_us.max(timeout_us);
-                if peer.has_lost_echo && now_us >= self.stall_end_us + MAX_SILENCE_US {
-                    peer.last_live_us = peer.last_live_us.min(now_us - ECHO_LIFETIME_US);
+                if let Some(lost_us) = peer.echo_lost_us
+                    && now_us >= (lost_us + MIN_ECHO_LOSS_US).max(self.stall_end_us + MAX_SILENCE_US)
+                {
+                    peer.last_live_us = peer.last_live_us.min(lost_us.saturating_sub(ECHO_LIFETIME_US));
                 }
                 if now_us < peer.last_live_us + timeout_us {
                     deadline_us = deadline_us.min(peer.last_live_us + timeout_us);

@@ -14,6 +14,7 @@ mod metrics;
 mod node;
 mod outage_detector;
 mod pacing;
+mod peer_clock;
 #[cfg(test)]
 mod peer_link_tests;
 mod peer_message;

@@ -53,6 +53,11 @@ pub trait Host: framelog_replication::Host {
     /// Returns how long a successor would take to replace this node after a crash.
     fn estimate_failover_us(&self) -> u64;
 
+    /// Returns the size of the jump of the local clock, once the node's latest stall has turned out to be one.
+    fn get_clock_jump_us(&self) -> Option<u64> {
+        None
+    }
+
     /// Counts a player who has fallen silent while a roommate is still heard.
     fn record_player_silence(&mut self);
 

@@ -1,5 +1,6 @@
 //! Deploy steps whose next action depends on a server's readiness or exit, which a scenario file cannot express.
 
+mod clock_jumps;
 mod known_issues;
 mod readiness;
 mod redirects;

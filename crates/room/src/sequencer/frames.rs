@@ -18,6 +18,11 @@ const START_LEAD_US: u64 = 400_000;
 const MAX_SCHEDULE_LEAD_US: u64 = 100_000;
 /// A sequencer that runs this much later than it asked to was stalled, and may not have read all inputs yet.
 const MAX_WAKE_DELAY_US: u64 = 15_000;
+/// The host detects no smaller jump of the local clock.
+const MIN_CLOCK_JUMP_US: u64 = 300_000;
+/// After a longer stall, this is how long and how often the host is asked whether it was a jump of the local clock.
+const CLOCK_CHECK_DURATION_US: u64 = 100_000;
+const CLOCK_CHECK_INTERVAL_US: u64 = 10_000;
 /// A complete frame closes up to this long before it is due, which takes the clients' safety margin out of the latency.
 const MAX_EARLY_CLOSE_US: u64 = 5000;
 
@@ -28,6 +33,7 @@ pub(super) struct FrameCloser {
     is_stalled: bool,
     /// When the next frame asked to be looked at again.
     wake_us: Option<u64>,
+    clock_check_end_us: u64,
     deadline_policy: DeadlinePolicy,
     resumption: Resumption,
 }
@@ -48,6 +54,7 @@ impl FrameCloser {
             is_waiting: false,
             is_stalled: false,
             wake_us: None,
+            clock_check_end_us: 0,
             deadline_policy: DeadlinePolicy::new(now_us, next_due_us, tail),
             resumption: Resumption::default(),
         }
@@ -78,6 +85,12 @@ impl FrameCloser {
         if wake_delay_us > MAX_WAKE_DELAY_US {
             context.inputs.discount_stall(now_us, wake_delay_us, tail.get_settings());
             self.is_stalled = true;
+            if wake_delay_us > MIN_CLOCK_JUMP_US {
+                self.clock_check_end_us = now_us + CLOCK_CHECK_DURATION_US;
+            }
+        }
+        if now_us < self.clock_check_end_us {
+            self.follow_clock_jump(context, host);
         }
         if self.is_stalled {
             self.deadline_policy.resume(now_us);
@@ -122,6 +135,9 @@ impl FrameCloser {
                 let due_us = now_us - overdue_us;
                 self.deadline_policy.update_deadline((now_us, due_us), tail, context.inputs, awaited, host)
             }
+            ResumptionStep::WaitUntil(deadline_us) if now_us < self.clock_check_end_us => {
+                Some(deadline_us.min(now_us + CLOCK_CHECK_INTERVAL_US))
+            }
             ResumptionStep::WaitUntil(deadline_us) => Some(deadline_us),
             ResumptionStep::Close => {
                 self.deadline_policy.handle_pause_end(now_us, tail.get_settings());
@@ -131,6 +147,18 @@ impl FrameCloser {
         };
         self.is_waiting = deadline_us.is_some();
         deadline_us
+    }
+
+    /// Moves the schedule with the local clock, if the apparent pause was a jump of that clock.
+    #[cold]
+    fn follow_clock_jump(&mut self, context: &mut SequencerContext, host: &mut impl Host) {
+        if let (Resumption::AwaitingPlayers { .. }, Some(schedule), Some(jump_us)) =
+            (self.resumption, *context.schedule, host.get_clock_jump_us())
+        {
+            let (id, origin_us) = (draw_schedule_id(context, host), schedule.origin_us + jump_us as i64);
+            *context.schedule = Some(Schedule { id, origin_us });
+            (self.resumption, self.is_stalled, self.clock_check_end_us) = (Resumption::Running, true, 0);
+        }
     }
 
     /// Moves the schedule past a pause, and returns when the next frame is due.
@@ -150,10 +178,15 @@ pub(super) fn start_match(context: &mut SequencerContext, tail: &mut Tail, host:
     }
 }
 
+/// Returns an id that differs from the current schedule's.
+fn draw_schedule_id(context: &SequencerContext, host: &mut impl Host) -> u8 {
+    let id_step = 1 + (host.get_random() % 255) as u8;
+    context.schedule.map_or(0, |schedule| schedule.id).wrapping_add(id_step)
+}
+
 /// Makes the next frame due at least `lead_us` from now, and returns when.
 fn replace_schedule(context: &mut SequencerContext, tail: &History, lead_us: u64, host: &mut impl Host) -> u64 {
-    let id_step = 1 + (host.get_random() % 255) as u8;
-    let id = context.schedule.map_or(0, |schedule| schedule.id).wrapping_add(id_step);
+    let id = draw_schedule_id(context, host);
     let members: Vec<Member> = context.replica.get_members().copied().collect();
     let (settings, frame) = (tail.get_settings(), tail.get_frame_count());
     let schedule = Schedule::align(id, settings, frame, context.now_us + lead_us, host.choose_tick_phase(&members));

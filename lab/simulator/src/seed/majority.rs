@@ -10,7 +10,7 @@ use crate::simulation::Simulation;
 /// A server counts as faulty for this long after a heal, in which the failover that its fault started completes.
 const FAULT_SETTLE_US: u64 = 1_000_000;
 /// These slow a server down by any amount without stopping it. Like `expect = "degraded"`, they excuse its rooms.
-const DEGRADING_FAULT_KINDS: [&str; 4] = ["clock_step", "cpu_throttle", "delay_packets", "packet_loss"];
+const DEGRADING_FAULT_KINDS: [&str; 3] = ["cpu_throttle", "delay_packets", "packet_loss"];
 
 #[derive(Debug, Default)]
 struct RoomMajority {

@@ -1,6 +1,7 @@
 //! The whole system on virtual time: scripted faults, and a fixed range of seeds.
 
 mod client_scripts;
+mod creation;
 mod determinism;
 mod failover;
 mod flapping_links;
