@@ -12,10 +12,6 @@ CHECKOUT = SCRIPT_DIRECTORY.parents[1]
 BUG_EXIT_STATUS = 1
 MAX_RUN_COUNT = 3
 TIMEOUT_S = 420
-MANUAL_NAMES = {
-    # Its 400 processes starve the other scripts.
-    "fleet-known-1-cold-start",
-}
 
 
 def check_expected_failure(name: str) -> bool:
@@ -38,7 +34,7 @@ def check_expected_failure(name: str) -> bool:
 def main() -> int:
     names = {path.parent.name for path in SCRIPT_DIRECTORY.glob("*/run") if not path.parent.name.endswith("-lib")}
     with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) * 3 // 4)) as executor:
-        results = list(executor.map(check_expected_failure, sorted(names - MANUAL_NAMES)))
+        results = list(executor.map(check_expected_failure, sorted(names)))
     print(f"{sum(results)} of {len(results)} scripts showed their bug")
     return int(not all(results))
 

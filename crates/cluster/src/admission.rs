@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use framelog_protocol::{Member, MemberId, NodeId, ServerId, Zone};
 
 use crate::NodeState;
-use crate::view::{View, ViewEntry, hash_member_id, mix_bits};
+use crate::view::{View, ViewEntry, mix_bits};
 
 const MIN_SHARE: f32 = 0.5;
 const MAX_SHARE: f32 = 0.9;
@@ -33,8 +33,12 @@ pub(crate) struct Admission {
     admitted_capacity: f32,
     /// The capacity of the running and the failed nodes.
     listed_capacity: usize,
+    /// What a server without a report counts as.
+    mean_capacity: usize,
     share: f32,
     view_fingerprints: (u64, u64),
+    /// That of the last view in which every alive node had a report.
+    fully_known_fingerprint: u64,
     next_update_us: u64,
     next_request_us: u64,
 }
@@ -50,7 +54,12 @@ impl Admission {
         match self.reports.binary_search_by_key(&server_id, |report| report.server_id) {
             Ok(index) if std::mem::replace(&mut self.reports[index], report).room_capacity == room_capacity => return,
             Ok(_) => {}
-            Err(index) => self.reports.insert(index, report),
+            Err(index) => {
+                self.reports.insert(index, report);
+                if room_capacity as usize == self.mean_capacity {
+                    return;
+                }
+            }
         }
         self.next_update_us = 0;
     }
@@ -74,8 +83,16 @@ impl Admission {
             return None;
         }
         self.next_request_us = now_us + REQUEST_INTERVAL_US;
-        let unknown_members = view.iter_alive().filter(|member| !self.is_known(view, member));
-        unknown_members.min_by_key(|member| mix_bits(hash_member_id(member.id) ^ now_us)).copied()
+        if self.fully_known_fingerprint == view.fingerprint {
+            return None;
+        }
+        let first_index = mix_bits(now_us) as usize % view.iter_alive().len().max(1);
+        let mut members = view.iter_alive().skip(first_index).chain(view.iter_alive().take(first_index));
+        let unknown_member = members.find(|member| !self.is_known(view, member)).copied();
+        if unknown_member.is_none() {
+            self.fully_known_fingerprint = view.fingerprint;
+        }
+        unknown_member
     }
 
     fn is_known(&self, view: &View, member: &Member) -> bool {
@@ -88,6 +105,7 @@ impl Admission {
     fn update_share(&mut self, view: &View) {
         let known_total: usize = self.reports.iter().map(|report| report.room_capacity as usize).sum();
         let mean_capacity = known_total / self.reports.len().max(1);
+        self.mean_capacity = mean_capacity;
         let get_capacity =
             |member: &Member| self.find_report(member).map_or(mean_capacity, |report| report.room_capacity as usize);
         let measure_zones = |is_included: fn(&ViewEntry) -> bool| {

@@ -44,6 +44,8 @@ pub enum ApiRequest {
     ReadReplay { room_id: RoomId, offset: u64 },
     /// Answered with [`ApiResponse::Status`].
     GetStatus,
+    /// Like [`Self::GetStatus`] without [`ClusterStatus::nodes`], for which every node would be asked.
+    GetLocalStatus,
     /// Answered with [`ApiResponse::Rooms`]: up to `limit` rooms with an id above `previous_room_id`.
     ListRooms { previous_room_id: Option<RoomId>, phase: Option<RoomPhase>, limit: usize },
     /// Answered with [`ApiResponse::Results`]. Without a `cursor`, the feed starts at the oldest retained result.

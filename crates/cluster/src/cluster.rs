@@ -133,6 +133,7 @@ impl Cluster {
                 let is_admitted = state.duplicate_id_guard.admit_sender(context, state.membership.get_view(), sender);
                 if is_admitted {
                     state.membership.observe_sender(sender);
+                    context.observe_direct_message(sender, &message);
                     state.lease.record_contact(sender.id.node_id.server_id);
                     state.handle_message(context, sender, message);
                 }
@@ -442,8 +443,9 @@ impl State {
                 self.start_operation(context, CreationRequest { request_id, creation, leader_preference });
                 return Ok(());
             }
-            ApiRequest::GetStatus => {
-                let entries = self.membership.get_view().get_entries().iter();
+            ApiRequest::GetStatus | ApiRequest::GetLocalStatus => {
+                let has_nodes = matches!(request, ApiRequest::GetStatus);
+                let entries = self.membership.get_view().get_entries().iter().filter(|_| has_nodes);
                 let nodes = entries.map(|entry| NodeStatus { member: *entry.member, state: entry.state, load: None });
                 let status = ClusterStatus { local: self.local, is_ready: self.is_ready(), nodes: nodes.collect() };
                 self.start_operation(context, StatusQuery::new(request_id, status));

@@ -9,11 +9,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use framelog_protocol::{Member, MemberId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::NodeState;
 use crate::departures::Departures;
 use crate::message::{Context, Message};
 use crate::unconfirmed_nodes::{NodeAges, Page, PageRequest, UnconfirmedNodes};
 use crate::view::{Shard, View, ViewEntry, is_one_server};
+use crate::{BatchPacer, NodeState};
 
 /// The most shards that a confirmation can exclude.
 pub(crate) const MAX_PENDING_SHARD_COUNT: usize = 128;
@@ -22,12 +22,6 @@ pub(crate) const MAX_FAILED_NODE_COUNT: usize = 48;
 /// After this long a round goes without one server, or one silent zone, whose rooms the other copies have covered. It
 /// exceeds the time for which a failed node is awaited, so it matters only for nodes that gossip lists as running.
 const SINGLE_FAULT_TIMEOUT_US: u64 = 15_000_000;
-/// The requests in one call of [`Completeness::advance`].
-const BATCH_SIZE: usize = 32;
-/// Beyond the first few, each request of a batch defers the next batch by this much until it is answered. All nodes of a
-/// cluster may be asking at once, and must not lengthen each other's queues.
-const UNANSWERED_REQUEST_DELAY_US: u64 = 30_000;
-const FREE_REQUEST_COUNT: usize = 4;
 /// The bounds of the delay before a round that only asks again about excluded shards.
 const MIN_REPETITION_DELAY_US: u64 = 250_000;
 const MAX_REPETITION_DELAY_US: u64 = 16_000_000;
@@ -58,10 +52,9 @@ struct ConfirmationRound {
     busy_members: BTreeSet<MemberId>,
     /// Whether a holder has named a failed node that the local list lacks.
     has_unknown_failures: bool,
-    last_asked_id: Option<MemberId>,
-    /// The nodes of the last batch that have not replied.
-    unanswered_members: Vec<MemberId>,
-    last_batch_us: u64,
+    pacer: BatchPacer,
+    /// The nodes that have not replied to their latest request.
+    unanswered_members: BTreeSet<MemberId>,
     /// The last of each node's unconfirmed nodes that it has sent so far.
     page_cursors: BTreeMap<MemberId, NodeId>,
     exclusions: Exclusions,
@@ -142,7 +135,8 @@ impl Completeness {
         self.unconfirmed_nodes.insert_ages(context.now_us, view, page.into_ages());
         if let Some(cursor) = cursor {
             round.page_cursors.insert(sender.id, cursor);
-            round.send_request(context, view, sender, self.unconfirmed_nodes.build_first_page_request(view));
+            let page_request = self.unconfirmed_nodes.build_first_page_request(view);
+            context.send_message(sender, round.build_request(view, sender, page_request));
         }
     }
 
@@ -162,13 +156,14 @@ impl Completeness {
         has_unknown_failures: bool,
     ) {
         let Some(round) = self.round.as_mut().filter(|round| round.started_us == round_id) else { return };
-        round.unanswered_members.retain(|member_id| *member_id != sender_id);
+        round.unanswered_members.remove(&sender_id);
         round.has_unknown_failures |= has_unknown_failures;
         let Some(pending_shards) = pending_shards.filter(|_| !has_unknown_failures) else {
             round.busy_members.insert(sender_id);
             return;
         };
         if round.confirmed_members.insert(sender_id) {
+            round.pacer.record_confirmation(sender_id);
             round.exclusions.pending_shards.extend(&pending_shards);
             let earlier_shards = match pending_shards.is_empty() {
                 true => self.reported_shards.remove(&sender_id.node_id),
@@ -280,35 +275,35 @@ impl ConfirmationRound {
 
     fn is_finished(&self, now_us: u64, view: &View) -> bool {
         let holders = view.get_entries().iter().filter(|entry| entry.may_have_unpublished_rooms());
-        let unconfirmed = Vec::from_iter(holders.filter(|entry| !self.is_confirmed(entry)).map(|entry| &*entry.member));
+        let mut unconfirmed = holders.filter(|entry| !self.is_confirmed(entry)).map(|entry| &*entry.member);
+        if now_us < self.started_us + SINGLE_FAULT_TIMEOUT_US {
+            return unconfirmed.next().is_none();
+        }
+        let unconfirmed = Vec::from_iter(unconfirmed);
         let is_silent = || unconfirmed.iter().all(|member| !self.busy_members.contains(&member.id));
-        unconfirmed.is_empty()
-            || now_us >= self.started_us + SINGLE_FAULT_TIMEOUT_US
-                && (is_one_server(&unconfirmed) || is_silent() && view.is_one_failure_domain(&unconfirmed))
+        is_one_server(&unconfirmed) || is_silent() && view.is_one_failure_domain(&unconfirmed)
     }
 
-    fn send_request(&self, context: &mut Context, view: &View, receiver: &Member, mut page_request: PageRequest) {
+    fn build_request(&self, view: &View, receiver: &Member, mut page_request: PageRequest) -> Message {
         page_request.previous_node_id = self.page_cursors.get(&receiver.id).copied();
         let (round_id, running_fingerprint) = (self.started_us, view.running_fingerprint);
-        let request = CompletenessMessage::Request { round_id, running_fingerprint, page_request };
-        context.send_message(receiver, Message::Completeness(request));
+        Message::Completeness(CompletenessMessage::Request { round_id, running_fingerprint, page_request })
     }
 
     fn send_requests(&mut self, context: &mut Context, view: &View, page_request: PageRequest) {
-        let delay_us =
-            self.unanswered_members.len().saturating_sub(FREE_REQUEST_COUNT) as u64 * UNANSWERED_REQUEST_DELAY_US;
-        if context.now_us < self.last_batch_us + delay_us {
+        let entries = view.get_entries();
+        if !self.pacer.is_batch_due(context.now_us, entries.len()) {
             return;
         }
-        let entries = view.get_entries();
         let is_awaited = |entry: &&ViewEntry| entry.state != NodeState::Down && !self.is_confirmed(entry);
-        // Each node starts after itself, so that the requests of all nodes do not arrive at the same few together.
-        let last_id = self.last_asked_id.unwrap_or(context.local.id);
-        let (earlier, later) = entries.split_at(entries.partition_point(|entry| entry.member.id <= last_id));
-        let batch = Vec::from_iter(later.iter().chain(earlier).filter(is_awaited).take(BATCH_SIZE));
-        batch.iter().for_each(|entry| self.send_request(context, view, &entry.member, page_request));
-        self.unanswered_members = batch.iter().map(|entry| entry.member.id).collect();
-        (self.last_asked_id, self.last_batch_us) = (self.unanswered_members.last().copied(), context.now_us);
+        let awaited = Vec::from_iter(entries.iter().filter(is_awaited).map(|entry| &*entry.member));
+        for member in self.pacer.select_batch(context.now_us, context.local.id, &awaited) {
+            let request = self.build_request(view, member, page_request);
+            if !self.unanswered_members.insert(member.id) {
+                context.relay_request(view, member, &request, context.now_us > self.started_us + context.round_trip_us);
+            }
+            context.send_message(member, request);
+        }
     }
 }
 

@@ -30,6 +30,11 @@ const SENT_RECORD_COST_US: u64 = 25;
 const SENT_RECORD_BURST_US: u64 = 1_000_000;
 /// While no seed runs, all nodes together contact the seeds about this often.
 const SEED_SEARCH_INTERVAL_US: u64 = 50_000;
+/// A node asks absent seeds and failed nodes at most once in this time for each node that it knows. All nodes ask the
+/// same few, which may be absent only because they are overloaded.
+const ABSENT_NODE_INTERVAL_US: u64 = 5000;
+/// A node that has not joined yet waits a third of its age between such rounds, up to this long.
+const MAX_JOIN_INTERVAL_US: u64 = 1_000_000;
 /// The seeds that a starting node asks in one round, so that a small cluster knows itself after one round trip.
 const STARTING_SEED_COUNT: usize = 3;
 /// Longer than a 2 s pause, which must not change the membership.
@@ -102,6 +107,9 @@ pub(crate) struct Membership {
     last_change_us: u64,
     formation_delay_us: u64,
     next_challenge_us: u64,
+    challenged_ids: Vec<MemberId>,
+    started_us: u64,
+    next_absent_sync_us: u64,
     last_sync_us: Option<u64>,
     sync_interval_us: u64,
     /// When the records that were sent in answers to digests will have been paid for.
@@ -149,6 +157,9 @@ impl Membership {
             last_change_us: 0,
             formation_delay_us: config.formation_delay_us,
             next_challenge_us: 0,
+            challenged_ids: Vec::new(),
+            started_us: now_us,
+            next_absent_sync_us: now_us,
             last_sync_us: None,
             sync_interval_us: MIN_SYNC_INTERVAL_US,
             sent_records_until_us: 0,
@@ -382,8 +393,9 @@ impl Membership {
         if context.now_us < self.next_challenge_us {
             return;
         }
-        self.next_challenge_us =
-            context.now_us + CHALLENGE_INTERVAL_US + self.queueing_delay.get_estimate_us(context.now_us);
+        let queueing_delay_us = self.queueing_delay.get_estimate_us(context.now_us);
+        self.next_challenge_us = context.now_us + CHALLENGE_INTERVAL_US + queueing_delay_us;
+        let earlier_ids = std::mem::take(&mut self.challenged_ids);
         let suspects = self.timers.values().filter_map(|timer| match timer {
             Timer::ChangeSuspectToDown { member_id, incarnation, .. } => {
                 Some(Record::new(member_id.clone(), *incarnation, State::Suspect))
@@ -392,7 +404,12 @@ impl Membership {
         });
         let suspects = suspects.filter(|suspect| self.foca.iter_members().any(|known| known == suspect));
         for record in suspects.chain(self.disputed_records.values().map(|(record, _)| record.clone())) {
-            send_records(context, &record.id().member.clone(), vec![record]);
+            let (suspect, message) =
+                (*record.id().member, Message::Membership(MembershipMessage::Records(vec![record])));
+            let is_overdue = earlier_ids.contains(&suspect.id) && queueing_delay_us == 0;
+            context.relay_request(&self.view, &suspect, &message, is_overdue);
+            context.send_message(&suspect, message);
+            self.challenged_ids.push(suspect.id);
         }
     }
 
@@ -443,7 +460,8 @@ impl Membership {
             remote_entries().filter(|entry| entry.is_missing()).choose(&mut self.rng).map(get_destination),
         ];
         let bucket_hashes = self.compute_bucket_hashes();
-        for target in targets.into_iter().chain(seed_targets).flatten() {
+        let target_count = if self.poll_absent_sync(context.now_us) { usize::MAX } else { 1 };
+        for target in targets.into_iter().chain(seed_targets).take(target_count).flatten() {
             let timestamp = Timestamp { sent_us: context.now_us, receiver_boot_id: target.boot_id };
             let digest = MembershipMessage::Digest {
                 sender: Box::new(self.get_local_record()),
@@ -453,6 +471,18 @@ impl Membership {
             };
             context.send_message(target, Message::Membership(digest));
         }
+    }
+
+    /// Returns whether this round of digests includes nodes that are not listed as running.
+    fn poll_absent_sync(&mut self, now_us: u64) -> bool {
+        let join_interval_us = if self.view.is_settled { 0 } else { (now_us - self.started_us) / 3 };
+        let interval_us = (self.view.iter_alive().len() as u64 * ABSENT_NODE_INTERVAL_US)
+            .clamp(join_interval_us.min(MAX_JOIN_INTERVAL_US), MAX_SYNC_INTERVAL_US);
+        let is_due = now_us >= self.next_absent_sync_us;
+        if is_due {
+            self.next_absent_sync_us = now_us + interval_us;
+        }
+        is_due
     }
 
     fn apply_record(&mut self, context: &mut Context, sender: &Member, record: Record) {

@@ -15,6 +15,7 @@ use crate::feed_cursor::{ReadPositions, RunId};
 use crate::membership::MembershipMessage;
 use crate::placement::Placement;
 use crate::publisher::PublicationMessage;
+use crate::relay::{RelayMessage, Routes};
 use crate::result_log::ResultBatch;
 use crate::room_listing::{RoomBatch, RoomBatchRequest};
 use crate::{Host, MAX_MESSAGE_BYTES, NodeLoad, RoomInfo, UnavailableReason};
@@ -31,6 +32,7 @@ pub(crate) enum Message {
     Completeness(CompletenessMessage),
     DuplicateId(DuplicateIdMessage),
     Archive(framelog_archive::Message),
+    Relay(RelayMessage),
 }
 
 /// A peer address, with the boot id of the node that is expected there.
@@ -206,6 +208,7 @@ pub(crate) enum Batch {
 pub(crate) struct Outbox {
     /// Messages from the local node to itself.
     pub loopback: VecDeque<Message>,
+    pub routes: Routes,
     pub sent_total: u64,
 }
 
@@ -232,6 +235,7 @@ impl Context<'_> {
             Err(error) => tracing::error!(%error, "a control message exceeds {MAX_MESSAGE_BYTES} bytes"),
         }
         self.outbox.sent_total += 1;
+        self.relay_reply(peer_address, &message);
     }
 
     pub fn send_reply(&mut self, caller: Caller, reply: Reply) {

@@ -77,8 +77,8 @@ impl State {
     }
 
     pub fn send_publications(&mut self, context: &mut Context) {
-        let now_us = context.now_us;
-        self.publisher.send_batches(context, self.config.get_retention_s(), |host, record_id| match record_id {
+        let (now_us, view) = (context.now_us, self.membership.get_view());
+        self.publisher.send_batches(context, view, self.config.get_retention_s(), |host, record_id| match record_id {
             RecordId::LiveRoom(room_id) | RecordId::EndedRoom(room_id) => {
                 let binding = self.local_rooms.find_binding(host, &self.archive, &self.local, room_id);
                 let binding = binding.filter(|binding| {

@@ -154,6 +154,7 @@ impl Publisher {
     pub fn send_batches(
         &mut self,
         context: &mut Context,
+        view: &View,
         retention_s: u32,
         describe_record: impl Fn(&dyn Host, RecordId) -> Option<Publication>,
     ) {
@@ -169,8 +170,11 @@ impl Publisher {
                 batch.next_transmission_us = now_us + context.round_trip_us + batch.retransmit_interval_us;
                 batch.retransmit_interval_us = (2 * batch.retransmit_interval_us).min(MAX_RETRANSMIT_INTERVAL_US);
                 let (batch_id, publications) = (batch.batch_id, batch.publications.clone());
-                let message = PublicationMessage::Batch { batch_id, publications, retention_s };
-                context.send_message(&queue.owner, Message::Publication(message));
+                let message = Message::Publication(PublicationMessage::Batch { batch_id, publications, retention_s });
+                if now_us > batch.created_us {
+                    context.relay_request(view, &queue.owner, &message, true);
+                }
+                context.send_message(&queue.owner, message);
             }
         }
     }

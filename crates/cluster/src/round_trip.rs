@@ -3,7 +3,7 @@
 use framelog_protocol::ServerId;
 
 /// Slightly above the longest supported round trip. A longer sample comes from a stalled node.
-const MAX_ROUND_TRIP_US: u64 = 300_000;
+pub(crate) const MAX_ROUND_TRIP_US: u64 = 300_000;
 const SAMPLE_COUNT: usize = 16;
 const MAX_QUEUEING_DELAY_US: u64 = 2_000_000;
 const QUEUEING_DELAY_LIFETIME_US: u64 = 10_000_000;

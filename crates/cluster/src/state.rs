@@ -181,6 +181,12 @@ impl State {
             Message::Archive(message) => {
                 self.archive.handle_message(context.now_us, context, self.membership.get_view(), sender, message)
             }
+            Message::Relay(message) => {
+                if let Some((origin, inner)) = context.handle_relay_message(self.membership.get_view(), sender, message)
+                {
+                    self.handle_message(context, &origin, inner);
+                }
+            }
             Message::Request(call_id, request) => {
                 tracing::trace!(sender = %sender.id.node_id, call_id.operation_id, ?request, "received a request");
                 let caller = Caller { destination: sender.into(), call_id };
@@ -192,7 +198,9 @@ impl State {
                 tracing::trace!(sender = %sender.id.node_id, call_id.operation_id, ?reply, "received a reply");
                 if let Some((round, _)) = self.operations.get_mut(&call_id.operation_id) {
                     round.handle_reply(context.now_us, sender, call_id.call_index, reply);
-                    self.poll_operation(context, call_id.operation_id);
+                    if round.needs_poll_after_reply() {
+                        self.poll_operation(context, call_id.operation_id);
+                    }
                 }
             }
         }
@@ -307,11 +315,12 @@ impl State {
             self.copysets.advance(context, self.membership.get_view(), &mut self.rng, load);
             self.directory.remove_expired(now_us);
             self.recent_creations.remove_expired(now_us);
+            context.outbox.routes.remove_expired(now_us);
         }
         for operation_id in self.operations.keys().copied().collect::<Vec<_>>() {
             self.poll_operation(context, operation_id);
             if let Some((round, _)) = self.operations.get_mut(&operation_id) {
-                round.retransmit_requests(context);
+                round.retransmit_requests(context, self.membership.get_view());
             }
         }
         self.maintain_local_rooms(context);

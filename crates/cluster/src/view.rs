@@ -194,9 +194,10 @@ impl View {
     pub fn is_one_failure_domain(&self, members: &[&Member]) -> bool {
         let Some(first) = members.first() else { return true };
         let running = self.entries.iter().filter(|entry| entry.state != NodeState::Down);
-        let other_zones =
-            BTreeSet::from_iter(running.map(|entry| entry.member.zone).filter(|zone| *zone != first.zone));
-        is_one_server(members) || other_zones.len() >= 2 && members.iter().all(|member| member.zone == first.zone)
+        let mut other_zones = running.map(|entry| &entry.member.zone).filter(|zone| **zone != first.zone);
+        is_one_server(members)
+            || members.iter().all(|member| member.zone == first.zone)
+                && other_zones.next().is_some_and(|second_zone| other_zones.any(|zone| zone != second_zone))
     }
 
     /// Returns whether the servers of which some run is known outnumber the voters that only a member file names.

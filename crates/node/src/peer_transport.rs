@@ -33,7 +33,8 @@ const PATH_PROBE_DATAGRAM_COUNT: u8 = 4;
 const IDLE_TIMEOUT_US: u64 = 400_000;
 
 /// The send queue gives back what a burst, such as member lists for many joining nodes, has made it grow beyond this.
-const RETAINED_QUEUE_BYTES: usize = 16 << 10;
+/// It covers the path probes to all peers, which recur every 2 s.
+const RETAINED_QUEUE_BYTES: usize = 32 << 10;
 
 /// The catch-up bytes that may go to a peer after its latest heartbeat, about 1 ms of its work. A peer sends heartbeats
 /// only between turns, so all its leaders together cannot outrun it. See journal/catch-up-flood.md.

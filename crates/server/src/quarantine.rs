@@ -46,7 +46,7 @@ async fn remove_after_repair(
     // A node joins the cluster only after its first WAL batch, which waits until the quarantine is complete.
     let mut local_ids = Vec::new();
     while let Some(thread) = threads.get(local_ids.len()) {
-        match thread.call_api(ApiRequest::GetStatus).await {
+        match thread.call_api(ApiRequest::GetLocalStatus).await {
             ApiResponse::Status(status) if status.is_ready => local_ids.push(status.local.id),
             _ => tokio::time::sleep(MIN_CHECK_INTERVAL).await,
         }

@@ -10,7 +10,8 @@ use framelog_protocol::{Creation, LeaderPreference, Member, MemberId};
 
 use super::search::{SearchResult, hash_acceptors};
 use super::{
-    COORDINATION_TIMEOUT_US, JOIN_TIMEOUT_US, Operation, Outcome, Round, SILENCE_TIMEOUT_US, STRAGGLER_TIMEOUT_US,
+    COORDINATION_TIMEOUT_US, INITIAL_REQUEST_COUNT, JOIN_TIMEOUT_US, Operation, Outcome, Round, SILENCE_TIMEOUT_US,
+    STRAGGLER_TIMEOUT_US,
 };
 use crate::UnavailableReason;
 use crate::directory::{Ballot, KeyBinding, KeyEvidence, has_key};
@@ -28,6 +29,8 @@ const NEXT_PLACEMENT_DELAY_US: u64 = 300_000;
 /// notice that its overload has ended.
 const ADMISSION_TIMEOUT_US: u64 = 500_000;
 const MAX_BACKOFF_US: u64 = 100_000;
+/// Each node that a coordinator's searches have asked, beyond the first few of each, defers its next attempt by this much.
+const SEARCH_BACKOFF_PER_NODE_US: u64 = 1500;
 /// What a rival needs after its first phase: a search, the creation with its commit, and the second phase.
 const RIVAL_ROUND_TRIP_COUNT: u64 = 4;
 /// How many nodes of a preferred server or zone may refuse a room before the owners' suggestions are tried.
@@ -62,6 +65,7 @@ pub(crate) struct Coordination {
     owner_round_trip_us: Option<u64>,
     /// Whether the latest attempt failed without being preempted, which suggests that the local node is the sick one.
     has_stalled: bool,
+    search_backoff_us: u64,
     /// The nodes that were asked to promise `ballot`.
     acceptors: Vec<Member>,
     /// [`hash_acceptors`] at the start of the latest phase 1.
@@ -94,6 +98,7 @@ impl Coordination {
             has_reached_owners: false,
             owner_round_trip_us: None,
             has_stalled: false,
+            search_backoff_us: 0,
             acceptors: Vec::new(),
             acceptors_hash: 0,
             quorum: Quorum::Owners(Vec::new()),
@@ -145,7 +150,7 @@ impl Coordination {
             false if is_first_attempt => 0,
             false => RIVAL_ROUND_TRIP_COUNT * round_trip_us + random_delay_us,
         };
-        self.step = Step::Wait { until_us: context.now_us + delay_us };
+        self.step = Step::Wait { until_us: context.now_us + delay_us + self.search_backoff_us };
         self.ballot.round = self.ballot.round.max(find_preempting_round(round).unwrap_or(0));
         round.restart(context.now_us);
     }
@@ -223,6 +228,8 @@ impl Coordination {
         self.acceptors = holders.map(|entry| *entry.member).collect();
         let request = Request::SearchKey { idempotency_hash: self.creation.idempotency_hash, ballot: self.ballot };
         round.broadcast_request(context, &self.acceptors, request);
+        self.search_backoff_us +=
+            (self.acceptors.len() as u64).saturating_sub(INITIAL_REQUEST_COUNT) * SEARCH_BACKOFF_PER_NODE_US;
         self.step = Step::Search;
         None
     }
@@ -254,7 +261,7 @@ impl Coordination {
         let binding = binding.filter(|_| is_certain).cloned();
         if !is_exhaustive || (binding.is_none() && !is_unbound) {
             if is_phase_over(round, context, view) {
-                self.repeat_ballot(context.now_us + STRAGGLER_TIMEOUT_US);
+                self.repeat_ballot(context.now_us + STRAGGLER_TIMEOUT_US + self.search_backoff_us);
             }
             return None;
         }
@@ -388,8 +395,8 @@ impl Coordination {
 }
 
 fn is_phase_over(round: &Round, context: &Context, view: &View) -> bool {
-    !round.is_awaiting_reply(view) && round.is_settled(context, STRAGGLER_TIMEOUT_US)
-        || round.is_older_than(context, PHASE_TIMEOUT_US + context.round_trip_us)
+    round.iter_awaited_calls(view).next().is_none() && round.is_settled(context, STRAGGLER_TIMEOUT_US)
+        || round.is_older_than(context, PHASE_TIMEOUT_US + context.round_trip_us + round.get_backlog_us(view))
 }
 
 /// One node that knows the outcome is enough, whatever its member list.

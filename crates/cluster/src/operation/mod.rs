@@ -37,6 +37,8 @@ const JOIN_TIMEOUT_US: u64 = 1_000_000;
 /// Requests to all nodes are paced so that the replies cannot fill the peer socket.
 const REQUEST_INTERVAL_US: u64 = 200;
 const INITIAL_REQUEST_COUNT: u64 = 32;
+/// Each unanswered call beyond that many defers the retransmissions of its round by this much.
+const BACKLOG_PER_CALL_US: u64 = 4000;
 
 pub(crate) enum Outcome {
     Response { request_id: u64, response: ApiResponse },
@@ -102,19 +104,35 @@ impl Round {
         (INITIAL_REQUEST_COUNT + context.now_us.saturating_sub(self.started_us) / REQUEST_INTERVAL_US) as usize
     }
 
-    fn transmit_call(&mut self, context: &mut Context, index: usize) {
+    fn build_message(&self, index: usize) -> Message {
         let call_id = CallId { operation_id: self.operation_id, call_index: self.first_call_index + index as u32 };
-        let call = &mut self.calls[index];
-        call.sent_us = context.now_us;
-        context.send_message(&call.target, Message::Request(call_id, call.request.clone()));
+        Message::Request(call_id, self.calls[index].request.clone())
     }
 
-    pub fn retransmit_requests(&mut self, context: &mut Context) {
+    fn transmit_call(&mut self, context: &mut Context, index: usize) {
+        self.calls[index].sent_us = context.now_us;
+        context.send_message(&self.calls[index].target, self.build_message(index));
+    }
+
+    /// Returns the time for which many unanswered calls may just be waiting in queues.
+    fn get_backlog_us(&self, view: &View) -> u64 {
+        (self.iter_awaited_calls(view).count() as u64).saturating_sub(INITIAL_REQUEST_COUNT) * BACKLOG_PER_CALL_US
+    }
+
+    /// A vote of many nodes is evaluated at each tick and at its last reply, because each evaluation reads all replies.
+    pub fn needs_poll_after_reply(&self) -> bool {
+        self.calls.get(INITIAL_REQUEST_COUNT as usize).is_none_or(|call| !call.request.is_vote()) || self.is_complete()
+    }
+
+    pub fn retransmit_requests(&mut self, context: &mut Context, view: &View) {
+        let backlog_us = self.get_backlog_us(view);
         for index in 0..self.calls.len() {
             let call = &self.calls[index];
             // The interval grows with the age of the round, so that an overloaded node is not flooded.
-            let interval_us = RETRANSMIT_INTERVAL_US.max(call.sent_us.saturating_sub(call.heard_us) / 2);
+            let interval_us = RETRANSMIT_INTERVAL_US.max(call.sent_us.saturating_sub(call.heard_us) / 2) + backlog_us;
             if call.reply.is_none() && context.now_us >= call.sent_us + interval_us {
+                let is_overdue = context.now_us >= call.heard_us + context.round_trip_us + RETRANSMIT_INTERVAL_US;
+                context.relay_request(view, &call.target, &self.build_message(index), is_overdue && backlog_us == 0);
                 self.transmit_call(context, index);
             }
         }
@@ -140,16 +158,15 @@ impl Round {
     }
 
     fn is_complete(&self) -> bool {
-        self.calls.iter().all(|call| call.reply.is_some())
+        self.calls.iter().rev().all(|call| call.reply.is_some())
     }
 
-    /// Returns whether a reply can still come from a target that `view` lists as running.
-    fn is_awaiting_reply(&self, view: &View) -> bool {
-        let is_running = |target: &Member| {
+    /// Iterates over the unanswered calls whose targets `view` lists as running.
+    fn iter_awaited_calls(&self, view: &View) -> impl Iterator<Item = &Call> {
+        self.calls.iter().filter(|call| call.reply.is_none()).filter(|Call { target, .. }| {
             view.get_entry(target.id.node_id)
                 .is_some_and(|entry| entry.member.id == target.id && entry.state != NodeState::Down)
-        };
-        self.calls.iter().any(|call| call.reply.is_none() && is_running(&call.target))
+        })
     }
 
     fn is_older_than(&self, context: &Context, duration_us: u64) -> bool {

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use framelog_protocol::{MemberId, RoomId};
+use rustc_hash::FxHashSet;
 
 use super::{COORDINATION_TIMEOUT_US, Round};
 use crate::directory::{Ballot, KeyBinding, KeyEvidence};
@@ -25,7 +26,7 @@ pub(super) struct SearchResult {
     /// For each recent room, [`hash_acceptors`] from before its coordinator found the hash unbound.
     acceptors_hashes: BTreeSet<u64>,
     /// The nodes that answered and have caught up.
-    caught_up_members: BTreeSet<MemberId>,
+    caught_up_members: FxHashSet<MemberId>,
     /// The greatest counts in any node's member list.
     node_count: usize,
     voter_count: usize,
@@ -36,7 +37,7 @@ impl SearchResult {
         let mut result = Self {
             evidence: KeyEvidence::None,
             room_ids: BTreeSet::new(),
-            caught_up_members: BTreeSet::new(),
+            caught_up_members: FxHashSet::default(),
             proposal_age_us: 0,
             acceptors_hashes: BTreeSet::new(),
             node_count: 0,
@@ -76,7 +77,7 @@ impl SearchResult {
     /// memory, so the nodes that are silent, or have restarted or departed since, must not include a quorum.
     pub fn is_proposal_latest(&self, round: &Round, view: &View) -> bool {
         let prepared_us = round.started_us.saturating_sub(self.proposal_age_us.saturating_add(COORDINATION_TIMEOUT_US));
-        let responders = BTreeSet::from_iter(round.iter_replies().map(|(sender, _)| sender.id));
+        let responders = FxHashSet::from_iter(round.iter_replies().map(|(sender, _)| sender.id));
         let may_have_forgotten = |entry: &&ViewEntry| {
             entry.restarted_us.max(entry.down_since_us) >= Some(prepared_us)
                 || entry.down_since_us.is_none() && !responders.contains(&entry.member.id)
@@ -91,7 +92,7 @@ impl SearchResult {
     /// Each of those spans two servers, and two zones if there are three, so one server or zone may be missing. A node
     /// that has not caught up may have lost its copy, and is missing too unless the other copy is certain to answer.
     pub fn is_exhaustive(&self, round: &Round, view: &View) -> bool {
-        let responders = BTreeSet::from_iter(round.iter_replies().map(|(sender, _)| sender.id));
+        let responders = FxHashSet::from_iter(round.iter_replies().map(|(sender, _)| sender.id));
         let entries = view.get_entries();
         let knows_all_voters = self.voter_count <= entries.len() || 2 * responders.len() > self.voter_count;
         let accepted_counts = round.iter_replies().filter_map(|(_, reply)| match reply {

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use rand::RngExt;
+
 use crate::harness::{Network, build_create_request, unwrap_creation};
 
 const REQUEST_INTERVAL_MS: u64 = 50;
@@ -43,6 +45,25 @@ fn a_server_that_reaches_only_one_other_delays_no_creation_by_a_second() {
     for server_count in 4..10 {
         let mut network = Network::new(server_count as u64).with_servers(server_count);
         network.blocked_links.extend((1..server_count).flat_map(|other| [(other, 3), (3, other)]));
+        assert_creation_within(&mut network, 1000, |_, _| {});
+    }
+}
+
+#[test]
+fn two_badly_linked_servers_in_different_zones_delay_no_creation_by_a_second() {
+    for (seed, server_count) in (0..).zip([6, 6, 12, 12, 12, 40]) {
+        let mut network = Network::new(seed).with_servers(server_count);
+        let healthy_count = server_count - 2;
+        for impaired in healthy_count..server_count {
+            let mut others = Vec::from_iter(1..healthy_count);
+            others.sort_by_cached_key(|_| network.rng.random::<u32>());
+            others.truncate(healthy_count * 4 / 5);
+            network.blocked_links.extend(others.into_iter().flat_map(|other| [(other, impaired), (impaired, other)]));
+        }
+        if seed % 2 == 1 {
+            (0..server_count).for_each(|index| network.start_node_with_empty_disk(index));
+            network.run_for_ms(5000);
+        }
         assert_creation_within(&mut network, 1000, |_, _| {});
     }
 }

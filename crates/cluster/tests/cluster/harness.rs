@@ -21,6 +21,7 @@ use rand::{RngExt, SeedableRng};
 pub const SETTINGS: RoomSettings = RoomSettings::new(4, 60, 8).with_join_timeout_ms(30_000).with_frame_limit(10_000);
 const STEP_US: u64 = 1000;
 const REPAIR_INTERVAL_US: u64 = 200_000;
+const MAX_UNREAD_MESSAGE_COUNT: usize = 8192;
 const FIRST_PORT: u16 = 10_000;
 
 pub fn build_create_request(idempotency_key: Option<&str>) -> ApiRequest {
@@ -92,6 +93,9 @@ pub struct TestNode {
     pub side: usize,
     /// Longer messages from this node are lost.
     pub max_message_bytes: usize,
+    /// The node runs no timer and reads nothing until it has paid [`Network::message_cost_us`] for its messages so far.
+    busy_until_us: u64,
+    unread_messages: VecDeque<(Member, Vec<u8>)>,
 }
 
 impl TestNode {
@@ -208,6 +212,8 @@ pub struct Network {
     pub delay_us: u64,
     /// The cost of the messages that all nodes together handle in a step: 1 each, and 1 for each 256 bytes. The rest wait.
     pub max_step_cost: usize,
+    /// The time for which each message occupies its sender, and then its receiver.
+    pub message_cost_us: u64,
     /// Each with its time of arrival.
     delayed_messages: VecDeque<(u64, SentMessage)>,
     /// The pairs of sender and receiver between which all messages are lost.
@@ -231,6 +237,7 @@ impl Network {
             loss_probability: 0.0,
             delay_us: 0,
             max_step_cost: usize::MAX,
+            message_cost_us: 0,
             delayed_messages: VecDeque::new(),
             blocked_links: BTreeSet::new(),
             is_commit_suspended: false,
@@ -267,6 +274,8 @@ impl Network {
                 is_paused: false,
                 side: 0,
                 max_message_bytes: usize::MAX,
+                busy_until_us: 0,
+                unread_messages: VecDeque::new(),
             });
             self.start_node(self.nodes.len() - 1);
         }
@@ -366,15 +375,23 @@ impl Network {
             step_cost += 1 + bytes.len() / 256;
             let index = usize::from(destination.port() - FIRST_PORT);
             if self.is_reachable(get_node_index(&sender), index) && !self.rng.random_bool(self.loss_probability) {
-                self.call_node(index, |cluster, now_us, host| cluster.handle_message(now_us, host, &sender, &bytes));
+                self.deliver_message(index, sender, bytes);
             }
         }
         for node in &mut self.nodes {
             let Some(cluster) = node.cluster.as_mut().filter(|_| !node.is_paused) else { continue };
-            cluster.advance(
-                self.now_us,
-                &mut TestHost { local: node.member, world: &mut self.world, file_queue: &mut node.file_queue },
-            );
+            if node.busy_until_us > self.now_us {
+                continue;
+            }
+            let (sent_count, read_count) = (self.world.messages.len(), node.unread_messages.len());
+            let host = &mut TestHost { local: node.member, world: &mut self.world, file_queue: &mut node.file_queue };
+            for (sender, bytes) in node.unread_messages.drain(..) {
+                cluster.handle_message(self.now_us, host, &sender, &bytes);
+            }
+            cluster.advance(self.now_us, host);
+            let message_count = read_count + self.world.messages.len() - sent_count;
+            node.busy_until_us =
+                node.busy_until_us.max(self.now_us - STEP_US) + message_count as u64 * self.message_cost_us;
             while let Some((request_id, response)) = cluster.poll_api_response() {
                 assert!(
                     self.responses.insert(request_id, response).is_none(),
@@ -384,6 +401,14 @@ impl Network {
             while let Some(job) = node.file_queue.poll_job(self.now_us) {
                 job.run(&UnreservedSpace(Arc::new(node.disk.clone())));
             }
+        }
+    }
+
+    fn deliver_message(&mut self, index: usize, sender: Member, bytes: Vec<u8>) {
+        if self.message_cost_us == 0 {
+            self.call_node(index, |cluster, now_us, host| cluster.handle_message(now_us, host, &sender, &bytes));
+        } else if self.nodes[index].unread_messages.len() < MAX_UNREAD_MESSAGE_COUNT {
+            self.nodes[index].unread_messages.push_back((sender, bytes));
         }
     }
 

@@ -1,7 +1,7 @@
 use framelog_cluster::{ApiRequest, ApiResponse, NodeState};
 use rand::RngExt;
 
-use crate::harness::{Network, build_create_request};
+use crate::harness::{Network, build_create_request, unwrap_creation};
 
 #[test]
 fn three_servers_create_rooms_within_half_a_second_of_starting() {
@@ -128,4 +128,44 @@ fn slow_cold_start_of_400_servers_on_shared_cores_ends_within_30_seconds() {
     network.run_for_ms(30_000);
     assert!(network.get_metrics().iter().all(|metrics| metrics.alive_node_count == 400));
     (0..10).for_each(|index| _ = network.create_room(40 * index, Some(&format!("key {index}"))).unwrap());
+}
+
+/// Sends ten requests with new keys in each second, and returns how many fail.
+fn count_refused_keys(network: &mut Network, duration_s: usize) -> usize {
+    let send_request = |index| {
+        network.run_for_ms(100);
+        network.send_request(10 + index, build_create_request(Some(&format!("key {}", network.now_us))))
+    };
+    let request_ids = Vec::from_iter((0..10 * duration_s).map(send_request));
+    request_ids.into_iter().filter(|id| unwrap_creation(network.wait_for_response(*id)).is_err()).count()
+}
+
+fn check_cold_start(server_count: usize, message_cost_us: u64) {
+    let mut network = Network::new(9);
+    network.message_cost_us = message_cost_us;
+    (0..server_count).for_each(|index| network.add_server(index % 3, 1));
+    let refused_count = count_refused_keys(&mut network, 15);
+    println!("{refused_count} of 150 keys were refused in the first 15 s");
+    for _ in 0..5 {
+        assert_eq!(count_refused_keys(&mut network, 1), 0, "after the start");
+        let min_alive_count = network.get_metrics().iter().map(|metrics| metrics.alive_node_count).min();
+        assert_eq!(min_alive_count, Some(server_count), "an overloaded node is listed as down");
+    }
+    network.stop_node(0);
+    assert_eq!(count_refused_keys(&mut network, 5), 0, "after a crash");
+    network.nodes[3].is_paused = true;
+    assert_eq!(count_refused_keys(&mut network, 2), 0, "during a pause");
+}
+
+#[test]
+fn a_cold_start_of_200_slow_servers_binds_keys_within_15_seconds() {
+    // A message to every node takes as long as in the test of 1,000 servers.
+    check_cold_start(200, 540);
+}
+
+#[test]
+#[ignore = "takes two minutes of CPU time"]
+fn a_cold_start_of_1000_servers_binds_keys_within_15_seconds() {
+    // The packet rate that single-core virtual machines reached. See journal/forming-a-large-cluster.md.
+    check_cold_start(1000, 108);
 }

@@ -5,6 +5,7 @@
 
 mod rooms;
 
+use framelog_cluster::BatchPacer;
 use framelog_protocol::{Member, MemberId};
 use rustc_hash::FxHashSet;
 
@@ -16,7 +17,7 @@ const REQUEST_INTERVAL_US: u64 = 50_000;
 /// How long confirmations are ignored after a node has stopped. It exceeds the longest supported round trip.
 const CONFIRMATION_DISCARD_US: u64 = 300_000;
 /// The nodes that are asked at a time.
-const MAX_REQUEST_COUNT: usize = 64;
+const MAX_REQUEST_COUNT: usize = BatchPacer::MAX_BATCH_SIZE;
 /// After this many rounds, a node sends at most `MAX_SUSTAINED_REQUEST_COUNT` requests per `REQUEST_INTERVAL_US` on average.
 /// Each costs its recipient a pass over its rooms and records, and after a full restart every node asks every other.
 const UNLIMITED_ROUND_COUNT: usize = 40;
@@ -35,6 +36,7 @@ pub(super) struct Readiness {
     running_ids: FxHashSet<MemberId>,
     /// How often `confirmed_ids` has been cleared.
     generation: u32,
+    pacer: BatchPacer,
     round_count: usize,
     next_request_us: u64,
     /// The latest negative reply.
@@ -51,6 +53,7 @@ impl Readiness {
     pub fn add_confirmation(&mut self, member_id: MemberId) {
         if !self.is_confirmed() {
             self.confirmed_ids.insert(member_id);
+            self.pacer.record_confirmation(member_id);
         }
     }
 }
@@ -136,8 +139,10 @@ impl Node {
             let members = unconfirmed.iter().cycle().skip(batch_index * max_count % unconfirmed.len());
             members.take(max_count.min(unconfirmed.len()))
         };
-        for member in select_members(round_index, MAX_REQUEST_COUNT) {
-            context.send_repair_message(member, build_message(None));
+        if readiness.pacer.is_batch_due(context.now_us, running_node_count as usize) {
+            for member in readiness.pacer.select_batch(context.now_us, origin_id, &Vec::from_iter(unconfirmed)) {
+                context.send_repair_message(member, build_message(None));
+            }
         }
         if !readiness.round_count.is_multiple_of(PROBE_ROUND_INTERVAL) {
             return;
