@@ -61,7 +61,7 @@ of extreme draws and hidden epochs, and 28 failed, for two reasons.
 
 - Small steps carried a high draw into the next high half. A large step is now at least 2^31, so it takes 2^23 hidden attempts to match it.
 - The old disk also hid the previous recovery by witnesses, so both drew in the same high half. A report has only the maximum of what the player knew and what it was
-  asked, and so concealed the earlier draw. Equal draws even gave two leaders one ballot. The first remedy alone, which was my first plan, leaves all 24 of these.
+  asked, and so concealed the earlier draw. Equal draws even gave two leaders one ballot. The first remedy alone, which was my first plan, does not close this one.
 
 The coordinator now reads before it writes, as in Paxos: a first request, one small step up, collects the highest epochs, and the second is a large step above them. Having clients report their
 previous epoch would save that round, but would not cover released games. It costs one more round trip to the players in each recovery by rule 3, and no format changes. Only virtual time showed the bug.

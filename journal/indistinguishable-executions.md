@@ -20,12 +20,7 @@ the same in another execution, in which the guarantees require them to go on. A,
 | A last frame that was not reported | The last frame is lost, the app is relaunched, and it is owed that frame | The game has it, its report is lost, and the token is used again | The same acknowledgements, and a new session |
 | A stolen token or secret | The player relaunches its app, or an operator adds a server | Someone else does so | The same authentic datagrams |
 
-**Connected clients.** In the rows with two old disks, three former members or a memory snapshot, a connected player can know that the log is short. Its report cannot be
-verified, and one lying player must not stop a match after a power loss or a failover, so only [several objections](objections-to-a-short-log.md) count, and none in a failover.
-In the first row the wait for silent seats could be their reconnect window in place of 750 ms. That case is open, and is in the README's known issues.
-
-**The false objection is the weakest row.** Entries could carry a server's MAC, which an objector would have to show. That was not built: it adds bytes to every
-datagram and needs retired keys, and all it prevents is an explicit error after all three servers have restarted. No wrong history is served.
+**Connected clients.** One player's [receipt](receipts.md) stops a recovery of a short log, so each row holds only while every player who has the lost entries stays silent.
 
 **Closed instead:** a result or spectator's end that is discarded, and a superseded session's report, both in stable-prefix.md; two wiped disks beside a
 deposed leader, in committed-readmission.md; most of memory-snapshots.md.

@@ -1,14 +1,15 @@
 //! A position in a room's history, from which a relaunched app continues.
 
-use framelog_protocol::{AddressList, DecodeError, History, Reader, RoomId, Writer, extend_chain_hash};
+use framelog_protocol::{AddressList, DecodeError, History, Reader, Receipt, RoomId, Writer, extend_chain_hash};
 
-/// Versions 1 and 2 have no addresses.
-const CHECKPOINT_VERSION: u8 = 3;
+/// Versions 1 and 2 have no addresses, and version 3 has no receipt.
+const CHECKPOINT_VERSION: u8 = 4;
 
 /// A position in the confirmed history. With the game's state at that frame, a relaunched app continues from it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Checkpoint {
     pub(crate) room_id: RoomId,
+    pub(crate) receipt: Option<Receipt>,
     /// The replicas may have moved since the token was issued.
     pub(crate) replica_addresses: AddressList,
     pub(crate) history: Option<History>,
@@ -24,6 +25,12 @@ impl Checkpoint {
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut bytes = vec![CHECKPOINT_VERSION];
         bytes.write_u64(self.room_id.0);
+        bytes.write_bool(self.receipt.is_some());
+        if let Some(Receipt { length, hash, tag }) = self.receipt {
+            bytes.write_u32(length);
+            bytes.write_u64(hash);
+            bytes.write_u32(tag);
+        }
         self.replica_addresses.encode(&mut bytes);
         if let Some(history) = &self.history {
             history.encode(&mut bytes);
@@ -40,9 +47,14 @@ impl Checkpoint {
             return Err(DecodeError::Invalid("checkpoint checksum: the data is corrupt or truncated"));
         }
         let room_id = RoomId(reader.read_u64()?);
+        let has_receipt = version >= 4 && reader.read_bool()?;
+        let receipt = reader.read_if(has_receipt, |reader| {
+            Ok(Receipt { length: reader.read_u32()?, hash: reader.read_u64()?, tag: reader.read_u32()? })
+        })?;
         let replica_addresses = reader.read_if(version >= 3, AddressList::decode)?.unwrap_or_default();
         Ok(Self {
             room_id,
+            receipt,
             replica_addresses,
             history: if reader.is_empty() { None } else { Some(History::decode(reader)?) },
         })

@@ -12,6 +12,7 @@ const MAX_SPAN_COUNT: usize = 512;
 #[derive(Debug)]
 pub(crate) struct HeldSpan {
     pub source: SocketAddr,
+    pub receipt_tag: Option<u32>,
     first_index: u32,
     end_index: u32,
     end_hash: u32,
@@ -57,12 +58,14 @@ impl HeldSpans {
     }
 
     /// Keeps `span`, which ends at `end_index`, unless it is empty or a longer one with its start is held.
-    pub fn insert_span(&mut self, source: SocketAddr, span: &EntrySpan<'_>, end_index: u32) {
+    pub fn insert_span(&mut self, source: SocketAddr, span: &EntrySpan<'_>, receipt_tag: Option<u32>, end_index: u32) {
         let EntrySpan { first_index, end_hash, stream, .. } = *span;
         self.reached_length = self.reached_length.max(end_index);
         if end_index > self.spans.get(&first_index).map_or(first_index, |held| held.end_index) {
-            self.spans
-                .insert(first_index, HeldSpan { source, first_index, end_index, end_hash, stream: stream.into() });
+            self.spans.insert(
+                first_index,
+                HeldSpan { source, receipt_tag, first_index, end_index, end_hash, stream: stream.into() },
+            );
         }
         if self.spans.len() > MAX_SPAN_COUNT {
             self.spans.pop_last();
@@ -85,7 +88,7 @@ mod tests {
         let mut held_spans = HeldSpans::default();
         for (first_index, end_index) in [(12, 18), (12, 13), (14, 16), (20, 21), (25, 25)] {
             let span = EntrySpan { first_index, backlog_count: 0, end_hash: 0, stream: &[] };
-            held_spans.insert_span(SocketAddr::from(([192, 0, 2, 1], 1)), &span, end_index);
+            held_spans.insert_span(SocketAddr::from(([192, 0, 2, 1], 1)), &span, None, end_index);
         }
         assert!(held_spans.iter_gaps(10).eq([10..12, 18..20, 21..25]));
         held_spans.set_epoch(1);

@@ -6,8 +6,8 @@
 use std::net::SocketAddr;
 
 use framelog_protocol::{
-    DecodeError, Entry, EntrySpan, GapRanges, GapReport, History, INITIAL_CHAIN_HASH, Phase, Reader, RoomSettings,
-    SeatSet, Writer, count_predictable_frames, extend_chain_hash, split_entries,
+    DecodeError, Entry, EntrySpan, GapRanges, GapReport, History, INITIAL_CHAIN_HASH, Phase, Reader, Receipt,
+    RoomSettings, SeatSet, Writer, count_predictable_frames, extend_chain_hash, split_entries,
 };
 
 use crate::held_spans::HeldSpans;
@@ -93,6 +93,8 @@ pub(crate) struct ReceivedLog {
     is_backlog_unknown: bool,
     held_spans: HeldSpans,
     pub queue: FrameQueue,
+    /// The newest receipt. That of a checkpoint may be ahead of `history`.
+    pub receipt: Option<Receipt>,
 }
 
 impl ReceivedLog {
@@ -103,6 +105,7 @@ impl ReceivedLog {
             backlog_count: 0,
             is_backlog_unknown: false,
             held_spans: HeldSpans::default(),
+            receipt: None,
         }
     }
 
@@ -171,6 +174,7 @@ impl ReceivedLog {
         &mut self,
         (source, epoch): (SocketAddr, u64),
         span: &EntrySpan<'_>,
+        receipt_tag: Option<u32>,
         settings: &RoomSettings,
         observer: &mut impl Observer,
     ) -> bool {
@@ -179,13 +183,13 @@ impl ReceivedLog {
         let entry_count = split_entries(span.stream).take_while(Result::is_ok).count() as u32;
         let end_index = span.first_index.saturating_add(entry_count);
         if span.first_index <= old_length {
-            self.append_span(source, span, settings, observer);
+            self.append_span(source, span, receipt_tag, settings, observer);
             while let Some(held) = self.held_spans.pop_connected_span(self.get_length()) {
-                self.append_span(held.source, &held.as_span(), settings, observer);
+                self.append_span(held.source, &held.as_span(), held.receipt_tag, settings, observer);
             }
         } else {
             observer.on_gap_detected(source, end_index);
-            self.held_spans.insert_span(source, span, end_index);
+            self.held_spans.insert_span(source, span, receipt_tag, end_index);
         }
         let available_length = end_index.saturating_add(span.backlog_count);
         self.is_backlog_unknown = false;
@@ -198,6 +202,7 @@ impl ReceivedLog {
         &mut self,
         source: SocketAddr,
         span: &EntrySpan<'_>,
+        receipt_tag: Option<u32>,
         settings: &RoomSettings,
         observer: &mut impl Observer,
     ) {
@@ -212,6 +217,9 @@ impl ReceivedLog {
             end_index = end_index.saturating_add(1);
         }
         if end_index > length && hash as u32 == span.end_hash {
+            if self.receipt.is_none_or(|receipt| receipt.length < end_index) {
+                self.receipt = receipt_tag.map(|tag| Receipt { length: end_index, hash, tag });
+            }
             for payload in split_entries(span.stream).flatten().skip((length - span.first_index) as usize) {
                 let Ok(is_frame) = apply_entry(&mut self.history, payload) else { break };
                 // Buffers are sized by the token's settings, so a log with other settings is not this room's.

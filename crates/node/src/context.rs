@@ -4,7 +4,7 @@ mod append_batches;
 mod client_queue;
 
 use framelog_file_queue::FileQueue;
-use framelog_protocol::{BootId, BootstrapAddress, DatagramQueue, KeyRing, Member, MemberId, RoomId};
+use framelog_protocol::{BootId, BootstrapAddress, DatagramQueue, KeyRing, Member, MemberId, Receipt, RoomId};
 use framelog_replication::ShortAppend;
 use framelog_room::{RoomCounters, SnapshotMemory, TrafficClass, TrafficContent};
 use rand::rngs::StdRng;
@@ -220,6 +220,15 @@ impl framelog_room::Host for RoomHost<'_> {
             TrafficClass::Spectator => &mut self.context.spectator_budget,
         };
         budget.take_tokens(self.context.now_us, (self.room_id, content), datagram_count.into())
+    }
+
+    #[inline]
+    fn sign_receipt(&self, length: u32, hash: u64) -> u32 {
+        self.context.key_ring.sign_receipt(self.room_id, length, hash)
+    }
+
+    fn verify_receipt(&self, receipt: Receipt) -> bool {
+        self.context.key_ring.verify_receipt(self.room_id, receipt)
     }
 
     fn get_snapshot_memory(&mut self) -> &mut SnapshotMemory {

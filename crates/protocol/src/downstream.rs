@@ -9,8 +9,7 @@ mod steady;
 use crate::codec::combine_flags;
 use crate::{AddressList, DecodeError, MAX_MESSAGE_BYTES, Reader, Writer};
 
-/// The message has the form of [`steady`], and no other flags.
-const IS_STEADY: u32 = 1;
+// Bit 0, or the next two together, mark a message of the form of `steady`, which has no other flags.
 const IS_LEADER: u32 = 1 << 1;
 const HAS_LIVE_LEADER: u32 = 1 << 2;
 const IS_SEATED: u32 = 1 << 3;
@@ -25,6 +24,8 @@ const HAS_REFUSAL: u32 = 1 << 11;
 const HAS_UNAVAILABLE_TIME: u32 = 1 << 12;
 const HAS_EPOCH: u32 = 1 << 13;
 const IS_THROTTLED: u32 = 1 << 14;
+const HAS_RECEIPT: u32 = 1 << 15;
+const HAS_TAKEOVER_SEQUENCE: u32 = 1 << 16;
 const HAS_TRANSFER: u32 = 1 << 20;
 
 const ROOM_TIME_UNIT_US: i64 = 32;
@@ -166,6 +167,11 @@ pub struct Downstream<'a> {
     /// For how many whole seconds the replica has had no leader. It is not sent together with `entries`.
     pub unavailable_s: u32,
     pub entries: Option<EntrySpan<'a>>,
+    /// The tag of the [`Receipt`](crate::Receipt) for the prefix that ends with `entries`.
+    pub receipt_tag: Option<u32>,
+    /// The low 16 bits of an upstream sequence that this leader received before it took over. It has since committed an
+    /// entry of its own, and `entries` has no backlog.
+    pub takeover_sequence: Option<u16>,
     /// An encoded [`Transfer`](crate::Transfer). If there is one, the other fields have no meaning.
     pub transfer: &'a [u8],
 }
@@ -187,6 +193,7 @@ impl<'a> Downstream<'a> {
         let flags = [
             (self.role == ReplicaRole::Leader, IS_LEADER),
             (self.role == ReplicaRole::Follower, HAS_LIVE_LEADER),
+            (self.takeover_sequence.is_some(), HAS_TAKEOVER_SEQUENCE),
             (self.is_seated, IS_SEATED),
             (self.timing.is_some(), HAS_TIMING),
             (self.entries.is_some(), HAS_ENTRIES),
@@ -199,10 +206,11 @@ impl<'a> Downstream<'a> {
             (has_unavailable_time, HAS_UNAVAILABLE_TIME),
             (self.upstream_loss_mask != 0, HAS_UPSTREAM_LOSS),
             (self.is_throttled, IS_THROTTLED),
+            (self.receipt_tag.is_some(), HAS_RECEIPT),
             (!self.transfer.is_empty(), HAS_TRANSFER),
         ];
         let flags = combine_flags(flags);
-        if flags & !(HAS_TIMING | HAS_ENTRIES) == IS_LEADER | IS_SEATED && steady::encode(self, writer) {
+        if flags & !(HAS_TIMING | HAS_ENTRIES | HAS_RECEIPT) == IS_LEADER | IS_SEATED && steady::encode(self, writer) {
             return;
         }
         writer.write_varint(flags);
@@ -244,12 +252,18 @@ impl<'a> Downstream<'a> {
         if !self.transfer.is_empty() {
             writer.write_prefixed(self.transfer);
         }
+        if let Some(tag) = self.receipt_tag {
+            writer.write_u32(tag);
+        }
+        if let Some(sequence) = self.takeover_sequence {
+            writer.write_u16(sequence);
+        }
     }
 
     #[inline]
     pub fn decode(message: &'a [u8]) -> Result<Self, DecodeError> {
         match message.first() {
-            Some(byte) if byte & IS_STEADY as u8 != 0 => steady::decode(message),
+            Some(byte) if steady::is_header(*byte) => steady::decode(message),
             _ => Self::decode_full_form(message),
         }
     }
@@ -291,6 +305,8 @@ impl<'a> Downstream<'a> {
                 })
             })?,
             transfer: reader.read_if(has_flag(HAS_TRANSFER), Reader::read_prefixed)?.unwrap_or_default(),
+            receipt_tag: reader.read_if(has_flag(HAS_RECEIPT), Reader::read_u32)?,
+            takeover_sequence: reader.read_if(has_flag(HAS_TAKEOVER_SEQUENCE), Reader::read_u16)?,
         })
     }
 }

@@ -38,6 +38,8 @@ pub struct Hello {
     pub features: FeatureSet,
     /// The time since the session's first hello, which orders the sessions of one token. A client may omit it.
     pub session_age_ms: Option<u32>,
+    /// The client can decode `Downstream::receipt_tag` in a steady message.
+    pub accepts_receipts: bool,
     client_key: ClientKey,
 }
 
@@ -95,6 +97,7 @@ impl Hello {
             is_contact_only: false,
             features: FeatureSet::ALL,
             session_age_ms: None,
+            accepts_receipts: true,
             client_key,
         }
     }
@@ -112,6 +115,7 @@ impl Hello {
         buffer.write_bool(self.is_contact_only);
         buffer.write_u32(self.features.0);
         buffer.write_u32(self.session_age_ms.map_or(0, |age_ms| age_ms.saturating_add(1)));
+        buffer.write_bool(self.accepts_receipts);
         buffer.resize(start + SIGNED_BYTES, 0);
         let signature = blake3::keyed_hash(&self.client_key.0, &buffer[start..]);
         buffer.write_bytes(signature.as_bytes());
@@ -136,6 +140,7 @@ impl Hello {
             is_contact_only: reader.read_bool()?,
             features: FeatureSet(reader.read_u32()?),
             session_age_ms: reader.read_u32()?.checked_sub(1),
+            accepts_receipts: reader.read_bool()?,
             client_key,
         })
     }

@@ -22,6 +22,7 @@ pub enum KeyRingError {
 pub(crate) struct SecretKeys {
     pub key_id: KeyId,
     pub peer_key: [u8; 32],
+    pub receipt_key: [u8; 32],
     token_key: [u8; 32],
 }
 
@@ -31,6 +32,7 @@ impl SecretKeys {
         Self {
             key_id: KeyId(u32::from_le_bytes([a, b, c, d])),
             peer_key: blake3::derive_key("framelog 1 peer key", secret),
+            receipt_key: blake3::derive_key("framelog 1 receipt key", secret),
             token_key: blake3::derive_key("framelog 1 token key", secret),
         }
     }
@@ -92,6 +94,10 @@ impl KeyRing {
 
     pub(crate) fn get_active_keys(&self) -> &SecretKeys {
         &self.keys[0]
+    }
+
+    pub(crate) fn iter_keys(&self) -> impl Iterator<Item = &SecretKeys> {
+        self.keys.iter()
     }
 
     pub(crate) fn find_keys(&self, key_id: KeyId) -> Option<&SecretKeys> {

@@ -32,6 +32,7 @@ const HAS_ACTIONS: u32 = 1 << 21;
 const AWAITS_SNAPSHOT: u32 = 1 << 22;
 const IS_TRANSFER: u32 = 1 << 23;
 const IS_WITNESS_STALE: u32 = 1 << 24;
+const HAS_RECEIPT: u32 = 1 << 25;
 const STEADY_FLAGS: u32 = WANTS_ENTRIES | IS_PLAYING | HAS_INPUTS;
 const LINK_STATE_FLAGS: u32 = WANTS_DUPLICATES | (MAX_LOSS_RUN_LENGTH as u32) << LOSS_RUN_LENGTH_SHIFT;
 
@@ -113,6 +114,8 @@ pub struct Upstream<'a> {
     /// The latest `Downstream::path_challenge`, sent at once and until a message without a challenge arrives.
     pub path_response: Option<u32>,
     pub witness: Option<Witness>,
+    /// The tag of the [`Receipt`](crate::Receipt) for the prefix that `witness` reports.
+    pub receipt_tag: Option<u32>,
     /// The session has been out of contact for so long that a leader may have served entries without it.
     pub is_witness_stale: bool,
     /// Checksums not yet acknowledged. They are best sent a few frames at a time, and again to a new leader.
@@ -184,6 +187,7 @@ impl<'a> Upstream<'a> {
             (self.has_finished, HAS_FINISHED),
             (self.witness.is_some(), HAS_WITNESS),
             (self.is_witness_stale && self.witness.is_some(), IS_WITNESS_STALE),
+            (self.receipt_tag.is_some(), HAS_RECEIPT),
             (self.gaps.is_some(), HAS_GAPS),
             (!self.actions.is_empty(), HAS_ACTIONS),
             (self.awaits_snapshot, AWAITS_SNAPSHOT),
@@ -227,6 +231,9 @@ impl<'a> Upstream<'a> {
         }
         if !self.actions.is_empty() {
             writer.write_prefixed(self.actions);
+        }
+        if let Some(tag) = self.receipt_tag {
+            writer.write_u32(tag);
         }
     }
 
@@ -278,6 +285,7 @@ impl<'a> Upstream<'a> {
                 Ok(InputRuns { first_frame, bytes: reader.read_prefixed()? })
             })?,
             actions: reader.read_if(has_flag(HAS_ACTIONS), Reader::read_prefixed)?.unwrap_or_default(),
+            receipt_tag: reader.read_if(has_flag(HAS_RECEIPT), Reader::read_u32)?,
             awaits_snapshot: has_flag(AWAITS_SNAPSHOT),
             is_transfer: has_flag(IS_TRANSFER),
         })

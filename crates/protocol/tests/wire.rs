@@ -120,6 +120,7 @@ fn the_largest_upstream_header_is_within_its_limit() {
         epoch: u64::MAX,
         path_response: Some(1),
         witness: Some(Witness { nonce: 2, length: u32::MAX, hash: 3 }),
+        receipt_tag: Some(6),
         checksums: Some(ChecksumBatch {
             first_frame: u32::MAX,
             skipped_mask: u64::MAX,
@@ -150,6 +151,8 @@ fn a_full_downstream_message_fits_one_datagram() {
             replicas,
             path_challenge: Some(3),
             witness_request: Some(4),
+            receipt_tag: Some(6),
+            takeover_sequence: Some(7),
             refusal: Some(Refusal::RoomEnded),
             ..Downstream::default()
         };
@@ -211,6 +214,17 @@ fn a_steady_downstream_message_has_seven_bytes_beside_its_entries() {
         let entries = Some(EntrySpan { first_index: 500, backlog_count, end_hash: 5, stream: &[1, 1] });
         let expected =
             Downstream { role: ReplicaRole::Leader, is_seated: true, term, entries, ..Downstream::default() };
+        let message = collect_bytes(|buffer| expected.encode(buffer));
+        assert_eq!((Downstream::decode(&message), message.len()), (Ok(expected), expected_bytes));
+    }
+}
+
+#[test]
+fn a_receipt_adds_four_bytes_to_a_steady_downstream_message() {
+    for (term, backlog_count, expected_bytes) in [(0, 0, 13), (15, 0, 13), (16, 0, 18), (1, 1, 18)] {
+        let entries = Some(EntrySpan { first_index: 500, backlog_count, end_hash: 5, stream: &[1, 1] });
+        let (role, receipt_tag) = (ReplicaRole::Leader, Some(6));
+        let expected = Downstream { role, is_seated: true, term, entries, receipt_tag, ..Downstream::default() };
         let message = collect_bytes(|buffer| expected.encode(buffer));
         assert_eq!((Downstream::decode(&message), message.len()), (Ok(expected), expected_bytes));
     }

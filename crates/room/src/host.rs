@@ -1,6 +1,6 @@
 //! What a room needs from the node that holds it.
 
-use framelog_protocol::{DatagramQueue, Member};
+use framelog_protocol::{DatagramQueue, Member, Receipt};
 
 use crate::SnapshotMemory;
 
@@ -66,6 +66,11 @@ pub trait Host: framelog_replication::Host {
 
     /// Returns the tick phase for a new schedule on a replica set, below [`TICK_PHASE_COUNT`](crate::TICK_PHASE_COUNT).
     fn choose_tick_phase(&mut self, members: &[Member]) -> u32;
+
+    /// Returns the tag of this room's [`Receipt`] for the committed prefix with `length` and `hash`.
+    fn sign_receipt(&self, length: u32, hash: u64) -> u32;
+
+    fn verify_receipt(&self, receipt: Receipt) -> bool;
 
     fn get_snapshot_memory(&mut self) -> &mut SnapshotMemory;
 

@@ -4,7 +4,9 @@
 //! history. With three, seats are asked for a limited time, and only a prefix that the log lacks stops the recovery.
 //! A witness discards lower epochs from then on, so no delayed datagram can extend its history afterwards.
 
-use framelog_protocol::{Feature, History, RECONNECT_WINDOW_MS, Refusal, SeatSet, SessionId, Upstream, Witness};
+use framelog_protocol::{
+    Feature, History, RECONNECT_WINDOW_MS, Receipt, Refusal, SeatSet, SessionId, Upstream, Witness,
+};
 use framelog_replication::{HistoryCheck, Log, Replica, WitnessOutcome, WitnessReport};
 
 use crate::Host;
@@ -17,8 +19,12 @@ use crate::stable_prefix::{SessionReport, get_visible_length, is_report_optional
 const HISTORY_CHECK_TIMEOUT_US: u64 = 750_000;
 /// The same while no client has connected. The room may have moved away, in which case its members report that.
 const UNCONTACTED_HISTORY_CHECK_TIMEOUT_US: u64 = 1_500_000;
-/// How much longer it waits while the mismatches outnumber the matches, so that roommates can return and decide.
-const DISPUTED_HISTORY_CHECK_TIMEOUT_US: u64 = RECONNECT_WINDOW_MS as u64 * 1000;
+/// How long a history check waits for a silent seat, unless the logs are aligned.
+const ABSENT_SEAT_TIMEOUT_US: u64 = RECONNECT_WINDOW_MS as u64 * 1000 + HISTORY_CHECK_TIMEOUT_US;
+/// Aligned logs end within this much of the match.
+const MAX_ALIGNED_LAG_US: u64 = 150_000;
+/// The allowance for the other entries among those frames.
+const MAX_ALIGNED_EXTRA_COUNT: u32 = 4;
 /// How often the flushed entries that a report needs are requested again.
 const LOAD_RETRY_US: u64 = 10_000;
 /// The next recovery attempt must exceed the epoch that a witness reports, so a false report could use up all epochs.
@@ -44,31 +50,38 @@ fn is_prefix_mismatch(report: &WitnessReport, log: &Log) -> bool {
     log.get_hash(report.length).map_or(report.length > log.get_length(), |hash| hash != report.chain_hash)
 }
 
-/// Returns whether the log counts as complete, or `None` while the silent seats could change that.
+/// Returns whether the log counts as complete, given one of `verdicts` for each token.
 ///
-/// A mismatch cannot be verified. With three logs it implies two old disks, which is less likely than a false report, so
-/// the mismatches must then outnumber the seats that confirm the log, and one token of several never suffices.
-fn decide_completeness(
-    check: HistoryCheck,
-    token_count: usize,
-    match_count: usize,
-    mismatch_count: usize,
-    silent_count: usize,
-) -> Option<bool> {
-    let is_complete = |match_count: usize, mismatch_count| {
-        mismatch_count <= if check.is_disk_lost { 0 } else { match_count.max((token_count > 1).into()) }
+/// A mismatch without a receipt is from a liar, or from a client of an earlier release. It decides alone only if a disk is
+/// lost and no roommate shows that the game has receipts. Otherwise the mismatches must outnumber the seats that confirm
+/// the log, and one token of several never suffices.
+fn is_log_complete(check: HistoryCheck, verdicts: &[Verdict]) -> bool {
+    let count_verdicts = |expected| verdicts.iter().filter(|verdict| **verdict == expected).count();
+    let max_mismatch_count = match count_verdicts(Verdict::VerifiedMatch) {
+        0 if check.is_disk_lost => 0,
+        verified_count => (verified_count + count_verdicts(Verdict::Match)).max((verdicts.len() > 1).into()),
     };
-    let is_complete_at_worst = is_complete(match_count, mismatch_count + silent_count);
-    (is_complete_at_worst == is_complete(match_count + silent_count, mismatch_count)).then_some(is_complete_at_worst)
+    !verdicts.contains(&Verdict::VerifiedMismatch) && count_verdicts(Verdict::Mismatch) <= max_mismatch_count
 }
 
-/// What the sessions of one token have told a history check.
+/// Returns whether at least half of the tokens that do not abstain have confirmed the log.
+fn is_confirmed_by_half(verdicts: &[Verdict]) -> bool {
+    let match_count =
+        verdicts.iter().filter(|verdict| matches!(verdict, Verdict::Match | Verdict::VerifiedMatch)).count();
+    2 * match_count >= verdicts.iter().filter(|verdict| **verdict != Verdict::Abstention).count()
+}
+
+/// What the sessions of one token have told a history check. A verified report has a valid receipt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Verdict {
     Silent,
+    /// The report ends in flushed entries. Verifying or fetching those can take minutes, or fail.
+    Loading,
     Abstention,
     Match,
+    VerifiedMatch,
     Mismatch,
+    VerifiedMismatch,
 }
 
 /// How the whole log, committed or not, regards a session.
@@ -86,6 +99,7 @@ struct HistoryReport {
     session_id: SessionId,
     claim_status: ClaimStatus,
     is_stale: bool,
+    is_verified: bool,
     /// The epoch that the report was asked for.
     epoch: u64,
     report: WitnessReport,
@@ -97,11 +111,21 @@ pub(crate) struct Recovery {
     history_reports: Vec<HistoryReport>,
     /// The epoch of the latest request for witnesses, and when it stops waiting for silent sessions.
     silence_deadline: Option<(u64, u64)>,
+    /// Whether the latest history check waited for [`ABSENT_SEAT_TIMEOUT_US`].
+    pub is_seat_awaited: bool,
+    /// When that wait ends. It spans the attempts of one pause, because a node with an equal log takes over after 2 s.
+    seat_deadline_us: Option<u64>,
 }
 
 impl Recovery {
     pub fn discount_stall(&mut self, stall_us: u64) {
         self.silence_deadline.iter_mut().for_each(|(_, deadline_us)| *deadline_us += stall_us);
+        self.seat_deadline_us.iter_mut().for_each(|deadline_us| *deadline_us += stall_us);
+    }
+
+    /// Takes in that the room has a leader, which ends the pause.
+    pub fn handle_leader(&mut self) {
+        self.seat_deadline_us = None;
     }
 
     /// Keeps the report in `upstream` if its session may hold the seats. Returns whether it did.
@@ -112,6 +136,7 @@ impl Recovery {
         upstream: &Upstream,
         replica: &Replica,
         committed: &CommittedLog,
+        host: &impl Host,
     ) -> bool {
         let is_plausible = |witness: &Witness| {
             replica.get_witness_request() == Some(witness.nonce)
@@ -143,6 +168,7 @@ impl Recovery {
             session_id,
             claim_status,
             is_stale: upstream.is_witness_stale,
+            is_verified: upstream.receipt_tag.is_some_and(|tag| host.verify_receipt(Receipt { length, hash, tag })),
             epoch,
             report,
         });
@@ -177,10 +203,18 @@ impl Recovery {
         let groups = history.get_creation().seat_groups.iter().filter(|_| !history.has_ended());
         let verdicts: Vec<_> = groups.map(|&seats| self.get_verdict(seats, epoch, history, log)).collect();
         if let Some(check) = replica.get_history_check() {
+            let aligned_count = self.count_aligned_copies(check, epoch, history, log);
+            self.is_seat_awaited = verdicts.contains(&Verdict::Silent) && aligned_count < 3;
+            let seat_deadline_us = *self.seat_deadline_us.get_or_insert(now_us + ABSENT_SEAT_TIMEOUT_US);
+            let deadline_us = match aligned_count {
+                _ if self.is_seat_awaited => deadline_us.max(seat_deadline_us),
+                4 if is_confirmed_by_half(&verdicts) => now_us,
+                _ => deadline_us,
+            };
             let deadline_us = check_history(now_us, deadline_us, check, &verdicts, replica, host)?;
             return Some(retry_us.unwrap_or(u64::MAX).min(deadline_us));
         }
-        if !is_loaded || verdicts.contains(&Verdict::Mismatch) {
+        if !is_loaded || verdicts.iter().any(|verdict| *verdict >= Verdict::Mismatch) {
             return retry_us;
         }
         // A session that the log does not name may still be connecting.
@@ -206,19 +240,32 @@ impl Recovery {
         None
     }
 
+    /// Counts the logs that end together with the best one, and one more if a player's history does. A power loss leaves
+    /// four. Returns 0 if a disk is lost.
+    fn count_aligned_copies(&self, check: HistoryCheck, epoch: u64, committed: &History, log: &Log) -> usize {
+        let max_lag_count = committed.get_settings().count_frames(MAX_ALIGNED_LAG_US) + MAX_ALIGNED_EXTRA_COUNT;
+        // A leader that outlived its followers has appended further entries.
+        let min_length = committed.get_length().saturating_sub(max_lag_count);
+        let is_aligned = |stored: &HistoryReport| {
+            stored.epoch == epoch && stored.report.length >= min_length && !is_prefix_mismatch(&stored.report, log)
+        };
+        let peer_count = check.peer_lengths.iter().filter(|length| **length >= min_length).count();
+        if check.is_disk_lost { 0 } else { 1 + peer_count + usize::from(self.history_reports.iter().any(is_aligned)) }
+    }
+
     fn get_verdict(&self, seats: SeatSet, epoch: u64, committed: &History, log: &Log) -> Verdict {
         let is_vacant = is_report_optional(committed, seats);
-        // Verifying or fetching a prefix can take minutes, or fail. Until then a report that ends in it is silence.
-        let is_usable =
-            |stored: &&HistoryReport| (stored.seats, stored.epoch) == (seats, epoch) && stored.report.is_loaded(log);
+        let is_usable = |stored: &&HistoryReport| (stored.seats, stored.epoch) == (seats, epoch);
         let closed_state = committed.get_group_state(seats).filter(|state| state.is_closed());
         let judge_report = |stored: &HistoryReport| match stored.claim_status {
+            _ if !stored.report.is_loaded(log) => Some(Verdict::Loading),
+            _ if stored.is_verified && is_prefix_mismatch(&stored.report, log) => Some(Verdict::VerifiedMismatch),
             ClaimStatus::Superseded => None,
             _ if closed_state.is_some_and(|state| state.session_id == Some(stored.session_id)) => None,
             _ if is_prefix_mismatch(&stored.report, log) => Some(Verdict::Mismatch),
-            ClaimStatus::Holder => Some(Verdict::Match),
+            ClaimStatus::Holder => Some(if stored.is_verified { Verdict::VerifiedMatch } else { Verdict::Match }),
             // A relaunched app may have less than its predecessor had.
-            ClaimStatus::Unknown => None,
+            ClaimStatus::Unknown => Some(Verdict::Abstention),
         };
         let is_awaited = !is_vacant || committed.get_settings().features.contains(Feature::Backfill);
         let verdict = self.history_reports.iter().filter(is_usable).filter_map(judge_report).max();
@@ -238,23 +285,19 @@ impl Recovery {
 /// Finishes the history check, or returns until when it waits for silent seats. `verdicts` has one item for each token.
 fn check_history(
     now_us: u64,
-    silence_deadline_us: u64,
+    deadline_us: u64,
     check: HistoryCheck,
     verdicts: &[Verdict],
     replica: &mut Replica,
     host: &mut impl Host,
 ) -> Option<u64> {
-    let [match_count, mismatch_count, silent_count] = [Verdict::Match, Verdict::Mismatch, Verdict::Silent]
-        .map(|expected| verdicts.iter().filter(|verdict| **verdict == expected).count());
-    let deadline_us =
-        silence_deadline_us + if mismatch_count > match_count { DISPUTED_HISTORY_CHECK_TIMEOUT_US } else { 0 };
-    let silent_count = if now_us < deadline_us { silent_count } else { 0 };
-    let Some(is_log_complete) = decide_completeness(check, verdicts.len(), match_count, mismatch_count, silent_count)
-    else {
+    let is_undecided = verdicts.iter().any(|verdict| *verdict <= Verdict::Loading);
+    if now_us < deadline_us && is_undecided && !verdicts.contains(&Verdict::VerifiedMismatch) {
         return Some(deadline_us);
-    };
+    }
+    let is_log_complete = is_log_complete(check, verdicts);
     if !is_log_complete {
-        tracing::error!(mismatch_count, "the room is lost: players have confirmed entries that no replica has");
+        tracing::error!(?verdicts, "the room is lost: players have confirmed entries that no replica has");
         host.get_counters().lost_room_total += 1;
     }
     replica.finish_history_check(now_us, is_log_complete, host);
@@ -266,19 +309,21 @@ mod tests {
     use super::*;
 
     #[test]
-    fn one_mismatch_decides_only_after_a_lost_disk_and_silent_seats_are_awaited_only_if_they_matter() {
-        for ((match_count, mismatch_count, silent_count), expected) in [
-            ((4, 0, 0), [Some(true), Some(true)]),
-            ((3, 1, 0), [Some(true), Some(false)]),
-            ((2, 0, 2), [Some(true), None]),
-            ((1, 2, 1), [None, Some(false)]),
-            ((0, 1, 0), [Some(true), Some(false)]),
-            ((0, 3, 1), [Some(false), Some(false)]),
+    fn a_verified_mismatch_decides_and_one_other_only_after_a_lost_disk_in_a_game_without_receipts() {
+        use Verdict::*;
+        for (verdicts, expected) in [
+            ([Match; 4], [true, true]),
+            ([Match, Match, Match, Mismatch], [true, false]),
+            ([Match, Match, Silent, Silent], [true, true]),
+            ([Match, Mismatch, Mismatch, Silent], [false, false]),
+            ([Mismatch, Abstention, Abstention, Silent], [true, false]),
+            ([Mismatch, Mismatch, Mismatch, Silent], [false, false]),
+            ([VerifiedMatch, Mismatch, Silent, Silent], [true, true]),
+            ([VerifiedMatch, Mismatch, Mismatch, Silent], [false, false]),
+            ([VerifiedMatch, VerifiedMatch, VerifiedMatch, VerifiedMismatch], [false, false]),
         ] {
-            let decide = |is_disk_lost| {
-                decide_completeness(HistoryCheck { is_disk_lost }, 4, match_count, mismatch_count, silent_count)
-            };
-            assert_eq!([false, true].map(decide), expected);
+            let decide = |is_disk_lost| is_log_complete(HistoryCheck { is_disk_lost, peer_lengths: [0; 2] }, &verdicts);
+            assert_eq!([false, true].map(decide), expected, "{verdicts:?}");
         }
     }
 }

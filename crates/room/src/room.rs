@@ -147,7 +147,7 @@ impl Room {
         host: &mut impl Host,
     ) {
         if upstream.witness.is_some()
-            && self.cold.recovery.handle_report(sender, upstream, &self.replica, &self.committed)
+            && self.cold.recovery.handle_report(sender, upstream, &self.replica, &self.committed, host)
         {
             self.due_stages.insert(StageSet::ALL_WORK);
         }
@@ -290,6 +290,11 @@ impl Room {
         result
     }
 
+    /// Returns whether a recovery waits for a silent seat's reconnect window, because a disk may be damaged.
+    pub fn is_awaiting_absent_seat(&self) -> bool {
+        self.replica.get_history_check().is_some() && self.cold.recovery.is_seat_awaited
+    }
+
     /// Returns whether the log has no leader, or an entry other than a frame that is not yet stable.
     #[inline]
     fn is_in_transition(&self) -> bool {
@@ -353,6 +358,9 @@ impl Room {
         if changes != LogChanges::default() || self.leadership.is_outdated(&self.replica) {
             self.handle_changes(now_us, changes, host);
             self.restore_carried_waits();
+            if !self.leadership.is_leaderless() {
+                self.cold.recovery.handle_leader();
+            }
         }
         if self.committed.is_settled() != was_settled {
             self.due_stages.insert(StageSet::ALL_WORK);

@@ -3,8 +3,8 @@
 use std::net::SocketAddr;
 
 use framelog_protocol::{
-    BootId, Creation, DatagramQueue, Entry, Feature, FrameDelta, Member, MemberId, NodeId, RoomSettings, SeatSet,
-    ServerId, SessionId, SlotKind, SlotKinds, Zone,
+    BootId, Creation, DatagramQueue, Entry, Feature, FrameDelta, Member, MemberId, NodeId, Receipt, RoomSettings,
+    SeatSet, ServerId, SessionId, SlotKind, SlotKinds, Zone,
 };
 use framelog_replication::{Envelope, Replica, RoomState};
 
@@ -115,6 +115,14 @@ impl crate::Host for TestHost {
 
     fn choose_tick_phase(&mut self, _: &[Member]) -> u32 {
         0
+    }
+
+    fn sign_receipt(&self, length: u32, hash: u64) -> u32 {
+        length ^ hash as u32
+    }
+
+    fn verify_receipt(&self, receipt: Receipt) -> bool {
+        receipt.tag == self.sign_receipt(receipt.length, receipt.hash)
     }
 
     fn get_snapshot_memory(&mut self) -> &mut crate::SnapshotMemory {

@@ -57,6 +57,8 @@ pub(crate) struct Simulation {
     pub api_servers: Vec<usize>,
     /// See [`Timeline::majority_times_us`].
     pub majority_times_us: BTreeMap<u64, Vec<Range<u64>>>,
+    /// See [`Timeline::seat_wait_times_us`].
+    pub seat_wait_times_us: BTreeMap<u64, Vec<Range<u64>>>,
     next_sample_us: u64,
 }
 
@@ -119,6 +121,7 @@ impl Simulation {
             server_records,
             api_servers: (0..size.servers).collect(),
             majority_times_us: BTreeMap::new(),
+            seat_wait_times_us: BTreeMap::new(),
             next_sample_us: 0,
         })
     }
@@ -247,6 +250,7 @@ impl Simulation {
             harness_failures,
             false_suspicion_count,
             majority_times_us: self.majority_times_us,
+            seat_wait_times_us: self.seat_wait_times_us,
             ..Timeline::from_fault_plan(&self.plan, self.server_records)
         };
         if let Some(directory) = record_directory {

@@ -19,6 +19,45 @@ const MIN_COPY_DELAY_US: u64 = 34_000;
 const MIN_DELAYED_COPY_SLACK_US: u64 = 50_000;
 /// A spectator's next frame is overdue this long after a tick, which exceeds the server's batch interval.
 const FRAME_MARGIN_US: u64 = 60_000;
+/// A stream that repairs no gap for this long is stalled. It covers several retransmissions on a slow link.
+const STREAM_TIMEOUT_US: u64 = 1_500_000;
+/// A client that has left a stalled stream does not return to a leader for this long only because that one answers.
+const MIN_BYPASS_DURATION_US: u64 = 30_000_000;
+
+/// Detects that the primary answers but the missing entries do not arrive, as on a path that drops large datagrams.
+#[derive(Debug, Default)]
+pub(super) struct StreamMonitor {
+    length: u32,
+    deadline_us: Option<u64>,
+    bypass_end_us: u64,
+}
+
+impl StreamMonitor {
+    /// Records the log's `length` at the start of a round, and whether the primary owes entries.
+    pub fn handle_round(&mut self, now_us: u64, length: u32, lacks_entries: bool) {
+        let has_grown = std::mem::replace(&mut self.length, length) != length;
+        self.deadline_us =
+            (lacks_entries && !has_grown).then(|| self.deadline_us.unwrap_or(now_us + STREAM_TIMEOUT_US));
+    }
+
+    /// Takes in that the primary holds entries back on purpose.
+    pub fn handle_throttling(&mut self) {
+        self.deadline_us = None;
+    }
+
+    pub fn is_stalled(&self, now_us: u64) -> bool {
+        self.deadline_us.is_some_and(|deadline_us| now_us >= deadline_us)
+    }
+
+    /// Takes in that another replica replaces the stalled primary.
+    pub fn start_bypass(&mut self, now_us: u64) {
+        (self.deadline_us, self.bypass_end_us) = (None, now_us + MIN_BYPASS_DURATION_US);
+    }
+
+    pub fn is_bypassing(&self, now_us: u64) -> bool {
+        now_us < self.bypass_end_us
+    }
+}
 
 /// Detects that a spectator's follower answers but has no new frames, for example because its disk hangs.
 #[derive(Debug, Default)]

@@ -11,12 +11,12 @@ mod receive;
 
 use std::net::SocketAddr;
 
-use framelog_protocol::{DatagramQueue, Hello, SessionId, Token, Upstream, Witness};
+use framelog_protocol::{DatagramQueue, Hello, Receipt, SessionId, Token, Upstream, Witness};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use self::discovery::Discovery;
-use self::hedging::{FrameMonitor, SilenceDetector, StandbyCopies};
+use self::hedging::{FrameMonitor, SilenceDetector, StandbyCopies, StreamMonitor};
 pub(crate) use self::receive::Received;
 use crate::Observer;
 use crate::link::Link;
@@ -54,6 +54,8 @@ pub(crate) struct Round {
     pub deferral_us: u64,
     /// The chain hash at `Upstream::acknowledged_length`.
     pub log_hash: u64,
+    /// The receipt for that prefix, or for a longer one that an earlier session has received.
+    pub receipt: Option<Receipt>,
     /// The acknowledged frames.
     pub frame_count: u32,
     /// The local input of frame `frame_count` is the same as the latest confirmed one.
@@ -94,6 +96,7 @@ pub(crate) struct Connections {
     hedge_budget_full_us: u64,
     silence_detector: SilenceDetector,
     frame_monitor: FrameMonitor,
+    stream_monitor: StreamMonitor,
     standby_copies: StandbyCopies,
     /// Probes go to all replicas at once, so that even a brief return reaches one that has a majority.
     next_probe_us: u64,
@@ -131,6 +134,7 @@ impl Connections {
             hedge_budget_full_us: 0,
             silence_detector: SilenceDetector::default(),
             frame_monitor: FrameMonitor::default(),
+            stream_monitor: StreamMonitor::default(),
             standby_copies: StandbyCopies::default(),
             next_probe_us: 0,
             mismatched_version: None,
@@ -245,7 +249,14 @@ impl Connections {
         if self.is_spectator {
             self.frame_monitor.handle_round(now_us, round.frame_count, self.token.settings.get_frame_time_us(1));
         }
+        let lacks_entries = (round.has_backlog || message.gaps.is_some()) && !message.awaits_snapshot;
+        self.stream_monitor.handle_round(
+            now_us,
+            message.acknowledged_length,
+            lacks_entries && !self.is_interrupted(now_us),
+        );
         let is_primary_silent = primary.is_none()
+            || self.stream_monitor.is_stalled(now_us)
             || (self.frame_monitor.is_overdue() && !round.has_backlog)
             || silence_us >= if round.has_backlog { round.silence_timeout_us } else { measured_timeout_us }
             || unreached_us >= round.silence_timeout_us + ECHO_TIMEOUT_EXTRA_US;
@@ -347,11 +358,11 @@ impl Connections {
                 epoch: self.epoch,
                 replica_list_version: link.replica_list_version,
                 path_response: link.path_challenge,
-                witness: link.witness_request.map(|nonce| Witness {
-                    nonce,
-                    length: message.acknowledged_length,
-                    hash: round.log_hash,
+                witness: link.witness_request.map(|nonce| match round.receipt {
+                    Some(Receipt { length, hash, .. }) => Witness { nonce, length, hash },
+                    None => Witness { nonce, length: message.acknowledged_length, hash: round.log_hash },
                 }),
+                receipt_tag: link.witness_request.and(round.receipt).map(|receipt| receipt.tag),
                 checksums: message.checksums.filter(|_| is_primary),
                 inputs: message.inputs.filter(|_| is_full),
                 ..*message

@@ -30,13 +30,15 @@ pub(super) struct FollowerReports {
 }
 
 /// An authentic datagram's content.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct Received<'a> {
     pub message: Downstream<'a>,
     /// When the datagram that `message.timing` describes was sent, if the report is from the primary.
     pub sent_us: Option<u64>,
     /// The number of the sender's datagrams that are missing directly before this one.
     pub lost_count: u32,
+    /// When the datagram with `message.takeover_sequence` was sent.
+    pub takeover_us: Option<u64>,
 }
 
 fn has_entries(message: &Downstream<'_>) -> bool {
@@ -62,18 +64,20 @@ impl Connections {
                 observer.on_datagram_received(source);
                 let mut message = Downstream::decode(message).ok()?;
                 if !message.transfer.is_empty() {
-                    return Some(Received { message, sent_us: None, lost_count: 0 });
+                    return Some(Received { message, ..Received::default() });
                 }
                 if now_us >= previous_received_us + 2 * LEADER_PROBE_INTERVAL_US && Some(source) == self.leader {
                     self.leader_answer_count = 0;
                 }
+                let takeover_us =
+                    message.takeover_sequence.and_then(|sequence| self.links[index].get_send_time_us(now_us, sequence));
                 let sent_us = lost_count.and_then(|_| self.handle_status(now_us, index, &message));
                 if message.epoch < self.epoch {
                     // The recorded epoch may never begin, and no leader exceeds it for a session that it refuses.
                     let is_current = self.leader.is_none() && message.role != ReplicaRole::Leaderless;
                     message = Downstream { refusal: message.refusal.filter(|_| is_current), ..Downstream::default() };
                 }
-                Some(Received { message, sent_us, lost_count: lost_count.unwrap_or(0) })
+                Some(Received { message, sent_us, lost_count: lost_count.unwrap_or(0), takeover_us })
             }
             PacketKind::HelloReply => {
                 let (reply, channel) = self.links[index].hello.as_ref()?.open_reply(datagram).ok()?;
@@ -93,7 +97,7 @@ impl Connections {
                     HelloReply::NotFound { unavailable_s } => self.links[index].unavailable_s = Some(unavailable_s),
                     HelloReply::Refused(refusal) => {
                         let message = Downstream { refusal: Some(refusal), ..Downstream::default() };
-                        return Some(Received { message, sent_us: None, lost_count: 0 });
+                        return Some(Received { message, ..Received::default() });
                     }
                 }
                 None
@@ -222,12 +226,24 @@ impl Connections {
 
     fn update_serving_follower(&mut self, now_us: u64, source: SocketAddr, message: &Downstream<'_>, is_reached: bool) {
         let is_primary = Some(source) == self.get_primary();
+        if is_primary && message.is_throttled {
+            self.stream_monitor.handle_throttling();
+        }
+        let is_replacement = !is_primary
+            && is_reached
+            && message.role != ReplicaRole::Leaderless
+            && self.stream_monitor.is_stalled(now_us);
+        if is_replacement {
+            self.stream_monitor.start_bypass(now_us);
+        }
         match message.role {
             ReplicaRole::Leaderless if is_primary => self.serving_follower = None,
             ReplicaRole::Leader if self.serving_follower.is_some() => {
                 self.leader_answer_count = self.leader_answer_count.saturating_add(is_reached.into());
-                let has_leader_returned = !self.is_spectator && self.leader_answer_count >= RELAY_EXIT_ANSWER_COUNT;
-                if is_primary || has_leader_returned || self.is_interrupted(now_us) {
+                let has_leader_returned = !self.is_spectator
+                    && self.leader_answer_count >= RELAY_EXIT_ANSWER_COUNT
+                    && !self.stream_monitor.is_bypassing(now_us);
+                if is_primary || is_replacement || has_leader_returned || self.is_interrupted(now_us) {
                     self.serving_follower = None;
                 }
             }
@@ -247,7 +263,11 @@ impl Connections {
                     && reports.count >= MIN_REPORT_COUNT
                     && (!self.is_spectator || now_us >= self.primary_heard_us + INTERRUPTION_TIMEOUT_US / 2);
                 let has_overdue_frames = self.frame_monitor.is_overdue() && has_entries(message);
-                if is_primary_lost || has_overdue_frames || (self.is_spectator && self.serving_follower.is_none()) {
+                if is_primary_lost
+                    || is_replacement
+                    || has_overdue_frames
+                    || (self.is_spectator && self.serving_follower.is_none())
+                {
                     (self.serving_follower, self.serving_leader) = (Some(source), None);
                     self.leader_answer_count = 0;
                     self.request_replica_list(source);

@@ -151,6 +151,7 @@ impl Session {
             return Err(JoinError::WrongRoom { checkpoint_room_id: checkpoint.room_id, token_room_id: token.room_id });
         }
         let mut session = Self::create(token, checkpoint.history.clone(), config, random_seed, now_us)?;
+        session.log.receipt = checkpoint.receipt;
         session.connections.restore_replica_addresses(&checkpoint.replica_addresses);
         Ok(session)
     }
@@ -307,6 +308,7 @@ impl Session {
     pub fn create_checkpoint(&self) -> Checkpoint {
         Checkpoint {
             room_id: self.get_room_id(),
+            receipt: self.log.receipt,
             replica_addresses: self.connections.get_replica_addresses().clone(),
             history: self.rollback.get_saved_history(&self.log.queue).cloned(),
         }

@@ -58,7 +58,7 @@ impl Session {
         let route_source = SocketAddr::new(source.ip().to_canonical(), source.port());
         let Some(source) = self.connections.find_server(route_source).filter(|_| !self.is_closed()) else { return };
         let previous_leader = self.connections.get_leader();
-        let Some(Received { message, sent_us, lost_count }) =
+        let Some(Received { message, sent_us, lost_count, takeover_us }) =
             self.connections.receive(now_us, route_source, datagram, observer)
         else {
             return;
@@ -93,11 +93,16 @@ impl Session {
                 message.upstream_loss_mask,
             );
         }
-        let has_grown = message
-            .entries
-            .is_some_and(|span| self.log.receive_span((source, message.epoch), &span, &self.settings, observer));
+        // A session without its claim gets only the stable prefix.
+        let takeover_us = takeover_us.filter(|_| self.has_received_claim());
+        let has_grown = message.entries.is_some_and(|span| {
+            self.log.receive_span((source, message.epoch), &span, message.receipt_tag, &self.settings, observer)
+        });
         if has_grown {
             self.input_repeats.handle_progress(now_us, self.settings.get_round_us());
+            if let Some(takeover_us) = takeover_us.filter(|_| self.log.get_backlog_count() == 0) {
+                self.witness_lease.handle_takeover(takeover_us);
+            }
         }
         self.check_downlink(now_us, &message, lost_count);
         // Before the start, and during a spectator's delay, a healthy room has no entries to send.
@@ -187,6 +192,7 @@ impl Session {
             silence_timeout_us: (2 * self.clock.get_tick_us()).clamp(min_silence_timeout_us, IDLE_SILENCE_TIMEOUT_US),
             deferral_us: if is_live { self.clock.get_cadence().get_deferral_us() } else { 0 },
             log_hash: self.log.get_hash(),
+            receipt: self.log.receipt.filter(|receipt| receipt.length >= self.log.get_length()),
             frame_count: self.log.get_frame_count(),
             has_unchanged_input: self
                 .log

@@ -17,6 +17,8 @@ pub struct Link {
     pub delay_us: u64,
     /// Datagrams to or from these nodes are dropped.
     pub is_blocked: [bool; 3],
+    /// Larger datagrams to or from each node are dropped.
+    pub mtu_bytes: [Option<usize>; 3],
     /// Datagrams are queued until this time.
     pub hold_until_us: u64,
     /// The bandwidth, in front of a 500 ms tail-drop queue.
@@ -35,7 +37,8 @@ impl Link {
         self.datagram_counts[node_index] += 1;
         self.byte_count += wire_bytes;
         self.max_datagram_bytes = self.max_datagram_bytes.max(bytes.len());
-        if self.is_blocked[node_index] || self.busy_until_us > now_us + 500_000 {
+        let is_too_large = self.mtu_bytes[node_index].is_some_and(|mtu_bytes| wire_bytes > mtu_bytes);
+        if self.is_blocked[node_index] || is_too_large || self.busy_until_us > now_us + 500_000 {
             return None;
         }
         self.busy_until_us =

@@ -60,6 +60,8 @@ pub enum WitnessOutcome {
 pub struct HistoryCheck {
     /// One disk is known to be lost, so one more damaged disk suffices.
     pub is_disk_lost: bool,
+    /// The lengths of the shortest and the longest log among the other nodes that have promised.
+    pub peer_lengths: [u32; 2],
 }
 
 /// What a recovery from two nodes has asked of the witnesses.
@@ -87,14 +89,15 @@ pub(super) enum RecoveryPhase {
 }
 
 impl RecoveryPhase {
-    /// Returns the next phase, given the `quorum` that has promised and whether the third node has had time to answer.
-    fn get_next(self, quorum: Option<Quorum>, is_deferral_over: bool) -> Self {
+    /// Returns the next phase, given the `quorum` that has promised, [`HistoryCheck::peer_lengths`], and whether the third
+    /// node has had time to answer.
+    fn get_next(self, quorum: Option<Quorum>, peer_lengths: [u32; 2], is_deferral_over: bool) -> Self {
         let Some(Quorum { rule, is_disk_lost }) = quorum else { return Self::CollectingPromises };
         match (rule, self) {
             (RecoveryRule::Majority, _) | (_, Self::Witnessed) | (RecoveryRule::AllNodes, Self::HistoryChecked) => {
                 Self::Complete(rule)
             }
-            (RecoveryRule::AllNodes, _) => Self::CheckingHistory(HistoryCheck { is_disk_lost }),
+            (RecoveryRule::AllNodes, _) => Self::CheckingHistory(HistoryCheck { is_disk_lost, peer_lengths }),
             (RecoveryRule::Witnesses, _) if is_deferral_over => Self::AwaitingWitnesses,
             (RecoveryRule::Witnesses, _) => Self::CollectingPromises,
         }
@@ -147,7 +150,10 @@ impl Replica {
                 return;
             }
         }
-        let phase = phase.get_next(quorum, self.get_candidate().is_deferral_over());
+        let voters = self.get_answers().iter().filter(|answer| answer.has_voted);
+        let lengths = voters.map(|answer| answer.status.position.length);
+        let peer_lengths = [lengths.clone().min(), lengths.max()].map(Option::unwrap_or_default);
+        let phase = phase.get_next(quorum, peer_lengths, self.get_candidate().is_deferral_over());
         if phase == RecoveryPhase::AwaitingWitnesses && !self.is_request_supported(|answer| answer.has_voted) {
             self.renew_witness_request(host);
         }

@@ -5,10 +5,10 @@ use std::num::NonZeroU32;
 
 use framelog_protocol::{
     Cadence, Channel, ConnectionId, Downstream, EntrySpan, Grant, HandshakeNonce, Hello, HelloReply, History,
-    LinkState, OpenError, ReplicaRole, RoomSettings, SessionId, SlotKind, Timing, Transfer, Upstream,
-    count_predictable_frames,
+    LinkState, OpenError, RECEIPT_OVERHEAD_BYTES, ReplicaRole, RoomSettings, SessionId, SlotKind, Timing, Transfer,
+    Upstream, count_predictable_frames,
 };
-use framelog_replication::Log;
+use framelog_replication::{Log, Replica};
 
 use super::path::Path;
 use super::send_window::{SendWindow, SpanKind};
@@ -36,7 +36,7 @@ const TRANSFER_BURST_COUNT: u64 = 600;
 const BUDGET_RETRY_US: u64 = 4000;
 /// The bytes of a typical datagram that are not entries. An unvalidated path's credit must cover them too.
 const DOWNSTREAM_OVERHEAD_BYTES: usize = 44;
-/// A lost upstream datagram is reported in this many messages, in case some of them are lost too.
+/// A lost upstream datagram or a takeover is reported in this many messages, in case some of them are lost too.
 const LOSS_REPORT_COUNT: u8 = 3;
 /// A client that lacks more entries is catching up, and a second stream would only congest its link.
 const MAX_HEDGE_LAG_COUNT: u32 = 48;
@@ -45,19 +45,23 @@ const MAX_HEDGE_LAG_COUNT: u32 = 48;
 pub(super) struct Offer<'a> {
     /// The fields that depend on the room and on the client's access to it. [`Connection::send`] sets all others.
     pub status: Downstream<'a>,
-    pub log: &'a Log,
     /// The entries that this client may see; zero unless this replica streams to it.
     pub visible_length: u32,
     pub schedule: Option<Schedule>,
+    pub replica: &'a Replica,
+    /// The length and the tag of the latest receipt, which roommates usually share.
+    pub cached_receipt: Option<(u32, u32)>,
 }
 
-/// What only the handshake and a snapshot's transfer read.
+/// What only the handshake, a pause and a snapshot's transfer read.
 #[derive(Debug)]
 struct ColdState {
     client_nonce: HandshakeNonce,
     server_nonce: HandshakeNonce,
     /// When the budget for transfers is full again.
     transfer_budget_full_us: u64,
+    /// The newest upstream sequence at the latest message without a leader.
+    takeover_sequence: u16,
 }
 
 #[derive(Debug)]
@@ -70,6 +74,7 @@ pub(super) struct Connection {
     /// Whether an upstream message has proved that the hello was not a replay.
     is_established: bool,
     wants_relay: bool,
+    accepts_receipts: bool,
     awaits_snapshot: bool,
     needs_answer: bool,
     /// The stream began without a request, at an estimate of the client's length.
@@ -94,6 +99,8 @@ pub(super) struct Connection {
     is_throttled: bool,
     /// The number of further messages that report which upstream datagrams were lost.
     loss_report_count: u8,
+    /// The number of further messages that report `takeover_sequence`.
+    takeover_report_count: u8,
     checksum_acknowledgement: Option<NonZeroU32>,
     window: SendWindow,
     path: Path,
@@ -119,6 +126,7 @@ impl Connection {
             claim_count,
             is_established: false,
             wants_relay: false,
+            accepts_receipts: hello.accepts_receipts && !hello.grant.get_seats().is_empty(),
             awaits_snapshot: false,
             needs_answer: false,
             is_unsolicited: false,
@@ -129,6 +137,7 @@ impl Connection {
             was_denied_budget: false,
             is_throttled: false,
             loss_report_count: 0,
+            takeover_report_count: 0,
             last_sent_us: 0,
             next_answer_us: 0,
             deferral_end_us: 0,
@@ -138,7 +147,12 @@ impl Connection {
             window: SendWindow::new(),
             path: Path::new(source),
             channel: hello.create_server_channel(&server_nonce, id),
-            cold: Box::new(ColdState { client_nonce: hello.client_nonce, server_nonce, transfer_budget_full_us: 0 }),
+            cold: Box::new(ColdState {
+                client_nonce: hello.client_nonce,
+                server_nonce,
+                transfer_budget_full_us: 0,
+                takeover_sequence: 0,
+            }),
         }
     }
 
@@ -375,8 +389,10 @@ impl Connection {
     /// Sends at most one datagram, and returns when to try again if entries remain that time alone holds back.
     #[inline]
     pub fn send(&mut self, now_us: u64, offer: &mut Offer, host: &mut impl Host) -> Option<u64> {
-        let Offer { ref mut status, log, visible_length, schedule } = *offer;
-        let credit_bytes = self.path.get_credit_bytes().saturating_sub(DOWNSTREAM_OVERHEAD_BYTES);
+        let Offer { ref mut status, replica, visible_length, schedule, ref mut cached_receipt } = *offer;
+        let log = replica.get_log();
+        let overhead_bytes = DOWNSTREAM_OVERHEAD_BYTES + if self.accepts_receipts { RECEIPT_OVERHEAD_BYTES } else { 0 };
+        let credit_bytes = self.path.get_credit_bytes().saturating_sub(overhead_bytes);
         let select_entries = |status: &Downstream| {
             self.window.select(now_us, log, visible_length, status.get_stream_capacity().min(credit_bytes))
         };
@@ -436,6 +452,14 @@ impl Connection {
                 stream: &[],
             }),
         };
+        status.receipt_tag = selection.filter(|_| self.accepts_receipts).and_then(|span| {
+            if cached_receipt.is_none_or(|(length, _)| length != span.end) {
+                *cached_receipt = Some((span.end, host.sign_receipt(span.end, log.get_hash(span.end)?)));
+            }
+            cached_receipt.map(|(_, tag)| tag)
+        });
+        let is_caught_up = selection.is_some_and(|span| span.end == visible_length);
+        status.takeover_sequence = self.take_takeover_sequence(status.role, is_caught_up, replica);
         status.timing = schedule.filter(|_| self.is_timing_due(now_us)).map(|schedule| Timing {
             echoed_sequence: self.channel.get_highest_received_sequence() as u16,
             schedule_id: schedule.id,
@@ -455,6 +479,18 @@ impl Connection {
         selection.inspect(|span| self.window.handle_sent(now_us, log, span, sequence));
         let has_more = selection.is_some() && self.has_work(visible_length);
         retry_us.or(has_more.then_some(now_us + CATCH_UP_INTERVAL_US))
+    }
+
+    /// Returns [`Downstream::takeover_sequence`] for the next message, with which a player renews its witness lease.
+    #[inline]
+    fn take_takeover_sequence(&mut self, role: ReplicaRole, is_caught_up: bool, replica: &Replica) -> Option<u16> {
+        if role == ReplicaRole::Leaderless && !self.is_spectator() {
+            self.cold.takeover_sequence = self.channel.get_highest_received_sequence() as u16;
+            self.takeover_report_count = LOSS_REPORT_COUNT;
+        }
+        let is_due = self.takeover_report_count > 0 && is_caught_up && replica.is_current_leader();
+        self.takeover_report_count -= u8::from(is_due);
+        is_due.then_some(self.cold.takeover_sequence)
     }
 
     /// Returns whether the next message needs a timing report. Without one it says that the uplink works.

@@ -69,7 +69,7 @@ impl Feed<'_> {
             unavailable_s: self.unavailable_s,
             ..Downstream::default()
         };
-        Offer { status, log: replica.get_log(), visible_length: 0, schedule: self.schedule }
+        Offer { status, replica, visible_length: 0, schedule: self.schedule, cached_receipt: None }
     }
 
     /// Returns whether the room is far behind `schedule`, which will then move. A client that starts its clock on it

@@ -79,7 +79,7 @@ impl DisturbanceMeter<'_> {
                 .fold(heal_us.saturating_add(FAULT_AFTERMATH_US), u64::min);
             Interval::new(fault.window.start_us, fault.window.end_us.max(resumed_us))
         });
-        pauses.chain(self.harness_stalls.iter().copied())
+        pauses.chain(self.harness_stalls.iter().chain(&self.windows.seat_waits).copied())
     }
 
     /// While a replica is out, only a player's acknowledgement makes a frame stable. A gap over the limit is put down to

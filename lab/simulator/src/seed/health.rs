@@ -3,11 +3,15 @@
 use std::fmt::Write;
 
 use framelog_client::Session;
+use framelog_node::Node;
 use framelog_protocol::{History, MemberId, NodeId, RoomId};
 use framelog_replication::{PrefixStatus, Recoverability, Replica};
 
 use crate::invariants::{Invariants, ObservedRoom};
 use crate::simulation::Simulation;
+
+/// One observation of a wait covers this much time on each side, which bridges a change of the coordinator.
+const SEAT_WAIT_MARGIN_US: u64 = 300_000;
 
 impl Simulation {
     pub(super) fn get_invariants(&self) -> &Invariants {
@@ -45,9 +49,29 @@ impl Simulation {
         self.get_replicas(room_id).any(|(_, replica)| replica.get_recoverability() == Some(Recoverability::NeedsClient))
     }
 
+    pub(super) fn record_seat_waits(&mut self) {
+        let room_ids = self.get_live_rooms().map(|(room_id, _)| room_id);
+        for room_id in Vec::from_iter(room_ids.filter(|room_id| self.is_awaiting_absent_seat(*room_id))) {
+            let times_us = self.seat_wait_times_us.entry(room_id.0).or_default();
+            let start_us = self.now_us.saturating_sub(SEAT_WAIT_MARGIN_US);
+            let start_us = times_us.pop_if(|time_us| time_us.end >= start_us).map_or(start_us, |time_us| time_us.start);
+            times_us.push(start_us..self.now_us + SEAT_WAIT_MARGIN_US);
+        }
+    }
+
+    pub(super) fn is_awaiting_absent_seat(&self, room_id: RoomId) -> bool {
+        let mut rooms =
+            self.get_replicas(room_id).filter_map(|(member_id, _)| self.find_node(member_id)?.get_room(room_id));
+        rooms.any(|room| room.is_awaiting_absent_seat())
+    }
+
     pub(super) fn find_history(&self, member_id: MemberId, room_id: RoomId) -> Option<&History> {
+        self.find_node(member_id)?.get_room(room_id)?.get_history()
+    }
+
+    fn find_node(&self, member_id: MemberId) -> Option<&Node> {
         let NodeId { server_id, thread_index } = member_id.node_id;
-        self.servers[server_id.0 as usize].threads.get(usize::from(thread_index))?.node.get_room(room_id)?.get_history()
+        Some(&self.servers[server_id.0 as usize].threads.get(usize::from(thread_index))?.node)
     }
 
     /// Returns a leader that has committed every committed entry, one of them in its own ballot.

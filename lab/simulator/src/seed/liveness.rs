@@ -10,6 +10,8 @@ use crate::simulation::Simulation;
 const POLL_INTERVAL_US: u64 = 10_000;
 /// A room that has not confirmed this long after a majority's return is stuck.
 const RESUME_TIMEOUT_US: u64 = 5_000_000;
+/// A timeout starts at most this much later for a room whose recovery waits for an absent player.
+const MAX_SEAT_WAIT_US: u64 = 20_000_000;
 const REDUNDANCY_TIMEOUT_US: u64 = 15_000_000;
 const WIPE_OBSERVATION_US: u64 = 1_500_000;
 const MIN_REMAINING_US: u64 = 500_000;
@@ -36,7 +38,8 @@ impl Simulation {
                 // The timeout of a dormant room starts when a client asks for it. The record shows whether a client
                 // that was present went unanswered.
                 let is_dormant = !has_reliable_players && self.is_dormant(*room_id);
-                if is_dormant {
+                if is_dormant || (self.now_us <= start_us + MAX_SEAT_WAIT_US && self.is_awaiting_absent_seat(*room_id))
+                {
                     *since_us = self.now_us;
                 }
                 let is_exempt = is_dormant && self.now_us >= start_us + timeout_us;

@@ -1,7 +1,7 @@
 //! Open bugs that a scenario or a seed shows. Each test asserts the promise, and is expected to fail.
 
 use framelog_scenario::Scenario;
-use framelog_simulator::{RunOptions, run_scenario, run_seed};
+use framelog_simulator::{RunOptions, run_scenario};
 
 use crate::create_scenario;
 
@@ -38,13 +38,4 @@ fn known_issue_a_recovery_at_1_hz_does_not_extend_the_reconnect_window() {
         "#;
     let report = run_scenario(&Scenario::parse(text).unwrap(), &RunOptions::default(), |_, _| {}).unwrap().report;
     assert_eq!(report.violation_count, 0, "{report}");
-}
-
-#[test]
-#[should_panic(expected = "seeds break a promise")]
-fn known_issue_the_reported_seeds_pass() {
-    let outcomes = [10154, 4001702].map(run_seed);
-    let failures =
-        Vec::from_iter(outcomes.iter().filter_map(|outcome| Some((outcome.seed, outcome.failure.as_ref()?))));
-    assert!(failures.is_empty(), "seeds break a promise: {failures:#?}");
 }

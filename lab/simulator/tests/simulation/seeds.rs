@@ -1,6 +1,6 @@
 //! A quick, fixed range of random clusters and faults.
 
-use framelog_simulator::{FIRST_VARIED_SEED, run_seeds};
+use framelog_simulator::{FIRST_VARIED_SEED, run_seed, run_seeds};
 
 #[test]
 fn the_first_seeds_pass_and_reach_every_recovery_rule() {
@@ -33,5 +33,12 @@ fn the_first_varied_seeds_pass_and_check_their_presses() {
         "client.backfills",
     ] {
         assert!(summary.covering_seed_counts.get_count(event) > 0, "no seed reaches {event}:\n{summary}");
+    }
+}
+
+#[test]
+fn seeds_that_once_failed_pass() {
+    for seed in [10154, 4001702] {
+        assert_eq!(run_seed(seed).failure, None, "seed {seed}");
     }
 }

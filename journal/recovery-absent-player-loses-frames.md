@@ -1,0 +1,24 @@
+# A player who was offline for 750 ms could not object to a short log
+
+**Found.** A review of the weakened promises: with two damaged disks and a restart of all three servers, the match went on without frames that a player with a valid seat had.
+
+**Cause.** A silent seat abstained after 750 ms.
+
+| Attempt | Result |
+|---|---|
+| Wait 20 s for every silent seat in every recovery by three servers | Closes the case. But every power loss then pauses each room with a dropped phone or an unclaimed seat for 20 s, and `/readyz` with it. 20 tests of the client, the server and the simulator failed, among them those of the reconnect window and the join timeout. The livelock below explains some of them |
+| Wait unless three logs end together and a connected player's history ends there too | One room without a connected player still keeps a cluster unready for 20 s after each power loss. `a_return_in_time_is_accepted_under_any_fault` failed |
+| Wait unless all three logs end together | A restart of two servers beside one that was down then waits too. Two tests of hostile input failed |
+| Always give a silent seat its 750 ms | After a power loss, a player who had been away for 21 s got its seat |
+| **Wait if a disk is lost, or fewer than three copies end together.** The players count as one copy, and the tolerance is 150 ms and four entries | Chosen. With four such copies and half of the seats, nothing waits, as before |
+
+Frames are lost only if the intact replica lagged. Its log and both old copies then end at unrelated points, while a power loss leaves three that end together.
+
+**A livelock on the way.** A node with an equal log starts a new epoch after 2 s, which restarted the wait for ever. The earlier 20 s wait for a disputed objection had the same flaw. The deadline now spans the attempts of one pause.
+
+**Tests.** `a_player_who_returns_within_its_window_objects_to_a_short_log` failed before in its first case. `an_absent_player_delays_a_recovery_with_an_empty_disk_by_its_window_each_time` bounds the wait.
+The simulator starts a room's 5 s for resuming up to 20 s later while the room waits in this way, and its checker counts that wait as a permitted pause.
+
+**Cost.** Such a recovery takes 21 to about 26 s if a seat is silent, and the servers are unready meanwhile.
+
+**Open.** If the old disks were copied within about 200 ms of the moment at which the third replica or a roommate fell behind, three copies end together, and the wait is still at most 750 ms: `known_issue_a_returning_player_objects_to_short_logs_that_end_together`.
