@@ -39,6 +39,10 @@ impl Ages {
         self.times_us[milestone as usize].map(|time_us| (now_us as i64).saturating_sub(time_us).max(0) as u64)
     }
 
+    pub fn get_age_ms(&self, milestone: Milestone, now_us: u64) -> Option<u32> {
+        self.get_age_us(milestone, now_us).map(|age_us| u32::try_from(age_us / 1000).unwrap_or(u32::MAX))
+    }
+
     /// Starts the age of `milestone` at `age_us`, or at the value on the disk of `replica` if that is higher.
     pub fn start_age(&mut self, milestone: Milestone, now_us: u64, age_us: u64, replica: &Replica) {
         let stored_us = milestone.get_stored_age_us(replica);
@@ -53,8 +57,9 @@ impl Ages {
     }
 
     pub fn send_report(&self, milestone: Milestone, now_us: u64, replica: &mut Replica, host: &mut impl Host) {
-        if let Some(age_us) = self.get_age_us(milestone, now_us).filter(|age_us| *age_us >= AGE_REPORT_INTERVAL_US) {
-            let age_ms = u32::try_from(age_us / 1000).unwrap_or(u32::MAX);
+        if let Some(age_ms) = self.get_age_ms(milestone, now_us)
+            && u64::from(age_ms) * 1000 >= AGE_REPORT_INTERVAL_US
+        {
             replica.set_note(FIRST_NOTE_INDEX + milestone as usize, age_ms, host);
             RoomMessage::Age { milestone, age_ms }.broadcast(replica, host);
         }

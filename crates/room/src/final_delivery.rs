@@ -1,5 +1,5 @@
 //! For how long drains and deploys wait for the clients of an ended match. Only new acknowledgements extend the wait,
-//! so a faulty client that keeps sending cannot block them.
+//! so a faulty client that keeps sending cannot block them. Also for how long all replicas keep the log for spectators.
 
 use std::collections::BTreeMap;
 
@@ -7,6 +7,10 @@ use framelog_protocol::{ConnectionId, Grant};
 
 /// The time until a client that returns at the end of the reconnect window acknowledges new entries.
 const PROGRESS_TIMEOUT_US: u64 = 2_000_000;
+/// How long a delayed spectator can read the log after its delay has passed for the last frame.
+const DELAYED_READ_DURATION_MS: u32 = 60_000;
+/// How long the report of a connected spectator holds. Reports are a second apart, and may be lost.
+const SPECTATOR_LEASE_MS: u32 = 20_000;
 
 #[derive(Debug, Default)]
 pub(crate) struct FinalDelivery {
@@ -14,6 +18,8 @@ pub(crate) struct FinalDelivery {
     acknowledged_lengths: BTreeMap<u32, u32>,
     progress_us: u64,
     max_spectator_delay_ms: u32,
+    /// The age of the last frame until which a spectator of any replica may read the log.
+    spectator_deadline_ms: u32,
 }
 
 impl FinalDelivery {
@@ -25,6 +31,21 @@ impl FinalDelivery {
 
     pub fn has_delayed_spectator(&self) -> bool {
         self.max_spectator_delay_ms > 0
+    }
+
+    pub fn extend_spectator_deadline(&mut self, deadline_ms: u32) {
+        self.spectator_deadline_ms = self.spectator_deadline_ms.max(deadline_ms);
+    }
+
+    /// Takes in this replica's spectators while the last frame is `age_ms` old. Returns the deadline, unless it has passed.
+    pub fn update_spectator_deadline(&mut self, age_ms: u32, has_connected_spectators: bool) -> Option<u32> {
+        if self.has_delayed_spectator() {
+            self.extend_spectator_deadline(self.max_spectator_delay_ms.saturating_add(DELAYED_READ_DURATION_MS));
+        }
+        if has_connected_spectators {
+            self.extend_spectator_deadline(age_ms.saturating_add(SPECTATOR_LEASE_MS));
+        }
+        (age_ms < self.spectator_deadline_ms).then_some(self.spectator_deadline_ms)
     }
 
     /// The first acknowledgement on a connection is no progress: the client may only have connected again.

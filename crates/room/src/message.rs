@@ -14,6 +14,8 @@ const MAX_ROOM_MESSAGE_BYTES: usize = 1120;
 /// What a relayed message has room for beside its fixed fields.
 const MAX_RELAYED_BYTES: usize = MAX_ROOM_MESSAGE_BYTES - Upstream::MAX_FIXED_BYTES - 13;
 const _: () = assert!(MAX_RELAYED_BYTES > framelog_protocol::MAX_FRAME_INPUT_BYTES, "the largest input run must fit");
+/// The lower values are those of [`Milestone`].
+const SPECTATOR_DEADLINE_KIND: u8 = 64;
 
 /// The client's connection that a message came on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -107,6 +109,8 @@ pub(crate) enum RoomMessage<'a> {
     Contact(ContactReport),
     /// From any replica. It is encoded as a contact without seats, which a server that lacks it ignores.
     Age { milestone: Milestone, age_ms: u32 },
+    /// From any replica: the age of the last frame until which spectators may read the log. It is encoded like `Age`.
+    SpectatorDeadline { age_ms: u32 },
     /// From a replica that may be unable to serve its clients of this kind.
     TakeoverRequest(ClientKind),
 }
@@ -141,6 +145,10 @@ impl<'a> RoomMessage<'a> {
             }
             Self::Age { milestone, age_ms } => {
                 writer.write_bytes(&[3, 0, 0, milestone as u8]);
+                writer.write_varint(age_ms);
+            }
+            Self::SpectatorDeadline { age_ms } => {
+                writer.write_bytes(&[3, 0, 0, SPECTATOR_DEADLINE_KIND]);
                 writer.write_varint(age_ms);
             }
             Self::TakeoverRequest(ClientKind::Player) => writer.write_u8(8),
@@ -186,13 +194,11 @@ impl<'a> RoomMessage<'a> {
                 },
                 upstream: Upstream::decode(reader.read_remaining())?,
             },
-            3 if reader.get_remaining().starts_with(&[0, 0]) => Self::Age {
-                milestone: match reader.read_array()? {
-                    [_, _, 0] => Milestone::Creation,
-                    [_, _, 1] => Milestone::LastFrame,
-                    _ => return Err(DecodeError::Invalid("milestone")),
-                },
-                age_ms: reader.read_varint()?,
+            3 if reader.get_remaining().starts_with(&[0, 0]) => match (reader.read_array()?, reader.read_varint()?) {
+                ([_, _, 0], age_ms) => Self::Age { milestone: Milestone::Creation, age_ms },
+                ([_, _, 1], age_ms) => Self::Age { milestone: Milestone::LastFrame, age_ms },
+                ([_, _, SPECTATOR_DEADLINE_KIND], age_ms) => Self::SpectatorDeadline { age_ms },
+                _ => return Err(DecodeError::Invalid("milestone")),
             },
             3 => Self::Contact(ContactReport {
                 seats: SeatSet(reader.read_u16()?),

@@ -173,6 +173,26 @@ fn a_commit_stall_at_the_last_frame_makes_no_seat_silent() {
     assert_verdict(&mut world, (Agreed, &[], &[]));
 }
 
+#[test]
+fn players_who_reach_only_a_cut_off_follower_at_the_last_frame_are_not_silent() {
+    for (tick_hz, remaining_frame_count) in [(60, 40), (60, 10), (60, 2), (2, 1)] {
+        let frame_limit = 3 * u32::from(tick_hz);
+        let settings = SETTINGS.with_tick_hz(tick_hz).with_frame_limit(frame_limit);
+        let mut world = World::with_players(settings, SessionConfig::default());
+        run_until_frame_count(&mut world, frame_limit - remaining_frame_count);
+        let (leader, follower) = (world.get_leader(), (world.get_leader() + 1) % 3);
+        (world.is_peer_link_blocked[leader][follower], world.is_peer_link_blocked[follower][leader]) = (true, true);
+        for player in &mut world.players {
+            player.uplink.is_blocked = [0, 1, 2].map(|index| index != follower);
+            player.downlink.is_blocked = player.uplink.is_blocked;
+        }
+        world.run_for_ms(4000);
+        world.is_peer_link_blocked = Default::default();
+        world.run_for_ms(1000);
+        assert_verdict(&mut world, (Agreed, &[], &[]));
+    }
+}
+
 /// Plays a match in which the last seat differs for `difference_ms` while seat 0 is offline. Then `remove_player` removes that
 /// seat's player, and the leader dies.
 fn play_difference_and_failover(seat_count: usize, difference_ms: u64, remove_player: fn(&mut World, usize)) -> World {

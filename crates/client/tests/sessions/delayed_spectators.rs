@@ -44,6 +44,45 @@ fn delay_outlasts_the_lifetime_of_an_ended_room() {
     assert_spectator_has_ended(&world, 100);
 }
 
+fn run_for_s(world: &mut World, duration_s: u64) {
+    (0..duration_s * 500).for_each(|_| world.run_step(2000));
+}
+
+/// Returns a match that has just ended, with a spectator that never reaches node 0.
+fn end_match_with_spectator(delay_ms: u32) -> World {
+    let mut world = World::with_players(SETTINGS.with_tick_hz(10).with_frame_limit(100), SessionConfig::default());
+    let index = add_spectator(&mut world, delay_ms);
+    world.players[index].uplink.is_blocked[0] = true;
+    run_for_s(&mut world, 12);
+    world
+}
+
+fn count_replicas(world: &mut World) -> usize {
+    (0..3).map(|index| world.get_node(index).get_rooms().count()).sum()
+}
+
+#[test]
+fn replica_that_never_hears_the_spectator_outlasts_its_delay() {
+    let mut world = end_match_with_spectator(75_000);
+    run_for_s(&mut world, 76);
+    assert_spectator_has_ended(&world, 100);
+    run_for_s(&mut world, 62);
+    assert_eq!(count_replicas(&mut world), 0);
+}
+
+#[test]
+fn replica_that_hears_no_other_does_not_end_the_room() {
+    let mut world = World::with_players(SETTINGS.with_tick_hz(10).with_frame_limit(100), SessionConfig::default());
+    let index = add_spectator(&mut world, 90_000);
+    world.players[index].uplink.is_blocked = [true; 3];
+    run_for_s(&mut world, 12);
+    (world.has_peer_link[0], world.players[index].uplink.is_blocked) = (false, [true, false, false]);
+    run_for_s(&mut world, 70);
+    (world.has_peer_link[0], world.players[index].uplink.is_blocked) = (true, [false; 3]);
+    run_for_s(&mut world, 21);
+    assert_spectator_has_ended(&world, 100);
+}
+
 #[test]
 fn frames_go_on_while_the_leader_waits_for_the_last_checksums() {
     let mut world = start_match(SETTINGS.with_frame_limit(480), 4000);

@@ -74,6 +74,9 @@ impl Room {
                     leader.sequencer.limit_join_deadline(now_us, u64::from(age_ms) * 1000);
                 }
             }
+            (RoomMessage::SpectatorDeadline { age_ms }, _) => {
+                self.cold.final_delivery.extend_spectator_deadline(age_ms)
+            }
             (RoomMessage::Relay { sender, upstream }, _) => {
                 self.handle_relayed_message(now_us, sender, &upstream, peer.id, host)
             }
@@ -85,20 +88,46 @@ impl Room {
         Ok(())
     }
 
+    /// Tells the other replicas, and returns, whether a spectator of any replica may still read the log of a match that has
+    /// its last frame. Call it once a second.
+    pub fn report_spectator_deadline(&mut self, now_us: u64, host: &mut impl Host) -> bool {
+        let Some(age_ms) = self.committed.ages.get_age_ms(Milestone::LastFrame, now_us) else { return false };
+        let deadline_ms = self.cold.final_delivery.update_spectator_deadline(age_ms, self.delivery.has_spectators());
+        if let Some(deadline_ms) = deadline_ms {
+            RoomMessage::Age { milestone: Milestone::LastFrame, age_ms }.broadcast(&self.replica, host);
+            RoomMessage::SpectatorDeadline { age_ms: deadline_ms }.broadcast(&self.replica, host);
+        }
+        deadline_ms.is_some()
+    }
+
+    /// Returns whether this replica hears no other, and so may not know of their clients.
+    pub fn may_lack_reports(&self, now_us: u64) -> bool {
+        self.presence.may_lack_reports(now_us)
+    }
+
     fn handle_contact_report(&mut self, now_us: u64, report: ContactReport, peer: &Member, host: &mut impl Host) {
         self.presence.handle_report(now_us, report, &self.committed);
         let Some(history) = self.committed.get_history() else { return };
         forward_report(report, peer, history, &self.replica, host);
+        let Role::Leader(leader) = &mut self.role else { return };
+        let is_stopped = leader.sequencer.get_tail().get_stop_reason().is_some();
+        let is_unheard = match is_stopped {
+            true => report.seats.iter().any(|seat| leader.sequencer.is_awaiting_checksum(seat)),
+            false => self.inputs.iter_present(now_us).all(|seats| seats != report.seats),
+        };
         let is_cut_off = report.is_forwarded
             && is_recent_contact(report, history)
-            && self.inputs.iter_present(now_us).all(|seats| seats != report.seats)
+            && is_unheard
             && (report.is_leaderless || self.replica.get_members().any(|member| host.is_suspected(member.id)));
-        if let Role::Leader(leader) = &mut self.role
-            && is_cut_off
-            && leader.relayed_players.handle_cut_off_report(now_us)
-        {
-            // `peer` reaches both replicas, so the player's replica can follow it and relay.
-            self.plan_transfer(now_us, peer.id);
+        if !is_cut_off {
+            return;
+        }
+        leader.sequencer.restart_checksum_timeout(now_us);
+        // `peer` reaches both replicas, so the player's replica can follow it and relay.
+        match leader.relayed_players.handle_cut_off_report(now_us) {
+            true if is_stopped && self.replica.can_propose() => self.start_transfer(now_us, peer.id, host),
+            true => _ = self.plan_transfer(now_us, peer.id),
+            false => {}
         }
     }
 

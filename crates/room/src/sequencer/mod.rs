@@ -74,6 +74,7 @@ pub(crate) struct Sequencer {
     /// The log's length when this leader found it stopped. Players cannot report the last frame before that is committed.
     stopped_log_length: Option<u32>,
     checksum_deadline_us: Option<u64>,
+    has_restarted_checksum_timeout: bool,
     /// The takeover, or the end of the latest stall. After a clock jump the players follow the schedule, so the frames
     /// from then on can advance room time faster than real time.
     resumed_at: ClockReading,
@@ -99,6 +100,7 @@ impl Sequencer {
             join_deadline_us,
             stopped_log_length: None,
             checksum_deadline_us: None,
+            has_restarted_checksum_timeout: false,
         }
     }
 
@@ -293,13 +295,26 @@ impl Sequencer {
         self.tail.propose(replica, Entry::Ended(end), host);
     }
 
-    /// Returns whether a seat has not sent its final checksums, other than one that was absent for the whole timeout.
     fn is_awaiting_checksums(&self) -> bool {
-        self.tail.get_seats().iter().enumerate().any(|(seat, state)| {
+        (0..self.tail.get_seats().len()).any(|seat| self.is_awaiting_checksum(seat))
+    }
+
+    /// Returns whether `seat` has not sent its final checksums, unless it was absent for the whole timeout.
+    pub fn is_awaiting_checksum(&self, seat: usize) -> bool {
+        self.tail.get_seats().get(seat).is_some_and(|state| {
             state.status == SeatStatus::Claimed
                 && self.tail.get_settings().get_frame_time_us(state.absent_frame_count) < FINAL_CHECKSUM_TIMEOUT_US
                 && !self.checksums.as_ref().is_some_and(|comparer| comparer.has_final_batch(seat))
         })
+    }
+
+    /// Starts a running wait for the final checksums again, once in a term, so that it outlasts a transfer's delay.
+    pub fn restart_checksum_timeout(&mut self, now_us: u64) {
+        if let Some(deadline_us) = &mut self.checksum_deadline_us
+            && !std::mem::replace(&mut self.has_restarted_checksum_timeout, true)
+        {
+            *deadline_us = now_us + FINAL_CHECKSUM_TIMEOUT_US;
+        }
     }
 
     fn compare_checksums(

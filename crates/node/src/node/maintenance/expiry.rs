@@ -10,6 +10,8 @@ use crate::room_table::{Slot, SlotIndex};
 const ENDED_ROOM_LIFETIME_US: u64 = 60_000_000;
 /// Delayed spectators and returning players keep an ended room for at most this long. It outlasts the longest delay.
 const MAX_ENDED_ROOM_LIFETIME_US: u64 = 3_720_000_000;
+/// The time that the other replicas get to report their clients, once an ended replica hears one of them again.
+const READER_REPORT_TIMEOUT_US: u64 = 5_000_000;
 /// A replica without a leader is given up once all members have answered it for this long.
 const LEADERLESS_LIFETIME_US: u64 = 900_000_000;
 /// A replica that has voted and got no entries polls nobody, and so cannot learn that the room has gone on without it.
@@ -35,9 +37,10 @@ impl Node {
     pub(super) fn retire_expired_room(&mut self, index: SlotIndex) {
         let now_us = self.context.now_us;
         let Some(room_id) = self.rooms.get_slot(index).map(|slot| slot.room_id) else { return };
+        let may_have_readers = self.update_readers(index);
         let slot = self.rooms.find_slot(room_id).expect("the slot has a room");
         if let Some(ended_us) = slot.room.get_ended_us() {
-            if !self.is_ended_room_expired(slot, ended_us) {
+            if !self.is_ended_room_expired(slot, ended_us, may_have_readers) {
                 return;
             }
         } else if slot.room.get_replica().get_log().get_length() == 0 {
@@ -60,11 +63,24 @@ impl Node {
         self.rooms.retire(&mut self.context, index);
     }
 
+    /// Returns whether the room in slot `index` has ended, and a client of any replica may still read it.
+    fn update_readers(&mut self, index: SlotIndex) -> bool {
+        let now_us = self.context.now_us;
+        let Some(slot) = self.rooms.get_slot(index).filter(|slot| slot.room.get_ended_us().is_some()) else {
+            return false;
+        };
+        if slot.room.may_lack_reports(now_us) {
+            slot.silent_member_us = now_us;
+        }
+        slot.room.report_spectator_deadline(now_us, &mut self.context.get_host(slot.room_id))
+            || slot.room.has_unfinished_players(now_us)
+            || (slot.silent_member_us > 0 && now_us < slot.silent_member_us + READER_REPORT_TIMEOUT_US)
+    }
+
     /// The tombstone of an ended room removes the other replicas, including those that have not learned of the end. The
     /// record must therefore be on a second disk first.
-    fn is_ended_room_expired(&self, slot: &Slot, ended_us: u64) -> bool {
+    fn is_ended_room_expired(&self, slot: &Slot, ended_us: u64, has_readers: bool) -> bool {
         let (now_us, room) = (self.context.now_us, &slot.room);
-        let has_readers = room.has_connected_spectators() || room.has_unfinished_players(now_us);
         let lifetime_us = if has_readers { MAX_ENDED_ROOM_LIFETIME_US } else { ENDED_ROOM_LIFETIME_US };
         let is_removed = room.get_replica().is_removed() && self.cluster.has_result(slot.room_id);
         // A restart resets `ended_us`. A replica that outlives its record would be archived again on an empty disk.
