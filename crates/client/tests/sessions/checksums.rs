@@ -176,7 +176,7 @@ fn a_commit_stall_at_the_last_frame_makes_no_seat_silent() {
 #[test]
 fn players_who_reach_only_a_cut_off_follower_at_the_last_frame_are_not_silent() {
     for (tick_hz, remaining_frame_count) in [(60, 40), (60, 10), (60, 2), (2, 1)] {
-        let frame_limit = 3 * u32::from(tick_hz);
+        let frame_limit = 3 * tick_hz;
         let settings = SETTINGS.with_tick_hz(tick_hz).with_frame_limit(frame_limit);
         let mut world = World::with_players(settings, SessionConfig::default());
         run_until_frame_count(&mut world, frame_limit - remaining_frame_count);
