@@ -5,7 +5,7 @@
 **Cause.** A regression of [the fix for wrongly named seats](seats-correct-seat-named-as-differing.md). While a missing report could change the winner, the leader
 logged nothing for up to 256 frames, although the difference was certain. A player who has gone does not repeat its checksums to the next leader.
 
-**Fix.** A leave or a kick decides the frames that the seat has reported, with the reports that there are. A difference that is still undecided after 400 ms is logged without a seat.
+**Fix.** A leave or a kick logs the differences that the seat has reported, and names it if no missing report could make its side win. A difference that is still undecided after 400 ms is logged without a seat.
 
 Logging each difference at once was rejected. The first two reports of a frame always tie, so every game's first `Event::Desync` would name no seat.
 Naming both sides of a tie at a leave was rejected too: that accuses a correct seat, which the offline player could still clear.

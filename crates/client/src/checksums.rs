@@ -2,8 +2,9 @@
 
 use framelog_protocol::ChecksumBatch;
 
-/// At this count the older half of the checksums is dropped. A desync persists, so it also shows in the newer ones.
-const MAX_RETAINED_COUNT: usize = 128;
+/// The leader compares the newest 256 frames, so at least as many checksums are kept.
+const MAX_RETAINED_COUNT: usize = 256 + DROPPED_COUNT;
+const DROPPED_COUNT: usize = 32;
 const SEND_INTERVAL_US: u64 = 250_000;
 
 #[derive(Debug, Default)]
@@ -28,8 +29,8 @@ impl ChecksumQueue {
             return;
         }
         if self.frames.len() == MAX_RETAINED_COUNT {
-            self.frames.drain(..MAX_RETAINED_COUNT / 2);
-            self.checksums.drain(..MAX_RETAINED_COUNT / 2);
+            self.frames.drain(..DROPPED_COUNT);
+            self.checksums.drain(..DROPPED_COUNT);
         }
         self.frames.push(frame);
         self.checksums.push((checksum as u32 ^ (checksum >> 32) as u32).to_le_bytes());

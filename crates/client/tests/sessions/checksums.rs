@@ -233,6 +233,36 @@ fn known_issue_a_failover_keeps_the_seats_of_an_undecided_tie() {
     assert_verdict(&mut world, (Disagreed, &[1, 2], &[]));
 }
 
+/// Plays a match in which `wrong_seats` differ in the same way while `offline_seats` have an outage. The first wrong seat leaves in it.
+fn play_leave_during_outage(
+    seat_count: usize,
+    wrong_seats: &[usize],
+    offline_seats: &[usize],
+    outage_ms: u64,
+) -> World {
+    let mut world = create_long_match(seat_count);
+    run_until_frame_count(&mut world, 100);
+    offline_seats.iter().for_each(|seat| world.players[*seat].set_link_up(false));
+    wrong_seats.iter().for_each(|seat| world.players[*seat].desync_frame = Some(105));
+    world.run_for_ms(700);
+    world.players[wrong_seats[0]].session.leave();
+    world.run_for_ms(outage_ms - 700);
+    offline_seats.iter().for_each(|seat| world.players[*seat].set_link_up(true));
+    world.run_for_ms(6000);
+    world
+}
+
+#[test]
+fn a_leave_names_no_seat_that_missing_reports_could_clear() {
+    assert_verdict(&mut play_leave_during_outage(5, &[1, 2], &[3, 4], 950), (Disagreed, &[1, 2], &[]));
+}
+
+#[test]
+fn checksums_of_an_outage_of_three_seconds_count() {
+    assert_verdict(&mut play_leave_during_outage(2, &[1], &[0], 3000), (Disagreed, &[0, 1], &[]));
+    assert_verdict(&mut play_leave_during_outage(3, &[2], &[0], 3000), (Disagreed, &[2], &[]));
+}
+
 #[test]
 fn short_difference_during_an_outage_is_found() {
     let mut world = create_long_match(2);

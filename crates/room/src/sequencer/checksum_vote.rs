@@ -43,17 +43,34 @@ impl Vote<'_> {
             .sum()
     }
 
+    fn get_missing_weight(&self, partition: &Partition) -> usize {
+        let is_missing = |seat: &usize| {
+            self.history.get_seats()[*seat].status == SeatStatus::Claimed
+                && !partition.iter().any(|seats| seats.contains(*seat))
+        };
+        self.get_weight((0..self.history.get_seats().len()).filter(is_missing).collect())
+    }
+
+    /// Returns whether the set of `partition` that has `seats` is the only largest one if all missing reports join it.
+    pub fn can_win(&self, partition: &Partition, seats: SeatSet) -> bool {
+        let get_max_weight = |has_seats| {
+            partition
+                .iter()
+                .filter(|side| seats.is_subset(**side) == has_seats)
+                .map(|side| self.get_weight(*side))
+                .max()
+                .unwrap_or(0)
+        };
+        get_max_weight(true) + self.get_missing_weight(partition) > get_max_weight(false)
+    }
+
     /// Returns the seats of `partition` outside its largest set, or all of them after a tie. Returns `None` if that
     /// depends on a seat without a report.
     pub fn find_minority(&self, partition: &Partition, missing_reports: MissingReports) -> Option<SeatSet> {
         let mut sides: Partition = partition.iter().copied().filter(|seats| self.get_weight(*seats) > 0).collect();
         sides.sort_by_key(|seats| std::cmp::Reverse(self.get_weight(*seats)));
         let [first, second, ..] = sides[..] else { return Some(SeatSet::EMPTY) };
-        let is_missing = |seat: &usize| {
-            self.history.get_seats()[*seat].status == SeatStatus::Claimed
-                && !partition.iter().any(|seats| seats.contains(*seat))
-        };
-        let missing_weight = self.get_weight((0..self.history.get_seats().len()).filter(is_missing).collect());
+        let missing_weight = self.get_missing_weight(partition);
         let margin = self.get_weight(first) - self.get_weight(second);
         let is_undecided = match missing_reports {
             MissingReports::Expected => margin <= missing_weight,

@@ -69,12 +69,20 @@ impl ChecksumComparer {
         self.decide_ties(history, MissingReports::Skipped);
     }
 
-    /// Decides the frames that `seats` have reported, with the reports that there are. `history` has the seats as closed,
-    /// so their player will not repeat those reports to a new leader.
+    /// Concludes what is already certain of the frames that `seats` have reported. `history` has the seats as closed, so
+    /// their player will not repeat those reports to a new leader.
     pub fn decide_reports(&mut self, seats: SeatSet, history: &History) {
         for frame in self.next_frame..history.get_frame_count().min(self.next_frame + FRAME_CAPACITY) {
-            if seats.is_subset(self.reporters[(frame % FRAME_CAPACITY) as usize]) {
-                self.compare_frame(frame, history, MissingReports::Skipped);
+            if seats.is_subset(self.reporters[(frame % FRAME_CAPACITY) as usize])
+                && let Some(partition) = self.find_difference(frame, history)
+            {
+                self.decision_deadline_frame_count = 0;
+                let vote = Vote { history, differing_seats: self.differing_seats };
+                if !vote.can_win(&partition, seats) {
+                    self.differing_seats.0 |= seats.0;
+                } else if vote.find_minority(&partition, MissingReports::Skipped).is_none() {
+                    self.keep_tie(partition);
+                }
             }
         }
     }
@@ -122,6 +130,16 @@ impl ChecksumComparer {
     }
 
     fn compare_frame(&mut self, frame: u32, history: &History, missing_reports: MissingReports) {
+        if let Some(partition) = self.find_difference(frame, history)
+            && !self.decide(&partition, history, missing_reports)
+            && missing_reports == MissingReports::Skipped
+        {
+            self.keep_tie(partition);
+        }
+    }
+
+    /// Notes whether the reports of `frame` agree, and returns their partition if they do not.
+    fn find_difference(&mut self, frame: u32, history: &History) -> Option<Partition> {
         let index = (frame % FRAME_CAPACITY) as usize;
         let reports = history.get_creation().seat_groups.iter().zip(&self.checksums[index * self.group_count..]);
         let (mut sides, mut report_count) = (SmallVec::<[(u32, SeatSet); 4]>::new(), 0);
@@ -134,17 +152,16 @@ impl ChecksumComparer {
         }
         if sides.len() < 2 {
             self.last_agreed_frame = self.last_agreed_frame.max((report_count > 1).then_some(frame));
-            return;
+            return None;
         }
         self.desync_frame = Some(self.desync_frame.map_or(frame, |first_frame| first_frame.min(frame)));
         let deadline_frame_count = history.get_frame_count() + history.get_settings().count_frames(DECISION_TIMEOUT_US);
         self.decision_deadline_frame_count = self.decision_deadline_frame_count.min(deadline_frame_count);
-        let partition: Partition = sides.iter().map(|(_, seats)| *seats).collect();
-        if !self.decide(&partition, history, missing_reports)
-            && missing_reports == MissingReports::Skipped
-            && self.ties.len() < MAX_TIE_COUNT
-            && !self.ties.contains(&partition)
-        {
+        Some(sides.iter().map(|(_, seats)| *seats).collect())
+    }
+
+    fn keep_tie(&mut self, partition: Partition) {
+        if self.ties.len() < MAX_TIE_COUNT && !self.ties.contains(&partition) {
             self.ties.push(partition);
         }
     }
