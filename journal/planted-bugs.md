@@ -25,3 +25,6 @@ without any bug, for a client that outlived its ended room, and is not counted.
 was measured again with the script at commit 0eea840. Only scripted tests find the four: three need a second damaged disk,
 which the random checks exclude or seldom reach. Recovery from two logs without witnesses now takes 229 simulator seeds
 instead of 6, and 280 of the random test instead of 11, because the planted rule 2 still hears objections.
+
+**At `5e32cf8`** the replication crate's quick tests found 32 of the 33 bugs. None found the promise that is kept only in memory, although one scripted test had before.
+`the_promise_of_an_epoch_survives_a_power_loss` now does. The seed counts of the table were not measured again.

@@ -53,3 +53,18 @@ fn the_remains_of_a_deleted_room_restore_nothing() {
     node.restart(node.host.records.len());
     assert!(matches!(node.slot, Slot::Empty));
 }
+
+#[test]
+fn the_promise_of_an_epoch_survives_a_power_loss() {
+    let mut simulation = Simulation::start(3);
+    simulation.is_player_connected = false;
+    simulation.isolate(0);
+    (0..2).for_each(|index| simulation.cut_power(index));
+    simulation.wait_until(|simulation| simulation.get_replica(2).get_witness_request().is_some());
+    let epoch = simulation.get_replica(2).get_ballot().epoch;
+    assert!(epoch > 0);
+    for index in [1, 2] {
+        simulation.cut_power(index);
+        assert_eq!(simulation.get_replica(index).get_ballot().epoch, epoch, "node {index}");
+    }
+}
