@@ -4,6 +4,7 @@ use framelog_protocol::{Action, DecodeError, Entry, History, HistoryCheckpoint, 
 use framelog_replication::{EntryRun, Log, RecoveryRule, Replica};
 
 use crate::ages::{Ages, Milestone};
+use crate::closure_confirmation::{CLOSURE_CONFIRMATION, is_closure};
 use crate::end_confirmation::has_confirmation;
 use crate::frame_index::FrameIndex;
 use crate::release::ACKNOWLEDGEMENT_TIMEOUT_US;
@@ -23,7 +24,7 @@ pub(crate) struct LogChanges {
     pub has_recovered: bool,
     /// The end has become stable.
     pub has_result: bool,
-    /// A seat was left, expired or kicked.
+    /// A seat was left, expired or kicked, or that was confirmed.
     pub has_closure: bool,
     /// A seat's absence began in one of the frames.
     pub has_new_absence: bool,
@@ -51,6 +52,7 @@ pub(crate) struct CommittedLog {
     /// When `history` last gained a frame, or before the first frame, any entry.
     frame_commit_us: u64,
     is_stable_without_acknowledgement: bool,
+    has_unconfirmed_closure: bool,
     /// The length that includes the newest entry other than a frame, or 0 once [`Self::is_settled`].
     unsettled_length: u32,
     /// The length that includes the start entry.
@@ -61,6 +63,8 @@ pub(crate) struct CommittedLog {
     /// The state before the end, from when the end is committed until it is stable.
     history_before_end: Option<Box<History>>,
     created_us: u64,
+    /// When this replica learned that the end is committed, if that preceded its confirmation.
+    end_withheld_us: Option<u64>,
     /// The length that includes the newest entry for which [`is_reported_event`] holds.
     event_length: u32,
     /// Present until that entry is stable.
@@ -100,12 +104,14 @@ impl CommittedLog {
             history: None,
             frame_commit_us: now_us,
             is_stable_without_acknowledgement: false,
+            has_unconfirmed_closure: false,
             unsettled_length: 0,
             started_length: None,
             has_reported_stop: false,
             ending: None,
             history_before_end: None,
             created_us: now_us,
+            end_withheld_us: None,
             event_length: 0,
             stable_history: None,
             examined_lengths: (0, 0),
@@ -193,11 +199,17 @@ impl CommittedLog {
         self.history_before_end
             .as_ref()
             .and(self.ending.as_ref())
-            .map(|ending| ending.committed_us + ACKNOWLEDGEMENT_TIMEOUT_US)
+            .map(|ending| self.end_withheld_us.unwrap_or(ending.committed_us) + ACKNOWLEDGEMENT_TIMEOUT_US)
     }
 
     pub fn has_ended(&self) -> bool {
         self.ending.is_some()
+    }
+
+    /// Returns whether a committed closure lacks its confirmation. A confirmed end is one.
+    #[inline]
+    pub fn has_unconfirmed_closure(&self) -> bool {
+        self.has_unconfirmed_closure && !self.has_ended()
     }
 
     /// Returns whether `replica` has committed the end, but not its confirmation, as of the latest [`Self::update`].
@@ -218,6 +230,7 @@ impl CommittedLog {
 
     pub fn discount_stall(&mut self, now_us: u64, stall_us: u64) {
         self.created_us = now_us.min(self.created_us + stall_us);
+        self.end_withheld_us = self.end_withheld_us.map(|withheld_us| now_us.min(withheld_us + stall_us));
         self.ages.discount_stall(now_us, stall_us);
         self.ending.iter_mut().for_each(|ending| ending.committed_us = now_us.min(ending.committed_us + stall_us));
     }
@@ -226,7 +239,11 @@ impl CommittedLog {
     #[inline]
     pub fn update(&mut self, now_us: u64, replica: &mut Replica) -> LogChanges {
         let mut changes = LogChanges::default();
-        if replica.take_truncated_length().is_some_and(|length| length < self.get_length()) {
+        let truncated_length = replica.take_truncated_length();
+        if truncated_length.is_some() {
+            self.end_withheld_us = None;
+        }
+        if truncated_length.is_some_and(|length| length < self.get_length()) {
             (self.history, self.started_length, self.ending, self.snapshot_index) = (None, None, None, None);
             (self.frame_index, self.stable_history, self.event_length, self.examined_lengths) =
                 (Box::default(), None, 0, (0, 0));
@@ -239,6 +256,7 @@ impl CommittedLog {
             }
             if changes.has_new_status || self.get_length() < length {
                 self.unsettled_length = length;
+                self.end_withheld_us = self.end_withheld_us.or(self.has_withheld_end(replica).then_some(now_us));
             }
             if self.is_stable_without_acknowledgement {
                 replica.mark_stable(self.get_length());
@@ -338,11 +356,14 @@ impl CommittedLog {
                         && history.get_seats().iter().any(|state| state.absent_frame_count == 1);
                     continue;
                 }
+                Entry::Internal if payload == CLOSURE_CONFIRMATION => {
+                    (self.has_unconfirmed_closure, changes.has_closure) = (false, true);
+                }
                 Entry::Internal => changes.has_new_status = true,
                 Entry::Action { seats, action: Action::Digest(digest) } => {
                     self.snapshot_index.get_or_insert_default().insert_digest(history, seats, digest);
                 }
-                Entry::Left { .. } | Entry::Expired { .. } | Entry::Kicked { .. } => changes.has_closure = true,
+                _ if is_closure(&entry) => (self.has_unconfirmed_closure, changes.has_closure) = (true, true),
                 Entry::Started => self.started_length = Some(history.get_length()),
                 Entry::Ended(_) => {
                     changes.has_new_status = true;

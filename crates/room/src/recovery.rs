@@ -115,6 +115,8 @@ pub(crate) struct Recovery {
     pub is_seat_awaited: bool,
     /// When that wait ends. It spans the attempts of one pause, because a node with an equal log takes over after 2 s.
     seat_deadline_us: Option<u64>,
+    /// A receipt has shown that the match went on without the end in this log.
+    is_end_refuted: bool,
 }
 
 impl Recovery {
@@ -125,7 +127,7 @@ impl Recovery {
 
     /// Takes in that the room has a leader, which ends the pause.
     pub fn handle_leader(&mut self) {
-        self.seat_deadline_us = None;
+        (self.seat_deadline_us, self.is_end_refuted) = (None, false);
     }
 
     /// Keeps the report in `upstream` if its session may hold the seats. Returns whether it did.
@@ -146,12 +148,13 @@ impl Recovery {
         let report = WitnessReport { length, chain_hash: hash, highest_epoch: upstream.epoch };
         let (Sender { seats, session_id, .. }, log) = (sender, replica.get_log());
         let Ok(history) = committed.decode_log(log) else { return false };
+        let is_verified = upstream.receipt_tag.is_some_and(|tag| host.verify_receipt(Receipt { length, hash, tag }));
         let claim_status = match sender.get_refusal(&history) {
             _ if !history.get_creation().seat_groups.contains(&seats) => return false,
             _ if sender.is_holder(&history) => ClaimStatus::Holder,
             Some(Refusal::Superseded) => ClaimStatus::Superseded,
-            Some(_) => return false,
-            None => ClaimStatus::Unknown,
+            Some(_) if !(is_verified && is_prefix_mismatch(&report, log)) => return false,
+            _ => ClaimStatus::Unknown,
         };
         // The unknown sessions of a token share one report, which bounds the memory.
         let is_replaced = |other: &HistoryReport| {
@@ -168,7 +171,7 @@ impl Recovery {
             session_id,
             claim_status,
             is_stale: upstream.is_witness_stale,
-            is_verified: upstream.receipt_tag.is_some_and(|tag| host.verify_receipt(Receipt { length, hash, tag })),
+            is_verified,
             epoch,
             report,
         });
@@ -200,12 +203,16 @@ impl Recovery {
             }
         };
         let deadline_us = self.update_silence_deadline(now_us, epoch, replica);
-        let groups = history.get_creation().seat_groups.iter().filter(|_| !history.has_ended());
+        // Another recovery may have discarded an end that is not stable, and the third node would be the one to know.
+        let is_end_final = history.has_ended()
+            && (replica.get_history_check().is_some()
+                || (committed.has_ended() && committed.get_result_deadline_us().is_none()));
+        let groups = history.get_creation().seat_groups.iter().filter(|_| !is_end_final);
         let verdicts: Vec<_> = groups.map(|&seats| self.get_verdict(seats, epoch, history, log)).collect();
         if let Some(check) = replica.get_history_check() {
             let aligned_count = self.count_aligned_copies(check, epoch, history, log);
             self.is_seat_awaited = verdicts.contains(&Verdict::Silent) && aligned_count < 3;
-            let seat_deadline_us = *self.seat_deadline_us.get_or_insert(now_us + ABSENT_SEAT_TIMEOUT_US);
+            let seat_deadline_us = self.start_seat_wait(now_us);
             let deadline_us = match aligned_count {
                 _ if self.is_seat_awaited => deadline_us.max(seat_deadline_us),
                 4 if is_confirmed_by_half(&verdicts) => now_us,
@@ -214,8 +221,17 @@ impl Recovery {
             let deadline_us = check_history(now_us, deadline_us, check, &verdicts, replica, host)?;
             return Some(retry_us.unwrap_or(u64::MAX).min(deadline_us));
         }
-        if !is_loaded || verdicts.iter().any(|verdict| *verdict >= Verdict::Mismatch) {
+        self.is_end_refuted |= history.has_ended() && verdicts.contains(&Verdict::VerifiedMismatch);
+        let has_mismatch = !history.has_ended() && verdicts.iter().any(|verdict| *verdict >= Verdict::Mismatch);
+        if !is_loaded || has_mismatch || self.is_end_refuted {
             return retry_us;
+        }
+        if history.has_ended() && verdicts.contains(&Verdict::Silent) {
+            // With no player to acknowledge it, the result would wait as long for its release.
+            let seat_deadline_us = self.start_seat_wait(now_us).max(deadline_us);
+            if now_us < seat_deadline_us {
+                return Some(seat_deadline_us);
+            }
         }
         // A session that the log does not name may still be connecting.
         if now_us < deadline_us && !history.has_ended() {
@@ -263,13 +279,19 @@ impl Recovery {
             ClaimStatus::Superseded => None,
             _ if closed_state.is_some_and(|state| state.session_id == Some(stored.session_id)) => None,
             _ if is_prefix_mismatch(&stored.report, log) => Some(Verdict::Mismatch),
-            ClaimStatus::Holder => Some(if stored.is_verified { Verdict::VerifiedMatch } else { Verdict::Match }),
+            _ if stored.is_verified => Some(Verdict::VerifiedMatch),
+            ClaimStatus::Holder => Some(Verdict::Match),
             // A relaunched app may have less than its predecessor had.
             ClaimStatus::Unknown => Some(Verdict::Abstention),
         };
         let is_awaited = !is_vacant || committed.get_settings().features.contains(Feature::Backfill);
         let verdict = self.history_reports.iter().filter(is_usable).filter_map(judge_report).max();
         verdict.unwrap_or(if is_awaited { Verdict::Silent } else { Verdict::Abstention })
+    }
+
+    /// Starts this pause's wait for absent players unless it has started, and returns its end.
+    fn start_seat_wait(&mut self, now_us: u64) -> u64 {
+        *self.seat_deadline_us.get_or_insert(now_us + ABSENT_SEAT_TIMEOUT_US)
     }
 
     fn update_silence_deadline(&mut self, now_us: u64, epoch: u64, replica: &Replica) -> u64 {

@@ -13,6 +13,7 @@ use framelog_protocol::{ConnectionId, History, MemberId, OpenError, Upstream};
 use framelog_replication::{Ballot, Replica};
 
 use crate::agreed_frames::AgreedFrames;
+use crate::closure_confirmation::propose_closure_confirmation;
 use crate::committed::{CommittedLog, LogChanges};
 use crate::delivery::{Delivery, Feed, Received, SnapshotCache};
 use crate::epoch_budget::EpochBudget;
@@ -311,6 +312,9 @@ impl Room {
     #[inline]
     fn sequence_entries(&mut self, now_us: u64, host: &mut impl Host) {
         let (old_length, old_schedule) = (self.replica.get_log().get_length(), self.schedule);
+        if self.committed.has_unconfirmed_closure() {
+            propose_closure_confirmation(&mut self.replica, self.committed.get_length(), host);
+        }
         let (role, mut context) = self.split_role(now_us);
         let deadline_us = role.advance(&mut context, host);
         self.timers.set(Timer::Sequencer, deadline_us);

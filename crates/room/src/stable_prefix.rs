@@ -6,6 +6,8 @@
 use framelog_protocol::{Action, Entry, History, Refusal, SeatSet, SeatState, SeatStatus, SessionId};
 use framelog_replication::{Log, Replica, WitnessReport};
 
+use crate::committed::CommittedLog;
+
 /// Iterates over the claims of `seats` among the entries `start..end`, each with the log length that includes it.
 fn find_claims(log: &Log, start: u32, end: u32, seats: SeatSet) -> impl Iterator<Item = (u32, SessionId)> {
     (start + 1..).zip(log.get_payloads(start, end)).filter_map(move |(length, payload)| match Entry::decode(payload) {
@@ -67,19 +69,24 @@ pub(crate) fn is_reported_event(entry: &Entry) -> bool {
 /// Returns whether a session may be told of `refusal`. The entry behind it must be stable, because a recovery may have
 /// discarded it without this replica's knowledge.
 ///
-/// A player leaves at its refusal, and a recovery needs its report unless it knows that the closure is committed. So a
-/// follower must know that a closure is stable.
+/// A closure must also be known to a follower as stable, and have its confirmation.
 #[cold]
 pub(crate) fn is_refusal_final(
     replica: &Replica,
-    history: &History,
+    committed: &CommittedLog,
     refusal: Refusal,
     seats: SeatSet,
     session_id: SessionId,
 ) -> bool {
+    let Some(history) = committed.get_history() else { return false };
     let (log, commit_length) = (replica.get_log(), replica.get_commit_length());
     let stable_length = match refusal {
         Refusal::Superseded => return find_unstable_supersession(replica, history, seats, session_id).is_none(),
+        Refusal::SeatLeft | Refusal::SeatExpired | Refusal::Kicked | Refusal::Replaced
+            if committed.has_unconfirmed_closure() =>
+        {
+            return false;
+        }
         Refusal::RoomEnded => replica.get_stable_length(),
         _ => replica.get_shared_stable_length().max(log.get_tail_start()).min(commit_length),
     };
@@ -150,7 +157,7 @@ pub fn skip_prefixes_without_witness(replica: &mut Replica, history: &History) {
 /// A backfilled seat has no witness before its claim: a shorter log shows it as closed, so that claim must be stable.
 pub(crate) fn is_report_optional(committed: &History, seats: SeatSet) -> bool {
     let is_vacant = |state: &SeatState| state.is_closed() || (state.generation > 0 && state.session_id.is_none());
-    committed.has_ended() || committed.get_group_state(seats).is_some_and(is_vacant)
+    committed.get_group_state(seats).is_some_and(is_vacant)
 }
 
 /// A session's answer to a recovery from two nodes.

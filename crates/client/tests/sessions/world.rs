@@ -46,8 +46,9 @@ pub struct World {
     /// Keyed by arrival time and send order.
     in_flight: BTreeMap<(u64, u64), Datagram>,
     sent_count: u64,
+    restart_counts: [u8; 3],
     /// Each node's WAL batches, with their sequences.
-    disks: [Vec<(u64, Vec<u8>)>; 3],
+    pub disks: [Vec<(u64, Vec<u8>)>; 3],
     client_datagrams: DatagramQueue,
 }
 
@@ -59,7 +60,7 @@ fn find_node(address: SocketAddr) -> Option<usize> {
     (0..3).find(|&index| get_node_address(index, address.port()) == address)
 }
 
-fn create_node(index: usize, now_us: u64) -> Node {
+fn create_node(index: usize, restart_count: u8, now_us: u64) -> Node {
     let node_id = NodeId { server_id: ServerId(index as u32), thread_index: 0 };
     let local = Member {
         id: MemberId { node_id, boot_id: BootId(now_us + index as u64 + 1) },
@@ -70,7 +71,7 @@ fn create_node(index: usize, now_us: u64) -> Node {
     let seed_addresses = (0..3).map(|index| get_node_address(index, PEER_PORT)).collect();
     let cluster = ClusterConfig { seed_addresses, ..ClusterConfig::default() };
     let key_ring = KeyRing::new([[7; 32]]).unwrap();
-    let random_seed = [index as u8 + if now_us == 0 { 0 } else { 3 }; 32];
+    let random_seed = [index as u8 + 3 * restart_count; 32];
     Node::new(NodeConfig { local, history: HistoryConfig::new("/history"), key_ring, random_seed, cluster }, now_us)
 }
 
@@ -79,6 +80,7 @@ impl World {
     pub fn with_room(settings: RoomSettings, seat_groups: Vec<SeatSet>) -> Self {
         let mut world = Self {
             now_us: 0,
+            restart_counts: [0; 3],
             players: Vec::new(),
             is_running: [true; 3],
             file_systems: Default::default(),
@@ -86,7 +88,7 @@ impl World {
             is_disk_stalled: [false; 3],
             has_peer_link: [true; 3],
             is_peer_link_blocked: Default::default(),
-            nodes: (0..3).map(|index| create_node(index, 0)).collect(),
+            nodes: (0..3).map(|index| create_node(index, 0, 0)).collect(),
             has_client_backlog: [false; 3],
             room: None,
             in_flight: BTreeMap::new(),
@@ -124,7 +126,7 @@ impl World {
         world
     }
 
-    /// Restarts a node with an empty disk, at most once.
+    /// Restarts a node with an empty disk.
     pub fn wipe_node(&mut self, index: usize) {
         self.disks[index].clear();
         self.restart_node(index);
@@ -134,16 +136,17 @@ impl World {
         self.disks[index].len()
     }
 
-    /// Restarts a node with the first `batch_count` batches of its WAL, at most once.
+    /// Restarts a node with the first `batch_count` batches of its WAL.
     pub fn restart_node_with_old_disk(&mut self, index: usize, batch_count: usize) {
         self.disks[index].truncate(batch_count);
         self.restart_node(index);
     }
 
-    /// Restarts a node with its disk, at most once.
+    /// Restarts a node with its disk.
     pub fn restart_node(&mut self, index: usize) {
         self.file_systems[index] = MemoryFileSystem::default();
-        self.nodes[index] = create_node(index, self.now_us);
+        self.restart_counts[index] += 1;
+        self.nodes[index] = create_node(index, self.restart_counts[index], self.now_us);
         for (sequence, batch) in &self.disks[index] {
             self.nodes[index].restore_batch(*sequence, batch).unwrap();
         }

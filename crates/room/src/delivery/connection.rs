@@ -458,7 +458,7 @@ impl Connection {
             }
             cached_receipt.map(|(_, tag)| tag)
         });
-        let is_caught_up = selection.is_some_and(|span| span.end == visible_length);
+        let is_caught_up = selection.is_some_and(|span| span.end == replica.get_commit_length());
         status.takeover_sequence = self.take_takeover_sequence(status.role, is_caught_up, replica);
         status.timing = schedule.filter(|_| self.is_timing_due(now_us)).map(|schedule| Timing {
             echoed_sequence: self.channel.get_highest_received_sequence() as u16,

@@ -308,7 +308,13 @@ impl Delivery {
                     }
                     // A witness's acknowledgement of the entry that refuses it makes the refusal final.
                     Access::Refused(refusal)
-                        if !stable_prefix::is_refusal_final(feed.replica, history, refusal, seats, session_id) =>
+                        if !stable_prefix::is_refusal_final(
+                            feed.replica,
+                            feed.committed,
+                            refusal,
+                            seats,
+                            session_id,
+                        ) =>
                     {
                         (Access::Pending, refusal == Refusal::Superseded || sender.is_holder(history))
                     }

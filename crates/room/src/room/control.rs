@@ -55,7 +55,8 @@ impl Room {
             Some(Refusal::Replaced) => Refusal::Replaced,
             _ => return true,
         };
-        if !hello.is_contact_only && is_refusal_final(&self.replica, history, refusal, seats, hello.session_id) {
+        if !hello.is_contact_only && is_refusal_final(&self.replica, &self.committed, refusal, seats, hello.session_id)
+        {
             let nonce = (u128::from(host.get_random()) << 64 | u128::from(host.get_random())).to_le_bytes();
             let reply = HelloReply::Refused(refusal);
             host.get_client_datagrams().push_with(source, |buffer| hello.seal_reply(&nonce, &reply, buffer));

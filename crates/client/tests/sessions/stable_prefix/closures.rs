@@ -157,25 +157,38 @@ fn a_player_who_leaves_just_before_a_power_loss_does_not_block_two_servers() {
 }
 
 #[test]
-#[should_panic(expected = "the recovery waits for the kicked player")]
-fn known_issue_a_power_loss_that_erases_the_commit_of_a_kick_does_not_block_two_servers() {
-    let mut world = World::with_players(SETTINGS.with_tick_hz(1).with_frame_limit(100), Default::default());
-    world.run_for_ms(1500);
-    let leader = world.get_leader();
-    let followers = [1, 2].map(|offset| (leader + offset) % 3);
-    world.players[1].set_link_up(false);
-    let (kick, old_count) = (build_kick(&world), world.get_batch_count(followers[0]));
-    world.send_api_request(kick);
-    while world.get_batch_count(followers[0]) == old_count {
-        world.run_step(250);
+fn a_power_loss_that_erases_the_commit_of_a_closure_does_not_block_two_servers() {
+    for (is_kick, synced_count) in
+        [true, false].into_iter().flat_map(|is_kick| (1..6).map(move |count| (is_kick, count)))
+    {
+        // At 1 Hz no frame follows the closure.
+        let mut world = World::with_players(SETTINGS.with_tick_hz(1).with_frame_limit(100), Default::default());
+        world.run_for_ms(1500);
+        let leader = world.get_leader();
+        let followers = [1, 2].map(|offset| (leader + offset) % 3);
+        world.players[1].set_link_up(false);
+        let max_counts = [0, 1, 2].map(|node| world.get_batch_count(node) + synced_count);
+        if is_kick {
+            world.send_api_request(build_kick(&world));
+        } else {
+            world.players[0].session.leave();
+        }
+        for _ in 0..600 {
+            world.run_step(250);
+            followers
+                .into_iter()
+                .for_each(|node| world.is_disk_stalled[node] = world.get_batch_count(node) >= max_counts[node]);
+        }
+        assert!(synced_count < 5 || world.players[0].session.is_closed(), "is_kick = {is_kick}");
+        (world.is_running[leader], world.is_disk_stalled) = (false, [false; 3]);
+        followers.into_iter().for_each(|node| world.restart_node(node));
+        world.players[1].set_link_up(true);
+        world.measure_for_ms(5000);
+        let (frame_count, is_closed) =
+            (world.players[1].stats.confirmed_frame_count, world.players[0].session.is_closed());
+        assert!(
+            frame_count > 0 && is_closed,
+            "is_kick = {is_kick}, synced_count = {synced_count}: {frame_count} frames"
+        );
     }
-    // At 1 Hz no entry follows, and nothing waits for the sync of the next batch, which has the commit.
-    let batch_counts = followers.map(|node| world.get_batch_count(node));
-    world.run_for_ms(150);
-    assert!(world.players[0].session.is_closed());
-    world.is_running[leader] = false;
-    (0..2).for_each(|index| world.restart_node_with_old_disk(followers[index], batch_counts[index]));
-    world.players[1].set_link_up(true);
-    world.measure_for_ms(5000);
-    assert!(world.players[1].stats.confirmed_frame_count > 0, "the recovery waits for the kicked player");
 }

@@ -443,3 +443,30 @@ fn restarted_voters_do_not_show_the_api_that_a_deposed_leader_is_current() {
         }
     }
 }
+
+/// Outside the fault model: one disk is restored twice.
+#[test]
+fn a_player_objects_to_an_end_that_a_recovery_has_discarded() {
+    for absence_ms in [0, 19_000] {
+        let mut game = Match::new(SETTINGS);
+        game.set_links_up(false);
+        game.stop_lagging_node();
+        assert_eq!(super::end_room(&mut game.world), None);
+        let ended_disk = game.world.disks[game.leader].clone();
+        game.recover_with_all_players();
+        assert!(game.inspect_room().is_some_and(|info| !info.has_ended()));
+
+        game.set_links_up(false);
+        game.world.disks[game.leader] = ended_disk;
+        game.world.is_running = [0, 1, 2].map(|node| node != game.lagging);
+        [game.leader, game.follower].into_iter().for_each(|node| game.world.restart_node(node));
+        game.world.run_for_ms(absence_ms);
+        game.set_links_up(true);
+        game.world.run_for_ms(25_000);
+        game.assert_paused();
+
+        game.world.is_running = [true; 3];
+        game.world.measure_for_ms(4000);
+        assert!(game.world.players[0].stats.confirmed_frame_count > 60);
+    }
+}
