@@ -185,11 +185,8 @@ impl CommittedLog {
 
     /// Returns the state without the unstable events, once a leader has waited long enough for them.
     pub fn get_overdue_history(&self, now_us: u64, replica: &Replica) -> Option<&History> {
-        // The player of an open seat may have received the end.
-        let has_delivered_end =
-            |history: &History| history.has_ended() && !history.get_seats().iter().all(SeatState::is_closed);
-        let stable_history =
-            self.stable_history.as_ref().filter(|_| !self.history.as_ref().is_some_and(has_delivered_end));
+        // A player may have received the end, and a follower of `c8de75d` reports it once all seats are closed.
+        let stable_history = self.stable_history.as_ref().filter(|_| !self.has_ended());
         stable_history?.get_overdue_history(now_us, replica).filter(|_| is_restart_stable(replica))
     }
 

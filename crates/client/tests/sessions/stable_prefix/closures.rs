@@ -63,8 +63,15 @@ fn the_api_reports_the_stable_seats_until_an_unacknowledged_closure_is_released(
             world.players[0].set_link_up(false);
             world.run_for_ms(1100);
         }
-        assert_eq!(inspect_seats(&mut world)[0], SeatStatus::Claimed);
-        world.run_for_ms(20_000);
+        let release_us = world.now_us + 20_000_000;
+        if seat_count > 1 {
+            assert_eq!(inspect_seats(&mut world)[0], SeatStatus::Claimed);
+        } else {
+            // The last closure has ended the room, which must not be reported as running afterwards.
+            let response = world.call_api(ApiRequest::InspectRoom { room_id: world.get_room().room_id });
+            assert!(matches!(response, ApiResponse::Error(ApiError::Unavailable { .. })), "{response:?}");
+        }
+        world.run_for_ms((release_us - world.now_us) / 1000);
         assert_eq!(
             request_seats(&mut world, kick, 500)[0],
             if is_kick { SeatStatus::Kicked } else { SeatStatus::Left }
