@@ -33,6 +33,7 @@ and only a log with a committed admission is evidence. `a_paused_leader_does_not
 the second was closed before its case first ran. No seed lasts the 30 minutes, and it was not run on real processes.
 
 **What remains.** A voter that the creator had not heard has no date, nor has a room of an earlier release. If its disk has deleted tombstones, a client still decides.
+Storing each peer's boot and count in the member file would date the first kind after the creator's restart. That was not built, and leaves voters that are known only by gossip.
 
 ## Readiness and drains
 

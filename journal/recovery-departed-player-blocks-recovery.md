@@ -10,3 +10,14 @@ block.
 **Test.** `a_player_who_leaves_just_before_a_power_loss_does_not_block_two_servers` fails without the fix. The script, which is a race, passed in one run with and one without `--control`.
 
 **Cost.** The refusal takes about one more round trip between servers.
+
+## The remaining sync
+
+| Option (on paper, but for the last) | Verdict |
+|---|---|
+| A closure that both logs hold counts as committed | A later leader can copy an old entry to a majority without committing it |
+| A follower acknowledges a commit length only after its sync | The acknowledgement leaves before the room has seen the closure, and a follower that refuses cannot know the leader's disk |
+| **One more entry after the commit, as for the end** | Chosen. It is an `Internal` entry without a ballot, which earlier releases skip |
+
+`a_power_loss_that_erases_the_commit_of_a_closure_does_not_block_two_servers` stops the followers' disks after each of five batches, and failed before. Its earlier form cut synced batches from two disks, which no
+write can survive. The refusal now waits for a second commit, and through any pause that begins before that.

@@ -1,6 +1,6 @@
 //! The state of the match after the entries that this replica knows to be committed.
 
-use framelog_protocol::{Action, DecodeError, Entry, History, HistoryCheckpoint, SeatState, SlotKinds};
+use framelog_protocol::{Action, DecodeError, Entry, History, HistoryCheckpoint, SlotKinds};
 use framelog_replication::{EntryRun, Log, RecoveryRule, Replica};
 
 use crate::ages::{Ages, Milestone};
