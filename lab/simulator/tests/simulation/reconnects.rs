@@ -105,3 +105,20 @@ fn a_server_whose_clock_stops_does_not_extend_the_window() {
         }
     }
 }
+
+#[test]
+#[ignore = "simulates 1,500 rooms, which takes about three minutes"]
+fn the_reconnect_storm_scenarios_pass() {
+    let texts = [
+        include_str!("../../../../scenarios/reconnect-storm.toml"),
+        include_str!("../../../../scenarios/reconnect-storm-with-failover.toml"),
+    ];
+    std::thread::scope(|scope| {
+        for text in texts {
+            scope.spawn(|| {
+                let outcome = run_scenario(&Scenario::parse(text).unwrap(), &RunOptions::default(), |_, _| {}).unwrap();
+                assert!(outcome.report.passed, "{}", outcome.report);
+            });
+        }
+    });
+}
