@@ -96,7 +96,6 @@ At the default window the copies are under 1% of the uplink, so they are not wha
 ## Open
 
 - A delay that leaves the round trip under 30 ms moves no leadership.
-- Leadership moves at 800 rooms a second, so a full thread cannot meet 500 ms.
 - At 150 ms RTT and window 30, latency was once normal only 529 ms after a crash. At `f15d712` that did not recur in 13 deaths,
   which took 250 to 259 ms. Its cause was never established, and a test now holds it under 300 ms.
 

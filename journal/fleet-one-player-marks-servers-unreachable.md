@@ -10,5 +10,13 @@
 one player, which is this bug as the server sees it. Its rooms now have two players, and its assertions are the same.
 
 **Cost.** A server with one playing client is diagnosed when it gets a second. Two players with the same bad routes still mark an otherwise idle server.
-So a one-player room keeps its replica on an unreachable server that has no other player, and the next death can stall it: 471 ms in seed 9002384.
-`known_issue_a_lone_player_keeps_a_replica_that_it_cannot_reach` shows it. The leader knows which replicas its players reach, and could move that one without marking its server.
+
+## The lone player's replica
+
+A one-player room then kept its replica on an unreachable server that had no other player, and the next death stalled it: 471 ms in seed 9002384.
+
+Such a follower now tells the other two voters, and the leader moves that one replica as it would off an unreachable server. Nothing is marked. For 60 s after the last report, or until
+that node restarts, zone repair does not move the replica back. In that time the room also ignores other followers' reports, so a player who reaches only one server causes one move and no tour.
+`c8de75d` discards the rest of a datagram with the report, which is sent once a second.
+
+`a_replica_that_its_only_player_cannot_reach_moves_away_and_does_not_return` failed before. `a_player_that_reaches_only_one_server_causes_one_move` holds the limit.

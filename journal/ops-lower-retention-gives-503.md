@@ -24,3 +24,6 @@ With the takeover request disabled, none of the 16 meets 150 ms.
 A reviewer rejected that as less strict, and found that it passes without `has_sync_backlog`. So the original test is back, unchanged, as an
 expected failure, beside the one with 16 seeds. Unit tests in `crates/room/src/delivery/takeover.rs` assert the exact time of the request
 for both of its triggers: a sync that is pending for 100 ms, and more than 8 KiB of unsynced entries.
+
+The 165 ms had another cause than the request. A spectator's 45 ms batch counted from any datagram, so an answer without entries held back the next frame. It now counts from the last
+datagram with live entries, and the original test passes unchanged.

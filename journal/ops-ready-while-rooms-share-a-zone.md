@@ -22,7 +22,7 @@ The first fix did not wait for a server that could not take the rooms, so the ne
 
 | Server | Cause | Now |
 |---|---|---|
-| Has failed three times | It got no optional replica for 60 s, and waiting for that exceeded the seeds' limit of 30 s in 8 of about 3,300 (9000798, 9001601) | It is awaited. If rooms need it for a third zone, it is trusted after 20 s without a failure, and its next failure bars it again at once |
+| Has failed three times | It got no optional replica for 60 s, and waiting for that exceeded the seeds' limit of 30 s in 8 of about 3,300 (9000798, 9001601) | It is awaited. If rooms need it for a third zone, it is trusted after 20 s without a failure, and its next failure bars it again at once. At first that required a zone without a stable server, and a full one kept it unready (seed 13009596) |
 | Low on disk space | It [reported no capacity](ops-low-disk-zone-never-ready.md) | It is awaited, and `/readyz` names the cause |
 | Slow | Zone repair had the priority of rebalancing, which a slow node refuses, so it stayed unready | Zone repair has its own priority, in a trailing field. A slow node accepts it |
 | Full | Zone repair stopped at 90% of its capacity | It goes on to 95%, like new rooms. The server is then ready |

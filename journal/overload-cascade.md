@@ -95,7 +95,18 @@ about 30 ms at the crash. I left their decay alone: in one run the silences were
 The gaps of over 400 ms came within 2 s of those silences, while about 1,000 rooms failed over and returned. The files do not show whether
 their players' traffic or the rapid return caused them.
 
-## Open
+## Moves within a zone
 
-The replicas of an unhealthy server still move within its zone, limited only by the configured capacity. The region test sets that to three times the load,
-which its machines do not have.
+The replicas of an unhealthy server move within its zone, limited by the configured capacity. The region test sets that to three times the load,
+which its machines do not have. I tried to make that a loop in the simulator, with remote players, and failed in twelve runs of 50 s:
+
+| Servers and rooms | CPU quota in 30 ms | Further fault | Result |
+|---|---|---|---|
+| 6 and 400, 9 and 600, 12 and 800 | 3.1 to 4.3 ms on all; 3.0 overloads the first | One server's syncs take 100 ms | Its replicas move once, and up to double another server's. That one leads fewer rooms, and no replica moves again. Longest stall 89 ms |
+| 12 and 400 | 0.5 to 1.05 ms on one zone | None | At most, its servers hand over their leadership. No replica moves. Longest stall 60 ms |
+
+A followed replica costs a tenth of a room, an overloaded node refuses replicas, and it sheds its leadership 10 s before its replicas are due. The real collapse needed
+colocated players, whose load grows when rooms leave. The simulator has no bandwidth between machines, so this does not cover a full link.
+
+A failover is still never refused for capacity, since that would stop a match. The 104% in admission-costs.md is a share of the configured capacity, whose
+[default](default-capacity.md) is three quarters of the load at which servers first log overload.

@@ -31,3 +31,13 @@ neither may have two. A learner does not help: the one voter that is left cannot
 
 The wait stays, because its failure is a pause that ends when a server returns, and the other one loses a match and its replay for good. Two changes of
 the rules could cover both, and each needs a model first: five voters, or a recovery from one log and two empty disks in which every seat testifies.
+
+**A third attempt.** Readiness now waits for doubled rooms, which might have made the wait needless. It does not: a wipe that is an accident follows no `/readyz`. With a wait of 3 s,
+`zone-wipe.toml` lost 34 of 94 matches, and with 20 s none; `zone-loss-then-death.toml` passed with both. Two other ways failed on paper:
+
+| Option | Why not |
+|---|---|
+| Recover from one log and two empty disks | The doubled zone commits alone, so the third log can lack a frame that a player has. That turns a certain survival into a likely one |
+| Stay in a joint configuration of A1 A2 B1 and A1 B1 B2, which survives any one death | After a wipe of zone B, the others cannot rule out that B1 and B2 had completed the move and gone on. Four replicas in two zones also exceed the admission reserve by a third |
+
+With three voters the pause is the price of the safe choice, as the second attempt shows. Only more voters would remove it.

@@ -90,18 +90,29 @@ pub(crate) fn list_client_addresses(replicas: &[Member], leader: Option<MemberId
     replicas.iter().map(|replica| replica.client_address).collect()
 }
 
-/// Returns the addresses for a token: those of three replicas, and the first port of one of their servers among `members`.
-/// That port stays open, and redirects, if the servers restart with fewer threads.
+/// Returns the client address of thread 0 of the server of `member`.
+fn get_first_client_address(member: &Member) -> Option<ServerAddress> {
+    let port = member.client_address.get_primary().port().checked_sub(member.id.node_id.thread_index)?;
+    Some(member.client_address.with_port(port))
+}
+
+/// Returns the addresses for a token: those of three replicas, and a server's first port, which stays open and redirects if
+/// the servers restart with fewer threads. That is the fourth of `addresses`, or else one of a replica's server in `members`.
 pub(crate) fn list_token_addresses<'a>(
-    replica_addresses: &[ServerAddress],
-    members: impl IntoIterator<Item = &'a Member>,
+    addresses: &[ServerAddress],
+    members: impl IntoIterator<Item = &'a Member> + Clone,
 ) -> Vec<ServerAddress> {
-    let replica_addresses = &replica_addresses[..replica_addresses.len().min(3)];
-    let get_first_port = |member: &Member| {
-        let (address, thread_index) = (member.client_address, member.id.node_id.thread_index);
-        let port = address.get_primary().port().checked_sub(thread_index)?;
-        (thread_index > 0 && replica_addresses.contains(&address)).then(|| (member.id.node_id, address.with_port(port)))
-    };
-    let first_port = members.into_iter().filter_map(get_first_port).min_by_key(|(node_id, _)| *node_id);
-    replica_addresses.iter().copied().chain(first_port.map(|(_, address)| address)).collect()
+    if let Some(fourth) = addresses.get(3)
+        && members
+            .clone()
+            .into_iter()
+            .all(|member| member.client_address != *fourth || member.id.node_id.thread_index == 0)
+    {
+        return addresses[..4].to_vec();
+    }
+    let replica_addresses = &addresses[..addresses.len().min(3)];
+    let is_later_thread =
+        |member: &&Member| member.id.node_id.thread_index > 0 && replica_addresses.contains(&member.client_address);
+    let member = members.into_iter().filter(is_later_thread).min_by_key(|member| member.id.node_id);
+    replica_addresses.iter().copied().chain(member.and_then(get_first_client_address)).collect()
 }

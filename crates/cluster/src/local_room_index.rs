@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeBounds;
 
 use framelog_archive::Archive;
-use framelog_protocol::{Member, MemberId, RoomId};
+use framelog_protocol::{Member, MemberId, RoomId, ServerAddress};
 
 use crate::archived_result::find_archived_evidence;
 use crate::directory::{KeyBinding, PUBLICATION_LIFETIME_S};
@@ -98,6 +98,14 @@ impl LocalRoomIndex {
             adjust_load(&mut self.load, live_room, 1);
         }
         is_new
+    }
+
+    /// Lists `address` after the replicas in the binding of a live room, so that every retry of its creation has it in its tokens.
+    pub fn set_fallback_address(&mut self, room_id: RoomId, address: ServerAddress) {
+        if let Some(live_room) = self.live_rooms.get_mut(&room_id) {
+            let addresses = &mut live_room.binding.client_addresses;
+            *addresses = addresses.iter().copied().take(3).chain([address]).collect();
+        }
     }
 
     pub fn iter_live_rooms(&self, range: impl RangeBounds<RoomId>) -> impl Iterator<Item = RoomId> {

@@ -2,13 +2,13 @@
 
 use std::cmp::Reverse;
 
-use framelog_protocol::{LeaderPreference, Member, MemberId, RoomId};
+use framelog_protocol::{LeaderPreference, Member, MemberId, RoomId, ServerAddress};
 use serde::{Deserialize, Serialize};
 
 use crate::copysets::{Copysets, is_in_other_zone, is_on_other_server};
 pub(crate) use crate::load::get_room_cost;
 use crate::load::{FOLLOWER_WEIGHT, LEADER_WEIGHT, ReplicaPriority};
-use crate::view::{View, count_zones, hash_member_id, hash_members, mix_bits};
+use crate::view::{View, count_zones, hash_member_id, hash_members, hash_node_id, mix_bits};
 use crate::{Host, NodeLoad, NodeState, UnavailableReason};
 
 /// How long a room goes without its third copy before it puts two in one zone, whose wipe would then end its match.
@@ -115,9 +115,7 @@ impl Planner<'_> {
     /// Returns whether players cannot reach another thread of the server of `member`. A thread without rooms has no such
     /// evidence of its own.
     fn has_unreachable_sibling(&self, member: &Member) -> bool {
-        let peers = self.copysets.peers.values().filter(|peer| peer.is_reporting(self.now_us));
-        let mut loads = peers.map(|peer| (&peer.member, &peer.load)).chain([(&self.local, &self.local_load)]);
-        loads.any(|(other, load)| {
+        self.iter_current_loads().any(|(other, load)| {
             other.id.node_id.server_id == member.id.node_id.server_id
                 && !(load.has_usable_address() || load.is_accepting_rooms)
         })
@@ -167,7 +165,62 @@ impl Planner<'_> {
             None => self.place_without_copyset(demand, &may_lead, salt)?,
         };
         self.await_missing_zone(&mut members, salt);
-        Ok(members)
+        if self.are_all_unproven(&members) { self.add_proven_member(members, demand, &may_lead) } else { Ok(members) }
+    }
+
+    /// Iterates over the local node and the peers with a current report.
+    fn iter_current_loads(&self) -> impl Iterator<Item = (&Member, &NodeLoad)> {
+        let peers = self.copysets.peers.values().filter(|peer| peer.is_reporting(self.now_us));
+        peers.map(|peer| (&peer.member, &peer.load)).chain([(&self.local, &self.local_load)])
+    }
+
+    fn are_all_unproven(&self, members: &[Member]) -> bool {
+        members.iter().all(|member| self.get_load(member).is_none_or(|load| load.is_address_unproven))
+    }
+
+    /// Exchanges one of `members`, none of which a player has reached, for a node that one has, if that costs no zone.
+    /// Fails if all such nodes are full, because the room could then not move to one either.
+    fn add_proven_member(
+        &self,
+        members: [Member; 3],
+        demand: Demand,
+        may_lead: &dyn Fn(&Member) -> bool,
+    ) -> Result<[Member; 3], UnavailableReason> {
+        let proven = Vec::from_iter(self.iter_current_loads().filter(|(_, load)| !load.is_address_unproven));
+        if !proven.is_empty() && proven.iter().all(|(_, load)| !load.has_replica_capacity(demand.cost, demand.priority))
+        {
+            return Err(UnavailableReason::AtCapacity);
+        }
+        let [first, second, third] = members;
+        let best = (proven.iter().map(|(member, _)| **member))
+            .filter(|candidate| self.get_suitability(candidate, demand) == Suitability::Available)
+            .flat_map(|candidate| [[first, second, candidate], [first, third, candidate], [second, third, candidate]])
+            .filter(|option| may_lead(&option[0]) && is_on_other_server(&option[2], &option[..2]))
+            .filter(|option| count_zones(option) >= count_zones(&members))
+            .min_by_key(|option| self.rate_placement(*option, demand).get_rank());
+        Ok(best.unwrap_or(members))
+    }
+
+    /// Returns the first port of a server without any of `members`, to which the room can move if players reach none of them.
+    /// Holders with the same member list choose the same one, unless their reports on client addresses differ.
+    pub fn choose_fallback_address(&self, room_id: RoomId, members: &[Member]) -> Option<ServerAddress> {
+        let collect_servers = |is_included: fn(&NodeLoad) -> bool| {
+            let included = self.iter_current_loads().filter(|(_, load)| is_included(load));
+            Vec::from_iter(included.map(|(member, _)| member.id.node_id.server_id))
+        };
+        let unusable_ids = collect_servers(|load| !load.has_usable_address());
+        let preferred_ids =
+            if self.are_all_unproven(members) { collect_servers(|load| !load.is_address_unproven) } else { Vec::new() };
+        let first_threads = self.view.iter_alive().filter(|candidate| candidate.id.node_id.thread_index == 0);
+        let best = first_threads.filter(|candidate| is_on_other_server(candidate, members)).min_by_key(|candidate| {
+            let node_id = candidate.id.node_id;
+            (
+                unusable_ids.contains(&node_id.server_id),
+                !preferred_ids.contains(&node_id.server_id),
+                mix_bits(hash_node_id(node_id) ^ room_id.0),
+            )
+        });
+        best.map(|member| member.client_address)
     }
 
     /// Returns verified members in more than `zone_count` zones. The copysets that span those may all have a slow node.
@@ -328,7 +381,11 @@ impl Planner<'_> {
             |member: &Member| members.iter().any(|other| other.id != member.id && other.zone == member.zone);
         let leaving = members.iter().rev().find(|member| member.id != self.local.id && shares_zone(member))?;
         let demand = Demand { cost: request.cost, priority: ReplicaPriority::MissingZone };
-        Some((*leaving, self.choose_substitute(request, leaving, demand, zone_count + 1)?))
+        let substitute = self.choose_substitute(request, leaving, demand, zone_count + 1);
+        if substitute.is_none() {
+            self.copysets.stability.record_missing_zone(self.view, members);
+        }
+        Some((*leaving, substitute?))
     }
 
     /// For a room with no replica that matches `preference`: returns the member whose replica can move to a matching

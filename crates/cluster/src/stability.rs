@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use framelog_protocol::{BootId, NodeId};
+use framelog_protocol::{BootId, Member, NodeId};
 
 use crate::NodeState;
+use crate::copysets::is_in_other_zone;
 use crate::view::{View, ViewEntry};
 
 /// A node's failures are forgotten once it has had none for this long.
@@ -24,6 +25,8 @@ struct Failures {
     outage_count: u32,
     first_us: u64,
     latest_us: u64,
+    /// Since the latest failure, a room has found no other node in this one's zone, which it lacks.
+    is_needed: bool,
 }
 
 impl Failures {
@@ -70,6 +73,14 @@ impl Stability {
         1.0 - unstable_count as f32 / view.iter_alive().len().max(unstable_count + 1) as f32
     }
 
+    /// Notes that a room on `members` has found no node in a further zone.
+    pub fn record_missing_zone(&mut self, view: &View, members: &[Member]) {
+        for (node_id, failures) in &mut self.failures {
+            failures.is_needed |=
+                view.get_entry(*node_id).is_some_and(|entry| is_in_other_zone(&entry.member, members));
+        }
+    }
+
     pub fn record_outage(&mut self, now_us: u64, node_id: NodeId) {
         self.record_failure(now_us, node_id).outage_count += 1;
     }
@@ -92,7 +103,7 @@ impl Stability {
 
     fn record_failure(&mut self, now_us: u64, node_id: NodeId) -> &mut Failures {
         let failures = self.failures.entry(node_id).or_insert(Failures { first_us: now_us, ..Failures::default() });
-        failures.latest_us = now_us;
+        (failures.latest_us, failures.is_needed) = (now_us, false);
         failures
     }
 
@@ -115,7 +126,8 @@ impl Stability {
             let stable = view.iter_alive().filter(|member| !failure_times_us.contains_key(&member.id.node_id));
             let stable_zones = BTreeSet::from_iter(stable.map(|member| member.zone));
             let is_needed = |entry: &ViewEntry| {
-                entry.state == NodeState::Alive && stable_zones.len() < 3 && !stable_zones.contains(&entry.member.zone)
+                let is_only_choice = stable_zones.len() < 3 && !stable_zones.contains(&entry.member.zone);
+                entry.state == NodeState::Alive && (is_only_choice || self.failures[&entry.member.id.node_id].is_needed)
             };
             failure_times_us.retain(|node_id, latest_us| {
                 now_us < *latest_us + NEEDED_NODE_STABLE_DURATION_US || !view.get_entry(*node_id).is_some_and(is_needed)

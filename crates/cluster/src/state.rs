@@ -361,7 +361,16 @@ impl State {
                 self.local_rooms.insert_ended_room(room_id, context.now_us + self.config.get_retention_us());
                 true
             }
-            Some(room) => self.local_rooms.update_live_room(room_id, &room, self.local.id),
+            Some(room) => {
+                let is_new = self.local_rooms.update_live_room(room_id, &room, self.local.id);
+                if is_new
+                    && let Some(address) =
+                        self.create_planner(context.host).choose_fallback_address(room_id, &room.replicas)
+                {
+                    self.local_rooms.set_fallback_address(room_id, address);
+                }
+                is_new
+            }
             None => {
                 let was_held = self.local_rooms.contains_room(room_id);
                 self.local_rooms.remove_room(room_id);

@@ -9,6 +9,8 @@ use framelog_cluster::ClientAddressState;
 const SILENT_CYCLE_LIMIT: u32 = 5;
 /// One player's silence may be that player's own routes.
 const MIN_SILENT_PLAYER_COUNT: usize = 2;
+/// A node that one in this many players does not reach is unreachable too, as if only its gateway or one address family works.
+const UNHEARD_SHARE_DIVISOR: usize = 3;
 /// Only a player can show that the address works again, so after this long the node follows a room as a trial.
 const TRIAL_DELAY_US: u64 = 60_000_000;
 const PROBE_INTERVAL_US: u64 = 100_000;
@@ -25,10 +27,15 @@ pub(crate) struct Reachability {
     has_duplicate: bool,
     /// A datagram for the advertised address has arrived here at some time.
     is_address_proven: bool,
-    /// Both cover the current cycle.
+    /// These three cover the current cycle.
     has_heard_client: bool,
     playing_player_count: usize,
+    unheard_player_count: usize,
     silent_cycle_count: u32,
+    /// The consecutive cycles in which some players were heard, and too many were not.
+    partial_cycle_count: u32,
+    /// Until then the node counts as unreachable, although it hears some players.
+    partial_until_us: Option<u64>,
     trial_start_us: u64,
 }
 
@@ -43,7 +50,10 @@ impl Reachability {
             is_address_proven: false,
             has_heard_client: false,
             playing_player_count: 0,
+            unheard_player_count: 0,
             silent_cycle_count: 0,
+            partial_cycle_count: 0,
+            partial_until_us: None,
             trial_start_us: 0,
         }
     }
@@ -54,8 +64,10 @@ impl Reachability {
         (self.has_heard_client, self.is_address_proven) = (true, true);
     }
 
-    /// Notes a local replica that has recently got a frame with the inputs of `player_count` players.
-    pub fn record_playing_players(&mut self, player_count: usize) {
+    /// Notes a local replica that has recently got a frame with the inputs of `player_count` players, of whom
+    /// `unheard_count` do not reach it.
+    pub fn record_playing_players(&mut self, player_count: usize, unheard_count: usize) {
+        self.unheard_player_count += unheard_count;
         self.playing_player_count += player_count;
     }
 
@@ -72,7 +84,14 @@ impl Reachability {
             self.silent_cycle_count = self.silent_cycle_count.saturating_add(1);
             self.trial_start_us = now_us + TRIAL_DELAY_US;
         }
-        (self.has_heard_client, self.playing_player_count) = (false, 0);
+        let is_partial = (MIN_SILENT_PLAYER_COUNT..self.playing_player_count).contains(&self.unheard_player_count)
+            && UNHEARD_SHARE_DIVISOR * self.unheard_player_count >= self.playing_player_count;
+        self.partial_cycle_count = if is_partial { self.partial_cycle_count.saturating_add(1) } else { 0 };
+        self.partial_until_us.take_if(|until_us| now_us >= *until_us);
+        if self.partial_cycle_count >= SILENT_CYCLE_LIMIT {
+            self.partial_until_us = Some(now_us + TRIAL_DELAY_US);
+        }
+        (self.has_heard_client, self.playing_player_count, self.unheard_player_count) = (false, 0, 0);
     }
 
     /// Sets whether another running node advertises the same address.
@@ -100,17 +119,20 @@ impl Reachability {
     pub fn get_state(&self) -> ClientAddressState {
         if self.probe_count > 1 && !self.is_address_proven {
             ClientAddressState::Duplicate
-        } else if self.silent_cycle_count >= SILENT_CYCLE_LIMIT {
+        } else if self.silent_cycle_count >= SILENT_CYCLE_LIMIT || self.partial_until_us.is_some() {
             ClientAddressState::Unreachable
         } else {
             ClientAddressState::Usable
         }
     }
 
+    /// A node that some players reach only ranks last: that may hold for every node at once.
     pub fn can_accept_rooms(&self, now_us: u64) -> bool {
         match self.get_state() {
             ClientAddressState::Usable => true,
-            ClientAddressState::Unreachable => now_us >= self.trial_start_us,
+            ClientAddressState::Unreachable => {
+                self.silent_cycle_count < SILENT_CYCLE_LIMIT || now_us >= self.trial_start_us
+            }
             ClientAddressState::Duplicate => false,
         }
     }
@@ -124,7 +146,7 @@ mod tests {
 
     fn run_playing_cycles(reachability: &mut Reachability, cycle_count: u32) {
         for _ in 0..cycle_count {
-            reachability.record_playing_players(2);
+            reachability.record_playing_players(2, 2);
             reachability.finish_cycle(0);
         }
     }
@@ -147,14 +169,30 @@ mod tests {
     fn one_silent_player_is_no_evidence_except_in_a_trial() {
         let mut reachability = Reachability::new([1; 16]);
         for _ in 0..100 {
-            reachability.record_playing_players(1);
+            reachability.record_playing_players(1, 1);
             reachability.finish_cycle(0);
         }
         assert_eq!(reachability.get_state(), Usable);
         run_playing_cycles(&mut reachability, SILENT_CYCLE_LIMIT);
-        reachability.record_playing_players(1);
+        reachability.record_playing_players(1, 1);
         reachability.finish_cycle(TRIAL_DELAY_US);
         assert!(!reachability.can_accept_rooms(TRIAL_DELAY_US));
+    }
+
+    #[test]
+    fn a_third_of_the_players_mark_a_node_that_others_reach_until_the_trial_delay_has_passed() {
+        for (player_count, unheard_count, expected_state) in [(2, 1, Usable), (7, 2, Usable), (6, 2, Unreachable)] {
+            let mut reachability = Reachability::new([1; 16]);
+            for _ in 0..SILENT_CYCLE_LIMIT {
+                reachability.record_client_message();
+                reachability.record_playing_players(player_count, unheard_count);
+                reachability.finish_cycle(0);
+            }
+            reachability.finish_cycle(TRIAL_DELAY_US - 1);
+            assert_eq!((reachability.get_state(), reachability.can_accept_rooms(0)), (expected_state, true));
+            reachability.finish_cycle(TRIAL_DELAY_US);
+            assert_eq!(reachability.get_state(), Usable);
+        }
     }
 
     #[test]

@@ -15,6 +15,7 @@ const READINESS_CONFIRMATION: u8 = 4;
 const DRAIN_CONFIRMATION: u8 = 5;
 const PREFIX_PROGRESS: u8 = 6;
 const READINESS_REPLY: u8 = 7;
+const UNREACHED_REPLICA: u8 = 8;
 
 /// A leader's question whether the recipient can take a replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -99,6 +100,10 @@ pub(crate) enum RepairMessage {
         room_id: RoomId,
         missing_count: u32,
     },
+    /// The sender hears none of the players who play in this room.
+    UnreachedReplica {
+        room_id: RoomId,
+    },
 }
 
 impl RepairMessage {
@@ -142,6 +147,10 @@ impl RepairMessage {
                 writer.write_u8(DRAIN_CONFIRMATION);
                 writer.write_u64(room_id.0);
             }
+            Self::UnreachedReplica { room_id } => {
+                writer.write_u8(UNREACHED_REPLICA);
+                writer.write_u64(room_id.0);
+            }
             Self::PrefixProgress { room_id, missing_count } => {
                 writer.write_u8(PREFIX_PROGRESS);
                 writer.write_u64(room_id.0);
@@ -168,6 +177,7 @@ impl RepairMessage {
             },
             READINESS_CONFIRMATION => Self::ReadinessConfirmation,
             DRAIN_CONFIRMATION => Self::DrainConfirmation { room_id: RoomId(reader.read_u64()?) },
+            UNREACHED_REPLICA => Self::UnreachedReplica { room_id: RoomId(reader.read_u64()?) },
             PREFIX_PROGRESS => {
                 Self::PrefixProgress { room_id: RoomId(reader.read_u64()?), missing_count: reader.read_u32()? }
             }

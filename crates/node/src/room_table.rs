@@ -27,6 +27,8 @@ pub(crate) struct Slot {
     pub length_samples: LengthSamples,
     /// When the replica last had no leader, and no answer from a member that may have a log.
     pub silent_member_us: u64,
+    /// The maintenance cycles in which players have played since this replica last heard one.
+    pub unreached_cycle_count: u8,
     pub wal_base_sequence: u64,
 }
 
@@ -128,6 +130,7 @@ impl RoomTable {
             reported_status_version: None,
             length_samples: LengthSamples::default(),
             silent_member_us: 0,
+            unreached_cycle_count: 0,
             wal_base_sequence,
         }));
         assert!(self.indices.insert(room_id, index).is_none(), "room {room_id} already has a replica on this node");

@@ -278,6 +278,8 @@ struct ColdState {
     /// Until this time the other replicas may know of contacts that this one does not. It is `u64::MAX` while this
     /// replica hears none of them.
     missing_reports_until_us: u64,
+    /// The nodes of the other replicas have left the cluster, so no report will come.
+    is_last_replica: bool,
     /// The generation of each seat that its bit in `finished_seats` is about.
     finished_generations: [u8; MAX_SEAT_COUNT],
 }
@@ -344,7 +346,11 @@ impl Presence {
 
     /// Returns whether a window that has passed here may still be open on another replica.
     pub fn may_lack_reports(&self, now_us: u64) -> bool {
-        now_us < self.cold.missing_reports_until_us
+        now_us < self.cold.missing_reports_until_us && !self.cold.is_last_replica
+    }
+
+    pub fn set_last_replica(&mut self, is_last_replica: bool) {
+        self.cold.is_last_replica = is_last_replica;
     }
 
     /// Returns how many frames after `tail` close within the presence timeout of the latest known contact with `seats`.

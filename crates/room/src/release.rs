@@ -6,6 +6,7 @@ use framelog_replication::Replica;
 /// An entry waits this long for an acknowledgement. By then the lease of every witness has expired, so none
 /// vouches for a log without the entry. No shorter wait is safe: see `journal/recovery-new-session-frames-discarded.md`.
 pub(crate) const ACKNOWLEDGEMENT_TIMEOUT_US: u64 = RECONNECT_WINDOW_MS as u64 * 1000;
+const MAX_ACKNOWLEDGEMENT_DELAY_US: u64 = 2_000_000;
 
 #[derive(Debug, Default)]
 struct Wait {
@@ -31,6 +32,12 @@ impl Release {
     /// Gives the witnesses time to reach a new leader.
     pub fn handle_takeover(&mut self) {
         *self = Self::default();
+    }
+
+    /// Returns whether committed entries have waited for an acknowledgement for longer than a connected player needs.
+    pub fn is_awaiting_absent_players(&self, now_us: u64, replica: &Replica) -> bool {
+        self.entry_wait.length > replica.get_stable_length()
+            && now_us > self.entry_wait.since_us + MAX_ACKNOWLEDGEMENT_DELAY_US
     }
 
     pub fn discount_stall(&mut self, stall_us: u64) {

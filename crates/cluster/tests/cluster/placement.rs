@@ -309,3 +309,22 @@ fn no_room_is_placed_only_on_new_servers_that_no_player_has_reached() {
     let count_new_members = |members: &[Member; 3]| members.iter().filter(|member| get_node_index(member) >= 3).count();
     assert_eq!(network.world.rooms.values().map(|room| count_new_members(&room.members)).max(), Some(2));
 }
+
+#[test]
+fn no_room_is_placed_only_on_unreached_servers_while_the_others_are_full() {
+    let mut network = Network::new(23);
+    network.config.room_capacity = 5;
+    let mut network = network.with_servers(3);
+    assert!(network.create_rooms(0, 50, 200) < 50, "the first three servers are not full");
+    network.config.room_capacity = 100;
+    let mut network = network.with_servers(3);
+    for index in 3..6 {
+        network.call_node(index, |cluster, _, _| cluster.get_node_report().is_address_unproven = true);
+    }
+    network.run_for_ms(1000);
+    network.create_rooms(0, 60, 200);
+    for room in network.world.rooms.values() {
+        let has_reached_replica = room.members.iter().any(|member| get_node_index(member) < 3);
+        assert!(has_reached_replica, "a room has only replicas that no player has reached");
+    }
+}

@@ -1,12 +1,40 @@
 //! Gathers the evidence on this node's client address, and reports what follows from it.
 
 use framelog_cluster::ClientAddressState;
-use framelog_protocol::Slot as SeatSlot;
+use framelog_protocol::{SeatSet, Slot as SeatSlot};
 
 use super::Node;
-use crate::room_table::Slot;
+use crate::repair_message::RepairMessage;
+use crate::room_table::{Slot, SlotIndex};
+
+/// A player sends a keepalive to each replica every 3 s, and repeats it until it is answered.
+const PLAYER_SILENCE_TIMEOUT_US: u64 = 4_000_000;
+/// The maintenance cycles without any playing player after which a voter reports that. They cover a new voter's handshakes.
+const UNREACHED_CYCLE_LIMIT: u8 = 3;
 
 impl Node {
+    /// Compares the players of the room at `index` with those that its local replica hears. Call it once a second.
+    pub(super) fn check_player_contact(&mut self, index: SlotIndex) {
+        let (now_us, local_id) = (self.context.now_us, self.context.get_local().id);
+        // Players do not know a learner.
+        let Some(slot) = self.rooms.get_slot(index).filter(|slot| slot.room.get_replica().is_voter(local_id)) else {
+            return;
+        };
+        let heard_seats = slot.room.get_heard_seats(now_us.saturating_sub(PLAYER_SILENCE_TIMEOUT_US));
+        let player_count = slot.iter_playing_players().count();
+        let unheard_count = slot.iter_playing_players().filter(|seats| !seats.is_subset(heard_seats)).count();
+        self.reachability.record_playing_players(player_count, unheard_count);
+        slot.unreached_cycle_count = match heard_seats.is_empty() {
+            true => slot.unreached_cycle_count.saturating_add(u8::from(player_count > 0)),
+            false => 0,
+        };
+        if slot.unreached_cycle_count >= UNREACHED_CYCLE_LIMIT && player_count > 0 {
+            for voter in slot.room.get_replica().get_members().filter(|voter| voter.id != local_id) {
+                self.context.send_repair_message(voter, RepairMessage::UnreachedReplica { room_id: slot.room_id });
+            }
+        }
+    }
+
     pub(super) fn check_for_duplicate_address(&mut self) {
         let local = self.context.get_local();
         let mut others = self.cluster.iter_running_members().filter(|member| member.id.node_id != local.id.node_id);
@@ -41,12 +69,12 @@ impl Node {
 }
 
 impl Slot {
-    /// Returns how many tokens have an input in the newest frame, if the log grew in the last cycle.
-    pub fn count_playing_players(&self) -> usize {
+    /// Iterates over the seats of the tokens that have an input in the newest frame, if the log grew in the last cycle.
+    pub fn iter_playing_players(&self) -> impl Iterator<Item = SeatSet> {
         let history = self.room.get_history().filter(|history| !history.has_ended() && self.length_samples.has_grown());
-        history.filter(|history| history.get_frame_count() > 0).map_or(0, |history| {
+        history.filter(|history| history.get_frame_count() > 0).into_iter().flat_map(|history| {
             let has_input = |seat| matches!(history.get_slot(seat), SeatSlot::Input(_));
-            history.get_creation().seat_groups.iter().filter(|seats| seats.iter().any(has_input)).count()
+            history.get_creation().seat_groups.iter().copied().filter(move |seats| seats.iter().any(has_input))
         })
     }
 }

@@ -55,6 +55,7 @@ impl Node {
             self.history.inspect_room(index, &mut self.context, &mut self.rooms);
             self.update_room_priority(index);
             self.improve_placement(index);
+            self.check_player_contact(index);
             self.contact_restarted_nodes(index);
         }
         // A former member that has restarted with an old disk may be about to recover its old configuration.
@@ -106,12 +107,14 @@ impl Node {
         let now_us = self.context.now_us;
         let Some(slot) = self.rooms.get_slot(index) else { return };
         slot.length_samples.add_sample(slot.room.get_replica().get_log().get_length());
-        // Players do not know a learner.
-        if slot.room.get_replica().is_voter(self.context.get_local().id) {
-            self.reachability.record_playing_players(slot.count_playing_players());
-        }
         let room = &mut slot.room;
         room.remove_idle_connections(now_us);
+        let is_local_or_departed =
+            |node_id| node_id == self.context.get_local().id.node_id || self.cluster.has_node_departed(node_id);
+        room.set_last_replica(
+            room.get_ended_us().is_some()
+                && room.get_replica().get_members().all(|member| is_local_or_departed(member.id.node_id)),
+        );
         if let Some(history) = room.get_history() {
             let other_count = room.get_connection_count().saturating_sub(history.get_seats().len());
             let spectator_count = if room.has_active_spectators() { other_count } else { 0 };
@@ -136,6 +139,7 @@ impl Node {
         });
         context.transport.release_unused_memory(context.now_us);
         self.redirects.remove_expired(context.now_us);
+        self.repair.unreached.remove_expired(context.now_us);
         self.locations.finish_cycle(context.now_us);
         self.reachability.finish_cycle(context.now_us);
         let (load, server_id) =

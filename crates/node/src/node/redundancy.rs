@@ -135,7 +135,8 @@ impl Node {
         !replica.is_changing_membership()
             && replica.is_prefix_replicated()
             && !self.replacements.contains_room(slot.room_id)
-            // A new leader postpones its moves.
+            // Both postpone a move.
+            && !slot.room.has_connecting_spectators(self.context.now_us)
             && !slot.room.is_taking_over(self.context.now_us)
             && replica.get_members().all(|voter| voter.id == leaving_id || is_staying(voter))
     }
@@ -212,6 +213,7 @@ impl Node {
             RepairMessage::PrefixProgress { room_id, missing_count } => {
                 self.replacements.handle_prefix_progress(self.context.now_us, room_id, sender.id, missing_count)
             }
+            RepairMessage::UnreachedReplica { room_id } => self.handle_unreached_replica(room_id, sender.id),
             RepairMessage::ReadinessRequest(request) => self.handle_readiness_request(sender, request),
             RepairMessage::ReadinessReply { probe, blocker } => self.handle_readiness_reply(sender, probe, blocker),
             RepairMessage::ReadinessConfirmation => self.readiness.add_confirmation(sender.id),

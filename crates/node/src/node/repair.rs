@@ -4,12 +4,15 @@
 //! in a cluster that is overloaded everywhere, each move would add work and pass the overload on. See
 //! journal/overload-everywhere.md.
 
+mod unreached;
+
 use std::collections::BTreeMap;
 
-use framelog_cluster::{MoveRequest, ReplicaPriority, get_room_cost};
+use framelog_cluster::{MoveRequest, ReplicaPriority, ZONE_WAIT_US, get_room_cost};
 use framelog_protocol::{Member, MemberId, RoomId};
 use framelog_replication::Replica;
 
+use self::unreached::UnreachedRooms;
 use super::Node;
 use super::redundancy::CopyDefect;
 use crate::cluster_host::ClusterHost;
@@ -23,6 +26,8 @@ const ABSENCE_TIMEOUT_US: u64 = 3_000_000;
 const UNHEALTHY_TIMEOUT_US: u64 = 10_000_000;
 /// How often the led rooms are checked while nothing is known to be wrong, and a room that found no node tries again.
 const IDLE_INTERVAL_US: u64 = 500_000;
+/// How often a room without frames asks its players for an acknowledgement while it waits for a zone.
+const ACKNOWLEDGEMENT_REQUEST_INTERVAL_US: u64 = 2_000_000;
 /// The rooms that one node re-replicates at a time. They share its catch-up budget.
 const MAX_REPLACEMENT_COUNT: usize = 48;
 /// Spreading rooms over zones is less urgent than replacing a lost replica, and leaves it most of that budget.
@@ -38,6 +43,7 @@ struct LedRoom {
     /// Since when some follower's copy has not counted.
     defective_since_us: Option<u64>,
     next_attempt_us: u64,
+    next_acknowledgement_request_us: u64,
 }
 
 /// A voter that is due for a replacement.
@@ -58,6 +64,7 @@ pub(super) struct Repair {
     next_pass_us: u64,
     /// When the drain began, or leadership or a replica last moved away. A match that ends is no such progress.
     pub last_move_us: u64,
+    pub unreached: UnreachedRooms,
 }
 
 impl Repair {
@@ -92,7 +99,8 @@ impl Node {
             {
                 0
             }
-            _ if has_bad_links => DRAIN_TRANSFERS_PER_STEP,
+            // Each of its commits is late, and the followers would take all rooms at once after a crash too.
+            _ if has_bad_links => usize::MAX,
             _ if condition.is_unhealthy => UNHEALTHY_TRANSFERS_PER_STEP,
             _ => 0,
         };
@@ -118,6 +126,9 @@ impl Node {
         let is_draining = self.context.transport.condition.is_draining;
         // Whatever makes two nodes disagree on a room's leader, frames must close between their transfers.
         if !is_draining && room.is_taking_over(self.context.now_us) {
+            return false;
+        }
+        if !is_draining && room.is_awaiting_absent_players(self.context.now_us) {
             return false;
         }
         let targets = list_transfer_targets(&self.context.detector, room.get_replica(), is_draining);
@@ -158,6 +169,14 @@ impl Node {
         {
             led_room.next_attempt_us = now_us + IDLE_INTERVAL_US / 2 + room_id.0 % IDLE_INTERVAL_US;
         }
+        if has_lasting_defect
+            && (led_room.next_acknowledgement_request_us..degraded_since_us + ZONE_WAIT_US).contains(&now_us)
+            && !self.replacements.contains_room(room_id)
+            && let Some(index) = self.rooms.find_index(room_id)
+        {
+            led_room.next_acknowledgement_request_us = now_us + ACKNOWLEDGEMENT_REQUEST_INTERVAL_US;
+            self.rooms.update_room(index, &mut self.context, |room, host| room.request_acknowledgement(host));
+        }
         if is_urgent_move_running && let Some(index) = self.rooms.find_index(room_id) {
             self.rooms.update_room(index, &mut self.context, |room, host| {
                 room.update_replica(now_us, host, |replica, _| replica.expedite_replacement())
@@ -171,19 +190,21 @@ impl Node {
         let rate_voter = |member: &Member| {
             let (peer, defect) = (detector.get_peer(member.id)?, self.find_defect(slot, member.id));
             let is_unstable = self.cluster.is_unstable(member.id.node_id);
-            if defect.is_none() && peer.condition.is_fit() && !is_unstable {
+            let is_unreached = self.repair.unreached.is_reporting(now_us, slot.room_id, member.id);
+            if defect.is_none() && peer.condition.is_fit() && !is_unstable && !is_unreached {
                 return None;
             }
+            let has_unusable_address = is_unreached || self.cluster.has_unusable_address(member);
             let since_us = peer.suspected_since_us.or(peer.unfit_since_us).unwrap_or(degraded_since_us);
             let is_due = match defect {
                 _ if peer.condition.is_draining || is_unstable => true,
                 Some(CopyDefect::Suspected | CopyDefect::Disconnected) => now_us > since_us + ABSENCE_TIMEOUT_US,
                 Some(CopyDefect::Lagging) | None => {
                     now_us > since_us + UNHEALTHY_TIMEOUT_US
-                        && (detector.is_ill_health_rare(now_us, false) || self.cluster.has_unusable_address(member))
+                        && (detector.is_ill_health_rare(now_us, false) || has_unusable_address)
                 }
             };
-            let is_only_slow = defect.is_none() && !is_unstable && !self.cluster.has_unusable_address(member);
+            let is_only_slow = defect.is_none() && !is_unstable && !has_unusable_address;
             let waited_us = match peer.condition.is_draining {
                 true => Some(u64::MAX),
                 false => (!is_only_slow).then(|| now_us - since_us.min(degraded_since_us)),
@@ -233,10 +254,12 @@ impl Node {
         let (room, local_id) = (rooms.find_room(room_id)?, context.get_local().id);
         // A live predecessor still serves the players who have not switched, which its removal would end.
         let is_silent = departure.as_ref().is_some_and(|departure| context.detector.is_suspected(departure.member.id));
-        if room.is_taking_over(context.now_us) && !is_silent {
+        let is_urgent = departure.as_ref().is_some_and(|departure| departure.is_urgent);
+        if !is_silent
+            && (room.is_taking_over(context.now_us) || !is_urgent && room.has_connecting_spectators(context.now_us))
+        {
             return Some(());
         }
-        let is_urgent = departure.as_ref().is_some_and(|departure| departure.is_urgent);
         let members = &Vec::from_iter(room.get_replica().get_members().copied());
         let has_usable_learner =
             room.get_replica().get_replacement().is_some_and(|(_, learner)| !replacements.has_failed(learner.id));
@@ -253,7 +276,17 @@ impl Node {
         // A node that has refused because it cannot reach the leaving voter may well replace it.
         let leaving_id = departure.as_ref().map(|departure| departure.member.id);
         let staying = &Vec::from_iter(members.iter().copied().filter(|member| Some(member.id) != leaving_id));
-        let get_exclusion = |priority| move |candidate_id| replacements.is_excluded(candidate_id, staying, priority);
+        // A restart may have corrected the address of a server that the room's players did not reach.
+        let is_running = |id: &MemberId| cluster.get_member(id.node_id).is_some_and(|member| member.id == *id);
+        let unreached_id = self.repair.unreached.get_unreached_id(room_id).filter(is_running);
+        // It may be the only free server when another voter dies or drains.
+        let unreached_id = unreached_id.filter(|id| leaving_id.is_none_or(|leaving_id| leaving_id == *id));
+        let get_exclusion = |priority| {
+            move |candidate_id: MemberId| {
+                unreached_id.is_some_and(|id| id.node_id.server_id == candidate_id.node_id.server_id)
+                    || replacements.is_excluded(candidate_id, staying, priority)
+            }
+        };
         let is_excluded = &get_exclusion(priority);
         let (request, host) = (
             MoveRequest { room_id, cost, members, is_excluded },

@@ -410,7 +410,8 @@ impl Connection {
         let (class, interval_us) = match (self.is_spectator(), is_catch_up) {
             (true, true) => (Some(TrafficClass::Spectator), CATCH_UP_INTERVAL_US),
             (true, false) if self.needs_answer => (Some(TrafficClass::Spectator), 0),
-            (true, false) => (Some(TrafficClass::Spectator), SPECTATOR_INTERVAL_US),
+            // An answer without entries does not begin a batch.
+            (true, false) => (Some(TrafficClass::Spectator), self.deferral_end_us.saturating_sub(self.last_sent_us)),
             (false, true) => (Some(TrafficClass::CatchUp), CATCH_UP_INTERVAL_US),
             (false, false) if self.is_unsolicited && status.role != ReplicaRole::Leader => {
                 (Some(TrafficClass::CatchUp), SILENT_INTERVAL_US)
@@ -508,6 +509,9 @@ impl Connection {
             if has_live_span {
                 self.deferral_end_us = now_us + self.cadence.get_downstream_interval_us() + DEFERRAL_MARGIN_US;
             }
+        }
+        if has_live_span && self.is_spectator() {
+            self.deferral_end_us = now_us + SPECTATOR_INTERVAL_US;
         }
     }
 

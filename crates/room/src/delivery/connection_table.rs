@@ -5,7 +5,7 @@ mod hello_filter;
 use std::cmp::Reverse;
 use std::net::SocketAddr;
 
-use framelog_protocol::{ConnectionId, Grant, HandshakeNonce, Hello, prefetch};
+use framelog_protocol::{ConnectionId, Grant, HandshakeNonce, Hello, SeatSet, prefetch};
 use smallvec::SmallVec;
 
 use self::hello_filter::HelloFilter;
@@ -152,6 +152,12 @@ impl ConnectionTable {
             }
             self.remove(choose_evicted_index(now_us, same_kind).expect("the count is above the limit"));
         }
+    }
+
+    pub fn get_heard_seats(&self, since_us: u64) -> SeatSet {
+        let players = self.connections.iter().take(self.player_count);
+        let heard = players.filter(|player| player.is_established() && player.get_last_received_us() >= since_us);
+        SeatSet(heard.fold(0, |bits, player| bits | player.get_grant().get_seats().0))
     }
 
     pub fn has_spectators(&self) -> bool {

@@ -128,6 +128,10 @@ impl Delivery {
         self.connections.get_count()
     }
 
+    pub fn get_heard_seats(&self, since_us: u64) -> SeatSet {
+        self.connections.get_heard_seats(since_us)
+    }
+
     pub fn has_spectators(&self) -> bool {
         self.connections.has_spectators()
     }

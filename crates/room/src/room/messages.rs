@@ -165,6 +165,7 @@ impl Room {
             self.handle_player_message(now_us, sender, upstream, Some(relay_id), host);
         }
         if let Role::Leader(leader) = &mut self.role
+            && !self.release.is_awaiting_absent_players(now_us, &self.replica)
             && let Some(target_id) =
                 leader.relayed_players.take_majority_relay(now_us, self.inputs.iter_present(now_us))
         {

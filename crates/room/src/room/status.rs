@@ -1,6 +1,6 @@
 //! What the node reads of a room.
 
-use framelog_protocol::{DecodeError, Entry, History};
+use framelog_protocol::{DecodeError, Entry, History, SeatSet};
 use framelog_replication::Replica;
 
 use super::Room;
@@ -87,9 +87,24 @@ impl Room {
         self.delivery.get_connection_count()
     }
 
+    /// Returns the seats whose players this replica has heard on a connection since `since_us`.
+    pub fn get_heard_seats(&self, since_us: u64) -> SeatSet {
+        self.delivery.get_heard_seats(since_us)
+    }
+
+    /// Returns whether the timeout for the players' acknowledgement is running. A new leader would start it again.
+    pub fn is_awaiting_absent_players(&self, now_us: u64) -> bool {
+        self.release.is_awaiting_absent_players(now_us, &self.replica)
+    }
+
     /// Returns whether this leader is so new that players may still reach it only through its predecessor.
     pub fn is_taking_over(&self, now_us: u64) -> bool {
         matches!(&self.role, Role::Leader(leader) if leader.is_taking_over(now_us))
+    }
+
+    /// Returns whether a spectator may not be connected to the newest member yet, and so depend on the other follower.
+    pub fn has_connecting_spectators(&self, now_us: u64) -> bool {
+        self.delivery.has_pending_handshakes(now_us) && self.has_connected_spectators()
     }
 
     /// Returns whether this replica leads a present player through a follower, which another leader may not reach.

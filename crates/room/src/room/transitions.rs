@@ -1,6 +1,6 @@
 //! The rare work of a room: the node's commands, changes of the role, recoveries, the end and reports.
 
-use framelog_protocol::{EndReason, MemberId, Phase};
+use framelog_protocol::{EndReason, History, INTERNAL_ENTRY_TAG, MemberId, Phase};
 use framelog_replication::EntryRun;
 
 use super::Room;
@@ -41,6 +41,23 @@ impl Room {
         let Role::Leader(leader) = &mut self.role else { return false };
         let is_ready = self.replica.can_propose() && self.replica.find_transfer_target(Some(target_id)).is_some();
         is_ready && leader.plan_transfer(now_us, target_id)
+    }
+
+    /// Has a leader without frames append an empty entry, if all others are stable. The timeout for absent players then
+    /// runs before a move needs their acknowledgement. See `journal/rooms-lobby-repair-takes-40-s.md`.
+    pub fn request_acknowledgement(&mut self, host: &mut impl Host) {
+        let has_no_frames = |history: &History| history.get_phase() != Phase::Running || history.has_all_frames();
+        if self.committed.get_history().is_some_and(has_no_frames)
+            && self.replica.get_stable_length() == self.replica.get_log().get_length()
+            && self.replica.propose(&[INTERNAL_ENTRY_TAG], host).is_ok()
+        {
+            self.due_stages.insert(StageSet::ALL_WORK);
+        }
+    }
+
+    /// Sets whether the room has ended and the nodes of all other replicas have drained. This one then judges windows alone.
+    pub fn set_last_replica(&mut self, is_last_replica: bool) {
+        self.presence.set_last_replica(is_last_replica);
     }
 
     pub fn remove_idle_connections(&mut self, now_us: u64) {

@@ -113,3 +113,27 @@ fn a_drain_of_all_servers_at_one_instant_fails_on_each() {
         assert!(error.to_string().contains("results and replays"), "{error}");
     }
 }
+
+#[test]
+fn the_last_replica_of_an_ended_room_ends_its_reconnect_windows_after_the_others_have_drained() {
+    let mut simulation = start_cluster(5, 1, &format!("{SMALL_ROOM}, match_length_s = 4, start_at_warmup = true"));
+    simulation.run_for_s(3);
+    let threads = simulation.servers.iter().flat_map(|server| &server.threads);
+    let room_id = threads.flat_map(|thread| thread.node.get_rooms()).next().unwrap().0;
+    let has_replica = |server: &usize| simulation.servers[*server].threads[0].node.get_room(room_id).is_some();
+    let servers = Vec::from_iter((0..5).filter(has_replica));
+    let remotes = RemoteSet::Clients { fraction: 1.0, salt: 0 };
+    let (direction, effect) = (FaultDirection::Both, PacketEffect::Drop { probability: 1.0 });
+    let impairments = Impairments(vec![Impairment::Network { remotes, direction, effect }]);
+    (0..5).for_each(|server| simulation.execute_action(server, ServerAction::SetImpairments(impairments.clone())));
+    simulation.run_for_s(5);
+    for &server in &servers[1..] {
+        simulation.drain_server(server, 40);
+        // The simulator restarts a server after its exit.
+        simulation.cut_links(server, &[0, 1, 2, 3, 4]);
+    }
+    // A replica stays for as long as it refuses no late player.
+    let is_retired =
+        |simulation: &mut Simulation| simulation.servers[servers[0]].threads[0].node.get_room(room_id).is_none();
+    assert!(simulation.poll_until(65, is_retired), "the replica awaits reports of servers that have drained");
+}

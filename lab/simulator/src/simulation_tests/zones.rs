@@ -19,15 +19,22 @@ fn count_doubled_replicas(simulation: &Simulation) -> usize {
 
 #[test]
 fn a_zone_that_kept_crashing_is_ready_only_once_no_room_lacks_it() {
-    let mut simulation = start_cluster(4, 8, &format!("{SMALL_ROOM}, match_length_s = 200, start_at_warmup = true"));
-    for downtime_s in [2, 2, 25] {
-        simulation.run_for_s(4);
-        simulation.execute_action(1, ServerAction::Kill);
-        simulation.run_for_s(downtime_s);
-        simulation.start_server(1, DiskState::Intact);
+    for (room_count, has_full_server) in [(8, false), (30, true)] {
+        let mut simulation =
+            start_cluster(4, room_count, &format!("{SMALL_ROOM}, match_length_s = 200, start_at_warmup = true"));
+        if has_full_server {
+            simulation.servers[4].settings = Arc::new(ServerSettings { room_capacity: 1, ..ServerSettings::new(4) });
+            simulation.start_server(4, DiskState::Empty);
+        }
+        for downtime_s in [2, 2, 25] {
+            simulation.run_for_s(4);
+            simulation.execute_action(1, ServerAction::Kill);
+            simulation.run_for_s(downtime_s);
+            simulation.start_server(1, DiskState::Intact);
+        }
+        assert!(simulation.poll_readiness(1, 30), "{}", simulation.get_readiness_message(1));
+        assert_eq!(count_doubled_replicas(&simulation), 0, "a zone that kept crashing is ready while rooms lack it");
     }
-    assert!(simulation.poll_readiness(1, 30));
-    assert_eq!(count_doubled_replicas(&simulation), 0, "a zone that kept crashing is ready while rooms lack it");
 }
 
 #[test]

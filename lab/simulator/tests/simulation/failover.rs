@@ -1,5 +1,7 @@
 //! What players notice of a change of the leader.
 
+use framelog_simulator::{RunOptions, run_scenario};
+
 use crate::{assert_metric_at_most, create_scenario, simulate_faults, simulate_scenario};
 
 #[test]
@@ -27,6 +29,15 @@ fn latency_is_normal_within_500_ms_after_the_links_of_a_leader_become_lossy() {
 fn latency_is_normal_within_500_ms_after_the_links_of_a_leader_become_slow() {
     let fault = r#"{ at_s = 3, kind = "delay_packets", delay_ms = 18, target = "busiest", expect = "degraded" }"#;
     assert_metric_at_most(&simulate_faults(4, 6, fault), "failover_recovery_max_ms", 500.0);
+}
+
+#[test]
+fn latency_is_normal_within_500_ms_after_the_links_of_a_full_thread_become_slow() {
+    let fault = r#"{ at_s = 3, kind = "delay_packets", delay_ms = 18, target = "busiest", expect = "degraded" }"#;
+    let mut scenario = create_scenario(3, 5, fault);
+    (scenario.size.single_machine.rooms, scenario.room_classes[0].players) = (750, 1.0.into());
+    let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
+    assert_metric_at_most(&outcome, "failover_recovery_max_ms", 500.0);
 }
 
 #[test]

@@ -3,21 +3,6 @@
 use framelog_scenario::Scenario;
 use framelog_simulator::{RunOptions, run_scenario};
 
-use crate::create_scenario;
-
-#[test]
-#[should_panic(expected = "no replica moves to a server that players can reach")]
-fn known_issue_a_room_moves_off_three_servers_that_players_cannot_reach() {
-    let fault = r#"{ at_s = 2, kind = "partition", target = "zone:0,1,2", peer = "clients", expect = "pause" }"#;
-    let scale_out = r#"{ at_s = 0.5, kind = "add_servers", target = "spares" }"#;
-    let mut scenario = create_scenario(3, 32, &format!("{scale_out}, {fault}"));
-    (scenario.size.single_machine.rooms, scenario.size.single_machine.spare_servers) = (1, 3);
-    (scenario.infrastructure.zones, scenario.room_classes[0].tick_hz) = (6, 20.0.into());
-    let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
-    let has_moved = outcome.servers.0[3..].iter().any(|server| server.peak_replica_count > 0);
-    assert!(has_moved, "no replica moves to a server that players can reach");
-}
-
 #[test]
 #[should_panic(expected = "got its seat back")]
 fn known_issue_a_recovery_at_1_hz_does_not_extend_the_reconnect_window() {

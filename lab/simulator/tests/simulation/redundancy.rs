@@ -199,12 +199,51 @@ fn a_replica_does_not_move_between_the_threads_of_a_server_that_players_cannot_r
 }
 
 #[test]
-#[should_panic(expected = "a lone player keeps a replica that it cannot reach")]
-fn known_issue_a_lone_player_keeps_a_replica_that_it_cannot_reach() {
-    let mut scenario = create_sick_zone_scenario(4, &[r#"kind = "partition", peer = "clients""#]);
-    scenario.room_classes[0].players = 1.0.into();
+fn a_replica_that_its_only_player_cannot_reach_moves_away_and_does_not_return() {
+    for thread_count in [1, 3] {
+        let mut scenario = create_sick_zone_scenario(4, &[r#"kind = "partition", peer = "clients""#]);
+        scenario.room_classes[0].players = 1.0.into();
+        scenario.size.single_machine.cores_per_server = Some(thread_count);
+        let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
+        assert_eq!(outcome.servers.0[1].replica_count, 0, "a lone player keeps a replica that it cannot reach");
+        assert_eq!(outcome.coverage.get_count("node.replacements"), 1, "{:?}", outcome.coverage);
+    }
+}
+
+#[test]
+fn matches_survive_a_death_beside_two_servers_that_only_some_players_reach() {
+    let faults = r#"
+        { at_s = 1, kind = "partition", target = "zone:0,1", peer = "clients:0.7", expect = "failover" },
+        { at_s = 31, kind = "power_loss", target = "zone:2", expect = "failover" }"#;
+    let mut scenario = create_scenario(5, 34, faults);
+    scenario.size.single_machine.rooms = 60;
+    (scenario.room_classes[0].players, scenario.room_classes[0].tick_hz) = (1.0.into(), 20.0.into());
     let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
-    assert_eq!(outcome.servers.0[1].replica_count, 0, "a lone player keeps a replica that it cannot reach");
+    assert_eq!(outcome.report.violation_count, 0, "{}", outcome.report);
+    assert_metric_at_most(&outcome, "stall_max_ms", 300.0);
+}
+
+#[test]
+fn a_player_that_reaches_only_one_server_causes_one_move() {
+    let fault = r#"{ at_s = 1, kind = "partition", target = "zone:0,2", peer = "clients", expect = "failover" }"#;
+    let mut scenario = create_scenario(4, 55, fault);
+    (scenario.infrastructure.zones, scenario.size.single_machine.rooms) = (3, 1);
+    (scenario.room_classes[0].players, scenario.room_classes[0].tick_hz) = (1.0.into(), 20.0.into());
+    let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
+    assert_eq!(outcome.report.violation_count, 0, "{}", outcome.report);
+    assert_eq!(outcome.coverage.get_count("node.replacements"), 1, "{:?}", outcome.coverage);
+}
+
+#[test]
+fn a_match_goes_on_after_its_three_servers_have_become_unreachable_for_players() {
+    let fault = r#"{ at_s = 2, kind = "partition", target = "zone:0,1,2", peer = "clients", expect = "failover" }"#;
+    let mut scenario = create_scenario(4, 32, fault);
+    (scenario.room_classes[0].tick_hz, scenario.size.single_machine.rooms) = (20.0.into(), 24);
+    let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
+    assert_eq!(outcome.report.violation_count, 0, "{}", outcome.report);
+    // A match whose seats expire ends before its 640th frame.
+    assert_eq!(get_metric(&outcome, "confirmed_frames"), 24.0 * 640.0, "{}", outcome.report);
+    assert_metric_at_most(&outcome, "stall_max_ms", 5000.0);
 }
 
 #[test]

@@ -28,3 +28,18 @@ fn spectators_share_a_datagram_budget_that_is_too_small_for_all() {
     let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
     assert_metric_at_most(&outcome, "spectator_stall_max_ms", 300.0);
 }
+
+#[test]
+fn distant_spectators_keep_getting_frames_while_both_followers_drain() {
+    let faults = r#"
+        { at_s = 0.1, kind = "add_servers", target = "spares" },
+        { at_s = 3, kind = "remove_servers", target = "zone:1", expect = "failover" },
+        { at_s = 3.12, kind = "remove_servers", target = "zone:2", expect = "failover" }"#;
+    let mut scenario = create_scenario(3, 7, faults);
+    let size = &mut scenario.size.single_machine;
+    (size.spare_servers, size.spectators_per_room, scenario.room_classes[0].spectators) = (2, 2, true);
+    scenario.infrastructure.zones = 5;
+    scenario.profiles.get_mut("probe").unwrap().base_rtt_ms = 240.0.into();
+    // A spectator that has to wait for a handshake stalls for longer.
+    assert_metric_at_most(&simulate_scenario(&scenario), "spectator_stall_max_ms", 200.0);
+}

@@ -116,8 +116,7 @@ fn the_leader_serves_spectators_that_reach_no_follower() {
 }
 
 #[test]
-#[should_panic(expected = "spectator_stall_max_ms exceeds 150")]
-fn known_issue_a_follower_whose_disk_hangs_asks_for_a_takeover_before_its_window_is_half_full() {
+fn a_follower_whose_disk_hangs_asks_for_a_takeover_before_its_window_is_half_full() {
     let mut scenario =
         create_distant_scenario(&["at_s = 1, target = 'zone:1', kind = 'slow_disk', fsync_ms = 5000, duration_s = 4"]);
     enlarge_frames(&mut scenario, 1.0);

@@ -65,6 +65,7 @@ impl Node {
         if let Ok(mut hello) = Hello::open(&self.context.key_ring, datagram) {
             hello.is_contact_only = true;
             self.deliver_hello(self.context.now_us, sender.client_address.get_primary(), &hello);
+            self.follow_forwarded_hello(hello.room_id, sender);
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Open bugs that need room settings which no scenario has. Each test asserts the promise, and is expected to fail.
+//! The repair of a room that waits for its ready signal, which no scenario has.
 
 use framelog_cluster::ApiRequest;
 use framelog_protocol::{Feature, MAX_JOIN_TIMEOUT_MS, Phase, SeatStatus};
@@ -41,8 +41,7 @@ fn start_offline_lobby() -> Simulation {
 }
 
 #[test]
-#[should_panic(expected = "a second death after 32 s pauses the lobby")]
-fn known_issue_a_lobby_with_offline_players_is_repaired_within_30_s_of_the_loss_of_a_zone() {
+fn a_lobby_with_offline_players_is_repaired_within_30_s_of_the_loss_of_a_zone() {
     let count_leaders = |delay_s| {
         let mut simulation = start_offline_lobby();
         // Servers 1 and 2 are the only ones of their zones.
@@ -54,4 +53,23 @@ fn known_issue_a_lobby_with_offline_players_is_repaired_within_30_s_of_the_loss_
     };
     assert_eq!(count_leaders(42), 1, "the repair takes over 42 s");
     assert_eq!(count_leaders(32), 1, "a second death after 32 s pauses the lobby");
+}
+
+#[test]
+fn an_unhealthy_leader_does_not_delay_the_repair_of_an_offline_lobby() {
+    let mut simulation = start_offline_lobby();
+    simulation.execute_action(2, ServerAction::Kill);
+    simulation.run_for_s(14);
+    let is_leader = |server: &Server| server.threads.iter().any(|thread| thread.node.get_metrics().led_room_count > 0);
+    let leader = simulation.servers.iter().position(is_leader).unwrap();
+    // These stalls make the leader unhealthy, and are too short for a failover.
+    for _ in 0..60 {
+        simulation.execute_action(leader, ServerAction::Pause { freeze_monotonic_clock: false });
+        simulation.run_until(simulation.now_us + 24_000);
+        simulation.execute_action(leader, ServerAction::Resume);
+        simulation.run_until(simulation.now_us + 26_000);
+    }
+    simulation.run_for_s(13);
+    assert_eq!(simulation.sum_metric(|metrics| metrics.led_room_count), 1);
+    assert_eq!(simulation.sum_metric(|metrics| metrics.under_replicated_room_count), 0);
 }
