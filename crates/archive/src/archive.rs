@@ -1,6 +1,6 @@
 //! The archive of one node: its interface, and the order of its work.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use framelog_fs::FileSystem;
@@ -20,6 +20,8 @@ const TICK_INTERVAL_US: u64 = 10_000;
 const MAX_EXPIRIES_PER_MAINTENANCE: usize = 1024;
 /// The time that a room's replicas get to write their own records, before they are offered a copy.
 const FIRST_OFFER_DELAY_MS: i64 = 1000;
+/// How long a reported age waits for the replica that follows it.
+const REPORT_LIFETIME_MS: i64 = 60_000;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ArchiveMetrics {
@@ -31,6 +33,12 @@ pub struct ArchiveMetrics {
     pub error_total: u64,
     /// The bytes that other nodes have copied from this one and stored.
     pub uploaded_byte_total: u64,
+}
+
+/// When a room that has no local record ended according to another node. Both times are on the retention clock.
+struct ReportedEnd {
+    end_ms: i64,
+    report_ms: i64,
 }
 
 /// What the transfers use besides their own state.
@@ -61,6 +69,7 @@ pub struct Archive {
     downloads: Downloads,
     offer_queue: OfferQueue,
     copied_room_ids: VecDeque<RoomId>,
+    reported_ends: BTreeMap<RoomId, ReportedEnd>,
     advanced_us: u64,
     next_maintenance_us: u64,
 }
@@ -83,6 +92,7 @@ impl Archive {
             downloads: Downloads::default(),
             offer_queue: OfferQueue::default(),
             copied_room_ids: VecDeque::new(),
+            reported_ends: BTreeMap::new(),
             advanced_us: now_us,
             next_maintenance_us: now_us,
         }
@@ -98,10 +108,31 @@ impl Archive {
         let placement_key = Tracker::compute_placement_key(replica_ids.iter().map(|member_id| member_id.node_id));
         let other_ids = replica_ids.iter().copied().filter(|member_id| member_id.node_id != self.local_id);
         let holders = Holders::from_member_ids(placement_key, other_ids);
-        let (result, end_ms, holder_ids) =
-            (result.into(), self.store.get_clock_ms(), holders.iter_node_ids().collect());
+        let end_ms = self.reported_ends.remove(&room_id).map_or(self.store.get_clock_ms(), |end| end.end_ms);
+        let (result, holder_ids) = (result.into(), holders.iter_node_ids().collect());
         self.write_queue.insert_room(Header { room_id, result, replay_bytes: 0, end_ms, placement_key, holder_ids });
         self.tracker.set_holders(room_id, holders);
+    }
+
+    /// Makes [`Self::insert_room`] continue the retention of another node's record, which is `age_s` old.
+    pub fn set_reported_age(&mut self, now_us: u64, room_id: RoomId, age_s: u32) {
+        if !self.contains_room(room_id) {
+            self.store.set_time(now_us);
+            let report_ms = self.store.get_clock_ms();
+            let known_end_ms = self.reported_ends.get(&room_id).map_or(i64::MAX, |end| end.end_ms);
+            let end_ms = known_end_ms.min(report_ms - i64::from(age_s) * 1000);
+            self.reported_ends.insert(room_id, ReportedEnd { end_ms, report_ms });
+        }
+    }
+
+    pub fn has_reported_age(&self, room_id: RoomId) -> bool {
+        self.reported_ends.contains_key(&room_id)
+    }
+
+    /// Limits the optional copies until the next call to `byte_count` bytes. A copy is optional if the record has two
+    /// others, its sender does not drain, and this node has not been one of its holders.
+    pub fn set_optional_copy_budget(&mut self, byte_count: u64) {
+        self.downloads.set_optional_budget(byte_count);
     }
 
     pub fn needs_entries(&self, room_id: RoomId) -> bool {
@@ -126,8 +157,11 @@ impl Archive {
 
     /// Returns whether the room's retention has ended. It stays true while [`Host::has_replica`] is, across restarts.
     pub fn has_expired(&self, room_id: RoomId) -> bool {
-        self.get_lifetime_us(room_id)
-            .map_or_else(|| self.store.is_listed_as_expired(room_id), |lifetime_us| lifetime_us == 0)
+        if let Some(lifetime_us) = self.get_lifetime_us(room_id) {
+            return lifetime_us == 0;
+        }
+        self.store.is_listed_as_expired(room_id)
+            || self.reported_ends.get(&room_id).is_some_and(|end| self.store.get_lifetime_us(end.end_ms) == 0)
     }
 
     /// Returns the rooms whose records are on the disk.
@@ -278,7 +312,9 @@ impl Archive {
             offer.stored.contains(index) && !is_held
         });
         let is_new = |room_id| self.tracker.get_holders(room_id).is_none();
-        if offer.is_fourth_copy && !context.host.has_spare_capacity() && offer.iter_rooms(missing).any(is_new) {
+        let lacks_capacity = (offer.is_fourth_copy && !context.host.has_spare_capacity())
+            || self.downloads.exceeds_budget(offer, self.local_id);
+        if lacks_capacity && offer.iter_rooms(missing).any(is_new) {
             return context.send_message(&sender, transfer_id, Body::Refusal);
         }
         let requested = self.downloads.accept_offer(context, &sender, transfer_id, received.offer, missing);
@@ -352,6 +388,8 @@ impl Archive {
             self.write_queue.remove_room(room_id);
         }
         self.store.retain_expired_rooms(|room_id| host.has_replica(room_id));
+        let oldest_report_ms = self.store.get_clock_ms() - REPORT_LIFETIME_MS;
+        self.reported_ends.retain(|room_id, end| end.report_ms > oldest_report_ms || host.has_replica(*room_id));
         self.store.advance(host.get_file_queue());
         self.scrubber.advance(now_us, host.get_file_queue(), &mut self.store);
         for record in self.store.get_unindexed_room_ids().iter().filter_map(|room_id| self.store.get_record(*room_id)) {

@@ -75,13 +75,17 @@ impl State {
     /// Enters a record that did not end on this run into the feed, and has it published until its retention ends.
     fn index_archived_room(&mut self, room_id: RoomId) {
         self.result_log.append_copy(&self.archive, room_id);
+        self.schedule_publication(room_id);
+    }
+
+    fn schedule_publication(&mut self, room_id: RoomId) {
         let expiry_us = self.now_us + self.archive.get_lifetime_us(room_id).unwrap_or(0);
         self.local_rooms.insert_ended_room(room_id, expiry_us);
     }
 
     pub fn archive_room(&mut self, room_id: RoomId, room: LocalRoom) {
-        // The downloaded record is older and expires earlier, which would be a gap if the entry were an original.
-        let position = if self.archive.is_downloading(room_id) {
+        // An older record expires earlier, which would be a gap if the entry were an original.
+        let position = if self.archive.is_downloading(room_id) || self.archive.has_reported_age(room_id) {
             self.result_log.append_copy(&self.archive, room_id);
             None
         } else {
@@ -89,6 +93,7 @@ impl State {
         };
         let replica_ids = Vec::from_iter(room.replicas.iter().map(|member| member.id));
         self.archive.insert_room(self.now_us, room_id, encode_result(room_id, room, position), &replica_ids);
+        self.schedule_publication(room_id);
     }
 
     pub fn advance_archive(&mut self, context: &mut Context) {

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::directory::{KeyBinding, KeyEvidence};
 use crate::feed_cursor::LogPosition;
-use crate::{LocalRoom, RoomInfo, SeatStatus};
+use crate::verdict::StoredChecksums;
+use crate::{LocalRoom, RoomInfo, RoomState, SeatStatus};
 
 /// The first byte of a stored result. [`RoomInfo`], [`Origin`] and an optional [`LogPosition`] follow in postcard's
 /// encoding.
@@ -23,7 +24,15 @@ struct Origin {
 
 pub(crate) fn encode_result(room_id: RoomId, room: LocalRoom, position: Option<LogPosition>) -> Vec<u8> {
     let origin = Origin { creation: room.history.get_creation().clone(), has_players: room.has_players() };
-    let info = RoomInfo { leader: None, replicas: Vec::new(), ..RoomInfo::new(room_id, room) };
+    let has_version_1_end = room.history.has_version_1_end();
+    let mut info = RoomInfo { leader: None, replicas: Vec::new(), ..RoomInfo::new(room_id, room) };
+    if let RoomState::Ended(result) = &mut info.state
+        && let StoredChecksums::Final { last_agreed_frame, .. } = result.checksums
+        && has_version_1_end
+    {
+        result.checksums = last_agreed_frame
+            .map_or(StoredChecksums::Version1Unreported, |frame| StoredChecksums::Version1Agreed { frame });
+    }
     encode_fields(info, origin, position)
 }
 

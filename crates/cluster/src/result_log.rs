@@ -138,12 +138,16 @@ impl State {
     pub fn read_results(&mut self, positions: &ReadPositions) -> ResultBatch {
         let view = self.membership.get_view();
         self.archive.set_time(self.now_us);
+        // Two servers can run a room and archive it.
+        let mut absent_ids =
+            self.completeness.get_unconfirmed_nodes().iter_absent_nodes(view).map(|(id, _)| id.server_id);
+        let has_two_absent_servers = absent_ids.next().is_some_and(|first_id| absent_ids.any(|id| id != first_id));
         let report = RetentionReport {
             clock_ms: self.config.clock_origin_unix_ms + (self.now_us / 1000) as i64,
             retention_ms: self.config.get_retention_us() / 1000,
             max_age_ms: self.archive.get_max_age_us() / 1000,
             stable_duration_ms: (self.now_us - self.result_log.view_change.1) / 1000,
-            has_quorum: view.is_settled && view.has_majority && !view.has_mass_failure,
+            has_quorum: view.is_settled && view.has_majority && !view.has_mass_failure && !has_two_absent_servers,
         };
         self.result_log.read_batch(&self.archive, positions, report)
     }

@@ -358,7 +358,6 @@ impl State {
             }
             Some(room) if room.history.has_ended() => {
                 self.archive_room(room_id, room);
-                self.local_rooms.insert_ended_room(room_id, context.now_us + self.config.get_retention_us());
                 true
             }
             Some(room) => {

@@ -28,6 +28,11 @@ impl DiskSpace {
         self.available_bytes >= 2 * self.get_reserved_bytes()
     }
 
+    /// Returns what optional copies may use, so that [`Self::can_take_rooms`] still holds by half of the reserve.
+    pub fn get_spare_bytes(self) -> u64 {
+        self.available_bytes.saturating_sub(5 * self.get_reserved_bytes() / 2)
+    }
+
     /// Returns whether a copy of `byte_count` bytes that the WAL can then release leaves it half of the reserve.
     pub fn can_move_from_wal(self, byte_count: u64) -> bool {
         self.available_bytes >= self.get_reserved_bytes() / 2 + byte_count

@@ -12,6 +12,7 @@ mod maintenance;
 mod offline;
 mod peer_input;
 mod readiness;
+mod record_ages;
 mod redirects;
 mod redundancy;
 mod repair;
@@ -211,6 +212,7 @@ impl Node {
     }
 
     fn notify_liveness_change(&mut self, index: SlotIndex) {
+        self.send_record_age(index, None);
         let Some(slot) = self.rooms.get_slot(index) else { return };
         let (now_us, host) = (self.context.now_us, &mut self.context.get_host(slot.room_id));
         slot.room.handle_liveness_change(now_us, host);
@@ -252,6 +254,7 @@ impl Node {
                 self.rooms.retire(&mut self.context, index);
             }
             self.history.inspect_room(index, &mut self.context, &mut self.rooms);
+            self.apply_reported_record_age(index);
         }
     }
 
@@ -278,6 +281,7 @@ impl Node {
     pub fn set_disk_space(&mut self, mut space: framelog_fs::DiskSpace) {
         space.available_bytes = space.available_bytes.saturating_sub(self.maintenance.get_disk_growth_bytes());
         self.context.health.is_low_on_disk_space = !space.can_take_rooms();
+        self.cluster.set_optional_copy_budget(space.get_spare_bytes());
     }
 
     /// Returns why the process must exit, if it must.

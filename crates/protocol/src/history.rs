@@ -109,6 +109,8 @@ struct ColdState {
     desync: Option<Desync>,
     /// The chain hash up to and including the `Ended` entry.
     end_hash: Option<u64>,
+    /// See [`History::has_version_1_end`]. A snapshot lacks it, and a server takes none after the end.
+    has_version_1_end: bool,
     activity: Option<Box<Activity>>,
 }
 
@@ -144,6 +146,7 @@ impl History {
                 superseded_sessions: Vec::new(),
                 desync: None,
                 end_hash: None,
+                has_version_1_end: false,
                 activity: None,
             }),
         }
@@ -186,6 +189,8 @@ impl History {
             (&Entry::BackendCommand { id, payload }, _) => self.apply_backend_command(id, payload)?,
             (&Entry::Desync(desync), _) => self.cold.desync.get_or_insert(desync).minority.0 |= desync.minority.0,
             (&Entry::Ended(end), _) => {
+                self.cold.has_version_1_end =
+                    self.frame_count > 0 && self.stop_reason.is_none() && end.reporting_seats.is_empty();
                 (self.phase, self.stop_reason) = (Phase::Ended(end), None);
                 self.cold.end_hash = Some(extend_chain_hash(self.hash, payload));
             }
@@ -313,6 +318,11 @@ impl History {
     /// change with the replication entries that may follow the end.
     pub fn get_end_hash(&self) -> Option<u64> {
         self.cold.end_hash
+    }
+
+    /// Returns whether the end follows a frame without `Stopped`, as in wire version 1, which asked for no final checksums.
+    pub fn has_version_1_end(&self) -> bool {
+        self.cold.has_version_1_end
     }
 
     /// Returns the number of frames applied. The newest frame is one less.

@@ -12,6 +12,8 @@ use crate::message::RoomMessage;
 pub(crate) const AGE_REPORT_INTERVAL_US: u64 = 1_000_000;
 /// The notes before it are those of the reconnect windows and of the agreed frames.
 const FIRST_NOTE_INDEX: usize = MAX_SEAT_COUNT + 1;
+/// The note with the age in seconds that another replica has reported for its record in the archive.
+pub(crate) const RECORD_AGE_NOTE_INDEX: usize = FIRST_NOTE_INDEX + 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Milestone {

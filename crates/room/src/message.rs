@@ -16,6 +16,7 @@ const MAX_RELAYED_BYTES: usize = MAX_ROOM_MESSAGE_BYTES - Upstream::MAX_FIXED_BY
 const _: () = assert!(MAX_RELAYED_BYTES > framelog_protocol::MAX_FRAME_INPUT_BYTES, "the largest input run must fit");
 /// The lower values are those of [`Milestone`].
 const SPECTATOR_DEADLINE_KIND: u8 = 64;
+const RECORD_AGE_KIND: u8 = 65;
 
 /// The client's connection that a message came on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -111,6 +112,8 @@ pub(crate) enum RoomMessage<'a> {
     Age { milestone: Milestone, age_ms: u32 },
     /// From any replica: the age of the last frame until which spectators may read the log. It is encoded like `Age`.
     SpectatorDeadline { age_ms: u32 },
+    /// From a replica whose node has archived the room: the retention that has passed there. It is encoded like `Age`.
+    RecordAge { age_s: u32 },
     /// From a replica that may be unable to serve its clients of this kind.
     TakeoverRequest(ClientKind),
 }
@@ -150,6 +153,10 @@ impl<'a> RoomMessage<'a> {
             Self::SpectatorDeadline { age_ms } => {
                 writer.write_bytes(&[3, 0, 0, SPECTATOR_DEADLINE_KIND]);
                 writer.write_varint(age_ms);
+            }
+            Self::RecordAge { age_s } => {
+                writer.write_bytes(&[3, 0, 0, RECORD_AGE_KIND]);
+                writer.write_varint(age_s);
             }
             Self::TakeoverRequest(ClientKind::Player) => writer.write_u8(8),
             Self::TakeoverRequest(ClientKind::Spectator) => writer.write_u8(9),
@@ -198,6 +205,7 @@ impl<'a> RoomMessage<'a> {
                 ([_, _, 0], age_ms) => Self::Age { milestone: Milestone::Creation, age_ms },
                 ([_, _, 1], age_ms) => Self::Age { milestone: Milestone::LastFrame, age_ms },
                 ([_, _, SPECTATOR_DEADLINE_KIND], age_ms) => Self::SpectatorDeadline { age_ms },
+                ([_, _, RECORD_AGE_KIND], age_s) => Self::RecordAge { age_s },
                 _ => return Err(DecodeError::Invalid("milestone")),
             },
             3 => Self::Contact(ContactReport {

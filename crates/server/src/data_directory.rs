@@ -132,18 +132,9 @@ impl DataDirectory {
 
 #[cfg(test)]
 mod tests {
-    use framelog_fs::{MemoryFileSystem, RealFileSystem};
+    use framelog_fs::RealFileSystem;
 
     use super::*;
-
-    #[test]
-    #[should_panic(expected = "StorageFull")]
-    fn known_issue_a_new_directory_opens_on_a_full_disk() {
-        let (directory, file_system) = (tempfile::tempdir().unwrap(), MemoryFileSystem::default());
-        file_system.set_write_errno(Some(28));
-        let result = DataDirectory::open(Arc::new(file_system), directory.path(), ServerId(7));
-        assert_eq!(result.err().map(|error| error.downcast_ref::<io::Error>().map(io::Error::kind)), None);
-    }
 
     #[test]
     fn an_earlier_layout_version_is_raised_and_a_later_one_refused() {

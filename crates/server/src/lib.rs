@@ -8,6 +8,7 @@ mod data_directory;
 mod disk_monitor;
 mod drain;
 mod event_loop;
+mod full_disk;
 mod gateway_config;
 mod http;
 mod io_factory;

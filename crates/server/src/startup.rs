@@ -15,6 +15,7 @@ use tokio::sync::mpsc;
 
 use crate::data_directory::DataDirectory;
 use crate::event_loop::{Clock, EventLoop, LoopIo};
+use crate::full_disk::retry_while_disk_is_full;
 use crate::metrics::DiskMetrics;
 use crate::scheduling::pin_thread_if_no_core_is_spare;
 use crate::supervisor::Spawner;
@@ -128,9 +129,11 @@ impl ServerContext {
             return Ok(());
         }
         let replay_path = self.data_directory.get_replay_path(thread_index);
-        node.get_cluster()
-            .open_files(self.clock.get_time_us(), &*self.data_directory.get_file_system(), &replay_path)
-            .with_context(|| format!("cannot open {}", replay_path.display()))?;
+        retry_while_disk_is_full(|| {
+            node.get_cluster()
+                .open_files(self.clock.get_time_us(), &*self.data_directory.get_file_system(), &replay_path)
+                .with_context(|| format!("cannot open {}", replay_path.display()))
+        })?;
         let notifier = handle.notifier.clone();
         let ((file_jobs, job_receiver), job_notifier) = (std::sync::mpsc::channel::<FileJob>(), notifier.clone());
         let file_system = UnreservedSpace(self.data_directory.get_file_system());
@@ -146,6 +149,7 @@ impl ServerContext {
         })?;
         let clock = self.clock.clone();
         let io = LoopIo { clock, client_socket, peer_socket, wal, file_jobs, commands, notifier };
+        handle.set_restoring(false);
         EventLoop::new(node, io).run(|node| {
             // Thread 0 is never removed.
             if thread_index > 0

@@ -5,10 +5,11 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, bail};
 use framelog_cluster::ClusterConfig;
 use framelog_gateway::Gateway;
 use framelog_node::ReadinessError;
+use framelog_wal::FULL_DISK_RETRY_INTERVAL;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
@@ -19,6 +20,7 @@ use crate::data_directory::DataDirectory;
 use crate::disk_monitor::monitor_disk;
 use crate::drain::drain_threads;
 use crate::event_loop::Clock;
+use crate::full_disk::FullDiskRetry;
 use crate::http::{MAX_CONNECTION_COUNT, build_router, serve_connections};
 use crate::logging::{flush_log, initialize_logging};
 use crate::quarantine::start_quarantine_checks;
@@ -75,7 +77,11 @@ pub async fn serve(
     io_factory: Arc<dyn IoFactory>,
     mut wait_for_stop_request: impl AsyncFnMut(),
 ) -> Result<()> {
-    let data_directory = DataDirectory::open(io_factory.get_file_system(), &config.data_directory, config.server_id)?;
+    let data_directory = tokio::select! {
+        biased;
+        result = open_data_directory(&config, &*io_factory) => result?,
+        () = wait_for_stop_request() => bail!("the server was stopped while the disk of --data-directory was full"),
+    };
     let api_address = config.api_listen_address;
     let listener = TcpListener::bind(api_address)
         .await
@@ -139,10 +145,22 @@ pub async fn serve(
     result.inspect(|()| tracing::info!("stopped")).inspect_err(|error| tracing::error!("{error:#}"))
 }
 
+/// Waits while the disk has no space to create the directory or to raise its layout version.
+async fn open_data_directory(config: &ServerConfig, io_factory: &dyn IoFactory) -> Result<DataDirectory> {
+    let mut retry = FullDiskRetry::default();
+    loop {
+        match DataDirectory::open(io_factory.get_file_system(), &config.data_directory, config.server_id) {
+            Err(error) if retry.should_retry(&error) => sleep(FULL_DISK_RETRY_INTERVAL).await,
+            result => return result,
+        }
+    }
+}
+
 fn start_threads(context: &Arc<ServerContext>, spawner: Spawner) -> Result<Vec<ThreadHandle>> {
     let sockets = context.bind_sockets()?;
     let channels = sockets.iter().map(|_| ThreadHandle::create_channel()).collect::<Result<Vec<_>, _>>()?;
     let threads = Vec::from_iter(channels.iter().map(|(thread, _)| thread.clone()));
+    threads.iter().for_each(|thread| thread.set_restoring(true));
     let (wal_handles, wal_writer) = create_wal_channel(threads.iter().map(|thread| thread.notifier.clone()));
     let mut replay_senders = Vec::new();
     for (((thread_index, sockets), channel), wal_handle) in (0..).zip(sockets).zip(channels).zip(wal_handles) {

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use framelog_cluster::{ApiError, ApiRequest, ApiResponse, UnavailableReason};
@@ -37,12 +38,22 @@ pub(crate) enum Command {
 pub(crate) struct ThreadHandle {
     commands: mpsc::Sender<Command>,
     pub notifier: Arc<Notifier>,
+    is_restoring: Arc<AtomicBool>,
 }
 
 impl ThreadHandle {
     pub fn create_channel() -> std::io::Result<(Self, mpsc::Receiver<Command>)> {
         let (commands, receiver) = mpsc::channel(COMMAND_QUEUE_CAPACITY);
-        Ok((Self { commands, notifier: Arc::new(Notifier::new()?) }, receiver))
+        Ok((Self { commands, notifier: Arc::new(Notifier::new()?), is_restoring: Arc::default() }, receiver))
+    }
+
+    /// Returns whether the thread is reading the WAL and the archive, which takes longer the more they hold.
+    pub fn is_restoring(&self) -> bool {
+        self.is_restoring.load(Ordering::Relaxed)
+    }
+
+    pub fn set_restoring(&self, is_restoring: bool) {
+        self.is_restoring.store(is_restoring, Ordering::Relaxed);
     }
 
     /// Returns whether the event loop has returned. Unless its drain is over, that ends the server at once.

@@ -4,10 +4,11 @@ use std::collections::btree_map::{BTreeMap, Entry};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Instant;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Error, Result, bail, ensure};
 use framelog_node::Node;
-use framelog_wal::{Batch, DEFAULT_SEGMENT_BYTES, SharedWal};
+use framelog_wal::{Batch, DEFAULT_SEGMENT_BYTES, OpenError, SharedWal};
 
+use crate::full_disk::retry_while_disk_is_full;
 use crate::startup::ServerContext;
 
 /// The batches in one message. A message for each batch would cost a wake-up each.
@@ -51,7 +52,7 @@ pub(crate) fn replay_wal(context: &ServerContext, threads: Vec<SyncSender<Replay
     let (mut messages, mut removed_nodes) = (vec![Vec::new(); threads.len()], BTreeMap::new());
     // This fails only if the thread has ended, which reports its own error.
     let send_batches = |index: usize, batches| _ = threads[index].send(ReplayMessage::Batches(batches));
-    let restore_batch = |Batch { thread_index, sequence, bytes }: Batch| -> Result<()> {
+    let mut restore_batch = |Batch { thread_index, sequence, bytes }: Batch| -> Result<()> {
         let Some(batches) = messages.get_mut(usize::from(thread_index)) else {
             let node = match removed_nodes.entry(thread_index) {
                 Entry::Occupied(entry) => entry.into_mut(),
@@ -66,8 +67,23 @@ pub(crate) fn replay_wal(context: &ServerContext, threads: Vec<SyncSender<Replay
         Ok(())
     };
     let path = directory.get_wal_path();
-    let (mut wal, report) = SharedWal::open(directory.get_file_system(), &path, DEFAULT_SEGMENT_BYTES, restore_batch)
-        .with_context(|| format!("cannot open the WAL in {}", path.display()))?;
+    let mut restored_count = 0;
+    let (mut wal, report) = retry_while_disk_is_full(|| {
+        // Each attempt to convert a WAL of layout version 1 reads the same batches in the same order.
+        let mut read_count = 0;
+        let restore_new_batch = |batch: Batch| {
+            read_count += 1;
+            if read_count <= restored_count {
+                return Ok(());
+            }
+            restored_count = read_count;
+            restore_batch(batch)
+        };
+        SharedWal::open(directory.get_file_system(), &path, DEFAULT_SEGMENT_BYTES, restore_new_batch)
+            // The chain of a transparent variant omits its `io::Error`.
+            .map_err(|error| if let OpenError::Io(error) = error { Error::new(error) } else { Error::new(error) })
+            .with_context(|| format!("cannot open the WAL in {}", path.display()))
+    })?;
     messages.into_iter().enumerate().for_each(|(index, batches)| send_batches(index, batches));
     let duration_ms = start.elapsed().as_millis() as u64;
     tracing::info!(

@@ -1,13 +1,17 @@
-//! What a server does between the replay of its WAL and its first turn.
+//! What a server does before its first turn.
 
 mod common;
 
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::BorrowedFd;
+use std::path::Path;
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use common::{TestServer, build_options, wait_until};
+use framelog_fs::{DiskSpace, File, FileSystem, RealFileSystem};
 use framelog_net::{DatagramSocket, RECEIVE_BATCH_SIZE};
 use framelog_protocol::{DatagramQueue, PacketKind, UPSTREAM_OVERHEAD_BYTES};
 use framelog_server::{IoFactory, SocketRole};
@@ -75,4 +79,83 @@ fn every_waiting_client_is_told_to_reconnect_before_the_first_turn() {
     let get_notice_count = || network.0.lock().unwrap().notice_count_at_first_turn;
     wait_until("the first turn runs", || get_notice_count().is_some());
     assert_eq!(get_notice_count(), Some(CONNECTION_COUNT));
+}
+
+/// A disk on which no file whose name contains `name_part` can be created until `has_space` is set.
+#[derive(Debug, Default)]
+struct FullDisk {
+    name_part: &'static str,
+    has_space: AtomicBool,
+    refusal_count: AtomicUsize,
+}
+
+impl FileSystem for FullDisk {
+    fn create_file(&self, path: &Path) -> io::Result<Box<dyn File>> {
+        if !self.has_space.load(Relaxed) && path.file_name().unwrap().to_str().unwrap().contains(self.name_part) {
+            self.refusal_count.fetch_add(1, Relaxed);
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        RealFileSystem.create_file(path)
+    }
+
+    fn open_file(&self, path: &Path) -> io::Result<Box<dyn File>> {
+        RealFileSystem.open_file(path)
+    }
+
+    fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
+        RealFileSystem.rename_file(source, destination)
+    }
+
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        RealFileSystem.remove_file(path)
+    }
+
+    fn create_directory(&self, path: &Path) -> io::Result<()> {
+        RealFileSystem.create_directory(path)
+    }
+
+    fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
+        RealFileSystem.list_directory(path)
+    }
+
+    fn sync_directory(&self, path: &Path) -> io::Result<()> {
+        RealFileSystem.sync_directory(path)
+    }
+
+    fn get_disk_space(&self, path: &Path) -> io::Result<DiskSpace> {
+        RealFileSystem.get_disk_space(path)
+    }
+}
+
+struct FullDiskIo(Arc<FullDisk>);
+
+impl IoFactory for FullDiskIo {
+    fn get_file_system(&self) -> Arc<dyn FileSystem> {
+        self.0.clone()
+    }
+}
+
+#[test]
+fn a_start_on_a_full_disk_waits_for_space_and_is_healthy_while_it_restores() {
+    for (has_layout_1, name_part) in [(false, "identity"), (true, "identity"), (true, ".wal"), (true, ".pack")] {
+        let (directory, disk) = (tempfile::tempdir().unwrap(), Arc::new(FullDisk { name_part, ..FullDisk::default() }));
+        if has_layout_1 {
+            let status =
+                Command::new("cp").args(["-R", "tests/fixtures/402d2b3/data/0"]).arg(directory.path()).status();
+            assert!(status.unwrap().success());
+        }
+        let server =
+            TestServer::start_with_io(&build_options(1, directory.path())[0], Arc::new(FullDiskIo(disk.clone())));
+        wait_until("the write is repeated", || disk.refusal_count.load(Relaxed) >= 4 || server.has_exited());
+        assert!(!server.has_exited(), "{name_part}: {:?}", server.wait_for_exit());
+        if name_part != "identity" {
+            server.wait_for_success("/healthz");
+        }
+        disk.has_space.store(true, Relaxed);
+        server.wait_for_success("/metrics");
+        let metrics = String::from_utf8(server.call("GET", "/metrics", "").bytes).unwrap();
+        for line in ["framelog_archived_rooms{thread=\"0\"} 2", "framelog_live_replicas{thread=\"0\"} 1"] {
+            assert_eq!(metrics.contains(line), has_layout_1, "{name_part}: {line}");
+        }
+    }
 }

@@ -105,8 +105,7 @@ fn ended_rooms_keep_their_results_and_replays() {
 }
 
 #[test]
-#[should_panic(expected = "seats that were not asked are listed as silent")]
-fn known_issue_an_old_room_that_is_archived_from_its_log_has_no_silent_seats() {
+fn an_old_room_that_is_archived_from_its_log_has_no_silent_seats() {
     let release = list_releases().find(|release| release.name == "402d2b3").unwrap();
     let room_id = release.read_json_fixture("ended.creation.json")["room_id"].take();
     let room_id = room_id.as_str().unwrap();

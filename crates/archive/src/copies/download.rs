@@ -42,9 +42,25 @@ pub(crate) struct Downloads {
     /// The id and the completion time of recent transfers, whose last answer may have been lost.
     completions: Vec<(u64, u64)>,
     window: FetchWindow,
+    /// What remains of [`crate::Archive::set_optional_copy_budget`], or `None` before its first call.
+    optional_budget_bytes: Option<u64>,
+}
+
+fn is_optional(offer: &Offer, local_id: NodeId) -> bool {
+    !offer.is_urgent
+        && offer.drain_duration_ms.is_none()
+        && offer.holder_ids.iter().all(|member_id| member_id.node_id != local_id)
 }
 
 impl Downloads {
+    pub fn set_optional_budget(&mut self, byte_count: u64) {
+        self.optional_budget_bytes = Some(byte_count);
+    }
+
+    pub fn exceeds_budget(&self, offer: &Offer, local_id: NodeId) -> bool {
+        self.optional_budget_bytes == Some(0) && is_optional(offer, local_id)
+    }
+
     pub fn is_active(&self) -> bool {
         !self.downloads.is_empty()
     }
@@ -104,7 +120,13 @@ impl Downloads {
             (Body::Chunk { chunk_index, byte_count, is_last }, download) => {
                 let is_complete = self.completions.iter().any(|(completed_id, _)| *completed_id == transfer_id);
                 let answer = match download {
-                    Some(download) => download.handle_chunk(context.now_us, chunk_index, byte_count, is_last),
+                    Some(download) => {
+                        let budget_bytes = self
+                            .optional_budget_bytes
+                            .as_mut()
+                            .filter(|_| is_optional(&download.offer, context.local_id));
+                        download.handle_chunk(context.now_us, chunk_index, byte_count, is_last, budget_bytes)
+                    }
                     None if is_complete => Body::ChunkStored { chunk_index },
                     None => Body::Refusal,
                 };
@@ -158,7 +180,7 @@ impl Downloads {
             false
         });
         if self.downloads.is_empty() && self.completions.is_empty() {
-            *self = Self::default();
+            *self = Self { optional_budget_bytes: self.optional_budget_bytes, ..Self::default() };
         }
         while self.get_next_fetch_us().is_some_and(|fetch_us| now_us >= fetch_us) && self.start_fetch(context).is_some()
         {
@@ -180,13 +202,25 @@ impl Downloads {
 }
 
 impl Download {
-    fn handle_chunk(&mut self, now_us: u64, chunk_index: u32, byte_count: u32, is_last: bool) -> Body {
+    fn handle_chunk(
+        &mut self,
+        now_us: u64,
+        chunk_index: u32,
+        byte_count: u32,
+        is_last: bool,
+        budget_bytes: Option<&mut u64>,
+    ) -> Body {
         if chunk_index < self.chunk_index {
             return Body::ChunkStored { chunk_index };
         } else if chunk_index > self.chunk_index || u64::from(byte_count) > MAX_ENCODED_CHUNK_BYTES {
             return Body::Refusal;
         }
         if self.buffer.is_none() && self.task.is_none() {
+            if let Some(budget_bytes) = budget_bytes
+                && std::mem::replace(budget_bytes, budget_bytes.saturating_sub(byte_count.into())) < byte_count.into()
+            {
+                return Body::Refusal;
+            }
             (self.is_last_chunk, self.progress_us) = (is_last, now_us);
             self.buffer = Some(ChunkBuffer::new(byte_count as usize));
         }

@@ -98,3 +98,22 @@ fn a_node_that_is_low_on_disk_space_takes_no_fourth_copy() {
     network.nodes[1].host.is_low_on_disk_space = false;
     network.wait_until(21_000, |network| count_zones(network, ROOM_ID) == 2);
 }
+
+#[test]
+fn a_lost_zone_is_replaced_only_within_the_budget_but_a_last_copy_is_always_copied() {
+    let mut network = Network::new(6, 46);
+    network.end_room(ROOM_ID, [0, 1, 2], 100_000);
+    network.run_for_ms(2000);
+    let set_budgets = |network: &mut Network, byte_count| {
+        let archives = network.nodes.iter_mut().filter_map(|node| node.archive.as_mut());
+        archives.for_each(|archive| archive.set_optional_copy_budget(byte_count));
+    };
+    set_budgets(&mut network, 50_000);
+    [2, 5].into_iter().for_each(|index| network.stop_node(index));
+    network.run_for_ms(30_000);
+    assert_eq!(network.count_copies(ROOM_ID), 2);
+    network.stop_node(1);
+    network.wait_until(2000, |network| network.count_copies(ROOM_ID) == 2);
+    set_budgets(&mut network, 200_000);
+    network.wait_until(45_000, |network| network.count_copies(ROOM_ID) == 3);
+}

@@ -107,7 +107,9 @@ impl Session {
         self.check_downlink(now_us, &message, lost_count);
         // Before the start, and during a spectator's delay, a healthy room has no entries to send.
         let may_be_idle = self.log.get_phase() == Phase::Waiting || self.is_spectator();
-        if has_grown || (may_be_idle && message.is_seated && message.role != ReplicaRole::Leaderless) {
+        // Entries that a server has announced and does not send may be in a lost prefix.
+        let is_idle = may_be_idle && self.log.get_backlog_count() == 0;
+        if has_grown || (is_idle && message.is_seated && message.role != ReplicaRole::Leaderless) {
             (self.stalled_us, self.stall_check_us) = (0, self.stall_check_us.max(now_us));
             // Before the start there is no timing report, and a replica sends only answers.
             let is_untimed_answer = may_be_idle && self.connections.get_primary() == Some(source);

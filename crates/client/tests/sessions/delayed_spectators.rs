@@ -1,6 +1,7 @@
 //! A delayed spectator gets its frames evenly, and nothing early.
 
 use framelog_client::{Event, Feature, RoomSettings, SeatSet, SessionConfig};
+use framelog_cluster::{ApiError, ApiRequest, ApiResponse};
 
 use crate::features::add_spectator;
 use crate::world::{SETTINGS, World};
@@ -81,6 +82,25 @@ fn replica_that_hears_no_other_does_not_end_the_room() {
     (world.has_peer_link[0], world.players[index].uplink.is_blocked) = (true, [false; 3]);
     run_for_s(&mut world, 21);
     assert_spectator_has_ended(&world, 100);
+}
+
+#[test]
+fn expired_room_that_a_spectator_keeps_gets_no_record_on_an_empty_disk() {
+    let mut world = end_match_with_spectator(3_600_000);
+    let room_id = world.get_room().room_id;
+    while world.get_node(0).get_cluster().has_result(room_id) {
+        world.run_step(10_000);
+    }
+    for restart_node in [World::wipe_node, World::restart_node] {
+        restart_node(&mut world, 2);
+        for _ in 0..1000 {
+            world.run_step(10_000);
+            assert!(!world.get_node(2).get_cluster().has_result(room_id));
+        }
+        assert!(world.get_node(2).get_room(room_id).unwrap().get_ended_us().is_some());
+    }
+    assert_eq!(count_replicas(&mut world), 3);
+    assert_eq!(world.call_api(ApiRequest::InspectRoom { room_id }), ApiResponse::Error(ApiError::RoomNotFound));
 }
 
 #[test]

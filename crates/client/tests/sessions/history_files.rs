@@ -2,10 +2,11 @@
 
 use std::path::PathBuf;
 
-use framelog_client::SessionConfig;
+use framelog_client::{SessionConfig, SessionError, SessionState};
 use framelog_cluster::{ApiRequest, ApiResponse};
 use framelog_fs::{FileSystem, MemoryFileSystem, read_file};
 
+use crate::features::add_spectator;
 use crate::world::{SETTINGS, World};
 
 const EIO: i32 = 5;
@@ -89,4 +90,21 @@ fn the_reported_frame_count_does_not_fall_to_the_checkpoint_after_a_recovery_fro
         }
     }
     assert!(answer_count > 0);
+}
+
+#[test]
+fn clients_that_need_a_lost_prefix_time_out_while_the_match_goes_on() {
+    let mut world = start_large_match();
+    world.run_for_ms(6000);
+    world.players.iter_mut().for_each(|player| player.change_probability = 0.0);
+    for file_system in &world.file_systems {
+        file_system.remove_file(&find_entries_path(file_system).unwrap()).unwrap();
+    }
+    let indices = [add_spectator(&mut world, 0), world.add_player(&world.get_token(0), SessionConfig::default())];
+    (0..SessionConfig::default().pause_timeout_ms / 4 + 1000).for_each(|_| world.run_step(4000));
+    for index in indices {
+        let state = world.players[index].session.get_state();
+        assert!(matches!(state, SessionState::Failed(SessionError::TimedOut { .. })), "client {index}: {state:?}");
+    }
+    assert!(!world.players[1].session.is_closed());
 }

@@ -31,6 +31,24 @@ impl Cluster {
         self.state.archive.has_expired(room_id)
     }
 
+    /// Returns the retention that has passed for the room's record, which is all of it once that has expired.
+    pub fn get_record_age_s(&self, room_id: RoomId) -> Option<u32> {
+        let age_s = self.state.archive.get_age_us(room_id).map(|age_us| (age_us / 1_000_000) as u32);
+        age_s.or_else(|| {
+            self.has_record_expired(room_id).then(|| (self.state.config.get_retention_us() / 1_000_000) as u32)
+        })
+    }
+
+    /// Takes in the age of another node's record of a room that has a local replica.
+    pub fn set_reported_record_age(&mut self, now_us: u64, room_id: RoomId, age_s: u32) {
+        self.state.archive.set_reported_age(now_us, room_id, age_s);
+    }
+
+    /// Limits the optional copies that all threads of this server take until the next call to `byte_count` bytes.
+    pub fn set_optional_copy_budget(&mut self, byte_count: u64) {
+        self.state.archive.set_optional_copy_budget(byte_count / u64::from(self.state.config.thread_count.max(1)));
+    }
+
     /// Stores the records of the changed rooms and deletes expired ones, in place of [`Self::advance`]. It sends nothing.
     pub fn advance_archive_offline(&mut self, now_us: u64, host: &mut dyn Host) {
         self.run_action(now_us, host, |state, context| {

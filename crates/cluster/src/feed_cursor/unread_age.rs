@@ -73,7 +73,8 @@ impl PageEvidence {
                 carried_age_ms.saturating_add(PAGE_DURATION_MS) >= retention_ms.min(previous.retention_ms);
             let has_changed = reports().any(|report| report.stable_duration_ms <= elapsed_ms);
             has_gap = may_have_expired && (self.has_passed_expired_entries || has_changed || !reaches_all_results);
-            if !has_gap {
+            // Unreachable results go on expiring after the first gap.
+            if !has_gap || !reaches_all_results {
                 // `max_age_ms` omits the expired entries, which a page with `has_more` may not have reached.
                 let covers_all_unread = reaches_all_results && !(may_have_expired && self.has_more);
                 age_ms = if covers_all_unread { age_ms.min(carried_age_ms) } else { carried_age_ms };

@@ -257,8 +257,7 @@ fn known_issue_a_gap_is_reported_after_a_full_restart_and_a_backward_clock_step(
 }
 
 #[test]
-#[should_panic(expected = "no page has has_gap")]
-fn known_issue_a_result_that_expires_on_unreachable_servers_is_a_gap() {
+fn a_result_that_expires_on_unreachable_servers_is_a_gap() {
     let (mut network, mut reader) = (start_servers_with_short_retention(82, 7), FeedReader::default());
     (0..2).for_each(|index| network.nodes[index].side = 1);
     network.run_for_ms(8000);

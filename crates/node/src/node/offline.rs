@@ -74,6 +74,7 @@ impl Node {
     pub fn archive_ended_rooms(&mut self, mut now_us: u64, file_system: &dyn FileSystem) -> Result<(), RoomId> {
         self.begin_call(now_us);
         self.apply_restored_logs();
+        (0..self.rooms.get_index_limit()).for_each(|index| self.apply_reported_record_age(index));
         let mut deadline_us = now_us + MIN_TIMEOUT_US;
         for slot in self.rooms.iter().filter(|slot| slot.room.get_ended_us().is_some()) {
             self.cluster.mark_room_changed(slot.room_id);

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use framelog_protocol::{DecodeError, Member, MemberId, OpenError, Reader, RoomId};
 use framelog_replication::{AppendBatch, Envelope, Replica, RoomState};
-use framelog_room::Stage;
+use framelog_room::{Room, Stage};
 
 use super::Node;
 use crate::peer_message::PeerMessage;
@@ -118,6 +118,7 @@ impl Node {
 
     fn handle_log_message(&mut self, now_us: u64, room_id: RoomId, envelope: Envelope) {
         if let Some(index) = self.rooms.find_index(room_id) {
+            self.send_record_age(index, Some(envelope.sender));
             self.rooms.update_room(index, &mut self.context, |room, host| {
                 room.update_replica(now_us, host, |replica, host| {
                     replica.handle_message(now_us, envelope, host);
@@ -148,7 +149,9 @@ impl Node {
         sender: &Member,
         bytes: &[u8],
     ) -> Result<(), DecodeError> {
-        if let Some(index) = self.rooms.find_index(room_id)
+        if let Some(age_s) = Room::decode_record_age(bytes) {
+            self.handle_record_age(room_id, age_s);
+        } else if let Some(index) = self.rooms.find_index(room_id)
             && let Some(slot) = self.rooms.get_slot(index)
         {
             slot.room.handle_room_message(now_us, sender, bytes, &mut self.context.get_host(room_id))?;

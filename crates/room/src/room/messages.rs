@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use framelog_protocol::{ConnectionId, DecodeError, Hello, Member, MemberId, Transfer, Upstream};
 
 use super::Room;
-use crate::ages::{AGE_REPORT_INTERVAL_US, Milestone};
+use crate::ages::{AGE_REPORT_INTERVAL_US, Milestone, RECORD_AGE_NOTE_INDEX};
 use crate::message::{ContactReport, RoomMessage, Sender};
 use crate::presence::{Access, forward_report, is_recent_contact};
 use crate::recovery::is_witness;
@@ -83,7 +83,7 @@ impl Room {
             (RoomMessage::TakeoverRequest(kind), _) => {
                 self.delivery.handle_takeover_request(now_us, kind, &mut self.timers)
             }
-            (RoomMessage::Progress(_), _) => {}
+            (RoomMessage::Progress(_) | RoomMessage::RecordAge { .. }, _) => {}
         }
         Ok(())
     }
@@ -98,6 +98,29 @@ impl Room {
             RoomMessage::SpectatorDeadline { age_ms: deadline_ms }.broadcast(&self.replica, host);
         }
         deadline_ms.is_some()
+    }
+
+    /// Reports the age of this node's record of the room to `peer`, or else to all other replicas.
+    pub fn send_record_age(&self, age_s: u32, peer: Option<&Member>, host: &mut impl Host) {
+        match peer {
+            Some(peer) => RoomMessage::RecordAge { age_s }.send(peer, host),
+            None => RoomMessage::RecordAge { age_s }.broadcast(&self.replica, host),
+        }
+    }
+
+    /// Returns the age in a room message from [`Self::send_record_age`], which may precede the room's replica.
+    pub fn decode_record_age(bytes: &[u8]) -> Option<u32> {
+        if let Ok(RoomMessage::RecordAge { age_s }) = RoomMessage::decode(bytes) { Some(age_s) } else { None }
+    }
+
+    /// Keeps another replica's report across a restart.
+    pub fn store_reported_record_age(&mut self, age_s: u32, host: &mut impl Host) {
+        self.replica.set_note(RECORD_AGE_NOTE_INDEX, age_s.max(self.get_reported_record_age_s()), host);
+    }
+
+    /// Returns the highest age that [`Self::store_reported_record_age`] was given, or 0.
+    pub fn get_reported_record_age_s(&self) -> u32 {
+        self.replica.get_note(RECORD_AGE_NOTE_INDEX)
     }
 
     /// Returns whether this replica hears no other, and so may not know of their clients.

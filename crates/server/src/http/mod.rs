@@ -51,12 +51,7 @@ impl ApiState {
     async fn collect_snapshots(&self) -> Result<Vec<Option<ThreadSnapshot>>, HttpError> {
         let mut snapshots = Vec::new();
         for (thread_index, thread) in self.threads.iter().enumerate() {
-            let snapshot = thread.take_snapshot().await;
-            if snapshot.is_none() && !thread.has_ended() {
-                let message = format!("the event loop of thread {thread_index} does not respond");
-                return Err(HttpError::from_unavailable("timeout", message, 1));
-            }
-            snapshots.push(snapshot);
+            snapshots.push(request_snapshot(thread_index, thread).await?);
         }
         Ok(snapshots)
     }
@@ -67,6 +62,19 @@ impl ApiState {
             .try_for_each(|snapshot| snapshot.map_or(Err(ReadinessError::Draining), |snapshot| snapshot.readiness));
         readiness.map_err(|error| HttpError::from_unavailable("not_ready", error.to_string(), 1))
     }
+}
+
+async fn request_snapshot(thread_index: usize, thread: &ThreadHandle) -> Result<Option<ThreadSnapshot>, HttpError> {
+    let snapshot = thread.take_snapshot().await;
+    if snapshot.is_none() && !thread.has_ended() {
+        let cause = if thread.is_restoring() { "is still reading its WAL and archive" } else { "does not respond" };
+        return Err(HttpError::from_unavailable(
+            "timeout",
+            format!("the event loop of thread {thread_index} {cause}"),
+            1,
+        ));
+    }
+    Ok(snapshot)
 }
 
 pub(crate) fn build_router(threads: Vec<ThreadHandle>, api_keys: Vec<Secret>, disk_metrics: DiskMetrics) -> Router {
@@ -125,7 +133,11 @@ async fn authenticate_and_count(State(state): State<Arc<ApiState>>, request: Req
 }
 
 async fn check_health(State(state): State<Arc<ApiState>>) -> Result<&'static str, HttpError> {
-    state.collect_snapshots().await.map(|_| "ok\n")
+    // A restart would only begin the restoration again.
+    for (thread_index, thread) in state.threads.iter().enumerate().filter(|(_, thread)| !thread.is_restoring()) {
+        request_snapshot(thread_index, thread).await?;
+    }
+    Ok("ok\n")
 }
 
 async fn check_readiness(State(state): State<Arc<ApiState>>) -> Result<&'static str, HttpError> {

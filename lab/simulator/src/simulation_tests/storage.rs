@@ -167,12 +167,30 @@ fn an_empty_disk_does_not_archive_an_expired_room_again() {
 }
 
 #[test]
-#[should_panic(expected = "a record has outlived its retention")]
-fn known_issue_an_empty_disk_does_not_restart_the_retention_of_an_ended_replica() {
+fn an_empty_disk_does_not_restart_the_retention_of_an_ended_replica() {
     let (mut simulation, room_ids) = restart_before_expiry();
     simulation.restart_server(2, DiskState::Empty);
     simulation.run_for_s(25);
     assert_eq!(simulation.count_stored_records(2, &room_ids), 0, "a record has outlived its retention");
+}
+
+#[test]
+fn a_replica_that_learns_of_the_end_late_does_not_restart_the_retention() {
+    for is_restarted in [false, true] {
+        let mut simulation = start_cluster(3, 4, &format!("{SMALL_ROOM}, match_length_s = 12, start_at_warmup = true"));
+        Arc::make_mut(&mut simulation.servers[2].settings).replay_retention_s = 60;
+        simulation.restart_server(2, DiskState::Intact);
+        simulation.run_for_s(6);
+        let room_ids = simulation.list_room_ids(2);
+        simulation.partition_server(2, 50);
+        if is_restarted {
+            simulation.restart_server(2, DiskState::Intact);
+        }
+        simulation.run_for_s(5);
+        assert!(!room_ids.is_empty() && simulation.count_stored_records(2, &room_ids) == room_ids.len());
+        simulation.run_for_s(25);
+        assert_eq!(simulation.count_stored_records(2, &room_ids), 0, "is_restarted = {is_restarted}");
+    }
 }
 
 /// Returns a cluster in which the followers of the only room have been down for 15.2 minutes, and the room's servers.

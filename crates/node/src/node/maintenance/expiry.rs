@@ -10,7 +10,7 @@ use crate::room_table::{Slot, SlotIndex};
 const ENDED_ROOM_LIFETIME_US: u64 = 60_000_000;
 /// Delayed spectators and returning players keep an ended room for at most this long. It outlasts the longest delay.
 const MAX_ENDED_ROOM_LIFETIME_US: u64 = 3_720_000_000;
-/// The time that the other replicas get to report their clients, once an ended replica hears one of them again.
+/// The time that the other replicas get to report their clients, once an ended replica is restored or hears one again.
 const READER_REPORT_TIMEOUT_US: u64 = 5_000_000;
 /// A replica without a leader is given up once all members have answered it for this long.
 const LEADERLESS_LIFETIME_US: u64 = 900_000_000;
@@ -84,8 +84,10 @@ impl Node {
         let lifetime_us = if has_readers { MAX_ENDED_ROOM_LIFETIME_US } else { ENDED_ROOM_LIFETIME_US };
         let is_removed = room.get_replica().is_removed() && self.cluster.has_result(slot.room_id);
         // A restart resets `ended_us`. A replica that outlives its record would be archived again on an empty disk.
-        let has_outlived_record =
-            !has_readers && !room.has_had_delayed_spectator() && self.cluster.has_record_expired(slot.room_id);
+        let has_outlived_record = !has_readers
+            && !room.has_had_delayed_spectator()
+            && now_us > ended_us + READER_REPORT_TIMEOUT_US
+            && self.cluster.has_record_expired(slot.room_id);
         (is_removed || has_outlived_record || now_us > ended_us + lifetime_us)
             && !self.cluster.needs_entries(slot.room_id)
             && !self.cluster.has_only_record(slot.room_id)
