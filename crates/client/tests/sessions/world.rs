@@ -201,7 +201,7 @@ impl World {
         self.now_us += duration_us;
         self.deliver_datagrams();
         (0..3).for_each(|index| self.run_node(index));
-        (0..self.players.len()).for_each(|index| self.run_player(index));
+        (0..self.players.len()).for_each(|index| self.run_player(index, duration_us.max(STEP_US)));
     }
 
     /// Clears every player's statistics, and runs.
@@ -273,9 +273,9 @@ impl World {
         }
     }
 
-    fn run_player(&mut self, index: usize) {
+    fn run_player(&mut self, index: usize, duration_us: u64) {
         let mut datagrams = std::mem::take(&mut self.client_datagrams);
-        self.players[index].run(self.now_us, STEP_US, &mut datagrams);
+        self.players[index].run(self.now_us, duration_us, &mut datagrams);
         for (destination, bytes) in datagrams.iter() {
             let player = &mut self.players[index];
             if let Some(arrival_us) = player.uplink.transmit(self.now_us, find_node(destination).unwrap(), bytes) {
