@@ -13,7 +13,22 @@ after a restart, so a replica that has had one keeps its earlier lifetime. The s
 
 **Cost.** After a restart, a spectator without a delay can no longer connect to a room whose retention has ended.
 
-**Left open.** An empty disk that gets an ended replica before the record still dates the room from then. That extends the retention of a room
-that has just ended, and revives an expired one that a spectator or an unfinished player keeps. The age of the last frame would date it, but
-that is reported only for delayed spectators, and arrives after the end is archived.
-`known_issue_an_empty_disk_does_not_restart_the_retention_of_an_ended_replica` shows the first case.
+## A replica that learns of the end late
+
+That fix left an empty disk, or a replica behind a partition, dating the room from when it got the end. That extended the retention of a room
+that had just ended, and revived an expired one that a spectator kept.
+
+| Option | Verdict |
+|---|---|
+| Archive only once a peer has told the age | Rejected. Every ended room would wait, and `c8de75d` never answers |
+| Archive at once, and correct the age later | Rejected. An expired room would give 200 and enter the feed meanwhile, and one server's clock jump would shorten every copy's retention |
+| Send the age ahead of the log, to the replica | Failed. The message that creates a replica can hold the whole log, so the age arrived too early and was dropped |
+| **Send it ahead of the log, to the archive** | Chosen |
+
+**Fix.** A node with a record, or an expired one, sends its age before each answer to a replication message, and when a peer's liveness changes. The receiver's archive keeps it
+for a replica that may follow, and the replica notes it on the disk. No existing record changes its age.
+
+**Tests.** `an_empty_disk_does_not_restart_the_retention_of_an_ended_replica`, `a_replica_that_learns_of_the_end_late_does_not_restart_the_retention` and
+`expired_room_that_a_spectator_keeps_gets_no_record_on_an_empty_disk`.
+
+**Cost.** One short message beside each replication message of an ended room. A restored replica whose record has expired stays for 5 s, to hear of other replicas' spectators.

@@ -154,8 +154,7 @@ fn a_start_on_a_full_disk_waits_for_space_and_is_healthy_while_it_restores() {
         disk.has_space.store(true, Relaxed);
         server.wait_for_success("/metrics");
         let metrics = String::from_utf8(server.call("GET", "/metrics", "").bytes).unwrap();
-        for line in ["framelog_archived_rooms{thread=\"0\"} 2", "framelog_live_replicas{thread=\"0\"} 1"] {
-            assert_eq!(metrics.contains(line), has_layout_1, "{name_part}: {line}");
-        }
+        assert_eq!(metrics.contains("framelog_archived_rooms{thread=\"0\"} 2"), has_layout_1, "{name_part}");
+        assert_eq!(metrics.contains("framelog_live_replicas{thread=\"0\"} 0"), !has_layout_1, "{name_part}");
     }
 }
