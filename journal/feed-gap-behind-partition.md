@@ -4,8 +4,9 @@
 
 **Cause.** A page reset the age of the unread results unless three servers had failed. Two suffice to run a room.
 
-**Fix.** The age also keeps counting while two servers are unconfirmed. A gap no longer resets it while servers are unreachable, since their results go on expiring.
+**Fix.** The age also keeps counting while two servers are unconfirmed. Their results go on expiring after a gap, so their return is another one. Setting the flag on every page
+until then was tried first, and would have made it useless for hours after two servers are replaced.
 
 **Test.** `a_result_that_expires_on_unreachable_servers_is_a_gap` failed before the fix.
 
-**Cost.** Once two servers have been down for a whole retention, every page has `has_gap` until one of them returns or is no longer unconfirmed.
+**Cost.** While two servers are unconfirmed, a reader gets `has_gap` once in each retention, and then once more at the end.

@@ -4,6 +4,7 @@
 //! has expired. Otherwise only the logs can rule out a gap, and only if no node has come or gone since the previous page.
 
 use arrayvec::ArrayVec;
+use framelog_protocol::deserialize_trailing_field;
 use serde::{Deserialize, Serialize};
 
 use super::RunId;
@@ -35,6 +36,9 @@ pub(crate) struct UnreadAge {
     /// The shortest retention of the nodes at that page.
     retention_ms: u64,
     clock_readings: ArrayVec<(RunId, i64), CLOCK_READING_COUNT>,
+    /// Servers have been unreachable since the latest gap. Their results go on expiring, so their return is another.
+    #[serde(deserialize_with = "deserialize_trailing_field")]
+    is_gap_open: bool,
 }
 
 /// What one page has learned from the nodes.
@@ -65,6 +69,7 @@ impl PageEvidence {
         let reaches_all_results = !self.has_silent_nodes && reports().all(|report| report.has_quorum);
         let max_age_ms = reports().map(|report| report.max_age_ms).max().unwrap_or(0);
         let (mut age_ms, mut has_gap) = (if self.has_more { max_age_ms } else { 0 }, false);
+        let mut is_gap_open = false;
         if let Some(previous) = previous
             && let Some(elapsed_ms) = previous.measure_elapsed_ms(&self.reports)
         {
@@ -73,8 +78,9 @@ impl PageEvidence {
                 carried_age_ms.saturating_add(PAGE_DURATION_MS) >= retention_ms.min(previous.retention_ms);
             let has_changed = reports().any(|report| report.stable_duration_ms <= elapsed_ms);
             has_gap = may_have_expired && (self.has_passed_expired_entries || has_changed || !reaches_all_results);
-            // Unreachable results go on expiring after the first gap.
-            if !has_gap || !reaches_all_results {
+            has_gap |= previous.is_gap_open && reaches_all_results;
+            is_gap_open = (has_gap || previous.is_gap_open) && !reaches_all_results;
+            if !has_gap {
                 // `max_age_ms` omits the expired entries, which a page with `has_more` may not have reached.
                 let covers_all_unread = reaches_all_results && !(may_have_expired && self.has_more);
                 age_ms = if covers_all_unread { age_ms.min(carried_age_ms) } else { carried_age_ms };
@@ -82,6 +88,6 @@ impl PageEvidence {
         }
         let reading_reports = self.reports.iter().step_by(self.reports.len().div_ceil(CLOCK_READING_COUNT));
         let clock_readings = reading_reports.map(|(run_id, report)| (*run_id, report.clock_ms)).collect();
-        (Some(UnreadAge { age_ms, retention_ms, clock_readings }), has_gap)
+        (Some(UnreadAge { age_ms, retention_ms, clock_readings, is_gap_open }), has_gap)
     }
 }

@@ -266,6 +266,8 @@ fn a_result_that_expires_on_unreachable_servers_is_a_gap() {
         assert!(!reader.read_pages(&mut network, 6, 10).is_complete);
         network.run_for_ms(5000);
     }
+    // A result can also expire between this gap and the return of the servers.
+    assert!(std::mem::take(&mut reader.has_had_gap));
     for index in 0..2 {
         network.start_node(index);
         network.nodes[index].side = 0;
