@@ -39,6 +39,7 @@ export class GatewayConnection {
     this.#socket.binaryType = "arraybuffer";
     this.#socket.onopen = () => {
       this.hasOpened = true;
+      this.#silenceTimer.reset();
       if (this.#earlyDatagram) {
         this.#socket.send(this.#earlyDatagram);
       }

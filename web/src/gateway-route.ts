@@ -9,7 +9,8 @@ import { SilenceTimer } from "./silence-timer.js";
 const RETRY_INTERVAL_MS = 250;
 /** Browsers open at most six connections to a host, so only one probe at a time gets the long timeout. */
 const PROBE_TIMEOUT_MS = 1000;
-const LONG_PROBE_TIMEOUT_MS = 3000;
+/** A gateway gives a handshake no longer. */
+const LONG_PROBE_TIMEOUT_MS = 5000;
 /** A WebSocket that does not open is repeated this often without an answered probe. */
 const UNPROBED_RETRY_INTERVAL_MS = 3000;
 /** It is repeated only this often while other servers answer and probes are known to work. */
@@ -61,6 +62,9 @@ export class GatewayRoute {
   /** The latest connection was started for an answered probe. */
   #followsProbe = false;
   #wasStartedOffline = false;
+  #probeDurationMs = 0;
+  /** The time that the latest connection has to open. It needs as many round trips as the probe before it. */
+  #openTimeoutMs = UNPROBED_RETRY_INTERVAL_MS;
   /** The timeout in milliseconds of each pending probe. */
   readonly #probeTimeouts = new Map<AbortController, number>();
 
@@ -78,7 +82,10 @@ export class GatewayRoute {
     this.#network.silenceTimer.recordSend();
     const isOffline = this.#network.isOffline();
     this.#connection?.closeIfSilent(
-      isOffline ? OFFLINE_REPLY_TIMEOUT_MS : REPLY_TIMEOUT_MS,
+      Math.max(
+        isOffline ? OFFLINE_REPLY_TIMEOUT_MS : REPLY_TIMEOUT_MS,
+        this.#getRetryIntervalMs(),
+      ),
     );
     const isOpen = this.getProtocol() !== undefined;
     this.#isProbeAnswered &&= !isOpen;
@@ -120,6 +127,12 @@ export class GatewayRoute {
     }
   }
 
+  #getRetryIntervalMs(): number {
+    return this.#connection?.hasOpened
+      ? UNPROBED_RETRY_INTERVAL_MS
+      : this.#openTimeoutMs;
+  }
+
   #isConnectionDue(): boolean {
     const [previous, nowMs] = [this.#connection, performance.now()];
     if (!previous) {
@@ -129,7 +142,7 @@ export class GatewayRoute {
       return false;
     }
     const isIntervalOver =
-      nowMs - previous.startTimeMs >= UNPROBED_RETRY_INTERVAL_MS;
+      nowMs - previous.startTimeMs >= this.#getRetryIntervalMs();
     if (this.#isProbeAnswered) {
       // If a WebSocket is slow or fails although its probe was answered, an immediate one would only repeat that.
       return previous.hasOpened || !this.#followsProbe || isIntervalOver;
@@ -151,7 +164,7 @@ export class GatewayRoute {
     return (
       this.#connection !== undefined &&
       this.getProtocol() === undefined &&
-      nowMs - this.#connection.startTimeMs >= UNPROBED_RETRY_INTERVAL_MS &&
+      nowMs - this.#connection.startTimeMs >= this.#getRetryIntervalMs() &&
       nowMs - this.#network.attemptTimeMs >= ATTEMPT_SPACING_MS
     );
   }
@@ -174,6 +187,10 @@ export class GatewayRoute {
       this.#isProbeAnswered,
       false,
     ];
+    this.#openTimeoutMs = Math.max(
+      UNPROBED_RETRY_INTERVAL_MS,
+      this.#followsProbe ? 1.5 * this.#probeDurationMs : 0,
+    );
     this.#wasStartedOffline = this.#network.isOffline();
     this.#network.attemptTimeMs = performance.now();
     let hasReceived = false;
@@ -197,6 +214,7 @@ export class GatewayRoute {
       ? PROBE_TIMEOUT_MS
       : LONG_PROBE_TIMEOUT_MS;
     this.#probeTimeouts.set(controller, timeoutMs);
+    const startTimeMs = performance.now();
     const timer = setTimeout(() => controller.abort(), timeoutMs);
     const response = await fetch(url, {
       method: "HEAD",
@@ -209,8 +227,13 @@ export class GatewayRoute {
       return;
     }
     this.#network.hasAnsweredProbe = true;
-    if (connection === this.#connection && this.getProtocol() === undefined) {
+    const durationMs = performance.now() - startTimeMs;
+    // A slow probe can outlast each attempt.
+    const isCurrent =
+      connection === this.#connection || durationMs > 2 * PROBE_TIMEOUT_MS;
+    if (isCurrent && this.getProtocol() === undefined) {
       this.#isProbeAnswered = true;
+      this.#probeDurationMs = durationMs;
       if (this.#isConnectionDue()) {
         this.#retryTimeMs = -Infinity;
       }

@@ -24,6 +24,8 @@ class FakePage {
   blocksProbes = false;
   delaysWebSockets = false;
   probeDurationMs = 0;
+  /** A WebSocket takes three of these to open. */
+  roundTripMs = 0;
   webSocketCount = 0;
   readonly attempts: { timeMs: number; hasOpened: boolean }[] = [];
   /** The datagrams that have reached a gateway on a connection. */
@@ -104,13 +106,16 @@ function createWebSocketClass(page: FakePage): unknown {
       page.attempts.push(attempt);
       if (!page.unreachableHosts.has(this.#host) && !page.delaysWebSockets) {
         setTimeout(() => {
+          if (this.readyState === FakeWebSocket.CLOSED) {
+            return;
+          }
           this.readyState = FakeWebSocket.OPEN;
           attempt.hasOpened = true;
           this.onopen?.();
           if (page.hasWebTransport) {
             this.onmessage?.({ data: "" });
           }
-        }, 0);
+        }, 3 * page.roundTripMs);
       }
     }
 
@@ -125,7 +130,7 @@ function createWebSocketClass(page: FakePage): unknown {
           page.deliveredCount++;
           this.onmessage?.({ data: datagram.buffer });
         }
-      }, 0);
+      }, page.roundTripMs);
     }
 
     close(): void {
@@ -223,6 +228,24 @@ await test("a page returns if its probes have become slow", async (context) => {
   page.probeDurationMs = 1500;
   await page.runSteps(5000);
   assert.equal(page.countOpenRoutes(), 3);
+});
+
+await test("a page joins and returns at a round trip of up to 1.5 s", async (context) => {
+  for (const roundTripMs of [600, 800, 1100, 1500]) {
+    const page = Object.assign(new FakePage(context), {
+      roundTripMs,
+      probeDurationMs: 3 * roundTripMs,
+    });
+    for (const outageMs of [0, 10_000]) {
+      await page.dropPacketsFor(outageMs);
+      await page.runSteps(6000 + 8 * roundTripMs);
+      const sources = new Set<string>();
+      page.transport.onDatagram = (source) => void sources.add(source);
+      await page.runSteps(200);
+      assert.equal(sources.size, 3, `roundTripMs=${roundTripMs}`);
+    }
+    context.mock.reset();
+  }
 });
 
 await test("a page whose probes are blocked returns within 3 s", async (context) => {
