@@ -38,6 +38,11 @@ impl DownlinkQueue {
         delay_us
     }
 
+    /// Returns whether the latest report has waited in a narrow downlink.
+    pub fn has_queue(&self, now_us: u64) -> bool {
+        self.delayed_since_us.is_some() && self.is_narrow(now_us)
+    }
+
     pub fn is_narrow(&self, now_us: u64) -> bool {
         now_us < self.narrow_until_us
     }

@@ -40,6 +40,8 @@ pub struct Hello {
     pub session_age_ms: Option<u32>,
     /// The client can decode `Downstream::receipt_tag` in a steady message.
     pub accepts_receipts: bool,
+    /// The client's transport, such as a browser's, needs round trips of its own before a return reaches a replica.
+    pub has_transport_handshake: bool,
     client_key: ClientKey,
 }
 
@@ -98,6 +100,7 @@ impl Hello {
             features: FeatureSet::ALL,
             session_age_ms: None,
             accepts_receipts: true,
+            has_transport_handshake: false,
             client_key,
         }
     }
@@ -116,6 +119,7 @@ impl Hello {
         buffer.write_u32(self.features.0);
         buffer.write_u32(self.session_age_ms.map_or(0, |age_ms| age_ms.saturating_add(1)));
         buffer.write_bool(self.accepts_receipts);
+        buffer.write_bool(self.has_transport_handshake);
         buffer.resize(start + SIGNED_BYTES, 0);
         let signature = blake3::keyed_hash(&self.client_key.0, &buffer[start..]);
         buffer.write_bytes(signature.as_bytes());
@@ -141,6 +145,7 @@ impl Hello {
             features: FeatureSet(reader.read_u32()?),
             session_age_ms: reader.read_u32()?.checked_sub(1),
             accepts_receipts: reader.read_bool()?,
+            has_transport_handshake: reader.read_bool()?,
             client_key,
         })
     }

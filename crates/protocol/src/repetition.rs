@@ -21,6 +21,8 @@ const QUEUE_DELAY_THRESHOLD_US: u32 = 100_000;
 /// A smaller excess shows a queue if it lasts for several round trips, which jitter does not.
 const STANDING_DELAY_THRESHOLD_US: u32 = 40_000;
 const STANDING_DELAY_SAMPLE_COUNT: u8 = 3;
+/// Above this excess a queue may have begun, so the allowance does not grow.
+const GROWTH_DELAY_THRESHOLD_US: u32 = 10_000;
 /// A delay that outlasts this many round trips at a reduced rate may be that of a longer route.
 const SUSPECT_MINIMUM_SAMPLE_COUNT: u8 = 8;
 /// A live stream cannot pause for that measurement, and takes a delay of this many round trips for a longer route.
@@ -200,16 +202,19 @@ impl RepeatCredit {
         self.min_round_trip_us = self.min_round_trip_us.saturating_add(self.min_round_trip_us / 256).min(round_trip_us);
         if self.get_queue_delay_us() <= STANDING_DELAY_THRESHOLD_US {
             self.delayed_sample_count = 0;
-            return self.raise_allowance();
+            if self.get_queue_delay_us() <= GROWTH_DELAY_THRESHOLD_US {
+                self.raise_allowance();
+            }
+            return;
         }
         self.delayed_sample_count += 1;
         let follows_repeats = previous_rate_bytes - self.get_base_bytes() >= MIN_REDUCED_REPEAT_BYTES;
         self.is_delayed_by_repeats = follows_repeats || (self.is_delayed_by_repeats && self.delayed_sample_count > 1);
         // A full queue drops bytes, which then count as carried. A draining one shows the true capacity.
         let is_draining = self.has_queue() && previous_us.saturating_sub(round_trip_us) > STANDING_DELAY_THRESHOLD_US;
-        if (self.delayed_sample_count == STANDING_DELAY_SAMPLE_COUNT && follows_repeats)
-            || (self.delayed_sample_count >= STANDING_DELAY_SAMPLE_COUNT && self.is_delayed_by_repeats && is_draining)
-        {
+        let is_standing = self.delayed_sample_count == STANDING_DELAY_SAMPLE_COUNT
+            || (self.delayed_sample_count > STANDING_DELAY_SAMPLE_COUNT && is_draining);
+        if is_standing && self.is_delayed_by_repeats {
             // A busy link took `round_trip_us` to deliver what was sent in `previous_us`.
             self.reduce_allowance(i64::from(previous_rate_bytes) * i64::from(previous_us) / i64::from(round_trip_us));
         }
@@ -268,7 +273,13 @@ impl RepeatCredit {
         self.sent_bytes = self.sent_bytes.saturating_add(Self::DATAGRAM_OVERHEAD_BYTES as i32 + new_bytes);
         self.round_count = self.round_count.saturating_add(1);
         // The sample that confirms a standing queue is sent first, so the queue can already drain behind it.
-        let is_draining = self.has_queue() || self.delayed_sample_count + 1 >= STANDING_DELAY_SAMPLE_COUNT;
+        let has_repeats = i32::from(self.rate_bytes) - self.get_base_bytes() >= MIN_REDUCED_REPEAT_BYTES;
+        let is_draining = self.has_queue()
+            || self.delayed_sample_count + 1 >= STANDING_DELAY_SAMPLE_COUNT
+            || (self.delayed_sample_count > 0 && has_repeats);
+        if is_draining && self.is_delayed_by_repeats {
+            self.credit_bytes = self.credit_bytes.min(1);
+        }
         let allowance_bytes = if is_draining { MIN_ALLOWANCE_BYTES } else { self.allowance_bytes };
         let max_saved_bytes = MAX_SAVED_CREDIT_BYTES.max(MAX_SAVED_ROUND_COUNT * self.get_base_bytes());
         self.credit_bytes = self.credit_bytes.min(max_saved_bytes) + allowance_bytes;

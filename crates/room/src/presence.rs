@@ -38,7 +38,8 @@ const MAX_EXCESS_US: u64 = 1_000_000;
 const QUEUE_ALLOWANCE_US: u64 = 500_000;
 /// The frames that players queue in a pause are confirmed at once after it, so room time runs on for this long.
 const PAUSE_ALLOWANCE_US: u64 = 700_000;
-/// A leader that has never heard a player may be at an address that the player has yet to be redirected to.
+/// A leader that has never heard a player may be at an address that the player has yet to be redirected to. A browser
+/// gets the same time for its TCP and TLS handshakes.
 const REDIRECT_ALLOWANCE_US: u64 = 700_000;
 const _: () = assert!(
     QUEUE_ALLOWANCE_US < MAX_EXCESS_US && PAUSE_ALLOWANCE_US < MAX_EXCESS_US && REDIRECT_ALLOWANCE_US < MAX_EXCESS_US
@@ -272,7 +273,7 @@ struct ColdState {
     /// When this replica last committed a recovery as the leader, whose log is current. It gives a local time to the
     /// contacts from before a restart: a long prediction window queues more frames than `PAUSE_ALLOWANCE_US` covers.
     recovery: Option<ClockReading>,
-    /// The seats from which a hello has reached this replica.
+    /// The seats from which a hello has reached this replica, on a transport without handshakes of its own.
     hello_seats: SeatSet,
     sessions: Sessions,
     /// Until this time the other replicas may know of contacts that this one does not. It is `u64::MAX` while this
@@ -450,7 +451,8 @@ impl Presence {
         timers: &mut Timers,
     ) {
         let (seats, session_id) = (hello.grant.get_seats(), hello.session_id);
-        self.cold.hello_seats.0 |= seats.0;
+        self.cold.hello_seats.0 &= !seats.0;
+        self.cold.hello_seats.0 |= if hello.has_transport_handshake { 0 } else { seats.0 };
         let is_new = !seats.is_empty() && self.cold.sessions.record_hello(arrival.now_us, hello, welcome_nonce);
         let Some(history) = committed.get_history().filter(|_| is_new) else { return };
         let sender = Sender { seats, generation: hello.grant.get_generation(), session_id, claim_count: 0 };
@@ -556,7 +558,7 @@ impl Presence {
             }
         }
         if changes.has_recovered && !history.has_all_frames() {
-            self.restore_windows(now, history, replica);
+            self.restore_windows(now, history, committed.get_frame_commit_us(), replica);
             timers.set(Timer::ContactReport, Some(now_us));
         }
         for (seat, state) in history.get_seats().iter().enumerate() {
@@ -595,7 +597,10 @@ impl Presence {
 
     /// Reads the windows that [`Self::send_reports`] wrote to the disk: every replica may have restarted since. A leader
     /// also gives the log's windows a local time, and reports them like its own contacts.
-    fn restore_windows(&mut self, now: ClockReading, history: &History, replica: &Replica) {
+    fn restore_windows(&mut self, now: ClockReading, history: &History, frame_commit_us: u64, replica: &Replica) {
+        // A pause begins only when the next frame is due.
+        let idle_us = now.time_us.saturating_sub(frame_commit_us).min(history.get_settings().get_frame_time_us(1));
+        let now = ClockReading { time_us: now.time_us - idle_us, ..now };
         self.cold.recovery = replica.is_leader().then_some(now);
         for player in self.players.iter_mut().filter(|_| replica.is_leader()) {
             let logged = Window::from_log(history, player.seats, now.time_us);

@@ -67,6 +67,7 @@ pub(crate) struct Round {
     /// The uplink has the bandwidth for a copy to the successor.
     pub can_afford_copy: bool,
     pub has_narrow_downlink: bool,
+    pub has_downlink_queue: bool,
     /// The round is not part of the regular cadence; only replicas that wait for a reply get it.
     pub is_reply_only: bool,
 }
@@ -265,7 +266,7 @@ impl Connections {
         if is_probe_due {
             self.next_probe_us = now_us + PROBE_INTERVAL_US;
         }
-        self.expects_backlog = is_interrupted || round.has_backlog;
+        self.expects_backlog = is_interrupted || round.has_backlog || round.has_downlink_queue;
         let mut hedge_count = if primary.is_none() || self.frame_monitor.is_overdue() || unreached_us >= HEDGE_TO_ALL_US
         {
             MAX_LINK_COUNT
@@ -291,8 +292,13 @@ impl Connections {
             successor.send(now_us, &copy, padded_bytes, datagrams, observer);
         }
 
+        let build_hello = |nonce| {
+            let mut hello = Hello::new(&self.token, self.session_id, nonce);
+            hello.has_transport_handshake = !self.allows_racing;
+            hello
+        };
         for link in &mut self.links {
-            let create_hello = || Hello::new(&self.token, self.session_id, self.rng.random());
+            let create_hello = || build_hello(self.rng.random());
             let is_primary = Some(link.address) == primary;
             if self.allows_racing {
                 link.start_race_if_due(now_us, round.rtt_us.unwrap_or(ASSUMED_RTT_US) + RACE_DELAY_US);
@@ -309,8 +315,7 @@ impl Connections {
                 || (is_first_round && self.allows_racing && link.route.has_several_candidates())
                 || (is_probe_due && link.is_open() && now_us >= link.last_received_us + INTERRUPTION_TIMEOUT_US);
             if (is_contact_due || link.welcome_nonce.is_some()) && !self.is_spectator {
-                let mut hello =
-                    Hello::new(&self.token, self.session_id, *link.welcome_nonce.take().unwrap_or_default());
+                let mut hello = build_hello(*link.welcome_nonce.take().unwrap_or_default());
                 (hello.sequence, hello.is_contact_only) = (self.round_count, true);
                 hello.session_age_ms = Some(session_age_ms);
                 match self.allows_racing && is_contact_due {

@@ -203,6 +203,7 @@ impl Session {
             next_input_frame: self.local_inputs.get_next_frame(),
             has_backlog,
             has_narrow_downlink: self.downlink_queue.is_narrow(now_us),
+            has_downlink_queue: self.downlink_queue.has_queue(now_us),
             can_afford_copy: self.input_repeats.can_afford_copy(),
             is_reply_only: !is_round_due,
         };

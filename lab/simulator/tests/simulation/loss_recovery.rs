@@ -45,9 +45,11 @@ fn random_loss_freezes_no_more_than_the_reference() {
 #[test]
 fn redundancy_does_not_congest_a_narrow_link() {
     // The stream takes 156 kbit/s down and 63 kbit/s up.
-    for (downlink_kbps, uplink_kbps) in [(200.0, 10_000.0), (10_000.0, 150.0)] {
+    for (seed, downlink_kbps, uplink_kbps) in
+        (1..=12).flat_map(|seed| [(seed, 200.0, 10_000.0), (seed, 10_000.0, 150.0)])
+    {
         let mut scenario = vary_analog_inputs(64.0, 0.02, 60.0, 12);
-        scenario.duration_s = 15.0;
+        (scenario.seed, scenario.duration_s) = (seed, 15.0);
         let profile = scenario.profiles.get_mut("lossy").unwrap();
         (profile.downlink_kbps, profile.uplink_kbps) = (Some(downlink_kbps.into()), Some(uplink_kbps.into()));
         let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();

@@ -86,3 +86,21 @@ fn brief_return_of_a_suspended_app_counts_at_restarted_replicas() {
         assert_eq!(world.players[0].session.get_state(), SessionState::Playing, "{execution:?}");
     }
 }
+
+#[test]
+fn window_of_a_browser_has_time_for_its_handshakes() {
+    for (tick_hz, has_failover) in [(60, false), (60, true), (1, false)] {
+        for (absence_ms, is_seated) in [(20_400, true), (21_000, false)] {
+            let settings = SETTINGS.with_tick_hz(tick_hz).with_frame_limit(10_000);
+            let mut world = World::with_players(settings, SessionConfig::default());
+            world.players[0].session.disable_address_racing();
+            world.run_for_ms(3000);
+            world.players[0].set_link_up(false);
+            world.run_for_ms(1000);
+            let leader = world.get_leader();
+            world.is_running[leader] = !has_failover;
+            let state = reconnect_after(&mut world, absence_ms - 1000);
+            assert_eq!(state != SEAT_EXPIRED, is_seated, "{tick_hz} Hz, {absence_ms} ms");
+        }
+    }
+}
