@@ -558,7 +558,7 @@ impl Presence {
             }
         }
         if changes.has_recovered && !history.has_all_frames() {
-            self.restore_windows(now, history, committed.get_frame_commit_us(), replica);
+            self.restore_windows(now, history, replica);
             timers.set(Timer::ContactReport, Some(now_us));
         }
         for (seat, state) in history.get_seats().iter().enumerate() {
@@ -597,15 +597,15 @@ impl Presence {
 
     /// Reads the windows that [`Self::send_reports`] wrote to the disk: every replica may have restarted since. A leader
     /// also gives the log's windows a local time, and reports them like its own contacts.
-    fn restore_windows(&mut self, now: ClockReading, history: &History, frame_commit_us: u64, replica: &Replica) {
-        // A pause begins only when the next frame is due.
-        let idle_us = now.time_us.saturating_sub(frame_commit_us).min(history.get_settings().get_frame_time_us(1));
-        let now = ClockReading { time_us: now.time_us - idle_us, ..now };
+    fn restore_windows(&mut self, now: ClockReading, history: &History, replica: &Replica) {
         self.cold.recovery = replica.is_leader().then_some(now);
         for player in self.players.iter_mut().filter(|_| replica.is_leader()) {
             let logged = Window::from_log(history, player.seats, now.time_us);
-            player.direct = player.direct.merge(Window { end_us: 0, ..logged });
-            player.leader_end_us = player.leader_end_us.max(logged.end_us);
+            // The log dates a contact up to a tick too late, so the allowances count from the earliest time that it permits.
+            let tick_us = history.get_settings().get_frame_time_us(1);
+            let end_room_time_us = logged.end_room_time_us.saturating_sub(tick_us);
+            player.direct = player.direct.merge(Window { end_room_time_us, end_us: 0 });
+            player.leader_end_us = player.leader_end_us.max(logged.end_us.saturating_sub(tick_us));
         }
         for (index, player) in self.players.iter_mut().enumerate().filter(|(index, _)| replica.get_note(*index) > 0) {
             let noted_end_us =
