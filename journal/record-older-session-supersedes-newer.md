@@ -10,7 +10,10 @@ and another session's earlier hellos give at most its own. So a replica can *pro
 
 - A proven older session is neither logged nor relayed, is no contact, and is refused once the holder's claim is stable.
 - If it is known at the newer one's claim, the leader logs its claim first. The log then supersedes it for good, so no restart or move forgets the order.
-- If a claimant only seems older, the replica drops the holder's connection, which makes the holder state its age again. Without an answer in 2 s the claimant wins.
+- If a claimant only seems older, the replica drops the holder's connection, which makes the holder state its age again. The claimant wins once the holder has been silent for 2 s, or after 10 s.
+- The leader passes a claim against a relayed holder to that holder's follower, which refuses it or sends it back.
+
+A tester of seats broke the version without the last rule in 24 of 24 rooms. That version also gave up after two challenges although it heard the holder, which lost 9 of 100 seats at 20% loss.
 
 **Rejected.** Refusing a session whose first hello preceded the holder's claim. Two sessions that start in one pause both meet that condition.
 

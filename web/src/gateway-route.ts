@@ -62,6 +62,8 @@ export class GatewayRoute {
   /** The latest connection was started for an answered probe. */
   #followsProbe = false;
   #wasStartedOffline = false;
+  /** The latest probe failed before its timeout, so no socket is in SYN backoff. */
+  #wasProbeRefused = false;
   #probeDurationMs = 0;
   /** The time that the latest connection has to open. It needs as many round trips as the probe before it. */
   #openTimeoutMs = UNPROBED_RETRY_INTERVAL_MS;
@@ -161,10 +163,15 @@ export class GatewayRoute {
   /** Returns whether it is this route's turn for a WebSocket while the page is offline. */
   #isAttemptDue(): boolean {
     const nowMs = performance.now();
+    // Each failed WebSocket lengthens Firefox's delay of the next one by half.
+    const intervalMs =
+      this.#wasProbeRefused && this.#network.hasAnsweredProbe
+        ? FALLBACK_RETRY_INTERVAL_MS
+        : this.#getRetryIntervalMs();
     return (
       this.#connection !== undefined &&
       this.getProtocol() === undefined &&
-      nowMs - this.#connection.startTimeMs >= this.#getRetryIntervalMs() &&
+      nowMs - this.#connection.startTimeMs >= intervalMs &&
       nowMs - this.#network.attemptTimeMs >= ATTEMPT_SPACING_MS
     );
   }
@@ -223,6 +230,7 @@ export class GatewayRoute {
     }).catch(() => undefined);
     clearTimeout(timer);
     this.#probeTimeouts.delete(controller);
+    this.#wasProbeRefused = !response && !controller.signal.aborted;
     if (!response?.ok) {
       return;
     }

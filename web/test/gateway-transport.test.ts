@@ -23,6 +23,8 @@ class FakePage {
   hasWebTransport = false;
   blocksProbes = false;
   delaysWebSockets = false;
+  /** A probe of an unreachable host fails at once. */
+  refusesProbes = false;
   probeDurationMs = 0;
   /** A WebSocket takes three of these to open. */
   roundTripMs = 0;
@@ -83,6 +85,8 @@ class FakePage {
       if (!this.blocksProbes && !this.unreachableHosts.has(url.host)) {
         this.probeQueries.push(url.search);
         setTimeout(() => resolve(new Response()), this.probeDurationMs);
+      } else if (this.refusesProbes) {
+        reject(new Error("refused"));
       }
     });
   }
@@ -246,6 +250,17 @@ await test("a page joins and returns at a round trip of up to 1.5 s", async (con
     }
     context.mock.reset();
   }
+});
+
+await test("few WebSockets fail while probes are refused, because Firefox backs off after each", async (context) => {
+  const page = await connectPage(context, { refusesProbes: true });
+  await page.dropPacketsFor(47_000);
+  assert.ok(
+    page.webSocketCount <= 3 * 5,
+    `webSocketCount=${page.webSocketCount}`,
+  );
+  await page.runSteps(450);
+  assert.equal(page.countOpenRoutes(), 3);
 });
 
 await test("a page whose probes are blocked returns within 3 s", async (context) => {

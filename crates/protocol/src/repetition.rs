@@ -212,7 +212,9 @@ impl RepeatCredit {
         self.is_delayed_by_repeats = follows_repeats || (self.is_delayed_by_repeats && self.delayed_sample_count > 1);
         // A full queue drops bytes, which then count as carried. A draining one shows the true capacity.
         let is_draining = self.has_queue() && previous_us.saturating_sub(round_trip_us) > STANDING_DELAY_THRESHOLD_US;
-        let is_standing = self.delayed_sample_count == STANDING_DELAY_SAMPLE_COUNT
+        // Large repeats pause at the first delayed sample, so their queue may not last for a third.
+        let is_standing = (self.delayed_sample_count == STANDING_DELAY_SAMPLE_COUNT - 1 && follows_repeats)
+            || self.delayed_sample_count == STANDING_DELAY_SAMPLE_COUNT
             || (self.delayed_sample_count > STANDING_DELAY_SAMPLE_COUNT && is_draining);
         if is_standing && self.is_delayed_by_repeats {
             // A busy link took `round_trip_us` to deliver what was sent in `previous_us`.

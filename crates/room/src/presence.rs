@@ -15,8 +15,8 @@ use framelog_protocol::{
 use framelog_replication::Replica;
 use smallvec::SmallVec;
 
-pub(crate) use self::sessions::ClaimVerdict;
 use self::sessions::Sessions;
+pub(crate) use self::sessions::{ClaimVerdict, HolderPath};
 use crate::Host;
 use crate::committed::{CommittedLog, LogChanges, StopAge};
 use crate::message::{ContactReport, RoomMessage, Sender};
@@ -317,10 +317,10 @@ impl Presence {
         now_us: u64,
         history: &History,
         sender: Sender,
-        timeout_us: Option<u64>,
+        holder_path: Option<HolderPath>,
     ) -> ClaimVerdict {
         match is_claimant(history, sender) {
-            true => self.cold.sessions.judge_claim(now_us, history, sender, timeout_us),
+            true => self.cold.sessions.judge_claim(now_us, history, sender, holder_path),
             false => ClaimVerdict::Accept,
         }
     }
@@ -329,6 +329,11 @@ impl Presence {
     #[inline]
     pub fn precedes_holder(&self, history: &History, sender: Sender) -> bool {
         is_claimant(history, sender) && self.cold.sessions.precedes_holder(history, sender)
+    }
+
+    /// Returns whether a hello of `sender` has reached this replica.
+    pub fn knows_session(&self, sender: Sender) -> bool {
+        self.cold.sessions.contains_session(sender)
     }
 
     /// Returns the sessions that are proven to have started before `sender`.

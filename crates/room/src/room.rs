@@ -153,7 +153,7 @@ impl Room {
             self.due_stages.insert(StageSet::ALL_WORK);
         }
         if self.get_newest_history().is_some_and(|history| !sender.is_holder(history))
-            && !self.admit_claim(now_us, sender, upstream, host)
+            && !self.admit_claim(now_us, sender, upstream, relay_id, host)
         {
             return;
         }

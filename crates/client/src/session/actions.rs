@@ -98,7 +98,7 @@ impl Session {
             Err(ActionError::FeatureDisabled(feature))
         } else if byte_count > maximum {
             Err(ActionError::TooLarge { field, byte_count, maximum })
-        } else if self.is_spectator() || self.lifecycle != Lifecycle::Active {
+        } else if self.is_spectator() || self.lifecycle != Lifecycle::Active || self.log.has_ended() {
             Err(ActionError::NotPlaying)
         } else {
             Ok(())

@@ -288,7 +288,8 @@ impl Session {
         let desync = self.log.get_history().and_then(History::get_desync);
         let current = EventFacts {
             has_joined: self.is_seated,
-            has_started: self.is_seated && (self.log.get_phase() == Phase::Running || self.log.get_frame_count() > 0),
+            has_started: self.reported_facts.has_started
+                || (self.is_seated && (self.log.get_phase() == Phase::Running || self.log.get_frame_count() > 0)),
             leader: self.connections.get_leader(),
             is_interrupted: match self.lifecycle {
                 Lifecycle::Active => self.is_interrupted(),

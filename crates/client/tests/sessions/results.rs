@@ -203,3 +203,30 @@ fn the_reported_frame_count_does_not_decrease_after_a_failover() {
         assert!(inspect_room(&mut world).frame_count >= earlier.frame_count);
     }
 }
+
+#[test]
+fn match_that_ends_before_frame_0_starts_once() {
+    let mut world = World::with_players(SETTINGS, SessionConfig::default());
+    world.run_for_ms(150);
+    world.call_api(ApiRequest::EndRoom { room_id: world.get_room().room_id });
+    world.run_for_ms(500);
+    let events = &world.players[0].events;
+    assert_eq!(events.last(), Some(&Event::Ended { frame_count: 0 }));
+    assert_eq!(events.iter().filter(|event| **event == Event::Started).count(), 1);
+}
+
+#[test]
+fn outcome_of_a_game_that_catches_up_after_the_end_is_refused() {
+    let config = SessionConfig { catch_up_frames_per_advance: 2, ..SessionConfig::default() };
+    let mut world =
+        World::with_players(SETTINGS.with_frame_limit(300).with_features([Feature::Outcomes].into()), config);
+    world.run_for_ms(1000);
+    world.players[0].set_link_up(false);
+    world.players[0].render_interval_us = Some(16_667);
+    world.run_for_ms(12_000);
+    world.players[0].set_link_up(true);
+    world.run_for_ms(700);
+    let session = &mut world.players[0].session;
+    assert!(session.get_history().unwrap().has_ended() && !session.is_closed());
+    assert_eq!(session.submit_outcome(0, "draw"), Err(framelog_client::ActionError::NotPlaying));
+}

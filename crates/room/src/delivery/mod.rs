@@ -232,6 +232,15 @@ impl Delivery {
         self.connections.find_index(id).into_iter().for_each(|index| self.connections.remove(index));
     }
 
+    /// Answers a player's session as if it had asked this replica to relay.
+    pub fn answer_as_relay(&mut self, now_us: u64, session_id: SessionId) {
+        let connections = self.connections.get_players().iter_mut();
+        connections
+            .filter(|connection| connection.get_sender().session_id == session_id)
+            .for_each(Connection::request_relay_answer);
+        self.players_active_until_us = self.players_active_until_us.max(Some(now_us + 1));
+    }
+
     /// Makes a player's session repeat its handshake.
     pub fn remove_session_connections(&mut self, seats: SeatSet, session_id: SessionId, host: &mut impl Host) {
         let is_of_session = |connection: &Connection| {

@@ -9,9 +9,23 @@ mod tests;
 
 use std::collections::BTreeMap;
 
-use framelog_protocol::{HandshakeNonce, Hello, History, MAX_CLAIM_COUNT, SeatSet, SessionId};
+use framelog_protocol::{HandshakeNonce, Hello, History, MAX_CLAIM_COUNT, MemberId, SeatSet, SessionId};
 
 use crate::message::Sender;
+
+/// A holder that is silent for this long counts as gone.
+const HOLDER_TIMEOUT_US: u64 = 2_000_000;
+const CHALLENGE_INTERVAL_US: u64 = 1_000_000;
+/// A holder that is heard but never states its age delays a claim no longer.
+const MAX_CLAIM_DELAY_US: u64 = 10_000_000;
+
+/// How the replica that decides a claim hears the holder of its seats.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum HolderPath {
+    Silent,
+    Direct,
+    Relayed(MemberId),
+}
 
 /// How a session that does not hold its seats compares with the one that does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,6 +35,17 @@ pub(crate) enum ClaimVerdict {
     Withhold,
     /// The same, and this session, the holder, must be made to repeat its handshake.
     ChallengeHolder(SessionId),
+    /// Only this follower, which relays the holder, can compare the two.
+    AskRelay(MemberId),
+}
+
+/// A claim that waits for the holder's age.
+#[derive(Debug)]
+struct ClaimWait {
+    start_us: u64,
+    claimant_heard_us: u64,
+    holder_heard_us: u64,
+    next_challenge_us: u64,
 }
 
 #[derive(Debug)]
@@ -44,8 +69,7 @@ struct SessionRecord {
     challenge: Option<Box<Challenge>>,
     /// The sessions that an answered challenge has compared with this one, and whether each is proven older.
     rivals: BTreeMap<SessionId, bool>,
-    /// When this session's claim first and last made this replica challenge a holder.
-    holder_challenge_us: Option<(u64, u64)>,
+    claim_wait: Option<Box<ClaimWait>>,
 }
 
 #[derive(Debug, Default)]
@@ -82,7 +106,7 @@ impl Sessions {
                 has_stated_age: hello.session_age_ms.is_some(),
                 challenge: None,
                 rivals: BTreeMap::new(),
-                holder_challenge_us: None,
+                claim_wait: None,
             });
         }
         let rivals = self.iter_records(seats, generation).filter(|record| welcome_nonce.is_some() && record.id != id);
@@ -122,29 +146,60 @@ impl Sessions {
         rivals.filter_map(|(id, is_older)| is_older.then_some(*id)).collect()
     }
 
-    /// Judges the claim of `sender` against the holder in `history`. A session that only seems older waits for the
-    /// holder's age, which is requested twice within `timeout_us`. Without that, it waits for another replica's decision.
+    /// Judges the claim of `sender` against the holder in `history`. A session that may be older waits for the holder's age.
+    /// Without `holder_path`, it waits for another replica's decision.
     pub fn judge_claim(
         &mut self,
         now_us: u64,
         history: &History,
         sender: Sender,
-        timeout_us: Option<u64>,
+        holder_path: Option<HolderPath>,
     ) -> ClaimVerdict {
+        let holder_id = history.get_group_state(sender.seats).and_then(|state| state.session_id);
         let index = self.find_index(sender.seats, sender.generation, sender.session_id);
-        let Some((holder, index)) = self.find_holder(history, sender).zip(index) else { return ClaimVerdict::Accept };
-        match holder.rivals.get(&sender.session_id) {
-            Some(true) => return ClaimVerdict::Withhold,
-            None if holder.has_stated_age && self.records[index].start_us < holder.start_us => {}
-            _ => return ClaimVerdict::Accept,
+        let Some((holder_id, index)) = holder_id.zip(index) else { return ClaimVerdict::Accept };
+        let holder = self.find_holder(history, sender);
+        if let Some(&is_older) = holder.and_then(|holder| holder.rivals.get(&sender.session_id)) {
+            return if is_older { ClaimVerdict::Withhold } else { ClaimVerdict::Accept };
         }
-        let Some(timeout_us) = timeout_us else { return ClaimVerdict::Withhold };
-        let (holder_id, record) = (holder.id, &mut self.records[index]);
-        match record.holder_challenge_us {
-            Some((first_us, _)) if now_us >= first_us + timeout_us => ClaimVerdict::Accept,
-            Some((_, last_us)) if now_us < last_us + timeout_us / 2 => ClaimVerdict::Withhold,
-            times_us => {
-                record.holder_challenge_us = Some((times_us.map_or(now_us, |(first_us, _)| first_us), now_us));
+        let may_be_older = match holder {
+            Some(holder) => holder.has_stated_age && self.records[index].start_us < holder.start_us,
+            None => matches!(holder_path, Some(HolderPath::Relayed(_))) || self.records[index].claim_wait.is_some(),
+        };
+        match holder_path {
+            _ if !may_be_older => ClaimVerdict::Accept,
+            Some(path) => self.records[index].advance_claim_wait(now_us, holder_id, path),
+            None => ClaimVerdict::Withhold,
+        }
+    }
+
+    pub fn contains_session(&self, sender: Sender) -> bool {
+        self.find_index(sender.seats, sender.generation, sender.session_id).is_some()
+    }
+}
+
+impl SessionRecord {
+    fn advance_claim_wait(&mut self, now_us: u64, holder_id: SessionId, holder_path: HolderPath) -> ClaimVerdict {
+        self.claim_wait.take_if(|wait| now_us >= wait.claimant_heard_us + HOLDER_TIMEOUT_US);
+        let wait = self.claim_wait.get_or_insert_with(|| {
+            Box::new(ClaimWait {
+                start_us: now_us,
+                claimant_heard_us: now_us,
+                holder_heard_us: now_us,
+                next_challenge_us: 0,
+            })
+        });
+        wait.claimant_heard_us = now_us;
+        if holder_path != HolderPath::Silent {
+            wait.holder_heard_us = now_us;
+        }
+        let deadline_us = (wait.holder_heard_us + HOLDER_TIMEOUT_US).min(wait.start_us + MAX_CLAIM_DELAY_US);
+        match holder_path {
+            _ if now_us >= deadline_us => ClaimVerdict::Accept,
+            HolderPath::Relayed(relay_id) => ClaimVerdict::AskRelay(relay_id),
+            _ if now_us < wait.next_challenge_us => ClaimVerdict::Withhold,
+            _ => {
+                wait.next_challenge_us = now_us + CHALLENGE_INTERVAL_US;
                 ClaimVerdict::ChallengeHolder(holder_id)
             }
         }

@@ -181,6 +181,7 @@ impl Room {
         host: &mut impl Host,
     ) {
         if !self.replica.is_leader() {
+            self.review_claim(now_us, sender, upstream, relay_id, host);
             // This replica may be about to take over from the relay.
             return self.buffer_inputs(now_us, sender, upstream);
         }

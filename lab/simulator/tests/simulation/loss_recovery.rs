@@ -59,6 +59,15 @@ fn redundancy_does_not_congest_a_narrow_link() {
 }
 
 #[test]
+#[should_panic(expected = "freeze_share")]
+fn known_issue_a_narrow_and_lossy_uplink_freezes_few_frames() {
+    let mut scenario = vary_analog_inputs(64.0, 0.1, 60.0, 12);
+    scenario.duration_s = 15.0;
+    scenario.profiles.get_mut("lossy").unwrap().uplink_kbps = Some(100.0.into());
+    assert_metric_at_most(&run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap(), "freeze_share", 0.05);
+}
+
+#[test]
 fn random_loss_does_not_slow_a_catch_up() {
     let mut scenario = Scenario::parse(LOSSY_CATCH_UP).unwrap();
     scenario.duration_s = 25.0;

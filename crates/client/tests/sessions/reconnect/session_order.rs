@@ -89,3 +89,42 @@ fn a_newer_session_keeps_its_seat_after_a_rolling_restart() {
         }
     });
 }
+
+/// Returns a match in which a session of seat 0 has started offline, and 3 s later another one, with their indices.
+fn start_sessions_with_the_older_offline() -> (World, usize, usize) {
+    let mut world = World::with_players(SETTINGS.with_seat_count(3), SessionConfig::default());
+    let older = world.add_player(&world.get_token(0), SessionConfig::default());
+    world.players[older].set_link_up(false);
+    world.run_for_ms(3000);
+    let newer = world.add_player(&world.get_token(0), SessionConfig::default());
+    (world, older, newer)
+}
+
+#[test]
+fn relayed_holder_keeps_its_seat_against_an_older_session_but_not_against_a_newer_one() {
+    let (mut world, older, holder) = start_sessions_with_the_older_offline();
+    let leader = world.get_leader();
+    world.players[holder].uplink.is_blocked[leader] = true;
+    world.run_for_ms(2000);
+    world.players[older].set_link_up(true);
+    assert_newer_session_wins(&mut world, older, holder);
+    let newest = world.add_player(&world.get_token(0), SessionConfig::default());
+    world.run_for_ms(500);
+    assert_eq!(world.players[newest].session.get_state(), SessionState::Playing);
+    assert_newer_session_wins(&mut world, holder, newest);
+}
+
+#[test]
+fn holder_on_a_lossy_link_keeps_its_seat_against_an_older_session() {
+    for phase in 0..8 {
+        let (mut world, older, holder) = start_sessions_with_the_older_offline();
+        world.run_for_ms(1000);
+        world.players[older].set_link_up(true);
+        for step in 0..800_u64 {
+            let is_lost = framelog_protocol::extend_chain_hash(phase, &step.to_le_bytes()) % 100 < 45;
+            world.players[holder].uplink.is_blocked = [is_lost; 3];
+            world.run_for_ms(5);
+        }
+        assert_ne!(world.players[holder].session.get_state(), SUPERSEDED, "phase is {phase}");
+    }
+}

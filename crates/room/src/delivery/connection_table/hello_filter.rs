@@ -17,8 +17,8 @@ struct SessionRecord {
     id: SessionId,
     /// The highest sequence and the nonce of each recent handshake.
     handshakes: SmallVec<[(u32, HandshakeNonce); 1]>,
-    /// The highest sequence of all other handshakes. A live client's next hello exceeds it.
-    forgotten_sequence: Option<u32>,
+    /// The highest sequence of all other handshakes. A live client's next hello exceeds it, and its first is 1.
+    forgotten_sequence: u32,
 }
 
 impl SessionRecord {
@@ -26,12 +26,12 @@ impl SessionRecord {
         if let Some((sequence, _)) = self.handshakes.iter_mut().find(|(_, nonce)| *nonce == hello.client_nonce) {
             return std::mem::replace(sequence, hello.sequence.max(*sequence)) < hello.sequence;
         }
-        if Some(hello.sequence) <= self.forgotten_sequence {
+        if (1..=self.forgotten_sequence).contains(&hello.sequence) {
             return false;
         }
         if self.handshakes.len() == MAX_HANDSHAKE_COUNT {
             self.handshakes.sort_unstable();
-            self.forgotten_sequence = self.forgotten_sequence.max(Some(self.handshakes.remove(0).0));
+            self.forgotten_sequence = self.forgotten_sequence.max(self.handshakes.remove(0).0);
         }
         self.handshakes.push((hello.sequence, hello.client_nonce));
         true
@@ -58,7 +58,7 @@ impl HelloFilter {
             self.sessions.remove(index);
         }
         let handshakes = [(hello.sequence, hello.client_nonce)].into();
-        self.sessions.push_back(SessionRecord { seats, id, handshakes, forgotten_sequence: None });
+        self.sessions.push_back(SessionRecord { seats, id, handshakes, forgotten_sequence: 0 });
         true
     }
 }

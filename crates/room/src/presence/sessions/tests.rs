@@ -27,7 +27,7 @@ fn judge_claim(sessions: &mut Sessions, now_s: u64, session_id: SessionId) -> (C
     let (committed, sender) = (start_match(), Sender { session_id, ..create_sender(0) });
     let history = committed.get_history().unwrap();
     (
-        sessions.judge_claim(now_s * SECOND_US, history, sender, Some(2 * SECOND_US)),
+        sessions.judge_claim(now_s * SECOND_US, history, sender, Some(HolderPath::Silent)),
         sessions.precedes_holder(history, sender),
     )
 }
