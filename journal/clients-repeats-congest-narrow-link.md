@@ -14,7 +14,8 @@
 | A, B and D | 3.7, 2 | 5.6, 24 |
 | A, C and D | 2.2, 2 | 1.5, 0 |
 | A to D | 1.6, 1 | 2.0, 0 |
-| **A to D, and no early relay** | 1.4, 0 | 2.1, 0 |
+| A to D, and no early relay. In a unit test it refilled a short queue again and again | 1.4, 0 | 2.1, 0 |
+| **The same, with an estimate at the second delayed round trip** | 1.7, 0 | 1.0, 0 |
 
 D needs C: repeats that pause early are otherwise never blamed. In the last failing seed, a client took its own queue for an unreachable leader and asked a follower to relay, whose
 second stream filled the link. A client whose narrow downlink has a queue now waits for a relay as long as one with a backlog.

@@ -121,7 +121,6 @@ fn the_reconnect_storm_scenarios_pass() {
             });
         }
     });
-    }
 }
 
 #[test]
