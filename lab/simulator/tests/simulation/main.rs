@@ -7,7 +7,6 @@ mod failover;
 mod flapping_links;
 mod gray_failures;
 mod history;
-mod known_issues;
 mod leader_preferences;
 mod loss_recovery;
 mod operations;
