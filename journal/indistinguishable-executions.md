@@ -56,5 +56,5 @@ Only what the reachable servers have on their disks and receive is compared.
 | A second room after one lost disk and one unreachable server | C dies, A loses its disk, and then the key is sent for the first time | A and C bind the key while B is down. C stops, and A loses its disk | Silence from C, an empty disk, and no trace of the key |
 | A second room on the other side of a long partition | Most servers are destroyed, and the rest, or new ones, must create rooms | The majority runs, and has bound the key | Silence from the majority |
 
-A denial can wait until all that a failed server held has expired, and [now does](unconfirmed-nodes.md). A creation cannot: at the same 5 hours, two
-dead servers would refuse new matches, which is the service's job, to avoid a spare room that ends by itself.
+Only the loss of disks, of one server or of one zone must need no operator. In the other rows the API can wait, and now does for
+[denials](unconfirmed-nodes.md) and for [keys](keys-outlast-long-outages.md).

@@ -25,7 +25,7 @@ cluster is older.
 
 ## What stays open
 
-Each has a test in `lost_keys.rs` that is expected to fail.
+[Later changes](keys-outlast-long-outages.md) narrowed all three.
 
 | Case | Why |
 |---|---|

@@ -134,6 +134,20 @@ impl From<UnavailableReason> for ApiError {
     }
 }
 
+/// The start of a list of servers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FirstServerIds(pub [Option<framelog_protocol::ServerId>; 4]);
+
+impl std::fmt::Display for FirstServerIds {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(
+            formatter,
+            "the first ids are {}",
+            Vec::from_iter(self.0.iter().flatten().map(|id| id.0.to_string())).join(", ")
+        )
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum UnavailableReason {
     #[error("the cluster is at its room capacity")]
@@ -151,6 +165,12 @@ pub enum UnavailableReason {
     DuplicateServerId,
     #[error("no reachable server has the room, but a server that has failed or is unreachable may have it")]
     UnreachableServer,
+    /// Not sent between nodes.
+    #[error(
+        "the key may have a room on {server_count} servers that failed together ({server_ids}); start servers with their ids, \
+         or use another key or none"
+    )]
+    FailedServers { server_count: u16, server_ids: FirstServerIds },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -344,7 +344,7 @@ impl Cluster {
     pub fn leave(&mut self, now_us: u64, host: &mut dyn Host, is_drained: bool) {
         self.begin_drain();
         let view = self.state.membership.get_view();
-        let has_successors = view.has_majority && view.alive_server_count >= 2;
+        let has_successors = view.has_majority && view.alive_server_count >= 1;
         // A drain that is cut short leaves too, with its live rooms.
         let load = self.state.local_rooms.load;
         let has_live_rooms = !is_drained && load.led_room_count + load.followed_room_count > 0;
@@ -403,7 +403,8 @@ impl Cluster {
     fn restore_members(&mut self, now_us: u64, bytes: &[u8]) {
         match decode_member_file(bytes) {
             Some(Content { members, annotations, departures }) => {
-                let Annotations { identity, stalled_rooms, unconfirmed_nodes } = annotations;
+                let Annotations { identity, stalled_rooms, unconfirmed_nodes, winning_rooms } = annotations;
+                self.state.directory.restore_winning_rooms(now_us, winning_rooms);
                 self.state.membership.cluster_identity.handle_gossip(now_us, (identity, u64::MAX));
                 let voters = members.iter().filter(|stored| stored.standing == Standing::Voter);
                 self.restored_server_ids = voters.map(|stored| stored.member.id.node_id.server_id).collect();

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use framelog_protocol::{Member, MemberId, NodeId};
+use framelog_protocol::{BootId, Member, MemberId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::departures::Departures;
@@ -32,7 +32,15 @@ pub(crate) enum CompletenessMessage {
     Request { round_id: u64, running_fingerprint: u64, page_request: PageRequest },
     /// Everything outside `pending_shards` is published. `None` confirms nothing yet. `failed_node_ids` have failed
     /// recently, which a node that started later does not learn from gossip. A reply confirms only with the last `page`.
-    Reply { round_id: u64, pending_shards: Option<Vec<Shard>>, failed_node_ids: Vec<NodeId>, page: Page },
+    Reply {
+        round_id: u64,
+        pending_shards: Option<Vec<Shard>>,
+        failed_node_ids: Vec<NodeId>,
+        page: Page,
+        /// The sender has finished a round, so it knows which failed nodes are still awaited.
+        #[serde(deserialize_with = "framelog_protocol::deserialize_trailing_field")]
+        is_established: bool,
+    },
 }
 
 /// What the confirmations of one round do not cover.
@@ -52,6 +60,8 @@ struct ConfirmationRound {
     busy_members: BTreeSet<MemberId>,
     /// Whether a holder has named a failed node that the local list lacks.
     has_unknown_failures: bool,
+    /// The failed nodes that established nodes have named; `None` until one of those has confirmed.
+    awaited_node_ids: Option<BTreeSet<NodeId>>,
     pacer: BatchPacer,
     /// The nodes that have not replied to their latest request.
     unanswered_members: BTreeSet<MemberId>,
@@ -129,15 +139,66 @@ impl Completeness {
     }
 
     /// Takes in a page of the unconfirmed nodes of `sender`, and requests the next one if there is any.
-    pub fn handle_page(&mut self, context: &mut Context, view: &View, sender: &Member, round_id: u64, page: Page) {
+    pub fn handle_page(
+        &mut self,
+        context: &mut Context,
+        view: &View,
+        sender: &Member,
+        round_id: u64,
+        page: Page,
+        is_outdated: impl Fn(NodeId, u32) -> bool,
+    ) {
         let Some(round) = self.round.as_mut().filter(|round| round.started_us == round_id) else { return };
         let cursor = page.get_continuation().filter(|cursor| round.page_cursors.get(&sender.id) < Some(cursor));
-        self.unconfirmed_nodes.insert_ages(context.now_us, view, page.into_ages());
+        let mut ages = page.into_ages();
+        ages.retain(|(node_id, _, generation)| !is_outdated(*node_id, *generation));
+        self.unconfirmed_nodes.insert_ages(context.now_us, view, ages);
         if let Some(cursor) = cursor {
             round.page_cursors.insert(sender.id, cursor);
             let page_request = self.unconfirmed_nodes.build_first_page_request(view);
             context.send_message(sender, round.build_request(view, sender, page_request));
         }
+    }
+
+    pub fn is_established(&self) -> bool {
+        self.exclusions.is_some()
+    }
+
+    /// Notes the failed nodes that an established node has named in a confirmation.
+    pub fn add_awaited_nodes(&mut self, round_id: u64, node_ids: &[NodeId]) {
+        if let Some(round) = self.round.as_mut().filter(|round| round.started_us == round_id) {
+            round.awaited_node_ids.get_or_insert_default().extend(node_ids);
+        }
+    }
+
+    /// Returns the missing nodes that need not be awaited: those whose rooms have all expired, and those of the member
+    /// file whose failure the running nodes have already dealt with.
+    pub fn take_released_nodes(&mut self, view: &View, departures: &Departures) -> Vec<NodeId> {
+        let get_node_id = |entry: &ViewEntry| entry.member.id.node_id;
+        let mut running = view.get_entries().iter().filter(|entry| entry.state != NodeState::Down);
+        let mut node_ids = Vec::new();
+        if let Some(round) = &self.round
+            && let Some(awaited_ids) = round.awaited_node_ids.as_ref().filter(|ids| ids.len() < MAX_FAILED_NODE_COUNT)
+            && running.all(|entry| round.is_confirmed(entry))
+        {
+            let is_obsolete = |entry: &&ViewEntry| {
+                entry.member.id.boot_id == BootId::UNKNOWN
+                    && entry.may_have_unpublished_rooms()
+                    && departures.has_later_failure(get_node_id(entry), entry.generation)
+                    && !awaited_ids.contains(&get_node_id(entry))
+            };
+            node_ids.extend(view.get_entries().iter().filter(is_obsolete).map(get_node_id));
+        }
+        for node_id in node_ids.iter().filter(|_| self.exclusions.is_none()) {
+            // The next round brings the true age of a node that is still unconfirmed.
+            self.unconfirmed_nodes.remove_node(*node_id);
+            self.round = None;
+        }
+        if view.has_mass_failure {
+            let overdue_ids = view.get_entries().iter().filter(|entry| entry.is_overdue()).map(get_node_id);
+            node_ids.extend(overdue_ids.filter(|node_id| !self.unconfirmed_nodes.contains_node(*node_id)));
+        }
+        node_ids
     }
 
     pub fn add_arrivals(&mut self, node_ids: Vec<NodeId>) {
@@ -191,7 +252,7 @@ impl Completeness {
         generation: u32,
         departed_members: &[Member],
     ) {
-        self.unconfirmed_nodes.handle_view(now_us, view, departures);
+        self.unconfirmed_nodes.handle_view(now_us, view, departures, self.exclusions.is_some());
         if generation != self.generation || !view.is_settled || !view.has_majority {
             self.generation = generation;
             self.discard_confirmations();
@@ -309,7 +370,7 @@ impl ConfirmationRound {
 
 #[cfg(test)]
 mod tests {
-    use framelog_protocol::{BootId, ServerId};
+    use framelog_protocol::ServerId;
 
     use super::*;
 

@@ -6,11 +6,11 @@
 
 use std::collections::BTreeMap;
 
-use framelog_protocol::NodeId;
+use framelog_protocol::{NodeId, RoomId};
 use serde::{Deserialize, Serialize};
 
 use crate::identity::{BUCKET_COUNT, get_bucket};
-use crate::view::{hash_node_id, mix_bits};
+use crate::view::{View, ViewEntry, has_node_tag, hash_node_id, mix_bits};
 
 /// A full bucket drops its oldest entry. An old record of that node then counts as a failure.
 const MAX_BUCKET_LENGTH: usize = 256;
@@ -55,6 +55,17 @@ impl Departures {
     /// Returns whether the node has failed at `generation` or later, and is not known to have handed over since.
     pub fn has_later_failure(&self, node_id: NodeId, generation: u32) -> bool {
         self.get_departure(node_id).is_some_and(|departure| departure.has_failed && departure.generation >= generation)
+    }
+
+    /// Returns whether the id is that of a node that has failed and not returned. With a second such server, it can create
+    /// rooms behind a partition of any duration.
+    pub fn may_have_minted(&self, view: &View, room_id: RoomId) -> bool {
+        let is_absent = |node_id| view.get_entry(node_id).is_none_or(ViewEntry::is_missing);
+        let failed_ids =
+            || self.iter_entries().filter(|(_, departure)| departure.has_failed).map(|(node_id, _)| node_id);
+        failed_ids().find(|node_id| has_node_tag(room_id, *node_id) && is_absent(*node_id)).is_some_and(|creator_id| {
+            failed_ids().any(|node_id| node_id.server_id != creator_id.server_id && is_absent(node_id))
+        })
     }
 
     pub fn get_bucket_hashes(&self) -> &BucketHashes {

@@ -1,11 +1,11 @@
 //! The local node's part of the directory: which nodes hold a room, and which room an idempotency key is bound to.
-//! When a shard's owners change, the holders publish their rooms again, and the owners forward its keys. Only stalled
-//! rooms, which may have no holder left, are also kept on disk.
+//! When a shard's owners change, the holders publish their rooms again, and the owners forward its keys. Only what no
+//! holder would publish again is also kept on disk: stalled rooms, and the winner among several rooms of a key.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use arrayvec::ArrayVec;
-use framelog_protocol::{Creation, MemberId, NodeId, RoomId, ServerAddress};
+use framelog_protocol::{Creation, Member, MemberId, NodeId, RoomId, ServerAddress};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -108,6 +108,10 @@ struct KeyRecord {
     /// Rooms that may have tokens, and whose last replica may have left with a draining node.
     stalled_room_ids: Vec<RoomId>,
     has_full_history: bool,
+    /// A holder has published the room of `accepted` to this node.
+    was_published: bool,
+    /// The node has heard of two rooms for the key.
+    is_contested: bool,
     expiry_s: u32,
     /// The hash of the owners that have been sent the binding.
     owners_hash: u64,
@@ -122,6 +126,13 @@ struct Holder {
     local_expiry_s: u32,
 }
 
+impl Holder {
+    fn is_running(&self, view: &View) -> bool {
+        let entry = view.get_entry(self.member_id.node_id);
+        entry.is_some_and(|entry| entry.member.id == self.member_id && entry.state != NodeState::Down)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Directory {
     /// It can have millions of rooms, for which the growth of a hash table would stall the event loop.
@@ -131,6 +142,8 @@ pub(crate) struct Directory {
     keys: BTreeMap<u128, KeyRecord>,
     /// The members of `keys` that have stalled rooms.
     stalled_keys: BTreeSet<u128>,
+    /// The chosen rooms of the contested members of `keys`. No holder knows which room has won.
+    winning_rooms: BTreeMap<u128, RoomId>,
     key_scan: OwnerScan<u128>,
     next_sweep_s: u32,
     /// Where the unfinished sweep of `holders` continues.
@@ -245,6 +258,36 @@ impl Directory {
         self.stalled_keys.iter().flat_map(list_rooms).collect()
     }
 
+    /// Returns the keyed rooms whose holders have all stopped, so that nobody may renew their keys or publish them again.
+    pub fn list_orphaned_rooms(&self, view: &View, local: &Member) -> StalledRooms {
+        let has_running_holder =
+            |room_id: &RoomId| self.holders.get(room_id).into_iter().flatten().any(|holder| holder.is_running(view));
+        let has_recent_failure = view.get_entries().iter().any(|entry| entry.is_missing() && entry.is_voter);
+        let mut rooms = StalledRooms::new();
+        for (&hash, record) in self.keys.iter().filter(|(hash, _)| has_key(**hash)) {
+            let bound_room_id = record.accepted.as_ref().map(|(_, binding)| binding.room_id).filter(|room_id| {
+                self.holders.get(room_id).is_some_and(|holders| !holders.is_empty())
+                    || has_recent_failure
+                        && !record.was_published
+                        && view.get_owners(Shard::from_idempotency_hash(hash)).contains(local)
+            });
+            let room_ids = record.stalled_room_ids.iter().copied().chain(bound_room_id);
+            rooms.extend(room_ids.filter(|room_id| !has_running_holder(room_id)).map(|room_id| (room_id, hash)));
+        }
+        rooms
+    }
+
+    pub fn list_winning_rooms(&self) -> Vec<(RoomId, u128)> {
+        self.winning_rooms.iter().map(|(hash, room_id)| (*room_id, *hash)).collect()
+    }
+
+    pub fn restore_winning_rooms(&mut self, now_us: u64, rooms: Vec<(RoomId, u128)>) {
+        for (room_id, idempotency_hash) in rooms {
+            self.renew_key(now_us, idempotency_hash, PUBLICATION_LIFETIME_S);
+            self.winning_rooms.insert(idempotency_hash, room_id);
+        }
+    }
+
     /// Returns whether the room was added.
     pub fn insert_stalled_room(
         &mut self,
@@ -264,12 +307,8 @@ impl Directory {
     /// A run that has stopped withdraws nothing, and its successor may have a lower retention. So its publications last
     /// only for the local retention.
     pub fn find_holders(&self, now_us: u64, room_id: RoomId, view: &View) -> ArrayVec<NodeId, MAX_HOLDER_COUNT> {
-        let get_expiry_s = |holder: &Holder| {
-            let entry = view.get_entry(holder.member_id.node_id);
-            let is_running =
-                entry.is_some_and(|entry| entry.member.id == holder.member_id && entry.state != NodeState::Down);
-            if is_running { holder.expiry_s } else { holder.local_expiry_s }
-        };
+        let get_expiry_s =
+            |holder: &Holder| if holder.is_running(view) { holder.expiry_s } else { holder.local_expiry_s };
         self.holders
             .get(&room_id)
             .into_iter()
@@ -306,14 +345,28 @@ impl Directory {
     /// Stores a holder's binding at the lowest ballot. Any value that a coordinator proposed takes precedence, so this
     /// only restores what restarts have erased, or lets a retry adopt the room of a coordinator that crashed.
     pub fn publish_binding(&mut self, now_us: u64, binding: Box<KeyBinding>, lifetime_s: u32, is_established: bool) {
-        let record = self.renew_key(now_us, binding.creation.idempotency_hash, lifetime_s.min(PUBLICATION_LIFETIME_S));
+        let idempotency_hash = binding.creation.idempotency_hash;
+        let record = self.renew_key(now_us, idempotency_hash, lifetime_s.min(PUBLICATION_LIFETIME_S));
         record.has_full_history |= is_established && record.accepted.is_none();
-        record.accepted.get_or_insert((Ballot::default(), binding));
+        let (ballot, accepted) = record.accepted.get_or_insert_with(|| (Ballot::default(), binding.clone()));
+        let (ballot, accepted_id) = (*ballot, accepted.room_id);
+        record.is_contested |= accepted_id != binding.room_id;
+        if record.is_contested && ballot == Ballot::CHOSEN {
+            self.winning_rooms.insert(idempotency_hash, accepted_id);
+        } else if self.winning_rooms.get(&idempotency_hash) == Some(&binding.room_id) && ballot != Ballot::CHOSEN {
+            self.mark_chosen(binding);
+        }
+        let is_published = self.holders.contains_key(&accepted_id);
+        self.keys.entry(idempotency_hash).and_modify(|record| record.was_published |= is_published);
     }
 
     /// Does nothing if the node has no record of the key.
     pub fn mark_chosen(&mut self, binding: Box<KeyBinding>) {
         if let Some(record) = self.keys.get_mut(&binding.creation.idempotency_hash) {
+            record.is_contested |= record.accepted.as_ref().is_some_and(|(_, other)| other.room_id != binding.room_id);
+            if record.is_contested {
+                self.winning_rooms.insert(binding.creation.idempotency_hash, binding.room_id);
+            }
             record.accepted = Some((Ballot::CHOSEN, binding));
         }
     }
@@ -353,19 +406,25 @@ impl Directory {
         record.accepted_us = now_us;
         let (room_id, expiry_s) = (binding.room_id, record.expiry_s);
         let earlier = record.accepted.replace((ballot, Box::new(binding)));
+        record.is_contested |= earlier.as_ref().is_some_and(|(_, earlier)| earlier.room_id != room_id);
         if earlier.is_none_or(|(_, earlier)| earlier.room_id != room_id) && !self.holders.contains_key(&room_id) {
             self.unpublished_rooms.insert(room_id, expiry_s);
         }
         Ok(())
     }
 
+    pub fn is_sweep_due(&self, now_us: u64) -> bool {
+        convert_to_seconds(now_us) >= self.next_sweep_s
+    }
+
     pub fn remove_expired(&mut self, now_us: u64) {
         let now_s = convert_to_seconds(now_us);
-        if now_s >= self.next_sweep_s {
+        if self.is_sweep_due(now_us) {
             self.next_sweep_s = now_s + SWEEP_INTERVAL_S;
             self.keys.retain(|_, record| record.expiry_s >= now_s);
             self.stalled_keys.retain(|idempotency_hash| self.keys.contains_key(idempotency_hash));
             self.next_swept_room_id.get_or_insert(RoomId(0));
+            self.winning_rooms.retain(|idempotency_hash, _| self.keys.contains_key(idempotency_hash));
             self.unpublished_rooms.retain(|_, expiry_s| *expiry_s >= now_s);
             self.unpublished_rooms.shrink_to_fit();
         }

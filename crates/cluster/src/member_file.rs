@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use framelog_file_queue::{Cost, FileQueue, FileTask, Priority};
 use framelog_fs::{FileSystem, ignore_not_found, read_file, write_file_atomically};
-use framelog_protocol::{BootId, Member, MemberId, NodeId};
+use framelog_protocol::{BootId, Member, MemberId, NodeId, RoomId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -17,22 +17,24 @@ use crate::unconfirmed_nodes::{NodeAges, UnconfirmedNodes};
 use crate::view::{View, ViewEntry, hash_node_id, mix_bits};
 
 const FILE_NAME: &str = "members";
-/// Version 1 has only the members. Versions 2 and 3 were never released. Version 4 has no dual-stack address.
+/// Version 1 has only the members. Versions 2, 3 and 6 were never released. Version 4 has no dual-stack address.
 /// Version 5 has only voters, and neither generations nor departures.
-const FILE_VERSION: u8 = 6;
+const FILE_VERSION: u8 = 7;
 const WRITE_INTERVAL_US: u64 = 250_000;
 /// How often the ages of the unconfirmed nodes are written. A restart can prolong their wait by this much.
 const AGE_INTERVAL_US: u64 = 10_000_000;
 
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Standing {
     Voter,
     /// Missing for too long to be a voter.
     Failed,
     HandedOver,
+    /// Like `Failed`, and still awaited as part of a mass failure.
+    Overdue,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct StoredMember {
     /// Without its boot id.
     pub member: Member,
@@ -41,10 +43,11 @@ pub(crate) struct StoredMember {
 }
 
 impl StoredMember {
-    fn new(entry: &ViewEntry) -> Self {
+    pub fn new(entry: &ViewEntry) -> Self {
         let member = Member { id: MemberId { boot_id: BootId::UNKNOWN, ..entry.member.id }, ..*entry.member };
         let standing = match (entry.is_voter, entry.has_handed_over) {
             (true, _) => Standing::Voter,
+            _ if entry.is_overdue() => Standing::Overdue,
             (false, false) => Standing::Failed,
             (false, true) => Standing::HandedOver,
         };
@@ -70,6 +73,8 @@ pub(crate) struct Annotations {
     pub stalled_rooms: StalledRooms,
     /// Without the voters, which all count as unconfirmed after a restart.
     pub unconfirmed_nodes: NodeAges,
+    /// The chosen room of each idempotency hash that has several.
+    pub winning_rooms: Vec<(RoomId, u128)>,
 }
 
 impl Annotations {
@@ -86,6 +91,7 @@ impl Annotations {
             identity: identity.clone(),
             stalled_rooms: directory.list_stalled_rooms(),
             unconfirmed_nodes: ages.collect(),
+            winning_rooms: directory.list_winning_rooms(),
         }
     }
 }
@@ -141,7 +147,8 @@ impl MemberFile {
     fn encode_changes(&mut self, view: &View, departures: &Departures, annotations: Annotations) -> Option<Vec<u8>> {
         // Two servers name one that is down as the third member of new rooms.
         let needs_all_members = view.count_voting_servers() < 3;
-        let entries = view.get_entries().iter().filter(|entry| entry.is_voter || needs_all_members);
+        let entries =
+            view.get_entries().iter().filter(|entry| entry.is_voter || entry.is_overdue() || needs_all_members);
         let members = entries.map(StoredMember::new);
         let departure_hashes = departures.get_bucket_hashes().iter().map(|hash| u64::from(*hash));
         let hash =
@@ -167,7 +174,10 @@ pub(crate) fn decode_member_file(bytes: &[u8]) -> Option<Content> {
             let (voters, identity, stalled_rooms, ages): (_, _, _, Vec<(NodeId, u32)>) =
                 postcard::from_bytes(fields).ok()?;
             let unconfirmed_nodes = ages.into_iter().map(|(node_id, age_s)| (node_id, age_s, 0)).collect();
-            Some(migrate_content(voters, Annotations { identity, stalled_rooms, unconfirmed_nodes }))
+            Some(migrate_content(
+                voters,
+                Annotations { identity, stalled_rooms, unconfirmed_nodes, winning_rooms: Vec::new() },
+            ))
         }
         (&FILE_VERSION, fields) => postcard::from_bytes(fields).ok(),
         _ => None,

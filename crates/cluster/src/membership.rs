@@ -23,6 +23,7 @@ use crate::view::{View, ViewEntry, get_server_address, hash_member_id, mix_bits}
 use crate::{ClusterConfig, MAX_MESSAGE_BYTES, NodeState};
 
 const MAX_PAYLOAD_BYTES: usize = MAX_MESSAGE_BYTES - 8;
+const MAX_OVERDUE_PAGE_LENGTH: usize = 8;
 const MIN_SYNC_INTERVAL_US: u64 = 100_000;
 pub(crate) const MAX_SYNC_INTERVAL_US: u64 = 2_000_000;
 /// A node sends at most 40,000 records a second in answers to digests, after a burst of as many.
@@ -76,6 +77,9 @@ pub(crate) enum MembershipMessage {
     },
     Records(Vec<Record>),
     Departures(Vec<(NodeId, Departure)>),
+    /// From a node that has joined after these failed. The reply has those that are awaited as part of a mass failure.
+    OverdueRequest(Vec<NodeId>),
+    OverdueMembers(Vec<StoredMember>),
 }
 
 pub(crate) struct Membership {
@@ -221,7 +225,7 @@ impl Membership {
             }
             let record = match standing {
                 Standing::Voter => Record::alive(identity),
-                Standing::Failed => Record::new(identity, 0, State::Down),
+                Standing::Failed | Standing::Overdue => Record::new(identity, 0, State::Down),
                 Standing::HandedOver => Record::new(identity.with_phase(Phase::HandedOver), 0, State::Down),
             };
             log_error(self.foca.apply_many([record].into_iter(), false, &mut self.runtime));
@@ -230,10 +234,22 @@ impl Membership {
         self.refresh_view(now_us);
         for stored in members.iter().filter(|stored| stored.standing != Standing::Voter) {
             self.failed_voters.remove(&stored.member.id.node_id);
-            self.changed_members.remove(&stored.member.id);
+            match stored.standing {
+                Standing::Overdue => self.view.add_to_mass_failure(stored.member.id.node_id),
+                _ => _ = self.changed_members.remove(&stored.member.id),
+            }
             self.is_view_stale = true;
         }
         self.refresh_view(now_us);
+    }
+
+    /// Stops waiting for missing nodes that cannot hide a room.
+    pub fn release_nodes(&mut self, node_ids: &[NodeId]) {
+        for entry in node_ids.iter().filter_map(|node_id| self.view.get_entry(*node_id)) {
+            self.changed_members.remove(&entry.member.id);
+            self.failed_voters.remove(&entry.member.id.node_id);
+            self.is_view_stale = true;
+        }
     }
 
     /// Records the handover of a node that no longer exists, and was last known at `generation`.
@@ -295,6 +311,17 @@ impl Membership {
                 self.send_differences(context, sender, &bucket_hashes, departure_hashes.as_deref());
             }
             MembershipMessage::Departures(entries) => self.is_view_stale |= self.departures.merge_entries(entries),
+            MembershipMessage::OverdueRequest(node_ids) => {
+                let entries = node_ids.into_iter().filter_map(|node_id| self.view.get_entry(node_id));
+                let members = Vec::from_iter(entries.filter(|entry| entry.is_overdue()).map(StoredMember::new));
+                for page in members.chunks(MAX_OVERDUE_PAGE_LENGTH) {
+                    context.send_message(sender, Message::Membership(MembershipMessage::OverdueMembers(page.to_vec())));
+                }
+            }
+            MembershipMessage::OverdueMembers(mut members) => {
+                members.retain(|stored| self.view.get_entry(stored.member.id.node_id).is_none());
+                self.restore_members(context.now_us, members, Vec::new());
+            }
             MembershipMessage::DigestReply { timestamp, identity } => {
                 if timestamp.receiver_boot_id == sender.id.boot_id {
                     let round_trip_us = context.now_us.saturating_sub(timestamp.sent_us);
@@ -431,7 +458,8 @@ impl Membership {
         self.changed_members.retain(|member_id, seen_us| {
             // Nothing is handed over while the missing nodes may be a running majority, or all holders of a room.
             let is_held_back = !self.view.has_majority
-                || self.view.has_mass_failure && self.failed_voters.contains_key(&member_id.node_id);
+                || self.view.has_mass_failure
+                    && self.view.get_entry(member_id.node_id).is_some_and(ViewEntry::is_missing);
             *seen_us = if is_held_back { now_us } else { *seen_us };
             now_us < *seen_us + HANDOVER_DURATION_US
         });
@@ -575,6 +603,7 @@ impl Membership {
         let mut changed_members = std::mem::take(&mut self.changed_members);
         let mut departures = std::mem::take(&mut self.departures);
         let mut failed_voters = BTreeMap::new();
+        let lacks_majority_pair = self.view.is_majority_pair_missing();
         let entries = self.iter_records().map(|record| {
             let Identity { member, phase, generation, .. } = record.id().clone();
             let (node_id, is_restored) = (member.id.node_id, member.id.boot_id == BootId::UNKNOWN);
@@ -612,6 +641,8 @@ impl Membership {
                 has_handed_over,
                 has_changed: changed_members.contains_key(&member.id),
                 is_voter: state != NodeState::Down || failed_voters.contains_key(&node_id),
+                is_in_mass_failure: is_missing
+                    && old_entry.is_some_and(|old| old.is_in_mass_failure || lacks_majority_pair && old.is_missing()),
                 restarted_us,
                 has_earlier_run: old_entry.is_some_and(|old| old.has_earlier_run || old.member.id != member.id)
                     || node_id == self.foca.identity().addr() && self.cluster_identity.is_cluster_older_than_run(),

@@ -8,6 +8,7 @@ use framelog_protocol::{Member, RoomId};
 use crate::NodeState;
 use crate::completeness::{CompletenessMessage, MAX_FAILED_NODE_COUNT, MAX_PENDING_SHARD_COUNT};
 use crate::directory::{KeyBinding, PUBLICATION_LIFETIME_S, StalledRooms, has_key};
+use crate::membership::MembershipMessage;
 use crate::message::{Context, Message};
 use crate::publisher::{Publication, PublicationMessage, RecordId};
 use crate::state::State;
@@ -182,14 +183,29 @@ impl State {
                 let failed_node_ids = failed.map(|entry| entry.member.id.node_id).take(MAX_FAILED_NODE_COUNT).collect();
                 let unconfirmed_nodes = self.completeness.get_unconfirmed_nodes();
                 let page = unconfirmed_nodes.build_page(self.now_us, self.membership.get_view(), page_request);
-                let reply = CompletenessMessage::Reply { round_id, pending_shards, failed_node_ids, page };
+                let is_established = self.completeness.is_established();
+                let reply =
+                    CompletenessMessage::Reply { round_id, pending_shards, failed_node_ids, page, is_established };
                 context.send_message(sender, Message::Completeness(reply));
             }
-            CompletenessMessage::Reply { round_id, pending_shards, failed_node_ids, page } => {
+            CompletenessMessage::Reply { round_id, pending_shards, failed_node_ids, page, is_established } => {
                 let pending_shards = pending_shards.filter(|_| page.get_continuation().is_none());
-                self.completeness.handle_page(context, self.membership.get_view(), sender, round_id, page);
+                // A node that starts from an old disk takes for new the failures that established nodes have accounted for.
+                let is_sender_behind = !is_established && self.completeness.is_established();
+                let is_outdated = |node_id, generation| {
+                    is_sender_behind && self.membership.get_departures().has_later_failure(node_id, generation)
+                };
+                self.completeness.handle_page(context, self.membership.get_view(), sender, round_id, page, is_outdated);
                 let has_unknown_failures =
                     failed_node_ids.iter().any(|node_id| self.membership.get_view().get_entry(*node_id).is_none());
+                if is_established && pending_shards.is_some() {
+                    self.completeness.add_awaited_nodes(round_id, &failed_node_ids);
+                }
+                // The last page has brought their ages, by which the wait for them ends.
+                if has_unknown_failures && pending_shards.is_some() {
+                    context
+                        .send_message(sender, Message::Membership(MembershipMessage::OverdueRequest(failed_node_ids)));
+                }
                 self.completeness.handle_reply(sender.id, round_id, pending_shards, has_unknown_failures);
             }
         }

@@ -17,6 +17,8 @@ use crate::{Host, RoomInfo, UnavailableReason};
 /// How long a first leader maps repeated requests to the same room. It exceeds the life of any coordinator.
 const CREATION_LIFETIME_US: u64 = 5_000_000;
 const MAX_CALLER_COUNT: usize = 64;
+/// Odd, so that a run repeats no serial of a room id.
+const SERIAL_STEP: u32 = 0x9e37_79b9;
 
 struct RecentCreation {
     room_id: RoomId,
@@ -31,6 +33,7 @@ struct RecentCreation {
 pub(crate) struct RecentCreations {
     creations: BTreeMap<u128, RecentCreation>,
     pub uncommitted_cost: u32,
+    last_serial: Option<u32>,
 }
 
 impl RecentCreations {
@@ -100,7 +103,7 @@ impl State {
                     Err(promised) => Reply::Preempted(promised),
                 }
             }
-            Request::Accept { ballot, binding } => self.accept_binding(ballot, binding),
+            Request::Accept { ballot, binding, is_substitute } => self.accept_binding(ballot, binding, is_substitute),
             Request::MarkChosen(binding) => {
                 self.directory.mark_chosen(Box::new(binding));
                 return None;
@@ -152,7 +155,8 @@ impl State {
             is_complete: self.has_all_records(Shard::from_room_id(room_id))
                 && !may_be_unreachable
                 && !self.directory.is_unpublished(room_id),
-            has_unconfirmed_nodes: self.completeness.get_unconfirmed_nodes().may_hold_rooms(self.now_us),
+            has_unconfirmed_nodes: self.completeness.get_unconfirmed_nodes().may_hold_rooms(self.now_us)
+                || self.membership.get_departures().may_have_minted(view, room_id),
             view_fingerprint: view.fingerprint,
             alive_node_count: view.iter_alive().len() as u32,
         }
@@ -163,9 +167,9 @@ impl State {
             && self.directory.find_stalled_rooms(idempotency_hash).is_empty()
     }
 
-    fn accept_binding(&mut self, ballot: Ballot, binding: KeyBinding) -> Reply {
+    fn accept_binding(&mut self, ballot: Ballot, binding: KeyBinding, is_substitute: bool) -> Reply {
         let (shard, idempotency_hash) = (Shard::from_room_id(binding.room_id), binding.creation.idempotency_hash);
-        let is_owner = self.membership.get_view().get_recent_owners(shard).contains(&self.local);
+        let is_owner = is_substitute || self.membership.get_view().get_recent_owners(shard).contains(&self.local);
         let is_new = !self.directory.has_lasting_binding(self.now_us, idempotency_hash);
         if let Err(promised) = self.directory.accept_binding(self.now_us, ballot, binding, is_owner) {
             return Reply::Preempted(promised);
@@ -278,7 +282,13 @@ impl State {
         let Some(members) = members.or_else(|| self.create_planner(context.host).place_led_room(cost, salt)) else {
             return Some(Reply::Refused(UnavailableReason::Timeout));
         };
-        let room_id = Shard::from_idempotency_hash(creation.idempotency_hash).mint_room_id(self.rng.next_u64());
+        let serial = self
+            .recent_creations
+            .last_serial
+            .map_or_else(|| self.rng.next_u32(), |last| last.wrapping_add(SERIAL_STEP));
+        self.recent_creations.last_serial = Some(serial);
+        let room_id =
+            Shard::from_idempotency_hash(creation.idempotency_hash).mint_tagged_room_id(self.local.id.node_id, serial);
         let expiry_us = context.now_us + CREATION_LIFETIME_US;
         let recent = RecentCreation { room_id, expiry_us, acceptors_hash, uncommitted: Some((cost, vec![caller])) };
         self.recent_creations.creations.insert(creation.idempotency_hash, recent);

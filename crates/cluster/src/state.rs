@@ -228,6 +228,9 @@ impl State {
         self.retire_removed_threads();
         self.membership.advance(context);
         self.handle_view();
+        let released_ids =
+            self.completeness.take_released_nodes(self.membership.get_view(), self.membership.get_departures());
+        self.membership.release_nodes(&released_ids);
         let (view, identity) = (self.membership.get_view(), self.membership.cluster_identity.get_shared());
         self.lease.advance(context.now_us, view);
         if self.lease.is_valid(context.now_us) {
@@ -313,6 +316,10 @@ impl State {
             self.advance_membership(context);
             let load = self.get_load(context.host);
             self.copysets.advance(context, self.membership.get_view(), &mut self.rng, load);
+            if self.directory.is_sweep_due(now_us) && self.completeness.get_unconfirmed_nodes().may_hold_rooms(now_us) {
+                let orphaned_rooms = self.directory.list_orphaned_rooms(self.membership.get_view(), &self.local);
+                self.publish_stalled_rooms(orphaned_rooms);
+            }
             self.directory.remove_expired(now_us);
             self.recent_creations.remove_expired(now_us);
             context.outbox.routes.remove_expired(now_us);

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
-use framelog_protocol::{MAX_JOIN_TIMEOUT_MS, MAX_MATCH_DURATION_S, NodeId, deserialize_trailing_field};
+use framelog_protocol::{BootId, MAX_JOIN_TIMEOUT_MS, MAX_MATCH_DURATION_S, NodeId, deserialize_trailing_field};
 use serde::{Deserialize, Serialize};
 
 use crate::NodeState;
@@ -90,6 +90,14 @@ impl UnconfirmedNodes {
         view.get_entry(node_id).is_none_or(|entry| entry.has_handed_over) && !self.absences.contains_key(&node_id)
     }
 
+    pub fn contains_node(&self, node_id: NodeId) -> bool {
+        self.absences.contains_key(&node_id)
+    }
+
+    pub fn remove_node(&mut self, node_id: NodeId) {
+        self.absences.remove(&node_id);
+    }
+
     pub fn has_running_nodes(&self, view: &View) -> bool {
         self.absences.keys().any(|node_id| is_running(view, *node_id))
     }
@@ -111,10 +119,14 @@ impl UnconfirmedNodes {
     }
 
     /// Adds the nodes that have gone missing, and removes those that have handed over or whose rooms have all expired.
-    pub fn handle_view(&mut self, now_us: u64, view: &View, departures: &Departures) {
+    pub fn handle_view(&mut self, now_us: u64, view: &View, departures: &Departures, is_established: bool) {
         for entry in view.get_entries().iter().filter(|entry| entry.is_missing()) {
             let node_id = entry.member.id.node_id;
-            match entry.down_since_us.filter(|_| entry.is_voter) {
+            // Gossip spreads the members of another node's old disk.
+            let is_outdated = is_established
+                && entry.member.id.boot_id == BootId::UNKNOWN
+                && departures.has_later_failure(node_id, entry.generation);
+            match entry.down_since_us.filter(|_| entry.is_voter && !is_outdated) {
                 Some(down_since_us) => self.insert_node(node_id, down_since_us as i64, entry.generation),
                 None if self.absences.contains_key(&node_id) => self.insert_node(node_id, i64::MIN, entry.generation),
                 None => {}

@@ -39,6 +39,16 @@ impl Shard {
     pub fn mint_room_id(self, random_bits: u64) -> RoomId {
         RoomId(u64::from(self.0) << 48 | random_bits >> 16)
     }
+
+    /// Returns an id that has the shard, 16 bits of the hash of `creator_id`, and `serial`.
+    pub fn mint_tagged_room_id(self, creator_id: NodeId, serial: u32) -> RoomId {
+        self.mint_room_id(hash_node_id(creator_id) << 48 | u64::from(serial) << 16)
+    }
+}
+
+/// Returns whether `node_id` can have minted `room_id`.
+pub(crate) fn has_node_tag(room_id: RoomId, node_id: NodeId) -> bool {
+    (room_id.0 >> 32) as u16 == hash_node_id(node_id) as u16
 }
 
 /// The SplitMix64 finalizer.
@@ -90,6 +100,9 @@ pub(crate) struct ViewEntry {
     pub has_changed: bool,
     /// Running, or missing for so short a time that it may be running behind a partition.
     pub is_voter: bool,
+    /// Part of a mass failure that the list does not show: one that another run has detected, or that of two servers which
+    /// were the majority and so bound keys alone.
+    pub is_in_mass_failure: bool,
     /// When this run was first seen, unless the node is known to have had no earlier one.
     pub restarted_us: Option<u64>,
     /// The local list had another run of the node before this one. For the local node: the cluster is older than its run.
@@ -101,6 +114,11 @@ impl ViewEntry {
     /// Returns whether the node is down without a handover: it has failed, or its drain was incomplete.
     pub fn is_missing(&self) -> bool {
         self.state == NodeState::Down && !self.has_handed_over
+    }
+
+    /// Returns whether the node is awaited as part of a mass failure, although it no longer counts toward a majority.
+    pub fn is_overdue(&self) -> bool {
+        self.is_missing() && self.has_changed && !self.is_voter
     }
 
     /// Returns whether the node may be the only one that knows of a room.
@@ -178,8 +196,9 @@ impl View {
 
     /// Two failed servers are enough beside one that has restarted, because that one may have lost its disk.
     fn detect_mass_failure(&self) -> bool {
-        let failed = self.entries.iter().filter(|entry| entry.is_missing() && entry.has_changed && entry.is_voter);
+        let failed = self.entries.iter().filter(|entry| entry.is_missing() && entry.has_changed);
         let Some(first_failure_us) = failed.clone().filter_map(|entry| entry.down_since_us).min() else { return false };
+        let is_known = failed.clone().any(|entry| entry.is_in_mass_failure);
         let failed = Vec::from_iter(failed.map(|entry| &*entry.member));
         let server_ids = BTreeSet::from_iter(failed.iter().map(|member| member.id.node_id.server_id));
         let has_restarted = |entry: &ViewEntry| {
@@ -187,7 +206,21 @@ impl View {
                 && !server_ids.contains(&entry.member.id.node_id.server_id)
                 && entry.restarted_us.is_some_and(|restarted_us| restarted_us + RESTART_MARGIN_US >= first_failure_us)
         };
-        (server_ids.len() >= 3 || self.entries.iter().any(has_restarted)) && !self.is_one_failure_domain(&failed)
+        (server_ids.len() >= 3 || is_known || self.entries.iter().any(has_restarted))
+            && !self.is_one_failure_domain(&failed)
+    }
+
+    pub fn add_to_mass_failure(&mut self, node_id: NodeId) {
+        if let Some(index) = self.find_entry_index(node_id) {
+            self.entries[index].is_in_mass_failure = true;
+        }
+    }
+
+    /// Returns the servers of a mass failure that has lasted over a minute, in the order of their ids.
+    pub fn list_overdue_servers(&self) -> Vec<ServerId> {
+        let entries = if self.has_mass_failure { &self.entries[..] } else { &[] };
+        let servers = entries.chunk_by(is_same_server).filter(|server| server.iter().any(ViewEntry::is_overdue));
+        servers.map(|server| server[0].member.id.node_id.server_id).collect()
     }
 
     /// Returns whether `members` are on one server, or in one zone while two others are running.
@@ -205,6 +238,13 @@ impl View {
         let is_known = |entry: &ViewEntry| entry.member.id.boot_id != BootId::UNKNOWN;
         let servers = self.entries.chunk_by(is_same_server).filter(|server| server.iter().any(|entry| entry.is_voter));
         2 * servers.clone().filter(|server| server.iter().any(is_known)).count() > servers.count()
+    }
+
+    /// Returns whether the majority is missing, and consists of at most two servers.
+    pub fn is_majority_pair_missing(&self) -> bool {
+        let is_missing_voter = |entry: &ViewEntry| entry.is_voter && entry.is_missing();
+        !self.has_majority
+            && self.entries.chunk_by(is_same_server).filter(|server| server.iter().any(is_missing_voter)).count() <= 2
     }
 
     pub fn count_voting_servers(&self) -> usize {

@@ -91,3 +91,21 @@ fn is_repaired(room: &RoomInfo, local_ids: &[MemberId]) -> bool {
         room.replicas.iter().any(|member| member.id.node_id.server_id == server_id && !local_ids.contains(&member.id));
     room.has_ended() && room.replicas.is_empty() || room.leader.is_some() && !has_earlier_boot
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use framelog_fs::MemoryFileSystem;
+
+    use super::*;
+
+    /// Every start makes this request every 250 ms, so in a cold start it must not go to all nodes.
+    #[tokio::test]
+    async fn the_wait_for_the_cluster_asks_only_the_local_node() {
+        let (thread, mut commands) = ThreadHandle::create_channel().unwrap();
+        let quarantine = Quarantine::new(Arc::new(MemoryFileSystem::default()), "/wal".as_ref());
+        tokio::spawn(remove_after_repair(quarantine, vec![thread], Gauge::default()));
+        assert!(matches!(commands.recv().await, Some(Command::CallApi(ApiRequest::GetLocalStatus, _))));
+    }
+}

@@ -6,6 +6,8 @@
 //! Owners keep their state in memory, and a new owner starts with none. Unless two owners confirm each other as
 //! established, every node therefore takes part in both phases, and searches its replicas in the first.
 
+use std::collections::BTreeSet;
+
 use framelog_protocol::{Creation, LeaderPreference, Member, MemberId};
 
 use super::search::{SearchResult, hash_acceptors};
@@ -13,13 +15,16 @@ use super::{
     COORDINATION_TIMEOUT_US, INITIAL_REQUEST_COUNT, JOIN_TIMEOUT_US, Operation, Outcome, Round, SILENCE_TIMEOUT_US,
     STRAGGLER_TIMEOUT_US,
 };
-use crate::UnavailableReason;
 use crate::directory::{Ballot, KeyBinding, KeyEvidence, has_key};
 use crate::message::{Context, OwnerDetails, Reply, Request};
 use crate::placement::{Placement, get_room_cost};
 use crate::view::{Shard, View, hash_member_id, mix_bits};
+use crate::{NodeState, UnavailableReason};
 
 const QUORUM_SIZE: usize = 2;
+/// The servers that have a key's binding before its tokens are issued, unless fewer are a majority. So two failures hide no key.
+const MIN_BINDING_SERVER_COUNT: usize = 3;
+const SUBSTITUTE_COUNT: usize = 3;
 /// How long a phase waits for a quorum before it starts over with the current owners.
 const PHASE_TIMEOUT_US: u64 = 500_000;
 /// How long a leader may take to commit entry 0, besides two round trips, before another placement is tried as well.
@@ -66,6 +71,8 @@ pub(crate) struct Coordination {
     /// Whether the latest attempt failed without being preempted, which suggests that the local node is the sick one.
     has_stalled: bool,
     search_backoff_us: u64,
+    /// Fewer than [`MIN_BINDING_SERVER_COUNT`] owners have promised, and no substitute has been asked yet.
+    has_silent_owner: bool,
     /// The nodes that were asked to promise `ballot`.
     acceptors: Vec<Member>,
     /// [`hash_acceptors`] at the start of the latest phase 1.
@@ -99,6 +106,7 @@ impl Coordination {
             owner_round_trip_us: None,
             has_stalled: false,
             search_backoff_us: 0,
+            has_silent_owner: false,
             acceptors: Vec::new(),
             acceptors_hash: 0,
             quorum: Quorum::Owners(Vec::new()),
@@ -200,6 +208,7 @@ impl Coordination {
             }
         }
         self.placements.sort_by_key(|placement| std::cmp::Reverse(placement.get_rank()));
+        self.has_silent_owner = owners.len() < MIN_BINDING_SERVER_COUNT;
         // A holder's report or an old proposal may be of a room that lost a race, unless the owners would know the winner.
         if newest.is_some() {
             owners.retain(|(_, details)| details.has_full_history);
@@ -209,6 +218,10 @@ impl Coordination {
             true => find_established_owners(&owners),
         };
         if voters.is_empty() {
+            // No search can be exhaustive, and the running holders have had time to publish.
+            if newest.is_none() && !view.list_overdue_servers().is_empty() {
+                return Some(Err(UnavailableReason::UnreachableServer));
+            }
             return self.begin_search(round, context, view);
         }
         (self.quorum, self.has_stalled) = (Quorum::Owners(voters), false);
@@ -272,6 +285,35 @@ impl Coordination {
         }
     }
 
+    /// Returns whether enough servers have accepted `binding`. If owners are silent, it asks other nodes in their place.
+    fn spread_binding(&mut self, round: &mut Round, context: &mut Context, view: &View, binding: &KeyBinding) -> bool {
+        let get_server_id = |member: &Member| member.id.node_id.server_id;
+        let server_ids = BTreeSet::from_iter(round.iter_replies().map(|(sender, _)| get_server_id(sender)));
+        if !has_key(self.creation.idempotency_hash)
+            || server_ids.len() >= MIN_BINDING_SERVER_COUNT
+            || server_ids.len() >= QUORUM_SIZE && view.is_majority(|id| server_ids.contains(&id.node_id.server_id))
+        {
+            return true;
+        }
+        if std::mem::take(&mut self.has_silent_owner) || round.is_settled(context, STRAGGLER_TIMEOUT_US) {
+            let is_asked =
+                |member: &Member| self.acceptors.iter().any(|asked| get_server_id(asked) == get_server_id(member));
+            // A draining node forwards the binding before it leaves.
+            let running = view.get_entries().iter().filter(|entry| entry.state != NodeState::Down);
+            let mut substitutes =
+                Vec::from_iter(running.map(|entry| &*entry.member).filter(|member| !is_asked(member)));
+            substitutes.sort_by_cached_key(|member| {
+                (context.host.is_suspected(member.id), mix_bits(hash_member_id(member.id) ^ self.ballot.coordinator_id))
+            });
+            for substitute in substitutes.into_iter().take(SUBSTITUTE_COUNT) {
+                let request = Request::Accept { ballot: self.ballot, binding: binding.clone(), is_substitute: true };
+                round.send_request(context, *substitute, request);
+                self.acceptors.push(*substitute);
+            }
+        }
+        false
+    }
+
     fn poll_accept(&mut self, round: &mut Round, context: &mut Context, view: &View, binding: KeyBinding) -> Decision {
         let has_quorum = match &self.quorum {
             Quorum::Owners(voters) => {
@@ -295,7 +337,9 @@ impl Coordination {
             self.ballot.round = self.ballot.round.saturating_add(1);
             return self.begin_search(round, context, view);
         }
-        if !self.check_quorum(round, context, view, has_quorum) {
+        let is_spread =
+            matches!(self.quorum, Quorum::AllNodes(_)) || self.spread_binding(round, context, view, &binding);
+        if !self.check_quorum(round, context, view, has_quorum && is_spread) {
             return None;
         }
         // A request without a key is repeated too if its reply is lost, and each repetition would preempt a rival.
@@ -379,7 +423,7 @@ impl Coordination {
         round.broadcast_request(
             context,
             &self.acceptors,
-            Request::Accept { ballot: self.ballot, binding: binding.clone() },
+            Request::Accept { ballot: self.ballot, binding: binding.clone(), is_substitute: false },
         );
         self.step = Step::Accept(binding);
         None

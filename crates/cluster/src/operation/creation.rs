@@ -7,7 +7,9 @@ use crate::directory::{KEYLESS_HASH_MASK, KeyBinding};
 use crate::host::list_token_addresses;
 use crate::message::{Context, Reply, Request};
 use crate::view::{Shard, View};
-use crate::{ApiError, ApiResponse, CreatedRoom, MAX_IDEMPOTENCY_KEY_BYTES, SeatToken, UnavailableReason};
+use crate::{
+    ApiError, ApiResponse, CreatedRoom, FirstServerIds, MAX_IDEMPOTENCY_KEY_BYTES, SeatToken, UnavailableReason,
+};
 
 const TIMEOUT_US: u64 = 3_500_000;
 /// How long the first coordinator may work, besides its round trips, before a second one is asked. The first may reach
@@ -126,6 +128,15 @@ fn find_final_refusal(round: &Round) -> Option<UnavailableReason> {
     reasons().find(|reason| *reason == UnavailableReason::AtCapacity).or_else(|| reasons().nth(1))
 }
 
+fn name_failed_servers(view: &View, reason: UnavailableReason) -> UnavailableReason {
+    let overdue_ids = view.list_overdue_servers();
+    if reason != UnavailableReason::UnreachableServer || overdue_ids.is_empty() {
+        return reason;
+    }
+    let server_ids = FirstServerIds(std::array::from_fn(|index| overdue_ids.get(index).copied()));
+    UnavailableReason::FailedServers { server_count: overdue_ids.len() as u16, server_ids }
+}
+
 impl Operation for CreationRequest {
     fn poll(&mut self, round: &mut Round, context: &mut Context, view: &View) -> Option<Outcome> {
         let binding = round.iter_replies().find_map(|(_, reply)| match reply {
@@ -133,7 +144,7 @@ impl Operation for CreationRequest {
             _ => None,
         });
         let answer = binding.map(|binding| self.issue_tokens(context, view, binding));
-        let answer = answer.or_else(|| Some(Err(find_final_refusal(round)?.into())));
+        let answer = answer.or_else(|| Some(Err(name_failed_servers(view, find_final_refusal(round)?).into())));
         let result = answer.or_else(|| Some(Err(self.ask_coordinator(round, context, view).err()?.into())))?;
         Some(Outcome::Response { request_id: self.request_id, response: result.unwrap_or_else(ApiResponse::Error) })
     }

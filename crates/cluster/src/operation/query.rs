@@ -116,6 +116,14 @@ impl RoomQuery {
         let is_exhaustive = complete_reply_count >= 2 && !is_view_outdated && holders.len() == node_ids.len();
         self.has_unconfirmed_nodes =
             round.iter_replies().any(|(_, reply)| matches!(reply, Reply::Holders { has_unconfirmed_nodes: true, .. }));
+        // No round of confirmations ends during a mass failure, so a complete answer is not worth waiting for.
+        if node_ids.is_empty()
+            && reply_count >= 2
+            && context.now_us >= self.started_us + NOT_FOUND_DELAY_US
+            && !view.list_overdue_servers().is_empty()
+        {
+            return self.respond(Err(UnavailableReason::UnreachableServer.into()));
+        }
         self.step = Step::Describe { is_exhaustive };
         let request = Request::DescribeRoom { room_id: self.room_id, should_end: self.kind == QueryKind::End };
         round.broadcast_request(context, &holders, request);

@@ -143,11 +143,13 @@ fn a_stalled_room_keeps_its_key_after_its_last_replica_has_drained() {
 #[test]
 fn an_owner_with_an_empty_disk_waits_for_failed_servers_that_it_has_never_known() {
     let mut network = Network::new(56).with_servers(7);
-    (2..7).for_each(|index| network.nodes[index].is_paused = true);
+    // Fewer than three servers issue no tokens.
+    let first_indices = [0, 1, 3];
+    (0..7).for_each(|index| network.nodes[index].is_paused = !first_indices.contains(&index));
     let create_room = |index| network.send_request(0, build_create_request(Some(&format!("key {index}"))));
     let request_ids = Vec::from_iter((0..300).map(create_room));
     network.run_for_ms(500);
-    (0..7).for_each(|index| network.nodes[index].is_paused = index < 2);
+    (0..7).for_each(|index| network.nodes[index].is_paused = first_indices.contains(&index));
     network.run_for_ms(6000);
     network.start_node_with_empty_disk(3);
     network.run_for_ms(1000);
@@ -157,7 +159,7 @@ fn an_owner_with_an_empty_disk_waits_for_failed_servers_that_it_has_never_known(
             repetition_ids.push(network.send_request(4, build_create_request(Some(&format!("key {index}")))));
         }
     }
-    assert!(!repetition_ids.is_empty(), "no room was created on the first two servers alone");
+    assert!(!repetition_ids.is_empty(), "no room was created on the first three servers alone");
     for request_id in repetition_ids {
         let response = network.wait_for_response(request_id);
         assert!(matches!(response, ApiResponse::Error(ApiError::Unavailable { .. })), "{response:?}");

@@ -175,13 +175,16 @@ fn a_zone_that_is_cut_off_binds_no_key_while_the_others_do() {
 }
 
 #[test]
-fn creation_with_a_key_resumes_ten_minutes_after_a_majority_is_lost() {
+fn creation_with_a_key_resumes_once_the_ids_of_a_lost_majority_run_again() {
     let mut network = Network::new(24).with_servers(7);
     (3..7).for_each(|index| network.stop_node(index));
     network.run_for_ms(590_000);
     assert!(network.create_room(0, Some("key")).is_err());
     assert!(network.create_room(0, None).is_ok());
-    network.run_for_ms(30_000);
+    network.run_for_ms(90_000);
+    assert!(network.create_room(0, Some("key")).is_err());
+    (3..7).for_each(|index| network.start_node_with_empty_disk(index));
+    network.run_for_ms(5000);
     assert!(network.create_room(0, Some("key")).is_ok());
 }
 
@@ -227,13 +230,13 @@ fn three_servers_bind_keys_throughout_a_rolling_restart_with_empty_disks() {
 }
 
 #[test]
-fn a_room_on_three_failed_servers_is_neither_missing_nor_created_again_for_a_minute() {
+fn a_room_on_three_failed_servers_is_neither_missing_nor_created_again() {
     for seed in 0..10 {
         let mut network = Network::new(seed).with_servers(9);
         let room = network.create_room(0, Some("key")).unwrap();
         let holders = network.world.rooms[&room.room_id].members.map(|member| get_node_index(&member));
         let others = Vec::from_iter((0..9).filter(|index| !holders.contains(index)));
-        let end_us = network.now_us + 50_000_000;
+        let end_us = network.now_us + 90_000_000;
         (0..9).for_each(|index| network.stop_node(index));
         others.iter().for_each(|index| network.restore_node(*index));
         while network.now_us < end_us {
@@ -242,7 +245,8 @@ fn a_room_on_three_failed_servers_is_neither_missing_nor_created_again_for_a_min
             let response = network.call_api(others[1], ApiRequest::InspectRoom { room_id: room.room_id });
             assert_ne!(response, ApiResponse::Error(ApiError::RoomNotFound), "seed {seed}");
         }
-        network.run_for_ms(25_000);
+        holders.iter().for_each(|index| network.start_node_with_empty_disk(*index));
+        network.run_for_ms(5000);
         assert!(network.create_room(others[0], Some("other key")).is_ok(), "seed {seed}");
     }
 }

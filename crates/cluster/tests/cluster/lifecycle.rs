@@ -216,3 +216,60 @@ fn a_minority_that_restarts_alone_does_not_become_ready_by_waiting() {
     network.run_for_ms(3000);
     assert!(network.call_node(0, |cluster, _, _| cluster.is_ready()));
 }
+
+#[test]
+fn an_old_disk_that_names_crashed_servers_causes_no_refusal() {
+    let mut network = Network::new(90).with_servers(7);
+    drain_nodes(&mut network, &[3]);
+    for index in 4..7 {
+        network.stop_node(index);
+        network.run_for_ms(80_000);
+    }
+    network.now_us += 25 * 3600 * 1_000_000;
+    network.run_for_ms(20_000);
+    assert!(is_api_complete(&mut network, 0), "the failures have not expired");
+    network.start_node(3);
+    network.run_for_ms(5000);
+    assert!((0..3).all(|index| is_api_complete(&mut network, index)), "an old disk makes the API refuse requests");
+}
+
+#[test]
+fn a_drain_that_leaves_one_server_is_a_handover() {
+    for groups in [&[&[1, 2][..]][..], &[&[1], &[2]]] {
+        let mut network = Network::new(91).with_servers(3);
+        let room_ids = create_ended_rooms(&mut network, 10);
+        groups.iter().for_each(|indices| drain_nodes(&mut network, indices));
+        let mut network = network.with_servers(2);
+        assert_api_complete(&mut network, [0, 3, 4]);
+        assert_eq!(count_unavailable_answers(&mut network, 3, &room_ids), 0);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the drained server is still awaited")]
+fn known_issue_a_power_loss_right_after_a_scale_in_keeps_the_handover() {
+    let mut network = Network::new(92).with_servers(4);
+    network.call_node(3, |cluster, _, _| cluster.begin_drain());
+    network.run_for_ms(500);
+    network.call_node(3, |cluster, now_us, host| cluster.leave(now_us, host, true));
+    network.stop_node(3);
+    (0..3).for_each(|index| network.stop_node(index));
+    network.run_for_ms(10);
+    (0..3).for_each(|index| network.restore_node(index));
+    network.run_for_ms(20_000);
+    assert!(is_api_complete(&mut network, 0), "the drained server is still awaited");
+}
+
+#[test]
+fn an_empty_server_with_fewer_threads_ends_the_wait_for_a_lost_one() {
+    let mut network = Network::new(93).with_servers(3);
+    network.add_server(0, 3);
+    network.run_for_ms(5000);
+    (3..6).for_each(|index| network.stop_node(index));
+    network.run_for_ms(80_000);
+    assert!(!is_api_complete(&mut network, 0));
+    network.config.thread_count = 1;
+    network.start_node_with_empty_disk(3);
+    network.run_for_ms(10_000);
+    assert_api_complete(&mut network, 0..4);
+}

@@ -1,6 +1,6 @@
 //! Keys and rooms whose every holder is out of reach, and the limits of the wait for them.
 
-use framelog_cluster::{ApiError, ApiRequest};
+use framelog_cluster::{ApiError, ApiRequest, ApiResponse};
 use framelog_protocol::RoomId;
 
 use crate::handover::NOT_FOUND;
@@ -29,7 +29,7 @@ fn assert_key_is_kept(network: &mut Network, index: usize, room_id: RoomId, dura
 }
 
 #[test]
-fn two_failed_holders_are_awaited_for_a_minute_if_the_third_has_lost_its_disk() {
+fn two_failed_holders_are_awaited_if_the_third_has_lost_its_disk() {
     for (seed, delay_ms) in [(0, 0), (1, 0), (2, 5000), (3, 20_000)] {
         let mut network = Network::new(seed).with_servers(7);
         network.run_for_ms(20_000);
@@ -37,6 +37,8 @@ fn two_failed_holders_are_awaited_for_a_minute_if_the_third_has_lost_its_disk() 
         network.run_for_ms(delay_ms);
         network.start_node_with_empty_disk(holders[0]);
         assert_key_is_kept(&mut network, others[0], room_id, 57_000 - delay_ms);
+        assert_key_is_kept(&mut network, others[0], room_id, 30_000);
+        holders[1..].iter().for_each(|index| network.restore_node(*index));
         network.run_for_ms(15_000);
         assert!(network.create_room(others[0], Some("other key")).is_ok(), "seed {seed}");
     }
@@ -52,35 +54,78 @@ fn two_failures_without_a_restart_refuse_no_key_after_20_seconds() {
 }
 
 #[test]
-#[should_panic(expected = "the key made a second room")]
-fn known_issue_a_key_outlasts_a_long_outage_of_all_its_holders() {
+fn a_key_outlasts_a_long_outage_of_all_its_holders() {
     let mut network = Network::new(5).with_servers(9);
-    let (room_id, _, others) = restart_all_but_holders(&mut network);
+    let (room_id, mut holders, others) = restart_all_but_holders(&mut network);
     assert_key_is_kept(&mut network, others[0], room_id, 120_000);
+    let error = network.create_room(others[0], Some("other key")).unwrap_err().to_string();
+    holders.sort_unstable();
+    assert!(error.contains(&holders.map(|index| index.to_string()).join(", ")), "{error}");
+    network.create_room(others[0], None).unwrap();
+    // A restart does not prolong the wait for the rooms to expire.
+    network.now_us += 3 * 3600 * 1_000_000;
+    network.run_for_ms(20_000);
+    others.iter().for_each(|index| network.restore_node(*index));
+    assert_key_is_kept(&mut network, others[0], room_id, 20_000);
+    network.now_us += 145 * 60 * 1_000_000;
+    network.run_for_ms(20_000);
+    network.create_room(others[0], Some("other key")).unwrap();
 }
 
-#[test]
-#[should_panic(expected = "an unreachable room was denied")]
-fn known_issue_a_room_behind_a_partition_of_six_hours_is_not_denied() {
+/// Nodes 5 and 6 are the minority.
+fn partition_for_six_hours() -> Network {
     let mut network = Network::new(6).with_servers(7);
     (5..7).for_each(|index| network.nodes[index].side = 1);
     network.run_for_ms(20_000);
     network.now_us += 6 * 3600 * 1_000_000;
     network.run_for_ms(20_000);
+    network
+}
+
+#[test]
+#[should_panic(expected = "the key made a second room")]
+fn known_issue_both_sides_of_a_partition_of_six_hours_agree_on_a_new_key() {
+    let mut network = partition_for_six_hours();
+    let room_id = network.create_room(6, Some("key")).unwrap().room_id;
+    assert_key_is_kept(&mut network, 0, room_id, 1000);
+}
+
+#[test]
+#[should_panic(expected = "a complete listing omits a room")]
+fn known_issue_a_listing_omits_no_room_behind_a_partition_of_six_hours() {
+    let mut network = partition_for_six_hours();
+    network.create_room(6, None).unwrap();
+    let response = network.call_api(0, ApiRequest::ListRooms { previous_room_id: None, phase: None, limit: 100 });
+    assert!(matches!(response, ApiResponse::Error(_)), "a complete listing omits a room");
+}
+
+#[test]
+fn a_room_behind_a_partition_of_six_hours_is_not_denied() {
+    let mut network = partition_for_six_hours();
     let room_id = network.create_room(6, None).unwrap().room_id;
     assert_ne!(network.call_api(0, ApiRequest::InspectRoom { room_id }), NOT_FOUND, "an unreachable room was denied");
+    assert_eq!(network.call_api(0, ApiRequest::InspectRoom { room_id: RoomId(7) }), NOT_FOUND);
+}
+
+#[test]
+fn a_key_with_two_rooms_finds_the_winner_after_a_power_loss() {
+    check_power_loss_after_second_room(1000);
 }
 
 #[test]
 #[should_panic(expected = "the key is refused")]
-fn known_issue_a_key_with_two_rooms_finds_the_winner_after_a_power_loss() {
+fn known_issue_a_key_finds_the_winner_after_a_power_loss_as_its_second_room_commits() {
+    check_power_loss_after_second_room(1);
+}
+
+fn check_power_loss_after_second_room(delay_ms: u64) {
     let mut network = Network::new(7).with_servers(3);
     let room_id = network.create_room(0, Some("key")).unwrap().room_id;
     // The room of an interrupted attempt commits late.
     let creation = network.world.rooms[&room_id].history.get_creation().clone();
     let members = [0, 1, 2].map(|index| network.nodes[index].member);
     network.call_node(0, |_, _, host| host.create_room(RoomId(room_id.0 ^ 1), members, &creation));
-    network.run_for_ms(1000);
+    network.run_for_ms(delay_ms);
     assert_eq!(network.create_room(1, Some("key")).unwrap().room_id, room_id);
     (0..3).for_each(|index| network.restore_node(index));
     network.run_for_ms(20_000);

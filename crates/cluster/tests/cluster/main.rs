@@ -6,7 +6,7 @@ mod denials;
 mod handover;
 mod harness;
 mod idempotency;
-mod known_issues;
+mod key_outages;
 mod lifecycle;
 mod lost_keys;
 mod membership;

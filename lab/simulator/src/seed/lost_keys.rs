@@ -1,5 +1,5 @@
 //! The second rooms that `docs/guarantees.md` allows: those created while each server that knew the idempotency key
-//! had lost its disk or had been down for longer than the limit.
+//! had lost its disk, except one that had been down for longer than the limit.
 
 use std::collections::{BTreeMap, BTreeSet};
 

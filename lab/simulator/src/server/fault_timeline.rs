@@ -4,9 +4,8 @@ use std::ops::Range;
 
 use framelog_scenario::{DiskState, ServerAction};
 
-/// The limits in `docs/guarantees.md`, for a key on at most two servers and on more.
-const SHORT_OUTAGE_LIMIT_US: u64 = 10_000_000;
-const LONG_OUTAGE_LIMIT_US: u64 = 60_000_000;
+/// The limit in `docs/guarantees.md` for the last server that has a key.
+const OUTAGE_LIMIT_US: u64 = 10_000_000;
 
 #[derive(Debug)]
 pub(crate) struct FaultTimeline {
@@ -39,18 +38,16 @@ impl FaultTimeline {
         self.disk_loss_times_us.push(now_us);
     }
 
-    /// Returns whether each of `holders`, which have had a key since `interval_us.start`, had lost its disk or
-    /// exceeded the outage limit at `interval_us.end`. Each comes with whether it has stopped with the room, in which
-    /// case an earlier loss of its disk does not count.
+    /// Returns whether all but one of `holders`, which have had a key since `interval_us.start`, had lost their disks at
+    /// `interval_us.end`, and that one had too or had exceeded the outage limit. Each comes with whether it has stopped with
+    /// the room, in which case an earlier loss of its disk does not count.
     pub fn is_key_lost(holders: &[(&Self, bool)], interval_us: Range<u64>) -> bool {
-        let limit_us = if holders.len() <= 2 { SHORT_OUTAGE_LIMIT_US } else { LONG_OUTAGE_LIMIT_US };
-        holders.iter().all(|(holder, has_room)| {
-            !has_room && holder.disk_loss_times_us.iter().any(|time_us| interval_us.contains(time_us))
-                || holder
-                    .outages_us
-                    .iter()
-                    .any(|outage| (outage.start + limit_us..outage.end).contains(&interval_us.end))
-        })
+        let mut intact_holders = holders.iter().filter(|(holder, has_room)| {
+            *has_room || !holder.disk_loss_times_us.iter().any(|time_us| interval_us.contains(time_us))
+        });
+        let is_overdue = |outage: &Range<u64>| (outage.start + OUTAGE_LIMIT_US..outage.end).contains(&interval_us.end);
+        intact_holders.next().is_none_or(|(holder, _)| holder.outages_us.iter().any(is_overdue))
+            && intact_holders.next().is_none()
     }
 }
 
@@ -61,7 +58,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_key_is_lost_only_while_every_holder_is_wiped_or_past_the_outage_limit() {
+    fn a_key_is_lost_only_while_all_holders_are_wiped_except_one_that_is_past_the_outage_limit() {
         let [mut wiped, mut killed] = [FaultTimeline::default(), FaultTimeline::default()];
         let build_start = |state| ServerAction::Start { disk: RestartDisk { state, snapshot_id: 0 } };
         wiped.record_action(3_000_000, &build_start(DiskState::Empty));

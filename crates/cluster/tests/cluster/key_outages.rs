@@ -1,0 +1,115 @@
+//! Every set of two or three servers goes missing for a long time, while the others run on, restart or are redeployed.
+//! No key may get a second room, and bound and new keys must work once the servers are back.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use framelog_protocol::RoomId;
+
+use crate::harness::{Network, build_create_request, unwrap_creation};
+
+const KEY_COUNT: usize = 96;
+
+#[derive(Clone, Copy, Debug)]
+enum Event {
+    None,
+    PowerLossAtOnce,
+    PowerLossLater,
+    DeployWithEmptyDisks,
+}
+
+struct Execution {
+    network: Network,
+    room_ids: BTreeMap<usize, RoomId>,
+    description: String,
+}
+
+impl Execution {
+    /// Sends the first `key_count` keys to the nodes at `indices`, and returns those that succeed.
+    fn request_keys(&mut self, indices: &[usize], key_count: usize) -> BTreeSet<usize> {
+        let send_request = |key_index: usize| {
+            let request = build_create_request(Some(&format!("key {key_index}")));
+            self.network.send_request(indices[key_index % indices.len()], request)
+        };
+        let mut successful_keys = BTreeSet::new();
+        for (key_index, request_id) in Vec::from_iter((0..key_count).map(send_request)).into_iter().enumerate() {
+            if let Ok(room) = unwrap_creation(self.network.wait_for_response(request_id)) {
+                let first_room_id = *self.room_ids.entry(key_index).or_insert(room.room_id);
+                assert_eq!(room.room_id, first_room_id, "key {key_index} has a second room: {}", self.description);
+                successful_keys.insert(key_index);
+            }
+        }
+        successful_keys
+    }
+
+    /// The steps are shorter than an owner's lease.
+    fn skip_seconds(&mut self, duration_s: u64) {
+        for _ in 0..duration_s {
+            self.network.now_us += 990_000;
+            self.network.run_for_ms(10);
+        }
+    }
+}
+
+fn check_outage(server_count: usize, missing_mask: u32, event: Event) {
+    let (missing, others): (Vec<_>, Vec<_>) = (0..server_count).partition(|index| missing_mask >> index & 1 == 1);
+    let execution = &mut Execution {
+        network: Network::new(missing_mask.into()).with_servers(server_count),
+        room_ids: BTreeMap::new(),
+        description: format!("{missing:?} of {server_count} servers are missing, {event:?}"),
+    };
+    execution.skip_seconds(20);
+    assert_eq!(execution.request_keys(&others, KEY_COUNT / 2).len(), KEY_COUNT / 2);
+    missing.iter().for_each(|index| execution.network.nodes[*index].side = 1);
+    execution.request_keys(&missing, KEY_COUNT);
+    if !matches!(event, Event::PowerLossAtOnce) {
+        execution.skip_seconds(80);
+    }
+    for &index in &others {
+        match event {
+            Event::None => {}
+            Event::PowerLossAtOnce | Event::PowerLossLater => execution.network.restore_node(index),
+            // The model does not copy rooms again, so the replicas stay and only the node's files are lost.
+            Event::DeployWithEmptyDisks => {
+                execution.network.nodes[index].disk = Default::default();
+                execution.network.restore_node(index);
+                execution.network.run_for_ms(3000);
+            }
+        }
+    }
+    for duration_s in [80, 700] {
+        execution.skip_seconds(duration_s);
+        execution.request_keys(&others, KEY_COUNT);
+    }
+    missing.iter().for_each(|index| execution.network.nodes[*index].side = 0);
+    execution.network.run_for_ms(12_000);
+    // An interrupted attempt can leave a key undecidable.
+    let expected_keys = BTreeSet::from_iter(execution.room_ids.keys().copied().chain(KEY_COUNT..2 * KEY_COUNT));
+    assert!(execution.request_keys(&others, 2 * KEY_COUNT).is_superset(&expected_keys), "{}", execution.description);
+}
+
+fn check_outages(server_counts: &[usize], event: Event) {
+    for &server_count in server_counts {
+        let is_outage = |mask: &u32| (2..server_count.min(4)).contains(&(mask.count_ones() as usize));
+        (0..1 << server_count).filter(is_outage).for_each(|mask| check_outage(server_count, mask, event));
+    }
+}
+
+#[test]
+fn no_outage_makes_a_second_room() {
+    check_outages(&[4, 6], Event::None);
+}
+
+#[test]
+fn no_outage_with_a_power_loss_makes_a_second_room() {
+    check_outages(&[4, 5], Event::PowerLossAtOnce);
+}
+
+#[test]
+fn no_outage_before_a_power_loss_makes_a_second_room() {
+    check_outages(&[4, 5], Event::PowerLossLater);
+}
+
+#[test]
+fn no_outage_before_a_deploy_makes_a_second_room() {
+    check_outages(&[7], Event::DeployWithEmptyDisks);
+}
