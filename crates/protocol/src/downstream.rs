@@ -26,6 +26,7 @@ const HAS_EPOCH: u32 = 1 << 13;
 const IS_THROTTLED: u32 = 1 << 14;
 const HAS_RECEIPT: u32 = 1 << 15;
 const HAS_TAKEOVER_SEQUENCE: u32 = 1 << 16;
+const IS_CHECKING_HISTORY: u32 = 1 << 17;
 const HAS_TRANSFER: u32 = 1 << 20;
 
 const ROOM_TIME_UNIT_US: i64 = 32;
@@ -163,6 +164,8 @@ pub struct Downstream<'a> {
     /// A recovery into this epoch needs the client's testimony. The client first counts the epoch as seen, and then
     /// puts a `Witness` with it into the messages to this replica, for as long as the request is repeated.
     pub witness_request: Option<u64>,
+    /// All three servers are back, and wait a bounded time for the players' reports. The client's pause timeout waits too.
+    pub is_checking_history: bool,
     pub refusal: Option<Refusal>,
     /// For how many whole seconds the replica has had no leader. It is not sent together with `entries`.
     pub unavailable_s: u32,
@@ -194,6 +197,7 @@ impl<'a> Downstream<'a> {
             (self.role == ReplicaRole::Leader, IS_LEADER),
             (self.role == ReplicaRole::Follower, HAS_LIVE_LEADER),
             (self.takeover_sequence.is_some(), HAS_TAKEOVER_SEQUENCE),
+            (self.is_checking_history, IS_CHECKING_HISTORY),
             (self.is_seated, IS_SEATED),
             (self.timing.is_some(), HAS_TIMING),
             (self.entries.is_some(), HAS_ENTRIES),
@@ -279,6 +283,7 @@ impl<'a> Downstream<'a> {
                 (false, true) => ReplicaRole::Follower,
                 (false, false) => ReplicaRole::Leaderless,
             },
+            is_checking_history: has_flag(IS_CHECKING_HISTORY),
             is_seated: has_flag(IS_SEATED),
             epoch: reader.read_if(has_flag(HAS_EPOCH), Reader::read_varint)?.unwrap_or(0),
             term: reader.read_varint()?,

@@ -19,8 +19,6 @@ use crate::stable_prefix::{SessionReport, get_visible_length, is_report_optional
 const HISTORY_CHECK_TIMEOUT_US: u64 = 750_000;
 /// The same while no client has connected. The room may have moved away, in which case its members report that.
 const UNCONTACTED_HISTORY_CHECK_TIMEOUT_US: u64 = 1_500_000;
-/// How long a history check waits for a silent seat, unless the logs are aligned.
-const ABSENT_SEAT_TIMEOUT_US: u64 = RECONNECT_WINDOW_MS as u64 * 1000 + HISTORY_CHECK_TIMEOUT_US;
 /// Aligned logs end within this much of the match.
 const MAX_ALIGNED_LAG_US: u64 = 150_000;
 /// The allowance for the other entries among those frames.
@@ -64,6 +62,12 @@ fn is_log_complete(check: HistoryCheck, verdicts: &[Verdict]) -> bool {
     !verdicts.contains(&Verdict::VerifiedMismatch) && count_verdicts(Verdict::Mismatch) <= max_mismatch_count
 }
 
+/// Returns whether a seat is silent, and the other players can wait for it. A game without receipts is of an earlier
+/// release, and would count the wait toward its pause timeout.
+fn can_await_seat(verdicts: &[Verdict]) -> bool {
+    verdicts.contains(&Verdict::Silent) && verdicts.iter().max() != Some(&Verdict::Match)
+}
+
 /// Returns whether at least half of the tokens that do not abstain have confirmed the log.
 fn is_confirmed_by_half(verdicts: &[Verdict]) -> bool {
     let match_count =
@@ -100,6 +104,7 @@ struct HistoryReport {
     claim_status: ClaimStatus,
     is_stale: bool,
     is_verified: bool,
+    has_live_history: bool,
     /// The epoch that the report was asked for.
     epoch: u64,
     report: WitnessReport,
@@ -111,7 +116,7 @@ pub(crate) struct Recovery {
     history_reports: Vec<HistoryReport>,
     /// The epoch of the latest request for witnesses, and when it stops waiting for silent sessions.
     silence_deadline: Option<(u64, u64)>,
-    /// Whether the latest history check waited for [`ABSENT_SEAT_TIMEOUT_US`].
+    /// Whether the latest history check waited for a silent seat's reconnect window.
     pub is_seat_awaited: bool,
     /// When that wait ends. It spans the attempts of one pause, because a node with an equal log takes over after 2 s.
     seat_deadline_us: Option<u64>,
@@ -172,6 +177,7 @@ impl Recovery {
             claim_status,
             is_stale: upstream.is_witness_stale,
             is_verified,
+            has_live_history: upstream.has_live_history,
             epoch,
             report,
         });
@@ -211,8 +217,8 @@ impl Recovery {
         let verdicts: Vec<_> = groups.map(|&seats| self.get_verdict(seats, epoch, history, log)).collect();
         if let Some(check) = replica.get_history_check() {
             let aligned_count = self.count_aligned_copies(check, epoch, history, log);
-            self.is_seat_awaited = verdicts.contains(&Verdict::Silent) && aligned_count < 3;
-            let seat_deadline_us = self.start_seat_wait(now_us);
+            self.is_seat_awaited = aligned_count < 3 && can_await_seat(&verdicts);
+            let seat_deadline_us = self.start_seat_wait(now_us, history);
             let deadline_us = match aligned_count {
                 _ if self.is_seat_awaited => deadline_us.max(seat_deadline_us),
                 4 if is_confirmed_by_half(&verdicts) => now_us,
@@ -228,7 +234,7 @@ impl Recovery {
         }
         if history.has_ended() && verdicts.contains(&Verdict::Silent) {
             // With no player to acknowledge it, the result would wait as long for its release.
-            let seat_deadline_us = self.start_seat_wait(now_us).max(deadline_us);
+            let seat_deadline_us = self.start_seat_wait(now_us, history).max(deadline_us);
             if now_us < seat_deadline_us {
                 return Some(seat_deadline_us);
             }
@@ -263,7 +269,10 @@ impl Recovery {
         // A leader that outlived its followers has appended further entries.
         let min_length = committed.get_length().saturating_sub(max_lag_count);
         let is_aligned = |stored: &HistoryReport| {
-            stored.epoch == epoch && stored.report.length >= min_length && !is_prefix_mismatch(&stored.report, log)
+            stored.epoch == epoch
+                && stored.has_live_history
+                && stored.report.length >= min_length
+                && !is_prefix_mismatch(&stored.report, log)
         };
         let peer_count = check.peer_lengths.iter().filter(|length| **length >= min_length).count();
         if check.is_disk_lost { 0 } else { 1 + peer_count + usize::from(self.history_reports.iter().any(is_aligned)) }
@@ -280,9 +289,9 @@ impl Recovery {
             _ if closed_state.is_some_and(|state| state.session_id == Some(stored.session_id)) => None,
             _ if is_prefix_mismatch(&stored.report, log) => Some(Verdict::Mismatch),
             _ if stored.is_verified => Some(Verdict::VerifiedMatch),
-            ClaimStatus::Holder => Some(Verdict::Match),
+            ClaimStatus::Holder if stored.report.length > 0 => Some(Verdict::Match),
             // A relaunched app may have less than its predecessor had.
-            ClaimStatus::Unknown => Some(Verdict::Abstention),
+            _ => Some(Verdict::Abstention),
         };
         let is_awaited = !is_vacant || committed.get_settings().features.contains(Feature::Backfill);
         let verdict = self.history_reports.iter().filter(is_usable).filter_map(judge_report).max();
@@ -290,8 +299,9 @@ impl Recovery {
     }
 
     /// Starts this pause's wait for absent players unless it has started, and returns its end.
-    fn start_seat_wait(&mut self, now_us: u64) -> u64 {
-        *self.seat_deadline_us.get_or_insert(now_us + ABSENT_SEAT_TIMEOUT_US)
+    fn start_seat_wait(&mut self, now_us: u64, committed: &History) -> u64 {
+        let window_us = u64::from(committed.get_settings().reconnect_window_ms.min(RECONNECT_WINDOW_MS)) * 1000;
+        *self.seat_deadline_us.get_or_insert(now_us + window_us + HISTORY_CHECK_TIMEOUT_US)
     }
 
     fn update_silence_deadline(&mut self, now_us: u64, epoch: u64, replica: &Replica) -> u64 {
@@ -347,5 +357,12 @@ mod tests {
             let decide = |is_disk_lost| is_log_complete(HistoryCheck { is_disk_lost, peer_lengths: [0; 2] }, &verdicts);
             assert_eq!([false, true].map(decide), expected, "{verdicts:?}");
         }
+    }
+
+    #[test]
+    fn a_game_without_receipts_does_not_wait_for_a_silent_seat() {
+        use Verdict::*;
+        let cases = [[Match, Silent], [VerifiedMatch, Silent], [Silent, Silent], [VerifiedMatch, Abstention]];
+        assert_eq!(cases.map(|verdicts| can_await_seat(&verdicts)), [false, true, true, false]);
     }
 }

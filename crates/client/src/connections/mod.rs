@@ -7,6 +7,7 @@
 
 mod discovery;
 mod hedging;
+mod pause_monitor;
 mod receive;
 
 use std::net::SocketAddr;
@@ -17,6 +18,7 @@ use rand::{Rng, SeedableRng};
 
 use self::discovery::Discovery;
 use self::hedging::{FrameMonitor, SilenceDetector, StandbyCopies, StreamMonitor};
+use self::pause_monitor::PauseMonitor;
 pub(crate) use self::receive::Received;
 use crate::Observer;
 use crate::link::Link;
@@ -98,6 +100,7 @@ pub(crate) struct Connections {
     silence_detector: SilenceDetector,
     frame_monitor: FrameMonitor,
     stream_monitor: StreamMonitor,
+    pause_monitor: PauseMonitor,
     standby_copies: StandbyCopies,
     /// Probes go to all replicas at once, so that even a brief return reaches one that has a majority.
     next_probe_us: u64,
@@ -136,6 +139,7 @@ impl Connections {
             silence_detector: SilenceDetector::default(),
             frame_monitor: FrameMonitor::default(),
             stream_monitor: StreamMonitor::default(),
+            pause_monitor: PauseMonitor::default(),
             standby_copies: StandbyCopies::default(),
             next_probe_us: 0,
             mismatched_version: None,
@@ -176,6 +180,11 @@ impl Connections {
 
     pub fn is_interrupted(&self, now_us: u64) -> bool {
         now_us >= self.primary_heard_us + INTERRUPTION_TIMEOUT_US
+    }
+
+    /// Returns whether a server has just said that its recovery waits only for the players' reports.
+    pub fn is_checking_history(&self, now_us: u64) -> bool {
+        self.pause_monitor.is_checking_history(now_us)
     }
 
     pub fn is_reply_due(&self) -> bool {
@@ -250,6 +259,7 @@ impl Connections {
         if self.is_spectator {
             self.frame_monitor.handle_round(now_us, round.frame_count, self.token.settings.get_frame_time_us(1));
         }
+        self.pause_monitor.handle_round(message.acknowledged_length);
         let lacks_entries = (round.has_backlog || message.gaps.is_some()) && !message.awaits_snapshot;
         self.stream_monitor.handle_round(
             now_us,
@@ -367,6 +377,7 @@ impl Connections {
                     Some(Receipt { length, hash, .. }) => Witness { nonce, length, hash },
                     None => Witness { nonce, length: message.acknowledged_length, hash: round.log_hash },
                 }),
+                has_live_history: self.pause_monitor.has_live_history(),
                 receipt_tag: link.witness_request.and(round.receipt).map(|receipt| receipt.tag),
                 checksums: message.checksums.filter(|_| is_primary),
                 inputs: message.inputs.filter(|_| is_full),

@@ -69,6 +69,9 @@ impl Connections {
                 if now_us >= previous_received_us + 2 * LEADER_PROBE_INTERVAL_US && Some(source) == self.leader {
                     self.leader_answer_count = 0;
                 }
+                if message.role == ReplicaRole::Leaderless {
+                    self.pause_monitor.handle_leaderless_message(now_us, &message);
+                }
                 let takeover_us =
                     message.takeover_sequence.and_then(|sequence| self.links[index].get_send_time_us(now_us, sequence));
                 let sent_us = lost_count.and_then(|_| self.handle_status(now_us, index, &message));

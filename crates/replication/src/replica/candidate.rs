@@ -16,7 +16,7 @@ use crate::message::Message;
 use crate::quorum::{Answer, Quorum, find_quorum};
 use crate::segment::Control;
 use crate::status::{Activity, Vote};
-use crate::timeouts::{Retries, Timeouts};
+use crate::timeouts::{Retries, Timeouts, apply_backoff};
 use crate::{Ballot, Host, RecoveryRule};
 
 /// Both halves of a configuration, and a few former members.
@@ -130,9 +130,13 @@ impl Replica {
 
     /// Ends an election, a recovery or a leadership, and yields to the rival that ended it.
     pub(super) fn back_off(&mut self, now_us: u64, host: &mut impl Host) {
-        let ballot_count = self.state.ballot.count_attempts_since(self.log.get_ballot(self.commit_length));
-        let delay_us = self.measure_timeouts(host).get_backoff_us(ballot_count.saturating_sub(1), host.get_random());
+        let delay_us = self.measure_timeouts(host).get_backoff_us(self.count_failed_attempts(), host.get_random());
         self.role = RoleState::Candidate(Candidate::new(CandidateState::Yielding, now_us + delay_us));
+    }
+
+    /// Counts the ballots between the last committed one and the current one.
+    fn count_failed_attempts(&self) -> u32 {
+        self.state.ballot.count_attempts_since(self.log.get_ballot(self.commit_length)).saturating_sub(1)
     }
 
     fn measure_timeouts(&self, host: &impl Host) -> Timeouts {
@@ -346,16 +350,21 @@ impl Replica {
     }
 
     fn consider_campaign(&mut self, now_us: u64, host: &mut impl Host) {
-        let (is_election, reason) = match self.find_supported_rule(host) {
+        let rule = self.find_supported_rule(host);
+        let (is_election, reason) = match rule {
             Some(rule) if self.can_start_election(rule) => (true, self.find_election_deferral(host)),
             Some(rule) if self.can_start_recovery(now_us, host) => (false, self.find_recovery_deferral(rule, host)),
             _ => return self.get_candidate().deferral = Deferral::NotStarted,
         };
         let timeouts = self.measure_timeouts(host);
         let highest_ballot = self.get_highest_ballot();
+        // Slow players may not have finished both requests of the previous attempt.
+        let failure_count = if rule == Some(RecoveryRule::Witnesses) { self.count_failed_attempts().min(1) } else { 0 };
         let candidate = self.get_candidate();
         let timeout_us = match reason {
-            Some(DeferralReason::OtherRecoveryRunning) => timeouts.get_witness_timeout_us(),
+            Some(DeferralReason::OtherRecoveryRunning) => {
+                apply_backoff(timeouts.get_witness_timeout_us(), failure_count)
+            }
             _ => timeouts.get_campaign_timeout_us(),
         };
         let deadline = Deadline::after(now_us, timeout_us);

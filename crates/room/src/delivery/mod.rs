@@ -67,6 +67,7 @@ impl Feed<'_> {
             epoch: replica.get_committed_epoch(),
             term: replica.get_ballot().term,
             unavailable_s: self.unavailable_s,
+            is_checking_history: replica.get_history_check().is_some(),
             ..Downstream::default()
         };
         Offer { status, replica, visible_length: 0, schedule: self.schedule, cached_receipt: None }

@@ -1,6 +1,8 @@
 //! Whatever a player or the room API was told survives a recovery with an old disk.
 
-use framelog_client::{Checkpoint, Event, Feature, Refusal, RoomSettings, SessionConfig, SessionError, SessionState};
+mod objections;
+
+use framelog_client::{Event, Feature, Refusal, RoomSettings, SessionConfig, SessionError, SessionState};
 use framelog_cluster::{ApiRequest, ApiResponse, RoomInfo};
 
 use crate::player::{Execution, Player};
@@ -238,54 +240,6 @@ fn a_backfilled_player_objects_to_a_short_log() {
     game.assert_paused();
 }
 
-/// Returns `checkpoint` with a receipt that no server has signed.
-fn forge_receipt(checkpoint: &Checkpoint) -> Checkpoint {
-    const TAG_OFFSET: usize = 22;
-    let mut bytes = checkpoint.to_bytes();
-    bytes[TAG_OFFSET] ^= 1;
-    let (content, checksum) = bytes.split_last_chunk_mut().unwrap();
-    *checksum = framelog_protocol::extend_chain_hash(0, content).to_le_bytes();
-    Checkpoint::from_bytes(&bytes).unwrap()
-}
-
-/// Restarts all servers while one session reports a longer history, and returns whether its roommate plays on. That
-/// history is from a world with the same secret and room id, so its receipt is valid until `edit_checkpoint` changes it.
-fn restart_with_longer_history(is_disk_lost: bool, edit_checkpoint: fn(&Checkpoint) -> Checkpoint) -> bool {
-    let mut other = Match::new(SETTINGS).world;
-    other.run_for_ms(5000);
-    let checkpoint =
-        (edit_checkpoint(&other.players[0].session.create_checkpoint()), other.players[0].confirmed_state.clone());
-    let mut game = Match::new(SETTINGS);
-    game.set_links_up(false);
-    let world = &mut game.world;
-    if is_disk_lost {
-        world.wipe_node(0)
-    } else {
-        world.restart_node(0)
-    }
-    (1..3).for_each(|node| world.restart_node(node));
-    world.players.push(Player::new(2, &world.get_token(0), SessionConfig::default(), Some(checkpoint), world.now_us));
-    world.run_for_ms(4000);
-    world.players[1].set_link_up(true);
-    world.measure_for_ms(3000);
-    world.players[1].stats.confirmed_frame_count > 60
-}
-
-#[test]
-fn one_invented_history_does_not_end_a_match_that_three_disks_hold() {
-    assert!(restart_with_longer_history(false, forge_receipt));
-}
-
-#[test]
-fn one_invented_history_does_not_end_a_match_that_two_disks_hold() {
-    assert!(restart_with_longer_history(true, forge_receipt));
-}
-
-#[test]
-fn the_receipt_in_a_stored_checkpoint_stops_a_short_log() {
-    assert!(!restart_with_longer_history(false, |checkpoint| Checkpoint::from_bytes(&checkpoint.to_bytes()).unwrap()));
-}
-
 #[test]
 fn players_in_a_long_lobby_stay_current_witnesses() {
     let settings = SETTINGS.with_join_timeout_ms(120_000).with_features([Feature::ReadySignal].into());
@@ -345,62 +299,6 @@ fn a_player_who_returns_to_a_lobby_after_a_release_is_awaited_again() {
     game.set_links_up(true);
     game.world.run_for_ms(4000);
     game.assert_confirmed_kick_survives();
-}
-
-/// Damages two disks, so that only player 0 has the last frames. Its roommate and the third node stop `lag_ms` after the
-/// disks were copied, and the roommate confirms the short log if it `is_roommate_connected`.
-fn assert_returning_player_objects(is_disk_lost: bool, lag_ms: u64, is_roommate_connected: bool, absence_ms: u64) {
-    let mut game = Match::new(SETTINGS);
-    let follower_batch_count = if is_disk_lost { 0 } else { game.world.get_batch_count(game.follower) };
-    game.world.run_for_ms(lag_ms);
-    game.world.players[1].set_link_up(false);
-    game.world.is_running[game.lagging] = false;
-    game.world.run_for_ms(1000);
-    game.set_links_up(false);
-    game.restore_old_disk();
-    game.world.restart_node_with_old_disk(game.follower, follower_batch_count);
-    game.world.restart_node(game.lagging);
-    game.world.is_running = [true; 3];
-    game.world.players[1].set_link_up(is_roommate_connected);
-    game.world.run_for_ms(absence_ms);
-    game.set_links_up(true);
-    game.world.run_for_ms(3000);
-    game.assert_paused();
-}
-
-#[test]
-fn a_player_who_returns_within_its_window_objects_to_a_short_log() {
-    for (is_disk_lost, lag_ms, is_roommate_connected) in
-        [(true, 200, false), (true, 0, true), (false, 1000, true), (false, 300, false)]
-    {
-        assert_returning_player_objects(is_disk_lost, lag_ms, is_roommate_connected, 19_500);
-    }
-}
-
-#[test]
-fn an_absent_player_delays_a_recovery_with_an_empty_disk_by_its_window_each_time() {
-    let mut world = Match::new(SETTINGS.with_reconnect_window_ms(60_000)).world;
-    world.players[0].set_link_up(false);
-    for wiped_node in [0, 1] {
-        (0..3).for_each(|node| if node == wiped_node { world.wipe_node(node) } else { world.restart_node(node) });
-        world.run_for_ms(100);
-        world.measure_for_ms(20_000);
-        assert_eq!(world.players[1].stats.confirmed_frame_count, 0);
-        world.measure_for_ms(6000);
-        assert!(world.players[1].stats.confirmed_frame_count > 60);
-    }
-}
-
-#[test]
-fn one_connected_player_outweighs_three_short_logs() {
-    assert_returning_player_objects(false, 0, false, 300);
-}
-
-/// Outside the fault model: two disks are damaged.
-#[test]
-#[should_panic(expected = "the room continued from a log that lacks served entries")]
-fn known_issue_a_returning_player_objects_to_short_logs_that_end_together() {
-    assert_returning_player_objects(false, 0, true, 5000);
 }
 
 #[test]
@@ -468,5 +366,19 @@ fn a_player_objects_to_an_end_that_a_recovery_has_discarded() {
         game.world.is_running = [true; 3];
         game.world.measure_for_ms(4000);
         assert!(game.world.players[0].stats.confirmed_frame_count > 60);
+    }
+}
+
+#[test]
+fn slow_witnesses_complete_a_recovery_from_two_equal_logs() {
+    for rtt_ms in [1100, 1800] {
+        let mut world = Match::new(SETTINGS).world;
+        world.players.iter_mut().for_each(|player| player.set_rtt_ms(rtt_ms));
+        world.run_for_ms(5000);
+        world.is_running[world.get_leader()] = false;
+        (0..3).for_each(|node| world.restart_node(node));
+        world.run_for_ms(2000);
+        world.measure_for_ms(13_000);
+        assert!(world.players[0].stats.confirmed_frame_count > 60, "rtt_ms = {rtt_ms}");
     }
 }

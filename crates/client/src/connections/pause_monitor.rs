@@ -1,0 +1,41 @@
+//! What the replicas without a leader have sent: entries, and notices of a recovery that is about to finish.
+
+use framelog_protocol::Downstream;
+
+/// This many entries can be on their way when all servers stop.
+const MAX_IN_FLIGHT_COUNT: u32 = 8;
+/// A history check counts as running for this long after its latest notice, which covers a change of the coordinator.
+const HISTORY_CHECK_NOTICE_US: u64 = 3_000_000;
+
+#[derive(Debug, Default)]
+pub(super) struct PauseMonitor {
+    length: u32,
+    /// The length after the latest round in which only replicas with a leader extended the log.
+    live_length: Option<u32>,
+    has_leaderless_entries: bool,
+    history_check_end_us: u64,
+}
+
+impl PauseMonitor {
+    pub fn handle_leaderless_message(&mut self, now_us: u64, message: &Downstream<'_>) {
+        self.has_leaderless_entries |= message.entries.is_some();
+        if message.is_checking_history {
+            self.history_check_end_us = now_us + HISTORY_CHECK_NOTICE_US;
+        }
+    }
+
+    /// Records the log's `length` at the start of a round. That of the first round is from a checkpoint.
+    pub fn handle_round(&mut self, length: u32) {
+        let has_grown = std::mem::replace(&mut self.length, length) != length;
+        let is_live = !std::mem::take(&mut self.has_leaderless_entries) && has_grown;
+        self.live_length = Some(self.live_length.map_or(0, |live_length| if is_live { length } else { live_length }));
+    }
+
+    pub fn has_live_history(&self) -> bool {
+        self.length.saturating_sub(self.live_length.unwrap_or(0)) <= MAX_IN_FLIGHT_COUNT
+    }
+
+    pub fn is_checking_history(&self, now_us: u64) -> bool {
+        now_us < self.history_check_end_us
+    }
+}
