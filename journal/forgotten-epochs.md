@@ -67,3 +67,6 @@ The coordinator now reads before it writes, as in Paxos: a first request, one sm
 previous epoch would save that round, but would not cover released games. It costs one more round trip to the players in each recovery by rule 3, and no format changes. Only virtual time showed the bug.
 
 The rule that drops epochs stays. It covers logs of earlier releases, and a player who makes a leader exceed an epoch and then does not report it, which is a lying witness.
+
+**A regression.** A reviewer found that at 1.1 s of round trip to the players, two requests outlast the 2 s after which a node with an equal log takes over, so no recovery finished. From the second attempt on
+that node now waits 4 s. `slow_witnesses_complete_a_recovery_from_two_equal_logs` failed before.

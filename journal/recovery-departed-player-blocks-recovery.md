@@ -21,3 +21,6 @@ block.
 
 `a_power_loss_that_erases_the_commit_of_a_closure_does_not_block_two_servers` stops the followers' disks after each of five batches, and failed before. Its earlier form cut synced batches from two disks, which no
 write can survive. The refusal now waits for a second commit, and through any pause that begins before that.
+
+**A regression.** A tester of rolling upgrades found that a relayed player was never refused under a leader of `c8de75d`, which appends no confirmation. Half a second of later frames now serves as one, because no
+leader leaves that much uncommitted (`frames_confirm_a_kick_in_a_log_without_confirmations`). In a lobby such a player waits for the start or for a new leader.

@@ -3,12 +3,14 @@
 //! A refused player leaves, and a recovery from two logs needs it unless it knows of that commit. So the leader follows
 //! the commit with a *confirmation*, an `Internal` entry without a ballot. Each WAL record of that has the commit length.
 
-use framelog_protocol::{Entry, INTERNAL_ENTRY_TAG};
-use framelog_replication::Replica;
+use framelog_protocol::{Entry, History, INTERNAL_ENTRY_TAG};
+use framelog_replication::{Log, Replica};
 
 use crate::Host;
 
 pub(crate) const CLOSURE_CONFIRMATION: &[u8] = &[INTERNAL_ENTRY_TAG];
+/// Exceeds what a leader leaves uncommitted.
+const CONFIRMING_FRAMES_US: u64 = 500_000;
 
 pub(crate) fn is_closure(entry: &Entry) -> bool {
     matches!(entry, Entry::Left { .. } | Entry::Expired { .. } | Entry::Kicked { .. })
@@ -25,5 +27,47 @@ pub(crate) fn propose_closure_confirmation(replica: &mut Replica, applied_length
         && !log.get_payloads(applied_length.max(log.get_tail_start()), log.get_length()).any(is_awaited)
     {
         _ = replica.propose(CLOSURE_CONFIRMATION, host);
+    }
+}
+
+/// Returns whether so many frames follow the last closure of the committed `history` that the newest was appended after
+/// that commit. It then serves as the confirmation, of which a leader of `c8de75d` appends none.
+#[cold]
+pub(crate) fn has_confirming_frames(log: &Log, history: &History) -> bool {
+    let min_count = history.get_settings().count_frames(CONFIRMING_FRAMES_US) + 3;
+    let start = history.get_length().saturating_sub(4 * min_count).max(log.get_tail_start());
+    count_frames_since_closure(log.get_payloads(start, history.get_length().max(start))) >= min_count
+}
+
+fn count_frames_since_closure<'a>(payloads: impl Iterator<Item = &'a [u8]>) -> u32 {
+    let entries = payloads.filter_map(|payload| Entry::decode(payload).ok());
+    entries.fold(
+        0,
+        |count, entry| if is_closure(&entry) { 0 } else { count + u32::from(matches!(entry, Entry::Frame(_))) },
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use framelog_protocol::{FrameDelta, SeatSet};
+
+    use super::*;
+    use crate::committed::CommittedLog;
+    use crate::test_support::*;
+
+    #[test]
+    fn frames_confirm_a_kick_in_a_log_without_confirmations() {
+        let (mut replica, mut host) = create_leader();
+        let mut append_entry = |entry: &Entry| {
+            let mut payload = Vec::new();
+            entry.encode(&mut payload);
+            replica.propose(&payload, &mut host).unwrap();
+            has_confirming_frames(replica.get_log(), &CommittedLog::new(0).decode_log(replica.get_log()).unwrap())
+        };
+        let frame = Entry::Frame(FrameDelta { kinds: None, changed_seats: SeatSet::EMPTY, changed_inputs: &[] });
+        append_entry(&Entry::Started);
+        (0..100).for_each(|_| _ = append_entry(&frame));
+        assert!(!append_entry(&Entry::Kicked { seats: SeatSet::from_seat(0) }));
+        assert_eq!((1..100).find(|_| append_entry(&frame)), Some(SETTINGS.count_frames(CONFIRMING_FRAMES_US) + 3));
     }
 }

@@ -6,6 +6,7 @@
 use framelog_protocol::{Action, Entry, History, Refusal, SeatSet, SeatState, SeatStatus, SessionId};
 use framelog_replication::{Log, Replica, WitnessReport};
 
+use crate::closure_confirmation::has_confirming_frames;
 use crate::committed::CommittedLog;
 
 /// Iterates over the claims of `seats` among the entries `start..end`, each with the log length that includes it.
@@ -83,7 +84,7 @@ pub(crate) fn is_refusal_final(
     let stable_length = match refusal {
         Refusal::Superseded => return find_unstable_supersession(replica, history, seats, session_id).is_none(),
         Refusal::SeatLeft | Refusal::SeatExpired | Refusal::Kicked | Refusal::Replaced
-            if committed.has_unconfirmed_closure() =>
+            if committed.has_unconfirmed_closure() && !has_confirming_frames(log, history) =>
         {
             return false;
         }

@@ -118,8 +118,11 @@ fn a_roommate_that_catches_up_from_a_short_log_does_not_end_the_wait_for_an_abse
     game.world.run_for_ms(1000);
     game.set_links_up(false);
     (0..3).for_each(|node| game.world.restart_node_with_old_disk(node, batch_counts[node]));
-    game.world.is_running = [true; 3];
+    game.world.is_running = [0, 1, 2].map(|node| node == game.leader);
     game.world.players[1].set_link_up(true);
+    game.world.measure_for_ms(1000);
+    assert!(game.world.players[1].stats.confirmed_frame_count > 15, "the roommate has not caught up");
+    game.world.is_running = [true; 3];
     game.world.run_for_ms(5000);
     game.set_links_up(true);
     game.world.run_for_ms(3000);
