@@ -20,8 +20,9 @@ const WITNESS_MARGIN_US: u64 = 2_000_000;
 const REPLY_MARGIN_US: u64 = 40_000;
 /// The same while commits depend on one follower. It exceeds a tick at 60 Hz.
 const DEGRADED_REPLY_MARGIN_US: u64 = 20_000;
-/// The margins of successive urgent probes. They differ, so that a periodic outage does not hit all of them.
-const URGENT_PROBE_MARGINS_US: [u64; 3] = [19_000, 10_000, 14_000];
+/// The intervals between probes for entries that no voter has acknowledged. They are shorter than that of heartbeats, so
+/// that probes pass a link which is not suspected, and they differ, so that a periodic outage does not hit all of them.
+pub(crate) const URGENT_PROBE_INTERVALS_US: [u64; 3] = [9_000, 6_000, 7_000];
 /// How many entries a peer that counts as caught up may lack, besides those in flight.
 const LAG_MARGIN: u32 = 16;
 const MIN_WINDOW_BYTES: usize = 16 * 1024;
@@ -86,11 +87,6 @@ impl Timeouts {
     /// Returns how long a leader waits for an acknowledgement without which nothing commits.
     pub fn get_degraded_reply_timeout_us(self) -> u64 {
         DEGRADED_REPLY_MARGIN_US + self.get_exchange_us()
-    }
-
-    /// Returns how long a leader waits after the latest of `probe_count` probes for entries that no voter has acknowledged.
-    pub fn get_urgent_probe_interval_us(self, probe_count: u8) -> u64 {
-        URGENT_PROBE_MARGINS_US[usize::from(probe_count) % URGENT_PROBE_MARGINS_US.len()] + self.get_exchange_us()
     }
 
     /// Returns how long a replica waits for another's campaign, which takes a poll and a vote, or for a third answer.

@@ -11,14 +11,14 @@ use crate::ballot::Position;
 use crate::deadline::Deadline;
 use crate::message::Message;
 use crate::segment::Segment;
-use crate::timeouts::{Timeouts, apply_backoff};
+use crate::timeouts::{Timeouts, URGENT_PROBE_INTERVALS_US, apply_backoff};
 use crate::{Ballot, FragmentedValue, Handle, Host, Log, MAX_MESSAGE_BYTES, PrefixStatus, Receipt, ShortAppend};
 
 /// This many timeouts of a live peer are taken for loss and cause no backoff, because commits may be waiting for it.
 const LOSS_TIMEOUT_COUNT: u8 = 3;
 /// This many probes follow each other quickly, and before those timeouts, if no voter has acknowledged what they repeat.
 /// That covers the stall limit. See journal/flapping-leader-links.md.
-const MAX_URGENT_PROBE_COUNT: u8 = 16;
+const MAX_URGENT_PROBE_COUNT: u8 = 32;
 /// Limits the backoff, because a node that has restarted with an empty disk cannot ask for an append.
 const MAX_BACKOFF_COUNT: u8 = 3;
 /// While entries flow no timer fires, so the timeouts also follow the measurements once in this many entries.
@@ -117,19 +117,20 @@ impl Progress {
             return self.timeouts.get_degraded_reply_timeout_us();
         }
         if self.timeout_count == 1 && self.urgent_probe_count > 0 {
-            return self.timeouts.get_urgent_probe_interval_us(self.urgent_probe_count);
+            return URGENT_PROBE_INTERVALS_US[usize::from(self.urgent_probe_count) % URGENT_PROBE_INTERVALS_US.len()];
         }
         let backoff_count = self.timeout_count.saturating_sub(if self.is_suspected { 0 } else { LOSS_TIMEOUT_COUNT });
         apply_backoff(self.reply_timeout_us.into(), backoff_count.min(MAX_BACKOFF_COUNT).into())
     }
 
     #[cold]
-    fn count_timeout(&mut self, source: &Source) {
+    fn count_timeout(&mut self, source: &Source, host: &impl Host) {
         let probe_count = if self.timeout_count == 0 { 0 } else { self.urgent_probe_count };
         let blocks_commits = !source.is_degraded
             && self.half_mask != 0
             && (source.commit_length..self.sent_length).contains(&self.matched_length);
-        (self.timeout_count, self.urgent_probe_count) = if blocks_commits && probe_count < MAX_URGENT_PROBE_COUNT {
+        let is_urgent = blocks_commits && probe_count < MAX_URGENT_PROBE_COUNT && !host.has_link_queue(self.member.id);
+        (self.timeout_count, self.urgent_probe_count) = if is_urgent {
             (1, probe_count + 1)
         } else {
             ((self.timeout_count + 1).min(LOSS_TIMEOUT_COUNT + MAX_BACKOFF_COUNT), probe_count)
@@ -219,7 +220,7 @@ impl Progress {
         if self.deadline.is_due(now_us) {
             self.deadline = Deadline::NEVER;
             if !std::mem::take(&mut self.is_throttled) && !is_current {
-                self.count_timeout(source);
+                self.count_timeout(source, host);
                 if self.matched_length < self.sent_length && !self.is_suspected {
                     host.handle_append_timeout(&self.member);
                 }
