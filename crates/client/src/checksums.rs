@@ -41,6 +41,11 @@ impl ChecksumQueue {
         self.acknowledged_frame_count = frame_count;
     }
 
+    /// Makes the next batch due at once.
+    pub fn request_batch(&mut self) {
+        self.next_send_us = 0;
+    }
+
     /// Returns unacknowledged checksums of at most `max_bytes`, if a batch is due.
     pub fn poll_batch(&mut self, now_us: u64, max_bytes: usize) -> Option<ChecksumBatch<'_>> {
         if now_us < self.next_send_us {

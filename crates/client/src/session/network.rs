@@ -271,6 +271,8 @@ impl Session {
             );
         }
         if is_leaving {
+            // The leader takes no checksums after the first of these messages that arrives.
+            self.checksums.request_batch();
             return self.send_inputs(round, Upstream { actions: &actions, ..base_message }, datagrams, observer);
         }
         if !actions.is_empty() {

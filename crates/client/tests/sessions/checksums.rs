@@ -264,6 +264,18 @@ fn checksums_of_an_outage_of_three_seconds_count() {
 }
 
 #[test]
+fn a_difference_just_before_a_leave_is_found() {
+    for desync_frame in (100..115).step_by(3) {
+        let mut world = create_long_match(2);
+        world.players[1].desync_frame = Some(desync_frame);
+        run_until_frame_count(&mut world, desync_frame + 4);
+        world.players[1].session.leave();
+        world.run_for_ms(1000);
+        assert_verdict(&mut world, (Disagreed, &[0, 1], &[]));
+    }
+}
+
+#[test]
 fn short_difference_during_an_outage_is_found() {
     let mut world = create_long_match(2);
     run_until_frame_count(&mut world, 110);
