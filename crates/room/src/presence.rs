@@ -637,6 +637,13 @@ impl Presence {
         }
     }
 
+    /// Has a new leader stop the windows for `pause_us` after the last frame of `tail`, when room time no longer does that.
+    pub fn discount_pause(&mut self, now_us: u64, pause_us: u64, tail: &History) {
+        for player in self.players.iter_mut().filter(|player| player.get_window().end_us > 0) {
+            player.leader_end_us = (player.get_window().end_us + pause_us).min(now_us + get_window_us(tail));
+        }
+    }
+
     /// Keeps `stall_us` from counting where local time is the only clock: a stall looks like a jump of that clock.
     pub fn discount_stall(&mut self, stall_us: u64, committed: &CommittedLog) {
         if committed.get_history().is_some_and(History::has_all_frames) {

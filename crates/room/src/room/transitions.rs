@@ -91,6 +91,7 @@ impl Room {
             self.timers.set(Timer::AgeReport, Some(now_us));
         }
         let previous = self.leadership.get_state();
+        let leaderless_since_us = self.leadership.get_leaderless_since_us();
         let has_new_leadership = self.leadership.is_outdated(&self.replica);
         if has_new_leadership {
             self.leadership.update(now_us, &self.replica, host);
@@ -110,6 +111,12 @@ impl Room {
                 self.relay.start_handover(now_us, None);
             }
             self.role = self.create_role(now_us);
+            if let Some(since_us) = leaderless_since_us
+                && let Some(tail) = self.role.get_tail().filter(|tail| tail.get_stop_reason().is_some())
+            {
+                self.presence.discount_pause(now_us, now_us.saturating_sub(since_us), tail);
+                self.timers.set(Timer::ContactReport, Some(now_us));
+            }
         }
         if changes.has_result || changes.has_closure {
             // A recovery then needs no report from the witnesses that have left at the end or at the closure of their seats.

@@ -104,3 +104,22 @@ fn window_of_a_browser_has_time_for_its_handshakes() {
         }
     }
 }
+
+#[test]
+fn window_stops_in_a_pause_between_the_last_frame_and_the_end() {
+    for (absence_ms, expected_state) in
+        [(17_000, SessionState::Ended), (21_000, SessionState::Failed(SessionError::Refused(Refusal::RoomEnded)))]
+    {
+        let mut world = World::with_players(SETTINGS.with_frame_limit(100), SessionConfig::default());
+        while world.players[0].get_confirmed_frame_count() < 90 {
+            world.run_for_ms(1);
+        }
+        world.players[0].set_link_up(false);
+        world.run_for_ms(700);
+        assert!(world.players[1].session.get_history().unwrap().get_stop_reason().is_some());
+        world.has_peer_link = [false; 3];
+        world.run_for_ms(15_000);
+        world.has_peer_link = [true; 3];
+        assert_eq!(reconnect_after(&mut world, absence_ms), expected_state);
+    }
+}
