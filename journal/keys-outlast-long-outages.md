@@ -26,6 +26,13 @@
 - I renewed a key only if a holder was missing. A holder that has restarted and cannot learn its commit index does not renew it either.
 - A wiped node that learned of two awaited servers a minute after its start saw no restart near their failure, and released them. It now inherits the verdict.
 
+A model tester of operations then found two needless refusals on real processes:
+
+- Two separate crashes and a power loss within 60 s counted as a mass failure, because the `members` file did not say that the wait for them had ended. It now does
+  (`a_power_loss_after_two_separate_crashes_refuses_no_key`).
+- So did the loss of the smaller of two zones. Just ending that wait made second rooms, so a binding must now also be in two zones
+  (`the_loss_of_the_smaller_of_two_zones_makes_no_second_room_and_no_lasting_refusal`).
+
 Three tests asserted that keys resume by themselves after 70 s or 10 minutes. They now assert the refusal, and that keys resume once the ids run again.
 `an_owner_with_an_empty_disk_waits_for_failed_servers_that_it_has_never_known` needed two of seven servers to issue tokens, and now uses three.
 

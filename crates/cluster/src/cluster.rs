@@ -14,7 +14,7 @@ use rand::RngExt;
 
 use crate::cluster_identity::Handshake;
 use crate::directory::{Ballot, KeyEvidence};
-use crate::member_file::{Annotations, Content, Standing, decode_member_file};
+use crate::member_file::{Annotations, Content, decode_member_file};
 use crate::message::{Context, Message, Outbox};
 use crate::operation::{
     ControlRequest, CreationRequest, QueryKind, ResultPageBuilder, RoomPageBuilder, RoomQuery, Scan, StatusQuery,
@@ -406,7 +406,7 @@ impl Cluster {
                 let Annotations { identity, stalled_rooms, unconfirmed_nodes, winning_rooms } = annotations;
                 self.state.directory.restore_winning_rooms(now_us, winning_rooms);
                 self.state.membership.cluster_identity.handle_gossip(now_us, (identity, u64::MAX));
-                let voters = members.iter().filter(|stored| stored.standing == Standing::Voter);
+                let voters = members.iter().filter(|stored| stored.standing.is_voter());
                 self.restored_server_ids = voters.map(|stored| stored.member.id.node_id.server_id).collect();
                 self.state.membership.restore_members(now_us, members, departures);
                 self.state.publish_stalled_rooms(stalled_rooms);

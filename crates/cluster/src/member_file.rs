@@ -32,6 +32,14 @@ pub(crate) enum Standing {
     HandedOver,
     /// Like `Failed`, and still awaited as part of a mass failure.
     Overdue,
+    /// A missing voter whose rooms the other nodes have already published.
+    ReplacedVoter,
+}
+
+impl Standing {
+    pub fn is_voter(self) -> bool {
+        matches!(self, Self::Voter | Self::ReplacedVoter)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -46,6 +54,7 @@ impl StoredMember {
     pub fn new(entry: &ViewEntry) -> Self {
         let member = Member { id: MemberId { boot_id: BootId::UNKNOWN, ..entry.member.id }, ..*entry.member };
         let standing = match (entry.is_voter, entry.has_handed_over) {
+            (true, _) if !entry.may_have_unpublished_rooms() => Standing::ReplacedVoter,
             (true, _) => Standing::Voter,
             _ if entry.is_overdue() => Standing::Overdue,
             (false, false) => Standing::Failed,
@@ -55,7 +64,7 @@ impl StoredMember {
     }
 
     fn compute_hash(&self) -> u64 {
-        mix_bits(hash_node_id(self.member.id.node_id) ^ u64::from(self.generation) << 2 ^ self.standing as u64)
+        mix_bits(hash_node_id(self.member.id.node_id) ^ u64::from(self.generation) << 3 ^ self.standing as u64)
     }
 }
 

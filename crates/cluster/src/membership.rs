@@ -224,7 +224,7 @@ impl Membership {
                 continue;
             }
             let record = match standing {
-                Standing::Voter => Record::alive(identity),
+                Standing::Voter | Standing::ReplacedVoter => Record::alive(identity),
                 Standing::Failed | Standing::Overdue => Record::new(identity, 0, State::Down),
                 Standing::HandedOver => Record::new(identity.with_phase(Phase::HandedOver), 0, State::Down),
             };
@@ -233,7 +233,9 @@ impl Membership {
         self.is_view_stale = true;
         self.refresh_view(now_us);
         for stored in members.iter().filter(|stored| stored.standing != Standing::Voter) {
-            self.failed_voters.remove(&stored.member.id.node_id);
+            if !stored.standing.is_voter() {
+                self.failed_voters.remove(&stored.member.id.node_id);
+            }
             match stored.standing {
                 Standing::Overdue => self.view.add_to_mass_failure(stored.member.id.node_id),
                 _ => _ = self.changed_members.remove(&stored.member.id),
@@ -603,7 +605,7 @@ impl Membership {
         let mut changed_members = std::mem::take(&mut self.changed_members);
         let mut departures = std::mem::take(&mut self.departures);
         let mut failed_voters = BTreeMap::new();
-        let lacks_majority_pair = self.view.is_majority_pair_missing();
+        let lacks_compact_majority = self.view.is_compact_majority_missing();
         let entries = self.iter_records().map(|record| {
             let Identity { member, phase, generation, .. } = record.id().clone();
             let (node_id, is_restored) = (member.id.node_id, member.id.boot_id == BootId::UNKNOWN);
@@ -642,7 +644,8 @@ impl Membership {
                 has_changed: changed_members.contains_key(&member.id),
                 is_voter: state != NodeState::Down || failed_voters.contains_key(&node_id),
                 is_in_mass_failure: is_missing
-                    && old_entry.is_some_and(|old| old.is_in_mass_failure || lacks_majority_pair && old.is_missing()),
+                    && old_entry
+                        .is_some_and(|old| old.is_in_mass_failure || lacks_compact_majority && old.is_missing()),
                 restarted_us,
                 has_earlier_run: old_entry.is_some_and(|old| old.has_earlier_run || old.member.id != member.id)
                     || node_id == self.foca.identity().addr() && self.cluster_identity.is_cluster_older_than_run(),

@@ -100,7 +100,7 @@ pub(crate) struct ViewEntry {
     pub has_changed: bool,
     /// Running, or missing for so short a time that it may be running behind a partition.
     pub is_voter: bool,
-    /// Part of a mass failure that the list does not show: one that another run has detected, or that of two servers which
+    /// Part of a mass failure that the list does not show: one that another run has detected, or that of nodes which
     /// were the majority and so bound keys alone.
     pub is_in_mass_failure: bool,
     /// When this run was first seen, unless the node is known to have had no earlier one.
@@ -199,6 +199,7 @@ impl View {
         let failed = self.entries.iter().filter(|entry| entry.is_missing() && entry.has_changed);
         let Some(first_failure_us) = failed.clone().filter_map(|entry| entry.down_since_us).min() else { return false };
         let is_known = failed.clone().any(|entry| entry.is_in_mass_failure);
+        let has_voters = failed.clone().any(|entry| entry.is_voter);
         let failed = Vec::from_iter(failed.map(|entry| &*entry.member));
         let server_ids = BTreeSet::from_iter(failed.iter().map(|member| member.id.node_id.server_id));
         let has_restarted = |entry: &ViewEntry| {
@@ -206,7 +207,10 @@ impl View {
                 && !server_ids.contains(&entry.member.id.node_id.server_id)
                 && entry.restarted_us.is_some_and(|restarted_us| restarted_us + RESTART_MARGIN_US >= first_failure_us)
         };
-        (server_ids.len() >= 3 || is_known || self.entries.iter().any(has_restarted))
+        // A binding is in two zones, unless a majority has it.
+        let is_lost_zone =
+            !has_voters && failed.iter().all(|member| member.zone == failed[0].zone) && self.has_other_zone(failed[0]);
+        (server_ids.len() >= 3 && !is_lost_zone || is_known || self.entries.iter().any(has_restarted))
             && !self.is_one_failure_domain(&failed)
     }
 
@@ -240,11 +244,17 @@ impl View {
         2 * servers.clone().filter(|server| server.iter().any(is_known)).count() > servers.count()
     }
 
-    /// Returns whether the majority is missing, and consists of at most two servers.
-    pub fn is_majority_pair_missing(&self) -> bool {
-        let is_missing_voter = |entry: &ViewEntry| entry.is_voter && entry.is_missing();
+    /// Returns whether the majority is missing, and consists of two servers or of one zone.
+    pub fn is_compact_majority_missing(&self) -> bool {
+        let missing = Vec::from_iter(self.entries.iter().filter(|entry| entry.is_voter && entry.is_missing()));
         !self.has_majority
-            && self.entries.chunk_by(is_same_server).filter(|server| server.iter().any(is_missing_voter)).count() <= 2
+            && (missing.chunk_by(|left, right| is_same_server(left, right)).count() <= 2
+                || missing.iter().all(|entry| entry.member.zone == missing[0].member.zone)
+                    && self.has_other_zone(&missing[0].member))
+    }
+
+    fn has_other_zone(&self, member: &Member) -> bool {
+        self.iter_alive().any(|other| other.zone != member.zone)
     }
 
     pub fn count_voting_servers(&self) -> usize {

@@ -1,10 +1,10 @@
 //! The transport and the failure detector of one node, against the heartbeats of one peer.
 
-use framelog_protocol::{BootId, KeyRing, Member, MemberId, NodeId, ServerId};
+use framelog_protocol::{BootId, KeyRing, Member, MemberId, NodeId, PeerHeader, ServerId};
 
 use crate::NodeCounters;
 use crate::failure_detector::FailureDetector;
-use crate::peer_message::{Condition, Echo, Heartbeat};
+use crate::peer_message::{Condition, Echo, Heartbeat, PeerMessage};
 use crate::peer_transport::PeerTransport;
 
 fn create_member(index: u16) -> Member {
@@ -69,4 +69,14 @@ fn only_the_silence_of_a_monitored_peer_is_a_false_alarm() {
         detector.handle_heartbeat(100_000, &peer, &create_heartbeat(), &mut counters);
         assert_eq!(counters.false_suspicion_total, u64::from(is_monitored));
     }
+}
+
+#[test]
+fn a_link_to_a_seed_stays_open_for_a_late_introduction() {
+    let (mut transport, seed) = (create_transport(create_member(1)), create_member(2));
+    transport.send_untargeted(0, seed.peer_address, BootId::UNKNOWN, PeerMessage::Cluster(&[0]));
+    transport.flush();
+    let link_id = PeerHeader::decode(transport.datagrams.get_mut(0).unwrap().1).unwrap().link_id;
+    transport.remove_idle_links(3_000_000);
+    assert_eq!(transport.find_link_address(link_id), Some(seed.peer_address));
 }

@@ -31,6 +31,8 @@ const PATH_PROBE_DATAGRAM_COUNT: u8 = 4;
 /// Gossip and the directory reach random nodes, and each link holds a cipher, so a long timeout would make memory grow
 /// with the cluster. It exceeds the interval of load reports, which would otherwise each leave a closed link behind.
 const IDLE_TIMEOUT_US: u64 = 400_000;
+/// The same for a link to an unknown boot. An introduction counts only for an open link, and a busy seed's comes late.
+const HANDSHAKE_TIMEOUT_US: u64 = 5_000_000;
 
 /// The send queue gives back what a burst, such as member lists for many joining nodes, has made it grow beyond this.
 /// It covers the path probes to all peers, which recur every 2 s.
@@ -435,7 +437,11 @@ impl PeerTransport {
     }
 
     pub fn remove_idle_links(&mut self, now_us: u64) {
-        self.outbound.retain(|_, link| !link.plaintext.is_empty() || now_us < link.last_sent_us + IDLE_TIMEOUT_US);
+        self.outbound.retain(|_, link| {
+            let timeout_us =
+                if link.receiver_boot_id == BootId::UNKNOWN { HANDSHAKE_TIMEOUT_US } else { IDLE_TIMEOUT_US };
+            !link.plaintext.is_empty() || now_us < link.last_sent_us + timeout_us
+        });
         for (link_id, link) in self.inbound.extract_if(|_, link| now_us >= link.last_received_us + IDLE_TIMEOUT_US) {
             self.closed_links.insert(now_us, link_id, link.opener.get_highest_sequence());
         }

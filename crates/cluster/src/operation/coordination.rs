@@ -285,12 +285,13 @@ impl Coordination {
         }
     }
 
-    /// Returns whether enough servers have accepted `binding`. If owners are silent, it asks other nodes in their place.
+    /// Returns whether enough servers and zones have accepted `binding`. If owners are silent, it asks other nodes in their place.
     fn spread_binding(&mut self, round: &mut Round, context: &mut Context, view: &View, binding: &KeyBinding) -> bool {
         let get_server_id = |member: &Member| member.id.node_id.server_id;
         let server_ids = BTreeSet::from_iter(round.iter_replies().map(|(sender, _)| get_server_id(sender)));
+        let zones = BTreeSet::from_iter(round.iter_replies().map(|(sender, _)| sender.zone));
         if !has_key(self.creation.idempotency_hash)
-            || server_ids.len() >= MIN_BINDING_SERVER_COUNT
+            || server_ids.len() >= MIN_BINDING_SERVER_COUNT && zones.len() >= view.alive_zone_count.min(2)
             || server_ids.len() >= QUORUM_SIZE && view.is_majority(|id| server_ids.contains(&id.node_id.server_id))
         {
             return true;
@@ -303,7 +304,11 @@ impl Coordination {
             let mut substitutes =
                 Vec::from_iter(running.map(|entry| &*entry.member).filter(|member| !is_asked(member)));
             substitutes.sort_by_cached_key(|member| {
-                (context.host.is_suspected(member.id), mix_bits(hash_member_id(member.id) ^ self.ballot.coordinator_id))
+                (
+                    context.host.is_suspected(member.id),
+                    zones.contains(&member.zone),
+                    mix_bits(hash_member_id(member.id) ^ self.ballot.coordinator_id),
+                )
             });
             for substitute in substitutes.into_iter().take(SUBSTITUTE_COUNT) {
                 let request = Request::Accept { ballot: self.ballot, binding: binding.clone(), is_substitute: true };

@@ -113,3 +113,17 @@ fn no_outage_before_a_power_loss_makes_a_second_room() {
 fn no_outage_before_a_deploy_makes_a_second_room() {
     check_outages(&[7], Event::DeployWithEmptyDisks);
 }
+
+#[test]
+fn the_loss_of_the_smaller_of_two_zones_makes_no_second_room_and_no_lasting_refusal() {
+    for seed in 0..4 {
+        let mut network = Network::new(seed);
+        (0..7).for_each(|index| network.add_server(index % 2, 1));
+        let execution = &mut Execution { network, room_ids: BTreeMap::new(), description: format!("seed {seed}") };
+        execution.network.run_for_ms(25_000);
+        [1, 3, 5].into_iter().for_each(|index| execution.network.nodes[index].side = 1);
+        execution.request_keys(&[1, 3, 5], KEY_COUNT);
+        execution.network.run_for_ms(80_000);
+        assert_eq!(execution.request_keys(&[0, 2], KEY_COUNT).len(), KEY_COUNT, "seed {seed}");
+    }
+}

@@ -54,6 +54,19 @@ fn two_failures_without_a_restart_refuse_no_key_after_20_seconds() {
 }
 
 #[test]
+fn a_power_loss_after_two_separate_crashes_refuses_no_key() {
+    let mut network = Network::new(8).with_servers(7);
+    for index in 5..7 {
+        network.run_for_ms(20_000);
+        network.stop_node(index);
+    }
+    network.run_for_ms(20_000);
+    (0..5).for_each(|index| network.restore_node(index));
+    network.run_for_ms(3000);
+    (0..50).for_each(|index| _ = network.create_room(0, Some(&format!("key {index}"))).unwrap());
+}
+
+#[test]
 fn a_key_outlasts_a_long_outage_of_all_its_holders() {
     let mut network = Network::new(5).with_servers(9);
     let (room_id, mut holders, others) = restart_all_but_holders(&mut network);
