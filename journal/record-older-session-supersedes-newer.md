@@ -14,6 +14,7 @@ and another session's earlier hellos give at most its own. So a replica can *pro
 - The leader passes a claim against a relayed holder to that holder's follower, which refuses it or sends it back.
 
 A tester of seats broke the version without the last rule in 24 of 24 rooms. That version also gave up after two challenges although it heard the holder, which lost 9 of 100 seats at 20% loss.
+In seed 14005972 a forward jump of a clock made a false proof, and both sessions were refused. A stall no longer counts toward an age, and a proof needs a margin of 100 ms for shorter jumps.
 
 **Rejected.** Refusing a session whose first hello preceded the holder's claim. Two sessions that start in one pause both meet that condition.
 

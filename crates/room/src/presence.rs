@@ -646,6 +646,7 @@ impl Presence {
 
     /// Keeps `stall_us` from counting where local time is the only clock: a stall looks like a jump of that clock.
     pub fn discount_stall(&mut self, stall_us: u64, committed: &CommittedLog) {
+        self.cold.sessions.discount_stall(stall_us);
         if committed.get_history().is_some_and(History::has_all_frames) {
             self.players.iter_mut().for_each(|player| player.indirect.end_us = player.get_window().end_us + stall_us);
         }

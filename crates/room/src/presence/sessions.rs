@@ -13,6 +13,8 @@ use framelog_protocol::{HandshakeNonce, Hello, History, MAX_CLAIM_COUNT, MemberI
 
 use crate::message::Sender;
 
+/// The node does not discount a shorter jump of its clock.
+const MAX_CLOCK_ERROR_US: i64 = 100_000;
 /// A holder that is silent for this long counts as gone.
 const HOLDER_TIMEOUT_US: u64 = 2_000_000;
 const CHALLENGE_INTERVAL_US: u64 = 1_000_000;
@@ -112,13 +114,19 @@ impl Sessions {
         let rivals = self.iter_records(seats, generation).filter(|record| welcome_nonce.is_some() && record.id != id);
         let rival_starts_us = Vec::from_iter(rivals.map(|record| (record.id, record.start_us)));
         let index = known_index.unwrap_or(self.records.len() - 1);
+        if now_us - age_us < self.records[index].start_us {
+            // A comparison that proved nothing may do so now.
+            self.records
+                .iter_mut()
+                .for_each(|other| other.rivals.retain(|rival_id, is_older| *is_older || *rival_id != id));
+        }
         let record = &mut self.records[index];
         record.start_us = record.start_us.min(now_us - age_us);
         if let Some(nonce) = welcome_nonce.filter(|_| !rival_starts_us.is_empty()) {
             record.challenge = Some(Box::new(Challenge { nonce, sent_us: now_us, rival_starts_us }));
         } else if let Some(challenge) = record.challenge.take_if(|challenge| challenge.nonce == hello.client_nonce) {
-            // The age is rounded down, and too low if the session's own clock has stopped since an earlier hello.
-            let earliest_start_us = record.start_us.min(challenge.sent_us - age_us - 1000);
+            // The age is too low if the session's own clock has stopped since an earlier hello.
+            let earliest_start_us = record.start_us.min(challenge.sent_us - age_us - MAX_CLOCK_ERROR_US);
             for (rival_id, rival_start_us) in challenge.rival_starts_us {
                 *record.rivals.entry(rival_id).or_default() |= rival_start_us < earliest_start_us;
             }
@@ -126,6 +134,11 @@ impl Sessions {
         let is_new = known_index.is_none() || hello.sequence > record.highest_sequence;
         record.highest_sequence = record.highest_sequence.max(hello.sequence);
         is_new
+    }
+
+    /// A stall looks like a jump of the clock, which would make every known session seem older.
+    pub fn discount_stall(&mut self, stall_us: u64) {
+        self.records.iter_mut().for_each(|record| record.start_us = record.start_us.saturating_add_unsigned(stall_us));
     }
 
     fn find_holder(&self, history: &History, sender: Sender) -> Option<&SessionRecord> {

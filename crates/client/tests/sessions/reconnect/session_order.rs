@@ -76,8 +76,8 @@ fn assert_newer_session_keeps_seat(interval_ms: u64, disturb: fn(&mut World)) {
 }
 
 #[test]
-fn a_session_that_is_newer_by_more_than_a_round_trip_keeps_its_seat() {
-    [40, 300].into_iter().for_each(|interval_ms| assert_newer_session_keeps_seat(interval_ms, |_| {}));
+fn a_session_that_is_newer_by_a_fraction_of_a_second_keeps_its_seat() {
+    [140, 300].into_iter().for_each(|interval_ms| assert_newer_session_keeps_seat(interval_ms, |_| {}));
 }
 
 #[test]
@@ -127,4 +127,22 @@ fn holder_on_a_lossy_link_keeps_its_seat_against_an_older_session() {
         }
         assert_ne!(world.players[holder].session.get_state(), SUPERSEDED, "phase is {phase}");
     }
+}
+
+#[test]
+fn jump_of_the_servers_clocks_does_not_make_the_newer_session_older() {
+    let mut world = World::start_match();
+    let older = world.add_player(&world.get_token(0), SessionConfig::default());
+    world.players[older].set_link_up(false);
+    world.run_for_ms(300);
+    let newer = world.add_player(&world.get_token(0), SessionConfig::default());
+    world.run_for_ms(15);
+    world.players[newer].set_link_up(false);
+    world.players.iter_mut().for_each(|player| player.execution = Execution::Suspended);
+    world.run_step(2_000_000);
+    world.players.iter_mut().for_each(|player| player.execution = Execution::Running);
+    world.players[older].set_link_up(true);
+    world.run_for_ms(1000);
+    world.players[newer].set_link_up(true);
+    assert_newer_session_wins(&mut world, older, newer);
 }
