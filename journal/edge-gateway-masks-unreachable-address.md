@@ -15,3 +15,6 @@ Separate evidence for the gateway and for UDP was rejected: two hostile players 
 **Cost.** A node that is partly reachable gets new rooms again after 60 s, until its next 5 s of evidence. One that has no room of the affected players has no evidence.
 
 **Tests.** `matches_survive_a_death_beside_two_servers_that_only_some_players_reach` failed before. `a_third_of_the_players_mark_a_node_that_others_reach_until_the_trial_delay_has_passed` has the threshold.
+
+The tester's script lost no match in ten runs. On a busy machine the first version marked no server in two of six, probably because a cycle with late inputs reset its count. Late players now count as playing, and such a cycle
+takes back only one. Since then both servers were marked in two of four runs, and one in the others, which the script counts as a failure. In the one such case that I inspected, the unmarked server had only browser rooms.

@@ -32,7 +32,7 @@ pub(crate) struct Reachability {
     playing_player_count: usize,
     unheard_player_count: usize,
     silent_cycle_count: u32,
-    /// The consecutive cycles in which some players were heard, and too many were not.
+    /// Rises with each cycle in which some players were heard and too many were not, and falls with any other.
     partial_cycle_count: u32,
     /// Until then the node counts as unreachable, although it hears some players.
     partial_until_us: Option<u64>,
@@ -86,7 +86,11 @@ impl Reachability {
         }
         let is_partial = (MIN_SILENT_PLAYER_COUNT..self.playing_player_count).contains(&self.unheard_player_count)
             && UNHEARD_SHARE_DIVISOR * self.unheard_player_count >= self.playing_player_count;
-        self.partial_cycle_count = if is_partial { self.partial_cycle_count.saturating_add(1) } else { 0 };
+        self.partial_cycle_count = if is_partial {
+            SILENT_CYCLE_LIMIT.min(self.partial_cycle_count + 1)
+        } else {
+            self.partial_cycle_count.saturating_sub(1)
+        };
         self.partial_until_us.take_if(|until_us| now_us >= *until_us);
         if self.partial_cycle_count >= SILENT_CYCLE_LIMIT {
             self.partial_until_us = Some(now_us + TRIAL_DELAY_US);

@@ -1,7 +1,7 @@
 //! Gathers the evidence on this node's client address, and reports what follows from it.
 
 use framelog_cluster::ClientAddressState;
-use framelog_protocol::{SeatSet, Slot as SeatSlot};
+use framelog_protocol::{MissReason, SeatSet, Slot as SeatSlot};
 
 use super::Node;
 use crate::repair_message::RepairMessage;
@@ -69,12 +69,13 @@ impl Node {
 }
 
 impl Slot {
-    /// Iterates over the seats of the tokens that have an input in the newest frame, if the log grew in the last cycle.
+    /// Iterates over the seats of the tokens that are present in the newest frame, if the log grew in the last cycle.
     pub fn iter_playing_players(&self) -> impl Iterator<Item = SeatSet> {
         let history = self.room.get_history().filter(|history| !history.has_ended() && self.length_samples.has_grown());
         history.filter(|history| history.get_frame_count() > 0).into_iter().flat_map(|history| {
-            let has_input = |seat| matches!(history.get_slot(seat), SeatSlot::Input(_));
-            history.get_creation().seat_groups.iter().copied().filter(move |seats| seats.iter().any(has_input))
+            let is_present =
+                |seat| matches!(history.get_slot(seat), SeatSlot::Input(_) | SeatSlot::Missed(MissReason::Late));
+            history.get_creation().seat_groups.iter().copied().filter(move |seats| seats.iter().any(is_present))
         })
     }
 }
