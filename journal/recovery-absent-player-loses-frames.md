@@ -23,11 +23,12 @@ The simulator starts a room's 5 s for resuming up to 20 s later while the room w
 
 **Open.** If the old disks were copied within about 200 ms of the moment at which the third replica or a roommate fell behind, three copies end together, and the wait is still at most 750 ms: `known_issue_a_returning_player_objects_to_short_logs_that_end_together`.
 
-## What two testers of the fix found
+## What testers of the fix found
 
-| Find, on real processes | Cause | Fix, and the test that failed without it |
+| Find | Cause | Fix, and the test that failed without it |
 |---|---|---|
 | Connected players timed out although all servers were back: 16 of 16 rooms after an outage of 42 s | The wait counted toward `pause_timeout_ms`, and ignored a shorter reconnect window | The coordinator tells clients of the wait, and their timeout is up to 30 s later meanwhile. The wait is at most the room's window. `the_wait_for_an_absent_player_lasts_for_its_window_and_outlasts_a_roommates_pause_timeout` |
+| In 3 of 4,000 simulator seeds, a player who went offline during the wait timed out | The extension lasted only while notices arrived | The time of the wait stays excluded until the pause ends. `the_wait_for_an_absent_player_does_not_count_toward_the_timeout_of_a_roommate_who_then_goes_offline` |
 | The same with released clients | They cannot be told | A room whose connected players all lack receipts keeps the 750 ms of its release |
 | 3 of 12 rooms forked | A roommate caught up from a short log, and then counted as a copy that ends with it | A client says whether its history is from replicas with a leader. `a_roommate_that_catches_up_from_a_short_log_does_not_end_the_wait_for_an_absent_player` |
 | A seat that had left delayed a room with backfill by 22 s | The lost entries may have given it to a new player | Kept: recovery-backfilled-objection-ignored.md is that case |

@@ -182,9 +182,9 @@ impl Connections {
         now_us >= self.primary_heard_us + INTERRUPTION_TIMEOUT_US
     }
 
-    /// Returns whether a server has just said that its recovery waits only for the players' reports.
-    pub fn is_checking_history(&self, now_us: u64) -> bool {
-        self.pause_monitor.is_checking_history(now_us)
+    /// Returns for how much of this pause a recovery has waited only for the players' reports.
+    pub fn get_history_check_ms(&self) -> u32 {
+        self.pause_monitor.get_history_check_ms()
     }
 
     pub fn is_reply_due(&self) -> bool {

@@ -17,9 +17,6 @@ const IDLE_MARGIN_US: u64 = 500_000;
 /// A game that is further behind the received frames is catching up.
 const CATCH_UP_THRESHOLD_US: u64 = 500_000;
 
-/// A recovery's wait for absent players extends the pause timeout by at most this much.
-const MAX_HISTORY_CHECK_MS: u32 = 30_000;
-
 impl Session {
     /// Runs the ticks that are due and queues their requests. It may be called at any rate.
     pub fn advance(&mut self, now_us: u64) -> AdvanceReport {
@@ -115,7 +112,7 @@ impl Session {
         let reported_us = u64::from(self.connections.get_reported_unavailable_s()) * 1_000_000;
         // A player cannot tell its own outage from a pause, and must not give up a seat that the room still keeps.
         let extension_ms = self.settings.reconnect_window_ms.saturating_sub(RECONNECT_WINDOW_MS);
-        let check_ms = if self.connections.is_checking_history(now_us) { MAX_HISTORY_CHECK_MS } else { 0 };
+        let check_ms = self.connections.get_history_check_ms();
         let timeout_ms = self.config.pause_timeout_ms.saturating_add(extension_ms + check_ms);
         if self.stalled_us.max(reported_us) >= (u64::from(timeout_ms) * 1000).max(self.get_max_idle_us()) {
             self.lifecycle = Lifecycle::Failed(self.connections.explain_timeout(timeout_ms));

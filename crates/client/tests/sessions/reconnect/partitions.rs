@@ -64,7 +64,8 @@ fn replica_of_an_ended_room_refuses_a_late_player_once_it_hears_another() {
 fn player_plays_on_if_the_paths_from_one_or_two_replicas_drop_large_datagrams() {
     for offsets in [&[0][..], &[0, 1], &[0, 2]] {
         let mut world = World::with_players(SETTINGS.with_seat_count(3).with_input_bytes(64), SessionConfig::default());
-        world.players.iter_mut().for_each(|player| player.change_probability = 1.0);
+        // Some frames are small enough to arrive, so the replica does not fall silent.
+        world.players.iter_mut().for_each(|player| player.change_probability = 0.3);
         world.run_for_ms(1500);
         let leader = world.get_leader();
         offsets.iter().for_each(|offset| world.players[0].downlink.mtu_bytes[(leader + offset) % 3] = Some(150));

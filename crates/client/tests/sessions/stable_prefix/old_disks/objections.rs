@@ -143,3 +143,19 @@ fn the_wait_for_an_absent_player_lasts_for_its_window_and_outlasts_a_roommates_p
         assert!(world.players[1].stats.confirmed_frame_count > 60, "window_ms = {window_ms}");
     }
 }
+
+#[test]
+fn the_wait_for_an_absent_player_does_not_count_toward_the_timeout_of_a_roommate_who_then_goes_offline() {
+    let config = SessionConfig { pause_timeout_ms: 25_000, ..SessionConfig::default() };
+    let mut world = World::with_players(SETTINGS, config);
+    world.run_for_ms(1500);
+    world.players[0].set_link_up(false);
+    world.wipe_node(0);
+    (1..3).for_each(|node| world.restart_node(node));
+    world.run_for_ms(18_000);
+    world.players[1].set_link_up(false);
+    world.run_for_ms(19_000);
+    world.players[1].set_link_up(true);
+    world.run_for_ms(3000);
+    assert_eq!(world.players[1].session.get_state(), SessionState::Playing);
+}
