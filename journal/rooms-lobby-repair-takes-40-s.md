@@ -22,6 +22,9 @@ Two earlier versions, whose lobbies had seats that nobody had joined, did not sh
 A new leader gives the players a new 20 s. In seed 13011210 two transfers so kept a move incomplete until a death 30 s after the first fault. Once entries have waited 2 s for an acknowledgement,
 a leader now hands over neither for its health or load, nor to a relay. A drain or a failover still restarts the wait. `an_unhealthy_leader_does_not_delay_the_repair_of_an_offline_lobby` failed before.
 
+The seed then failed through a third kind of transfer: for a player who is heard only by the replica that is being replaced. That one is now skipped while the move awaits its acknowledgement.
+The seed is the test, `a_player_at_a_replica_with_a_hung_disk_does_not_restart_the_wait_of_its_replacement`, so other changes can make it miss the case.
+
 ## Players who all leave 10 to 20 s into the outage
 
 That move still ends after the 30 s (seed 5097047). A review proposed to get the acknowledgement early in the wait. It does not help. Let C be the lost replica, and let the player

@@ -149,6 +149,8 @@ impl Room {
         // `peer` reaches both replicas, so the player's replica can follow it and relay.
         match leader.relayed_players.handle_cut_off_report(now_us) {
             true if is_stopped && self.replica.can_propose() => self.start_transfer(now_us, peer.id, host),
+            // A move is about to remove that replica, and a new leader would start the move's timeout again.
+            true if self.replica.get_awaited_receipt().is_some() => {}
             true => _ = self.plan_transfer(now_us, peer.id),
             false => {}
         }

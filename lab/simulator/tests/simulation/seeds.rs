@@ -42,3 +42,9 @@ fn seeds_that_once_failed_pass() {
         assert_eq!(run_seed(seed).failure, None, "seed {seed}");
     }
 }
+
+#[test]
+fn a_player_at_a_replica_with_a_hung_disk_does_not_restart_the_wait_of_its_replacement() {
+    let outcome = framelog_simulator::run_seed(13011210);
+    assert!(outcome.failure.is_none(), "{:?}", outcome.failure);
+}
