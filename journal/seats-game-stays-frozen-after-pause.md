@@ -12,4 +12,8 @@ one frame, and the press latch and the input compression both rely on there bein
 
 **Test.** `game_that_predicted_far_into_a_pause_goes_on_with_the_room` failed before the fix.
 
+**A second cause.** The script still failed in about one run of ten, with freezes of 0.6 to 1.3 s. That was first put down to a busy machine, wrongly: confirmations flowed throughout.
+If frames arrived before the new schedule, the window reopened under the old one, and the game ran ahead of its sampled inputs. The new schedule then repeated those ticks, and the game waited for them.
+A game now simulates no frame whose tick has sampled no input. `game_does_not_freeze_if_frames_precede_the_schedule_after_a_pause` fails without that.
+
 **Cost.** The game runs in slow motion for twice as long as it was frozen, with deep rollbacks. Roommates see its inputs late for that time.

@@ -168,7 +168,10 @@ impl Session {
             self.input_delay.handle_advance(tick_count, due_frame, received, count_deferred_frames);
             self.apply_input_delay();
         }
-        due_frame.saturating_sub(self.input_delay.get_frames())
+        // The ticks of a long pause sample no inputs, and a new schedule repeats them. A game that had simulated their
+        // frames would stand still meanwhile.
+        let sampled_frame = self.local_inputs.get_next_frame().max(received_count);
+        due_frame.min(sampled_frame).saturating_sub(self.input_delay.get_frames())
     }
 
     fn choose_spectator_target(&mut self, tick_count: u32) -> u32 {

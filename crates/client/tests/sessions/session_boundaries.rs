@@ -108,13 +108,40 @@ fn assert_no_inputs_are_lost_after_a_pause(delay_ms: u64) {
 }
 
 #[test]
+fn game_does_not_freeze_if_frames_precede_the_schedule_after_a_pause() {
+    for (tick_hz, windows) in [(60, [120, 30]), (20, [30, 8])] {
+        let mut world = start_match_with_windows(tick_hz, windows);
+        world.has_peer_link = [false; 3];
+        world.run_for_ms(3000);
+        // Without an echo of a new message, the game learns no schedule.
+        world.players[0].uplink.is_blocked = [true; 3];
+        world.has_peer_link = [true; 3];
+        let frame_count = world.players[0].get_confirmed_frame_count();
+        while world.players[0].get_confirmed_frame_count() == frame_count {
+            assert!(!world.players[0].session.is_closed());
+            world.run_for_ms(1);
+        }
+        world.players[0].uplink.is_blocked = [false; 3];
+        for step in 0..10 {
+            world.measure_for_ms(300);
+            assert!(world.players[0].stats.new_frame_count > 0, "{windows:?}, step {step}");
+        }
+    }
+}
+
+fn start_match_with_windows(tick_hz: u32, windows: [u32; 2]) -> World {
+    let mut world = World::with_room(SETTINGS.with_tick_hz(tick_hz), Vec::new());
+    for (seat, prediction_window_frames) in windows.into_iter().enumerate() {
+        world.add_player(&world.get_token(seat), SessionConfig { prediction_window_frames, ..Default::default() });
+    }
+    world.run_for_ms(2000);
+    world
+}
+
+#[test]
 fn game_that_predicted_far_into_a_pause_goes_on_with_the_room() {
     for (tick_hz, windows) in [(60, [240, 240]), (60, [120, 30]), (10, [30, 8])] {
-        let mut world = World::with_room(SETTINGS.with_tick_hz(tick_hz), Vec::new());
-        for (seat, prediction_window_frames) in windows.into_iter().enumerate() {
-            world.add_player(&world.get_token(seat), SessionConfig { prediction_window_frames, ..Default::default() });
-        }
-        world.run_for_ms(2000);
+        let mut world = start_match_with_windows(tick_hz, windows);
         world.is_running = [true, false, false];
         world.run_for_ms(5000);
         (1..3).for_each(|index| world.restart_node(index));
