@@ -21,8 +21,11 @@ also took six round trips.
 with TLS at 200 ms RTT 3 of 3 seats expired. Chromium keeps the sockets of aborted requests, at most six for each host, and queues later probes on
 them. `ss` showed most of their next SYNs 7 s away, 13 s into an outage. The Chromium script had passed because Linux repeats a SYN after 19 s.
 
-**Still open.** A return needs new TCP and TLS handshakes before any server hears it. With TLS and an outage of 19 s, 0 of 3 seats expired at 100 ms RTT
-and 1 of 3 at 200 ms: `lab/known-issues/edge-browser-slow-handshake-loses-seat`. A datagram in the WebSocket's URL would save one round trip; it was not tried.
+**Handshakes.** A return needs new TCP and TLS handshakes before any server hears it. With TLS and an outage of 19 s, 1 of 3 seats expired at 200 ms RTT. A browser's hello now says so, and
+the leader adds the 0.7 s that it has for redirects, which stays below 21 s. Then 0 of 6 expired (`window_of_a_browser_has_time_for_its_handshakes`).
+
+**Still open.** After 19.4 s, 2 of 3 seats still expired at 400 ms, and 1 of 3 at 700 ms. That script had thus become a race, and a `known_issue_` test in `window_limits.rs`, which models the delay, replaces it.
+A datagram in the WebSocket's URL would save one round trip; it was not tried.
 
 **Wrong guess.** I first measured the silence for each connection. The successor gets standby copies that it does not answer, so its normal
 silence is 2.9 s. That also explains a tester's lead: with the timeout of 3 s, one lost keepalive closed this connection. The timeout is now

@@ -146,3 +146,35 @@ fn jump_of_the_servers_clocks_does_not_make_the_newer_session_older() {
     world.players[newer].set_link_up(true);
     assert_newer_session_wins(&mut world, older, newer);
 }
+
+/// Lets the player at `index` reach only the node `node_index`.
+fn restrict_to_node(world: &mut World, index: usize, node_index: usize) {
+    world.players[index].set_link_up(true);
+    world.players[index].uplink.is_blocked = std::array::from_fn(|other_index| other_index != node_index);
+}
+
+#[test]
+#[should_panic(expected = "the older session has the seat")]
+fn known_issue_the_newer_session_wins_if_no_replica_hears_both() {
+    let (mut world, older, holder) = start_sessions_with_the_older_offline();
+    let leader = world.get_leader();
+    restrict_to_node(&mut world, holder, leader);
+    world.run_for_ms(2000);
+    assert_eq!(world.players[holder].session.get_state(), SessionState::Playing);
+    restrict_to_node(&mut world, older, (leader + 1) % 3);
+    world.run_for_ms(3000);
+    assert_ne!(world.players[holder].session.get_state(), SUPERSEDED, "the older session has the seat");
+}
+
+#[test]
+#[should_panic(expected = "the newer session still waits")]
+fn known_issue_the_newer_session_is_seated_at_once_if_no_replica_hears_both() {
+    let (mut world, _, holder) = start_sessions_with_the_older_offline();
+    let leader = world.get_leader();
+    restrict_to_node(&mut world, holder, (leader + 1) % 3);
+    world.run_for_ms(2000);
+    let newer = world.add_player(&world.get_token(0), SessionConfig::default());
+    restrict_to_node(&mut world, newer, leader);
+    world.run_for_ms(3000);
+    assert_ne!(world.players[newer].session.get_state(), SessionState::Joining, "the newer session still waits");
+}

@@ -123,3 +123,16 @@ fn window_stops_in_a_pause_between_the_last_frame_and_the_end() {
         assert_eq!(reconnect_after(&mut world, absence_ms), expected_state);
     }
 }
+
+#[test]
+#[should_panic(expected = "the handshakes have cost the seat")]
+fn known_issue_a_browser_on_a_slow_link_keeps_its_seat_through_an_outage_of_19_4_s() {
+    // TCP and TLS take two round trips before the first datagram, and a browser's attempts are up to 650 ms apart.
+    let (round_trip_ms, attempt_delay_ms) = (400, 650);
+    let mut world = World::with_players(SETTINGS, SessionConfig::default());
+    world.players[0].session.disable_address_racing();
+    world.run_for_ms(3000);
+    world.players[0].set_link_up(false);
+    let state = reconnect_after(&mut world, 19_400 + attempt_delay_ms + 2 * round_trip_ms);
+    assert_ne!(state, SEAT_EXPIRED, "the handshakes have cost the seat");
+}
