@@ -14,7 +14,7 @@ The first version used `restarted_us`, which a starting node sets for every memb
 The second counted only boot ids that were seen to change, and the wiped node, which sees none, made the second room itself. A node now also counts its own start if its
 cluster is older.
 
-**Tests.** `two_failed_holders_are_awaited_for_a_minute_if_the_third_has_lost_its_disk`, and `two_failures_without_a_restart_refuse_no_key_after_20_seconds` for the cost.
+**Tests.** `two_failed_holders_are_awaited_if_the_third_has_lost_its_disk`, and `two_failures_without_a_restart_refuse_no_key_after_20_seconds` for the cost.
 
 **Cost.** If two servers in different zones stay down after a power loss, keys get 503 for 70 s, not 10 s. If two fail beside one restart, the keys with two of the three as owners do.
 
@@ -23,7 +23,7 @@ cluster is older.
 - `LostKeys` read only running servers. It now also counts a stopped server that had the log or the result when it last ran, and ignores that server's earlier disk losses.
 - `has_competing_room` excused a 503 for every key with two rooms. It no longer does while a healthy server knows the winner.
 
-## What stays open
+## What stayed open
 
 [Later changes](keys-outlast-long-outages.md) narrowed all three.
 
