@@ -26,4 +26,4 @@ count as a gap. No expiry depends on it.
 **Cost.** A reader that was away for longer than the retention, while a server came or went, gets `has_gap` even if no room ended. So does a
 stop of the whole cluster for that long, and a new reader that is still in its backlog during a restart. A cursor grows by up to 90 characters.
 
-**Limits.** A gap stays hidden if all four runs end and the wall clock is set back by about the length of the outage.
+Two gaps stayed hidden at first: [behind a partition](feed-gap-behind-partition.md), and [after a step of the wall clock](feed-gap-after-clock-step.md).

@@ -9,4 +9,6 @@ A second copy, a drain's copy and a former holder's own records are not optional
 
 **Test.** `a_lost_zone_is_replaced_only_within_the_budget_but_a_last_copy_is_always_copied`.
 
+In the tester's case every creation now succeeds. The disks still reached 74 to 80% where the budget aims at 75%, probably because a holder that has refused an offer no longer counts as a second copy.
+
 **Cost.** On disks that full, records keep two copies during the outage, and `framelog_under_replicated_replays` counts them. Surplus copies still stay until they expire.

@@ -7,6 +7,7 @@ use framelog_fs::FileSystem;
 use framelog_protocol::{BootId, Member, MemberId, NodeId, RoomId};
 
 use crate::copies::{Body, Downloads, Evidence, Holders, Offer, OfferQueue, ReceivedOffer, Tracker, Uploads};
+use crate::feed_clock::FeedClock;
 use crate::files::Header;
 use crate::reader::{Reader, open_unstored_replay};
 use crate::scrubber::Scrubber;
@@ -63,6 +64,7 @@ pub struct Archive {
     write_queue: WriteQueue,
     reader: Reader,
     scrubber: Scrubber,
+    feed_clock: FeedClock,
     /// It has every room of `store` and `write_queue`.
     tracker: Tracker,
     uploads: Uploads,
@@ -76,6 +78,7 @@ pub struct Archive {
 
 impl Archive {
     pub fn new(now_us: u64, local: Member, retention_us: u64, files: ArchiveFiles) -> Self {
+        let feed_clock = FeedClock::new(local.id, files.feed_clock_file.clone());
         let (store, mut tracker) = (Store::new(files, retention_us, now_us), Tracker::new(local));
         for header in store.iter_records(None).map(|record| &record.header) {
             let member_ids = header.holder_ids.iter().map(|&node_id| MemberId { node_id, boot_id: BootId::UNKNOWN });
@@ -87,6 +90,7 @@ impl Archive {
             write_queue: WriteQueue::default(),
             reader: Reader::default(),
             scrubber: Scrubber::default(),
+            feed_clock,
             tracker,
             uploads: Uploads::new(local.id.boot_id.0),
             downloads: Downloads::default(),
@@ -195,6 +199,21 @@ impl Archive {
         self.store.get_oldest_room_id().and_then(|room_id| self.get_age_us(room_id)).unwrap_or(0)
     }
 
+    /// Starts the clock of [`Self::read_feed_clock_ms`].
+    pub fn start_feed_clock(&mut self, now_us: u64, wall_clock_ms: i64) {
+        self.feed_clock.start_clock(now_us, wall_clock_ms);
+    }
+
+    /// While `is_cluster_older` than this run, the feed clock asks running nodes for their readings.
+    pub fn set_cluster_older(&mut self, is_cluster_older: bool) {
+        self.feed_clock.is_cluster_older = is_cluster_older;
+    }
+
+    /// Returns a time that no restart sets back, unless all disks are emptied together.
+    pub fn read_feed_clock_ms(&mut self, now_us: u64) -> Option<i64> {
+        self.feed_clock.read_clock_ms(now_us)
+    }
+
     pub fn set_time(&mut self, now_us: u64) {
         self.store.set_time(now_us);
     }
@@ -289,6 +308,9 @@ impl Archive {
                     offer.drain_duration_ms.map_or(i64::MIN, |duration_ms| clock_ms - i64::from(duration_ms));
                 let received = ReceivedOffer { sender: *sender, transfer_id, offer, min_verified_ms };
                 self.answer_offer(now_us, host, membership, received);
+            }
+            Body::FeedClock { clock_ms, is_reply } => {
+                self.feed_clock.handle_message(now_us, host, sender, clock_ms, is_reply)
             }
             Body::Chunk { .. } | Body::Piece { .. } => self.downloads.handle_message(context, sender, message),
             _ => self.uploads.handle_message(context, &mut self.tracker, sender, message),
@@ -391,6 +413,7 @@ impl Archive {
         let oldest_report_ms = self.store.get_clock_ms() - REPORT_LIFETIME_MS;
         self.reported_ends.retain(|room_id, end| end.report_ms > oldest_report_ms || host.has_replica(*room_id));
         self.store.advance(host.get_file_queue());
+        self.feed_clock.advance(now_us, host, membership, self.tracker.get_room_count() > 0);
         self.scrubber.advance(now_us, host.get_file_queue(), &mut self.store);
         for record in self.store.get_unindexed_room_ids().iter().filter_map(|room_id| self.store.get_record(*room_id)) {
             if self.write_queue.get_header(record.header.room_id).is_none() {

@@ -6,6 +6,7 @@
 
 mod archive;
 mod copies;
+mod feed_clock;
 mod files;
 mod host;
 mod reader;

@@ -61,6 +61,7 @@ impl State {
     pub fn open_archive(&mut self, file_system: &dyn FileSystem, directory: &Path) -> io::Result<()> {
         let files = ArchiveFiles::open(file_system, directory)?;
         self.archive = Archive::new(self.now_us, self.local, self.config.get_retention_us(), files);
+        self.archive.start_feed_clock(self.now_us, self.config.clock_origin_unix_ms + (self.now_us / 1000) as i64);
         let mut room_ids = Vec::from_iter(self.archive.iter_stored_rooms());
         room_ids.sort_by_cached_key(|room_id| self.archive.get_lifetime_us(*room_id));
         for room_id in room_ids {
@@ -100,6 +101,7 @@ impl State {
         if !self.archive.needs_advance(context.now_us) {
             return;
         }
+        self.archive.set_cluster_older(self.membership.cluster_identity.is_cluster_older_than_run());
         self.archive.advance(context.now_us, context, self.membership.get_view());
         while let Some(room_id) = self.archive.poll_copied_room() {
             self.index_archived_room(room_id);

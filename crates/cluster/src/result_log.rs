@@ -143,7 +143,8 @@ impl State {
             self.completeness.get_unconfirmed_nodes().iter_absent_nodes(view).map(|(id, _)| id.server_id);
         let has_two_absent_servers = absent_ids.next().is_some_and(|first_id| absent_ids.any(|id| id != first_id));
         let report = RetentionReport {
-            clock_ms: self.config.clock_origin_unix_ms + (self.now_us / 1000) as i64,
+            clock_ms: (self.now_us / 1000) as i64,
+            feed_clock_ms: self.archive.read_feed_clock_ms(self.now_us),
             retention_ms: self.config.get_retention_us() / 1000,
             max_age_ms: self.archive.get_max_age_us() / 1000,
             stable_duration_ms: (self.now_us - self.result_log.view_change.1) / 1000,

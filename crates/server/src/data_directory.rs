@@ -17,6 +17,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use framelog_archive::ArchiveFiles;
 use framelog_fs::{DiskSpace, FileSystem, create_directories, get_parent_directory, read_file, write_file_atomically};
+use framelog_node::Node;
 use framelog_protocol::{BootId, ServerId};
 use framelog_wal::Quarantine;
 use serde::{Deserialize, Serialize};
@@ -117,8 +118,13 @@ impl DataDirectory {
         write_file_atomically(&*self.file_system, &self.get_drain_marker_path(thread_index), &boot_id.0.to_le_bytes())
     }
 
+    /// Returns whether the run that wrote the restored WAL of `node` completed its drain.
+    pub fn has_drained(&self, thread_index: u16, node: &mut Node, now_us: u64) -> bool {
+        self.read_drain_marker(thread_index).is_some_and(|boot_id| node.is_previous_boot(now_us, boot_id))
+    }
+
     /// Returns the latest run of a thread that is known to have completed its drain.
-    pub fn read_drain_marker(&self, thread_index: u16) -> Option<BootId> {
+    fn read_drain_marker(&self, thread_index: u16) -> Option<BootId> {
         let bytes = read_file(&*self.file_system, &self.get_drain_marker_path(thread_index)).ok()?;
         Some(BootId(u64::from_le_bytes(bytes.try_into().ok()?)))
     }

@@ -134,6 +134,10 @@ impl ServerContext {
                 .open_files(self.clock.get_time_us(), &*self.data_directory.get_file_system(), &replay_path)
                 .with_context(|| format!("cannot open {}", replay_path.display()))
         })?;
+        let now_us = self.clock.get_time_us();
+        if self.data_directory.has_drained(thread_index, &mut node, now_us) {
+            node.mark_restored_rooms_drained();
+        }
         let notifier = handle.notifier.clone();
         let ((file_jobs, job_receiver), job_notifier) = (std::sync::mpsc::channel::<FileJob>(), notifier.clone());
         let file_system = UnreservedSpace(self.data_directory.get_file_system());
@@ -151,10 +155,7 @@ impl ServerContext {
         let io = LoopIo { clock, client_socket, peer_socket, wal, file_jobs, commands, notifier };
         handle.set_restoring(false);
         EventLoop::new(node, io).run(|node| {
-            // Thread 0 is never removed.
-            if thread_index > 0
-                && let Err(error) = self.data_directory.write_drain_marker(thread_index, node.get_boot_id())
-            {
+            if let Err(error) = self.data_directory.write_drain_marker(thread_index, node.get_boot_id()) {
                 tracing::warn!(%error, "cannot record the drain, so a start with fewer --threads may be refused");
             }
         })

@@ -114,8 +114,7 @@ pub(crate) fn replay_wal(context: &ServerContext, threads: Vec<SyncSender<Replay
 fn retire_thread(context: &ServerContext, thread_index: u16, mut node: Node, wal: &mut SharedWal) -> Result<()> {
     let (thread_count, directory) = (context.config.thread_count, &context.data_directory);
     let (now_us, successor_index) = (context.clock.get_time_us(), thread_index % thread_count);
-    let has_drained =
-        directory.read_drain_marker(thread_index).is_some_and(|boot_id| node.is_previous_boot(now_us, boot_id));
+    let has_drained = directory.has_drained(thread_index, &mut node, now_us);
     if has_drained {
         node.retire_drained_rooms();
     }

@@ -57,6 +57,11 @@ pub(crate) enum Body {
     Wait,
     /// The receiver is draining, its disk is failing, or it has abandoned the transfer.
     Refusal,
+    /// The sender's reading, outside any transfer. Release `c8de75d` discards it.
+    FeedClock {
+        clock_ms: i64,
+        is_reply: bool,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

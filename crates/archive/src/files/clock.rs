@@ -1,5 +1,5 @@
-//! The stored reading of the retention clock. It is a file's name, because a rename is atomic without a sync. A power
-//! loss can only restore an earlier reading, which lengthens retention.
+//! The stored reading of the retention clock or the feed clock. It is a file's name, because a rename is atomic
+//! without a sync. A power loss can only restore an earlier reading, which lengthens retention.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -8,20 +8,26 @@ use std::sync::Arc;
 use framelog_fs::FileSystem;
 
 pub(super) const CLOCK_EXTENSION: &str = "clock";
+pub(super) const FEED_CLOCK_EXTENSION: &str = "feed-time";
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct ClockFile {
     directory: Arc<Path>,
+    extension: &'static str,
     stored_ms: Option<i64>,
 }
 
 impl ClockFile {
-    pub(super) fn new(directory: Arc<Path>, stored_ms: Option<i64>) -> Self {
-        Self { directory, stored_ms }
+    pub(super) fn new(directory: Arc<Path>, extension: &'static str, stored_ms: Option<i64>) -> Self {
+        Self { directory, extension, stored_ms }
+    }
+
+    pub fn get_stored_ms(&self) -> Option<i64> {
+        self.stored_ms
     }
 
     fn get_path(&self, clock_ms: i64) -> PathBuf {
-        self.directory.join(format!("{clock_ms}.{CLOCK_EXTENSION}"))
+        self.directory.join(format!("{clock_ms}.{}", self.extension))
     }
 
     /// Fails from the moment that the directory's content is deleted.

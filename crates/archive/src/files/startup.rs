@@ -10,7 +10,7 @@ use framelog_file_queue::ChunkStream;
 use framelog_fs::{FileSystem, create_directories, is_disk_full, is_media_error};
 use framelog_protocol::RoomId;
 
-use super::clock::CLOCK_EXTENSION;
+use super::clock::{CLOCK_EXTENSION, FEED_CLOCK_EXTENSION};
 use super::pack::{INDEX_EXTENSION, PACK_EXTENSION, read_index};
 use super::released_format::{REPLAY_EXTENSION, open_replay_file};
 use super::{Batch, ClockFile, Header, PackWriter, Record, remove_pack};
@@ -29,6 +29,7 @@ pub struct ArchiveFiles {
     pub(crate) next_pack_id: u64,
     pub(crate) clock_ms: i64,
     pub(crate) clock_file: ClockFile,
+    pub(crate) feed_clock_file: ClockFile,
 }
 
 fn parse_stems<'a, T: FromStr>(names: &'a [String], extension: &'a str) -> impl Iterator<Item = T> + 'a {
@@ -60,7 +61,8 @@ impl ArchiveFiles {
     /// Describes `directory` without reading it. It must be empty.
     pub fn from_empty_directory(directory: &Path) -> Self {
         let directory = Arc::<Path>::from(directory);
-        let clock_file = ClockFile::new(directory.clone(), None);
+        let clock_file = ClockFile::new(directory.clone(), CLOCK_EXTENSION, None);
+        let feed_clock_file = ClockFile::new(directory.clone(), FEED_CLOCK_EXTENSION, None);
         Self {
             directory,
             records: Vec::new(),
@@ -68,6 +70,7 @@ impl ArchiveFiles {
             next_pack_id: 0,
             clock_ms: 0,
             clock_file,
+            feed_clock_file,
         }
     }
 
@@ -101,7 +104,9 @@ impl ArchiveFiles {
         }
         let stored_ms = parse_stems(&names, CLOCK_EXTENSION).max();
         files.clock_ms = files.records.iter().map(|record| record.header.end_ms).chain(stored_ms).fold(0, i64::max);
-        files.clock_file = ClockFile::new(files.directory.clone(), stored_ms);
+        files.clock_file = ClockFile::new(files.directory.clone(), CLOCK_EXTENSION, stored_ms);
+        let feed_clock_ms = parse_stems(&names, FEED_CLOCK_EXTENSION).max();
+        files.feed_clock_file = ClockFile::new(files.directory.clone(), FEED_CLOCK_EXTENSION, feed_clock_ms);
         files.migrate_replay_files(file_system, &Vec::from_iter(parse_stems(&names, REPLAY_EXTENSION)))?;
         Ok(files)
     }

@@ -17,7 +17,7 @@ const CLOCK_READING_COUNT: usize = 4;
 /// What a node adds to each batch of results.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct RetentionReport {
-    /// Monotonic within a run, at whose start it equals the wall clock.
+    /// The run's monotonic clock.
     pub clock_ms: i64,
     pub retention_ms: u64,
     /// That of the oldest local result, or 0.
@@ -26,6 +26,9 @@ pub(crate) struct RetentionReport {
     pub stable_duration_ms: u64,
     /// The node lists a majority as running, and no failure that could take every copy of a result.
     pub has_quorum: bool,
+    /// See [`framelog_archive::Archive::read_feed_clock_ms`].
+    #[serde(deserialize_with = "deserialize_trailing_field")]
+    pub feed_clock_ms: Option<i64>,
 }
 
 /// The part of a cursor that dates its page.
@@ -39,6 +42,9 @@ pub(crate) struct UnreadAge {
     /// Servers have been unreachable since the latest gap. Their results go on expiring, so their return is another.
     #[serde(deserialize_with = "deserialize_trailing_field")]
     is_gap_open: bool,
+    /// The lowest of the nodes' readings.
+    #[serde(deserialize_with = "deserialize_trailing_field")]
+    feed_clock_ms: Option<i64>,
 }
 
 /// What one page has learned from the nodes.
@@ -52,12 +58,19 @@ pub(crate) struct PageEvidence {
 }
 
 impl UnreadAge {
-    /// Uses the wall clock only if no run of `clock_readings` is left. A step back then counts as elapsed time too.
-    fn measure_elapsed_ms(&self, reports: &[(RunId, RetentionReport)]) -> Option<u64> {
+    /// Uses the feed clock only if no run of `clock_readings` is left. If that has gone back, any time may have passed.
+    fn measure_elapsed_ms(&self, reports: &[(RunId, RetentionReport)]) -> u64 {
         let find_report = |run_id| reports.iter().find(|report| report.0 == run_id);
         let same_run = self.clock_readings.iter().find_map(|reading| Some((reading, find_report(reading.0)?)));
-        let ((_, earlier_ms), (_, report)) = same_run.or(self.clock_readings.first().zip(reports.first()))?;
-        Some(report.clock_ms.abs_diff(*earlier_ms))
+        if let Some(((_, earlier_ms), (_, report))) = same_run {
+            return report.clock_ms.abs_diff(*earlier_ms);
+        }
+        let feed_clock_ms = reports.iter().filter_map(|(_, report)| report.feed_clock_ms).max();
+        match feed_clock_ms.zip(self.feed_clock_ms).map(|(later_ms, earlier_ms)| later_ms.saturating_sub(earlier_ms)) {
+            // The stored reading lags by a second.
+            Some(elapsed_ms) if elapsed_ms > -(PAGE_DURATION_MS as i64) => elapsed_ms.unsigned_abs(),
+            _ => u64::MAX,
+        }
     }
 }
 
@@ -70,9 +83,8 @@ impl PageEvidence {
         let max_age_ms = reports().map(|report| report.max_age_ms).max().unwrap_or(0);
         let (mut age_ms, mut has_gap) = (if self.has_more { max_age_ms } else { 0 }, false);
         let mut is_gap_open = false;
-        if let Some(previous) = previous
-            && let Some(elapsed_ms) = previous.measure_elapsed_ms(&self.reports)
-        {
+        if let Some(previous) = previous {
+            let elapsed_ms = previous.measure_elapsed_ms(&self.reports);
             let carried_age_ms = previous.age_ms.saturating_add(elapsed_ms);
             let may_have_expired =
                 carried_age_ms.saturating_add(PAGE_DURATION_MS) >= retention_ms.min(previous.retention_ms);
@@ -88,6 +100,7 @@ impl PageEvidence {
         }
         let reading_reports = self.reports.iter().step_by(self.reports.len().div_ceil(CLOCK_READING_COUNT));
         let clock_readings = reading_reports.map(|(run_id, report)| (*run_id, report.clock_ms)).collect();
-        (Some(UnreadAge { age_ms, retention_ms, clock_readings, is_gap_open }), has_gap)
+        let feed_clock_ms = reports().filter_map(|report| report.feed_clock_ms).min();
+        (Some(UnreadAge { age_ms, retention_ms, clock_readings, is_gap_open, feed_clock_ms }), has_gap)
     }
 }

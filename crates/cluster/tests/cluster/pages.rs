@@ -244,16 +244,22 @@ fn a_gap_is_reported_after_every_server_that_had_the_result_has_restarted() {
 }
 
 #[test]
-#[should_panic(expected = "no page has has_gap")]
-fn known_issue_a_gap_is_reported_after_a_full_restart_and_a_backward_clock_step() {
-    let (mut network, mut reader) = (start_servers_with_short_retention(95, 3), FeedReader::default());
-    reader.read_pages(&mut network, 0, 10);
-    create_rooms(&mut network, 1, true);
-    network.run_for_ms(63_000);
-    network.config.clock_origin_unix_ms -= 72_000;
-    deploy_with_empty_disks(&mut network);
-    assert!(reader.read_pages(&mut network, 0, 10).is_complete && reader.room_ids.is_empty());
-    assert!(reader.has_had_gap, "no page has has_gap");
+fn a_gap_is_reported_after_a_full_restart_and_a_backward_clock_step() {
+    for has_disks in [false, true] {
+        let (mut network, mut reader) = (start_servers_with_short_retention(95, 3), FeedReader::default());
+        reader.read_pages(&mut network, 0, 10);
+        create_rooms(&mut network, 1, true);
+        network.run_for_ms(63_000);
+        network.config.clock_origin_unix_ms -= 72_000;
+        if has_disks {
+            (0..3).for_each(|index| network.start_node(index));
+            network.run_for_ms(9000);
+        } else {
+            deploy_with_empty_disks(&mut network);
+        }
+        assert!(reader.read_pages(&mut network, 0, 10).is_complete && reader.room_ids.is_empty());
+        assert!(reader.has_had_gap, "no page has has_gap");
+    }
 }
 
 #[test]

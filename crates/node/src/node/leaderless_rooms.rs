@@ -1,6 +1,8 @@
 //! What a replica without a leader waits for, and how it learns that its room has ended elsewhere.
 
-use framelog_protocol::NodeId;
+use std::collections::BTreeSet;
+
+use framelog_protocol::{NodeId, RoomId};
 use framelog_replication::{Recoverability, Replica};
 use framelog_room::Room;
 
@@ -16,6 +18,8 @@ const BATCH_INTERVAL_US: u64 = 500_000;
 pub(super) struct LeaderlessSearches {
     next_search_us: u64,
     batch_index: usize,
+    /// The restored replicas that a complete drain left on the disk, until they have a leader again.
+    drained_room_ids: BTreeSet<RoomId>,
 }
 
 impl Node {
@@ -33,13 +37,37 @@ impl Node {
         self.cluster.has_node_departed(node_id) && self.cluster.count_staying_servers() >= 3
     }
 
+    /// Takes in that the run which wrote the restored WAL completed its drain, so that no room needs one of its logs.
+    pub fn mark_restored_rooms_drained(&mut self) {
+        self.leaderless_searches.drained_room_ids =
+            self.rooms.iter().map(|slot| slot.room_id).chain(self.restorers.keys().copied()).collect();
+    }
+
+    /// Returns the drained replicas that no member is left to recover with. Their records may have expired.
+    fn take_obsolete_drained_rooms(&mut self) -> Vec<RoomId> {
+        let (mut room_ids, mut obsolete_ids) =
+            (std::mem::take(&mut self.leaderless_searches.drained_room_ids), Vec::new());
+        room_ids.retain(|room_id| {
+            let Some(room) = self.rooms.find_room(*room_id) else { return false };
+            let replica = room.get_replica();
+            let is_obsolete = self.is_stuck_without_leader(room)
+                && replica.get_recoverability() != Some(Recoverability::NeedsClient)
+                && self.find_silent_member(replica).is_none();
+            obsolete_ids.extend(is_obsolete.then_some(*room_id));
+            replica.get_leader().is_none() && room.get_ended_us().is_none()
+        });
+        self.leaderless_searches.drained_room_ids = room_ids;
+        obsolete_ids
+    }
+
     /// Retires the replicas that have missed the end of their room. No tombstone tells them after a deploy with empty disks.
     pub(super) fn retire_finished_rooms(&mut self) {
-        while let Some(room_id) = self.cluster.poll_archived_room() {
+        let mut obsolete_ids = self.take_obsolete_drained_rooms();
+        while let Some(room_id) = obsolete_ids.pop().or_else(|| self.cluster.poll_archived_room()) {
             if let Some(index) = self.rooms.find_index(room_id)
                 && self.rooms.get_room(index).is_some_and(|room| self.is_stuck_without_leader(room))
             {
-                tracing::debug!(room = %room_id, "discarding a replica of a room that another server has archived");
+                tracing::debug!(room = %room_id, "discarding a replica of a room that has gone on without it");
                 self.history.retain_entries(room_id, &mut self.context, &mut self.rooms);
                 self.cluster.mark_room_changed(room_id);
                 self.rooms.retire(&mut self.context, index);

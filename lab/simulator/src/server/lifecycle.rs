@@ -108,7 +108,7 @@ impl Server {
                 }
                 self.link.impairments = impairments;
             }
-            // A node reads no wall clock.
+            // A running node reads no wall clock.
             ServerAction::StepClock { .. } => {}
         }
         self.next_event_us = self.find_next_event().0;
@@ -175,7 +175,8 @@ impl Server {
         self.has_had_empty_disk |= self.start_count == 0 && now_us > 0;
         self.start_count += 1;
         for (thread_index, files) in std::mem::take(&mut self.files).into_iter().enumerate() {
-            let config = self.create_node_config(network, thread_index);
+            let mut config = self.create_node_config(network, thread_index);
+            config.cluster.clock_origin_unix_ms = (now_us as i64 - local_us as i64) / 1000;
             set_trace_context(now_us, Some(config.local.id.node_id));
             files.file_system.set_write_errno(None);
             self.threads.push(NodeThread::new(config, files, local_us));

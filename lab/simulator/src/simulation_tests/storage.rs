@@ -193,6 +193,45 @@ fn a_replica_that_learns_of_the_end_late_does_not_restart_the_retention() {
     }
 }
 
+/// Server 2 returns after its rooms have ended and expired, and the other disks have been emptied.
+fn check_return_after_expiry(has_drained: bool) {
+    let mut simulation = start_cluster(3, 2, &format!("{SMALL_ROOM}, match_length_s = 30, start_at_warmup = true"));
+    for server in [0, 1, 3] {
+        Arc::make_mut(&mut simulation.servers[server].settings).replay_retention_s = 60;
+    }
+    simulation.run_for_s(3);
+    let room_ids = simulation.list_room_ids(2);
+    // A drain of one of three servers leaves the same replicas, and the simulator would restart it after its exit.
+    simulation.execute_action(2, ServerAction::Kill);
+    simulation.start_server(3, DiskState::Empty);
+    simulation.run_for_s(100);
+    for server in [0, 1, 3] {
+        simulation.restart_server(server, DiskState::Empty);
+        assert!(simulation.poll_readiness(server, 30));
+    }
+    simulation.start_server(2, DiskState::Intact);
+    if has_drained {
+        simulation.servers[2].threads[0].node.mark_restored_rooms_drained();
+    }
+    simulation.run_for_s(1);
+    let has_replica =
+        |simulation: &Simulation| simulation.list_room_ids(2).iter().any(|room_id| room_ids.contains(room_id));
+    assert!(has_replica(&simulation));
+    simulation.run_for_s(10);
+    assert!(!has_replica(&simulation), "an expired room is paused");
+}
+
+#[test]
+fn a_drained_server_discards_the_replicas_of_expired_rooms() {
+    check_return_after_expiry(true);
+}
+
+#[test]
+#[should_panic(expected = "an expired room is paused")]
+fn known_issue_a_crashed_server_discards_the_replicas_of_expired_rooms() {
+    check_return_after_expiry(false);
+}
+
 /// Returns a cluster in which the followers of the only room have been down for 15.2 minutes, and the room's servers.
 fn start_long_outage() -> (Simulation, [usize; 3]) {
     let mut simulation = start_cluster(3, 1, &format!("{SMALL_ROOM}, match_length_s = 100, start_at_warmup = true"));
