@@ -28,3 +28,4 @@ instead of 6, and 280 of the random test instead of 11, because the planted rule
 
 **At `5e32cf8`** the replication crate's quick tests found 32 of the 33 bugs. None found the promise that is kept only in memory, although one scripted test had before.
 `the_promise_of_an_epoch_survives_a_power_loss` now does. The seed counts of the table were not measured again.
+The seeds found their three bugs within 14 seeds, and the simulated scenarios 15 of their 16. The patch for a kicked player made the sequencer panic first, and was updated: it now gives 520 seat violations.

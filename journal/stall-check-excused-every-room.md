@@ -17,7 +17,7 @@ It found [flapping links](flapping-leader-links.md) and [clock jumps](leader-clo
 
 | Check | Had been | Now |
 |---|---|---|
-| Batch acknowledgement model | One fault since `dfb23ce` | Two. With two proposals it has 2,366,205 states and passes |
+| Batch acknowledgement model | One fault since `dfb23ce` | Two. It passes with two proposals (2,366,205 states) and with three (64,455,906) |
 | Stall limit | A tick counted as 100 ms at any rate, so 60 Hz rooms got 380 ms at a round trip of 30 ms | The room's own tick: 300 ms there |
 | Entries behind a gap end a stall | After any loss, also on the uplink | After a loss or hold on the downlink, or a rebind |
 | A rival session excuses a refusal | Any refusal, if the rival had any absence | `Superseded` only, if the rival had been relaunched by then |

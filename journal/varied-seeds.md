@@ -49,6 +49,38 @@ Three findings that no scripted test had:
 
 ## Open failures
 
+These sweeps ran while the fixes after `c8de75d` landed. From the second row on they have the [restored checks](stall-check-excused-every-room.md).
+None had a conflicting, altered or lost frame, or a broken invariant.
+
+| Commit | First seed | Seeds | Failed | Of those, stalls |
+|---|---|---|---|---|
+| `9a0afdc` | 11000000 | 17,000 | 8 | 3 |
+| `9d08b6d`, with no excuse for a degraded server | 0 and 12000000 | 27,000 | 50 | 41 |
+| `5e32cf8` | 13000000 | 13,000 | 15 | 10 |
+| `22ec4f4` | 14000000 | 18,000 | 27 | 20 |
+| `76a28fa` | 15000000 | 5,000 | 6 | 2 |
+| `df64dcb` | 16000000 | 12,000 | 12 | 8 |
+| `2be0cfb` | 17000000 | 12,000 | 19 | 9 |
+
+A seed that passes at a later commit may only have another trace.
+
+| Kind | Seeds | State |
+|---|---|---|
+| A wrong `Superseded` after a frozen or jumping clock | 11002580, 12015321, 14005972 | Fixed with the order of sessions |
+| A refusal after a pause between the last frame and the end | 13007882 | Fixed in `37dea0b` |
+| An absent client's pause timeout ends within a recovery's wait | 15000740, 15000959, 15004573; probably 15004665 | Fixed in `f56f075` |
+| A 404 from a new server | 13010068 | Probably three empty servers that knew only each other. The checker's exemption omits a spare's first start |
+| A seat expires after 18.6 s of silence | 14003382 | A false alarm: all three servers that the client knew were dead, so its return reached no replica |
+| A result has a seat's last checksum, but not its outcome | 14012431 | Not diagnosed. The player returned 0.1 s before the end's timeout, and the two may have been in separate datagrams |
+| At 1 Hz, none of 11 frames has a returned player's input, or four inputs in a row are missed | 16003834, 12005530 | Not diagnosed |
+| A refusal waits 20 s while a server is dead and no player acknowledges | Eight, such as 11011383 | The documented wait exceeds the checker's 10 s |
+| With intact disks, a recovery waits for an absent seat, in the first seed a kicked one | 17003039, 17003047, 17003210 | Open |
+| A room misses the 5 s deadline after that wait, or in distant zones | 16006035, 16007408, 17002387, 17003308, 17004399; 17004990 and 17006338 were not read | Open. In 17003308 the recovery was still repeating after 25 s |
+| A death 30 s after a gray failure meets a move that awaits a player | 14017265, 17007725 | Open |
+| A large history is copied too slowly between distant zones | 11015943, 14015445 | Open |
+| Creation takes about 10 s after a restart and a death | 1024, 13002081; probably 12018217 | Open |
+| Stalls | | Mostly [a leader with bad links](flapping-leader-links.md), or a spectator whose players went offline as a server failed |
+
 [Rare failures](rare-failures.md#open) lists them. Those of `f6659bb` led to [the confirmed end](confirmed-end.md),
 [overlapping waits](waits-that-add-up.md) and the fixes for [stuck clients](stuck-clients.md). In seed 4077160, four handovers in 2 s each
 restarted the 1.5 s wait for the final checksums; a stopped match now plans none. Seed 4201794 looked like a [lone log](lone-logs.md), which was not confirmed.
