@@ -101,6 +101,31 @@ fn the_rooms_of_a_removed_thread_are_archived_by_one_start_only() {
 }
 
 #[test]
+#[should_panic(expected = "expired rooms have records again")]
+fn known_issue_expired_rooms_of_a_thread_that_c8de75d_removed_are_not_archived_again() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut options = build_options(3, directory.path());
+    let (servers, _) = start_cluster_with_ended_rooms(&mut options);
+    let first_thread_count = get_thread_metrics(&servers[0], "framelog_archived_rooms")[0];
+    drop(servers);
+
+    // That release moves the records of a removed thread, which then expire, and keeps its logs in the WAL.
+    for thread_directory in ["replays/1", "replays/2"] {
+        for entry in std::fs::read_dir(options[0].data_directory.as_ref().unwrap().join(thread_directory)).unwrap() {
+            let path = entry.unwrap().path();
+            if path.extension().is_some_and(|extension| extension == "pack" || extension == "index") {
+                std::fs::remove_file(path).unwrap();
+            }
+        }
+    }
+    options[0].threads = Some(1);
+    let server = TestServer::start(&options[0]);
+    wait_until("the thread runs", || !get_thread_metrics(&server, "framelog_archived_rooms").is_empty());
+    let record_count = get_thread_metrics(&server, "framelog_archived_rooms")[0];
+    assert!(record_count <= first_thread_count, "expired rooms have records again");
+}
+
+#[test]
 fn only_the_history_files_of_ended_rooms_are_deleted_with_a_thread_that_has_not_drained() {
     let directory = tempfile::tempdir().unwrap();
     let mut options = build_options(3, directory.path());
