@@ -64,7 +64,7 @@ impl Session {
         let has_backlog = self.is_step_limited || self.has_backlog();
         let limits = StepLimits {
             confirmed_end,
-            predicted_end: if has_backlog { 0 } else { confirmed_end },
+            predicted_end: if has_backlog { 0 } else { confirmed_end.min(self.get_prediction_limit()) },
             match_end: if self.log.has_all_frames() { received_count } else { self.settings.frame_limit },
             unsaved_end: if self.catch_up_budget.is_some() && self.is_catching_up() {
                 confirmed_end.min(received_count)
@@ -168,10 +168,17 @@ impl Session {
             self.input_delay.handle_advance(tick_count, due_frame, received, count_deferred_frames);
             self.apply_input_delay();
         }
-        // The ticks of a long pause sample no inputs, and a new schedule repeats them. A game that had simulated their
-        // frames would stand still meanwhile.
-        let sampled_frame = self.local_inputs.get_next_frame().max(received_count);
-        due_frame.min(sampled_frame).saturating_sub(self.input_delay.get_frames())
+        due_frame.saturating_sub(self.input_delay.get_frames())
+    }
+
+    /// The ticks of a long pause sample no inputs, and a new schedule repeats them. A game that had predicted their
+    /// frames would stand still meanwhile.
+    fn get_prediction_limit(&self) -> u32 {
+        let sampled_frame = self.local_inputs.get_next_frame().max(self.log.get_frame_count());
+        if self.is_spectator() || sampled_frame >= self.settings.frame_limit {
+            return u32::MAX;
+        }
+        sampled_frame.saturating_sub(self.input_delay.get_frames())
     }
 
     fn choose_spectator_target(&mut self, tick_count: u32) -> u32 {

@@ -129,6 +129,27 @@ fn game_does_not_freeze_if_frames_precede_the_schedule_after_a_pause() {
     }
 }
 
+#[test]
+fn game_reports_its_freeze_throughout_a_pause() {
+    let mut world = start_match_with_windows(20, [30, 30]);
+    world.has_peer_link = [false; 3];
+    world.run_for_ms(3000);
+    world.measure_for_ms(1000);
+    assert!(world.players[0].stats.frozen_count >= 19, "{:?}", world.players[0].stats);
+}
+
+#[test]
+fn game_with_an_input_delay_steps_evenly_up_to_the_frame_limit() {
+    let config = SessionConfig { input_delay_frames: 6, ..Default::default() };
+    let mut world = World::with_players(SETTINGS.with_frame_limit(240), config);
+    world.players.iter_mut().for_each(|player| player.set_rtt_ms(300));
+    world.run_for_ms(3500);
+    world.measure_for_ms(4000);
+    let player = &world.players[0];
+    assert_eq!(player.get_confirmed_frame_count(), 240);
+    assert!((1..=2).contains(&player.stats.max_step_frames), "{:?}", player.stats);
+}
+
 fn start_match_with_windows(tick_hz: u32, windows: [u32; 2]) -> World {
     let mut world = World::with_room(SETTINGS.with_tick_hz(tick_hz), Vec::new());
     for (seat, prediction_window_frames) in windows.into_iter().enumerate() {
