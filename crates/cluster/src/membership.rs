@@ -34,6 +34,8 @@ const SEED_SEARCH_INTERVAL_US: u64 = 50_000;
 /// A node asks absent seeds and failed nodes at most once in this time for each node that it knows. All nodes ask the
 /// same few, which may be absent only because they are overloaded.
 const ABSENT_NODE_INTERVAL_US: u64 = 5000;
+/// Each node beyond this many adds a random delay, so that all together ask about 40 times a second.
+const LARGE_CLUSTER_NODE_COUNT: usize = 100;
 /// A node that has not joined yet waits a third of its age between such rounds, up to this long.
 const MAX_JOIN_INTERVAL_US: u64 = 1_000_000;
 /// The seeds that a starting node asks in one round, so that a small cluster knows itself after one round trip.
@@ -510,7 +512,10 @@ impl Membership {
             .clamp(join_interval_us.min(MAX_JOIN_INTERVAL_US), MAX_SYNC_INTERVAL_US);
         let is_due = now_us >= self.next_absent_sync_us;
         if is_due {
-            self.next_absent_sync_us = now_us + interval_us;
+            let further_node_count = self.view.iter_alive().len().saturating_sub(LARGE_CLUSTER_NODE_COUNT) as u64;
+            let jitter_us = mix_bits(hash_member_id(self.foca.identity().member.id) ^ now_us)
+                % (further_node_count * SEED_SEARCH_INTERVAL_US + 1);
+            self.next_absent_sync_us = now_us + interval_us + jitter_us;
         }
         is_due
     }
