@@ -351,8 +351,18 @@ impl Cluster {
         let has_handed_over =
             !has_live_rooms && has_successors && self.is_archive_handed_over() && self.is_directory_handed_over();
         if !self.has_duplicate_id() {
-            self.run_action(now_us, host, |state, context| state.membership.leave(context, has_handed_over));
+            self.run_action(now_us, host, |state, context| {
+                state.membership.leave(context, has_handed_over);
+                if has_handed_over {
+                    state.await_handover_receipt(context);
+                }
+            });
         }
+    }
+
+    /// Returns whether the node should go on running after [`Self::leave`], because no server has stored its handover yet.
+    pub fn is_awaiting_handover_receipt(&self, now_us: u64) -> bool {
+        now_us < self.state.receipt_deadline_us
     }
 
     /// Returns whether this node knows enough running servers to create rooms and is not draining.

@@ -15,6 +15,7 @@ mod departures;
 mod directory;
 mod duplicate_id;
 mod feed_cursor;
+mod handover_receipt;
 mod host;
 mod identity;
 mod lease;

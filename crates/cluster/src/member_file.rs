@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster_identity::SharedIdentity;
-use crate::departures::{Departure, Departures};
+use crate::departures::{BucketHashes, Departure, Departures};
 use crate::directory::{Directory, StalledRooms};
 use crate::unconfirmed_nodes::{NodeAges, UnconfirmedNodes};
 use crate::view::{View, ViewEntry, hash_node_id, mix_bits};
@@ -111,6 +111,9 @@ pub(crate) struct MemberFile {
     path: Option<PathBuf>,
     task: Option<FileTask<io::Result<()>>>,
     written_hash: u64,
+    /// Those of the departures in the latest write that has begun, and in the latest that has succeeded.
+    written_departure_hashes: BucketHashes,
+    stored_departure_hashes: BucketHashes,
     written_annotations: Annotations,
     next_write_us: u64,
 }
@@ -119,6 +122,14 @@ impl MemberFile {
     /// Returns the content that an earlier run has written to `directory`, if any.
     pub fn open(&mut self, file_system: &dyn FileSystem, directory: &Path) -> io::Result<Option<Vec<u8>>> {
         ignore_not_found(read_file(file_system, self.path.insert(directory.join(FILE_NAME))))
+    }
+
+    pub fn has_stored(&self, departures: &Departures) -> bool {
+        self.stored_departure_hashes == *departures.get_bucket_hashes()
+    }
+
+    pub fn skip_write_delay(&mut self) {
+        self.next_write_us = 0;
     }
 
     /// Writes the file if its content has changed, or the previous write has failed.
@@ -136,6 +147,8 @@ impl MemberFile {
             if let Err(error) = result {
                 tracing::warn!(path = %path.display(), %error, "cannot write the member file");
                 (self.written_hash, self.next_write_us) = (0, now_us + 4 * WRITE_INTERVAL_US);
+            } else {
+                self.stored_departure_hashes = self.written_departure_hashes;
             }
         }
         self.task = None;
@@ -169,6 +182,7 @@ impl MemberFile {
             Content { members: members.collect(), annotations, departures: departures.iter_entries().collect() };
         let mut bytes = postcard::to_stdvec(&(FILE_VERSION, &content)).expect("members are serializable");
         (self.written_hash, self.written_annotations) = (hash, content.annotations);
+        self.written_departure_hashes = *departures.get_bucket_hashes();
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
         Some(bytes)
     }

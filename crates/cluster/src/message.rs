@@ -12,6 +12,7 @@ use crate::copysets::CopysetMessage;
 use crate::directory::{Ballot, KeyBinding, KeyEvidence, MAX_HOLDER_COUNT};
 use crate::duplicate_id::DuplicateIdMessage;
 use crate::feed_cursor::{ReadPositions, RunId};
+use crate::handover_receipt::ReceiptMessage;
 use crate::membership::MembershipMessage;
 use crate::placement::Placement;
 use crate::publisher::PublicationMessage;
@@ -33,6 +34,7 @@ pub(crate) enum Message {
     DuplicateId(DuplicateIdMessage),
     Archive(framelog_archive::Message),
     Relay(RelayMessage),
+    Receipt(ReceiptMessage),
 }
 
 /// A peer address, with the boot id of the node that is expected there.

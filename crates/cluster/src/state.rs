@@ -74,6 +74,8 @@ pub(crate) struct State {
     pub api_responses: VecDeque<(u64, ApiResponse)>,
     pub created_room_total: u64,
     pub refused_room_total: u64,
+    /// Until when the node waits for a receipt of its handover; 0 if it does not.
+    pub receipt_deadline_us: u64,
     next_maintenance_us: u64,
     next_tick_us: u64,
 }
@@ -121,6 +123,7 @@ impl State {
             api_responses: VecDeque::new(),
             created_room_total: 0,
             refused_room_total: 0,
+            receipt_deadline_us: 0,
             next_maintenance_us: now_us,
             next_tick_us: now_us,
         }
@@ -181,6 +184,7 @@ impl State {
             Message::Archive(message) => {
                 self.archive.handle_message(context.now_us, context, self.membership.get_view(), sender, message)
             }
+            Message::Receipt(message) => self.handle_receipt_message(context, sender, message),
             Message::Relay(message) => {
                 if let Some((origin, inner)) = context.handle_relay_message(self.membership.get_view(), sender, message)
                 {
@@ -314,6 +318,7 @@ impl State {
         if now_us >= self.next_maintenance_us {
             self.next_maintenance_us = now_us + MAINTENANCE_INTERVAL_US;
             self.advance_membership(context);
+            self.request_handover_receipt(context);
             let load = self.get_load(context.host);
             self.copysets.advance(context, self.membership.get_view(), &mut self.rng, load);
             if self.directory.is_sweep_due(now_us) && self.completeness.get_unconfirmed_nodes().may_hold_rooms(now_us) {

@@ -30,6 +30,7 @@ const MAX_COMMANDS_PER_TURN: usize = 32;
 const STALL_THRESHOLD_US: u64 = 5000;
 const MAX_WAIT_US: u64 = 100_000;
 const TIMER_SLACK: Duration = Duration::from_micros(10);
+const RECEIPT_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// The monotonic time of a server's nodes.
 #[derive(Clone)]
@@ -110,6 +111,10 @@ impl EventLoop {
                     let failure = drain_failure.or(self.node.get_drain_interruption());
                     if is_drained && failure.is_none() {
                         record_drain(&self.node);
+                        while self.node.get_cluster().is_awaiting_handover_receipt(self.io.clock.get_time_us()) {
+                            std::thread::sleep(RECEIPT_POLL_INTERVAL);
+                            self.run_turn(self.io.clock.get_time_us())?;
+                        }
                     }
                     _ = sender.send(failure);
                 }

@@ -246,13 +246,19 @@ fn a_drain_that_leaves_one_server_is_a_handover() {
 }
 
 #[test]
-#[should_panic(expected = "the drained server is still awaited")]
-fn known_issue_a_power_loss_right_after_a_scale_in_keeps_the_handover() {
-    let mut network = Network::new(92).with_servers(4);
-    network.call_node(3, |cluster, _, _| cluster.begin_drain());
+fn a_power_loss_right_after_a_scale_in_keeps_the_handover() {
+    let mut network = Network::new(92).with_servers(5);
+    (3..5).for_each(|index| network.call_node(index, |cluster, _, _| cluster.begin_drain()));
     network.run_for_ms(500);
-    network.call_node(3, |cluster, now_us, host| cluster.leave(now_us, host, true));
-    network.stop_node(3);
+    for index in 3..5 {
+        let start_us = network.now_us;
+        network.call_node(index, |cluster, now_us, host| cluster.leave(now_us, host, true));
+        while network.call_node(index, |cluster, now_us, _| cluster.is_awaiting_handover_receipt(now_us)) {
+            network.run_for_ms(1);
+        }
+        assert!(network.now_us < start_us + 300_000, "the exit was delayed by {} us", network.now_us - start_us);
+        network.stop_node(index);
+    }
     (0..3).for_each(|index| network.stop_node(index));
     network.run_for_ms(10);
     (0..3).for_each(|index| network.restore_node(index));

@@ -67,6 +67,20 @@ fn a_power_loss_after_two_separate_crashes_refuses_no_key() {
 }
 
 #[test]
+#[should_panic(expected = "a new key is refused")]
+fn known_issue_three_quick_replacements_refuse_no_key() {
+    let mut network = Network::new(9).with_servers(9);
+    network.run_for_ms(20_000);
+    for index in 6..9 {
+        network.stop_node(index);
+        network.add_server(index % 3, 1);
+        network.run_for_ms(4000);
+    }
+    network.run_for_ms(90_000);
+    (0..50).for_each(|index| _ = network.create_room(0, Some(&format!("key {index}"))).expect("a new key is refused"));
+}
+
+#[test]
 fn a_key_outlasts_a_long_outage_of_all_its_holders() {
     let mut network = Network::new(5).with_servers(9);
     let (room_id, mut holders, others) = restart_all_but_holders(&mut network);
