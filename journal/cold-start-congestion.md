@@ -1,7 +1,7 @@
 # A large cluster's start congested itself
 
 **Found by** a run on 1,000 machines ([diagnosis](forming-a-large-cluster.md)), and by a model tester with 400 processes on four cores (`fleet-known-1-cold-start`).
-**This is a partial fix, and that script still fails.**
+The first attempt was not enough; the second is below.
 
 **Cause.** The cluster harness now has a shared budget of messages for each step. With 400 nodes and four times their idle traffic, the queue grew without end. Once it
 exceeded the probe period, every probe failed. Each suspicion was challenged four times a second, each challenge raised its subject's generation, and each new
@@ -26,4 +26,29 @@ creations got 201 or `at_capacity` in place of `timeout`. 400 servers still refu
 
 **Cost.** While queues exceed 300 ms, a dead node is listed as down up to about 20 s later. Failover does not depend on that.
 
-**Still open.** A round needs n² messages and an equal view on nearly all nodes, and a search tolerates only one silent server or zone.
+## The second attempt
+
+I counted each process's messages by type, which showed causes that the harness does not have. Real processes, 400 on four cores, one or two runs each:
+
+| Cause, fixed one after another | Keys succeed after |
+|---|---|
+| At the start (release build; the others are development builds) | Not within 30 s |
+| Confirmations and searches were repeated at a fixed rate | Not within 30 s; three nodes stayed down |
+| So were readiness requests, and each node's digests to seeds and failed nodes | 22 s |
+| Searches had no backoff, and each capacity report recomputed admission | 24 s, 14 s |
+| **Each starting thread asked every node for its load every 250 ms**, only to learn whether it had joined (`quarantine.rs`) | 13 s, 13 s |
+
+I took the last one's 300 requests a second for searches, until the counts of single servers showed that all sent equally many.
+
+**What failed.** The backoff toward the seeds stopped most of 1,000 servers from joining: a link closed after 400 ms, and a busy seed's introduction came later. A link to an unknown boot now
+stays open for 5 s. `each_member_adds_few_bytes_to_the_heap_of_a_server` rose to 347 bytes. The send queue was cut to 16 KiB each second and seems to regrow at each path probe, so the result depended on
+when the run ended. The queue now keeps 32 KiB.
+
+**Tests.** `the_wait_for_the_cluster_asks_only_the_local_node`, `a_link_to_a_seed_stays_open_for_a_late_introduction` and `a_cold_start_of_200_slow_servers_binds_keys_within_15_seconds`. I first gave
+the last a cost of 1 ms a message, at which a seed keeps failing with and without the fix; it now has the load of the 1,000 real machines. With 108 µs for each message, 1,000 simulated
+servers refused 5 of 150 keys in the first 15 s, and none through a crash and a pause.
+
+**1,000 real processes are not shown to work.** Beside other work they got 4.7 cores, and refused keys for 79 s. When they then got about 7, 996 were ready within 21 s. 400 idle servers
+already used the four cores. The tester's script has not been run again since the last three changes.
+
+**Cost.** A server that has not found its seeds asks up to once a second, not ten times. A round of confirmations still needs n² messages.

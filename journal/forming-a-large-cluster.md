@@ -1,7 +1,7 @@
 # Forming a large cluster
 
 At `e7d7ba1`, 1,000 single-core servers on 1,000 machines (`scenarios/machines/small-nodes.toml`) were started together with three seed addresses, 22 s
-before the load. In three minutes they admitted none of 8,203 rooms. 18 such machines had worked. **This entry is a diagnosis.** [Later changes](cold-start-congestion.md) address causes 1 and 4; 2 and 3 remain.
+before the load. In three minutes they admitted none of 8,203 rooms. 18 such machines had worked. **This entry is a diagnosis.** [Later changes](cold-start-congestion.md) address causes 1 and 4, and [relays](fleet-known-2-two-servers-stop-keyed-creation.md) the missing links in 2 and 3.
 
 - The joining nodes overloaded the seeds, which answer every digest with the whole member list, without a rate limit.
 - About 90 nodes then alternated between down and alive. The completeness rounds need the same member list on nearly all nodes, and the lists kept changing.
