@@ -28,7 +28,7 @@ A tester of clients' records showed that in 20 of 20 runs, and so did seed 11002
 | A starts, unheard. B starts, claims and falls silent. A arrives with an age above B's. | B starts, claims and dies. The servers' clocks stop, or all servers are down. A starts meanwhile, and arrives with that age. |
 | A starts 10 ms before B, whose round trip of 40 ms is all downlink. | B starts 10 ms before A, and that round trip is half uplink. |
 
-**Still open.** Replicas do not exchange ages. If none hears both sessions, the later claim wins: 14 of 30 rooms in a tester's partial partitions. Against a relayed holder it first waits for up to 10 s,
+**Still open.** Replicas do not exchange ages. If neither the leader nor the relay that judges a claim hears both sessions, the later claim wins, whatever the third replica knows: 14 of 30 rooms in a tester's partial partitions. Against a relayed holder it first waits for up to 10 s,
 also if the holder's follower runs `c8de75d`. Two `known_issue_` tests show it.
 
 **Tests.** `crates/client/tests/sessions/reconnect/session_order.rs`, in which the cases with starts 300 ms apart and with a rolling restart failed before, and `crates/room/src/presence/sessions/tests.rs`.
