@@ -35,7 +35,7 @@ pub(crate) enum ClaimVerdict {
     Accept,
     /// The session is older, or may be.
     Withhold,
-    /// The same, and this session, the holder, must be made to repeat its handshake.
+    /// The same, and this session must be made to repeat its handshake: the holder, or after a stall the claimant.
     ChallengeHolder(SessionId),
     /// Only this follower, which relays the holder, can compare the two.
     AskRelay(MemberId),
@@ -56,6 +56,7 @@ struct Challenge {
     sent_us: i64,
     /// The `start_us` of each other session at that time.
     rival_starts_us: Vec<(SessionId, i64)>,
+    precedes_stall: bool,
 }
 
 #[derive(Debug)]
@@ -67,6 +68,10 @@ struct SessionRecord {
     /// The earliest local time of the start that a hello has implied. It is late by that hello's delay, and early by any
     /// stop of the local clock. It is negative before the clock's origin.
     start_us: i64,
+    /// `start_us` without the stalls that `discount_stall` has added.
+    undiscounted_start_us: i64,
+    /// `start_us` may be late by a stall, because the session has answered no challenge that was sent after it.
+    is_start_stale: bool,
     has_stated_age: bool,
     challenge: Option<Box<Challenge>>,
     /// The sessions that an answered challenge has compared with this one, and whether each is proven older.
@@ -105,6 +110,8 @@ impl Sessions {
                 id,
                 highest_sequence: 0,
                 start_us: i64::MAX,
+                undiscounted_start_us: i64::MAX,
+                is_start_stale: false,
                 has_stated_age: hello.session_age_ms.is_some(),
                 challenge: None,
                 rivals: BTreeMap::new(),
@@ -119,12 +126,20 @@ impl Sessions {
             self.records
                 .iter_mut()
                 .for_each(|other| other.rivals.retain(|rival_id, is_older| *is_older || *rival_id != id));
+            if self.records[index].is_start_stale {
+                for challenge in self.records.iter_mut().filter_map(|other| other.challenge.as_deref_mut()) {
+                    challenge.rival_starts_us.retain(|(rival_id, _)| challenge.precedes_stall || *rival_id != id);
+                }
+            }
         }
         let record = &mut self.records[index];
         record.start_us = record.start_us.min(now_us - age_us);
+        record.undiscounted_start_us = record.undiscounted_start_us.min(now_us - age_us);
         if let Some(nonce) = welcome_nonce.filter(|_| !rival_starts_us.is_empty()) {
-            record.challenge = Some(Box::new(Challenge { nonce, sent_us: now_us, rival_starts_us }));
+            record.challenge =
+                Some(Box::new(Challenge { nonce, sent_us: now_us, rival_starts_us, precedes_stall: false }));
         } else if let Some(challenge) = record.challenge.take_if(|challenge| challenge.nonce == hello.client_nonce) {
+            record.is_start_stale &= challenge.precedes_stall;
             // The age is too low if the session's own clock has stopped since an earlier hello.
             let earliest_start_us = record.start_us.min(challenge.sent_us - age_us - MAX_CLOCK_ERROR_US);
             for (rival_id, rival_start_us) in challenge.rival_starts_us {
@@ -138,7 +153,11 @@ impl Sessions {
 
     /// A stall looks like a jump of the clock, which would make every known session seem older.
     pub fn discount_stall(&mut self, stall_us: u64) {
-        self.records.iter_mut().for_each(|record| record.start_us = record.start_us.saturating_add_unsigned(stall_us));
+        for record in &mut self.records {
+            record.start_us = record.start_us.saturating_add_unsigned(stall_us);
+            record.is_start_stale = record.has_stated_age;
+            record.challenge.iter_mut().for_each(|challenge| challenge.precedes_stall = true);
+        }
     }
 
     fn find_holder(&self, history: &History, sender: Sender) -> Option<&SessionRecord> {
@@ -172,16 +191,21 @@ impl Sessions {
         let index = self.find_index(sender.seats, sender.generation, sender.session_id);
         let Some((holder_id, index)) = holder_id.zip(index) else { return ClaimVerdict::Accept };
         let holder = self.find_holder(history, sender);
-        if let Some(&is_older) = holder.and_then(|holder| holder.rivals.get(&sender.session_id)) {
-            return if is_older { ClaimVerdict::Withhold } else { ClaimVerdict::Accept };
-        }
-        let may_be_older = match holder {
-            Some(holder) => holder.has_stated_age && self.records[index].start_us < holder.start_us,
-            None => matches!(holder_path, Some(HolderPath::Relayed(_))) || self.records[index].claim_wait.is_some(),
+        let claimant = &self.records[index];
+        let challenged_id = match holder.map(|holder| (holder, holder.rivals.get(&sender.session_id))) {
+            Some((_, Some(true))) => return ClaimVerdict::Withhold,
+            Some((holder, _)) if !holder.has_stated_age => return ClaimVerdict::Accept,
+            Some((holder, None)) if claimant.start_us < holder.start_us => holder_id,
+            Some((holder, _))
+                if claimant.is_start_stale && claimant.undiscounted_start_us < holder.undiscounted_start_us =>
+            {
+                claimant.id
+            }
+            None if matches!(holder_path, Some(HolderPath::Relayed(_))) || claimant.claim_wait.is_some() => holder_id,
+            _ => return ClaimVerdict::Accept,
         };
         match holder_path {
-            _ if !may_be_older => ClaimVerdict::Accept,
-            Some(path) => self.records[index].advance_claim_wait(now_us, holder_id, path),
+            Some(path) => self.records[index].advance_claim_wait(now_us, challenged_id, path),
             None => ClaimVerdict::Withhold,
         }
     }
@@ -192,7 +216,7 @@ impl Sessions {
 }
 
 impl SessionRecord {
-    fn advance_claim_wait(&mut self, now_us: u64, holder_id: SessionId, holder_path: HolderPath) -> ClaimVerdict {
+    fn advance_claim_wait(&mut self, now_us: u64, challenged_id: SessionId, holder_path: HolderPath) -> ClaimVerdict {
         self.claim_wait.take_if(|wait| now_us >= wait.claimant_heard_us + HOLDER_TIMEOUT_US);
         let wait = self.claim_wait.get_or_insert_with(|| {
             Box::new(ClaimWait {
@@ -213,7 +237,7 @@ impl SessionRecord {
             _ if now_us < wait.next_challenge_us => ClaimVerdict::Withhold,
             _ => {
                 wait.next_challenge_us = now_us + CHALLENGE_INTERVAL_US;
-                ClaimVerdict::ChallengeHolder(holder_id)
+                ClaimVerdict::ChallengeHolder(challenged_id)
             }
         }
     }

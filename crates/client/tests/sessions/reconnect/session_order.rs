@@ -178,3 +178,25 @@ fn known_issue_the_newer_session_is_seated_at_once_if_no_replica_hears_both() {
     world.run_for_ms(3000);
     assert_ne!(world.players[newer].session.get_state(), SessionState::Joining, "the newer session still waits");
 }
+
+#[test]
+fn stall_of_the_servers_does_not_make_the_older_session_newer() {
+    let failed_delays_ms = Vec::from_iter((0..600).step_by(20).filter(|&stall_delay_ms| {
+        let mut world = World::start_match();
+        let older = world.add_player(&world.get_token(0), SessionConfig::default());
+        world.players[older].set_rtt_ms(60);
+        world.players[older].set_link_up(false);
+        world.run_for_ms(500);
+        let newer = world.add_player(&world.get_token(0), SessionConfig::default());
+        world.players[newer].set_rtt_ms(60);
+        world.run_for_ms(1500);
+        world.players[older].set_link_up(true);
+        world.run_for_ms(stall_delay_ms);
+        world.is_running = [false; 3];
+        world.run_for_ms(700);
+        world.is_running = [true; 3];
+        world.run_for_ms(5000);
+        [older, newer].map(|index| world.players[index].session.get_state()) != [SUPERSEDED, SessionState::Playing]
+    }));
+    assert!(failed_delays_ms.is_empty(), "the newer session has not won with stall_delay_ms in {failed_delays_ms:?}");
+}
