@@ -69,9 +69,9 @@ A seed that passes at a later commit may only have another trace.
 | A wrong `Superseded` after a frozen or jumping clock | 11002580, 12015321, 14005972 | Fixed with the order of sessions |
 | A refusal after a pause between the last frame and the end | 13007882 | Fixed in `37dea0b` |
 | An absent client's pause timeout ends within a recovery's wait | 15000740, 15000959, 15004573; probably 15004665 | Fixed in `f56f075` |
-| A 404 from a new server | 13010068 | Probably three empty servers that knew only each other. The checker's exemption omits a spare's first start |
+| A 404 from a new server | 13010068 | Outside the guarantees: three empty servers knew only each other. The checker does exempt a spare's first start. It withdrew the exemption when the third server ran for 2 ms with an old disk, although the answering server learned no member from it. The checker is not corrected |
 | A seat expires after 18.6 s of silence | 14003382 | A false alarm: all three servers that the client knew were dead, so its return reached no replica |
-| A result has a seat's last checksum, but not its outcome | 14012431 | Not diagnosed. The player returned 0.1 s before the end's timeout, and the two may have been in separate datagrams |
+| A result has a seat's last checksum, but not its outcome | 14012431 | [A periodic checksum arrived without the outcome](checksum-arrives-without-outcome.md) |
 | At 1 Hz, none of 11 frames has a returned player's input, or four inputs in a row are missed | 16003834, 12005530 | Not diagnosed |
 | A refusal waits 20 s while a server is dead and no player acknowledges | Eight, such as 11011383 | The documented wait exceeds the checker's 10 s |
 | With intact disks, a recovery waits for an absent seat, in the first seed a kicked one | 17003039, 17003047, 17003210 | Open |
