@@ -107,9 +107,22 @@ impl Session {
 
     /// Returns whether the room still needs a message of a session that leaves: its departure, or its outcome.
     pub(super) fn is_departure_pending(&self) -> bool {
-        let has_unlogged_outcome = self.outbox.as_ref().is_some_and(|outbox| outbox.get_outcome_action().is_some())
-            && self.get_history().is_some_and(|history| history.get_outcome(self.get_local_seats()).is_none());
-        !self.is_spectator() && (!self.log.has_all_frames() || (has_unlogged_outcome && !self.log.has_ended()))
+        !self.is_spectator() && (!self.log.has_all_frames() || (self.has_unlogged_outcome() && !self.log.has_ended()))
+    }
+
+    pub(super) fn has_unlogged_outcome(&self) -> bool {
+        self.outbox.as_ref().is_some_and(|outbox| outbox.get_outcome_action().is_some())
+            && self.get_history().is_some_and(|history| history.get_outcome(self.get_local_seats()).is_none())
+    }
+
+    /// Returns no bytes if the game has submitted no outcome.
+    pub(super) fn encode_outcome(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        self.outbox
+            .iter()
+            .filter_map(|outbox| outbox.get_outcome_action())
+            .for_each(|action| action.encode(&mut bytes));
+        bytes
     }
 
     /// Returns the encoded actions that are due at `now_us`.
@@ -124,12 +137,7 @@ impl Session {
         if self.log.has_all_frames() || matches!(self.lifecycle, Lifecycle::Leaving { .. }) {
             // No outcome counts after a departure or the final checksum that ends the match. So each of those messages
             // carries it, even before the session's claim arrives.
-            let mut bytes = Vec::new();
-            self.outbox
-                .iter()
-                .filter_map(|outbox| outbox.get_outcome_action())
-                .for_each(|action| action.encode(&mut bytes));
-            return bytes;
+            return self.encode_outcome();
         }
         let (seats, session_id) = (self.get_local_seats(), self.connections.get_session_id());
         let is_holder = |history: &&History| {

@@ -278,6 +278,14 @@ impl Session {
         if !actions.is_empty() {
             self.connections.send(round, &Upstream { actions: &actions, ..base_message }, datagrams, observer);
         }
+        if !round.is_reply_only && self.has_unlogged_outcome() {
+            // The match may have stopped already, and then this batch can have the checksum of its last frame.
+            let actions = &self.encode_outcome();
+            let checksums = self.checksums.poll_batch(round.now_us, usize::MAX);
+            if checksums.is_some() {
+                self.connections.send(round, &Upstream { checksums, actions, ..base_message }, datagrams, observer);
+            }
+        }
         self.send_inputs(round, base_message, datagrams, observer);
     }
 

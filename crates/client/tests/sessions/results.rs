@@ -58,6 +58,30 @@ fn outcome_survives_a_leave_after_the_last_frame() {
 }
 
 #[test]
+fn periodic_checksum_of_the_last_frame_does_not_arrive_without_the_outcome() {
+    // The MTU drops exactly the datagrams that contain the outcome.
+    for (mtu_bytes, is_delivery_expected) in [(None, true), (Some(256), false)] {
+        let mut world = start_match(SETTINGS.with_tick_hz(1).with_frame_limit(100), [Feature::Outcomes]);
+        world.run_for_ms(2000);
+        world.players[0].uplink.mtu_bytes = [mtu_bytes; 3];
+        world.players[0].session.submit_outcome(0, &"x".repeat(256)).unwrap();
+        let frame_count = world.players[0].get_confirmed_frame_count() + 1;
+        for _ in 0..200 {
+            if world.players[0].get_confirmed_frame_count() < frame_count {
+                world.run_for_ms(10);
+            }
+        }
+        world.run_for_ms(500);
+        world.call_api(ApiRequest::EndRoom { room_id: world.get_room().room_id });
+        world.run_for_ms(2000);
+        let info = inspect_room(&mut world);
+        assert_eq!(info.frame_count, frame_count);
+        let has_checksum = !info.get_checksum_verdict().unwrap().silent_seats.contains(0);
+        assert_eq!([has_checksum, info.outcomes.is_some()], [is_delivery_expected; 2]);
+    }
+}
+
+#[test]
 fn match_is_completed_if_every_player_leaves_with_an_outcome() {
     for seat_count in [1, 2, 4] {
         let mut world = start_match(SETTINGS.with_seat_count(seat_count), [Feature::Outcomes]);
