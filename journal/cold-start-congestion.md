@@ -52,3 +52,6 @@ servers refused 5 of 150 keys in the first 15 s, and none through a crash and a 
 already used the four cores. The tester's script has not been run again since the last three changes.
 
 **Cost.** A server that has not found its seeds asks up to once a second, not ten times. A round of confirmations still needs n² messages.
+
+**A later run of 1,000 processes,** at `7d51521` on about 13 cores of a saturated machine: keys worked after 16 s, and all servers were ready after 27 s. With ten crashes and ten pauses no frame
+was lost or changed, but the run failed. It admitted 167 of 199 rooms, stalled for 2.5 s, and left one room stuck, which is not diagnosed.

@@ -13,6 +13,7 @@
 A cursor holds the lowest reading of its page, and is compared with the highest. If the clock has gone back anyway, as after emptying all disks together, the page has `has_gap`.
 
 **Wrong guesses.** Asking at every start opened links in a new cluster, and failed the test of memory per member. Simulated servers all started at wall clock 0, which now counted as a step back, so they get the virtual time.
+That restarts at 0 once a simulated cluster has booted, which was another step back, and gave about one seed in 170 a gap. The simulated wall clock now continues through it.
 
 **Test.** `a_gap_is_reported_after_a_full_restart_and_a_backward_clock_step`, with and without disks. The case without disks failed before the fix.
 

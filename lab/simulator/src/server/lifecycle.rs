@@ -59,6 +59,7 @@ impl Server {
             is_draining: false,
             drain_start_us: 0,
             start_count: 0,
+            wall_clock_origin_us: 0,
             throttle: Throttle::default(),
             runnable_us: 0,
             next_request_id: 0,
@@ -117,6 +118,7 @@ impl Server {
     /// Renumbers virtual time so that `origin_us` becomes 0.
     pub fn move_origin(&mut self, origin_us: u64) {
         self.clock.move_origin(origin_us);
+        self.wall_clock_origin_us += origin_us;
         self.runnable_us = 0;
         let sync_us = self.wal_writer.as_mut().and_then(|writer| writer.completion_us.as_mut());
         let times_us = self.threads.iter_mut().flat_map(|thread| [&mut thread.wake_us, &mut thread.busy_until_us]);
@@ -176,7 +178,8 @@ impl Server {
         self.start_count += 1;
         for (thread_index, files) in std::mem::take(&mut self.files).into_iter().enumerate() {
             let mut config = self.create_node_config(network, thread_index);
-            config.cluster.clock_origin_unix_ms = (now_us as i64 - local_us as i64) / 1000;
+            config.cluster.clock_origin_unix_ms =
+                ((self.wall_clock_origin_us + now_us) as i64 - local_us as i64) / 1000;
             set_trace_context(now_us, Some(config.local.id.node_id));
             files.file_system.set_write_errno(None);
             self.threads.push(NodeThread::new(config, files, local_us));

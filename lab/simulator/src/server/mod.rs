@@ -115,6 +115,8 @@ pub(crate) struct Server {
     is_draining: bool,
     drain_start_us: u64,
     start_count: usize,
+    /// The wall clock's reading at virtual time 0.
+    wall_clock_origin_us: u64,
     throttle: Throttle,
     /// No thread starts a turn before this time.
     runnable_us: u64,
