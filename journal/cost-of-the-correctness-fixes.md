@@ -2,6 +2,27 @@
 
 Each bug's file has its own cost in availability. This one has the cost of all of them in speed, measured on real processes.
 
+## At 500 rooms a server
+
+`framelog run` with `scenarios/reconnect-storm.toml`, 20 load generator cores, the gates of `leader-deaths.toml`, and two more faults of the busiest server: a power loss at 2 s, and a pause of 2 s at 35 s.
+Each commit ran three times, alternately, on an otherwise idle virtual machine with 32 AMD EPYC cores. All six runs were valid and held every gate. The table has medians and ranges.
+
+| | c8de75d | a41b837 |
+|---|---|---|
+| Rooms per core | 470 (466–473) | 452 (449–477) |
+| Downlink bytes per player and second | 2,558 (2,557–2,564) | 2,733 (2,730–2,735) |
+| Uplink bytes per player and second | 3,610 (3,609–3,610) | 3,665 (3,665–3,669) |
+| Server memory, MiB | 138 (135–141) | 141 (140–141) |
+| Power loss: stall p99, ms | 84 (74–84) | 79 (77–85) |
+| Power loss: longest stall, ms | 201 (198–224) | 222 (203–224) |
+| Pause: stall p99, ms | 79 (76–79) | 78 (76–80) |
+| Pause: longest stall, ms | 197 (194–205) | 199 (196–200) |
+| Catch-up p99 after the storm, ms | 203 (202–204) | 202 (202–206) |
+
+Only the traffic differs beyond the ranges: 7% down, which matches the [receipts](receipts.md), and 1.5% up.
+
+## Earlier, with fewer of the fixes
+
 **Method.** `framelog run` with the demo's scenario, changed to 6 s of warm-up, 15 s of measurement, matches of 22 s and the power loss at 9 s. Three servers and the load generator shared
 one virtual machine with 32 AMD EPYC cores. The two commits ran alternately. The table has medians and ranges.
 

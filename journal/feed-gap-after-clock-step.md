@@ -13,8 +13,11 @@
 A cursor holds the lowest reading of its page, and is compared with the highest. If the clock has gone back anyway, as after emptying all disks together, the page has `has_gap`.
 
 **Wrong guesses.** Asking at every start opened links in a new cluster, and failed the test of memory per member. Simulated servers all started at wall clock 0, which now counted as a step back, so they get the virtual time.
-That restarts at 0 once a simulated cluster has booted, which was another step back, and gave about one seed in 170 a gap. The simulated wall clock now continues through it.
 
 **Test.** `a_gap_is_reported_after_a_full_restart_and_a_backward_clock_step`, with and without disks. The case without disks failed before the fix.
 
 **Cost.** One more rename a second for each thread, four exchanges at a start, and about 11 more characters in a cursor.
+
+**Open: a needless `has_gap`.** A sweep after this fix failed 193 of 31,000 seeds with a gap where nothing had expired. The first guess was that the simulated wall clock stepped back when virtual time
+restarts at 0. It did, but correcting that cured none of the seeds that were inspected. In 192 of the 193, a monotonic clock jumps forward. The feed clock follows it, so a restart of all servers before that reading is stored
+looks like a step back. The fix stays, because a needless gap costs a listing and a missing one loses results. `known_issue_a_clock_jump_before_a_full_restart_causes_no_gap` shows it.

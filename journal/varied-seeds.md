@@ -95,3 +95,5 @@ These failures at `fdee6d5` are not diagnosed:
 | Redundancy is not restored within 15 s | 9003716 |
 | Creation is slow beside a sick server | 9048775 |
 | A stall over the limit | 9001077, 9001356, 9004383, 9007202, 9012481, 9015821, 9020471, 9026974, 9033734, 9037628, 9038288, 9044419, 9057536, 9057628, 9067008, 9073966, 9076005, 9080470, 9084960, 9089603, 9089683, 9097107, 9100102, 9117778 |
+
+Seeds 21,000,000 to 21,031,000 at `418ba44` had no lost, changed or conflicting frame. 193 had [a needless `has_gap`](feed-gap-after-clock-step.md), 19 a stall over the limit, and 11 a room that did not resume within 5 s.
