@@ -18,6 +18,4 @@ A cursor holds the lowest reading of its page, and is compared with the highest.
 
 **Cost.** One more rename a second for each thread, four exchanges at a start, and about 11 more characters in a cursor.
 
-**Open: a needless `has_gap`.** A sweep after this fix failed 193 of 31,000 seeds with a gap where nothing had expired. The first guess was that the simulated wall clock stepped back when virtual time
-restarts at 0. It did, but correcting that cured none of the seeds that were inspected. In 192 of the 193, a monotonic clock jumps forward. The feed clock follows it, so a restart of all servers before that reading is stored
-looks like a step back. The fix stays, because a needless gap costs a listing and a missing one loses results. `known_issue_a_clock_jump_before_a_full_restart_causes_no_gap` shows it.
+The rule for a clock that has gone back caused [needless gaps](feed-needless-gap-after-clock-jump.md), and was replaced.

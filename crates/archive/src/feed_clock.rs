@@ -22,7 +22,7 @@ pub(crate) struct FeedClock {
     file: ClockFile,
     write: Option<FileTask<ClockFile>>,
     next_write_us: u64,
-    /// A reader may have a later reading than the disk.
+    /// A reader or another node may have had a later reading than the disk.
     was_read: bool,
     /// Only the nodes of a cluster that precedes this run can have a later reading than its wall clock.
     pub is_cluster_older: bool,
@@ -66,6 +66,7 @@ impl FeedClock {
     }
 
     pub fn handle_message(&mut self, now_us: u64, host: &mut dyn Host, sender: &Member, clock_ms: i64, is_reply: bool) {
+        self.was_read |= Some(clock_ms) > self.get_reading_ms(now_us);
         self.raise_reading(now_us, clock_ms);
         match is_reply {
             true => self.reply_count += 1,

@@ -58,19 +58,19 @@ pub(crate) struct PageEvidence {
 }
 
 impl UnreadAge {
-    /// Uses the feed clock only if no run of `clock_readings` is left. If that has gone back, any time may have passed.
-    fn measure_elapsed_ms(&self, reports: &[(RunId, RetentionReport)]) -> u64 {
-        let find_report = |run_id| reports.iter().find(|report| report.0 == run_id);
-        let same_run = self.clock_readings.iter().find_map(|reading| Some((reading, find_report(reading.0)?)));
-        if let Some(((_, earlier_ms), (_, report))) = same_run {
-            return report.clock_ms.abs_diff(*earlier_ms);
-        }
+    /// Returns `None` if no run of `clock_readings` has answered. A clock that was frozen shows less than the others.
+    fn measure_run_time_ms(&self, reports: &[(RunId, RetentionReport)]) -> Option<u64> {
+        let measure_run = |(run_id, earlier_ms): &(RunId, i64)| {
+            Some(reports.iter().find(|report| report.0 == *run_id)?.1.clock_ms.abs_diff(*earlier_ms))
+        };
+        self.clock_readings.iter().filter_map(measure_run).max()
+    }
+
+    /// The feed clock is behind the cursor if a crash has lost its latest reading, or if the nodes that answer were
+    /// frozen. Their retention has then lost as much, so the difference is only an uncertainty.
+    fn measure_feed_time_ms(&self, reports: &[(RunId, RetentionReport)]) -> u64 {
         let feed_clock_ms = reports.iter().filter_map(|(_, report)| report.feed_clock_ms).max();
-        match feed_clock_ms.zip(self.feed_clock_ms).map(|(later_ms, earlier_ms)| later_ms.saturating_sub(earlier_ms)) {
-            // The stored reading lags by a second.
-            Some(elapsed_ms) if elapsed_ms > -(PAGE_DURATION_MS as i64) => elapsed_ms.unsigned_abs(),
-            _ => u64::MAX,
-        }
+        feed_clock_ms.zip(self.feed_clock_ms).map_or(u64::MAX, |(later_ms, earlier_ms)| later_ms.abs_diff(earlier_ms))
     }
 }
 
@@ -84,7 +84,8 @@ impl PageEvidence {
         let (mut age_ms, mut has_gap) = (if self.has_more { max_age_ms } else { 0 }, false);
         let mut is_gap_open = false;
         if let Some(previous) = previous {
-            let elapsed_ms = previous.measure_elapsed_ms(&self.reports);
+            let run_time_ms = previous.measure_run_time_ms(&self.reports);
+            let elapsed_ms = run_time_ms.unwrap_or_else(|| previous.measure_feed_time_ms(&self.reports));
             let carried_age_ms = previous.age_ms.saturating_add(elapsed_ms);
             let may_have_expired =
                 carried_age_ms.saturating_add(PAGE_DURATION_MS) >= retention_ms.min(previous.retention_ms);
@@ -92,6 +93,10 @@ impl PageEvidence {
             has_gap = may_have_expired && (self.has_passed_expired_entries || has_changed || !reaches_all_results);
             has_gap |= previous.is_gap_open && reaches_all_results;
             is_gap_open = (has_gap || previous.is_gap_open) && !reaches_all_results;
+            if !has_gap && !reaches_all_results && run_time_ms.is_none() {
+                // An absent node may have a later feed clock, so the next page measures from the same readings.
+                return (Some(UnreadAge { retention_ms: retention_ms.min(previous.retention_ms), ..previous }), false);
+            }
             if !has_gap {
                 // `max_age_ms` omits the expired entries, which a page with `has_more` may not have reached.
                 let covers_all_unread = reaches_all_results && !(may_have_expired && self.has_more);

@@ -263,6 +263,57 @@ fn a_gap_is_reported_after_a_full_restart_and_a_backward_clock_step() {
 }
 
 #[test]
+fn a_jump_of_the_monotonic_clocks_before_a_power_loss_is_no_gap() {
+    let (mut network, mut reader) = (start_servers_with_short_retention(97, 3), FeedReader::default());
+    let room_ids = create_rooms(&mut network, 1, true);
+    network.run_for_ms(2000);
+    network.now_us += 25_000_000;
+    network.config.clock_origin_unix_ms -= 25_000;
+    reader.read_pages(&mut network, 0, 10);
+    for index in 0..3 {
+        network.stop_node(index);
+        network.nodes[index].disk.drop_unsynced_writes();
+        network.start_node(index);
+    }
+    network.run_for_ms(9000);
+    assert!(reader.read_pages(&mut network, 0, 10).is_complete && reader.room_ids.contains(&room_ids[0]));
+    assert!(!reader.has_had_gap);
+}
+
+#[test]
+fn a_gap_is_reported_if_servers_without_the_latest_feed_clock_restart_first() {
+    let (mut network, mut reader) = (start_servers_with_short_retention(98, 7), FeedReader::default());
+    reader.read_pages(&mut network, 0, 10);
+    let room_ids = create_rooms(&mut network, 1, true);
+    let holder_indices = network.world.rooms[&room_ids[0]].members.map(|member| get_node_index(&member));
+    let other_indices = Vec::from_iter((0..7).filter(|index| !holder_indices.contains(index)));
+    network.run_for_ms(63_000);
+    network.config.clock_origin_unix_ms -= 72_000;
+    (0..7).for_each(|index| network.stop_node(index));
+    for indices in [&other_indices[..], &holder_indices] {
+        indices.iter().for_each(|index| network.start_node(*index));
+        network.run_for_ms(9000);
+        reader.read_pages(&mut network, other_indices[0], 10);
+    }
+    assert!(reader.room_ids.is_empty());
+    assert!(reader.has_had_gap, "no page has has_gap");
+}
+
+#[test]
+fn a_feed_clock_reading_from_another_node_outlasts_a_full_restart() {
+    let (mut network, mut reader) = (start_servers_with_short_retention(99, 3), FeedReader::default());
+    reader.read_pages(&mut network, 0, 10);
+    create_rooms(&mut network, 1, true);
+    network.run_for_ms(63_000);
+    network.config.clock_origin_unix_ms -= 72_000;
+    deploy_with_empty_disks(&mut network);
+    (0..3).for_each(|index| network.start_node(index));
+    network.run_for_ms(9000);
+    assert!(reader.read_pages(&mut network, 0, 10).is_complete && reader.room_ids.is_empty());
+    assert!(reader.has_had_gap, "no page has has_gap");
+}
+
+#[test]
 fn a_result_that_expires_on_unreachable_servers_is_a_gap() {
     let (mut network, mut reader) = (start_servers_with_short_retention(82, 7), FeedReader::default());
     (0..2).for_each(|index| network.nodes[index].side = 1);

@@ -57,11 +57,3 @@ fn known_issue_every_room_resumes_within_5_s_of_the_heal() {
         assert_eq!(failure.filter(|message| message.starts_with("no confirmation")), None, "seed {seed}");
     }
 }
-
-#[test]
-#[should_panic(expected = "the result feed reports a gap")]
-fn known_issue_a_clock_jump_before_a_full_restart_causes_no_gap() {
-    for seed in [21015088, 21000011, 21000286, 21000563] {
-        assert_eq!(run_seed(seed).failure, None, "seed {seed}");
-    }
-}
