@@ -77,7 +77,7 @@ impl framelog_cluster::Host for ClusterHost<'_> {
     }
 
     fn list_uncommitted_rooms(&self) -> Vec<RoomId> {
-        self.rooms.iter().filter(|slot| slot.room.get_history().is_none()).map(|slot| slot.room_id).collect()
+        self.rooms.list_uncommitted_rooms()
     }
 
     fn list_stalled_rooms(&self) -> Vec<(RoomId, u128)> {

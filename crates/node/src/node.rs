@@ -36,7 +36,7 @@ pub use self::drain::DrainError;
 use self::leaderless_rooms::LeaderlessSearches;
 use self::locations::RoomLocations;
 use self::maintenance::Maintenance;
-use self::readiness::Readiness;
+use self::readiness::{Readiness, ReadinessRequestQueue};
 use self::redirects::Redirects;
 pub(crate) use self::redundancy::LengthSamples;
 use self::redundancy::PeerReports;
@@ -84,6 +84,7 @@ pub struct Node {
     replacements: Replacements,
     peer_reports: PeerReports,
     readiness: Readiness,
+    readiness_requests: ReadinessRequestQueue,
     leaderless_searches: LeaderlessSearches,
     reachability: Reachability,
     balance: Balance,
@@ -111,6 +112,7 @@ impl Node {
             replacements: Replacements::default(),
             peer_reports: PeerReports::default(),
             readiness: Readiness::default(),
+            readiness_requests: ReadinessRequestQueue::default(),
             leaderless_searches: LeaderlessSearches::default(),
             balance: Balance::default(),
             maintenance: Maintenance::default(),

@@ -45,6 +45,8 @@ pub(crate) struct RoomTable {
     slots: Vec<Option<Box<Slot>>>,
     free_indices: Vec<SlotIndex>,
     indices: FxHashMap<RoomId, SlotIndex>,
+    /// Includes every room whose entry 0 is not committed here, so that no request of a peer needs a pass over all rooms.
+    uncommitted_room_ids: Vec<RoomId>,
     pub tombstones: BTreeMap<RoomId, TombstoneSlot>,
     pub scheduler: Scheduler,
 }
@@ -110,6 +112,20 @@ impl RoomTable {
         self.slots.iter_mut().flatten().map(Box::as_mut)
     }
 
+    pub fn get_room_count(&self) -> usize {
+        self.indices.len()
+    }
+
+    pub fn list_uncommitted_rooms(&self) -> Vec<RoomId> {
+        let is_uncommitted =
+            |room_id: &RoomId| self.find_room(*room_id).is_some_and(|room| room.get_history().is_none());
+        self.uncommitted_room_ids.iter().copied().filter(is_uncommitted).collect()
+    }
+
+    pub fn update_uncommitted_rooms(&mut self) {
+        self.uncommitted_room_ids = self.list_uncommitted_rooms();
+    }
+
     pub fn is_full(&self) -> bool {
         self.indices.len() >= MAX_SLOT_COUNT
     }
@@ -134,6 +150,7 @@ impl RoomTable {
             wal_base_sequence,
         }));
         assert!(self.indices.insert(room_id, index).is_none(), "room {room_id} already has a replica on this node");
+        self.uncommitted_room_ids.push(room_id);
         context.tick_phases.replica_count = self.indices.len();
         self.scheduler.reset_slot(index);
         self.mark_pending(index);

@@ -84,7 +84,9 @@ impl Node {
         self.exchange_reports();
         self.forward_hellos();
         self.retire_finished_rooms();
+        self.rooms.update_uncommitted_rooms();
         self.advance_readiness();
+        self.answer_readiness_requests();
         self.balance_leadership();
         self.wake_background_rooms();
         self.reclaim_wal();

@@ -3,12 +3,14 @@
 //! With an empty disk it cannot know which copies its server had, so it asks every running node. A deploy that waits for this
 //! before it stops the next server never leaves a room or a replay with one copy. See journal/copies-that-count.md.
 
+mod request_queue;
 mod rooms;
 
 use framelog_cluster::BatchPacer;
 use framelog_protocol::{Member, MemberId};
 use rustc_hash::FxHashSet;
 
+pub(super) use self::request_queue::ReadinessRequestQueue;
 use super::Node;
 use crate::readiness_error::{ReadinessBlocker, ReadinessError};
 use crate::repair_message::{ReadinessProbe, ReadinessRequest, RepairMessage};
@@ -164,14 +166,26 @@ impl Node {
             Some(probe) if probe.target_id != self.context.get_local().id => {
                 self.relay_message(sender, probe.origin_id, probe.target_id, RepairMessage::ReadinessRequest(request))
             }
-            Some(probe) => {
-                let blocker = self.find_readiness_blocker(probe.origin_id, request);
-                self.context.send_repair_message(sender, RepairMessage::ReadinessReply { probe, blocker });
+            _ => {
+                self.readiness_requests.push_request(sender, request);
+                self.answer_readiness_requests();
             }
-            None => match self.find_readiness_blocker(sender.id, request) {
-                None => self.context.send_repair_message(sender, RepairMessage::ReadinessConfirmation),
-                Some(blocker) => tracing::debug!(node = %sender.id.node_id, %blocker, "a node is not ready yet"),
-            },
+        }
+    }
+
+    pub(super) fn answer_readiness_requests(&mut self) {
+        let (now_us, room_count) = (self.context.now_us, self.rooms.get_room_count());
+        while let Some((sender, request)) = self.readiness_requests.poll_request(now_us, room_count) {
+            let origin_id = request.probe.map_or(sender.id, |probe| probe.origin_id);
+            match (request.probe, self.find_readiness_blocker(origin_id, request)) {
+                (Some(probe), blocker) => {
+                    self.context.send_repair_message(&sender, RepairMessage::ReadinessReply { probe, blocker })
+                }
+                (None, None) => self.context.send_repair_message(&sender, RepairMessage::ReadinessConfirmation),
+                (None, Some(blocker)) => {
+                    tracing::debug!(node = %origin_id.node_id, %blocker, "a node is not ready yet")
+                }
+            }
         }
     }
 
