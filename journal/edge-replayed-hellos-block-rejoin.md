@@ -16,9 +16,16 @@ current one. A stateless handshake would need a new wire format.
 A replica now remembers sessions. Each has its four latest handshakes, and the highest sequence of all earlier ones. Bounded memory cannot recognize any number of sessions, and a spectator token makes
 new ones at will. So a full table also evicts from the IP address with the most connections.
 
-**Limit.** A lockout now needs forged source addresses, and either the token or a recording of over 1,024 launches with it, of which 100 can be seated. For spectators it needs 1,024 hellos in each round trip.
+**The second fix was incomplete too.** With forged source addresses, a recording of over 1,024 launches still cycled. No table can close that, so the handshake now survives an eviction.
+The welcome's nonce is a cookie: a serial number, the claim count and a tag under a key that only the connection table has. The hello with which a client confirms a welcome had padding for the
+connection id and the first nonce, so the belief above that this needs a new wire format was wrong. A confirmation restores an evicted connection, and takes it out of the class that hellos can evict. Spectators now confirm too.
 
-**Tests.** `replayed_hellos_do_not_block_a_join`, `replayed_handshakes_of_one_session_from_forged_addresses_do_not_block_a_join` and `hellos_of_any_number_of_sessions_from_one_address_do_not_block_a_join`
-each failed before its fix.
+A cookie must not restore a connection whose channel was used, because that would repeat nonces. Any removal other than the eviction of a pending connection therefore revokes the token's cookies up to that serial number.
+A restored connection validates its address again. The filter stays: it keeps replays from replacing a session's [challenge](record-older-session-supersedes-newer.md).
 
-**Cost.** About 64 bytes for each session on each replica, a linear search for each hello, and a sort for each eviction.
+**Limit.** Clients of `c8de75d` send no confirmation, and have only the filter.
+
+**Tests.** `replayed_hellos_do_not_block_a_join`, `replayed_handshakes_of_one_session_from_forged_addresses_do_not_block_a_join`, `hellos_of_any_number_of_sessions_from_one_address_do_not_block_a_join` and
+`hellos_of_any_number_of_sessions_from_forged_addresses_do_not_block_a_join` each failed before its fix. `confirmation_restores_an_evicted_connection_once_and_only_in_its_own_table` covers the revocation.
+
+**Cost.** About 64 bytes for each session on each replica, a linear search for each hello, a sort for each eviction, two hashes for each handshake, and 128 bytes for each handshake of a spectator.

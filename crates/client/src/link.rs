@@ -2,9 +2,7 @@
 
 use std::net::SocketAddr;
 
-use framelog_protocol::{
-    Channel, DatagramQueue, GapReport, HandshakeNonce, Hello, MAX_MESSAGE_BYTES, RoomSettings, Timing, Upstream,
-};
+use framelog_protocol::{Channel, DatagramQueue, GapReport, Hello, MAX_MESSAGE_BYTES, RoomSettings, Timing, Upstream};
 
 use crate::Observer;
 use crate::link_state_reports::LinkStateReports;
@@ -80,8 +78,8 @@ pub(crate) struct Link {
     hello_interval_us: u64,
     /// The hello in flight. It is discarded with its first accepted reply, so that it opens at most one channel.
     pub hello: Option<Box<Hello>>,
-    /// The nonce of the latest welcome, until a hello has answered it with the session's age.
-    pub welcome_nonce: Option<Box<HandshakeNonce>>,
+    /// The hello that confirms the latest welcome, until it is sent.
+    pub confirmation: Option<Box<Hello>>,
     channel: Option<Box<OpenChannel>>,
 }
 
@@ -105,7 +103,7 @@ impl Link {
             next_hello_us: 0,
             hello_interval_us: MIN_HELLO_INTERVAL_US,
             hello: None,
-            welcome_nonce: None,
+            confirmation: None,
             channel: None,
         }
     }

@@ -114,6 +114,10 @@ impl Channel {
         self.connection_id
     }
 
+    pub fn is_unused(&self) -> bool {
+        self.send_sequence == 0 && self.get_highest_received_sequence() == 0
+    }
+
     /// Returns the highest sequence number received. A datagram with a lower one was reordered.
     #[inline]
     pub fn get_highest_received_sequence(&self) -> u32 {

@@ -3,7 +3,8 @@
 //! A client repeats the same [`Hello`] until it gets a reply, and draws a new nonce once it has accepted a welcome:
 //! two channels from one welcome would reuse nonces. A hello can be replayed, so it claims no seat, and restarts the
 //! reconnect window only if its sequence is new. The seat is claimed by the first upstream message, which only the live
-//! holder of the token can seal.
+//! holder of the token can seal. Before that message the client confirms the welcome with one more hello, from which a replica
+//! can [restore](crate::WelcomeCookie) a connection that replays have evicted.
 //!
 //! A server forgets a spectator's connection that sent nothing for 5 s after its welcome or for 30 s later on, and all
 //! connections when it restarts. It cannot answer on a forgotten connection, so a client that gets no answer from a
@@ -42,6 +43,8 @@ pub struct Hello {
     pub accepts_receipts: bool,
     /// The client's transport, such as a browser's, needs round trips of its own before a return reaches a replica.
     pub has_transport_handshake: bool,
+    /// In the confirmation of a welcome: its connection, and the nonce of the hello that it has answered.
+    pub confirmed_handshake: Option<(ConnectionId, HandshakeNonce)>,
     client_key: ClientKey,
 }
 
@@ -101,6 +104,7 @@ impl Hello {
             session_age_ms: None,
             accepts_receipts: true,
             has_transport_handshake: false,
+            confirmed_handshake: None,
             client_key,
         }
     }
@@ -120,6 +124,11 @@ impl Hello {
         buffer.write_u32(self.session_age_ms.map_or(0, |age_ms| age_ms.saturating_add(1)));
         buffer.write_bool(self.accepts_receipts);
         buffer.write_bool(self.has_transport_handshake);
+        buffer.write_bool(self.confirmed_handshake.is_some());
+        if let Some((connection_id, client_nonce)) = self.confirmed_handshake {
+            buffer.write_u32(connection_id.0);
+            buffer.write_bytes(&client_nonce);
+        }
         buffer.resize(start + SIGNED_BYTES, 0);
         let signature = blake3::keyed_hash(&self.client_key.0, &buffer[start..]);
         buffer.write_bytes(signature.as_bytes());
@@ -146,6 +155,10 @@ impl Hello {
             session_age_ms: reader.read_u32()?.checked_sub(1),
             accepts_receipts: reader.read_bool()?,
             has_transport_handshake: reader.read_bool()?,
+            confirmed_handshake: match reader.read_bool()? {
+                true => Some((ConnectionId(reader.read_u32()?), reader.read_array()?)),
+                false => None,
+            },
             client_key,
         })
     }
@@ -178,15 +191,20 @@ impl Hello {
         Channel::new(connection_id, Direction::FromResponder, self.derive_cipher(server_nonce))
     }
 
-    /// Returns the server nonce of a reply. A player answers a welcome with a contact-only hello that has this nonce as its
-    /// own, which shows that it has stated its age after the welcome.
-    pub fn read_reply_nonce(datagram: &[u8]) -> Result<HandshakeNonce, DecodeError> {
-        PacketKind::HelloReply.read_header(datagram)?.read_array()
+    /// Returns the contact-only hello that confirms the welcome `datagram`, which has opened `connection_id`. It has the
+    /// server's nonce as its own, which shows that its sender is live, and has stated its age after the welcome.
+    pub fn build_confirmation(&self, datagram: &[u8], connection_id: ConnectionId) -> Result<Self, DecodeError> {
+        Ok(Self {
+            client_nonce: PacketKind::HelloReply.read_header(datagram)?.read_array()?,
+            is_contact_only: true,
+            confirmed_handshake: Some((connection_id, self.client_nonce)),
+            ..*self
+        })
     }
 
     /// Authenticates a reply to this hello. A welcome comes with the client's end of the connection.
     pub fn open_reply(&self, datagram: &mut [u8]) -> Result<(HelloReply, Option<Channel>), OpenError> {
-        let server_nonce = Self::read_reply_nonce(datagram)?;
+        let server_nonce = PacketKind::HelloReply.read_header(datagram)?.read_array()?;
         let cipher = self.derive_cipher(&server_nonce);
         let reader =
             &mut Reader::new(cipher.open(Direction::FromResponder, 0, &mut datagram[1 + server_nonce.len()..])?);

@@ -33,6 +33,7 @@ mod snapshot;
 mod token;
 mod trailing_field;
 mod upstream;
+mod welcome_cookie;
 
 pub use action::{Action, MAX_COMMAND_BYTES, MAX_OUTCOME_BYTES, SeatStats};
 pub use address::{AddressList, BootstrapAddress, NamedAddress, ServerAddress};
@@ -71,3 +72,4 @@ pub use snapshot::{ChunkRequest, MAX_SNAPSHOT_STATE_BYTES, SnapshotDigest, Snaps
 pub use token::{ClientKey, TOKEN_VERSION, Token};
 pub use trailing_field::deserialize_trailing_field;
 pub use upstream::{ChecksumBatch, LinkState, Upstream, Witness};
+pub use welcome_cookie::WelcomeCookie;

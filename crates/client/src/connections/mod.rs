@@ -324,8 +324,8 @@ impl Connections {
             let is_contact_due = has_resumed
                 || (is_first_round && self.allows_racing && link.route.has_several_candidates())
                 || (is_probe_due && link.is_open() && now_us >= link.last_received_us + INTERRUPTION_TIMEOUT_US);
-            if (is_contact_due || link.welcome_nonce.is_some()) && !self.is_spectator {
-                let mut hello = build_hello(*link.welcome_nonce.take().unwrap_or_default());
+            if (is_contact_due && !self.is_spectator) || link.confirmation.is_some() {
+                let mut hello = link.confirmation.take().map_or_else(|| build_hello([0; _]), |hello| *hello);
                 (hello.sequence, hello.is_contact_only) = (self.round_count, true);
                 hello.session_age_ms = Some(session_age_ms);
                 match self.allows_racing && is_contact_due {

@@ -83,13 +83,15 @@ impl Connections {
                 Some(Received { message, sent_us, lost_count: lost_count.unwrap_or(0), takeover_us })
             }
             PacketKind::HelloReply => {
-                let (reply, channel) = self.links[index].hello.as_ref()?.open_reply(datagram).ok()?;
+                let hello = *self.links[index].hello.as_deref()?;
+                let (reply, channel) = hello.open_reply(datagram).ok()?;
                 self.links[index].handle_answer(route_source);
                 observer.on_datagram_received(source);
                 self.discovery.has_authentic_answer = true;
                 if let Some(channel) = channel {
+                    let confirmation = hello.build_confirmation(datagram, channel.get_connection_id()).ok()?;
                     self.links[index].open_channel(channel);
-                    self.links[index].welcome_nonce = Hello::read_reply_nonce(datagram).ok().map(Box::new);
+                    self.links[index].confirmation = Some(Box::new(confirmation));
                 }
                 match reply {
                     HelloReply::Welcome(_) => {}

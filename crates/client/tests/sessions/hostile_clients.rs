@@ -112,13 +112,17 @@ fn replay_hellos(world: &mut World, hellos: impl Iterator<Item = Hello>, get_sou
     }
 }
 
+fn forge_address(index: u32) -> SocketAddr {
+    (Ipv4Addr::from(0xc612_0000 + index), 9).into()
+}
+
 #[test]
 fn replayed_handshakes_of_one_session_from_forged_addresses_do_not_block_a_join() {
     let mut world = World::with_players(SETTINGS, SessionConfig::default());
     world.players[0].set_rtt_ms(120);
     let token = world.get_token(0);
     let hellos = (0..1100).map(|sequence| create_numbered_hello(&token, 1, sequence));
-    replay_hellos(&mut world, hellos, |index| (Ipv4Addr::from(0xc612_0000 + index), 9).into());
+    replay_hellos(&mut world, hellos, forge_address);
     assert_eq!(world.players[0].session.get_state(), SessionState::Playing);
 }
 
@@ -131,6 +135,20 @@ fn hellos_of_any_number_of_sessions_from_one_address_do_not_block_a_join() {
         HOSTILE_ADDRESS
     });
     assert_eq!(world.players[0].session.get_state(), SessionState::Playing);
+}
+
+#[test]
+fn hellos_of_any_number_of_sessions_from_forged_addresses_do_not_block_a_join() {
+    for (is_spectator, session_count) in [(false, 1100), (true, 4200)] {
+        let mut world = World::start_match();
+        let room_id = world.get_room().room_id;
+        let token = if is_spectator { create_spectator_token(&mut world, room_id) } else { world.get_token(0) };
+        let index = world.add_player(&token, SessionConfig::default());
+        world.players[index].set_rtt_ms(120);
+        let hellos = (0..session_count).map(|session_id| create_numbered_hello(&token, session_id, 1));
+        replay_hellos(&mut world, hellos, forge_address);
+        assert!(world.players[index].get_confirmed_frame_count() > 0, "is_spectator is {is_spectator}");
+    }
 }
 
 fn create_spectator_token(world: &mut World, room_id: RoomId) -> String {

@@ -4,9 +4,9 @@ use std::net::SocketAddr;
 use std::num::NonZeroU32;
 
 use framelog_protocol::{
-    Cadence, Channel, ConnectionId, Downstream, EntrySpan, Grant, HandshakeNonce, Hello, HelloReply, History,
-    LinkState, OpenError, RECEIPT_OVERHEAD_BYTES, ReplicaRole, RoomSettings, SessionId, SlotKind, Timing, Transfer,
-    Upstream, count_predictable_frames,
+    Cadence, Channel, Downstream, EntrySpan, Grant, HandshakeNonce, Hello, HelloReply, History, LinkState, OpenError,
+    RECEIPT_OVERHEAD_BYTES, ReplicaRole, RoomSettings, SessionId, SlotKind, Timing, Transfer, Upstream, WelcomeCookie,
+    count_predictable_frames,
 };
 use framelog_replication::{Log, Replica};
 
@@ -58,6 +58,9 @@ pub(super) struct Offer<'a> {
 struct ColdState {
     client_nonce: HandshakeNonce,
     server_nonce: HandshakeNonce,
+    cookie_serial: u64,
+    /// Whether the client has confirmed the welcome.
+    is_confirmed: bool,
     /// When the budget for transfers is full again.
     transfer_budget_full_us: u64,
     /// The newest upstream sequence at the latest message without a leader.
@@ -115,15 +118,13 @@ impl Connection {
         now_us: u64,
         source: SocketAddr,
         hello: &Hello,
-        id: ConnectionId,
-        claim_count: u8,
-        host: &mut impl Host,
+        cookie: WelcomeCookie,
+        server_nonce: HandshakeNonce,
     ) -> Self {
-        let server_nonce = (u128::from(host.get_random()) << 64 | u128::from(host.get_random())).to_le_bytes();
         Self {
             grant: hello.grant,
             session_id: hello.session_id,
-            claim_count,
+            claim_count: cookie.claim_count,
             is_established: false,
             wants_relay: false,
             accepts_receipts: hello.accepts_receipts && !hello.grant.get_seats().is_empty(),
@@ -146,10 +147,12 @@ impl Connection {
             checksum_acknowledgement: None,
             window: SendWindow::new(),
             path: Path::new(source),
-            channel: hello.create_server_channel(&server_nonce, id),
+            channel: hello.create_server_channel(&server_nonce, cookie.connection_id),
             cold: Box::new(ColdState {
                 client_nonce: hello.client_nonce,
                 server_nonce,
+                cookie_serial: cookie.serial,
+                is_confirmed: false,
                 transfer_budget_full_us: 0,
                 takeover_sequence: 0,
             }),
@@ -173,6 +176,24 @@ impl Connection {
 
     pub fn get_server_nonce(&self) -> HandshakeNonce {
         self.cold.server_nonce
+    }
+
+    pub fn get_cookie_serial(&self) -> u64 {
+        self.cold.cookie_serial
+    }
+
+    pub fn mark_confirmed(&mut self) {
+        self.cold.is_confirmed = true;
+    }
+
+    /// Makes the client prove that it receives at its address, to which no welcome may have gone.
+    pub fn start_path_validation(&mut self, host: &mut impl Host) {
+        self.path.start_validation(host.get_random() as u32);
+    }
+
+    /// Returns whether the hello may have been a replay: the client has neither confirmed the welcome nor used the channel.
+    pub fn is_pending(&self) -> bool {
+        self.channel.is_unused() && !self.is_established && !self.cold.is_confirmed
     }
 
     pub fn get_address(&self) -> SocketAddr {

@@ -1,5 +1,6 @@
 //! The connections of one replica, with bounds that neither a replayed hello nor a buggy client can exceed.
 
+mod cookie_issuer;
 mod hello_filter;
 
 use std::cmp::Reverse;
@@ -8,6 +9,7 @@ use std::net::SocketAddr;
 use framelog_protocol::{ConnectionId, Grant, HandshakeNonce, Hello, SeatSet, prefetch};
 use smallvec::SmallVec;
 
+use self::cookie_issuer::CookieIssuer;
 use self::hello_filter::HelloFilter;
 use super::connection::Connection;
 use crate::Host;
@@ -31,7 +33,14 @@ pub(super) struct ConnectionTable {
     player_count: usize,
     /// Where the latest pass over the spectators began.
     first_spectator_index: usize,
-    hello_filter: Box<HelloFilter>,
+    cold: Box<ColdState>,
+}
+
+/// What only a handshake reads.
+#[derive(Debug, Default)]
+struct ColdState {
+    hello_filter: HelloFilter,
+    cookie_issuer: CookieIssuer,
 }
 
 /// Chooses the least recently heard connection: of the silent ones, or else of the IP address with the most, so that one
@@ -104,7 +113,7 @@ impl ConnectionTable {
         claim_count: u8,
         host: &mut impl Host,
     ) -> Option<HandshakeNonce> {
-        let is_new = self.hello_filter.record_hello(hello);
+        let is_new = self.cold.hello_filter.record_hello(hello);
         let known_index = self.connections.iter().position(|connection| connection.is_opened_by(hello));
         let index = match known_index {
             Some(index) if self.connections[index].is_established() => return None,
@@ -125,12 +134,38 @@ impl ConnectionTable {
         claim_count: u8,
         host: &mut impl Host,
     ) -> usize {
-        self.enforce_limit(now_us, hello.grant, true, 0);
-        self.enforce_limit(now_us, hello.grant, false, 1);
+        self.enforce_limit(now_us, hello.grant, false, 0);
+        self.enforce_limit(now_us, hello.grant, true, 1);
         let id = std::iter::repeat_with(|| ConnectionId(id_prefix | host.get_random() as u32 & SERIAL_MASK))
             .find(|id| self.find_index(*id).is_none())
             .expect("the iterator is endless");
-        let connection = Connection::new(now_us, source, hello, id, claim_count, host);
+        let (cookie, server_nonce) = self.cold.cookie_issuer.issue_cookie(hello, id, claim_count, host);
+        self.add_connection(id, Connection::new(now_us, source, hello, cookie, server_nonce))
+    }
+
+    /// Takes in a contact-only hello. If it confirms a welcome, no replay can evict that connection any more, and one that
+    /// replays have evicted is restored.
+    pub fn handle_confirmation(&mut self, now_us: u64, source: SocketAddr, confirmation: &Hello, host: &mut impl Host) {
+        let Some((id, client_nonce)) = confirmation.confirmed_handshake else { return };
+        let mut hello = *confirmation;
+        let server_nonce = std::mem::replace(&mut hello.client_nonce, client_nonce);
+        let Some(cookie) = self.cold.cookie_issuer.verify_cookie(&hello, id, server_nonce) else { return };
+        match self.find_index(id) {
+            Some(index) if self.connections[index].get_server_nonce() == server_nonce => {
+                return self.connections[index].mark_confirmed();
+            }
+            Some(index) if self.connections[index].is_pending() => _ = self.take_connection(index),
+            Some(_) => return,
+            None => {}
+        }
+        self.enforce_limit(now_us, hello.grant, false, 1);
+        let mut connection = Connection::new(now_us, source, &hello, cookie, server_nonce);
+        connection.mark_confirmed();
+        connection.start_path_validation(host);
+        self.add_connection(id, connection);
+    }
+
+    fn add_connection(&mut self, id: ConnectionId, connection: Connection) -> usize {
         let index = if connection.is_spectator() { self.ids.len() } else { self.player_count };
         self.player_count += usize::from(!connection.is_spectator());
         self.ids.insert(index, id);
@@ -139,18 +174,22 @@ impl ConnectionTable {
     }
 
     /// Removes connections of one kind until `spare_count` more fit the limit of `grant`.
-    /// A hello, which may be a replay, thereby never displaces an established connection within the limit.
-    fn enforce_limit(&mut self, now_us: u64, grant: Grant, is_established: bool, spare_count: usize) {
+    /// A hello, which may be a replay, thereby displaces only pending connections within the limit.
+    fn enforce_limit(&mut self, now_us: u64, grant: Grant, is_pending: bool, spare_count: usize) {
         let seats = grant.get_seats();
         let limit = if seats.is_empty() { MAX_SPECTATOR_CONNECTION_COUNT } else { MAX_PLAYER_CONNECTION_COUNT };
         loop {
             let same_kind = self.connections.iter().enumerate().filter(|(_, connection)| {
-                connection.get_grant().get_seats() == seats && connection.is_established() == is_established
+                connection.get_grant().get_seats() == seats && connection.is_pending() == is_pending
             });
             if same_kind.clone().count() + spare_count <= limit {
                 return;
             }
-            self.remove(choose_evicted_index(now_us, same_kind).expect("the count is above the limit"));
+            let index = choose_evicted_index(now_us, same_kind).expect("the count is above the limit");
+            match is_pending {
+                true => _ = self.take_connection(index),
+                false => self.remove(index),
+            }
         }
     }
 
@@ -178,8 +217,17 @@ impl ConnectionTable {
         }
     }
 
+    /// Removes a connection for good.
     pub fn remove(&mut self, index: usize) {
+        let connection = self.take_connection(index);
+        self.cold.cookie_issuer.revoke_cookies(connection.get_grant().get_seats(), connection.get_cookie_serial());
+    }
+
+    /// Removes a connection, and leaves its cookie valid.
+    fn take_connection(&mut self, index: usize) -> Connection {
         self.ids.remove(index);
-        self.player_count -= usize::from(!self.connections.remove(index).is_spectator());
+        let connection = self.connections.remove(index);
+        self.player_count -= usize::from(!connection.is_spectator());
+        connection
     }
 }

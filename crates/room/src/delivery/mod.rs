@@ -149,8 +149,8 @@ impl Delivery {
         self.connections.prefetch_connection(id);
     }
 
-    /// Welcomes `hello`. `claim_count` is the number of claims of its seats that this replica knows of. Returns the
-    /// server nonce of a new connection.
+    /// Welcomes `hello` unless it is contact-only. `claim_count` is the number of claims of its seats that this replica
+    /// knows of. Returns the server nonce of a new connection.
     pub fn handle_hello(
         &mut self,
         now_us: u64,
@@ -160,6 +160,10 @@ impl Delivery {
         claim_count: u8,
         host: &mut impl Host,
     ) -> Option<HandshakeNonce> {
+        if hello.is_contact_only {
+            self.connections.handle_confirmation(now_us, source, hello, host);
+            return None;
+        }
         self.connections.accept(now_us, source, hello, id_prefix, claim_count, host)
     }
 

@@ -28,8 +28,12 @@ impl Path {
     /// Notes that the welcome also goes to `destination`. If that is another address, a message proves neither.
     pub fn handle_welcome(&mut self, destination: SocketAddr, draw_challenge: impl FnOnce() -> u32) {
         if destination != self.address {
-            self.validation = Some(Box::new(Validation { challenge: draw_challenge(), credit_bytes: 0 }));
+            self.start_validation(draw_challenge());
         }
+    }
+
+    pub fn start_validation(&mut self, challenge: u32) {
+        self.validation = Some(Box::new(Validation { challenge, credit_bytes: 0 }));
     }
 
     /// Follows the source of the newest authentic datagram. Returns whether the address is new or newly validated.

@@ -90,6 +90,32 @@ fn hellos_are_bounded_and_displace_no_established_connection() {
 }
 
 #[test]
+fn confirmation_restores_an_evicted_connection_once_and_only_in_its_own_table() {
+    let ((_, mut host), mut delivery, hello) = (create_leader(), Delivery::default(), create_hello(PLAYER, 1));
+    delivery.handle_hello(0, get_client_address(), &hello, 0, 7, &mut host);
+    let welcome = host.client_datagrams.get_mut(0).unwrap().1;
+    let id = hello.open_reply(welcome).unwrap().1.unwrap().get_connection_id();
+    let confirmation = hello.build_confirmation(welcome, id).unwrap();
+    let mut session_ids = 2..;
+    // Returns the connection's `claim_count` after `confirmation`, which has 10 other sessions' hellos on either side.
+    let mut confirm = |delivery: &mut Delivery, confirmation: Hello| {
+        for (index, session_id) in session_ids.by_ref().take(21).enumerate() {
+            let hello = if index == 10 { confirmation } else { create_hello(PLAYER, session_id) };
+            delivery.handle_hello(session_id, get_client_address(), &hello, 0, 9, &mut host);
+        }
+        delivery.connections.find_index(id).map(|index| delivery.connections.get(index).get_sender().claim_count)
+    };
+    let [mut other_session, mut other_claim_count] = [confirmation; 2];
+    other_session.session_id = SessionId(0);
+    other_claim_count.client_nonce[6] += 1;
+    let results = [other_session, other_claim_count, confirmation].map(|hello| confirm(&mut delivery, hello));
+    assert_eq!(results, [None, None, Some(7)]);
+    delivery.remove_connection(id);
+    assert_eq!(confirm(&mut delivery, confirmation), None);
+    assert_eq!(confirm(&mut Delivery::default(), confirmation), None);
+}
+
+#[test]
 fn spectator_sees_the_stable_prefix_less_its_delay() {
     let mut committed = start_match();
     commit_frames(&mut committed, 0, 10 * SECOND_US, SlotKind::Input);

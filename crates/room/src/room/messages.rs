@@ -37,10 +37,7 @@ impl Room {
         }
         let claim_count =
             self.get_newest_history().map_or(0, |history| history.get_claim_count(hello.grant.get_seats()));
-        let welcome_nonce = match hello.is_contact_only {
-            true => None,
-            false => self.delivery.handle_hello(now_us, source, hello, id_prefix, claim_count, host),
-        };
+        let welcome_nonce = self.delivery.handle_hello(now_us, source, hello, id_prefix, claim_count, host);
         self.presence.handle_hello(
             self.get_arrival(now_us, host),
             hello,
