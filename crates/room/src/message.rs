@@ -1,5 +1,7 @@
 //! The soft state that the replicas of a room exchange beside the log.
 
+mod session_report;
+
 use arrayvec::ArrayVec;
 use framelog_protocol::{
     DecodeError, History, InputRuns, Member, Reader, Refusal, SeatSet, SeatState, SeatStatus, SessionId, Upstream,
@@ -7,6 +9,7 @@ use framelog_protocol::{
 };
 use framelog_replication::Replica;
 
+pub(crate) use self::session_report::{SessionKey, SessionReport, SessionRole};
 use crate::Host;
 use crate::ages::Milestone;
 
@@ -17,6 +20,7 @@ const _: () = assert!(MAX_RELAYED_BYTES > framelog_protocol::MAX_FRAME_INPUT_BYT
 /// The lower values are those of [`Milestone`].
 const SPECTATOR_DEADLINE_KIND: u8 = 64;
 const RECORD_AGE_KIND: u8 = 65;
+const SESSION_KIND: u8 = 72;
 
 /// The client's connection that a message came on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,6 +34,10 @@ pub(crate) struct Sender {
 }
 
 impl Sender {
+    pub fn get_session_key(self) -> SessionKey {
+        SessionKey { seats: self.seats, generation: self.generation, id: self.session_id }
+    }
+
     /// Returns whether the latest claim of the seats in `history` is this session's.
     #[inline]
     pub fn is_holder(self, history: &History) -> bool {
@@ -114,6 +122,8 @@ pub(crate) enum RoomMessage<'a> {
     SpectatorDeadline { age_ms: u32 },
     /// From a replica whose node has archived the room: the retention that has passed there. It is encoded like `Age`.
     RecordAge { age_s: u32 },
+    /// From any replica. It is encoded like `Age`.
+    Session(SessionReport),
     /// From a replica that may be unable to serve its clients of this kind.
     TakeoverRequest(ClientKind),
 }
@@ -158,6 +168,10 @@ impl<'a> RoomMessage<'a> {
                 writer.write_bytes(&[3, 0, 0, RECORD_AGE_KIND]);
                 writer.write_varint(age_s);
             }
+            Self::Session(report) => {
+                writer.write_bytes(&[3, 0, 0, SESSION_KIND]);
+                report.encode(writer);
+            }
             Self::TakeoverRequest(ClientKind::Player) => writer.write_u8(8),
             Self::TakeoverRequest(ClientKind::Spectator) => writer.write_u8(9),
             Self::Relay { sender, mut upstream } => {
@@ -201,6 +215,10 @@ impl<'a> RoomMessage<'a> {
                 },
                 upstream: Upstream::decode(reader.read_remaining())?,
             },
+            3 if reader.get_remaining().starts_with(&[0, 0, SESSION_KIND]) => {
+                reader.read_array::<3>()?;
+                Self::Session(SessionReport::decode(reader)?)
+            }
             3 if reader.get_remaining().starts_with(&[0, 0]) => match (reader.read_array()?, reader.read_varint()?) {
                 ([_, _, 0], age_ms) => Self::Age { milestone: Milestone::Creation, age_ms },
                 ([_, _, 1], age_ms) => Self::Age { milestone: Milestone::LastFrame, age_ms },

@@ -9,14 +9,12 @@ mod sessions;
 #[cfg(test)]
 mod tests;
 
-use framelog_protocol::{
-    Entry, HandshakeNonce, Hello, History, MAX_SEAT_COUNT, Member, Refusal, SeatSet, SessionId, SlotKind,
-};
+use framelog_protocol::{Entry, HandshakeNonce, Hello, History, MAX_SEAT_COUNT, Member, Refusal, SeatSet, SlotKind};
 use framelog_replication::Replica;
 use smallvec::SmallVec;
 
+pub(crate) use self::sessions::ClaimVerdict;
 use self::sessions::Sessions;
-pub(crate) use self::sessions::{ClaimVerdict, HolderPath};
 use crate::Host;
 use crate::committed::{CommittedLog, LogChanges, StopAge};
 use crate::message::{ContactReport, RoomMessage, Sender};
@@ -317,10 +315,10 @@ impl Presence {
         now_us: u64,
         history: &History,
         sender: Sender,
-        holder_path: Option<HolderPath>,
+        is_holder_heard: Option<bool>,
     ) -> ClaimVerdict {
         match is_claimant(history, sender) {
-            true => self.cold.sessions.judge_claim(now_us, history, sender, holder_path),
+            true => self.cold.sessions.judge_claim(now_us, history, sender, is_holder_heard),
             false => ClaimVerdict::Accept,
         }
     }
@@ -331,14 +329,8 @@ impl Presence {
         is_claimant(history, sender) && self.cold.sessions.precedes_holder(history, sender)
     }
 
-    /// Returns whether a hello of `sender` has reached this replica.
-    pub fn knows_session(&self, sender: Sender) -> bool {
-        self.cold.sessions.contains_session(sender)
-    }
-
-    /// Returns the sessions that are proven to have started before `sender`.
-    pub fn list_older_sessions(&self, sender: Sender) -> Vec<SessionId> {
-        self.cold.sessions.list_older_sessions(sender)
+    pub fn get_sessions(&mut self) -> &mut Sessions {
+        &mut self.cold.sessions
     }
 
     /// Takes in whether `replica` hears another one, which reports its own contacts and forwards the third one's.

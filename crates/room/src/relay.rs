@@ -122,10 +122,6 @@ impl RelayedPlayers {
         self.players.iter().any(|player| player.seats == seats)
     }
 
-    pub fn find_relay_id(&self, seats: SeatSet) -> Option<MemberId> {
-        self.players.iter().find(|player| player.seats == seats).map(|player| player.relay_id)
-    }
-
     /// Takes in a report of a player who reaches only a replica that is cut off from this leader. Returns whether that
     /// has lasted for long enough to transfer leadership.
     pub fn handle_cut_off_report(&mut self, now_us: u64) -> bool {

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use framelog_protocol::{Downstream, Hello, HelloReply, PacketKind, ReplicaRole, decode_version_mismatch};
+use framelog_protocol::{Downstream, HelloReply, PacketKind, ReplicaRole, decode_version_mismatch};
 
 use super::{Connections, INTERRUPTION_TIMEOUT_US, LEADER_PROBE_INTERVAL_US};
 use crate::Observer;

@@ -257,12 +257,6 @@ impl Connection {
         self.seal(&Downstream { role, path_challenge, ..Downstream::default() }, host);
     }
 
-    /// Like [`Self::request_answer`], as if the latest message had asked for a relay.
-    pub fn request_relay_answer(&mut self) {
-        self.wants_relay = true;
-        self.request_answer();
-    }
-
     /// Makes the client hear from this replica, even with nothing new.
     pub fn request_answer(&mut self) {
         self.needs_answer |= self.is_established;

@@ -26,7 +26,7 @@ pub(crate) use self::snapshots::SnapshotCache;
 use self::takeover::Takeover;
 use crate::Host;
 use crate::committed::CommittedLog;
-use crate::message::{ClientKind, Sender};
+use crate::message::{ClientKind, Sender, SessionKey};
 use crate::presence::{Access, Presence};
 use crate::sequencer::Schedule;
 use crate::stable_prefix;
@@ -237,13 +237,10 @@ impl Delivery {
         self.connections.find_index(id).into_iter().for_each(|index| self.connections.remove(index));
     }
 
-    /// Answers a player's session as if it had asked this replica to relay.
-    pub fn answer_as_relay(&mut self, now_us: u64, session_id: SessionId) {
-        let connections = self.connections.get_players().iter_mut();
-        connections
-            .filter(|connection| connection.get_sender().session_id == session_id)
-            .for_each(Connection::request_relay_answer);
-        self.players_active_until_us = self.players_active_until_us.max(Some(now_us + 1));
+    /// Returns whether the session `key` has asked this replica to relay.
+    pub fn is_relaying(&mut self, key: SessionKey) -> bool {
+        let mut connections = self.connections.get_players().iter();
+        connections.any(|connection| connection.wants_relay() && connection.get_sender().get_session_key() == key)
     }
 
     /// Makes a player's session repeat its handshake.

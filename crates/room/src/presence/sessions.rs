@@ -2,16 +2,19 @@
 //!
 //! Each welcome is a challenge, which the client answers with its age. That is at least its age at the welcome. Another
 //! session's earlier hellos give at most its age at the welcome. Neither a delay nor a stop of the local clock can thus
-//! make a session count as the older one. See `journal/record-older-session-supersedes-newer.md`.
+//! make a session count as the older one.
+//!
+//! A lower bound of an age and the result of a comparison hold on any replica, so replicas report them to each other.
+//! See `journal/record-older-session-supersedes-newer.md`.
 
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
 
-use framelog_protocol::{HandshakeNonce, Hello, History, MAX_CLAIM_COUNT, MemberId, SeatSet, SessionId};
+use framelog_protocol::{HandshakeNonce, Hello, History, MAX_CLAIM_COUNT, SessionId};
 
-use crate::message::Sender;
+use crate::message::{Sender, SessionKey, SessionReport, SessionRole};
 
 /// The node does not discount a shorter jump of its clock.
 const MAX_CLOCK_ERROR_US: i64 = 100_000;
@@ -20,14 +23,11 @@ const HOLDER_TIMEOUT_US: u64 = 2_000_000;
 const CHALLENGE_INTERVAL_US: u64 = 1_000_000;
 /// A holder that is heard but never states its age delays a claim no longer.
 const MAX_CLAIM_DELAY_US: u64 = 10_000_000;
-
-/// How the replica that decides a claim hears the holder of its seats.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum HolderPath {
-    Silent,
-    Direct,
-    Relayed(MemberId),
-}
+/// How long a claim waits for a report of a holder that this replica does not know. It exceeds a round trip between zones.
+const UNKNOWN_HOLDER_TIMEOUT_US: u64 = 300_000;
+const QUERY_INTERVAL_US: u64 = 50_000;
+/// A report that moves a start by less is ignored, so that jitter between the replicas discards no comparison.
+const REPORT_TOLERANCE_US: i64 = 10_000;
 
 /// How a session that does not hold its seats compares with the one that does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,10 +35,10 @@ pub(crate) enum ClaimVerdict {
     Accept,
     /// The session is older, or may be.
     Withhold,
-    /// The same, and this session must be made to repeat its handshake: the holder, or after a stall the claimant.
-    ChallengeHolder(SessionId),
-    /// Only this follower, which relays the holder, can compare the two.
-    AskRelay(MemberId),
+    /// The same, and the replicas must compare it with this holder.
+    QueryHolder(SessionKey),
+    /// The same, and it must state its own age again, because this replica has stalled.
+    ChallengeClaimant,
 }
 
 /// A claim that waits for the holder's age.
@@ -47,7 +47,7 @@ struct ClaimWait {
     start_us: u64,
     claimant_heard_us: u64,
     holder_heard_us: u64,
-    next_challenge_us: u64,
+    next_query_us: u64,
 }
 
 #[derive(Debug)]
@@ -61,11 +61,10 @@ struct Challenge {
 
 #[derive(Debug)]
 struct SessionRecord {
-    seats: SeatSet,
-    generation: u8,
-    id: SessionId,
-    highest_sequence: u32,
-    /// The earliest local time of the start that a hello has implied. It is late by that hello's delay, and early by any
+    key: SessionKey,
+    /// It is `None` if the session is known only from reports.
+    highest_sequence: Option<u32>,
+    /// The earliest local time of the start that a hello or a report has implied. It is late by its delay, and early by any
     /// stop of the local clock. It is negative before the clock's origin.
     start_us: i64,
     /// `start_us` without the stalls that `discount_stall` has added.
@@ -74,67 +73,81 @@ struct SessionRecord {
     is_start_stale: bool,
     has_stated_age: bool,
     challenge: Option<Box<Challenge>>,
+    next_challenge_us: u64,
     /// The sessions that an answered challenge has compared with this one, and whether each is proven older.
     rivals: BTreeMap<SessionId, bool>,
     claim_wait: Option<Box<ClaimWait>>,
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Sessions {
+pub(crate) struct Sessions {
     records: Vec<SessionRecord>,
 }
 
+impl From<&Hello> for SessionKey {
+    fn from(hello: &Hello) -> Self {
+        Self { seats: hello.grant.get_seats(), generation: hello.grant.get_generation(), id: hello.session_id }
+    }
+}
+
 impl Sessions {
-    fn iter_records(&self, seats: SeatSet, generation: u8) -> impl Iterator<Item = &SessionRecord> {
-        self.records.iter().filter(move |record| (record.seats, record.generation) == (seats, generation))
+    /// Iterates over the sessions that have the token of `key`.
+    fn iter_records(&self, key: SessionKey) -> impl Iterator<Item = &SessionRecord> {
+        self.records.iter().filter(move |record| SessionKey { id: key.id, ..record.key } == key)
     }
 
-    fn find_index(&self, seats: SeatSet, generation: u8, id: SessionId) -> Option<usize> {
-        self.records.iter().position(|record| (record.seats, record.generation, record.id) == (seats, generation, id))
+    fn find_index(&self, key: SessionKey) -> Option<usize> {
+        self.records.iter().position(|record| record.key == key)
+    }
+
+    /// Returns `None` if the token has too many sessions.
+    fn find_or_insert_index(&mut self, key: SessionKey, has_stated_age: bool) -> Option<usize> {
+        self.records.retain(|record| record.key.seats != key.seats || record.key.generation >= key.generation);
+        if !self.contains_session(key) && self.iter_records(key).count() < MAX_CLAIM_COUNT.into() {
+            self.records.push(SessionRecord {
+                key,
+                highest_sequence: None,
+                start_us: i64::MAX,
+                undiscounted_start_us: i64::MAX,
+                is_start_stale: false,
+                has_stated_age,
+                challenge: None,
+                next_challenge_us: 0,
+                rivals: BTreeMap::new(),
+                claim_wait: None,
+            });
+        }
+        self.find_index(key)
+    }
+
+    /// Records that the session at `index` started no later than `start_us`.
+    fn limit_start(&mut self, index: usize, start_us: i64, is_reported: bool) {
+        let record = &mut self.records[index];
+        record.undiscounted_start_us = record.undiscounted_start_us.min(start_us);
+        if start_us + if is_reported { REPORT_TOLERANCE_US } else { 0 } >= record.start_us {
+            return;
+        }
+        record.start_us = start_us;
+        let (id, is_stale) = (record.key.id, record.is_start_stale);
+        // A comparison that proved nothing may do so now.
+        for other in &mut self.records {
+            other.rivals.retain(|rival_id, is_older| *is_older || *rival_id != id);
+            if let Some(challenge) = other.challenge.as_mut().filter(|_| is_stale || is_reported) {
+                challenge.rival_starts_us.retain(|(rival_id, _)| challenge.precedes_stall || *rival_id != id);
+            }
+        }
     }
 
     /// Records a player's `hello`, and the `welcome_nonce` of a connection that it has opened. Returns false if it may be
     /// a replay of one that this replica has had.
     pub fn record_hello(&mut self, now_us: u64, hello: &Hello, welcome_nonce: Option<HandshakeNonce>) -> bool {
-        let (seats, generation, id) = (hello.grant.get_seats(), hello.grant.get_generation(), hello.session_id);
+        let key = SessionKey::from(hello);
         let (now_us, age_us) = (now_us as i64, i64::from(hello.session_age_ms.unwrap_or(0)) * 1000);
-        self.records.retain(|record| record.seats != seats || record.generation >= generation);
-        let known_index = self.find_index(seats, generation, id);
-        if known_index.is_none() {
-            if self.iter_records(seats, generation).count() >= MAX_CLAIM_COUNT.into() {
-                return false;
-            }
-            self.records.push(SessionRecord {
-                seats,
-                generation,
-                id,
-                highest_sequence: 0,
-                start_us: i64::MAX,
-                undiscounted_start_us: i64::MAX,
-                is_start_stale: false,
-                has_stated_age: hello.session_age_ms.is_some(),
-                challenge: None,
-                rivals: BTreeMap::new(),
-                claim_wait: None,
-            });
-        }
-        let rivals = self.iter_records(seats, generation).filter(|record| welcome_nonce.is_some() && record.id != id);
-        let rival_starts_us = Vec::from_iter(rivals.map(|record| (record.id, record.start_us)));
-        let index = known_index.unwrap_or(self.records.len() - 1);
-        if now_us - age_us < self.records[index].start_us {
-            // A comparison that proved nothing may do so now.
-            self.records
-                .iter_mut()
-                .for_each(|other| other.rivals.retain(|rival_id, is_older| *is_older || *rival_id != id));
-            if self.records[index].is_start_stale {
-                for challenge in self.records.iter_mut().filter_map(|other| other.challenge.as_deref_mut()) {
-                    challenge.rival_starts_us.retain(|(rival_id, _)| challenge.precedes_stall || *rival_id != id);
-                }
-            }
-        }
+        let Some(index) = self.find_or_insert_index(key, hello.session_age_ms.is_some()) else { return false };
+        let rivals = self.iter_records(key).filter(|record| welcome_nonce.is_some() && record.key != key);
+        let rival_starts_us = Vec::from_iter(rivals.map(|record| (record.key.id, record.start_us)));
+        self.limit_start(index, now_us - age_us, false);
         let record = &mut self.records[index];
-        record.start_us = record.start_us.min(now_us - age_us);
-        record.undiscounted_start_us = record.undiscounted_start_us.min(now_us - age_us);
         if let Some(nonce) = welcome_nonce.filter(|_| !rival_starts_us.is_empty()) {
             record.challenge =
                 Some(Box::new(Challenge { nonce, sent_us: now_us, rival_starts_us, precedes_stall: false }));
@@ -146,9 +159,41 @@ impl Sessions {
                 *record.rivals.entry(rival_id).or_default() |= rival_start_us < earliest_start_us;
             }
         }
-        let is_new = known_index.is_none() || hello.sequence > record.highest_sequence;
-        record.highest_sequence = record.highest_sequence.max(hello.sequence);
+        let is_new = Some(hello.sequence) > record.highest_sequence;
+        record.highest_sequence = record.highest_sequence.max(Some(hello.sequence));
         is_new
+    }
+
+    pub fn record_report(&mut self, now_us: u64, report: SessionReport) {
+        let Some(index) = self.find_or_insert_index(report.key, report.has_stated_age) else { return };
+        self.limit_start(index, now_us as i64 - i64::from(report.age_ms) * 1000, true);
+        if let SessionRole::Holder { claimant_id, is_heard, is_claimant_older } = report.role
+            && let Some(claimant_index) = self.find_index(SessionKey { id: claimant_id, ..report.key })
+        {
+            if let Some(is_older) = is_claimant_older {
+                *self.records[index].rivals.entry(claimant_id).or_default() |= is_older;
+            }
+            if let Some(wait) = self.records[claimant_index].claim_wait.as_mut().filter(|_| is_heard) {
+                wait.holder_heard_us = now_us;
+            }
+        }
+    }
+
+    pub fn build_report(&self, now_us: u64, key: SessionKey, role: SessionRole) -> Option<SessionReport> {
+        let record = &self.records[self.find_index(key)?];
+        let age_ms = ((now_us as i64 - record.start_us) / 1000).clamp(0, u32::MAX.into()) as u32;
+        Some(SessionReport { key, age_ms, has_stated_age: record.has_stated_age, role })
+    }
+
+    /// Returns whether `rival_id` is proven older than the session `key`, if a challenge has compared them.
+    pub fn get_comparison(&self, key: SessionKey, rival_id: SessionId) -> Option<bool> {
+        self.records[self.find_index(key)?].rivals.get(&rival_id).copied()
+    }
+
+    /// Returns whether the session `key` may be made to repeat its handshake now, and counts that if so.
+    pub fn take_due_challenge(&mut self, now_us: u64, key: SessionKey) -> bool {
+        let record = self.records.iter_mut().find(|record| record.key == key && now_us >= record.next_challenge_us);
+        record.map(|record| record.next_challenge_us = now_us + CHALLENGE_INTERVAL_US).is_some()
     }
 
     /// A stall looks like a jump of the clock, which would make every known session seem older.
@@ -162,7 +207,7 @@ impl Sessions {
 
     fn find_holder(&self, history: &History, sender: Sender) -> Option<&SessionRecord> {
         let holder_id = history.get_group_state(sender.seats)?.session_id?;
-        self.find_index(sender.seats, sender.generation, holder_id).map(|index| &self.records[index])
+        self.find_index(SessionKey { id: holder_id, ..sender.get_session_key() }).map(|index| &self.records[index])
     }
 
     /// Returns whether `sender` is proven to have started before the session that holds its seats in `history`.
@@ -173,72 +218,80 @@ impl Sessions {
 
     /// Returns the sessions that are proven to have started before `sender`.
     pub fn list_older_sessions(&self, sender: Sender) -> Vec<SessionId> {
-        let index = self.find_index(sender.seats, sender.generation, sender.session_id);
+        let index = self.find_index(sender.get_session_key());
         let rivals = index.into_iter().flat_map(|index| &self.records[index].rivals);
         rivals.filter_map(|(id, is_older)| is_older.then_some(*id)).collect()
     }
 
     /// Judges the claim of `sender` against the holder in `history`. A session that may be older waits for the holder's age.
-    /// Without `holder_path`, it waits for another replica's decision.
+    /// Without `is_holder_heard`, it waits for another replica's decision.
     pub fn judge_claim(
         &mut self,
         now_us: u64,
         history: &History,
         sender: Sender,
-        holder_path: Option<HolderPath>,
+        is_holder_heard: Option<bool>,
     ) -> ClaimVerdict {
         let holder_id = history.get_group_state(sender.seats).and_then(|state| state.session_id);
-        let index = self.find_index(sender.seats, sender.generation, sender.session_id);
+        let index = self.find_index(sender.get_session_key());
         let Some((holder_id, index)) = holder_id.zip(index) else { return ClaimVerdict::Accept };
         let holder = self.find_holder(history, sender);
         let claimant = &self.records[index];
-        let challenged_id = match holder.map(|holder| (holder, holder.rivals.get(&sender.session_id))) {
+        let query = ClaimVerdict::QueryHolder(SessionKey { id: holder_id, ..claimant.key });
+        let verdict = match holder.map(|holder| (holder, holder.rivals.get(&sender.session_id))) {
+            None => return self.records[index].advance_claim_wait(now_us, UNKNOWN_HOLDER_TIMEOUT_US, false, query),
             Some((_, Some(true))) => return ClaimVerdict::Withhold,
             Some((holder, _)) if !holder.has_stated_age => return ClaimVerdict::Accept,
-            Some((holder, None)) if claimant.start_us < holder.start_us => holder_id,
             Some((holder, _))
-                if claimant.is_start_stale && claimant.undiscounted_start_us < holder.undiscounted_start_us =>
+                if claimant.is_start_stale
+                    && claimant.highest_sequence.is_some()
+                    && claimant.undiscounted_start_us < holder.undiscounted_start_us =>
             {
-                claimant.id
+                ClaimVerdict::ChallengeClaimant
             }
-            None if matches!(holder_path, Some(HolderPath::Relayed(_))) || claimant.claim_wait.is_some() => holder_id,
-            _ => return ClaimVerdict::Accept,
+            Some((holder, None)) if claimant.start_us < holder.start_us => query,
+            Some(_) => return ClaimVerdict::Accept,
         };
-        match holder_path {
-            Some(path) => self.records[index].advance_claim_wait(now_us, challenged_id, path),
+        match is_holder_heard {
+            Some(is_heard) => self.records[index].advance_claim_wait(now_us, MAX_CLAIM_DELAY_US, is_heard, verdict),
             None => ClaimVerdict::Withhold,
         }
     }
 
-    pub fn contains_session(&self, sender: Sender) -> bool {
-        self.find_index(sender.seats, sender.generation, sender.session_id).is_some()
+    pub fn contains_session(&self, key: SessionKey) -> bool {
+        self.find_index(key).is_some()
     }
 }
 
 impl SessionRecord {
-    fn advance_claim_wait(&mut self, now_us: u64, challenged_id: SessionId, holder_path: HolderPath) -> ClaimVerdict {
+    /// Returns `verdict` at most once in `QUERY_INTERVAL_US`, until the wait ends.
+    fn advance_claim_wait(
+        &mut self,
+        now_us: u64,
+        timeout_us: u64,
+        is_holder_heard: bool,
+        verdict: ClaimVerdict,
+    ) -> ClaimVerdict {
         self.claim_wait.take_if(|wait| now_us >= wait.claimant_heard_us + HOLDER_TIMEOUT_US);
         let wait = self.claim_wait.get_or_insert_with(|| {
             Box::new(ClaimWait {
                 start_us: now_us,
                 claimant_heard_us: now_us,
                 holder_heard_us: now_us,
-                next_challenge_us: 0,
+                next_query_us: 0,
             })
         });
         wait.claimant_heard_us = now_us;
-        if holder_path != HolderPath::Silent {
+        if is_holder_heard {
             wait.holder_heard_us = now_us;
         }
-        let deadline_us = (wait.holder_heard_us + HOLDER_TIMEOUT_US).min(wait.start_us + MAX_CLAIM_DELAY_US);
-        match holder_path {
-            _ if now_us >= deadline_us => ClaimVerdict::Accept,
-            HolderPath::Relayed(relay_id) => ClaimVerdict::AskRelay(relay_id),
-            _ if now_us < wait.next_challenge_us => ClaimVerdict::Withhold,
-            _ => {
-                wait.next_challenge_us = now_us + CHALLENGE_INTERVAL_US;
-                ClaimVerdict::ChallengeHolder(challenged_id)
-            }
+        if now_us >= (wait.holder_heard_us + HOLDER_TIMEOUT_US).min(wait.start_us + timeout_us) {
+            ClaimVerdict::Accept
+        } else if now_us < wait.next_query_us {
+            ClaimVerdict::Withhold
+        } else {
+            wait.next_query_us = now_us + QUERY_INTERVAL_US;
+            verdict
         }
     }
 }

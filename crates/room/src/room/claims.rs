@@ -1,10 +1,10 @@
 //! Keeps a session from taking the seats of one that started later.
 
-use framelog_protocol::{History, MAX_CLAIM_COUNT, MemberId, Upstream};
+use framelog_protocol::{History, MAX_CLAIM_COUNT, Member, MemberId, SeatSet, SessionId, Upstream};
 
 use super::Room;
-use crate::message::{RoomMessage, Sender};
-use crate::presence::{ClaimVerdict, HolderPath};
+use crate::message::{RoomMessage, Sender, SessionKey, SessionReport, SessionRole};
+use crate::presence::ClaimVerdict;
 use crate::role::Role;
 use crate::{Host, StageSet};
 
@@ -20,64 +20,106 @@ impl Room {
         relay_id: Option<MemberId>,
         host: &mut impl Host,
     ) -> bool {
-        let is_admitted = match self.judge_claim(now_us, sender, self.role.is_leader() || upstream.wants_relay, host) {
-            // That follower has compared the sessions.
-            ClaimVerdict::AskRelay(holder_relay_id) if relay_id == Some(holder_relay_id) => true,
-            ClaimVerdict::AskRelay(holder_relay_id) => {
-                let relay = self.replica.get_members().find(|member| member.id == holder_relay_id);
-                relay.inspect(|relay| RoomMessage::Relay { sender, upstream: *upstream }.send(relay, host));
-                false
+        let is_holder_heard =
+            (self.role.is_leader() || upstream.wants_relay).then(|| self.is_holder_heard(now_us, sender.seats));
+        let Some(history) = self.role.get_tail().or(self.committed.get_history()) else { return true };
+        let is_older = self.presence.precedes_holder(history, sender);
+        let holder_id = history.get_group_state(sender.seats).and_then(|state| state.session_id);
+        let claimant = sender.get_session_key();
+        match self.presence.judge_claim(now_us, history, sender, is_holder_heard) {
+            ClaimVerdict::Accept => {
+                if upstream.wants_entries {
+                    self.append_older_claims(now_us, sender, host);
+                }
+                return true;
             }
-            verdict => verdict == ClaimVerdict::Accept,
-        };
-        if is_admitted && upstream.wants_entries {
-            self.append_older_claims(now_us, sender, host);
+            ClaimVerdict::QueryHolder(holder) => {
+                self.challenge_session(now_us, holder, host);
+                self.broadcast_session_report(now_us, claimant, SessionRole::Claimant { holder_id: holder.id }, host);
+            }
+            ClaimVerdict::ChallengeClaimant => self.challenge_session(now_us, claimant, host),
+            ClaimVerdict::Withhold => {}
         }
-        is_admitted
+        let relay = self.replica.get_members().find(|member| Some(member.id) == relay_id).copied();
+        if let Some((relay, holder_id)) = relay.zip(holder_id).filter(|_| is_older) {
+            // Only the relay can refuse the session.
+            self.send_holder_report(now_us, SessionKey { id: holder_id, ..claimant }, claimant.id, &relay, host);
+        } else if relay_id.is_none() && !is_older {
+            self.presence.handle_contact(
+                self.get_arrival(now_us, host),
+                sender.seats,
+                &self.committed,
+                &mut self.timers,
+            );
+        }
+        false
     }
 
-    /// Takes in a message that `peer_id` has passed to this follower. A claim from the leader is against a holder whom this
-    /// replica relays, so it refuses the claim or sends it back.
-    pub(super) fn review_claim(
+    pub(super) fn broadcast_session_report(
         &mut self,
         now_us: u64,
-        sender: Sender,
-        upstream: &Upstream,
-        peer_id: MemberId,
+        key: SessionKey,
+        role: SessionRole,
         host: &mut impl Host,
     ) {
-        let Some(&leader) = self.replica.get_leader().filter(|leader| leader.id == peer_id) else { return };
-        let Some(history) = self.committed.get_history().filter(|history| !sender.is_holder(history)) else { return };
-        if self.presence.precedes_holder(history, sender) {
-            self.delivery.answer_as_relay(now_us, sender.session_id);
-        } else if self.presence.knows_session(sender)
-            && self.judge_claim(now_us, sender, true, host) == ClaimVerdict::Accept
-        {
-            RoomMessage::Relay { sender, upstream: *upstream }.send(&leader, host);
+        if let Some(report) = self.presence.get_sessions().build_report(now_us, key, role) {
+            RoomMessage::Session(report).broadcast(&self.replica, host);
         }
     }
 
-    /// A replica that `is_deciding` also challenges the holder.
-    fn judge_claim(&mut self, now_us: u64, sender: Sender, is_deciding: bool, host: &mut impl Host) -> ClaimVerdict {
-        let Some(history) = self.role.get_tail().or(self.committed.get_history()) else { return ClaimVerdict::Accept };
-        let holder_path = match &self.role {
-            _ if self.inputs.iter_present(now_us).all(|seats| seats != sender.seats) => HolderPath::Silent,
-            Role::Leader(leader) => {
-                leader.relayed_players.find_relay_id(sender.seats).map_or(HolderPath::Direct, HolderPath::Relayed)
-            }
-            _ => HolderPath::Direct,
-        };
-        let verdict = self.presence.judge_claim(now_us, history, sender, is_deciding.then_some(holder_path));
-        if let ClaimVerdict::ChallengeHolder(holder_id) = verdict {
-            self.delivery.remove_session_connections(sender.seats, holder_id, host);
+    /// Takes in the `report` of `peer`. That of a claimant is answered, and the replica that serves the holder challenges it.
+    pub(super) fn handle_session_report(
+        &mut self,
+        now_us: u64,
+        report: SessionReport,
+        peer: &Member,
+        host: &mut impl Host,
+    ) {
+        self.presence.get_sessions().record_report(now_us, report);
+        let SessionRole::Claimant { holder_id } = report.role else { return };
+        let holder = SessionKey { id: holder_id, ..report.key };
+        if self.presence.get_sessions().get_comparison(holder, report.key.id).is_none()
+            && (self.role.is_leader() || self.delivery.is_relaying(holder))
+        {
+            self.challenge_session(now_us, holder, host);
         }
-        verdict
+        self.send_holder_report(now_us, holder, report.key.id, peer, host);
+    }
+
+    fn send_holder_report(
+        &mut self,
+        now_us: u64,
+        holder: SessionKey,
+        claimant_id: SessionId,
+        peer: &Member,
+        host: &mut impl Host,
+    ) {
+        let (is_heard, sessions) = (self.is_holder_heard(now_us, holder.seats), self.presence.get_sessions());
+        let role = SessionRole::Holder {
+            claimant_id,
+            is_heard,
+            is_claimant_older: sessions.get_comparison(holder, claimant_id),
+        };
+        if let Some(report) = sessions.build_report(now_us, holder, role) {
+            RoomMessage::Session(report).send(peer, host);
+        }
+    }
+
+    fn is_holder_heard(&self, now_us: u64, seats: SeatSet) -> bool {
+        self.inputs.iter_present(now_us).any(|present_seats| present_seats == seats)
+    }
+
+    /// Makes the session `key` state its age again, unless it has just been made to.
+    fn challenge_session(&mut self, now_us: u64, key: SessionKey, host: &mut impl Host) {
+        if self.presence.get_sessions().take_due_challenge(now_us, key) {
+            self.delivery.remove_session_connections(key.seats, key.id, host);
+        }
     }
 
     /// Logs the missing claims of the sessions that started before `sender`. Its own claim then supersedes them for good,
     /// whatever the replicas forget.
     fn append_older_claims(&mut self, now_us: u64, sender: Sender, host: &mut impl Host) {
-        for session_id in self.presence.list_older_sessions(sender) {
+        for session_id in self.presence.get_sessions().list_older_sessions(sender) {
             let older = Sender { session_id, ..sender };
             let is_needed = |tail: &History| {
                 !older.is_holder(tail)

@@ -6,7 +6,7 @@ use framelog_protocol::{ConnectionId, DecodeError, Hello, Member, MemberId, Tran
 
 use super::Room;
 use crate::ages::{AGE_REPORT_INTERVAL_US, Milestone, RECORD_AGE_NOTE_INDEX};
-use crate::message::{ContactReport, RoomMessage, Sender};
+use crate::message::{ContactReport, RoomMessage, Sender, SessionRole};
 use crate::presence::{Access, forward_report, is_recent_contact};
 use crate::recovery::is_witness;
 use crate::role::Role;
@@ -38,6 +38,7 @@ impl Room {
         let claim_count =
             self.get_newest_history().map_or(0, |history| history.get_claim_count(hello.grant.get_seats()));
         let welcome_nonce = self.delivery.handle_hello(now_us, source, hello, id_prefix, claim_count, host);
+        let is_known = self.presence.get_sessions().contains_session(hello.into());
         self.presence.handle_hello(
             self.get_arrival(now_us, host),
             hello,
@@ -45,6 +46,9 @@ impl Room {
             &self.committed,
             &mut self.timers,
         );
+        if !is_known {
+            self.broadcast_session_report(now_us, hello.into(), SessionRole::New, host);
+        }
         self.schedule_contact_report(now_us);
     }
 
@@ -64,6 +68,7 @@ impl Room {
                 self.cold.agreed_frames.handle_report(report.agreed_frame_count, &mut self.replica, host);
             }
             (RoomMessage::Contact(report), _) => self.handle_contact_report(now_us, report, peer, host),
+            (RoomMessage::Session(report), _) => self.handle_session_report(now_us, report, peer, host),
             (RoomMessage::Age { milestone, age_ms }, role) => {
                 if self.committed.ages.handle_report(milestone, now_us, age_ms)
                     && let (Milestone::Creation, Role::Leader(leader)) = (milestone, role)
@@ -180,7 +185,6 @@ impl Room {
         host: &mut impl Host,
     ) {
         if !self.replica.is_leader() {
-            self.review_claim(now_us, sender, upstream, relay_id, host);
             // This replica may be about to take over from the relay.
             return self.buffer_inputs(now_us, sender, upstream);
         }

@@ -154,29 +154,60 @@ fn restrict_to_node(world: &mut World, index: usize, node_index: usize) {
 }
 
 #[test]
-#[should_panic(expected = "the older session has the seat")]
-fn known_issue_the_newer_session_wins_if_no_replica_hears_both() {
-    let (mut world, older, holder) = start_sessions_with_the_older_offline();
-    let leader = world.get_leader();
-    restrict_to_node(&mut world, holder, leader);
-    world.run_for_ms(2000);
-    assert_eq!(world.players[holder].session.get_state(), SessionState::Playing);
-    restrict_to_node(&mut world, older, (leader + 1) % 3);
-    world.run_for_ms(3000);
-    assert_ne!(world.players[holder].session.get_state(), SUPERSEDED, "the older session has the seat");
+fn newer_session_wins_at_once_whichever_replica_each_session_reaches() {
+    for (holder_node, claimant_node) in (0..9).map(|index| (index / 3, index % 3)) {
+        // A restarted replica has lost the report of the holder's first hello.
+        for has_restart in [false, true] {
+            let (mut world, older, holder) = start_sessions_with_the_older_offline();
+            restrict_to_node(&mut world, holder, holder_node);
+            world.run_for_ms(2000);
+            if has_restart {
+                world.restart_node(claimant_node);
+                world.run_for_ms(3000);
+            }
+            let case = format!("holder_node {holder_node}, claimant_node {claimant_node}, has_restart {has_restart}");
+            restrict_to_node(&mut world, older, claimant_node);
+            world.run_for_ms(1500);
+            let states = [older, holder].map(|index| world.players[index].session.get_state());
+            assert_eq!(states, [SUPERSEDED, SessionState::Playing], "{case}");
+            let newest = world.add_player(&world.get_token(0), SessionConfig::default());
+            restrict_to_node(&mut world, newest, claimant_node);
+            world.run_for_ms(1000);
+            assert_eq!(world.players[newest].session.get_state(), SessionState::Playing, "{case}");
+            assert_newer_session_wins(&mut world, holder, newest);
+        }
+    }
 }
 
 #[test]
-#[should_panic(expected = "the newer session still waits")]
-fn known_issue_the_newer_session_is_seated_at_once_if_no_replica_hears_both() {
-    let (mut world, _, holder) = start_sessions_with_the_older_offline();
-    let leader = world.get_leader();
-    restrict_to_node(&mut world, holder, (leader + 1) % 3);
-    world.run_for_ms(2000);
+fn silent_holder_keeps_its_seat_against_an_older_session_that_only_another_replica_had_heard() {
+    let mut world = World::start_match();
+    let (leader, older) = (world.get_leader(), world.add_player(&world.get_token(0), SessionConfig::default()));
+    restrict_to_node(&mut world, older, (leader + 1) % 3);
+    world.run_for_ms(5);
+    world.players[older].execution = Execution::Stalled;
+    world.run_for_ms(1000);
     let newer = world.add_player(&world.get_token(0), SessionConfig::default());
     restrict_to_node(&mut world, newer, leader);
-    world.run_for_ms(3000);
-    assert_ne!(world.players[newer].session.get_state(), SessionState::Joining, "the newer session still waits");
+    world.run_for_ms(1000);
+    world.players[newer].set_link_up(false);
+    world.players[older].execution = Execution::Running;
+    world.run_for_ms(5000);
+    world.players[newer].set_link_up(true);
+    assert_newer_session_wins(&mut world, older, newer);
+}
+
+#[test]
+fn older_session_is_refused_if_its_relay_cannot_reach_that_of_the_holder() {
+    let (mut world, older, holder) = start_sessions_with_the_older_offline();
+    let [holder_node, older_node] = [1, 2].map(|offset| (world.get_leader() + offset) % 3);
+    world.is_peer_link_blocked[holder_node][older_node] = true;
+    world.is_peer_link_blocked[older_node][holder_node] = true;
+    restrict_to_node(&mut world, holder, holder_node);
+    world.run_for_ms(2000);
+    restrict_to_node(&mut world, older, older_node);
+    world.run_for_ms(10_000);
+    assert_newer_session_wins(&mut world, older, holder);
 }
 
 #[test]

@@ -1,9 +1,10 @@
-use framelog_protocol::{Grant, KeyRing, RoomId};
+use framelog_protocol::{Grant, KeyRing, RoomId, SeatSet};
 
 use super::*;
 use crate::test_support::*;
 
 const HOLDER_ID: SessionId = SessionId(1);
+const QUERY: ClaimVerdict = ClaimVerdict::QueryHolder(SessionKey { seats: SeatSet(1), generation: 0, id: HOLDER_ID });
 const WELCOME_NONCE: HandshakeNonce = [1; 16];
 
 fn create_hello(session_id: SessionId, age_ms: u32, client_nonce: HandshakeNonce) -> Hello {
@@ -26,10 +27,7 @@ fn complete_handshake(sessions: &mut Sessions, now_s: u64, session_id: SessionId
 fn judge_claim(sessions: &mut Sessions, now_s: u64, session_id: SessionId) -> (ClaimVerdict, bool) {
     let (committed, sender) = (start_match(), Sender { session_id, ..create_sender(0) });
     let history = committed.get_history().unwrap();
-    (
-        sessions.judge_claim(now_s * SECOND_US, history, sender, Some(HolderPath::Silent)),
-        sessions.precedes_holder(history, sender),
-    )
+    (sessions.judge_claim(now_s * SECOND_US, history, sender, Some(false)), sessions.precedes_holder(history, sender))
 }
 
 #[test]
@@ -40,7 +38,7 @@ fn session_that_starts_while_the_local_clock_is_stopped_is_not_older() {
         complete_handshake(&mut sessions, now_s, session_id, age_ms);
     }
     let judge_both = |sessions: &mut Sessions| [newer_id, older_id].map(|id| judge_claim(sessions, 6, id));
-    assert_eq!(judge_both(&mut sessions), [(ClaimVerdict::ChallengeHolder(HOLDER_ID), false); 2]);
+    assert_eq!(judge_both(&mut sessions), [(QUERY, false); 2]);
     complete_handshake(&mut sessions, 6, HOLDER_ID, 5000);
     assert_eq!(judge_both(&mut sessions), [(ClaimVerdict::Accept, false), (ClaimVerdict::Withhold, true)]);
 }
@@ -53,7 +51,7 @@ fn hello_that_waited_in_the_socket_does_not_date_the_holder_after_its_successor(
     complete_handshake(&mut sessions, 11, newer_id, 7000);
     // A replay of the dead holder's hello answers no challenge.
     open_connection(&mut sessions, 11, HOLDER_ID, 0);
-    let challenge = (ClaimVerdict::ChallengeHolder(HOLDER_ID), false);
+    let challenge = (QUERY, false);
     let verdicts = [11, 12, 13].map(|now_s| judge_claim(&mut sessions, now_s, newer_id));
     assert_eq!(verdicts, [challenge, challenge, (ClaimVerdict::Accept, false)]);
 }
