@@ -11,9 +11,9 @@ and another session's earlier hellos give at most its own. So a replica can *pro
 - A proven older session is neither logged nor relayed, is no contact, and is refused once the holder's claim is stable.
 - If it is known at the newer one's claim, the leader logs its claim first. The log then supersedes it for good, so no restart or move forgets the order.
 - If a claimant only seems older, the replica drops the holder's connection, which makes the holder state its age again. The claimant wins once the holder has been silent for 2 s, or after 10 s.
-- The leader passes a claim against a relayed holder to that holder's follower, which refuses it or sends it back.
+- Replicas exchange ages and proofs, as described below.
 
-A tester of seats broke the version without the last rule in 24 of 24 rooms. That version also gave up after two challenges although it heard the holder, which lost 9 of 100 seats at 20% loss.
+A tester of seats broke the version without the last rule, with a relayed holder, in 24 of 24 rooms. That version also gave up after two challenges although it heard the holder, which lost 9 of 100 seats at 20% loss.
 In seed 14005972 a forward jump of a clock made a false proof, and both sessions were refused. A stall no longer counts toward an age, and a proof needs a margin of 100 ms for shorter jumps.
 
 **Rejected.** Refusing a session whose first hello preceded the holder's claim. Two sessions that start in one pause both meet that condition.
@@ -28,8 +28,17 @@ A tester of clients' records showed that in 20 of 20 runs, and so did seed 11002
 | A starts, unheard. B starts, claims and falls silent. A arrives with an age above B's. | B starts, claims and dies. The servers' clocks stop, or all servers are down. A starts meanwhile, and arrives with that age. |
 | A starts 10 ms before B, whose round trip of 40 ms is all downlink. | B starts 10 ms before A, and that round trip is half uplink. |
 
-**Still open.** Replicas do not exchange ages. If neither the leader nor the relay that judges a claim hears both sessions, the later claim wins, whatever the third replica knows: 14 of 30 rooms in a tester's partial partitions. Against a relayed holder it first waits for up to 10 s,
-also if the holder's follower runs `c8de75d`. Two `known_issue_` tests show it.
+**Sessions at different replicas.** At first the leader passed a claim against a relayed holder to that holder's follower, which refused it or sent it back. That needed a replica that heard both sessions.
+Otherwise the later claim won, in 14 of 30 rooms of a tester's partial partitions, and a newer session waited for 10 s, which was a regression.
+
+A lower bound of an age holds on any replica, as a delayed hello does, and so does a proof. Session reports therefore replaced that detour:
+
+- The first replica to hear a session reports its age to the others, so each knows the sessions that any has heard.
+- A replica that doubts a claim, or does not know the holder, reports the claimant every 50 ms. The others answer with the holder's age, whether they hear it, and their comparison. The one that serves the holder challenges it.
+- If no replica answers for an unknown holder within 300 ms, the claim is accepted: all have restarted, or run `c8de75d`, which ignores the reports.
+- A claim that waits counts as a contact, unless it is proven older.
+
+`newer_session_wins_at_once_whichever_replica_each_session_reaches` runs all nine pairs of replicas, and replaces two tests that were expected to fail. A launch costs up to six peer messages of about 20 bytes, and a relaunch after a restart of all servers 300 ms.
 
 **Tests.** `crates/client/tests/sessions/reconnect/session_order.rs`, in which the cases with starts 300 ms apart and with a rolling restart failed before, and `crates/room/src/presence/sessions/tests.rs`.
 
