@@ -41,3 +41,5 @@ the rules could cover both, and each needs a model first: five voters, or a reco
 | Stay in a joint configuration of A1 A2 B1 and A1 B1 B2, which survives any one death | After a wipe of zone B, the others cannot rule out that B1 and B2 had completed the move and gone on. Four replicas in two zones also exceed the admission reserve by a third |
 
 With three voters the pause is the price of the safe choice, as the second attempt shows. Only more voters would remove it.
+
+[A fourth attempt](death-after-zone-loss.md) built the first of these, and most rooms no longer wait.

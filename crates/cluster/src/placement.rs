@@ -11,7 +11,7 @@ use crate::load::{FOLLOWER_WEIGHT, LEADER_WEIGHT, ReplicaPriority};
 use crate::view::{View, count_zones, hash_member_id, hash_members, hash_node_id, mix_bits};
 use crate::{Host, NodeLoad, NodeState, UnavailableReason};
 
-/// How long a room goes without its third copy before it puts two in one zone, whose wipe would then end its match.
+/// How long a room goes without its third copy before it puts two in one zone, if no player could undo that zone's wipe.
 /// It leaves 10 s for the repair before a further death 30 s after the first. See journal/waiting-for-a-zone.md.
 pub const ZONE_WAIT_US: u64 = 20_000_000;
 /// Below this utilization a node moves no running room for balance: the imbalance is harmless, and a move is not free.

@@ -12,7 +12,7 @@ pub enum RecoveryRule {
     Majority,
     /// Rule 2: all three nodes answered, at least two with a log.
     AllNodes,
-    /// Rule 3: two nodes answered, both with a log, and the players testified.
+    /// Rule 3: two nodes answered, both with a log, or a running voter and two without one, and the players testified.
     Witnesses,
 }
 
@@ -45,6 +45,8 @@ pub(crate) struct Quorum {
     pub rule: RecoveryRule,
     /// Whether the rule counts a node that has lost its log.
     pub is_disk_lost: bool,
+    /// Whether it counts two such nodes beside a running voter. That succeeds only while all players can testify.
+    pub has_lone_log: bool,
 }
 
 /// Returns the strongest rule under which `supporters`, at most one for each node, may elect a candidate.
@@ -56,13 +58,17 @@ pub(crate) fn find_quorum(
     is_deletion_excluded: bool,
     supporters: &[&Answer],
 ) -> Option<Quorum> {
-    let mut quorum = Quorum { rule: RecoveryRule::Majority, is_disk_lost: false };
+    let mut quorum = Quorum { rule: RecoveryRule::Majority, is_disk_lost: false, has_lone_log: false };
     for voters in configuration.get_halves() {
         // Once a joint configuration is committed, the incoming half has every committed entry. The promises of the
         // outgoing half only exclude a recovery among its nodes, and need no log.
         let min_log_count = if is_committed && voters != configuration.get_final_voters() { 0 } else { 2 };
         let half = find_quorum_for_half(voters, min_log_count, is_deletion_excluded, supporters)?;
-        quorum = Quorum { rule: quorum.rule.max(half.rule), is_disk_lost: quorum.is_disk_lost || half.is_disk_lost };
+        quorum = Quorum {
+            rule: quorum.rule.max(half.rule),
+            is_disk_lost: quorum.is_disk_lost || half.is_disk_lost,
+            has_lone_log: quorum.has_lone_log || half.has_lone_log,
+        };
     }
     Some(quorum)
 }
@@ -86,10 +92,13 @@ fn find_quorum_for_half(
     }
     let rule = match (voter_count, node_count) {
         (2.., _) => RecoveryRule::Majority,
+        // The running voter's log is no old copy, and an empty disk has forgotten no more than an old one may have.
+        (1, 3) if log_count < min_log_count && is_deletion_excluded => RecoveryRule::Witnesses,
         _ if log_count < min_log_count => return None,
         (_, 3) => RecoveryRule::AllNodes,
         (_, 2) => RecoveryRule::Witnesses,
         _ => return None,
     };
-    Some(Quorum { rule, is_disk_lost: rule != RecoveryRule::Majority && log_count < node_count })
+    let is_disk_lost = rule != RecoveryRule::Majority && log_count < node_count;
+    Some(Quorum { rule, is_disk_lost, has_lone_log: is_disk_lost && log_count < min_log_count })
 }

@@ -110,12 +110,18 @@ pub fn handle_acknowledgement(replica: &mut Replica, epoch: u64, length: u32) ->
         && replica.mark_stable(length)
 }
 
+/// Returns whether the first player of a seat may still join.
+#[inline]
+pub(crate) fn has_unclaimed_seat(history: &History) -> bool {
+    history.get_seats().iter().any(|state| state.status == SeatStatus::Unclaimed && state.generation == 0)
+}
+
 /// Returns whether the committed `history` needs no acknowledgement: an unclaimed seat blocks every recovery from a
 /// shorter log, or a player is known to have the end.
 #[inline]
 pub fn is_stable_without_acknowledgement(history: &History) -> bool {
     let seats = history.get_seats();
-    seats.iter().any(|state| state.status == SeatStatus::Unclaimed && state.generation == 0)
+    has_unclaimed_seat(history)
         || (history.has_ended() && (0..seats.len()).any(|seat| history.has_finished(SeatSet::from_seat(seat))))
 }
 

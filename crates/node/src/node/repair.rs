@@ -49,7 +49,8 @@ struct LedRoom {
 /// A voter that is due for a replacement.
 struct Departure {
     member: Member,
-    /// For how long the room has been without a good copy there. A draining node cannot be waited for.
+    /// For how long the room has been without a good copy there. A draining node cannot be waited for, and a
+    /// room that can survive the wipe of a doubled zone does not wait.
     /// `None` if the voter is only slow, which is no reason to give up its zone.
     waited_us: Option<u64>,
     is_due: bool,
@@ -206,8 +207,9 @@ impl Node {
             };
             let is_only_slow = defect.is_none() && !is_unstable && !has_unusable_address;
             let waited_us = match peer.condition.is_draining {
-                true => Some(u64::MAX),
-                false => (!is_only_slow).then(|| now_us - since_us.min(degraded_since_us)),
+                false if is_only_slow => None,
+                false if !slot.room.can_recover_from_lone_log() => Some(now_us - since_us.min(degraded_since_us)),
+                _ => Some(u64::MAX),
             };
             let is_urgent = is_unstable || is_due && defect.is_some() && has_lasting_defect;
             // Of two followers without a link, the one that lacks more links goes.

@@ -41,7 +41,8 @@ pub enum Recoverability {
     Recoverable,
     /// A recovery starts once a client connects. See [`Replica::note_client_contact`].
     NeedsClient,
-    /// All nodes have answered, and too few of them can have a log. No recovery uses this one.
+    /// All nodes have answered, and too few of them can have a log. No recovery uses this one, unless a voter still runs
+    /// and all players testify.
     Unrecoverable,
 }
 
@@ -131,7 +132,11 @@ impl Replica {
     /// Ends an election, a recovery or a leadership, and yields to the rival that ended it.
     pub(super) fn back_off(&mut self, now_us: u64, host: &mut impl Host) {
         let delay_us = self.measure_timeouts(host).get_backoff_us(self.count_failed_attempts(), host.get_random());
-        self.role = RoleState::Candidate(Candidate::new(CandidateState::Yielding, now_us + delay_us));
+        let mut candidate = Candidate::new(CandidateState::Yielding, now_us + delay_us);
+        if self.get_recoverability() == Some(Recoverability::Unrecoverable) {
+            candidate.recoverability = Recoverability::Unrecoverable;
+        }
+        self.role = RoleState::Candidate(candidate);
     }
 
     /// Counts the ballots between the last committed one and the current one.
@@ -222,6 +227,7 @@ impl Replica {
     /// Returns the strongest quorum among this replica and the answers selected by `predicate`.
     fn find_quorum(&self, host: &impl Host, predicate: impl Fn(&Answer) -> bool) -> Option<Quorum> {
         self.find_quorum_with_contact(self.has_client_contact, host, predicate)
+            .filter(|quorum| !quorum.has_lone_log || self.may_have_witnesses)
     }
 
     fn find_quorum_with_contact(
@@ -299,8 +305,10 @@ impl Replica {
             members.any(|member| member.id.node_id == voter.id.node_id)
         };
         let is_usable = |answer: &Answer| answer.status.activity != Activity::Empty || self.is_supporter(answer);
-        let has_quorum =
-            |has_client_contact| self.find_quorum_with_contact(has_client_contact, host, is_usable).is_some();
+        let has_quorum = |has_client_contact| {
+            self.find_quorum_with_contact(has_client_contact, host, is_usable)
+                .is_some_and(|quorum| !quorum.has_lone_log)
+        };
         if !self.get_members().all(has_answered) {
             // A node that falls silent gains no log.
             self.get_recoverability()

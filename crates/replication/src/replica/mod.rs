@@ -90,6 +90,8 @@ pub struct Replica {
     /// The epoch of the latest leader whose status was needed, and the restart epoch of its log.
     verified_leader: Option<(u64, u64)>,
     has_client_contact: bool,
+    /// See [`Self::set_may_have_witnesses`].
+    may_have_witnesses: bool,
     /// The voter for which this replica last stepped down, because it may have deleted the room.
     empty_voter_id: Option<MemberId>,
     former_members: Option<Box<FormerMembers>>,
@@ -159,6 +161,7 @@ impl Replica {
             requested_epoch: 0,
             verified_leader: None,
             has_client_contact: false,
+            may_have_witnesses: false,
             empty_voter_id: None,
             former_members: None,
             notes,
@@ -314,6 +317,11 @@ impl Replica {
     pub fn get_successor(&self) -> Option<&Member> {
         let leader_id = self.get_leader()?.id;
         self.get_members().find(|member| member.id != leader_id)
+    }
+
+    /// Sets whether a player may testify to a recovery. Without one, a lone log starts none.
+    pub fn set_may_have_witnesses(&mut self, may_have_witnesses: bool) {
+        self.may_have_witnesses = may_have_witnesses;
     }
 
     /// Iterates over the voters of the newest configuration in rank order: three, or four during a change.

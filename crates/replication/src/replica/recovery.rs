@@ -92,7 +92,7 @@ impl RecoveryPhase {
     /// Returns the next phase, given the `quorum` that has promised, [`HistoryCheck::peer_lengths`], and whether the third
     /// node has had time to answer.
     fn get_next(self, quorum: Option<Quorum>, peer_lengths: [u32; 2], is_deferral_over: bool) -> Self {
-        let Some(Quorum { rule, is_disk_lost }) = quorum else { return Self::CollectingPromises };
+        let Some(Quorum { rule, is_disk_lost, .. }) = quorum else { return Self::CollectingPromises };
         match (rule, self) {
             (RecoveryRule::Majority, _) | (_, Self::Witnessed) | (RecoveryRule::AllNodes, Self::HistoryChecked) => {
                 Self::Complete(rule)

@@ -53,8 +53,11 @@ impl Player {
 
     /// Returns whether testifying to `replica` would change anything.
     pub fn has_testimony(&self, replica: &Replica) -> bool {
-        Some(self.highest_epoch) < replica.get_witness_request()
-            || replica.get_log().get_hash(self.length) == Some(self.chain_hash)
+        Some(self.highest_epoch) < replica.get_witness_request() || self.is_contained_in(replica)
+    }
+
+    pub fn is_contained_in(&self, replica: &Replica) -> bool {
+        replica.get_log().get_hash(self.length) == Some(self.chain_hash)
     }
 
     pub fn testify(&mut self, proposed_epoch: u64) -> WitnessReport {

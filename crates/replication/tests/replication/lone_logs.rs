@@ -92,7 +92,10 @@ fn a_voter_that_was_cut_off_for_the_lifetime_of_a_tombstone_gets_a_live_room() {
 #[test]
 fn a_log_stays_unrecoverable_when_the_other_nodes_fall_silent() {
     let mut simulation = Simulation::start(3);
+    simulation.isolate(0);
+    simulation.play_frames(30);
     (1..3).for_each(|index| simulation.restart(index, 0));
+    simulation.reconnect(0);
     simulation.run_for(500);
     simulation.isolate(0);
     simulation.run_for(500);

@@ -38,7 +38,8 @@ struct Budget {
     restart_exclusion_mask: u8,
     /// How many of the restarts may be with an old or empty disk.
     disk_fault_count: u8,
-    /// Further restarts with an empty disk. After two of them the room may stay paused.
+    /// Further restarts with an empty disk. After two of them the room may stay paused, unless the third node has
+    /// the history of the player.
     wipe_count: u8,
     /// How often a leader stops, losing its datagrams. It may wake at any later step, unaware of its successor.
     pause_count: u8,
@@ -221,6 +222,17 @@ impl State {
             .any(|node| matches!(&self.world.get_node(node).slot, Slot::Tombstone(tombstone) if tombstone.is_ended()))
     }
 
+    /// Returns whether a voter that has not restarted has all that the player has received, and no other node could replace it.
+    fn has_voter_with_player_history(&self) -> bool {
+        let (world, player) = (&self.world, &self.world.checker.player);
+        let is_complete_voter = |node| {
+            world
+                .find_replica(node)
+                .is_some_and(|replica| replica.is_voter(world.get_member(node).id) && player.is_contained_in(replica))
+        };
+        self.sessions.is_none() && world.get_node_count() == 3 && self.get_nodes().any(is_complete_voter)
+    }
+
     fn is_settled(&self) -> bool {
         let leader = self.world.find_settled_leader().and_then(|node| self.world.find_replica(node));
         self.is_fully_connected()
@@ -312,6 +324,9 @@ impl State {
             Action::Wipe { node } => {
                 spend(&mut budget.wipe_count);
                 world.restart(node, 0);
+                for node in 0..world.get_node_count() {
+                    world.call(node, |replica, _, _| replica.set_may_have_witnesses(true));
+                }
             }
             Action::Pause { leader } => {
                 spend(&mut budget.pause_count);
@@ -511,7 +526,8 @@ impl Model for ReplicationModel {
             Property::always("safety", |_, state: &State| state.world.checker.violation.is_none()),
             Property::always("a connected room settles", |model: &Self, state: &State| {
                 state.has_retired_node()
-                    || model.budget.wipe_count - state.budget.wipe_count >= 2
+                    || (model.budget.wipe_count - state.budget.wipe_count >= 2
+                        && !state.has_voter_with_player_history())
                     || !(state.is_fully_connected() && state.is_player_receiving)
                     || state.get_next_step().is_some()
                     || state.is_settled()
@@ -589,6 +605,14 @@ define_checks! {
     deep_two_wiped_disks_in_a_partition: 3, { partition_count: 2, wipe_count: 2 };
     #[ignore = "minutes"]
     deep_move_with_three_wiped_disks: 4, { replacement_count: 1, wipe_count: 3 };
+    #[ignore = "minutes"]
+    deep_missed_move_with_two_wiped_disks: 4, { replacement_count: 1, wipe_count: 2, partition_count: 1, initial_side_mask: 0b0010 };
+    #[ignore = "minutes"]
+    deep_unwitnessed_move_with_two_wiped_disks: 4, { replacement_count: 1, wipe_count: 2, partition_count: 1, starts_without_player: true, initial_side_mask: 0b0010 };
+    #[ignore = "minutes"]
+    deep_release_with_two_wiped_disks: 3, { relaunch_count: 1, release_count: 1, wipe_count: 2, partition_count: 1, initial_side_mask: 0b010, offline_session_mask: 0b011 };
+    #[ignore = "minutes"]
+    deep_recovery_before_two_wiped_disks: 3, { restart_count: 1, wipe_count: 2, partition_count: 1, initial_side_mask: 0b010 };
     former_members: 6, { restart_count: 3, unrepaired_count: 1 };
     #[ignore = "minutes"]
     deep_former_members: 6, { restart_count: 3, unrepaired_count: 2 };

@@ -260,8 +260,34 @@ fn two_running_voters_resume_without_witnesses_after_an_unfinished_recovery() {
 }
 
 #[test]
-fn rule_4_one_log_is_not_enough() {
+fn rule_3_a_running_voter_and_two_empty_disks_recover_only_once_the_player_testifies() {
     let mut simulation = Simulation::start(3);
+    simulation.is_player_connected = false;
+    simulation.restart(0, 0);
+    simulation.restart(1, 0);
+    assert_paused(&mut simulation, [0, 2]);
+    simulation.is_player_connected = true;
+    assert_eq!(simulation.wait_until_settled(), 2);
+    assert_eq!(get_rule(&simulation, 2), Some(RecoveryRule::Witnesses));
+}
+
+#[test]
+fn rule_3_a_running_voter_that_lacks_received_frames_does_not_recover_with_two_empty_disks() {
+    let mut simulation = Simulation::start(3);
+    simulation.isolate(2);
+    simulation.play_frames(5);
+    simulation.restart(0, 0);
+    simulation.restart(1, 0);
+    simulation.reconnect(2);
+    assert_paused(&mut simulation, [0, 2]);
+    simulation.wait_until(|simulation| simulation.get_replica(2).get_witness_request().is_some());
+    assert_eq!(simulation.world.testify(2), Some(WitnessOutcome::HistoryMissing));
+}
+
+#[test]
+fn rule_4_one_restored_log_is_not_enough() {
+    let mut simulation = Simulation::start(3);
+    simulation.cut_power(2);
     simulation.restart(0, 0);
     simulation.restart(1, 0);
     assert_paused(&mut simulation, [0, 2]);
@@ -277,6 +303,11 @@ fn rule_4_a_partial_copy_on_a_wiped_disk_is_not_a_log() {
     simulation.run_for(100);
     assert!(simulation.get_replica(1).get_log().get_length() > 11);
     simulation.restart(0, 0);
+    // As a log it would permit rule 2, which needs no player.
+    simulation.is_player_connected = false;
+    assert_paused(&mut simulation, [1, 2]);
+    simulation.cut_power(2);
+    simulation.is_player_connected = true;
     assert_paused(&mut simulation, [1, 2]);
 }
 

@@ -224,7 +224,10 @@ impl World {
 
     pub fn note_client_contact(&mut self, index: usize) {
         if self.find_replica(index).is_some_and(|replica| replica.get_leader().is_none()) {
-            self.call(index, |replica, _, _| replica.note_client_contact());
+            self.call(index, |replica, _, _| {
+                replica.note_client_contact();
+                replica.set_may_have_witnesses(true);
+            });
         }
     }
 

@@ -6,6 +6,7 @@ use framelog_replication::Replica;
 use super::Room;
 use crate::ages::Milestone;
 use crate::role::Role;
+use crate::stable_prefix::has_unclaimed_seat;
 use crate::timers::Timer;
 
 impl Room {
@@ -85,6 +86,11 @@ impl Room {
 
     pub fn get_connection_count(&self) -> usize {
         self.delivery.get_connection_count()
+    }
+
+    /// Returns whether every open seat has a player who could testify, so that one voter can outlast the disks of both others.
+    pub fn can_recover_from_lone_log(&self) -> bool {
+        self.committed.get_history().is_some_and(|history| !history.has_ended() && !has_unclaimed_seat(history))
     }
 
     /// Returns the seats whose players this replica has heard on a connection since `since_us`.

@@ -6,7 +6,7 @@ use framelog_replication::EntryRun;
 use super::Room;
 use crate::ages::{AGE_REPORT_INTERVAL_US, Milestone};
 use crate::committed::LogChanges;
-use crate::end_confirmation::propose_confirmation;
+use crate::end_confirmation::{has_committed_end, propose_confirmation};
 use crate::progress::{assume_schedule, send_progress_report};
 use crate::release::release_committed_entries;
 use crate::role::{Ended, Leader, Role};
@@ -153,6 +153,11 @@ impl Room {
     /// Advances a recovery, the confirmation of the end, and the wait for the result.
     #[cold]
     pub(super) fn advance_transition(&mut self, now_us: u64, host: &mut impl Host) {
+        if self.leadership.is_leaderless() {
+            // A log with the end recovers without a witness, so nobody would show that its room still exists.
+            let has_ended = self.committed.has_ended() || has_committed_end(&self.replica, self.committed.get_length());
+            self.replica.set_may_have_witnesses(!has_ended && self.delivery.get_connection_count() > 0);
+        }
         // The replica's own promise, once durable, may be the last one that a history check needs.
         self.replica.advance(now_us, host);
         self.follow_log(now_us, host);

@@ -18,7 +18,7 @@ fn assert_scenario_passes(name: &str, room_count: usize, duration_s: f64, match_
 }
 
 #[test]
-fn a_short_zone_outage_puts_no_two_replicas_in_one_zone() {
+fn a_wipe_of_one_zone_after_a_short_outage_of_another_loses_no_match() {
     assert_scenario_passes("zone-wipe", 12, 30.0, 40.0);
 }
 
@@ -295,14 +295,40 @@ fn rooms_that_expire_during_a_drain_do_not_prolong_its_redirects() {
 }
 
 #[test]
-#[should_panic(expected = "a death 15 s after a zone's loss stalls rooms")]
-fn known_issue_a_death_while_rooms_wait_for_a_lost_zone_stalls_them() {
+fn a_death_soon_after_the_loss_of_a_zone_stalls_no_room() {
+    for delay_s in [5, 15] {
+        let faults = format!(
+            "{{ at_s = 1, kind = 'power_loss', target = 'zone:2', expect = 'failover' }},
+            {{ at_s = {}, kind = 'power_loss', target = 'busiest', expect = 'failover' }}",
+            1 + delay_s
+        );
+        let mut scenario = create_scenario(9, 20, &faults);
+        scenario.infrastructure.zones = 3;
+        let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
+        let stall_ms = get_metric(&outcome, "stall_max_ms");
+        assert!(stall_ms <= 300.0, "a death {delay_s} s after a zone's loss stalls rooms for {stall_ms} ms");
+    }
+}
+
+#[test]
+fn matches_survive_the_wipe_of_a_zone_with_two_of_their_replicas() {
     let faults = r#"
         { at_s = 1, kind = "power_loss", target = "zone:2", expect = "failover" },
-        { at_s = 16, kind = "power_loss", target = "busiest", expect = "failover" }"#;
-    let mut scenario = create_scenario(9, 20, faults);
-    scenario.infrastructure.zones = 3;
+        { at_s = 24, kind = "power_loss", target = "zone:0", expect = "pause", restart_after_s = 1, disk = "empty" }"#;
+    // Zone 0 has two of the three servers that remain.
+    let mut scenario = create_scenario(4, 30, faults);
+    (scenario.infrastructure.zones, scenario.room_classes[0].tick_hz) = (3, 20.0.into());
+    assert_eq!(get_metric(&simulate_scenario(&scenario), "completed_matches"), ROOM_COUNT as f64);
+}
+
+#[test]
+#[should_panic(expected = "stall_max_ms exceeds 300")]
+fn known_issue_a_death_soon_after_the_loss_of_a_zone_stalls_no_room_with_a_seat_that_never_joined() {
+    let faults = r#"
+        { at_s = 1, kind = "power_loss", target = "zone:2", expect = "failover" },
+        { at_s = 12, kind = "power_loss", target = "zone:1", expect = "failover" }"#;
+    let mut scenario = create_scenario(4, 14, faults);
+    (scenario.infrastructure.zones, scenario.rooms.no_show_probability) = (3, 0.3);
     let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
-    let stall_ms = get_metric(&outcome, "stall_max_ms");
-    assert!(stall_ms <= 300.0, "a death 15 s after a zone's loss stalls rooms for {stall_ms} ms");
+    assert_metric_at_most(&outcome, "stall_max_ms", 300.0);
 }

@@ -1,0 +1,29 @@
+# A server's death within 20 s of a zone's loss paused rooms
+
+**Found by** a review of the known bugs. It was a regression against `402d2b3`.
+
+**Cause.** Rooms [waited 20 s](waiting-for-a-zone.md) with two copies, because a third in one of the remaining zones made that zone's wipe final. Readiness cannot hold back a wipe that is an accident.
+
+**Fix.** The wipe is no longer final. If all three nodes answer, one is a voter that has not restarted and the others have lost their logs, the room recovers by rule 3: every seat testifies.
+A room that can do so replaces its lost replica after the usual 3 s.
+
+Rule 3 already allows one current log beside a copy of any age, while the third node may even be running. An empty disk has forgotten no more than such a copy, and a voter that has not restarted is
+known to be current, which a restored log is not. The earlier plan of a recovery from one log forked because it took signed reports of some players in place of rule 3's conditions.
+A log with the end needs no witness, so it does not recover this way. Nor does a room without a connection start an attempt.
+
+**A failed version** removed the wait altogether. `zone-wipe.toml` then lost one room of 94, in which a player had not joined yet. An unclaimed seat blocks rule 3, and must: the room's entries count as stable
+without an acknowledgement. Such rooms, and ended ones, still wait, because a pause is better than a loss.
+
+| Matches lost, simulated | Before | After |
+|---|---|---|
+| `zone-loss-then-death.toml`, with the death 4, 5 or 15 s after the zone's | 21 each | 0 |
+| `zone-wipe.toml`, seeds 1 to 3 | 0 | 0 |
+| The same with an outage of 30 s | 33, 28, 37 | 0, 1, 0 |
+
+**Cost.** A zone's outage of 3 to 20 s now moves its replicas away and back. If another zone loses its disks before they are back, a match that used to survive for certain needs all its players connected,
+and a third replica that has every frame which they received.
+
+**Open.** A room with a seat that nobody has joined still pauses.
+
+**Tests.** `a_death_soon_after_the_loss_of_a_zone_stalls_no_room` was an expected failure. The model `two_wiped_disks` now requires that such a room settles, and failed before.
+`matches_survive_the_wipe_of_a_zone_with_two_of_their_replicas` has the whole system.
