@@ -9,7 +9,7 @@ use framelog_scenario::Infrastructure;
 use crate::port_block::MAX_THREAD_COUNT;
 
 const REPLICA_COUNT: usize = 3;
-const MAX_SERVER_COUNT: usize = 500;
+const MAX_SERVER_COUNT: usize = 1000;
 
 /// What to start.
 #[derive(Clone, Debug)]

@@ -22,6 +22,8 @@ use crate::{ApiClient, ClusterOptions, Emulation, disk};
 
 const SEED_COUNT: usize = 5;
 const READY_TIMEOUT: Duration = Duration::from_secs(60);
+/// A status asks every node, so the other servers of a larger cluster are asked only whether they are ready.
+const MAX_STATUS_SERVER_COUNT: usize = 32;
 const LOG_TAIL_LINE_COUNT: usize = 5;
 
 struct Server {
@@ -104,11 +106,15 @@ impl LocalCluster {
         let indices = (0..self.servers.len()).filter(|&index| self.is_running(index) && !self.servers[index].is_paused);
         let indices: Vec<usize> = indices.collect();
         let node_count = indices.len() * usize::from(self.options.thread_count);
-        for index in indices {
-            while !self.get_api_client(index).fetch_status().is_ok_and(|status| {
+        let is_ready = |index, client: &ApiClient| match index {
+            MAX_STATUS_SERVER_COUNT.. => client.is_ready(),
+            _ => client.fetch_status().is_ok_and(|status| {
                 status.is_ready
                     && status.nodes.iter().filter(|node| node.state == NodeState::Alive).count() >= node_count
-            }) {
+            }),
+        };
+        for index in indices.into_iter().rev() {
+            while !is_ready(index, self.get_api_client(index)) {
                 if let Some((index, status)) = self.poll_exit() {
                     bail!("server {index} ended with {status}: {}", self.read_log_tail(index));
                 }

@@ -12,9 +12,12 @@ const BLOCK_SIZE: u16 = 2 * MAX_THREAD_COUNT + 1;
 /// Blocks lie below Linux's ephemeral range, so no client socket takes the port of a server that is restarting.
 const FIRST_PORT: u16 = 10_240;
 const BLOCK_COUNT: u16 = (32_768 - FIRST_PORT) / BLOCK_SIZE;
+/// The second is used only once the first has no free block.
+const IP_ADDRESSES: [Ipv4Addr; 2] = [Ipv4Addr::LOCALHOST, Ipv4Addr::new(127, 0, 0, 2)];
 
 /// The ports of one server. A TCP listener on the block's first port excludes other local clusters.
 pub struct PortBlock {
+    ip_address: Ipv4Addr,
     first_port: u16,
     _lock: TcpListener,
 }
@@ -22,8 +25,10 @@ pub struct PortBlock {
 impl PortBlock {
     pub fn reserve() -> anyhow::Result<Self> {
         let first_index = rand::rng().random_range(0..BLOCK_COUNT);
-        (0..BLOCK_COUNT)
-            .find_map(|offset| Self::try_reserve(FIRST_PORT + (first_index + offset) % BLOCK_COUNT * BLOCK_SIZE))
+        let ports = (0..BLOCK_COUNT).map(|offset| FIRST_PORT + (first_index + offset) % BLOCK_COUNT * BLOCK_SIZE);
+        IP_ADDRESSES
+            .into_iter()
+            .find_map(|ip_address| ports.clone().find_map(|port| Self::try_reserve(ip_address, port)))
             .with_context(|| format!("no block of {BLOCK_SIZE} loopback ports is free in {FIRST_PORT}..32768"))
     }
 
@@ -33,11 +38,12 @@ impl PortBlock {
         let last_port = first_port + usize::from(BLOCK_SIZE) - 1;
         let requirement = format!("server {index} needs the loopback ports {first_port} to {last_port}");
         anyhow::ensure!(last_port <= usize::from(u16::MAX), "{requirement}, but the highest port is {}", u16::MAX);
-        Self::try_reserve(first_port as u16).with_context(|| format!("{requirement}, but one is in use or privileged"))
+        Self::try_reserve(Ipv4Addr::LOCALHOST, first_port as u16)
+            .with_context(|| format!("{requirement}, but one is in use or privileged"))
     }
 
-    fn try_reserve(first_port: u16) -> Option<Self> {
-        let block = Self { first_port, _lock: TcpListener::bind((Ipv4Addr::LOCALHOST, first_port)).ok()? };
+    fn try_reserve(ip_address: Ipv4Addr, first_port: u16) -> Option<Self> {
+        let block = Self { ip_address, first_port, _lock: TcpListener::bind((ip_address, first_port)).ok()? };
         TcpListener::bind(block.get_api_address()).ok()?;
         TcpListener::bind(block.get_gateway_address()).ok()?;
         (0..BLOCK_SIZE).all(|offset| UdpSocket::bind(block.get_address(offset)).is_ok()).then_some(block)
@@ -64,6 +70,6 @@ impl PortBlock {
     }
 
     fn get_address(&self, offset: u16) -> SocketAddr {
-        (Ipv4Addr::LOCALHOST, self.first_port + offset).into()
+        (self.ip_address, self.first_port + offset).into()
     }
 }
