@@ -56,5 +56,5 @@ Each has a test in `lost_keys.rs` that is expected to fail.
 
 | Case | Why |
 |---|---|
-| After a partition of 5 h 25 min, both sides bind a new key, and a listing omits the other side's rooms | Neither request names a server. Closing it means that keys and listings never resume without an operator |
+| After a partition of 5 h 25 min, both sides bind a new key, and a listing omits the other side's rooms | Neither request names a server. It was [closed later](api-long-partition-splits-keys.md) |
 | The owners restart before one has stored a winner, or before any was chosen | The answer is 503, which is safe. A fix needs a sync or a log entry in each creation |

@@ -138,6 +138,12 @@ impl From<UnavailableReason> for ApiError {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FirstServerIds(pub [Option<framelog_protocol::ServerId>; 4]);
 
+impl FirstServerIds {
+    pub(crate) fn new(server_ids: &[framelog_protocol::ServerId]) -> Self {
+        Self(std::array::from_fn(|index| server_ids.get(index).copied()))
+    }
+}
+
 impl std::fmt::Display for FirstServerIds {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
         write!(
@@ -171,6 +177,11 @@ pub enum UnavailableReason {
          or use another key or none"
     )]
     FailedServers { server_count: u16, server_ids: FirstServerIds },
+    #[error(
+        "most servers are missing, {server_count} of them for a long time ({server_ids}); restore the network, or start \
+         servers with their ids"
+    )]
+    MissingMajority { server_count: u16, server_ids: FirstServerIds },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -22,8 +22,8 @@ use crate::operation::{
 };
 use crate::state::{MAX_OPERATION_COUNT, State};
 use crate::{
-    ApiError, ApiRequest, ApiResponse, ClusterConfig, ClusterStatus, Host, MAX_PAGE_LIMIT, MAX_SPECTATOR_DELAY_MS,
-    NodeLoad, NodeState, NodeStatus, RoomLocation, UnavailableReason,
+    ApiError, ApiRequest, ApiResponse, ClusterConfig, ClusterStatus, FirstServerIds, Host, MAX_PAGE_LIMIT,
+    MAX_SPECTATOR_DELAY_MS, NodeLoad, NodeState, NodeStatus, RoomLocation, UnavailableReason,
 };
 
 const MAX_LOCATING_ROOM_COUNT: usize = 256;
@@ -105,6 +105,17 @@ impl Cluster {
     fn is_isolated_since_start(&self) -> bool {
         let view = self.state.membership.get_view();
         !self.has_joined_majority && (!view.has_heard_of_most_servers() || self.find_unheard_server().is_some())
+    }
+
+    /// Returns why the node creates no room, if the other servers might deny one that it created.
+    fn find_minority_refusal(&self, now_us: u64) -> Option<UnavailableReason> {
+        let view = self.state.membership.get_view();
+        if self.state.completeness.get_unconfirmed_nodes().has_minority_timed_out(now_us, view) {
+            let server_ids = view.list_overdue_servers();
+            let (server_count, server_ids) = (server_ids.len() as u16, FirstServerIds::new(&server_ids));
+            return Some(UnavailableReason::MissingMajority { server_count, server_ids });
+        }
+        self.is_isolated_since_start().then_some(UnavailableReason::TooFewServers)
     }
 
     /// Returns a voter of the member file of which no run is known, until the known servers have outnumbered those.
@@ -194,9 +205,10 @@ impl Cluster {
     /// Starts `request`. [`Self::poll_api_response`] later returns its response with `request_id`.
     pub fn handle_api_request(&mut self, now_us: u64, host: &mut dyn Host, request_id: u64, request: ApiRequest) {
         // A creation with a key needs a majority anyway, and its retry must find an existing room.
-        if matches!(request, ApiRequest::CreateRoom { idempotency_key: None, .. }) && self.is_isolated_since_start() {
-            let response = ApiResponse::Error(UnavailableReason::TooFewServers.into());
-            return self.state.api_responses.push_back((request_id, response));
+        if matches!(request, ApiRequest::CreateRoom { idempotency_key: None, .. })
+            && let Some(reason) = self.find_minority_refusal(now_us)
+        {
+            return self.state.api_responses.push_back((request_id, ApiResponse::Error(reason.into())));
         }
         self.run_action(now_us, host, |state, context| {
             if let Err(error) = state.start_api_request(context, request_id, request) {

@@ -4,12 +4,14 @@
 //! then runs a round in which every holder confirms that the owners have acknowledged its publications. A node that
 //! joins or returns may bring rooms on its disk, so the others run a round too, and deny no room meanwhile.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use framelog_protocol::{BootId, Member, MemberId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::departures::Departures;
+use crate::failure_reports::{FailureKnowledge, FailureReports};
 use crate::message::{Context, Message};
 use crate::unconfirmed_nodes::{NodeAges, Page, PageRequest, UnconfirmedNodes};
 use crate::view::{Shard, View, ViewEntry, is_one_server};
@@ -17,8 +19,6 @@ use crate::{BatchPacer, NodeState};
 
 /// The most shards that a confirmation can exclude.
 pub(crate) const MAX_PENDING_SHARD_COUNT: usize = 128;
-/// The most failed nodes that a reply names.
-pub(crate) const MAX_FAILED_NODE_COUNT: usize = 48;
 /// After this long a round goes without one server, or one silent zone, whose rooms the other copies have covered. It
 /// exceeds the time for which a failed node is awaited, so it matters only for nodes that gossip lists as running.
 const SINGLE_FAULT_TIMEOUT_US: u64 = 15_000_000;
@@ -37,9 +37,11 @@ pub(crate) enum CompletenessMessage {
         pending_shards: Option<Vec<Shard>>,
         failed_node_ids: Vec<NodeId>,
         page: Page,
-        /// The sender has finished a round, so it knows which failed nodes are still awaited.
         #[serde(deserialize_with = "framelog_protocol::deserialize_trailing_field")]
-        is_established: bool,
+        knowledge: FailureKnowledge,
+        /// `failed_node_ids` include several servers that were the majority.
+        #[serde(deserialize_with = "framelog_protocol::deserialize_trailing_field")]
+        is_majority: bool,
     },
 }
 
@@ -60,8 +62,6 @@ struct ConfirmationRound {
     busy_members: BTreeSet<MemberId>,
     /// Whether a holder has named a failed node that the local list lacks.
     has_unknown_failures: bool,
-    /// The failed nodes that established nodes have named; `None` until one of those has confirmed.
-    awaited_node_ids: Option<BTreeSet<NodeId>>,
     pacer: BatchPacer,
     /// The nodes that have not replied to their latest request.
     unanswered_members: BTreeSet<MemberId>,
@@ -86,6 +86,7 @@ pub(crate) struct Completeness {
     /// The local node's gossip generation, which rises when others have listed it as down.
     generation: u32,
     unconfirmed_nodes: UnconfirmedNodes,
+    pub failure_reports: FailureReports,
 }
 
 impl Completeness {
@@ -100,6 +101,7 @@ impl Completeness {
             repetition_delay_us: 0,
             generation: 0,
             unconfirmed_nodes: UnconfirmedNodes::new(retention_us),
+            failure_reports: FailureReports::default(),
         }
     }
 
@@ -164,39 +166,41 @@ impl Completeness {
         self.exclusions.is_some()
     }
 
-    /// Notes the failed nodes that an established node has named in a confirmation.
-    pub fn add_awaited_nodes(&mut self, round_id: u64, node_ids: &[NodeId]) {
-        if let Some(round) = self.round.as_mut().filter(|round| round.started_us == round_id) {
-            round.awaited_node_ids.get_or_insert_default().extend(node_ids);
+    pub fn get_failure_knowledge(&self, view: &View, local_id: MemberId) -> FailureKnowledge {
+        match self.is_established() && !view.has_restarted_near_failures(local_id) {
+            true => FailureKnowledge::Complete,
+            false => FailureKnowledge::Incomplete,
         }
     }
 
-    /// Returns the missing nodes that need not be awaited: those whose rooms have all expired, and those of the member
-    /// file whose failure the running nodes have already dealt with.
-    pub fn take_released_nodes(&mut self, view: &View, departures: &Departures) -> Vec<NodeId> {
-        let get_node_id = |entry: &ViewEntry| entry.member.id.node_id;
+    fn is_awaiting_only_failures(&self, view: &View) -> bool {
         let mut running = view.get_entries().iter().filter(|entry| entry.state != NodeState::Down);
-        let mut node_ids = Vec::new();
-        if let Some(round) = &self.round
-            && let Some(awaited_ids) = round.awaited_node_ids.as_ref().filter(|ids| ids.len() < MAX_FAILED_NODE_COUNT)
-            && running.all(|entry| round.is_confirmed(entry))
-        {
-            let is_obsolete = |entry: &&ViewEntry| {
-                entry.member.id.boot_id == BootId::UNKNOWN
-                    && entry.may_have_unpublished_rooms()
-                    && departures.has_later_failure(get_node_id(entry), entry.generation)
-                    && !awaited_ids.contains(&get_node_id(entry))
-            };
-            node_ids.extend(view.get_entries().iter().filter(is_obsolete).map(get_node_id));
-        }
+        self.round.as_ref().is_some_and(|round| running.all(|entry| round.is_confirmed(entry)))
+    }
+
+    /// Returns the missing nodes that need not be awaited: those whose keys have all expired, and those of the member
+    /// file or of a mass failure that the other nodes have already dealt with.
+    pub fn take_released_nodes(&mut self, now_us: u64, view: &View, departures: &Departures) -> Vec<NodeId> {
+        let get_node_id = |entry: &ViewEntry| entry.member.id.node_id;
+        let is_awaiting_only_failures = LazyCell::new(|| self.is_awaiting_only_failures(view));
+        let is_obsolete = |entry: &&ViewEntry| {
+            let is_known_failure = entry.member.id.boot_id == BootId::UNKNOWN
+                && departures.has_later_failure(get_node_id(entry), entry.generation);
+            // Gossip spreads the voters of another node's old disk.
+            is_known_failure && entry.is_voter && self.is_established()
+                || (is_known_failure || view.has_mass_failure)
+                    && *is_awaiting_only_failures
+                    && self.failure_reports.is_released(view, entry)
+        };
+        let mut node_ids = Vec::from_iter(view.iter_awaited_failures().filter(is_obsolete).map(get_node_id));
         for node_id in node_ids.iter().filter(|_| self.exclusions.is_none()) {
             // The next round brings the true age of a node that is still unconfirmed.
             self.unconfirmed_nodes.remove_node(*node_id);
             self.round = None;
         }
-        if view.has_mass_failure {
+        if view.has_mass_failure && !view.is_outnumbered {
             let overdue_ids = view.get_entries().iter().filter(|entry| entry.is_overdue()).map(get_node_id);
-            node_ids.extend(overdue_ids.filter(|node_id| !self.unconfirmed_nodes.contains_node(*node_id)));
+            node_ids.extend(overdue_ids.filter(|node_id| !self.unconfirmed_nodes.may_hold_keys(now_us, *node_id)));
         }
         node_ids
     }
@@ -268,6 +272,15 @@ impl Completeness {
     }
 
     pub fn advance(&mut self, context: &mut Context, view: &View) {
+        if view.iter_awaited_failures().next().is_none() {
+            self.failure_reports = FailureReports::default();
+        } else if view.has_mass_failure
+            && self.get_failure_knowledge(view, context.local.id) == FailureKnowledge::Incomplete
+            && self.is_awaiting_only_failures(view)
+        {
+            let members = self.failure_reports.poll_batch(context.now_us, context.local.id, view);
+            self.request_confirmations(context, view, &members);
+        }
         if self.round.is_none() && view.is_settled && view.has_majority && self.needs_round(context.now_us, view) {
             self.round = Some(ConfirmationRound::new(context.now_us, view));
         }
@@ -278,6 +291,15 @@ impl Completeness {
             }
         } else if let Some(round) = &mut self.round {
             round.send_requests(context, view, self.unconfirmed_nodes.build_first_page_request(view));
+        }
+    }
+
+    /// Asks `members` outside any round. The id of the request is its time.
+    pub fn request_confirmations(&self, context: &mut Context, view: &View, members: &[Member]) {
+        let round = ConfirmationRound { started_us: context.now_us, ..ConfirmationRound::default() };
+        for member in members {
+            let page_request = self.unconfirmed_nodes.build_first_page_request(view);
+            context.send_message(member, round.build_request(view, member, page_request));
         }
     }
 

@@ -14,6 +14,8 @@ mod copysets;
 mod departures;
 mod directory;
 mod duplicate_id;
+mod failure_order;
+mod failure_reports;
 mod feed_cursor;
 mod handover_receipt;
 mod host;

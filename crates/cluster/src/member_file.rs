@@ -34,6 +34,8 @@ pub(crate) enum Standing {
     Overdue,
     /// A missing voter whose rooms the other nodes have already published.
     ReplacedVoter,
+    /// Like `Overdue`, with [`ViewEntry::was_majority`].
+    OverdueMajority,
 }
 
 impl Standing {
@@ -56,6 +58,7 @@ impl StoredMember {
         let standing = match (entry.is_voter, entry.has_handed_over) {
             (true, _) if !entry.may_have_unpublished_rooms() => Standing::ReplacedVoter,
             (true, _) => Standing::Voter,
+            _ if entry.is_overdue() && entry.was_majority => Standing::OverdueMajority,
             _ if entry.is_overdue() => Standing::Overdue,
             (false, false) => Standing::Failed,
             (false, true) => Standing::HandedOver,

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cluster_identity::{ClusterIdentity, IdentityGossip};
 use crate::departures::{self, BucketHashes, Departure, Departures};
+use crate::failure_order::FailureOrder;
 use crate::identity::{BUCKET_COUNT, DRAIN_GENERATION_COUNT, Identity, Phase, Record, get_bucket, is_down};
 use crate::member_file::{Standing, StoredMember};
 use crate::message::{Context, Destination, Message};
@@ -95,6 +96,7 @@ pub(crate) struct Membership {
     disputed_records: BTreeMap<NodeId, (Record, u64)>,
     pub cluster_identity: ClusterIdentity,
     departures: Departures,
+    failure_order: FailureOrder,
     round_trip: RoundTripEstimator,
     queueing_delay: QueueingDelay,
     rng: SmallRng,
@@ -150,6 +152,7 @@ impl Membership {
             disputed_records: BTreeMap::new(),
             cluster_identity: ClusterIdentity::new(local, now_us),
             departures: Departures::default(),
+            failure_order: FailureOrder::default(),
             round_trip: RoundTripEstimator::default(),
             queueing_delay: QueueingDelay::default(),
             rng: SmallRng::seed_from_u64(!random_seed),
@@ -227,7 +230,9 @@ impl Membership {
             }
             let record = match standing {
                 Standing::Voter | Standing::ReplacedVoter => Record::alive(identity),
-                Standing::Failed | Standing::Overdue => Record::new(identity, 0, State::Down),
+                Standing::Failed | Standing::Overdue | Standing::OverdueMajority => {
+                    Record::new(identity, 0, State::Down)
+                }
                 Standing::HandedOver => Record::new(identity.with_phase(Phase::HandedOver), 0, State::Down),
             };
             log_error(self.foca.apply_many([record].into_iter(), false, &mut self.runtime));
@@ -239,7 +244,8 @@ impl Membership {
                 self.failed_voters.remove(&stored.member.id.node_id);
             }
             match stored.standing {
-                Standing::Overdue => self.view.add_to_mass_failure(stored.member.id.node_id),
+                Standing::Overdue => self.view.add_to_mass_failure(stored.member.id.node_id, false),
+                Standing::OverdueMajority => self.view.add_to_mass_failure(stored.member.id.node_id, true),
                 _ => _ = self.changed_members.remove(&stored.member.id),
             }
             self.is_view_stale = true;
@@ -251,9 +257,35 @@ impl Membership {
     pub fn release_nodes(&mut self, node_ids: &[NodeId]) {
         for entry in node_ids.iter().filter_map(|node_id| self.view.get_entry(*node_id)) {
             self.changed_members.remove(&entry.member.id);
-            self.failed_voters.remove(&entry.member.id.node_id);
+            if entry.member.id.boot_id == BootId::UNKNOWN {
+                self.failed_voters.remove(&entry.member.id.node_id);
+            }
             self.is_view_stale = true;
         }
+    }
+
+    /// Takes over another node's verdict on the nodes that the local one still awaits.
+    pub fn add_missing_majority(&mut self, node_ids: &[NodeId]) {
+        for &node_id in node_ids {
+            let entry = self.view.get_entry(node_id);
+            if entry.is_some_and(|entry| entry.is_missing() && entry.has_changed && !entry.was_majority) {
+                self.view.add_to_mass_failure(node_id, true);
+                self.is_view_stale = true;
+            }
+        }
+    }
+
+    /// Notes that a node had published all its records at `requested_us` or later.
+    pub fn record_confirmation(&mut self, member_id: MemberId, requested_us: u64) {
+        self.failure_order.record_confirmation(member_id, requested_us);
+    }
+
+    /// Returns the nodes whose confirmation would show that they have outlived the recent failures.
+    pub fn poll_survivors(&mut self, now_us: u64) -> Vec<Member> {
+        let (mut order, local_id) = (std::mem::take(&mut self.failure_order), self.foca.identity().member.id);
+        let batch = order.poll_batch(now_us, local_id, &self.view, || self.has_suspects());
+        self.failure_order = order;
+        batch.into_iter().copied().collect()
     }
 
     /// Records the handover of a node that no longer exists, and was last known at `generation`.
@@ -377,8 +409,8 @@ impl Membership {
         }
         let now_us = context.now_us;
         while let Some(timer) = self.timers.first_entry().filter(|timer| timer.key().0 <= now_us).map(|e| e.remove()) {
-            if matches!(timer, Timer::RemoveDown(_)) && self.view.alive_server_count < 3 {
-                // New rooms name a server that is down as their third member.
+            if matches!(timer, Timer::RemoveDown(_)) && (self.view.alive_server_count < 3 || self.view.is_outnumbered) {
+                // New rooms name a server that is down as their third member, and a minority must stay one.
                 self.schedule_timer(now_us, DOWN_RECORD_LIFETIME, timer);
                 continue;
             }
@@ -610,7 +642,6 @@ impl Membership {
         let mut changed_members = std::mem::take(&mut self.changed_members);
         let mut departures = std::mem::take(&mut self.departures);
         let mut failed_voters = BTreeMap::new();
-        let lacks_compact_majority = self.view.is_compact_majority_missing();
         let entries = self.iter_records().map(|record| {
             let Identity { member, phase, generation, .. } = record.id().clone();
             let (node_id, is_restored) = (member.id.node_id, member.id.boot_id == BootId::UNKNOWN);
@@ -648,9 +679,12 @@ impl Membership {
                 has_handed_over,
                 has_changed: changed_members.contains_key(&member.id),
                 is_voter: state != NodeState::Down || failed_voters.contains_key(&node_id),
-                is_in_mass_failure: is_missing
-                    && old_entry
-                        .is_some_and(|old| old.is_in_mass_failure || lacks_compact_majority && old.is_missing()),
+                is_new_voter: self.view.is_settled
+                    && state != NodeState::Down
+                    && changed_members.contains_key(&member.id)
+                    && old_entry.is_none_or(|old| old.is_new_voter || !old.is_voter),
+                is_in_mass_failure: is_missing && old_entry.is_some_and(|old| old.is_in_mass_failure),
+                was_majority: is_missing && old_entry.is_some_and(|old| old.was_majority),
                 restarted_us,
                 has_earlier_run: old_entry.is_some_and(|old| old.has_earlier_run || old.member.id != member.id)
                     || node_id == self.foca.identity().addr() && self.cluster_identity.is_cluster_older_than_run(),
@@ -658,7 +692,7 @@ impl Membership {
                 member,
             }
         });
-        let mut view = View::new(entries.collect());
+        let mut view = View::new(entries.collect(), &self.failure_order.confirmation_times);
         self.departures = departures;
         view.is_settled = self.view.is_settled;
         if view.fingerprint != self.view.fingerprint {

@@ -166,6 +166,9 @@ pub(crate) enum Reply {
     Accepted {
         is_established: bool,
         node_count: u32,
+        /// The sender has finished no round since it started or was cut off, so the majority may not await it.
+        #[serde(deserialize_with = "framelog_protocol::deserialize_trailing_field")]
+        may_be_released: bool,
     },
     Preempted(Ballot),
     Searched(KeyEvidence, SearchDetails),

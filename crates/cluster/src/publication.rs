@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 
 use framelog_protocol::{Member, RoomId};
 
-use crate::NodeState;
-use crate::completeness::{CompletenessMessage, MAX_FAILED_NODE_COUNT, MAX_PENDING_SHARD_COUNT};
+use crate::completeness::{CompletenessMessage, MAX_PENDING_SHARD_COUNT};
 use crate::directory::{KeyBinding, PUBLICATION_LIFETIME_S, StalledRooms, has_key};
+use crate::failure_reports::{FailureKnowledge, MAX_FAILED_NODE_COUNT};
 use crate::membership::MembershipMessage;
 use crate::message::{Context, Message};
 use crate::publisher::{Publication, PublicationMessage, RecordId};
@@ -177,29 +177,46 @@ impl State {
                     self.membership.request_sync(sender);
                 }
                 let pending_shards = self.list_pending_shards(context, sender, running_fingerprint);
-                let entries = self.membership.get_view().get_entries().iter();
-                let failed =
-                    entries.filter(|entry| entry.state == NodeState::Down && entry.may_have_unpublished_rooms());
+                let view = self.membership.get_view();
+                let failed = view.iter_awaited_failures();
+                let is_majority = view.is_awaiting_former_majority();
                 let failed_node_ids = failed.map(|entry| entry.member.id.node_id).take(MAX_FAILED_NODE_COUNT).collect();
                 let unconfirmed_nodes = self.completeness.get_unconfirmed_nodes();
-                let page = unconfirmed_nodes.build_page(self.now_us, self.membership.get_view(), page_request);
-                let is_established = self.completeness.is_established();
-                let reply =
-                    CompletenessMessage::Reply { round_id, pending_shards, failed_node_ids, page, is_established };
+                let page = unconfirmed_nodes.build_page(self.now_us, view, page_request);
+                let knowledge = self.completeness.get_failure_knowledge(view, self.local.id);
+                let reply = CompletenessMessage::Reply {
+                    round_id,
+                    pending_shards,
+                    failed_node_ids,
+                    page,
+                    knowledge,
+                    is_majority,
+                };
                 context.send_message(sender, Message::Completeness(reply));
             }
-            CompletenessMessage::Reply { round_id, pending_shards, failed_node_ids, page, is_established } => {
+            CompletenessMessage::Reply { round_id, pending_shards, failed_node_ids, page, knowledge, is_majority } => {
                 let pending_shards = pending_shards.filter(|_| page.get_continuation().is_none());
                 // A node that starts from an old disk takes for new the failures that established nodes have accounted for.
-                let is_sender_behind = !is_established && self.completeness.is_established();
+                let is_sender_behind = knowledge == FailureKnowledge::Incomplete && self.completeness.is_established();
                 let is_outdated = |node_id, generation| {
                     is_sender_behind && self.membership.get_departures().has_later_failure(node_id, generation)
                 };
                 self.completeness.handle_page(context, self.membership.get_view(), sender, round_id, page, is_outdated);
                 let has_unknown_failures =
                     failed_node_ids.iter().any(|node_id| self.membership.get_view().get_entry(*node_id).is_none());
-                if is_established && pending_shards.is_some() {
-                    self.completeness.add_awaited_nodes(round_id, &failed_node_ids);
+                if let Some(pending_shards) = &pending_shards
+                    && round_id <= self.now_us
+                    && self.membership.get_view().iter_awaited_failures().next().is_some()
+                {
+                    let awaited_ids = (knowledge != FailureKnowledge::Incomplete).then(|| failed_node_ids.clone());
+                    self.completeness.failure_reports.insert_report(sender.id, round_id, awaited_ids);
+                    // A node that was cut off has not seen the majority shrink to the nodes that are still missing.
+                    if is_majority && !self.completeness.is_established() {
+                        self.membership.add_missing_majority(&failed_node_ids);
+                    }
+                    if pending_shards.is_empty() {
+                        self.membership.record_confirmation(sender.id, round_id);
+                    }
                 }
                 // The last page has brought their ages, by which the wait for them ends.
                 if has_unknown_failures && pending_shards.is_some() {

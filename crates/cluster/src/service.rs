@@ -178,7 +178,8 @@ impl State {
             self.register_new_binding(idempotency_hash);
         }
         let node_count = self.membership.get_view().recent_node_count;
-        Reply::Accepted { is_established: self.has_all_records(shard), node_count }
+        let may_be_released = !self.completeness.is_established();
+        Reply::Accepted { is_established: self.has_all_records(shard), node_count, may_be_released }
     }
 
     fn describe_ownership(&mut self, idempotency_hash: u128) -> OwnerDetails {

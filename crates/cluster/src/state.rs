@@ -232,13 +232,18 @@ impl State {
         self.retire_removed_threads();
         self.membership.advance(context);
         self.handle_view();
-        let released_ids =
-            self.completeness.take_released_nodes(self.membership.get_view(), self.membership.get_departures());
+        let released_ids = self.completeness.take_released_nodes(
+            context.now_us,
+            self.membership.get_view(),
+            self.membership.get_departures(),
+        );
         self.membership.release_nodes(&released_ids);
+        let survivors = self.membership.poll_survivors(context.now_us);
         let (view, identity) = (self.membership.get_view(), self.membership.cluster_identity.get_shared());
         self.lease.advance(context.now_us, view);
         if self.lease.is_valid(context.now_us) {
             self.completeness.advance(context, view);
+            self.completeness.request_confirmations(context, view, &survivors);
         }
         let (file_queue, unconfirmed_nodes) =
             (context.host.get_file_queue(), self.completeness.get_unconfirmed_nodes());

@@ -19,6 +19,10 @@ const SECOND_US: i64 = 1_000_000;
 const MAX_PAUSE_DURATION_US: i64 = 900 * SECOND_US;
 /// How long a room can be live. Only two servers together can keep it running behind a partition.
 const MAX_LIVE_DURATION_US: i64 = (MAX_JOIN_TIMEOUT_MS / 1000 + MAX_MATCH_DURATION_S) as i64 * SECOND_US;
+/// How long a minority creates rooms. Beyond that, the majority could never tell that they have all expired.
+const MINORITY_CREATION_DURATION_US: i64 = 1800 * SECOND_US;
+/// How much later than the majority a minority may notice a partition.
+const DETECTION_MARGIN_US: i64 = 300 * SECOND_US;
 const MAX_PAGE_LENGTH: usize = 24;
 
 /// Nodes in the order of their ids, each with the seconds for which it has been unconfirmed, and its generation.
@@ -90,8 +94,24 @@ impl UnconfirmedNodes {
         view.get_entry(node_id).is_none_or(|entry| entry.has_handed_over) && !self.absences.contains_key(&node_id)
     }
 
-    pub fn contains_node(&self, node_id: NodeId) -> bool {
-        self.absences.contains_key(&node_id)
+    fn get_room_lifetime_us(&self) -> i64 {
+        MAX_LIVE_DURATION_US + MAX_PAUSE_DURATION_US + self.retention_us
+    }
+
+    /// Returns whether the node may hold a room from before its failure. A minority binds no key after that.
+    pub fn may_hold_keys(&self, now_us: u64, node_id: NodeId) -> bool {
+        let oldest_us = now_us as i64 - self.get_room_lifetime_us();
+        self.absences.get(&node_id).is_some_and(|absence| absence.since_us > oldest_us)
+    }
+
+    /// Returns whether the local node has been in a minority for so long that the majority would not await a new room.
+    pub fn has_minority_timed_out(&self, now_us: u64, view: &View) -> bool {
+        let has_timed_out = |absence: &Absence| absence.since_us <= now_us as i64 - MINORITY_CREATION_DURATION_US;
+        view.is_outnumbered
+            && view
+                .iter_awaited_failures()
+                .filter_map(|entry| self.absences.get(&entry.member.id.node_id))
+                .any(has_timed_out)
     }
 
     pub fn remove_node(&mut self, node_id: NodeId) {
@@ -119,6 +139,7 @@ impl UnconfirmedNodes {
     }
 
     /// Adds the nodes that have gone missing, and removes those that have handed over or whose rooms have all expired.
+    /// A missing majority creates rooms without end, so a minority lets none expire.
     pub fn handle_view(&mut self, now_us: u64, view: &View, departures: &Departures, is_established: bool) {
         for entry in view.get_entries().iter().filter(|entry| entry.is_missing()) {
             let node_id = entry.member.id.node_id;
@@ -132,9 +153,10 @@ impl UnconfirmedNodes {
                 None => {}
             }
         }
-        let oldest_us = now_us as i64 - MAX_LIVE_DURATION_US - MAX_PAUSE_DURATION_US - self.retention_us;
+        let oldest_us =
+            now_us as i64 - MINORITY_CREATION_DURATION_US - DETECTION_MARGIN_US - self.get_room_lifetime_us();
         self.absences.retain(|node_id, absence| {
-            absence.since_us > oldest_us
+            (absence.since_us > oldest_us || view.is_outnumbered)
                 && (is_running(view, *node_id) || !departures.has_later_handover(*node_id, absence.generation))
         });
     }

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::NodeState;
+use crate::failure_order::{ConfirmationTimes, has_three_overlapping_failures};
 
 /// A node that restarts this long before others are listed as down may not have its copies from them again.
 const RESTART_MARGIN_US: u64 = 15_000_000;
@@ -100,9 +101,12 @@ pub(crate) struct ViewEntry {
     pub has_changed: bool,
     /// Running, or missing for so short a time that it may be running behind a partition.
     pub is_voter: bool,
-    /// Part of a mass failure that the list does not show: one that another run has detected, or that of nodes which
-    /// were the majority and so bound keys alone.
+    /// Has just joined, or returned after it had ceased to be a voter, so that missing nodes may not count it.
+    pub is_new_voter: bool,
+    /// Part of a mass failure that another run has detected.
     pub is_in_mass_failure: bool,
+    /// Went missing with the rest of a majority of two servers or one zone, which binds keys alone.
+    pub was_majority: bool,
     /// When this run was first seen, unless the node is known to have had no earlier one.
     pub restarted_us: Option<u64>,
     /// The local list had another run of the node before this one. For the local node: the cluster is older than its run.
@@ -119,6 +123,10 @@ impl ViewEntry {
     /// Returns whether the node is awaited as part of a mass failure, although it no longer counts toward a majority.
     pub fn is_overdue(&self) -> bool {
         self.is_missing() && self.has_changed && !self.is_voter
+    }
+
+    fn has_restarted_near(&self, failure_us: u64) -> bool {
+        self.has_earlier_run && self.restarted_us.is_some_and(|start_us| start_us + RESTART_MARGIN_US >= failure_us)
     }
 
     /// Returns whether the node may be the only one that knows of a room.
@@ -159,6 +167,8 @@ pub(crate) struct View {
     pub has_majority: bool,
     /// Enough servers have failed or restarted together to hold every replica of a room, which nobody then publishes.
     pub has_mass_failure: bool,
+    /// The running nodes are no majority beside those of a mass failure, which may therefore go on without them.
+    pub is_outnumbered: bool,
     pub voter_count: u32,
     /// The nodes that may have unpublished rooms.
     pub recent_node_count: u32,
@@ -166,7 +176,7 @@ pub(crate) struct View {
 }
 
 impl View {
-    pub fn new(mut entries: Vec<ViewEntry>) -> Self {
+    pub fn new(mut entries: Vec<ViewEntry>, confirmation_times: &ConfirmationTimes) -> Self {
         entries.sort_unstable_by_key(|entry| entry.member.id.node_id);
         let (mut view, mut alive_zones) = (Self::default(), BTreeSet::new());
         for (entry_index, entry) in entries.iter().enumerate().filter(|(_, entry)| entry.state != NodeState::Down) {
@@ -188,35 +198,58 @@ impl View {
         view.known_server_count = entries.chunk_by(is_same_server).count();
         view.voter_count = entries.iter().filter(|entry| entry.is_voter).count() as u32;
         view.recent_node_count = entries.iter().filter(|entry| entry.may_have_unpublished_rooms()).count() as u32;
-        view.has_majority = is_majority(&entries, |entry| entry.state != NodeState::Down);
+        let is_running = |entry: &ViewEntry| entry.state != NodeState::Down;
+        view.has_majority = is_majority(&entries, |entry| entry.is_voter, is_running);
         view.entries = entries;
-        view.has_mass_failure = view.detect_mass_failure();
+        if view.is_compact_majority_missing() {
+            view.entries.iter_mut().for_each(|entry| entry.was_majority |= entry.is_missing() && entry.is_voter);
+        }
+        view.has_mass_failure = view.detect_mass_failure(confirmation_times);
+        view.is_outnumbered = view.has_mass_failure
+            && !is_majority(&view.entries, |entry| entry.is_voter || entry.is_overdue(), is_running);
         view
     }
 
+    /// Iterates over the missing nodes that may have unpublished rooms.
+    pub fn iter_awaited_failures(&self) -> impl Iterator<Item = &ViewEntry> + Clone {
+        self.entries.iter().filter(|entry| entry.is_missing() && entry.has_changed)
+    }
+
+    pub fn is_awaiting_former_majority(&self) -> bool {
+        let entries = self.iter_awaited_failures().filter(|entry| entry.was_majority);
+        !is_one_server(&Vec::from_iter(entries.map(|entry| &*entry.member)))
+    }
+
+    pub fn has_restarted_near_failures(&self, member_id: MemberId) -> bool {
+        let first_failure_us = self.iter_awaited_failures().filter_map(|entry| entry.down_since_us).min();
+        first_failure_us
+            .zip(self.get_entry(member_id.node_id))
+            .is_some_and(|(time_us, entry)| entry.has_restarted_near(time_us))
+    }
+
     /// Two failed servers are enough beside one that has restarted, because that one may have lost its disk.
-    fn detect_mass_failure(&self) -> bool {
-        let failed = self.entries.iter().filter(|entry| entry.is_missing() && entry.has_changed);
+    fn detect_mass_failure(&self, confirmation_times: &ConfirmationTimes) -> bool {
+        let failed = self.iter_awaited_failures();
         let Some(first_failure_us) = failed.clone().filter_map(|entry| entry.down_since_us).min() else { return false };
-        let is_known = failed.clone().any(|entry| entry.is_in_mass_failure);
+        let is_known = failed.clone().any(|entry| entry.is_in_mass_failure || entry.was_majority);
         let has_voters = failed.clone().any(|entry| entry.is_voter);
+        let has_three_servers = has_three_overlapping_failures(&Vec::from_iter(failed.clone()), confirmation_times);
         let failed = Vec::from_iter(failed.map(|entry| &*entry.member));
         let server_ids = BTreeSet::from_iter(failed.iter().map(|member| member.id.node_id.server_id));
         let has_restarted = |entry: &ViewEntry| {
-            entry.has_earlier_run
-                && !server_ids.contains(&entry.member.id.node_id.server_id)
-                && entry.restarted_us.is_some_and(|restarted_us| restarted_us + RESTART_MARGIN_US >= first_failure_us)
+            entry.has_restarted_near(first_failure_us) && !server_ids.contains(&entry.member.id.node_id.server_id)
         };
         // A binding is in two zones, unless a majority has it.
         let is_lost_zone =
             !has_voters && failed.iter().all(|member| member.zone == failed[0].zone) && self.has_other_zone(failed[0]);
-        (server_ids.len() >= 3 && !is_lost_zone || is_known || self.entries.iter().any(has_restarted))
+        (has_three_servers && !is_lost_zone || is_known || self.entries.iter().any(has_restarted))
             && !self.is_one_failure_domain(&failed)
     }
 
-    pub fn add_to_mass_failure(&mut self, node_id: NodeId) {
+    pub fn add_to_mass_failure(&mut self, node_id: NodeId, was_majority: bool) {
         if let Some(index) = self.find_entry_index(node_id) {
             self.entries[index].is_in_mass_failure = true;
+            self.entries[index].was_majority |= was_majority;
         }
     }
 
@@ -227,7 +260,7 @@ impl View {
         servers.map(|server| server[0].member.id.node_id.server_id).collect()
     }
 
-    /// Returns whether `members` are on one server, or in one zone while two others are running.
+    /// Returns whether `members` are on one server, or in one zone that was no majority while two others are running.
     pub fn is_one_failure_domain(&self, members: &[&Member]) -> bool {
         let Some(first) = members.first() else { return true };
         let running = self.entries.iter().filter(|entry| entry.state != NodeState::Down);
@@ -235,6 +268,7 @@ impl View {
         is_one_server(members)
             || members.iter().all(|member| member.zone == first.zone)
                 && other_zones.next().is_some_and(|second_zone| other_zones.any(|zone| zone != second_zone))
+                && !self.is_awaiting_former_majority()
     }
 
     /// Returns whether the servers of which some run is known outnumber the voters that only a member file names.
@@ -245,9 +279,10 @@ impl View {
     }
 
     /// Returns whether the majority is missing, and consists of two servers or of one zone.
-    pub fn is_compact_majority_missing(&self) -> bool {
+    fn is_compact_majority_missing(&self) -> bool {
         let missing = Vec::from_iter(self.entries.iter().filter(|entry| entry.is_voter && entry.is_missing()));
-        !self.has_majority
+        let is_earlier_voter = |entry: &ViewEntry| entry.is_voter && !entry.is_new_voter;
+        !(self.has_majority && is_majority(&self.entries, is_earlier_voter, |entry| entry.state != NodeState::Down))
             && (missing.chunk_by(|left, right| is_same_server(left, right)).count() <= 2
                 || missing.iter().all(|entry| entry.member.zone == missing[0].member.zone)
                     && self.has_other_zone(&missing[0].member))
@@ -262,7 +297,7 @@ impl View {
     }
 
     pub fn is_majority(&self, is_included: impl Fn(MemberId) -> bool) -> bool {
-        is_majority(&self.entries, |entry| is_included(entry.member.id))
+        is_majority(&self.entries, |entry| entry.is_voter, |entry| is_included(entry.member.id))
     }
 
     pub fn get_entries(&self) -> &[ViewEntry] {
@@ -358,18 +393,22 @@ fn is_alive(entry: &ViewEntry) -> bool {
     entry.state == NodeState::Alive
 }
 
-fn is_same_server(left: &ViewEntry, right: &ViewEntry) -> bool {
+pub(crate) fn is_same_server(left: &ViewEntry, right: &ViewEntry) -> bool {
     left.member.id.node_id.server_id == right.member.id.node_id.server_id
 }
 
 /// Returns whether the included voters have more than half of the servers' weight, or half with the lowest server id.
 /// Of three or more zones none weighs half, so that the others are a majority without it.
-fn is_majority(entries: &[ViewEntry], is_included: impl Fn(&ViewEntry) -> bool) -> bool {
+fn is_majority(
+    entries: &[ViewEntry],
+    is_voter: fn(&ViewEntry) -> bool,
+    is_included: impl Fn(&ViewEntry) -> bool,
+) -> bool {
     const TOLERANCE: f64 = 1e-6;
     // The numbers of voting and of included servers.
     let mut zones = BTreeMap::<Zone, (f64, f64)>::new();
     let mut has_first_server = None;
-    for server in entries.chunk_by(is_same_server).filter(|server| server.iter().any(|entry| entry.is_voter)) {
+    for server in entries.chunk_by(is_same_server).filter(|server| server.iter().any(is_voter)) {
         let is_server_included = server.iter().any(&is_included);
         has_first_server.get_or_insert(is_server_included);
         let zone = zones.entry(server[0].member.zone).or_default();

@@ -289,9 +289,14 @@ impl Coordination {
     fn spread_binding(&mut self, round: &mut Round, context: &mut Context, view: &View, binding: &KeyBinding) -> bool {
         let get_server_id = |member: &Member| member.id.node_id.server_id;
         let server_ids = BTreeSet::from_iter(round.iter_replies().map(|(sender, _)| get_server_id(sender)));
-        let zones = BTreeSet::from_iter(round.iter_replies().map(|(sender, _)| sender.zone));
+        let awaited = || {
+            let replies = round.iter_replies();
+            replies.filter(|(_, reply)| !matches!(reply, Reply::Accepted { may_be_released: true, .. }))
+        };
+        let awaited_count = BTreeSet::from_iter(awaited().map(|(sender, _)| get_server_id(sender))).len();
+        let zones = BTreeSet::from_iter(awaited().map(|(sender, _)| sender.zone));
         if !has_key(self.creation.idempotency_hash)
-            || server_ids.len() >= MIN_BINDING_SERVER_COUNT && zones.len() >= view.alive_zone_count.min(2)
+            || awaited_count >= MIN_BINDING_SERVER_COUNT && zones.len() >= view.alive_zone_count.min(2)
             || server_ids.len() >= QUORUM_SIZE && view.is_majority(|id| server_ids.contains(&id.node_id.server_id))
         {
             return true;

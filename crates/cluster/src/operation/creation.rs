@@ -133,7 +133,7 @@ fn name_failed_servers(view: &View, reason: UnavailableReason) -> UnavailableRea
     if reason != UnavailableReason::UnreachableServer || overdue_ids.is_empty() {
         return reason;
     }
-    let server_ids = FirstServerIds(std::array::from_fn(|index| overdue_ids.get(index).copied()));
+    let server_ids = FirstServerIds::new(&overdue_ids);
     UnavailableReason::FailedServers { server_count: overdue_ids.len() as u16, server_ids }
 }
 

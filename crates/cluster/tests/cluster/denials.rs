@@ -21,7 +21,7 @@ fn assert_unreachable(network: &mut Network, index: usize, room_id: RoomId) {
 }
 
 /// Advances all clocks at once, and lets the nodes run their overdue timers.
-fn skip_minutes(network: &mut Network, minute_count: u64) {
+pub fn skip_minutes(network: &mut Network, minute_count: u64) {
     network.now_us += minute_count * 60_000_000 - 10_000_000;
     network.run_for_ms(10_000);
 }

@@ -1,6 +1,8 @@
 //! Every set of two or three servers goes missing for a long time, while the others run on, restart or are redeployed.
 //! No key may get a second room, and bound and new keys must work once the servers are back.
 
+mod partitions;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use framelog_protocol::RoomId;
@@ -21,17 +23,42 @@ struct Execution {
     network: Network,
     room_ids: BTreeMap<usize, RoomId>,
     description: String,
+    request_interval_ms: u64,
 }
 
 impl Execution {
+    fn new(network: Network, description: String) -> Self {
+        Self { network, room_ids: BTreeMap::new(), description, request_interval_ms: 0 }
+    }
+
+    fn apply_event(&mut self, indices: &[usize], event: Event) {
+        for &index in indices {
+            match event {
+                Event::None => {}
+                Event::PowerLossAtOnce | Event::PowerLossLater => self.network.restore_node(index),
+                // The model does not copy rooms again, so the replicas stay and only the node's files are lost.
+                Event::DeployWithEmptyDisks => {
+                    self.network.nodes[index].disk = Default::default();
+                    self.network.restore_node(index);
+                    self.network.run_for_ms(3000);
+                }
+            }
+        }
+    }
+
     /// Sends the first `key_count` keys to the nodes at `indices`, and returns those that succeed.
     fn request_keys(&mut self, indices: &[usize], key_count: usize) -> BTreeSet<usize> {
+        self.request_listed_keys(indices, Vec::from_iter(0..key_count))
+    }
+
+    fn request_listed_keys(&mut self, indices: &[usize], key_indices: Vec<usize>) -> BTreeSet<usize> {
         let send_request = |key_index: usize| {
             let request = build_create_request(Some(&format!("key {key_index}")));
-            self.network.send_request(indices[key_index % indices.len()], request)
+            self.network.run_for_ms(self.request_interval_ms);
+            (key_index, self.network.send_request(indices[key_index % indices.len()], request))
         };
         let mut successful_keys = BTreeSet::new();
-        for (key_index, request_id) in Vec::from_iter((0..key_count).map(send_request)).into_iter().enumerate() {
+        for (key_index, request_id) in Vec::from_iter(key_indices.into_iter().map(send_request)) {
             if let Ok(room) = unwrap_creation(self.network.wait_for_response(request_id)) {
                 let first_room_id = *self.room_ids.entry(key_index).or_insert(room.room_id);
                 assert_eq!(room.room_id, first_room_id, "key {key_index} has a second room: {}", self.description);
@@ -52,11 +79,8 @@ impl Execution {
 
 fn check_outage(server_count: usize, missing_mask: u32, event: Event) {
     let (missing, others): (Vec<_>, Vec<_>) = (0..server_count).partition(|index| missing_mask >> index & 1 == 1);
-    let execution = &mut Execution {
-        network: Network::new(missing_mask.into()).with_servers(server_count),
-        room_ids: BTreeMap::new(),
-        description: format!("{missing:?} of {server_count} servers are missing, {event:?}"),
-    };
+    let description = format!("{missing:?} of {server_count} servers are missing, {event:?}");
+    let execution = &mut Execution::new(Network::new(missing_mask.into()).with_servers(server_count), description);
     execution.skip_seconds(20);
     assert_eq!(execution.request_keys(&others, KEY_COUNT / 2).len(), KEY_COUNT / 2);
     missing.iter().for_each(|index| execution.network.nodes[*index].side = 1);
@@ -64,18 +88,7 @@ fn check_outage(server_count: usize, missing_mask: u32, event: Event) {
     if !matches!(event, Event::PowerLossAtOnce) {
         execution.skip_seconds(80);
     }
-    for &index in &others {
-        match event {
-            Event::None => {}
-            Event::PowerLossAtOnce | Event::PowerLossLater => execution.network.restore_node(index),
-            // The model does not copy rooms again, so the replicas stay and only the node's files are lost.
-            Event::DeployWithEmptyDisks => {
-                execution.network.nodes[index].disk = Default::default();
-                execution.network.restore_node(index);
-                execution.network.run_for_ms(3000);
-            }
-        }
-    }
+    execution.apply_event(&others, event);
     for duration_s in [80, 700] {
         execution.skip_seconds(duration_s);
         execution.request_keys(&others, KEY_COUNT);
@@ -119,7 +132,7 @@ fn the_loss_of_the_smaller_of_two_zones_makes_no_second_room_and_no_lasting_refu
     for seed in 0..4 {
         let mut network = Network::new(seed);
         (0..7).for_each(|index| network.add_server(index % 2, 1));
-        let execution = &mut Execution { network, room_ids: BTreeMap::new(), description: format!("seed {seed}") };
+        let execution = &mut Execution::new(network, format!("seed {seed}"));
         execution.network.run_for_ms(25_000);
         [1, 3, 5].into_iter().for_each(|index| execution.network.nodes[index].side = 1);
         execution.request_keys(&[1, 3, 5], KEY_COUNT);

@@ -1,10 +1,12 @@
 //! Keys and rooms whose every holder is out of reach, and the limits of the wait for them.
 
-use framelog_cluster::{ApiError, ApiRequest, ApiResponse};
+use framelog_cluster::{ApiError, ApiRequest};
 use framelog_protocol::RoomId;
 
+use crate::denials::skip_minutes;
 use crate::handover::NOT_FOUND;
 use crate::harness::{Network, get_node_index};
+use crate::lifecycle::is_api_complete;
 
 /// Creates a room and stops all servers. Returns the room, its holders, and the others, which run again.
 fn restart_all_but_holders(network: &mut Network) -> (RoomId, [usize; 3], Vec<usize>) {
@@ -67,17 +69,62 @@ fn a_power_loss_after_two_separate_crashes_refuses_no_key() {
 }
 
 #[test]
-#[should_panic(expected = "a new key is refused")]
-fn known_issue_three_quick_replacements_refuse_no_key() {
-    let mut network = Network::new(9).with_servers(9);
+fn three_quick_replacements_refuse_no_key() {
+    for seed in 9..17 {
+        let mut network = Network::new(seed).with_servers(9);
+        network.run_for_ms(20_000);
+        for index in 6..9 {
+            network.stop_node(index);
+            network.add_server(index % 3, 1);
+            network.run_for_ms(4000);
+        }
+        network.run_for_ms(20_000);
+        assert_new_keys_are_bound(&mut network);
+        // No node may be left that passes the verdict of a mass failure on to later runs.
+        (0..6).chain(9..12).for_each(|index| network.restore_node(index));
+        network.run_for_ms(3000);
+        assert_new_keys_are_bound(&mut network);
+    }
+}
+
+#[test]
+fn two_failures_just_after_a_scale_out_refuse_no_key() {
+    let mut network = Network::new(10).with_servers(6);
     network.run_for_ms(20_000);
-    for index in 6..9 {
+    let mut network = network.with_servers(3);
+    (4..6).for_each(|index| network.stop_node(index));
+    network.run_for_ms(90_000);
+    (0..4).chain(6..9).for_each(|index| network.restore_node(index));
+    network.run_for_ms(3000);
+    assert_new_keys_are_bound(&mut network);
+}
+
+#[test]
+fn two_crashes_before_an_upgrade_refuse_no_key() {
+    let mut network = Network::new(11).with_servers(7);
+    // Node 0 keeps a member file that awaits both, as c8de75d does for a minute.
+    for index in [0, 5, 6] {
+        network.run_for_ms(20_000);
         network.stop_node(index);
-        network.add_server(index % 3, 1);
-        network.run_for_ms(4000);
+    }
+    network.run_for_ms(20_000);
+    network.nodes.iter_mut().for_each(|node| node.has_short_confirmations = true);
+    for index in 0..5 {
+        network.nodes[index].has_short_confirmations = false;
+        network.restore_node(index);
+        network.run_for_ms(3000);
     }
     network.run_for_ms(90_000);
-    (0..50).for_each(|index| _ = network.create_room(0, Some(&format!("key {index}"))).expect("a new key is refused"));
+    (0..5).for_each(|index| network.restore_node(index));
+    network.run_for_ms(3000);
+    assert_new_keys_are_bound(&mut network);
+}
+
+#[track_caller]
+fn assert_new_keys_are_bound(network: &mut Network) {
+    for index in 0..50 {
+        network.create_room(0, Some(&format!("key {index} at {}", network.now_us))).expect("a new key is refused");
+    }
 }
 
 #[test]
@@ -100,36 +147,52 @@ fn a_key_outlasts_a_long_outage_of_all_its_holders() {
 }
 
 /// Nodes 5 and 6 are the minority.
-fn partition_for_six_hours() -> Network {
+fn partition_for_25_minutes() -> Network {
     let mut network = Network::new(6).with_servers(7);
     (5..7).for_each(|index| network.nodes[index].side = 1);
     network.run_for_ms(20_000);
-    network.now_us += 6 * 3600 * 1_000_000;
-    network.run_for_ms(20_000);
+    skip_minutes(&mut network, 25);
     network
 }
 
 #[test]
-#[should_panic(expected = "the key made a second room")]
-fn known_issue_both_sides_of_a_partition_of_six_hours_agree_on_a_new_key() {
-    let mut network = partition_for_six_hours();
-    let room_id = network.create_room(6, Some("key")).unwrap().room_id;
-    assert_key_is_kept(&mut network, 0, room_id, 1000);
-}
-
-#[test]
-#[should_panic(expected = "a complete listing omits a room")]
-fn known_issue_a_listing_omits_no_room_behind_a_partition_of_six_hours() {
-    let mut network = partition_for_six_hours();
+fn a_minority_creates_rooms_for_30_minutes_and_again_once_enough_lost_ids_run() {
+    let mut network = partition_for_25_minutes();
     network.create_room(6, None).unwrap();
-    let response = network.call_api(0, ApiRequest::ListRooms { previous_room_id: None, phase: None, limit: 100 });
-    assert!(matches!(response, ApiResponse::Error(_)), "a complete listing omits a room");
+    skip_minutes(&mut network, 5);
+    let error = network.create_room(6, None).unwrap_err().to_string();
+    assert!(error.contains("0, 1, 2"), "{error}");
+    for index in 0..2 {
+        network.nodes[index].side = 1;
+        network.start_node_with_empty_disk(index);
+    }
+    network.run_for_ms(10_000);
+    network.create_room(6, None).unwrap();
 }
 
 #[test]
-fn a_room_behind_a_partition_of_six_hours_is_not_denied() {
-    let mut network = partition_for_six_hours();
+#[should_panic(expected = "the key made a second room")]
+fn known_issue_a_minority_that_outgrows_the_majority_makes_no_second_room() {
+    let mut network = partition_for_25_minutes();
+    network.config.seed_addresses.push(network.nodes[6].member.peer_address);
+    for index in 7..11 {
+        network.add_server(index % 3, 1);
+        network.nodes[index].side = 1;
+    }
+    network.run_for_ms(20_000);
+    skip_minutes(&mut network, 7 * 60);
+    network.run_for_ms(10_000);
+    let room_id = network.create_room(0, Some("key")).unwrap().room_id;
+    assert_key_is_kept(&mut network, 6, room_id, 1000);
+}
+
+#[test]
+fn a_room_behind_a_partition_of_seven_hours_is_not_denied() {
+    let mut network = partition_for_25_minutes();
     let room_id = network.create_room(6, None).unwrap().room_id;
+    skip_minutes(&mut network, 5 * 60 + 25);
+    assert!(!is_api_complete(&mut network, 0), "the room can still be retained");
+    skip_minutes(&mut network, 70);
     assert_ne!(network.call_api(0, ApiRequest::InspectRoom { room_id }), NOT_FOUND, "an unreachable room was denied");
     assert_eq!(network.call_api(0, ApiRequest::InspectRoom { room_id: RoomId(7) }), NOT_FOUND);
 }

@@ -70,9 +70,9 @@ impl From<ApiError> for HttpError {
                     UnavailableReason::Timeout => "timeout",
                     UnavailableReason::TooManyRequests => "too_many_requests",
                     UnavailableReason::DuplicateServerId => "duplicate_server_id",
-                    UnavailableReason::UnreachableServer | UnavailableReason::FailedServers { .. } => {
-                        "unreachable_server"
-                    }
+                    UnavailableReason::UnreachableServer
+                    | UnavailableReason::FailedServers { .. }
+                    | UnavailableReason::MissingMajority { .. } => "unreachable_server",
                 };
                 Self::from_unavailable(code, reason, *retry_after_s)
             }

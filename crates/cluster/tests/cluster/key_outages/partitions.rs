@@ -1,0 +1,126 @@
+//! Partitions that outlast every timeout, or that take the servers one after another. Both sides get requests.
+
+use framelog_cluster::{ApiRequest, ApiResponse};
+
+use super::{Event, Execution, KEY_COUNT};
+use crate::harness::Network;
+use crate::lifecycle::is_api_complete;
+
+impl Execution {
+    fn cut_off_servers(&mut self, indices: &[usize]) {
+        indices.iter().for_each(|index| self.network.nodes[*index].side = 1);
+    }
+
+    fn list_sides(&self) -> [Vec<usize>; 2] {
+        let nodes = &self.network.nodes;
+        [0, 1].map(|side| (0..nodes.len()).filter(|index| nodes[*index].side == side).collect())
+    }
+
+    /// Asserts that the listing of node `reader` is not complete without a room that node `creator` creates now.
+    fn check_listing(&mut self, creator: usize, reader: usize) {
+        let Ok(room) = self.network.create_room(creator, None) else { return };
+        let request = ApiRequest::ListRooms { previous_room_id: None, phase: None, limit: 1000 };
+        if let ApiResponse::Rooms(page) = self.network.call_api(reader, request) {
+            let is_listed = page.rooms.iter().any(|(room_id, _)| *room_id == room.room_id);
+            assert!(is_listed || !page.is_complete, "a complete listing omits a room: {}", self.description);
+        }
+    }
+}
+
+fn check_long_partition(server_count: usize, zone_count: usize, mask: u32, event: Event) {
+    let mut network = Network::new(mask.into());
+    (0..server_count).for_each(|index| network.add_server(index % zone_count, 1));
+    network.run_for_ms(3000);
+    let description = format!("mask {mask:b} of {server_count} servers in {zone_count} zones, {event:?}");
+    let execution = &mut Execution::new(network, description);
+    execution.skip_seconds(20);
+    execution.cut_off_servers(&Vec::from_iter((0..server_count).filter(|index| mask >> index & 1 == 1)));
+    let sides = execution.list_sides();
+    execution.skip_seconds(700);
+    sides.iter().for_each(|side| execution.apply_event(side, event));
+    // Gossip drops the record of a node that has been down for 24 hours.
+    for (index, duration_h) in [7, 24].into_iter().enumerate() {
+        execution.skip_seconds(20);
+        execution.network.now_us += duration_h * 3600 * 1_000_000;
+        execution.skip_seconds(40);
+        sides.iter().for_each(|side| _ = execution.request_keys(side, 8 * (index + 1)));
+        execution.check_listing(sides[0][0], sides[1][0]);
+        execution.check_listing(sides[1][0], sides[0][0]);
+    }
+    if let Some(majority) = sides.iter().find(|side| zone_count < 3 && 2 * side.len() > server_count) {
+        let has_seed = !matches!(event, Event::DeployWithEmptyDisks);
+        assert!(!has_seed || is_api_complete(&mut execution.network, majority[0]), "{}", execution.description);
+    }
+}
+
+fn check_long_partitions(server_count: usize, zone_count: usize, event: Event) {
+    let masks =
+        (0u32..1 << (server_count - 1)).filter(|mask| (2..server_count - 1).contains(&(mask.count_ones() as _)));
+    masks.for_each(|mask| check_long_partition(server_count, zone_count, mask, event));
+}
+
+#[test]
+fn no_partition_of_a_day_makes_a_second_room_or_hides_one_from_a_listing() {
+    for (server_count, zone_count) in [(4, 3), (5, 1), (5, 2), (6, 3)] {
+        check_long_partitions(server_count, zone_count, Event::None);
+    }
+}
+
+#[test]
+fn no_restart_in_a_partition_of_a_day_makes_a_second_room_or_hides_one_from_a_listing() {
+    check_long_partitions(5, 1, Event::PowerLossLater);
+    check_long_partitions(6, 3, Event::DeployWithEmptyDisks);
+}
+
+#[test]
+fn no_server_that_changes_sides_lets_both_sides_bind_a_key() {
+    for mask in (0u32..1 << 5).filter(|mask| mask.count_ones() == 2) {
+        let (minority, majority): (Vec<_>, Vec<_>) = (0..5).partition(|index| mask >> index & 1 == 1);
+        for moving_index in majority {
+            let description = format!("server {moving_index} joins {minority:?}");
+            let execution = &mut Execution::new(Network::new(mask.into()).with_servers(5), description);
+            for indices in [&minority[..], &[moving_index]] {
+                execution.skip_seconds(90);
+                execution.cut_off_servers(indices);
+                execution.network.run_for_ms(8000);
+            }
+            execution.skip_seconds(40);
+            execution.list_sides().iter().for_each(|side| _ = execution.request_keys(side, 16));
+        }
+    }
+}
+
+/// Cuts off servers 4, 5 and 6, which can still reach each other.
+fn check_successive_outages(server_count: usize, delays_ms: [u64; 2], key_count: usize) {
+    let network = Network::new(delays_ms[0] + 7 * delays_ms[1]).with_servers(server_count);
+    let execution = &mut Execution::new(network, format!("delays of {delays_ms:?} ms"));
+    execution.skip_seconds(20);
+    execution.request_keys(&[0], KEY_COUNT / 2);
+    for (index, delay_ms) in [(4, delays_ms[0]), (5, delays_ms[1]), (6, 0)] {
+        execution.cut_off_servers(&[index]);
+        execution.network.run_for_ms(delay_ms);
+    }
+    let majority = execution.network.nodes.iter().filter(|node| node.side == 0);
+    execution.network.world.suspected_members.extend(majority.map(|node| node.member.id));
+    execution.request_interval_ms = 4000 / key_count as u64;
+    let bound_keys = execution.request_keys(&[5, 6], key_count);
+    execution.network.world.suspected_members.clear();
+    execution.network.run_for_ms(16_000);
+    execution.request_listed_keys(&[0, 1], Vec::from_iter(bound_keys));
+}
+
+#[test]
+fn three_servers_that_are_cut_off_one_after_another_hide_no_key() {
+    let delays_ms = [0, 2000, 4500, 8000];
+    for first_delay_ms in delays_ms {
+        delays_ms.into_iter().for_each(|delay_ms| check_successive_outages(7, [first_delay_ms, delay_ms], KEY_COUNT));
+    }
+}
+
+/// In a larger cluster, the first server does not yet list the other two as down when they join it.
+#[test]
+fn a_server_that_was_cut_off_earlier_does_not_count_as_the_third_with_a_binding() {
+    for delay_ms in [12_000, 13_000, 14_000] {
+        check_successive_outages(45, [delay_ms, 0], 2000);
+    }
+}

@@ -1,0 +1,33 @@
+# Both sides of a long partition went on alone
+
+**Found by** a model reviewer of the guarantees, as [a limit of the wait for failed servers](keys-outlast-long-outages.md).
+
+**Symptom.** After a partition of 5 h 25 min, both sides bound the same key, and each listing was complete without the other side's new rooms.
+
+**Cause.** Each side concluded from a timer that the other's rooms had all expired, although nothing stopped it from creating more.
+
+| Option (on paper) | Verdict |
+|---|---|
+| Never stop waiting for two failed servers | Any two crashes without a replacement under the same id would end listings and 404s for good |
+| Never stop waiting for a mass failure | Three deaths among 300 servers would refuse all keys at a deploy weeks later. It also misses a minority of two |
+| **Only one side may go on** | Chosen |
+
+**Fix.** A node is *outnumbered* while the running servers are no majority beside those of a mass failure. It then stops waiting for nobody, so it binds no new key, denies no room and completes no listing.
+After 30 minutes it also refuses creations without a key. The majority waits 35 minutes longer before a listing is complete, by when those rooms have expired. This needs no new stored state.
+
+**Test.** `key_outages/partitions.rs` splits four to six servers in one to three zones in every way for 31 hours, also with a power loss or a deploy on both sides. Both tests failed first.
+
+**Cost.** After the loss of most servers at once, keys wait for the operator without limit, and after 30 minutes all creation does. After two losses, listings give 503 for 6 h in place of 5 h 25 min.
+
+## A server that changes sides
+
+I found this by reading, and `no_server_that_changes_sides_lets_both_sides_bind_a_key` failed at once. Two of five servers are cut off. After a minute the other three are the voters, and one of them then moves
+to the first two. Each side is now a majority of its own list, and both bound keys 10 s later.
+
+The moving server now sees that two missing servers were the majority of the voters that they know. It awaits them as a mass failure, even if they share a zone, and its confirmations pass that on to nodes that were cut off.
+My first two versions missed that it never lacks a majority itself, and that a round goes on without one silent zone. **Cost:** two of three servers that die within 10 s of a scale-out are a mass failure too.
+
+## What stays open
+
+Servers that join the minority until it is the larger side end its refusal, as they must if an operator replaces a destroyed majority under new ids. If the partition then lasts 5 h 25 min, both sides go on.
+Refusing until the lost ids run again would close it, but would stop a healthy cluster for good after two of three servers were replaced. The test is `known_issue_a_minority_that_outgrows_the_majority_makes_no_second_room`.
