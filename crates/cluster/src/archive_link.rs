@@ -90,7 +90,7 @@ impl State {
             self.result_log.append_copy(&self.archive, room_id);
             None
         } else {
-            Some(self.result_log.append_original(&self.archive, room_id))
+            Some(self.result_log.append_original(self.now_us, &self.archive, room_id))
         };
         let replica_ids = Vec::from_iter(room.replicas.iter().map(|member| member.id));
         self.archive.insert_room(self.now_us, room_id, encode_result(room_id, room, position), &replica_ids);

@@ -40,12 +40,16 @@ pub(crate) struct ResultBatch {
     pub has_more: bool,
     #[serde(deserialize_with = "deserialize_trailing_field")]
     pub report: Option<RetentionReport>,
+    /// The results of `has_gap` expired at least this long ago.
+    #[serde(deserialize_with = "deserialize_trailing_field")]
+    pub gap_age_ms: u64,
 }
 
 struct LoggedRoom {
     room_id: RoomId,
-    /// The room ended on this run, so that no reader can have read this copy elsewhere.
-    is_original: bool,
+    /// The time, rounded up, at which the room ended on this run, if it did. No reader can have read this *original*
+    /// entry elsewhere.
+    end_s: Option<u32>,
 }
 
 pub(crate) struct ResultLog {
@@ -55,13 +59,22 @@ pub(crate) struct ResultLog {
     first_sequence: u64,
     /// That of the last original entry that has expired and left `rooms`, or 0.
     expired_sequence: u64,
+    /// The highest `end_s` of the entries that were found expired.
+    expired_end_s: u32,
     /// The fingerprint of the view, and since when it has had that.
     view_change: (u64, u64),
 }
 
 impl ResultLog {
     pub fn new(run_id: RunId, now_us: u64) -> Self {
-        Self { run_id, rooms: VecDeque::new(), first_sequence: 1, expired_sequence: 0, view_change: (0, now_us) }
+        Self {
+            run_id,
+            rooms: VecDeque::new(),
+            first_sequence: 1,
+            expired_sequence: 0,
+            expired_end_s: 0,
+            view_change: (0, now_us),
+        }
     }
 
     pub fn handle_view(&mut self, now_us: u64, view: &View) {
@@ -71,13 +84,13 @@ impl ResultLog {
     }
 
     /// Appends a local replica that has ended. Returns the origin to store with its result.
-    pub fn append_original(&mut self, archive: &Archive, room_id: RoomId) -> LogPosition {
-        self.append_room(archive, LoggedRoom { room_id, is_original: true })
+    pub fn append_original(&mut self, now_us: u64, archive: &Archive, room_id: RoomId) -> LogPosition {
+        self.append_room(archive, LoggedRoom { room_id, end_s: Some(now_us.div_ceil(1_000_000) as u32) })
     }
 
     /// Appends a result from another node, or from an earlier run.
     pub fn append_copy(&mut self, archive: &Archive, room_id: RoomId) {
-        self.append_room(archive, LoggedRoom { room_id, is_original: false });
+        self.append_room(archive, LoggedRoom { room_id, end_s: None });
     }
 
     fn append_room(&mut self, archive: &Archive, room: LoggedRoom) -> LogPosition {
@@ -88,8 +101,8 @@ impl ResultLog {
 
     fn remove_expired_rooms(&mut self, archive: &Archive) {
         while let Some(room) = self.rooms.front().filter(|room| !archive.contains_room(room.room_id)) {
-            if room.is_original {
-                self.expired_sequence = self.first_sequence;
+            if let Some(end_s) = room.end_s {
+                (self.expired_sequence, self.expired_end_s) = (self.first_sequence, self.expired_end_s.max(end_s));
             }
             self.first_sequence += 1;
             self.rooms.pop_front();
@@ -106,12 +119,13 @@ impl ResultLog {
         let mut has_gap = read_sequence < self.expired_sequence;
         let (mut entries, mut byte_count) = (Vec::<ResultEntry>::new(), 0);
         for sequence in (previous_sequence + 1..end_sequence).take(MAX_SCANNED_ENTRY_COUNT) {
-            let LoggedRoom { room_id, is_original } = self.rooms[(sequence - self.first_sequence) as usize];
+            let LoggedRoom { room_id, end_s } = self.rooms[(sequence - self.first_sequence) as usize];
             let Some(result) = archive.get_result(room_id) else {
                 if !entries.is_empty() {
                     break;
                 }
-                (previous_sequence, has_gap) = (sequence, has_gap || is_original);
+                (previous_sequence, has_gap) = (sequence, has_gap || end_s.is_some());
+                self.expired_end_s = self.expired_end_s.max(end_s.unwrap_or(0));
                 continue;
             };
             let origin = decode_log_position(result);
@@ -130,7 +144,9 @@ impl ResultLog {
             entries.push(entry);
         }
         let has_more = entries.last().map_or(previous_sequence, |entry| entry.sequence) + 1 < end_sequence;
-        ResultBatch { previous_sequence, has_gap, entries, has_more, report: Some(report) }
+        let expiry_ms = u64::from(self.expired_end_s) * 1000 + report.retention_ms;
+        let gap_age_ms = report.clock_ms.unsigned_abs().saturating_sub(expiry_ms);
+        ResultBatch { previous_sequence, has_gap, entries, has_more, report: Some(report), gap_age_ms }
     }
 }
 

@@ -45,6 +45,9 @@ pub(crate) struct UnreadAge {
     /// The lowest of the nodes' readings.
     #[serde(deserialize_with = "deserialize_trailing_field")]
     feed_clock_ms: Option<i64>,
+    /// The time from the reader's first page to that page, if it is known.
+    #[serde(deserialize_with = "deserialize_trailing_field")]
+    reader_age_ms: Option<u64>,
 }
 
 /// What one page has learned from the nodes.
@@ -53,11 +56,17 @@ pub(crate) struct PageEvidence {
     pub reports: Vec<(RunId, RetentionReport)>,
     pub has_silent_nodes: bool,
     pub has_more: bool,
+    pub is_first_page: bool,
     /// The cursor has passed an entry that expired before it got there. It may have returned another copy.
     pub has_passed_expired_entries: bool,
 }
 
 impl UnreadAge {
+    /// A result that expired longer ago than this was never due to the reader, whichever node reports it first.
+    pub fn get_max_reader_age_ms(&self) -> u64 {
+        self.reader_age_ms.map_or(u64::MAX, |age_ms| age_ms.saturating_add(PAGE_DURATION_MS))
+    }
+
     /// Returns `None` if no run of `clock_readings` has answered. A clock that was frozen shows less than the others.
     fn measure_run_time_ms(&self, reports: &[(RunId, RetentionReport)]) -> Option<u64> {
         let measure_run = |(run_id, earlier_ms): &(RunId, i64)| {
@@ -78,14 +87,18 @@ impl PageEvidence {
     /// Returns the age for the next cursor, and whether a result may have expired unread since the page of `previous`.
     pub fn update_unread_age(&self, previous: Option<UnreadAge>) -> (Option<UnreadAge>, bool) {
         let reports = || self.reports.iter().map(|(_, report)| report);
-        let Some(retention_ms) = reports().map(|report| report.retention_ms).min() else { return (previous, false) };
+        let Some(retention_ms) = reports().map(|report| report.retention_ms).min() else {
+            return (previous.map(|previous| UnreadAge { reader_age_ms: None, ..previous }), false);
+        };
         let reaches_all_results = !self.has_silent_nodes && reports().all(|report| report.has_quorum);
         let max_age_ms = reports().map(|report| report.max_age_ms).max().unwrap_or(0);
         let (mut age_ms, mut has_gap) = (if self.has_more { max_age_ms } else { 0 }, false);
-        let mut is_gap_open = false;
+        let (mut is_gap_open, mut reader_age_ms) = (false, self.is_first_page.then_some(0));
         if let Some(previous) = previous {
             let run_time_ms = previous.measure_run_time_ms(&self.reports);
             let elapsed_ms = run_time_ms.unwrap_or_else(|| previous.measure_feed_time_ms(&self.reports));
+            reader_age_ms =
+                previous.reader_age_ms.zip(run_time_ms).map(|(age_ms, time_ms)| age_ms.saturating_add(time_ms));
             let carried_age_ms = previous.age_ms.saturating_add(elapsed_ms);
             let may_have_expired =
                 carried_age_ms.saturating_add(PAGE_DURATION_MS) >= retention_ms.min(previous.retention_ms);
@@ -95,7 +108,8 @@ impl PageEvidence {
             is_gap_open = (has_gap || previous.is_gap_open) && !reaches_all_results;
             if !has_gap && !reaches_all_results && run_time_ms.is_none() {
                 // An absent node may have a later feed clock, so the next page measures from the same readings.
-                return (Some(UnreadAge { retention_ms: retention_ms.min(previous.retention_ms), ..previous }), false);
+                let retention_ms = retention_ms.min(previous.retention_ms);
+                return (Some(UnreadAge { retention_ms, reader_age_ms: None, ..previous }), false);
             }
             if !has_gap {
                 // `max_age_ms` omits the expired entries, which a page with `has_more` may not have reached.
@@ -106,6 +120,6 @@ impl PageEvidence {
         let reading_reports = self.reports.iter().step_by(self.reports.len().div_ceil(CLOCK_READING_COUNT));
         let clock_readings = reading_reports.map(|(run_id, report)| (*run_id, report.clock_ms)).collect();
         let feed_clock_ms = reports().filter_map(|report| report.feed_clock_ms).min();
-        (Some(UnreadAge { age_ms, retention_ms, clock_readings, is_gap_open, feed_clock_ms }), has_gap)
+        (Some(UnreadAge { age_ms, retention_ms, clock_readings, is_gap_open, feed_clock_ms, reader_age_ms }), has_gap)
     }
 }

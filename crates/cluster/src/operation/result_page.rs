@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use framelog_protocol::RoomId;
 
 use super::scan::{KeyedEntries, PageBuilder};
-use crate::feed_cursor::{CursorFields, PageEvidence, ReadRange, RetentionReport, RunId};
+use crate::feed_cursor::{CursorFields, PageEvidence, ReadRange, RetentionReport, RunId, UnreadAge};
 use crate::message::{Batch, Request};
 use crate::result_log::ResultEntry;
 use crate::{ApiResponse, FeedCursor, ResultPage, RoomInfo};
@@ -31,7 +31,8 @@ pub(crate) enum PageEntry {
     /// The entries that expired before the cursor got to them, and the range that it has after them.
     Expired {
         range: ReadRange,
-        has_originals: bool,
+        /// If some are originals, the least time since these expired.
+        gap_age_ms: Option<u64>,
     },
 }
 
@@ -44,7 +45,7 @@ pub(crate) struct ResultPageBuilder {
     rooms: Vec<RoomInfo>,
     room_ids: BTreeSet<RoomId>,
     has_passed_expired_entries: bool,
-    has_passed_expired_originals: bool,
+    min_gap_age_ms: Option<u64>,
 }
 
 impl ResultPageBuilder {
@@ -57,7 +58,7 @@ impl ResultPageBuilder {
             rooms: Vec::new(),
             room_ids: BTreeSet::new(),
             has_passed_expired_entries: false,
-            has_passed_expired_originals: false,
+            min_gap_age_ms: None,
         }
     }
 }
@@ -83,7 +84,8 @@ impl PageBuilder for ResultPageBuilder {
             if batch.has_gap {
                 received.missed_sequence = batch.previous_sequence;
             }
-            entries.push((0, PageEntry::Expired { range: *received, has_originals: batch.has_gap }));
+            let gap_age_ms = batch.has_gap.then_some(batch.gap_age_ms);
+            entries.push((0, PageEntry::Expired { range: *received, gap_age_ms }));
         }
         for mut entry in batch.entries {
             request_ranges[0].1.sequence = entry.sequence;
@@ -106,9 +108,9 @@ impl PageBuilder for ResultPageBuilder {
     fn push_entry(&mut self, run_id: RunId, entry: Self::Entry) -> bool {
         let entry = match entry {
             PageEntry::Result(entry) => entry,
-            PageEntry::Expired { range, has_originals } => {
+            PageEntry::Expired { range, gap_age_ms } => {
                 self.has_passed_expired_entries = true;
-                self.has_passed_expired_originals |= has_originals;
+                self.min_gap_age_ms = self.min_gap_age_ms.into_iter().chain(gap_age_ms).min();
                 self.sources.entry(run_id).and_modify(|source| source.consumed = range);
                 return true;
             }
@@ -129,10 +131,13 @@ impl PageBuilder for ResultPageBuilder {
             reports: self.sources.iter().filter_map(|(run_id, source)| Some((*run_id, source.report?))).collect(),
             has_silent_nodes: self.sources.values().any(|source| !source.has_answered),
             has_more,
+            is_first_page: self.cursor.is_none(),
             has_passed_expired_entries: self.has_passed_expired_entries,
         };
         let previous_age = self.cursor.as_mut().and_then(|cursor| cursor.0.unread_age.take());
         let (unread_age, may_have_gap) = evidence.update_unread_age(previous_age);
+        let reader_age_ms = unread_age.as_ref().map_or(u64::MAX, UnreadAge::get_max_reader_age_ms);
+        let has_missed_originals = self.min_gap_age_ms.is_some_and(|gap_age_ms| gap_age_ms <= reader_age_ms);
         let ranges = self.sources.iter().map(|(run_id, source)| (*run_id, source.consumed));
         let past_ranges = (self.cursor.iter().flat_map(|cursor| cursor.0.positions.iter_ranges()))
             .filter(|(run_id, _)| !self.sources.contains_key(run_id))
@@ -142,7 +147,7 @@ impl PageBuilder for ResultPageBuilder {
             cursor: FeedCursor(Box::new(CursorFields { positions: ranges.chain(past_ranges).collect(), unread_age })),
             has_more,
             is_complete: is_exhaustive && !has_more,
-            has_gap: may_have_gap || self.has_passed_expired_originals && self.cursor.is_some(),
+            has_gap: may_have_gap || has_missed_originals && self.cursor.is_some(),
         })
     }
 }

@@ -196,6 +196,21 @@ fn results_that_end_before_the_first_read_and_expire_after_it_are_a_gap() {
 }
 
 #[test]
+fn results_that_expire_before_the_first_read_are_no_gap_if_a_server_misses_that_page() {
+    let (mut network, mut reader) = (start_servers_with_short_retention(100, 3), FeedReader::default());
+    create_rooms(&mut network, 5, true);
+    network.run_for_ms(70_000);
+    let room_ids = create_rooms(&mut network, 5, true);
+    network.nodes[2].is_paused = true;
+    assert!(!reader.read_pages(&mut network, 0, 10).is_complete);
+    network.nodes[2].is_paused = false;
+    network.run_for_ms(1000);
+    assert!(reader.read_pages(&mut network, 0, 10).is_complete);
+    assert!(BTreeSet::from_iter(reader.room_ids).into_iter().eq(room_ids));
+    assert!(!reader.has_had_gap);
+}
+
+#[test]
 fn a_result_that_expires_behind_a_younger_one_is_a_gap() {
     assert_gap_behind_younger_results([10, 30], 0);
 }
