@@ -13,5 +13,4 @@ Naming both sides of a tie at a leave was rejected too: that accuses a correct s
 **Tests.** `a_failover_keeps_the_difference_of_a_seat_that_has_left_or_was_kicked` and `a_failover_keeps_the_difference_of_a_game_that_has_crashed` fail without the fix.
 A first version let the seat differ for 300 ms, and also failed with it. Clients report only every 250 ms, so the test now waits for two intervals.
 
-**Open.** Reports are only in the leader's memory. If the differing player goes and the leader changes, a tie loses its seats
-(`known_issue_a_failover_keeps_the_seats_of_an_undecided_tie`), and a difference of the last 650 ms can be lost.
+Ties and uncompared reports needed [a handover](failover-loses-open-checksums.md).

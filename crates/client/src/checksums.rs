@@ -1,11 +1,15 @@
 //! The game's checksums of confirmed frames, on their way to the leader.
 
+use std::ops::Range;
+
 use framelog_protocol::ChecksumBatch;
 
 /// The leader compares the newest 256 frames, so at least as many checksums are kept.
 const MAX_RETAINED_COUNT: usize = 256 + DROPPED_COUNT;
 const DROPPED_COUNT: usize = 32;
+/// The interval between passes over the unacknowledged checksums.
 const SEND_INTERVAL_US: u64 = 250_000;
+const MAX_SENT_BATCH_COUNT: usize = 32;
 
 #[derive(Debug, Default)]
 pub(crate) struct ChecksumQueue {
@@ -13,8 +17,16 @@ pub(crate) struct ChecksumQueue {
     frames: Vec<u32>,
     /// One for each of `frames`.
     checksums: Vec<[u8; 4]>,
+    /// All earlier frames are acknowledged.
     acknowledged_frame_count: u32,
+    /// The frames of the later batches that are acknowledged.
+    acknowledged_ranges: Vec<Range<u32>>,
+    /// The frames of each batch that awaits its acknowledgement, which has only the end of the range.
+    sent_ranges: Vec<Range<u32>>,
+    /// Where the current pass continues, if it needs another batch.
+    next_pass_frame: Option<u32>,
     next_send_us: u64,
+    next_flush_us: u64,
 }
 
 impl ChecksumQueue {
@@ -36,31 +48,77 @@ impl ChecksumQueue {
         self.checksums.push((checksum as u32 ^ (checksum >> 32) as u32).to_le_bytes());
     }
 
-    /// Records the frame of the next checksum that the leader expects. It is 0 for a new leader.
-    pub fn set_acknowledged(&mut self, frame_count: u32) {
-        self.acknowledged_frame_count = frame_count;
+    /// Forgets the acknowledgements of the previous leader.
+    pub fn clear_acknowledgements(&mut self) {
+        self.acknowledged_frame_count = 0;
+        self.acknowledged_ranges.clear();
+        self.sent_ranges.clear();
     }
 
-    /// Makes the next batch due at once.
-    pub fn request_batch(&mut self) {
-        self.next_send_us = 0;
-    }
-
-    /// Returns unacknowledged checksums of at most `max_bytes`, if a batch is due.
-    pub fn poll_batch(&mut self, now_us: u64, max_bytes: usize) -> Option<ChecksumBatch<'_>> {
-        if now_us < self.next_send_us {
-            return None;
+    /// Records that the batch that ends before `end_frame` has arrived. That says nothing of earlier batches.
+    pub fn handle_acknowledgement(&mut self, end_frame: u32) {
+        let matching_ranges = self.sent_ranges.extract_if(.., |range| range.end == end_frame);
+        self.acknowledged_ranges.extend(matching_ranges.max_by_key(|range| range.start));
+        let index = self.find_unacknowledged_index(0);
+        self.acknowledged_frame_count = self.frames[..index].last().map_or(0, |frame| frame + 1);
+        for ranges in [&mut self.acknowledged_ranges, &mut self.sent_ranges] {
+            ranges.retain(|range| range.end > self.acknowledged_frame_count);
         }
-        self.next_send_us = now_us + SEND_INTERVAL_US;
-        Some(self.build_batch(self.acknowledged_frame_count, max_bytes / 4)).filter(|batch| !batch.checksums.is_empty())
+    }
+
+    /// Returns the index of the first unacknowledged checksum from `start_frame` on, or the number of checksums.
+    fn find_unacknowledged_index(&self, start_frame: u32) -> usize {
+        let start_index = self.frames.partition_point(|frame| *frame < start_frame.max(self.acknowledged_frame_count));
+        let is_acknowledged = |frame: &&u32| self.acknowledged_ranges.iter().any(|range| range.contains(frame));
+        start_index + self.frames[start_index..].iter().take_while(is_acknowledged).count()
+    }
+
+    /// Returns unacknowledged checksums of at most `max_bytes`, if a batch is due. A pass over a backlog continues at
+    /// each call, because one batch in each round trip can be slower than the game.
+    pub fn poll_batch(&mut self, now_us: u64, max_bytes: usize) -> Option<ChecksumBatch<'_>> {
+        let start_frame = match self.next_pass_frame.take() {
+            Some(frame) => frame,
+            None if now_us < self.next_send_us => return None,
+            None => {
+                self.next_send_us = now_us + SEND_INTERVAL_US;
+                0
+            }
+        };
+        let first_frame = *self.frames.get(self.find_unacknowledged_index(start_frame))?;
+        let end_frame = self.build_batch(first_frame, max_bytes / 4).iter().last()?.0 + 1;
+        self.next_pass_frame = self.frames.get(self.find_unacknowledged_index(end_frame)).copied();
+        if self.sent_ranges.len() == MAX_SENT_BATCH_COUNT {
+            self.sent_ranges.remove(0);
+        }
+        self.sent_ranges.push(first_frame..end_frame);
+        Some(self.build_batch(first_frame, max_bytes / 4))
+    }
+
+    /// Starts a pass for [`Self::poll_older_batch`], at most once in each interval.
+    pub fn start_flush(&mut self, now_us: u64) {
+        if now_us >= self.next_flush_us {
+            self.next_flush_us = now_us + SEND_INTERVAL_US;
+            self.next_pass_frame = self.frames.get(self.find_unacknowledged_index(0)).copied();
+        }
+    }
+
+    /// Returns the next batch of the current pass if it starts before [`Self::get_newest_batch`].
+    pub fn poll_older_batch(&mut self, now_us: u64) -> Option<ChecksumBatch<'_>> {
+        self.next_pass_frame.filter(|frame| *frame < self.get_newest_batch().first_frame)?;
+        self.poll_batch(now_us, usize::MAX)
+    }
+
+    /// Returns the largest batch that ends with the newest checksum, whatever is acknowledged.
+    pub fn get_newest_batch(&self) -> ChecksumBatch<'_> {
+        let newest_frame = self.frames.last().copied().unwrap_or(0);
+        self.build_batch(newest_frame.saturating_sub(ChecksumBatch::MAX_FRAME_COUNT - 1), usize::MAX)
     }
 
     /// Returns the batch that is repeated until the match has ended. It ends with the newest checksum even if that is
     /// acknowledged, because a relaying follower acknowledges what the leader may not get.
     pub fn get_final_batch(&self) -> ChecksumBatch<'_> {
         let newest_frame = self.frames.last().copied().unwrap_or(0);
-        let oldest_frame = newest_frame.saturating_sub(ChecksumBatch::MAX_FRAME_COUNT - 1);
-        let start_frame = self.acknowledged_frame_count.clamp(oldest_frame, newest_frame);
+        let start_frame = self.acknowledged_frame_count.clamp(self.get_newest_batch().first_frame, newest_frame);
         ChecksumBatch { is_final: true, ..self.build_batch(start_frame, usize::MAX) }
     }
 
@@ -91,10 +149,22 @@ mod tests {
             for round in 0..100 {
                 received
                     .extend(queue.poll_batch(round * SEND_INTERVAL_US, 1000).into_iter().flat_map(ChecksumBatch::iter));
-                queue.set_acknowledged(received.last().unwrap().0 + 1);
+                queue.handle_acknowledgement(received.last().unwrap().0 + 1);
             }
             assert_eq!(received, expected);
             assert!(queue.get_final_batch().iter().eq(expected.last().copied()));
         }
+    }
+
+    #[test]
+    fn only_the_unacknowledged_batch_of_a_backlog_is_repeated() {
+        let mut queue = ChecksumQueue::default();
+        (0..192).for_each(|frame| queue.push(frame, 0));
+        let run_pass = |queue: &mut ChecksumQueue, now_us| {
+            Vec::from_iter(std::iter::from_fn(|| Some(queue.poll_batch(now_us, 1000)?.first_frame)))
+        };
+        assert_eq!(run_pass(&mut queue, 0), [0, 64, 128]);
+        [192, 64].into_iter().for_each(|end_frame| queue.handle_acknowledgement(end_frame));
+        assert_eq!(run_pass(&mut queue, SEND_INTERVAL_US), [64]);
     }
 }

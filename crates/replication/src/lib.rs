@@ -59,8 +59,8 @@ pub const MAX_FIRST_PAYLOAD_BYTES: usize = 700;
 /// How many boots [`Host::get_disk_boots`] lists at most.
 pub const MAX_DISK_BOOT_COUNT: usize = 128;
 
-/// How many values [`Replica::set_note`] keeps: one for each seat, and three for the room.
-pub const MAX_NOTE_COUNT: usize = framelog_protocol::MAX_SEAT_COUNT + 4;
+/// How many values [`Replica::set_note`] keeps: one for each seat, and the rest for the room.
+pub const MAX_NOTE_COUNT: usize = framelog_protocol::MAX_SEAT_COUNT + 32;
 
 /// The size limit of a log, including the length prefixes.
 pub const MAX_LOG_BYTES: usize = 1 << 31;

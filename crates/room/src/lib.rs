@@ -22,6 +22,7 @@
 
 mod ages;
 mod agreed_frames;
+mod checksum_handover;
 mod closure_confirmation;
 mod committed;
 mod delivery;

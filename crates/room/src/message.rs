@@ -12,6 +12,7 @@ use framelog_replication::Replica;
 pub(crate) use self::session_report::{SessionKey, SessionReport, SessionRole};
 use crate::Host;
 use crate::ages::Milestone;
+use crate::checksum_handover::{DifferenceSummary, OpenReports};
 
 const MAX_ROOM_MESSAGE_BYTES: usize = 1120;
 /// What a relayed message has room for beside its fixed fields.
@@ -20,6 +21,8 @@ const _: () = assert!(MAX_RELAYED_BYTES > framelog_protocol::MAX_FRAME_INPUT_BYT
 /// The lower values are those of [`Milestone`].
 const SPECTATOR_DEADLINE_KIND: u8 = 64;
 const RECORD_AGE_KIND: u8 = 65;
+const DIFFERENCES_KIND: u8 = 66;
+const OPEN_REPORTS_KIND: u8 = 67;
 const SESSION_KIND: u8 = 72;
 
 /// The client's connection that a message came on.
@@ -122,6 +125,10 @@ pub(crate) enum RoomMessage<'a> {
     SpectatorDeadline { age_ms: u32 },
     /// From a replica whose node has archived the room: the retention that has passed there. It is encoded like `Age`.
     RecordAge { age_s: u32 },
+    /// From the leader. It starts like `Age`.
+    Differences(DifferenceSummary),
+    /// From the leader. It starts like `Age`.
+    OpenReports(OpenReports<'a>),
     /// From any replica. It is encoded like `Age`.
     Session(SessionReport),
     /// From a replica that may be unable to serve its clients of this kind.
@@ -163,6 +170,14 @@ impl<'a> RoomMessage<'a> {
             Self::SpectatorDeadline { age_ms } => {
                 writer.write_bytes(&[3, 0, 0, SPECTATOR_DEADLINE_KIND]);
                 writer.write_varint(age_ms);
+            }
+            Self::Differences(summary) => {
+                writer.write_bytes(&[3, 0, 0, DIFFERENCES_KIND]);
+                summary.encode(writer);
+            }
+            Self::OpenReports(reports) => {
+                writer.write_bytes(&[3, 0, 0, OPEN_REPORTS_KIND]);
+                reports.encode(writer);
             }
             Self::RecordAge { age_s } => {
                 writer.write_bytes(&[3, 0, 0, RECORD_AGE_KIND]);
@@ -206,6 +221,12 @@ impl<'a> RoomMessage<'a> {
                 room_time_us: reader.read_signed_varint()?,
                 agreed_frame_count: reader.read_if(!reader.is_empty(), Reader::read_varint)?.unwrap_or(0),
             }),
+            3 if bytes.starts_with(&[3, 0, 0, DIFFERENCES_KIND]) => {
+                Self::Differences(DifferenceSummary::decode(&mut Reader::new(&bytes[4..]))?)
+            }
+            3 if bytes.starts_with(&[3, 0, 0, OPEN_REPORTS_KIND]) => {
+                Self::OpenReports(OpenReports::decode(&mut Reader::new(&bytes[4..]))?)
+            }
             2 => Self::Relay {
                 sender: Sender {
                     seats: SeatSet(reader.read_u16()?),

@@ -379,7 +379,7 @@ impl Connections {
                 }),
                 has_live_history: self.pause_monitor.has_live_history(),
                 receipt_tag: link.witness_request.and(round.receipt).map(|receipt| receipt.tag),
-                checksums: message.checksums.filter(|_| is_primary),
+                checksums: message.checksums.filter(|_| is_primary || message.is_leaving),
                 inputs: message.inputs.filter(|_| is_full),
                 ..*message
             };

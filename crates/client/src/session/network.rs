@@ -73,11 +73,11 @@ impl Session {
         self.downlink_loss.handle_arrival(lost_count);
         self.link_quality.handle_arrival(lost_count);
         if self.connections.get_leader() != previous_leader {
-            self.checksums.set_acknowledged(0);
+            self.checksums.clear_acknowledgements();
             self.input_repeats.start_repair();
         }
         if let Some(frame_count) = message.checksum_acknowledgement {
-            self.checksums.set_acknowledged(frame_count);
+            self.checksums.handle_acknowledgement(frame_count);
         }
         if let Some((sent_us, timing)) = sent_us.zip(message.timing) {
             if self.clock.handle_timing(now_us, sent_us, &timing, self.local_inputs.get_next_frame()) {
@@ -261,6 +261,10 @@ impl Session {
             wait_tolerance_2ms: self.clock.get_wait_tolerance_2ms(),
             ..Upstream::default()
         };
+        let has_stalled = round.now_us >= self.last_round_us + MIN_STALL_US;
+        if is_leaving || (is_active && (has_stalled || self.log.has_all_frames())) {
+            self.flush_older_checksums(round, base_message, datagrams, observer);
+        }
         if self.log.has_all_frames() {
             let checksums = (is_active && self.rollback.has_all_checksums()).then(|| self.checksums.get_final_batch());
             return self.connections.send(
@@ -272,8 +276,9 @@ impl Session {
         }
         if is_leaving {
             // The leader takes no checksums after the first of these messages that arrives.
-            self.checksums.request_batch();
-            return self.send_inputs(round, Upstream { actions: &actions, ..base_message }, datagrams, observer);
+            let checksums = Some(self.checksums.get_newest_batch()).filter(|batch| !batch.checksums.is_empty());
+            let message = Upstream { checksums, actions: &actions, ..base_message };
+            return self.connections.send(round, &message, datagrams, observer);
         }
         if !actions.is_empty() {
             self.connections.send(round, &Upstream { actions: &actions, ..base_message }, datagrams, observer);
@@ -287,6 +292,29 @@ impl Session {
             }
         }
         self.send_inputs(round, base_message, datagrams, observer);
+    }
+
+    /// Sends a backlog of checksums at once, because a later round may come too late.
+    fn flush_older_checksums(
+        &mut self,
+        round: &Round,
+        base_message: Upstream<'_>,
+        datagrams: &mut DatagramQueue,
+        observer: &mut impl Observer,
+    ) {
+        // A round of replies or probes sends only its first message.
+        if round.is_reply_only || self.connections.is_interrupted(round.now_us) {
+            return;
+        }
+        self.checksums.start_flush(round.now_us);
+        while let checksums @ Some(_) = self.checksums.poll_older_batch(round.now_us) {
+            self.connections.send(
+                round,
+                &Upstream { checksums, is_leaving: false, ..base_message },
+                datagrams,
+                observer,
+            );
+        }
     }
 
     /// A queue too long for one message is sent as its oldest frames, which delay confirmation, and its recent frames,

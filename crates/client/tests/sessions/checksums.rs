@@ -227,10 +227,97 @@ fn a_failover_keeps_the_difference_of_a_game_that_has_crashed() {
 }
 
 #[test]
-#[should_panic(expected = "left: (Disagreed, [], [])")]
-fn known_issue_a_failover_keeps_the_seats_of_an_undecided_tie() {
-    let mut world = play_difference_and_failover(3, 6000, |world, seat| world.players[seat].session.leave());
+fn a_failover_keeps_the_seats_of_an_undecided_tie() {
+    let leave: fn(&mut World, usize) = |world, seat| world.players[seat].session.leave();
+    for difference_ms in [600, 6000] {
+        assert_verdict(&mut play_difference_and_failover(3, difference_ms, leave), (Disagreed, &[1, 2], &[]));
+    }
+    let mut world = play_difference_and_failover(3, 400, |world, seat| world.players[seat].set_link_up(false));
+    assert_verdict(&mut world, (Disagreed, &[1, 2], &[2]));
+}
+
+#[test]
+fn a_restart_of_all_servers_keeps_the_seats_of_an_undecided_tie() {
+    let mut world = play_leave_during_outage(3, &[2], &[0], 7000);
+    (0..3).for_each(|index| world.restart_node(index));
+    world.run_for_ms(5000);
     assert_verdict(&mut world, (Disagreed, &[1, 2], &[]));
+}
+
+/// The last seat differs and leaves while seat 0 is offline, and `inject_fault` replaces the leader before seat 0 returns.
+fn check_comparison_after_leave(inject_fault: fn(&mut World)) {
+    for (seat_count, differing_seats) in [(2, &[0, 1][..]), (3, &[2])] {
+        let mut world = create_long_match(seat_count);
+        run_until_frame_count(&mut world, 100);
+        world.players[0].set_link_up(false);
+        world.players[seat_count - 1].desync_frame = Some(110);
+        world.run_for_ms(500);
+        world.players[seat_count - 1].session.leave();
+        world.run_for_ms(100);
+        inject_fault(&mut world);
+        world.run_for_ms(1000);
+        world.players[0].set_link_up(true);
+        world.run_for_ms(6000);
+        assert_verdict(&mut world, (Disagreed, differing_seats, &[]));
+    }
+}
+
+#[test]
+fn a_new_leader_compares_the_checksums_of_a_seat_that_has_left() {
+    check_comparison_after_leave(|world| world.is_running[world.get_leader()] = false);
+}
+
+#[test]
+#[should_panic(expected = "left: (Agreed, [], [])")]
+fn known_issue_a_restart_of_all_servers_keeps_the_checksums_of_a_seat_that_has_left() {
+    check_comparison_after_leave(|world| (0..3).for_each(|index| world.restart_node(index)));
+}
+
+#[test]
+fn a_leave_at_any_step_of_a_failover_has_the_newest_checksums() {
+    for leave_delay_ms in (0..700).step_by(50) {
+        let mut world = create_long_match(3);
+        world.players[2].desync_frame = Some(396);
+        run_until_frame_count(&mut world, 400);
+        world.is_running[world.get_leader()] = false;
+        world.run_for_ms(leave_delay_ms);
+        world.players[2].session.leave();
+        world.run_for_ms(3000);
+        assert_verdict(&mut world, (Disagreed, &[2], &[]));
+    }
+}
+
+#[test]
+fn a_leave_after_an_outage_has_all_its_checksums() {
+    for differing_frames in [110..115, 180..185, 250..255] {
+        let mut world = create_long_match(2);
+        run_until_frame_count(&mut world, 100);
+        world.players[1].set_link_up(false);
+        world.players[0].desync_frame = Some(differing_frames.start);
+        run_until_frame_count(&mut world, differing_frames.end);
+        world.players[0].desync_frame = None;
+        run_until_frame_count(&mut world, 270);
+        world.players[1].set_link_up(true);
+        while world.players[1].get_confirmed_frame_count() < 270 {
+            world.run_for_ms(1);
+        }
+        world.players[1].session.leave();
+        world.run_for_ms(1000);
+        assert_verdict(&mut world, (Disagreed, &[0, 1], &[]));
+    }
+}
+
+#[test]
+fn checksums_of_a_distant_player_at_120_hz_count_after_an_outage() {
+    let mut world = World::with_players(SETTINGS.with_seat_count(2).with_tick_hz(120), SessionConfig::default());
+    world.players[1].set_rtt_ms(520);
+    run_until_frame_count(&mut world, 240);
+    world.players[1].set_link_up(false);
+    world.run_for_ms(3000);
+    world.players[1].set_link_up(true);
+    world.players[1].desync_frame = Some(1440);
+    run_until_frame_count(&mut world, 2000);
+    assert_eq!(assert_verdict(&mut world, (Disagreed, &[0, 1], &[])).desync.unwrap().frame, 1440);
 }
 
 /// Plays a match in which `wrong_seats` differ in the same way while `offline_seats` have an outage. The first wrong seat leaves in it.

@@ -159,10 +159,20 @@ impl Replica {
     /// Keeps `value` in this node's WAL, for the room layer. A note is not replicated, and so needs no leader. `index` is
     /// below [`MAX_NOTE_COUNT`].
     pub fn set_note(&mut self, index: usize, value: u32, host: &mut impl Host) {
-        assert!(index < MAX_NOTE_COUNT, "note index {index} is not below {MAX_NOTE_COUNT}");
-        if self.get_note(index) != value && !self.is_removed() {
-            self.notes.resize(self.notes.len().max(index + 1), 0);
-            self.notes[index] = value;
+        self.set_notes(index, [value], host);
+    }
+
+    /// Sets consecutive notes with one WAL record.
+    pub fn set_notes(&mut self, first_index: usize, values: impl IntoIterator<Item = u32>, host: &mut impl Host) {
+        let mut has_changed = false;
+        for (index, value) in (first_index..).zip(values) {
+            assert!(index < MAX_NOTE_COUNT, "note index {index} is not below {MAX_NOTE_COUNT}");
+            if self.get_note(index) != value && !self.is_removed() {
+                self.notes.resize(self.notes.len().max(index + 1), 0);
+                (self.notes[index], has_changed) = (value, true);
+            }
+        }
+        if has_changed {
             self.write_state(host);
         }
     }

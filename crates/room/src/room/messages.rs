@@ -66,7 +66,14 @@ impl Room {
                 let sent_us = now_us.saturating_sub(host.get_round_trip_us(peer.id) / 2);
                 self.schedule = Some(estimator.handle_report(sent_us, report));
                 self.cold.agreed_frames.handle_report(report.agreed_frame_count, &mut self.replica, host);
+                let frame_count = self.committed.get_history().map_or(0, |history| history.get_frame_count());
+                self.cold.checksum_reports.discard_old_reports(frame_count);
             }
+            (RoomMessage::Differences(summary), _) if is_from_leader => summary.store_notes(&mut self.replica, host),
+            (RoomMessage::OpenReports(reports), _) if is_from_leader => {
+                self.cold.checksum_reports.insert_reports(self.replica.get_ballot().epoch, reports)
+            }
+            (RoomMessage::Differences(_) | RoomMessage::OpenReports(_), _) => {}
             (RoomMessage::Contact(report), _) => self.handle_contact_report(now_us, report, peer, host),
             (RoomMessage::Session(report), _) => self.handle_session_report(now_us, report, peer, host),
             (RoomMessage::Age { milestone, age_ms }, role) => {

@@ -107,7 +107,10 @@ impl Room {
             }
         }
         if has_new_leadership || self.committed.has_ended() != matches!(self.role, Role::Ended(_)) {
-            if self.role.is_leader() {
+            if let Role::Leader(leader) = &self.role {
+                // The replica may be in a later epoch than this leader was.
+                let (epoch, stored_reports) = (self.cold.checksum_reports.get_epoch(), &mut self.cold.checksum_reports);
+                leader.sequencer.visit_open_reports(|reports| stored_reports.insert_reports(epoch, reports));
                 self.relay.start_handover(now_us, None);
             }
             self.role = self.create_role(now_us);
@@ -147,6 +150,7 @@ impl Room {
         let age_us = self.committed.ages.get_age_us(Milestone::Creation, now_us).unwrap_or(0);
         let mut sequencer = Sequencer::new(&mut self.split_role(now_us).1, tail, age_us);
         sequencer.inherit_agreed_frame_count(self.cold.agreed_frames.get_frame_count(&self.replica));
+        sequencer.inherit_checksums(&mut self.cold.checksum_reports, &self.replica);
         Role::Leader(Leader::new(now_us, sequencer))
     }
 
@@ -219,6 +223,7 @@ impl Room {
             let agreed_frame_count = leader.sequencer.get_agreed_frame_count();
             self.cold.agreed_frames.handle_report(agreed_frame_count, &mut self.replica, host);
             let next_us = send_progress_report(now_us, schedule, agreed_frame_count, &self.replica, host);
+            leader.sequencer.send_checksum_handover(&mut self.replica, host);
             self.timers.set(Timer::Progress, Some(next_us));
         }
         if self.timers.is_due(Timer::ContactReport, now_us) {

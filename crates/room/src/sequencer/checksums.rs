@@ -1,12 +1,15 @@
 //! Desync detection: the leader compares the players' checksums of confirmed frames, and never simulates.
 
+mod handover;
+
+use std::ops::Range;
+
 use framelog_protocol::{ChecksumBatch, Desync, End, EndReason, History, SeatSet};
 use smallvec::SmallVec;
 
 use super::checksum_vote::{MissingReports, Partition, Vote};
+use crate::checksum_handover::FRAME_CAPACITY;
 
-/// How many of the newest frames accept reports.
-const FRAME_CAPACITY: u32 = 256;
 /// Bounds the memory for games that differ in another way at each frame.
 const MAX_TIE_COUNT: usize = 16;
 /// A difference that names no seat after this much room time is logged without one. Connected games report sooner.
@@ -24,7 +27,7 @@ pub(super) struct ChecksumComparer {
     final_seats: SeatSet,
     /// The seats that have been in a minority.
     differing_seats: SeatSet,
-    /// The ties of frames before `next_frame` that a seat without a report may still decide, by a later frame.
+    /// The ties of discarded reports that a seat without a report may still decide, by a later frame.
     ties: Vec<Partition>,
     last_agreed_frame: Option<u32>,
     /// The first frame at which this comparer found a difference.
@@ -70,9 +73,10 @@ impl ChecksumComparer {
     }
 
     /// Concludes what is already certain of the frames that `seats` have reported. `history` has the seats as closed, so
-    /// their player will not repeat those reports to a new leader.
-    pub fn decide_reports(&mut self, seats: SeatSet, history: &History) {
-        for frame in self.next_frame..history.get_frame_count().min(self.next_frame + FRAME_CAPACITY) {
+    /// their player will not repeat those reports to a new leader. Returns their undecided ties.
+    pub fn decide_reports(&mut self, seats: SeatSet, history: &History) -> Vec<Partition> {
+        let mut ties = Vec::new();
+        for frame in self.get_open_frames(history) {
             if seats.is_subset(self.reporters[(frame % FRAME_CAPACITY) as usize])
                 && let Some(partition) = self.find_difference(frame, history)
             {
@@ -81,15 +85,20 @@ impl ChecksumComparer {
                 if !vote.can_win(&partition, seats) {
                     self.differing_seats.0 |= seats.0;
                 } else if vote.find_minority(&partition, MissingReports::Skipped).is_none() {
-                    self.keep_tie(partition);
+                    ties.push(partition);
                 }
             }
         }
+        ties
+    }
+
+    fn get_open_frames(&self, history: &History) -> Range<u32> {
+        self.next_frame..history.get_frame_count().min(self.next_frame + FRAME_CAPACITY)
     }
 
     /// Discards the stored reports of `seats`, because the seats get a new player. `history` has the seats as closed.
     pub fn remove_reports(&mut self, seats: SeatSet, history: &History) {
-        self.decide_reports(seats, history);
+        self.decide_reports(seats, history).into_iter().for_each(|partition| self.keep_tie(partition));
         self.reporters.iter_mut().chain([&mut self.final_seats]).for_each(|reporters| reporters.0 &= !seats.0);
     }
 
@@ -117,6 +126,7 @@ impl ChecksumComparer {
         let reporting_seats = self.reporters[(last_frame % FRAME_CAPACITY) as usize];
         self.compare_frame(last_frame, history, MissingReports::Skipped);
         self.decide_ties(history, MissingReports::Ignored);
+        self.decision_deadline_frame_count = 0;
         End { reason, last_agreed_frame: self.last_agreed_frame, reporting_seats }
     }
 
@@ -138,8 +148,8 @@ impl ChecksumComparer {
         }
     }
 
-    /// Notes whether the reports of `frame` agree, and returns their partition if they do not.
-    fn find_difference(&mut self, frame: u32, history: &History) -> Option<Partition> {
+    /// Also returns the number of reports.
+    fn partition_reports(&self, frame: u32, history: &History) -> (Partition, usize) {
         let index = (frame % FRAME_CAPACITY) as usize;
         let reports = history.get_creation().seat_groups.iter().zip(&self.checksums[index * self.group_count..]);
         let (mut sides, mut report_count) = (SmallVec::<[(u32, SeatSet); 4]>::new(), 0);
@@ -150,14 +160,24 @@ impl ChecksumComparer {
                 None => sides.push((*checksum, *group)),
             }
         }
-        if sides.len() < 2 {
+        (sides.iter().map(|(_, seats)| *seats).collect(), report_count)
+    }
+
+    /// Notes whether the reports of `frame` agree, and returns their partition if they do not.
+    fn find_difference(&mut self, frame: u32, history: &History) -> Option<Partition> {
+        let (partition, report_count) = self.partition_reports(frame, history);
+        if partition.len() < 2 {
             self.last_agreed_frame = self.last_agreed_frame.max((report_count > 1).then_some(frame));
             return None;
         }
+        self.record_difference(frame, history);
+        Some(partition)
+    }
+
+    fn record_difference(&mut self, frame: u32, history: &History) {
         self.desync_frame = Some(self.desync_frame.map_or(frame, |first_frame| first_frame.min(frame)));
         let deadline_frame_count = history.get_frame_count() + history.get_settings().count_frames(DECISION_TIMEOUT_US);
         self.decision_deadline_frame_count = self.decision_deadline_frame_count.min(deadline_frame_count);
-        Some(sides.iter().map(|(_, seats)| *seats).collect())
     }
 
     fn keep_tie(&mut self, partition: Partition) {

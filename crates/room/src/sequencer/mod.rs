@@ -330,13 +330,17 @@ impl Sequencer {
             Some(reason) if !self.is_awaiting_checksums() => self.end(context.replica, reason, host),
             _ => self.propose_desync(context.replica, host),
         }
+        if self.has_unsent_differences(context.replica) {
+            self.send_checksum_handover(context.replica, host);
+        }
     }
 
     /// Logs the differences in the frames that `seats` have reported, if those seats have just been closed.
     fn decide_checksums(&mut self, replica: &mut Replica, seats: SeatSet, host: &mut impl Host) {
         if !self.tail.has_ended() && self.tail.get_group_state(seats).is_some_and(SeatState::is_closed) {
-            self.checksums.iter_mut().for_each(|comparer| comparer.decide_reports(seats, &self.tail));
+            self.checksums.iter_mut().for_each(|comparer| _ = comparer.decide_reports(seats, &self.tail));
             self.propose_desync(replica, host);
+            self.send_checksum_handover(replica, host);
         }
     }
 
