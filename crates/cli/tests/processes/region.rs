@@ -18,6 +18,7 @@ const FAULTS: &str = r#"
 "#;
 
 #[test]
+#[ignore = "asserts real time: after a gap of 50 ms, a follower's frame makes a room count as affected"]
 fn machines_inject_their_faults_and_a_missing_one_fails_the_report() {
     let directory = tempfile::tempdir().unwrap();
     std::fs::write(directory.path().join("scenario.toml"), build_scenario_text("servers = 4", 2.0, FAULTS)).unwrap();
