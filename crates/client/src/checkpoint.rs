@@ -2,8 +2,10 @@
 
 use framelog_protocol::{AddressList, DecodeError, History, Reader, Receipt, RoomId, Writer, extend_chain_hash};
 
-/// Versions 1 and 2 have no addresses, and version 3 has no receipt.
+/// Versions 1 and 2 have no addresses, and version 3 has neither a receipt nor a snapshot.
 const CHECKPOINT_VERSION: u8 = 4;
+const RECEIPT_FLAG: u8 = 1;
+const SNAPSHOT_FLAG: u8 = 2;
 
 /// A position in the confirmed history. With the game's state at that frame, a relaunched app continues from it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -13,6 +15,8 @@ pub struct Checkpoint {
     /// The replicas may have moved since the token was issued.
     pub(crate) replica_addresses: AddressList,
     pub(crate) history: Option<History>,
+    /// The state of a restored snapshot that no `ConfirmFrame` has followed, so that the game has none to store.
+    pub(crate) snapshot_state: Option<Box<[u8]>>,
 }
 
 impl Checkpoint {
@@ -25,12 +29,15 @@ impl Checkpoint {
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut bytes = vec![CHECKPOINT_VERSION];
         bytes.write_u64(self.room_id.0);
-        bytes.write_bool(self.receipt.is_some());
+        bytes.write_u8(
+            self.receipt.map_or(0, |_| RECEIPT_FLAG) | self.snapshot_state.as_ref().map_or(0, |_| SNAPSHOT_FLAG),
+        );
         if let Some(Receipt { length, hash, tag }) = self.receipt {
             bytes.write_u32(length);
             bytes.write_u64(hash);
             bytes.write_u32(tag);
         }
+        self.snapshot_state.iter().for_each(|state| bytes.write_prefixed(state));
         self.replica_addresses.encode(&mut bytes);
         if let Some(history) = &self.history {
             history.encode(&mut bytes);
@@ -47,15 +54,17 @@ impl Checkpoint {
             return Err(DecodeError::Invalid("checkpoint checksum: the data is corrupt or truncated"));
         }
         let room_id = RoomId(reader.read_u64()?);
-        let has_receipt = version >= 4 && reader.read_bool()?;
-        let receipt = reader.read_if(has_receipt, |reader| {
+        let flags = if version >= 4 { reader.read_u8()? } else { 0 };
+        let receipt = reader.read_if(flags & RECEIPT_FLAG != 0, |reader| {
             Ok(Receipt { length: reader.read_u32()?, hash: reader.read_u64()?, tag: reader.read_u32()? })
         })?;
+        let snapshot_state = reader.read_if(flags & SNAPSHOT_FLAG != 0, Reader::read_prefixed)?.map(Box::from);
         let replica_addresses = reader.read_if(version >= 3, AddressList::decode)?.unwrap_or_default();
         Ok(Self {
             room_id,
             receipt,
             replica_addresses,
+            snapshot_state,
             history: if reader.is_empty() { None } else { Some(History::decode(reader)?) },
         })
     }

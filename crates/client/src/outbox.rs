@@ -21,7 +21,8 @@ pub(crate) struct Outbox {
     commands: VecDeque<(u8, Box<[u8]>)>,
     /// The sequence of the first of `commands`.
     logged_command_count: u32,
-    next_send_us: u64,
+    /// When the latest actions were sent, unless a command has been queued since.
+    sent_us: Option<u64>,
     next_stats_us: u64,
 }
 
@@ -49,7 +50,7 @@ impl Outbox {
 
     pub fn push_command(&mut self, seat: u8, payload: &[u8]) {
         self.commands.push_back((seat, payload.into()));
-        self.next_send_us = 0;
+        self.sent_us = None;
     }
 
     /// Forgets the commands in `history`, in which this session holds `seats`.
@@ -73,7 +74,7 @@ impl Outbox {
         stats: Option<SeatStats>,
     ) -> Vec<u8> {
         let mut bytes = Vec::new();
-        if now_us < self.next_send_us {
+        if self.sent_us.is_some_and(|sent_us| now_us < sent_us + repeat_interval_us) {
             return bytes;
         }
         let is_acceptable = |action: &Action| history.can_accept_action(seats, action);
@@ -107,7 +108,7 @@ impl Outbox {
             Action::Ready.encode(&mut bytes);
         }
         if !bytes.is_empty() {
-            self.next_send_us = now_us + repeat_interval_us;
+            self.sent_us = Some(now_us);
         }
         bytes
     }

@@ -42,6 +42,9 @@ pub(crate) struct Rollback {
     confirmed_frame_count: u32,
     window_frames: u32,
     has_saved_initial_state: bool,
+    has_confirmed_frame: bool,
+    /// The serialized state that the game starts from, until a frame is confirmed.
+    snapshot_state: Option<Box<[u8]>>,
     requests_checksums: bool,
     has_requested_last_checksum: bool,
     has_custom_prediction: bool,
@@ -71,6 +74,8 @@ impl Rollback {
             confirmed_frame_count: first_frame,
             window_frames,
             has_saved_initial_state: false,
+            has_confirmed_frame: false,
+            snapshot_state: None,
             requests_checksums,
             has_requested_last_checksum: false,
             has_custom_prediction: false,
@@ -147,7 +152,12 @@ impl Rollback {
     pub fn restore_snapshot(&mut self, frame: u32, state: &[u8]) {
         assert!(!self.has_saved_initial_state, "a snapshot must precede the first step");
         (self.frame, self.confirmed_frame_count) = (frame, frame);
+        self.snapshot_state = Some(state.into());
         self.requests.push_snapshot(frame, state);
+    }
+
+    pub fn get_snapshot_state(&self) -> Option<&[u8]> {
+        self.snapshot_state.as_deref()
     }
 
     /// Returns how many runs of missed local inputs have begun since the previous call.
@@ -220,6 +230,10 @@ impl Rollback {
 
     /// Repeats the request for the checksum of the newest confirmed frame, once. Call it when that is the match's last.
     pub fn request_last_checksum(&mut self) {
+        if !self.has_saved_initial_state {
+            // A `RestoreSnapshot` is pending, and no slot has the state yet.
+            return;
+        }
         let is_first_call = !std::mem::replace(&mut self.has_requested_last_checksum, true);
         if is_first_call && self.requests_checksums && self.confirmed_frame_count > 0 {
             let last_frame = self.confirmed_frame_count - 1;
@@ -229,7 +243,9 @@ impl Rollback {
                 self.requests.push(RequestKind::ChecksumOfSpareSlot, last_frame);
                 self.requests.push(RequestKind::ChecksumOfSpareSlot, last_frame);
             } else {
-                self.requests.push(RequestKind::Checksum, last_frame);
+                // A session that starts after the last frame has not made the first request.
+                let request_count = if self.has_confirmed_frame { 1 } else { 2 };
+                (0..request_count).for_each(|_| self.requests.push(RequestKind::Checksum, last_frame));
             }
         }
     }
@@ -270,6 +286,7 @@ impl Rollback {
             self.requests.push(RequestKind::Checksum, frame);
         }
         self.confirmed_frame_count += 1;
+        (self.has_confirmed_frame, self.snapshot_state) = (true, None);
     }
 
     /// Returns by how many frames the loaded state precedes the current one.

@@ -152,6 +152,10 @@ impl Session {
         }
         let mut session = Self::create(token, checkpoint.history.clone(), config, random_seed, now_us)?;
         session.log.receipt = checkpoint.receipt;
+        checkpoint
+            .snapshot_state
+            .iter()
+            .for_each(|state| session.rollback.restore_snapshot(checkpoint.get_frame(), state));
         session.connections.restore_replica_addresses(&checkpoint.replica_addresses);
         Ok(session)
     }
@@ -312,6 +316,7 @@ impl Session {
             receipt: self.log.receipt,
             replica_addresses: self.connections.get_replica_addresses().clone(),
             history: self.rollback.get_saved_history(&self.log.queue).cloned(),
+            snapshot_state: self.rollback.get_snapshot_state().map(Box::from),
         }
     }
 

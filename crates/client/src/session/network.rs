@@ -84,7 +84,11 @@ impl Session {
                 self.other_entry_count = 0;
             }
             let round_trip_start_us = sent_us.saturating_add(timing.hold_time_us).min(now_us);
-            self.link_quality.handle_round_trip(now_us - round_trip_start_us);
+            self.link_quality.handle_round_trip(
+                round_trip_start_us,
+                now_us,
+                now_us >= self.last_round_us + MIN_STALL_US,
+            );
             let downlink_delay_us = self.downlink_queue.handle_timing(now_us, &timing);
             self.input_repeats.handle_report(
                 now_us,
@@ -216,6 +220,7 @@ impl Session {
         }
         let interval_us = now_us.saturating_sub(std::mem::replace(&mut self.last_round_us, now_us));
         if interval_us >= MIN_STALL_US {
+            self.link_quality.stall_end_us = now_us;
             self.downlink_monitor.discount_stall(interval_us, self.settings.count_frames(interval_us));
         }
         self.next_round_us =

@@ -1,7 +1,10 @@
 //! The first and the last requests of a session, and joins that no follower or no server answers.
 
+use std::sync::atomic::{AtomicU32, Ordering};
+
 use framelog_client::{Event, Feature, SessionConfig, SessionState};
 use framelog_cluster::{ApiRequest, ApiResponse};
+use framelog_protocol::Phase;
 
 use crate::player::Execution;
 use crate::player::Player;
@@ -177,4 +180,37 @@ fn game_that_predicted_far_into_a_pause_goes_on_with_the_room() {
         world.players.iter().for_each(|player| player.assert_plays_cleanly(tick_hz));
         assert!(world.players[0].stats.max_prediction_frames < 8);
     }
+}
+
+#[test]
+fn session_that_resumes_at_the_last_frame_repeats_the_request_for_its_checksum() {
+    static REQUEST_COUNT: AtomicU32 = AtomicU32::new(0);
+    let mut world = World::with_players(SETTINGS.with_tick_hz(2).with_frame_limit(100), SessionConfig::default());
+    while world.players[0].get_confirmed_frame_count() < 5 {
+        world.run_for_ms(1);
+    }
+    let checkpoint = Some((world.players[0].session.create_checkpoint(), world.players[0].confirmed_state.clone()));
+    world.players[0] = Player::new(0, &world.get_token(0), SessionConfig::default(), checkpoint, world.now_us);
+    world.players[0].has_checksum = |frame| frame == 4 && REQUEST_COUNT.fetch_add(1, Ordering::Relaxed) == 1;
+    world.run_for_ms(200);
+    world.call_api(ApiRequest::EndRoom { room_id: world.get_room().room_id });
+    world.run_for_ms(3000);
+    let phase = world.players[1].session.get_history().unwrap().get_phase();
+    assert!(matches!(phase, Phase::Ended(end) if end.last_agreed_frame == Some(4)), "{phase:?}");
+    assert_eq!(REQUEST_COUNT.load(Ordering::Relaxed), 2);
+}
+
+#[test]
+fn suspension_neither_counts_as_a_round_trip_nor_delays_commands() {
+    let mut world = World::with_players(SETTINGS.with_features([Feature::Commands].into()), SessionConfig::default());
+    world.run_for_ms(1500);
+    world.players[0].execution = Execution::Stalled;
+    world.run_for_ms(15_000);
+    world.players[0].execution = Execution::Running;
+    (0..2).for_each(|_| world.players[0].session.send_command(0, &[1; 512]).unwrap());
+    world.run_for_ms(1);
+    let rtt_us = world.players[0].session.get_network_stats().rtt_us.unwrap();
+    world.run_for_ms(1000);
+    assert_eq!(world.players[1].commands.len(), 2, "rtt_us was {rtt_us}");
+    assert!(rtt_us < 25_000, "rtt_us is {rtt_us}");
 }

@@ -1,8 +1,8 @@
 //! Joins from snapshots on virtual time.
 
 use framelog_client::{
-    ActionError, Event, Feature, MAX_SNAPSHOT_STATE_BYTES, RequestSource, RoomSettings, SeatChange, SessionConfig,
-    SessionState,
+    ActionError, Checkpoint, Event, Feature, MAX_SNAPSHOT_STATE_BYTES, RequestSource, RoomSettings, SeatChange,
+    SessionConfig, SessionState,
 };
 use framelog_cluster::{ApiRequest, ApiResponse};
 
@@ -230,4 +230,27 @@ fn player_whose_prediction_window_is_below_its_round_trip_catches_up() {
     world.players[index].set_rtt_ms(150);
     world.run_for_ms(3000);
     assert!(world.players[0].events.contains(&Event::SeatChanged { seat: 1, change: SeatChange::CaughtUp }));
+}
+
+#[test]
+fn checkpoint_before_the_first_confirmed_frame_of_a_snapshot_resumes_with_either_state() {
+    for has_restored_state in [false, true] {
+        let mut world = create_match(3);
+        world.run_for_ms(3000);
+        let index = relaunch_player(&mut world, 2);
+        while world.players[index].get_confirmed_frame_count() == 0 {
+            world.run_step(250);
+        }
+        let player = &world.players[index];
+        assert_eq!(player.stats.confirmed_frame_count, 0);
+        let checkpoint = Checkpoint::from_bytes(&player.session.create_checkpoint().to_bytes()).unwrap();
+        // A game that copies the state only at a `ConfirmFrame` still has the initial one.
+        let state = if has_restored_state { &player.confirmed_state } else { &player.saved_confirmed_state };
+        let saved_game = Some((checkpoint, state.clone()));
+        world.players[index] =
+            Player::new(index, &world.get_token(2), SessionConfig::default(), saved_game, world.now_us);
+        world.run_for_ms(1000);
+        assert_eq!(get_first_frame(&world, index), 120);
+        assert!(world.players[index].session.create_checkpoint().to_bytes().len() < STATE_BYTES);
+    }
 }
