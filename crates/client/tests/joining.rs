@@ -141,3 +141,17 @@ fn a_bootstrap_name_leads_an_ipv6_player_past_dead_servers_to_a_dual_stack_repli
     });
     assert_eq!(upstream_destination, Some(get_ipv6_address(9)));
 }
+
+#[test]
+fn a_reported_pause_ends_a_join_only_after_3_s_of_answers() {
+    // The other servers may have the room, and cannot answer while the client is offline.
+    for offline_ms in [0..4000, 500..4000] {
+        let (failure_ms, _) = run_until_failure(create_session(), |session, now_us, destination, hello| {
+            if destination == get_server_address(1).get_primary() && !offline_ms.contains(&(now_us / 1000)) {
+                let mut reply = seal_reply(hello, &HelloReply::NotFound { unavailable_s: 100 }).unwrap();
+                session.handle_datagram(now_us, destination, &mut reply);
+            }
+        });
+        assert!((7000..7600).contains(&failure_ms), "failure_ms is {failure_ms} with offline_ms {offline_ms:?}");
+    }
+}

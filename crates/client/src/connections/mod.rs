@@ -43,6 +43,8 @@ const BOOTSTRAP_TIMEOUT_US: u64 = 2_000_000;
 /// A link races its server's addresses once an answer is this late, or the primary's stream has stopped for this long.
 /// A needless change of path costs a round trip.
 const RACE_DELAY_US: u64 = 150_000;
+/// A reported pause counts once answers have arrived for this long, so that every server has had its chance to answer.
+const MIN_ANSWER_SERIES_US: u64 = 3_000_000;
 const ASSUMED_RTT_US: u64 = 300_000;
 
 /// The parameters of one round of sending.
@@ -109,6 +111,10 @@ pub(crate) struct Connections {
     round_count: u32,
     /// The times of the first and the latest call of `send`.
     round_times_us: Option<(u64, u64)>,
+    /// The two latest intervals between rounds.
+    round_intervals_us: [u64; 2],
+    /// The first and the latest time of the current series of answers, until a leader is known.
+    answer_times_us: Option<(u64, u64)>,
     /// A timing report since the latest round has shown that the local clock was stopped.
     was_clock_stopped: bool,
     session_id: SessionId,
@@ -145,6 +151,8 @@ impl Connections {
             mismatched_version: None,
             round_count: 0,
             round_times_us: None,
+            round_intervals_us: [0; 2],
+            answer_times_us: None,
             was_clock_stopped: false,
             session_id: SessionId(rng.random()),
             allows_racing: true,
@@ -199,7 +207,10 @@ impl Connections {
     /// Returns the shortest time for which a server reports the room as unavailable, or 0 once any has named a leader.
     /// A longer time may be that of a former replica that is cut off from the others.
     pub fn get_reported_unavailable_s(&self) -> u32 {
-        let reports = self.links.iter().filter(|_| !self.has_known_leader).filter_map(|link| link.unavailable_s);
+        let is_online =
+            self.answer_times_us.is_some_and(|(first_us, latest_us)| latest_us >= first_us + MIN_ANSWER_SERIES_US);
+        let reports =
+            self.links.iter().filter(|_| is_online && !self.has_known_leader).filter_map(|link| link.unavailable_s);
         reports.min().unwrap_or(0)
     }
 
@@ -240,6 +251,9 @@ impl Connections {
         let is_first_round = self.round_times_us.is_none();
         let (first_round_us, previous_round_us) = self.round_times_us.unwrap_or((now_us, now_us));
         self.round_times_us = Some((first_round_us, now_us));
+        if now_us > previous_round_us && !round.is_reply_only {
+            self.round_intervals_us = [now_us - previous_round_us, self.round_intervals_us[0]];
+        }
         let session_age_ms = u32::try_from(now_us.saturating_sub(first_round_us) / 1000).unwrap_or(u32::MAX);
         // An app that was suspended has just read old datagrams, which make its links look alive.
         let has_resumed =

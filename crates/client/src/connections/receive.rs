@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use framelog_protocol::{Downstream, HelloReply, PacketKind, ReplicaRole, decode_version_mismatch};
 
-use super::{Connections, INTERRUPTION_TIMEOUT_US, LEADER_PROBE_INTERVAL_US};
+use super::{Connections, INTERRUPTION_TIMEOUT_US, LEADER_PROBE_INTERVAL_US, PROBE_INTERVAL_US};
 use crate::Observer;
 use crate::link::Link;
 
@@ -14,6 +14,8 @@ const BACKLOG_RELAY_DELAY_US: u64 = 350_000;
 /// Fewer reports, or reports around a longer gap, are better explained by loss on the client's own link.
 const MIN_REPORT_COUNT: u8 = 4;
 const MAX_REPORT_GAP_US: u64 = 250_000;
+/// After a longer gap between answers, the client may have been offline.
+const MAX_ANSWER_GAP_US: u64 = 1_000_000;
 /// A relayed client returns to the leader after this many answers from it without a timeout between them.
 const RELAY_EXIT_ANSWER_COUNT: u8 = 4;
 /// A request for testimony is ignored until the leader has been silent for this long. Testifying means discarding the
@@ -62,11 +64,14 @@ impl Connections {
                 let (message, lost_count) = self.links[index].receive(now_us, datagram)?;
                 self.links[index].handle_answer(route_source);
                 observer.on_datagram_received(source);
+                self.record_answer_time(now_us);
                 let mut message = Downstream::decode(message).ok()?;
                 if !message.transfer.is_empty() {
                     return Some(Received { message, ..Received::default() });
                 }
-                if now_us >= previous_received_us + 2 * LEADER_PROBE_INTERVAL_US && Some(source) == self.leader {
+                if now_us >= previous_received_us + 2 * LEADER_PROBE_INTERVAL_US + self.get_round_delay_us()
+                    && Some(source) == self.leader
+                {
                     self.leader_answer_count = 0;
                 }
                 if message.role == ReplicaRole::Leaderless {
@@ -88,6 +93,7 @@ impl Connections {
                 self.links[index].handle_answer(route_source);
                 observer.on_datagram_received(source);
                 self.discovery.has_authentic_answer = true;
+                self.record_answer_time(now_us);
                 if let Some(channel) = channel {
                     let confirmation = hello.build_confirmation(datagram, channel.get_connection_id()).ok()?;
                     self.links[index].open_channel(channel);
@@ -121,6 +127,19 @@ impl Connections {
                 None
             }
             PacketKind::Hello | PacketKind::Upstream => None,
+        }
+    }
+
+    /// Returns what a slow game loop adds to the gap between answers, if one is lost. One long interval is a suspension.
+    fn get_round_delay_us(&self) -> u64 {
+        2 * self.round_intervals_us[0].min(self.round_intervals_us[1]).saturating_sub(PROBE_INTERVAL_US)
+    }
+
+    fn record_answer_time(&mut self, now_us: u64) {
+        if !self.has_known_leader {
+            let max_gap_us = MAX_ANSWER_GAP_US + self.get_round_delay_us();
+            self.answer_times_us.take_if(|(_, latest_us)| now_us > *latest_us + max_gap_us);
+            self.answer_times_us.get_or_insert((now_us, now_us)).1 = now_us;
         }
     }
 
@@ -257,7 +276,8 @@ impl Connections {
             }
             ReplicaRole::Follower if !is_primary && is_reached => {
                 let delay_us = if self.expects_backlog { BACKLOG_RELAY_DELAY_US } else { RELAY_DELAY_US };
-                self.follower_reports.take_if(|reports| now_us > reports.latest_us + MAX_REPORT_GAP_US);
+                let max_gap_us = MAX_REPORT_GAP_US + self.get_round_delay_us();
+                self.follower_reports.take_if(|reports| now_us > reports.latest_us + max_gap_us);
                 let reports = self.follower_reports.get_or_insert(FollowerReports {
                     first_us: now_us,
                     latest_us: now_us,

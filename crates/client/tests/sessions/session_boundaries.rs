@@ -214,3 +214,24 @@ fn suspension_neither_counts_as_a_round_trip_nor_delays_commands() {
     assert_eq!(world.players[1].commands.len(), 2, "rtt_us was {rtt_us}");
     assert!(rtt_us < 25_000, "rtt_us is {rtt_us}");
 }
+
+#[test]
+fn game_with_a_slow_loop_is_relayed_while_it_cannot_reach_the_leader() {
+    for (tick_hz, render_interval_us) in [(60, 1_000_000), (60, 333_333), (1, 1_000_000), (1, 333_333)] {
+        let settings = SETTINGS.with_tick_hz(tick_hz).with_frame_limit(10_000);
+        let mut world = World::with_players(settings, SessionConfig::default());
+        world.run_for_ms(3000);
+        let leader = world.get_leader();
+        let player = &mut world.players[0];
+        player.render_interval_us = Some(render_interval_us);
+        (player.uplink.is_blocked[leader], player.downlink.is_blocked[leader]) = (true, true);
+        world.run_for_ms(20_000);
+        let [frame_count, expected_count] = [0, 1].map(|index| world.players[index].get_confirmed_frame_count());
+        let case = format!("tick_hz {tick_hz}, render_interval_us {render_interval_us}");
+        assert!(world.players[0].session.get_network_stats().is_relayed, "{case}");
+        assert!(frame_count + 2 * tick_hz >= expected_count, "{frame_count} of {expected_count} frames, {case}");
+        world.players[0].set_link_up(true);
+        world.run_for_ms(8000);
+        assert!(!world.players[0].session.get_network_stats().is_relayed, "{case}");
+    }
+}

@@ -2,6 +2,7 @@
 
 use framelog_client::{RoomSettings, SessionConfig, SessionState};
 
+use crate::player::Execution;
 use crate::world::World;
 
 const SLOW_SETTINGS: RoomSettings = RoomSettings::new(2, 1, 8);
@@ -62,5 +63,24 @@ fn the_first_inputs_of_a_slow_room_with_a_short_wait_are_not_missed() {
                 assert_eq!(missed_count, 0, "{missed_count} timely inputs are marked missed in {case:?}");
             }
         }
+    }
+}
+
+#[test]
+fn jump_of_the_servers_clocks_does_not_make_a_player_sample_inputs_far_ahead() {
+    for phase_ms in (0..1000).step_by(130) {
+        let mut world = World::with_players(SLOW_SETTINGS, SessionConfig::default());
+        world.run_for_ms(4000 + phase_ms);
+        // This player misses the jump and queues one input, so the room stays at its frame.
+        world.players[1].downlink.is_blocked = [true; 3];
+        world.players.iter_mut().for_each(|player| player.execution = Execution::Suspended);
+        world.run_step(18_000_000);
+        world.players.iter_mut().for_each(|player| player.execution = Execution::Running);
+        world.run_for_ms(600);
+        world.players[1].set_link_up(true);
+        world.run_for_ms(1000);
+        world.measure_for_ms(20_000);
+        let latency_us = world.players[0].stats.max_latency_us;
+        assert!(latency_us < 2_500_000, "latency_us is {latency_us} at phase_ms {phase_ms}");
     }
 }

@@ -38,6 +38,8 @@ const BUDGET_RETRY_US: u64 = 4000;
 const DOWNSTREAM_OVERHEAD_BYTES: usize = 44;
 /// A lost upstream datagram or a takeover is reported in this many messages, in case some of them are lost too.
 const LOSS_REPORT_COUNT: u8 = 3;
+/// A connected client causes a timing report more often, even if two of its probes are lost.
+const MAX_TIMING_GAP_US: u64 = 400_000;
 /// A client that lacks more entries is catching up, and a second stream would only congest its link.
 const MAX_HEDGE_LAG_COUNT: u32 = 48;
 
@@ -210,10 +212,10 @@ impl Connection {
         (!self.is_unsolicited && !self.is_silent(now_us)).then_some(self.last_received_us)
     }
 
-    /// Returns whether the client has been sent a timing report on this connection.
+    /// Returns whether the client has just been sent a timing report, so that the local clock has not jumped since.
     #[inline]
-    pub fn has_timing(&self) -> bool {
-        self.next_timing_us > 0
+    pub fn has_recent_timing(&self, now_us: u64) -> bool {
+        self.next_timing_us > 0 && now_us < self.next_timing_us + MAX_TIMING_GAP_US
     }
 
     pub fn is_established(&self) -> bool {

@@ -75,6 +75,7 @@ impl Feed<'_> {
 
     /// Returns whether the room is far behind `schedule`, which will then move. A client that starts its clock on it
     /// would take the other entries of its backlog for frames of the pause, and sample inputs beyond those.
+    /// After a jump of the local clock, any client would sample inputs for the frames of that jump.
     #[cold]
     fn is_paused(&self, now_us: u64, schedule: Schedule) -> bool {
         self.committed.get_history().is_some_and(|history| {
@@ -344,8 +345,9 @@ impl Delivery {
                 .filter(|_| is_served)
                 .map_or(0, |history| stable_prefix::get_visible_length(feed.replica, history, seats, session_id));
             feed.address_offer(&mut offer, connection, access, visible_length.min(streamed_length));
-            offer.schedule =
-                feed.schedule.filter(|schedule| connection.has_timing() || !feed.is_paused(now_us, *schedule));
+            offer.schedule = feed
+                .schedule
+                .filter(|schedule| connection.has_recent_timing(now_us) || !feed.is_paused(now_us, *schedule));
             deadline_us = deadline_us.into_iter().chain(connection.send(now_us, &mut offer, host)).min();
         }
         self.players_active_until_us.take_if(|until_us| now_us >= *until_us);
