@@ -8,6 +8,7 @@ use crate::Host;
 use crate::message::{RoomMessage, Sender};
 use crate::presence::Arrival;
 use crate::recovery::is_epoch_ahead;
+use crate::release::ACKNOWLEDGEMENT_TIMEOUT_US;
 
 /// How long a former leader serves and relays the players who have not yet switched.
 pub(crate) const HANDOVER_DURATION_US: u64 = 500_000;
@@ -19,6 +20,34 @@ const RELAY_BURST_COUNT: u64 = 64;
 const TRANSFER_DELAY_US: u64 = 500_000;
 /// The longest gap in the reports of a player who keeps reaching one replica. They pause while a frame shows a contact.
 const MAX_REPORT_GAP_US: u64 = 1_000_000;
+/// How long a leader that players did not reach gets no optional transfer. A new leader starts its timeouts again, and the
+/// longest of them must be able to expire in between.
+const UNREACHED_HOLD_DOWN_US: u64 = ACKNOWLEDGEMENT_TIMEOUT_US + 10_000_000;
+
+/// The times of a series of events that has no gap over [`MAX_REPORT_GAP_US`].
+#[derive(Clone, Copy, Debug)]
+struct EventSeries<K> {
+    key: K,
+    first_us: u64,
+    latest_us: u64,
+}
+
+/// Adds an event to the series of `key`, and returns the duration of that series.
+fn extend_series<K: PartialEq>(all_series: &mut Vec<EventSeries<K>>, key: K, now_us: u64) -> u64 {
+    all_series.retain(|series| now_us <= series.latest_us + MAX_REPORT_GAP_US);
+    let first_us =
+        all_series.extract_if(.., |series| series.key == key).next().map_or(now_us, |series| series.first_us);
+    all_series.push(EventSeries { key, first_us, latest_us: now_us });
+    now_us.saturating_sub(first_us)
+}
+
+/// The leaders that players have reached only through this replica.
+#[derive(Debug, Default)]
+struct UnreachedLeaders {
+    forwardings: Vec<EventSeries<MemberId>>,
+    /// Each with the end of its hold-down.
+    hold_downs: Vec<(MemberId, u64)>,
+}
 
 /// The forwarding side.
 #[derive(Debug, Default)]
@@ -29,6 +58,7 @@ pub(crate) struct Relay {
     successor_id: Option<MemberId>,
     /// The time up to which each token has spent its budget of relayed messages, indexed by its first seat.
     spent_until_us: Vec<u64>,
+    unreached_leaders: Option<Box<UnreachedLeaders>>,
 }
 
 impl Relay {
@@ -41,6 +71,20 @@ impl Relay {
     #[inline]
     pub fn is_handing_over(&self, now_us: u64) -> bool {
         now_us < self.handover_until_us
+    }
+
+    /// Notes that a player needs this replica to reach `leader_id`.
+    pub fn record_unreached_leader(&mut self, now_us: u64, leader_id: MemberId) {
+        let UnreachedLeaders { forwardings, hold_downs } = &mut **self.unreached_leaders.get_or_insert_default();
+        if extend_series(forwardings, leader_id, now_us) >= TRANSFER_DELAY_US / 2 {
+            hold_downs.retain(|&(member_id, end_us)| member_id != leader_id && now_us < end_us);
+            hold_downs.push((leader_id, now_us + UNREACHED_HOLD_DOWN_US));
+        }
+    }
+
+    pub fn was_leader_unreached(&self, now_us: u64, leader_id: MemberId) -> bool {
+        let mut hold_downs = self.unreached_leaders.iter().flat_map(|leaders| &leaders.hold_downs);
+        hold_downs.any(|&(member_id, end_us)| member_id == leader_id && now_us < end_us)
     }
 
     /// Sends `upstream` to the leader, or to the successor until that is elected, if it may not get there otherwise.
@@ -64,6 +108,9 @@ impl Relay {
         let leader = replica.get_leader().filter(|_| !replica.is_leader());
         let target = leader.or_else(|| replica.get_members().find(|member| Some(member.id) == successor_id));
         let Some(target) = target.filter(|_| is_needed) else { return };
+        if upstream.wants_relay && !is_handing_over {
+            self.record_unreached_leader(arrival.now_us, target.id);
+        }
         if self.take_budget(arrival.now_us, sender.seats) {
             host.get_counters().relayed_message_total += 1;
             RoomMessage::Relay { sender, upstream: *upstream }.send(target, host);
@@ -94,8 +141,8 @@ struct RelayedPlayer {
 #[derive(Debug, Default)]
 pub(crate) struct RelayedPlayers {
     players: Vec<RelayedPlayer>,
-    /// The first and the latest report of a player who reaches only a replica that is cut off from this leader.
-    cut_off_reports_us: Option<Box<(u64, u64)>>,
+    /// The reports of players who depend on a replica that is cut off from this leader.
+    cut_off_reports: Vec<EventSeries<SeatSet>>,
 }
 
 impl RelayedPlayers {
@@ -122,13 +169,10 @@ impl RelayedPlayers {
         self.players.iter().any(|player| player.seats == seats)
     }
 
-    /// Takes in a report of a player who reaches only a replica that is cut off from this leader. Returns whether that
-    /// has lasted for long enough to transfer leadership.
-    pub fn handle_cut_off_report(&mut self, now_us: u64) -> bool {
-        self.cut_off_reports_us.take_if(|times_us| now_us > times_us.1 + MAX_REPORT_GAP_US);
-        let (first_us, latest_us) = &mut **self.cut_off_reports_us.get_or_insert_with(|| Box::new((now_us, now_us)));
-        *latest_us = now_us;
-        now_us >= *first_us + TRANSFER_DELAY_US
+    /// Takes in that the player of `seats` has contacted a replica that is cut off from this leader. Returns whether that
+    /// has lasted for long enough to transfer leadership. The keepalives of a player who gets its frames do not.
+    pub fn handle_cut_off_report(&mut self, now_us: u64, seats: SeatSet) -> bool {
+        extend_series(&mut self.cut_off_reports, seats, now_us) >= TRANSFER_DELAY_US
     }
 
     /// Returns a relaying follower and starts over, if more than half of `present_players` have been relayed for a while.

@@ -142,6 +142,7 @@ impl Node {
                 peer.is_available()
                     && (has_players || now_us >= peer.unavailable_us + MIN_AVAILABLE_US)
                     && replica.has_peer_prefix(peer.member.id)
+                    && !(replica.has_prefix() && room.was_leader_unreached(now_us, peer.member.id))
             })
         };
         let choose_target = |is_eligible: &dyn Fn(&Peer) -> bool| {

@@ -132,7 +132,8 @@ impl Node {
         if !is_draining && room.is_awaiting_absent_players(self.context.now_us) {
             return false;
         }
-        let targets = list_transfer_targets(&self.context.detector, room.get_replica(), is_draining);
+        let mut targets = list_transfer_targets(&self.context.detector, room.get_replica(), is_draining);
+        targets.retain(|target| is_draining || !room.was_leader_unreached(self.context.now_us, *target));
         targets.into_iter().any(|target| self.transfer_room(index, target))
     }
 

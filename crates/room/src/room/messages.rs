@@ -143,20 +143,17 @@ impl Room {
         forward_report(report, peer, history, &self.replica, host);
         let Role::Leader(leader) = &mut self.role else { return };
         let is_stopped = leader.sequencer.get_tail().get_stop_reason().is_some();
-        let is_unheard = match is_stopped {
-            true => report.seats.iter().any(|seat| leader.sequencer.is_awaiting_checksum(seat)),
-            false => self.inputs.iter_present(now_us).all(|seats| seats != report.seats),
-        };
+        let is_awaited = !is_stopped || report.seats.iter().any(|seat| leader.sequencer.is_awaiting_checksum(seat));
         let is_cut_off = report.is_forwarded
             && is_recent_contact(report, history)
-            && is_unheard
+            && is_awaited
             && (report.is_leaderless || self.replica.get_members().any(|member| host.is_suspected(member.id)));
         if !is_cut_off {
             return;
         }
         leader.sequencer.restart_checksum_timeout(now_us);
         // `peer` reaches both replicas, so the player's replica can follow it and relay.
-        match leader.relayed_players.handle_cut_off_report(now_us) {
+        match leader.relayed_players.handle_cut_off_report(now_us, report.seats) {
             true if is_stopped && self.replica.can_propose() => self.start_transfer(now_us, peer.id, host),
             // A move is about to remove that replica, and a new leader would start the move's timeout again.
             true if self.replica.get_awaited_receipt().is_some() => {}

@@ -1,6 +1,6 @@
 //! What the node reads of a room.
 
-use framelog_protocol::{DecodeError, Entry, History, SeatSet};
+use framelog_protocol::{DecodeError, Entry, History, MemberId, SeatSet};
 use framelog_replication::Replica;
 
 use super::Room;
@@ -117,6 +117,11 @@ impl Room {
     pub fn has_relayed_players(&self, now_us: u64) -> bool {
         let Role::Leader(leader) = &self.role else { return false };
         self.inputs.iter_present(now_us).any(|seats| leader.relayed_players.contains(seats))
+    }
+
+    /// Returns whether players recently needed this replica as a relay to `member_id`, which would hand leadership back.
+    pub fn was_leader_unreached(&self, now_us: u64, member_id: MemberId) -> bool {
+        self.relay.was_leader_unreached(now_us, member_id)
     }
 
     /// Returns whether a spectator is still receiving from this replica.

@@ -40,3 +40,17 @@ fn an_impaired_server_sheds_rooms_unless_it_has_colocated_players() {
         assert_eq!(has_transfers, [true, false], "{fields}");
     }
 }
+
+#[test]
+fn leadership_does_not_keep_returning_to_a_preferred_server_that_the_players_cannot_reach() {
+    // The other players keep the server from counting as unreachable.
+    let fault = r#"{ at_s = 1, kind = "partition", target = "zone:0", peer = "clients:0.3", expect = "failover" }"#;
+    let mut scenario = create_scenario(3, 25, fault);
+    (scenario.size.single_machine.spare_servers, scenario.size.single_machine.rooms) = (0, 30);
+    (scenario.room_classes[0].players, scenario.room_classes[0].tick_hz) = (1.0.into(), 20.0.into());
+    scenario.rooms.leader_preference_probability = 1.0;
+    let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
+    assert_eq!(outcome.report.violation_count, 0, "{}", outcome.report);
+    assert!(outcome.coverage.get_count("room.takeovers") > 0, "{:?}", outcome.coverage);
+    assert_eq!(outcome.coverage.get_count("node.leadership_transfers"), 0);
+}

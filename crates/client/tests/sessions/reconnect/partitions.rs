@@ -22,6 +22,23 @@ fn player_who_reaches_only_a_follower_that_is_cut_off_from_the_leader_plays_on()
     }
 }
 
+#[test]
+fn player_who_hears_only_a_follower_that_is_cut_off_from_the_leader_plays_on() {
+    for blocked_offset in [None, Some(0), Some(2)] {
+        let mut world = World::start_match();
+        let (leader, follower) = (world.get_leader(), (world.get_leader() + 1) % 3);
+        (world.is_peer_link_blocked[follower][leader], world.is_peer_link_blocked[leader][follower]) = (true, true);
+        world.run_for_ms(10_000);
+        assert_eq!(world.get_leader(), leader, "keepalives alone cause a transfer");
+        let blocked_index = blocked_offset.map(|offset| (leader + offset) % 3);
+        world.players[0].uplink.is_blocked = std::array::from_fn(|index| Some(index) == blocked_index);
+        world.players[0].downlink.is_blocked = std::array::from_fn(|index| index != follower);
+        world.run_for_ms(5000);
+        world.measure_for_ms(5000);
+        world.players.iter().for_each(|player| player.assert_plays_cleanly(300));
+    }
+}
+
 /// Returns an ended match whose player 0 has been offline for `absence_ms`, and a follower that has just been cut off.
 fn isolate_follower_after_the_end(absence_ms: u64) -> (World, usize) {
     let mut world = World::with_players(SETTINGS.with_frame_limit(300), SessionConfig::default());
