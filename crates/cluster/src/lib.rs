@@ -51,6 +51,7 @@ pub use config::ClusterConfig;
 pub use feed_cursor::FeedCursor;
 pub use host::{Host, LocalRoom, MAX_MESSAGE_BYTES};
 pub use load::{ClientAddressState, MeasuredLoad, NodeLoad, NodeReport, ReplicaPriority, get_room_cost};
+pub use operation::{RedundancyReport, RedundancyStatus};
 pub use outcome::OutcomeTally;
 pub use placement::{MIN_BALANCED_UTILIZATION, MoveRequest, ZONE_WAIT_US};
 pub use verdict::{ChecksumAgreement, ChecksumVerdict, StoredChecksums};

@@ -69,6 +69,7 @@ pub(crate) struct State {
     /// The rooms being located for clients, and those among them whose query has not started.
     pub locating_rooms: BTreeSet<RoomId>,
     pub unstarted_locations: Vec<RoomId>,
+    pub redundancy_reports: Vec<crate::RedundancyReport>,
     pub archived_room_ids: Vec<RoomId>,
     pub room_locations: VecDeque<(RoomId, crate::RoomLocation)>,
     pub api_responses: VecDeque<(u64, ApiResponse)>,
@@ -118,6 +119,7 @@ impl State {
             changed_rooms: BTreeSet::new(),
             locating_rooms: BTreeSet::new(),
             unstarted_locations: Vec::new(),
+            redundancy_reports: Vec::new(),
             archived_room_ids: Vec::new(),
             room_locations: VecDeque::new(),
             api_responses: VecDeque::new(),
@@ -293,6 +295,7 @@ impl State {
                     context.send_reply(caller, reply.clone());
                 }
             }
+            Outcome::RedundancyChecked(report) => self.redundancy_reports.push(report),
             Outcome::Located { room_id, location, is_archived } => {
                 self.archived_room_ids.extend(is_archived.then_some(room_id));
                 self.locating_rooms.remove(&room_id);

@@ -90,7 +90,10 @@ pub(crate) enum RepairMessage {
         blocker: Option<ReadinessBlocker>,
     },
     /// Nothing that the sender holds lacks the copy that the recipient's node had.
-    ReadinessConfirmation,
+    ReadinessConfirmation {
+        /// Nor does any room lack another copy or the recipient's zone. `c8de75d` does not have this field.
+        is_complete: bool,
+    },
     /// The sender leads this room, which has two other copies that count, and is moving no replica of the recipient.
     DrainConfirmation {
         room_id: RoomId,
@@ -142,7 +145,10 @@ impl RepairMessage {
                 probe.encode(writer);
                 ReadinessBlocker::encode_optional(blocker, writer);
             }
-            Self::ReadinessConfirmation => writer.write_u8(READINESS_CONFIRMATION),
+            Self::ReadinessConfirmation { is_complete } => {
+                writer.write_u8(READINESS_CONFIRMATION);
+                writer.write_bool(is_complete);
+            }
             Self::DrainConfirmation { room_id } => {
                 writer.write_u8(DRAIN_CONFIRMATION);
                 writer.write_u64(room_id.0);
@@ -175,7 +181,9 @@ impl RepairMessage {
                 probe: ReadinessProbe::decode(reader)?,
                 blocker: ReadinessBlocker::decode_optional(reader)?,
             },
-            READINESS_CONFIRMATION => Self::ReadinessConfirmation,
+            READINESS_CONFIRMATION => {
+                Self::ReadinessConfirmation { is_complete: !reader.is_empty() && reader.read_bool()? }
+            }
             DRAIN_CONFIRMATION => Self::DrainConfirmation { room_id: RoomId(reader.read_u64()?) },
             UNREACHED_REPLICA => Self::UnreachedReplica { room_id: RoomId(reader.read_u64()?) },
             PREFIX_PROGRESS => {

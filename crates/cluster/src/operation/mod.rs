@@ -5,6 +5,7 @@ mod control;
 mod coordination;
 mod creation;
 mod query;
+mod redundancy_check;
 mod result_page;
 mod room_page;
 mod scan;
@@ -16,6 +17,8 @@ pub(crate) use coordination::Coordination;
 pub(crate) use creation::{CreationRequest, validate_creation};
 use framelog_protocol::{Member, RoomId};
 pub(crate) use query::{QueryKind, RoomQuery};
+pub(crate) use redundancy_check::RedundancyCheck;
+pub use redundancy_check::{RedundancyReport, RedundancyStatus};
 pub(crate) use result_page::ResultPageBuilder;
 pub(crate) use room_page::RoomPageBuilder;
 pub(crate) use scan::Scan;
@@ -44,6 +47,7 @@ pub(crate) enum Outcome {
     Response { request_id: u64, response: ApiResponse },
     Coordinated { idempotency_hash: u128, result: Result<KeyBinding, UnavailableReason> },
     Located { room_id: RoomId, location: Option<crate::RoomLocation>, is_archived: bool },
+    RedundancyChecked(RedundancyReport),
 }
 
 pub(crate) trait Operation: Send {

@@ -3,6 +3,7 @@
 //! With an empty disk it cannot know which copies its server had, so it asks every running node. A deploy that waits for this
 //! before it stops the next server never leaves a room or a replay with one copy. See journal/copies-that-count.md.
 
+mod partial_confirmations;
 mod request_queue;
 mod rooms;
 
@@ -10,6 +11,7 @@ use framelog_cluster::BatchPacer;
 use framelog_protocol::{Member, MemberId};
 use rustc_hash::FxHashSet;
 
+use self::partial_confirmations::PartialConfirmations;
 pub(super) use self::request_queue::ReadinessRequestQueue;
 use super::Node;
 use crate::readiness_error::{ReadinessBlocker, ReadinessError};
@@ -34,6 +36,7 @@ pub(super) struct Readiness {
     /// failure of another server does not take this one out of a load balancer.
     wal_sequence: Option<u64>,
     confirmed_ids: FxHashSet<MemberId>,
+    partial_confirmations: PartialConfirmations,
     /// The nodes that have been listed as running since `confirmed_ids` was cleared. A confirmation may count on their copies.
     running_ids: FxHashSet<MemberId>,
     /// How often `confirmed_ids` has been cleared.
@@ -52,10 +55,14 @@ impl Readiness {
         self.wal_sequence.is_some()
     }
 
-    pub fn add_confirmation(&mut self, member_id: MemberId) {
-        if !self.is_confirmed() {
-            self.confirmed_ids.insert(member_id);
-            self.pacer.record_confirmation(member_id);
+    pub fn add_confirmation(&mut self, member_id: MemberId, is_complete: bool) {
+        if self.is_confirmed() {
+            return;
+        }
+        self.pacer.record_confirmation(member_id);
+        match is_complete {
+            true => _ = self.confirmed_ids.insert(member_id),
+            false => self.partial_confirmations.add_sender(member_id),
         }
     }
 }
@@ -81,6 +88,7 @@ impl Node {
     }
 
     pub(super) fn advance_readiness(&mut self) {
+        self.verify_partial_confirmations();
         let (now_us, local_id, readiness) = (self.context.now_us, self.context.get_local().id, &mut self.readiness);
         if readiness.is_confirmed() || now_us < readiness.next_request_us || !self.cluster.is_ready() {
             return;
@@ -89,6 +97,7 @@ impl Node {
         let members = self.cluster.iter_running_members();
         if readiness.running_ids.is_empty() {
             readiness.confirmed_ids.clear();
+            readiness.partial_confirmations.clear();
             readiness.generation += 1;
         }
         readiness.running_ids.extend(members.clone().map(|member| member.id));
@@ -98,13 +107,14 @@ impl Node {
             return;
         }
         let is_unconfirmed = |member: &&Member| member.id != local_id && !readiness.confirmed_ids.contains(&member.id);
-        let unconfirmed = Vec::from_iter(members.filter(is_unconfirmed).copied());
+        let mut unconfirmed = Vec::from_iter(members.filter(is_unconfirmed).copied());
         let refusal = readiness.refusal.filter(|(id, _)| unconfirmed.iter().any(|member| member.id == *id));
         self.readiness.error = match (refusal, unconfirmed.first()) {
             (Some((member_id, blocker)), _) => Some(ReadinessError::Blocked(member_id.node_id, blocker)),
             (None, Some(member)) => Some(ReadinessError::NoConfirmation(member.id.node_id)),
             (None, None) => self.find_local_readiness_error(),
         };
+        unconfirmed.retain(|member| !self.readiness.partial_confirmations.has_sender(member.id));
         if self.readiness.error.is_none() {
             self.readiness =
                 Readiness { wal_sequence: Some(self.context.wal.get_newest_sequence()), ..Readiness::default() };
@@ -181,7 +191,9 @@ impl Node {
                 (Some(probe), blocker) => {
                     self.context.send_repair_message(&sender, RepairMessage::ReadinessReply { probe, blocker })
                 }
-                (None, None) => self.context.send_repair_message(&sender, RepairMessage::ReadinessConfirmation),
+                (None, None) => self
+                    .context
+                    .send_repair_message(&sender, RepairMessage::ReadinessConfirmation { is_complete: true }),
                 (None, Some(blocker)) => {
                     tracing::debug!(node = %origin_id.node_id, %blocker, "a node is not ready yet")
                 }
@@ -201,7 +213,7 @@ impl Node {
         } else if let Some(blocker) = blocker {
             self.readiness.refusal = Some((probe.target_id, blocker));
         } else if probe.generation == self.readiness.generation {
-            self.readiness.add_confirmation(probe.target_id);
+            self.readiness.add_confirmation(probe.target_id, true);
         }
     }
 

@@ -216,7 +216,9 @@ impl Node {
             RepairMessage::UnreachedReplica { room_id } => self.handle_unreached_replica(room_id, sender.id),
             RepairMessage::ReadinessRequest(request) => self.handle_readiness_request(sender, request),
             RepairMessage::ReadinessReply { probe, blocker } => self.handle_readiness_reply(sender, probe, blocker),
-            RepairMessage::ReadinessConfirmation => self.readiness.add_confirmation(sender.id),
+            RepairMessage::ReadinessConfirmation { is_complete } => {
+                self.readiness.add_confirmation(sender.id, is_complete)
+            }
         }
         Ok(())
     }
