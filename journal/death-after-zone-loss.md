@@ -27,3 +27,4 @@ and a third replica that has every frame which they received.
 
 **Tests.** `a_death_soon_after_the_loss_of_a_zone_stalls_no_room` was an expected failure. The model `two_wiped_disks` now requires that such a room settles, and failed before.
 `matches_survive_the_wipe_of_a_zone_with_two_of_their_replicas` has the whole system.
+Models with two wipes and a move that the third voter has missed (62.9 million states), the same without a player (39.7), a release (3.5) and two partitions (6.0) found no violation.

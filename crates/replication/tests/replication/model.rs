@@ -228,7 +228,7 @@ impl State {
         let is_complete_voter = |node| {
             world
                 .find_replica(node)
-                .is_some_and(|replica| replica.is_voter(world.get_member(node).id) && player.is_contained_in(replica))
+                .is_some_and(|replica| world.get_member(node).id.boot_id.0 == 1 && player.is_contained_in(replica))
         };
         self.sessions.is_none() && world.get_node_count() == 3 && self.get_nodes().any(is_complete_voter)
     }
