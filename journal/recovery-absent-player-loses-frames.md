@@ -21,7 +21,7 @@ The simulator starts a room's 5 s for resuming up to 20 s later while the room w
 
 **Cost.** Such a recovery takes 21 to about 26 s if a seat is silent, and the servers are unready meanwhile.
 
-**Open.** If the old disks were copied within about 200 ms of the moment at which the third replica or a roommate fell behind, three copies end together, and the wait is still at most 750 ms: `known_issue_a_returning_player_objects_to_short_logs_that_end_together`.
+**Superseded.** If the old disks were copied within about 200 ms of the moment at which the third replica or a roommate fell behind, three copies ended together, and the wait was still at most 750 ms. [Another rule](recovery-short-logs-end-together.md) has replaced this one.
 
 ## What testers of the fix found
 

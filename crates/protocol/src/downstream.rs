@@ -27,6 +27,7 @@ const IS_THROTTLED: u32 = 1 << 14;
 const HAS_RECEIPT: u32 = 1 << 15;
 const HAS_TAKEOVER_SEQUENCE: u32 = 1 << 16;
 const IS_CHECKING_HISTORY: u32 = 1 << 17;
+const HAS_PROMISE_AGE: u32 = 1 << 18;
 const HAS_TRANSFER: u32 = 1 << 20;
 
 const ROOM_TIME_UNIT_US: i64 = 32;
@@ -164,6 +165,9 @@ pub struct Downstream<'a> {
     /// A recovery into this epoch needs the client's testimony. The client first counts the epoch as seen, and then
     /// puts a `Witness` with it into the messages to this replica, for as long as the request is repeated.
     pub witness_request: Option<u64>,
+    /// For how long the promises to the recovery of `witness_request` have ruled out every leader. A witness reports
+    /// whether its lease held that long ago. It is not sent together with `entries`.
+    pub promise_age_ms: u32,
     /// All three servers are back, and wait a bounded time for the players' reports. The client's pause timeout waits too.
     pub is_checking_history: bool,
     pub refusal: Option<Refusal>,
@@ -193,11 +197,13 @@ impl<'a> Downstream<'a> {
     #[inline]
     pub fn encode(&self, writer: &mut impl Writer) {
         let has_unavailable_time = self.unavailable_s > 0 && self.entries.is_none();
+        let has_promise_age = self.promise_age_ms > 0 && self.entries.is_none();
         let flags = [
             (self.role == ReplicaRole::Leader, IS_LEADER),
             (self.role == ReplicaRole::Follower, HAS_LIVE_LEADER),
             (self.takeover_sequence.is_some(), HAS_TAKEOVER_SEQUENCE),
             (self.is_checking_history, IS_CHECKING_HISTORY),
+            (has_promise_age, HAS_PROMISE_AGE),
             (self.is_seated, IS_SEATED),
             (self.timing.is_some(), HAS_TIMING),
             (self.entries.is_some(), HAS_ENTRIES),
@@ -262,6 +268,9 @@ impl<'a> Downstream<'a> {
         if let Some(sequence) = self.takeover_sequence {
             writer.write_u16(sequence);
         }
+        if has_promise_age {
+            writer.write_varint(self.promise_age_ms);
+        }
     }
 
     #[inline]
@@ -312,6 +321,9 @@ impl<'a> Downstream<'a> {
             transfer: reader.read_if(has_flag(HAS_TRANSFER), Reader::read_prefixed)?.unwrap_or_default(),
             receipt_tag: reader.read_if(has_flag(HAS_RECEIPT), Reader::read_u32)?,
             takeover_sequence: reader.read_if(has_flag(HAS_TAKEOVER_SEQUENCE), Reader::read_u16)?,
+            promise_age_ms: reader
+                .read_if(has_flag(HAS_PROMISE_AGE) && !has_flag(HAS_ENTRIES), Reader::read_varint)?
+                .unwrap_or(0),
         })
     }
 }

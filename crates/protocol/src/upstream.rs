@@ -33,7 +33,6 @@ const AWAITS_SNAPSHOT: u32 = 1 << 22;
 const IS_TRANSFER: u32 = 1 << 23;
 const IS_WITNESS_STALE: u32 = 1 << 24;
 const HAS_RECEIPT: u32 = 1 << 25;
-const HAS_LIVE_HISTORY: u32 = 1 << 26;
 const STEADY_FLAGS: u32 = WANTS_ENTRIES | IS_PLAYING | HAS_INPUTS;
 const LINK_STATE_FLAGS: u32 = WANTS_DUPLICATES | (MAX_LOSS_RUN_LENGTH as u32) << LOSS_RUN_LENGTH_SHIFT;
 
@@ -119,8 +118,6 @@ pub struct Upstream<'a> {
     pub receipt_tag: Option<u32>,
     /// The session has been out of contact for so long that a leader may have served entries without it.
     pub is_witness_stale: bool,
-    /// The witness got all but its last few entries from replicas with a leader, and so not from the logs under test.
-    pub has_live_history: bool,
     /// Checksums not yet acknowledged. They are best sent a few frames at a time, and again to a new leader.
     pub checksums: Option<ChecksumBatch<'a>>,
     /// The receiver is to use the [`LinkState`] of an earlier message. Only a steady message is encoded so.
@@ -191,7 +188,6 @@ impl<'a> Upstream<'a> {
             (self.witness.is_some(), HAS_WITNESS),
             (self.is_witness_stale && self.witness.is_some(), IS_WITNESS_STALE),
             (self.receipt_tag.is_some(), HAS_RECEIPT),
-            (self.has_live_history && self.witness.is_some(), HAS_LIVE_HISTORY),
             (self.gaps.is_some(), HAS_GAPS),
             (!self.actions.is_empty(), HAS_ACTIONS),
             (self.awaits_snapshot, AWAITS_SNAPSHOT),
@@ -262,7 +258,6 @@ impl<'a> Upstream<'a> {
             wants_duplicates: has_flag(WANTS_DUPLICATES),
             has_narrow_downlink: has_flag(HAS_NARROW_DOWNLINK),
             is_witness_stale: has_flag(IS_WITNESS_STALE) && has_flag(HAS_WITNESS),
-            has_live_history: has_flag(HAS_LIVE_HISTORY) && has_flag(HAS_WITNESS),
             is_leaving: has_flag(IS_LEAVING),
             has_finished: has_flag(HAS_FINISHED),
             acknowledged_length,

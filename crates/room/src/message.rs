@@ -24,6 +24,7 @@ const RECORD_AGE_KIND: u8 = 65;
 const DIFFERENCES_KIND: u8 = 66;
 const OPEN_REPORTS_KIND: u8 = 67;
 const SESSION_KIND: u8 = 72;
+const HISTORY_CHECK_HEADER: [u8; 4] = [3, 0, 0, 90];
 
 /// The client's connection that a message came on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -131,6 +132,8 @@ pub(crate) enum RoomMessage<'a> {
     OpenReports(OpenReports<'a>),
     /// From any replica. It is encoded like `Age`.
     Session(SessionReport),
+    /// From the coordinator of a recovery into `epoch`, while it waits for the players. It is encoded like `Age`.
+    HistoryCheck { epoch: u64 },
     /// From a replica that may be unable to serve its clients of this kind.
     TakeoverRequest(ClientKind),
 }
@@ -187,6 +190,10 @@ impl<'a> RoomMessage<'a> {
                 writer.write_bytes(&[3, 0, 0, SESSION_KIND]);
                 report.encode(writer);
             }
+            Self::HistoryCheck { epoch } => {
+                writer.write_bytes(&HISTORY_CHECK_HEADER);
+                writer.write_varint(epoch);
+            }
             Self::TakeoverRequest(ClientKind::Player) => writer.write_u8(8),
             Self::TakeoverRequest(ClientKind::Spectator) => writer.write_u8(9),
             Self::Relay { sender, mut upstream } => {
@@ -214,6 +221,9 @@ impl<'a> RoomMessage<'a> {
     }
 
     pub fn decode(bytes: &'a [u8]) -> Result<Self, DecodeError> {
+        if let Some(body) = bytes.strip_prefix(&HISTORY_CHECK_HEADER) {
+            return Ok(Self::HistoryCheck { epoch: Reader::new(body).read_varint()? });
+        }
         let reader = &mut Reader::new(bytes);
         Ok(match reader.read_u8()? {
             0 => Self::Progress(ProgressReport {

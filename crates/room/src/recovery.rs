@@ -1,14 +1,22 @@
 //! The players' part in a recovery, in which a log may be an old copy.
 //!
 //! With two nodes, every seat that is not committed as left or expired must show that the candidate log contains its
-//! history. With three, seats are asked for a limited time, and only a prefix that the log lacks stops the recovery.
+//! history. With three, the same reports are awaited for one reconnect window, and only a prefix that the log lacks stops
+//! the recovery.
 //! A witness discards lower epochs from then on, so no delayed datagram can extend its history afterwards.
+
+mod check_notices;
+mod promise_times;
+
+use std::collections::BTreeSet;
 
 use framelog_protocol::{
     Feature, History, RECONNECT_WINDOW_MS, Receipt, Refusal, SeatSet, SessionId, Upstream, Witness,
 };
 use framelog_replication::{HistoryCheck, Log, Replica, WitnessOutcome, WitnessReport};
 
+use self::check_notices::CheckNotices;
+use self::promise_times::PromiseTimes;
 use crate::Host;
 use crate::committed::CommittedLog;
 use crate::end_confirmation::has_committed_end;
@@ -19,10 +27,6 @@ use crate::stable_prefix::{SessionReport, get_visible_length, is_report_optional
 const HISTORY_CHECK_TIMEOUT_US: u64 = 750_000;
 /// The same while no client has connected. The room may have moved away, in which case its members report that.
 const UNCONTACTED_HISTORY_CHECK_TIMEOUT_US: u64 = 1_500_000;
-/// Aligned logs end within this much of the match.
-const MAX_ALIGNED_LAG_US: u64 = 150_000;
-/// The allowance for the other entries among those frames.
-const MAX_ALIGNED_EXTRA_COUNT: u32 = 4;
 /// How often the flushed entries that a report needs are requested again.
 const LOAD_RETRY_US: u64 = 10_000;
 /// The next recovery attempt must exceed the epoch that a witness reports, so a false report could use up all epochs.
@@ -62,17 +66,23 @@ fn is_log_complete(check: HistoryCheck, verdicts: &[Verdict]) -> bool {
     !verdicts.contains(&Verdict::VerifiedMismatch) && count_verdicts(Verdict::Mismatch) <= max_mismatch_count
 }
 
-/// Returns whether a seat is silent, and the other players can wait for it. A game without receipts is of an earlier
-/// release, and would count the wait toward its pause timeout.
-fn can_await_seat(verdicts: &[Verdict]) -> bool {
-    verdicts.contains(&Verdict::Silent) && verdicts.iter().max() != Some(&Verdict::Match)
+/// Returns false for a game without receipts. It is of an earlier release, and would count a wait toward its pause timeout.
+fn can_players_wait(verdicts: &[Verdict]) -> bool {
+    verdicts.iter().max() != Some(&Verdict::Match)
 }
 
-/// Returns whether at least half of the tokens that do not abstain have confirmed the log.
-fn is_confirmed_by_half(verdicts: &[Verdict]) -> bool {
-    let match_count =
-        verdicts.iter().filter(|verdict| matches!(verdict, Verdict::Match | Verdict::VerifiedMatch)).count();
-    2 * match_count >= verdicts.iter().filter(|verdict| **verdict != Verdict::Abstention).count()
+/// Returns whether `seats` can have a player in some continuation of the `committed` history.
+fn may_have_player(committed: &History, seats: SeatSet) -> bool {
+    !is_report_optional(committed, seats) || committed.get_settings().features.contains(Feature::Backfill)
+}
+
+/// What a replica asks of its players.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ReportRequest {
+    pub epoch: u64,
+    pub is_history_check: bool,
+    /// See [`Downstream::promise_age_ms`](framelog_protocol::Downstream::promise_age_ms).
+    pub promise_age_ms: u32,
 }
 
 /// What the sessions of one token have told a history check. A verified report has a valid receipt.
@@ -104,35 +114,56 @@ struct HistoryReport {
     claim_status: ClaimStatus,
     is_stale: bool,
     is_verified: bool,
-    has_live_history: bool,
     /// The epoch that the report was asked for.
     epoch: u64,
     report: WitnessReport,
 }
 
+impl HistoryReport {
+    /// Returns whether the report counts in the request for `epoch`. Proof that `log` is short outlasts its request,
+    /// because the player may be offline at the next one.
+    fn is_valid(&self, epoch: u64, log: &Log) -> bool {
+        self.epoch == epoch || (self.is_verified && is_prefix_mismatch(&self.report, log))
+    }
+}
+
+/// The state of one pause.
 #[derive(Debug, Default)]
 pub(crate) struct Recovery {
     /// The latest report of each session that has given one.
     history_reports: Vec<HistoryReport>,
     /// The epoch of the latest request for witnesses, and when it stops waiting for silent sessions.
     silence_deadline: Option<(u64, u64)>,
-    /// Whether the latest history check waited for a silent seat's reconnect window.
+    /// Whether the latest history check lacked a report, and so waited for the reconnect window.
     pub is_seat_awaited: bool,
-    /// When that wait ends. It spans the attempts of one pause, because a node with an equal log takes over after 2 s.
-    seat_deadline_us: Option<u64>,
-    /// A receipt has shown that the match went on without the end in this log.
-    is_end_refuted: bool,
+    promise_times: PromiseTimes,
+    /// The epoch of the latest request, and for how long every other leader had been ruled out at its latest step.
+    promise_age: Option<(u64, u64)>,
+    pub check_notices: CheckNotices,
 }
 
 impl Recovery {
     pub fn discount_stall(&mut self, stall_us: u64) {
         self.silence_deadline.iter_mut().for_each(|(_, deadline_us)| *deadline_us += stall_us);
-        self.seat_deadline_us.iter_mut().for_each(|deadline_us| *deadline_us += stall_us);
+        self.promise_times.discount_stall(stall_us);
     }
 
     /// Takes in that the room has a leader, which ends the pause.
     pub fn handle_leader(&mut self) {
-        (self.seat_deadline_us, self.is_end_refuted) = (None, false);
+        *self = Self::default();
+    }
+
+    /// Returns the request of this replica's recovery, or else that of another replica's history check.
+    #[cold]
+    pub fn get_report_request(&self, now_us: u64, replica: &Replica) -> Option<ReportRequest> {
+        let Some(epoch) = replica.get_witness_request() else {
+            let epoch = self.check_notices.find_current_notice(now_us)?.epoch;
+            return Some(ReportRequest { epoch, is_history_check: true, promise_age_ms: 0 });
+        };
+        let age_us = self.promise_age.filter(|(age_epoch, _)| *age_epoch == epoch).map_or(0, |(_, age_us)| age_us);
+        // A client's clock may be slower by as much as the margin of its lease allows.
+        let promise_age_ms = ((age_us - age_us / 20) / 1000) as u32;
+        Some(ReportRequest { epoch, is_history_check: replica.get_history_check().is_some(), promise_age_ms })
     }
 
     /// Keeps the report in `upstream` if its session may hold the seats. Returns whether it did.
@@ -166,7 +197,7 @@ impl Recovery {
             (other.seats, other.claim_status) == (seats, claim_status)
                 && (other.session_id == session_id || claim_status == ClaimStatus::Unknown)
         };
-        self.history_reports.retain(|other| other.epoch == epoch);
+        self.history_reports.retain(|other| other.is_valid(epoch, log));
         if self.history_reports.iter().any(|other| is_replaced(other) && is_prefix_mismatch(&other.report, log)) {
             return false;
         }
@@ -177,7 +208,6 @@ impl Recovery {
             claim_status,
             is_stale: upstream.is_witness_stale,
             is_verified,
-            has_live_history: upstream.has_live_history,
             epoch,
             report,
         });
@@ -209,46 +239,52 @@ impl Recovery {
             }
         };
         let deadline_us = self.update_silence_deadline(now_us, epoch, replica);
+        let seat_deadline_us = self.update_seat_deadline(now_us, epoch, replica, history).max(deadline_us);
         // Another recovery may have discarded an end that is not stable, and the third node would be the one to know.
         let is_end_final = history.has_ended()
             && (replica.get_history_check().is_some()
                 || (committed.has_ended() && committed.get_result_deadline_us().is_none()));
         let groups = history.get_creation().seat_groups.iter().filter(|_| !is_end_final);
         let verdicts: Vec<_> = groups.map(|&seats| self.get_verdict(seats, epoch, history, log)).collect();
-        if let Some(check) = replica.get_history_check() {
-            let aligned_count = self.count_aligned_copies(check, epoch, history, log);
-            self.is_seat_awaited = aligned_count < 3 && can_await_seat(&verdicts);
-            let seat_deadline_us = self.start_seat_wait(now_us, history);
-            let deadline_us = match aligned_count {
-                _ if self.is_seat_awaited => deadline_us.max(seat_deadline_us),
-                4 if is_confirmed_by_half(&verdicts) => now_us,
-                _ => deadline_us,
-            };
-            let deadline_us = check_history(now_us, deadline_us, check, &verdicts, replica, host)?;
-            return Some(retry_us.unwrap_or(u64::MAX).min(deadline_us));
-        }
-        self.is_end_refuted |= history.has_ended() && verdicts.contains(&Verdict::VerifiedMismatch);
-        let has_mismatch = !history.has_ended() && verdicts.iter().any(|verdict| *verdict >= Verdict::Mismatch);
-        if !is_loaded || has_mismatch || self.is_end_refuted {
-            return retry_us;
-        }
-        if history.has_ended() && verdicts.contains(&Verdict::Silent) {
-            // With no player to acknowledge it, the result would wait as long for its release.
-            let seat_deadline_us = self.start_seat_wait(now_us, history).max(deadline_us);
-            if now_us < seat_deadline_us {
-                return Some(seat_deadline_us);
-            }
-        }
-        // A session that the log does not name may still be connecting.
-        if now_us < deadline_us && !history.has_ended() {
-            return Some(deadline_us);
-        }
         let reports = select_reports(log, history, |seats, session_id| {
             let is_match =
                 |stored: &&HistoryReport| (stored.seats, stored.session_id, stored.epoch) == (seats, session_id, epoch);
             let stored = self.history_reports.iter().find(is_match)?;
             Some(SessionReport { report: stored.report, is_stale: stored.is_stale })
-        })?;
+        });
+        if let Some(check) = replica.get_history_check() {
+            // Players who are joining have no claim yet, and must get an answer.
+            let is_full_lobby = history.get_frame_count() == 0 && !verdicts.contains(&Verdict::Silent);
+            // With these reports, any other session has only entries that a witness or all three disks have had.
+            self.is_seat_awaited = reports.is_none()
+                && !is_full_lobby
+                && can_players_wait(&verdicts)
+                && history.get_creation().seat_groups.iter().any(|&seats| may_have_player(history, seats));
+            let deadline_us = match self.is_seat_awaited {
+                true => seat_deadline_us,
+                false if verdicts.iter().any(|verdict| *verdict <= Verdict::Loading) => deadline_us,
+                false => now_us,
+            };
+            if now_us >= deadline_us || verdicts.contains(&Verdict::VerifiedMismatch) {
+                finish_history_check(now_us, check, &verdicts, replica, host);
+                return None;
+            }
+            let notice_us = self.check_notices.send_notice(now_us, epoch, replica, host);
+            return Some(retry_us.unwrap_or(notice_us).min(deadline_us));
+        }
+        let min_blocking_verdict = if history.has_ended() { Verdict::VerifiedMismatch } else { Verdict::Mismatch };
+        if !is_loaded || verdicts.iter().any(|verdict| *verdict >= min_blocking_verdict) {
+            return retry_us;
+        }
+        // With no player to acknowledge it, the result would wait as long for its release.
+        if history.has_ended() && verdicts.contains(&Verdict::Silent) && now_us < seat_deadline_us {
+            return Some(seat_deadline_us);
+        }
+        // A session that the log does not name may still be connecting.
+        if now_us < deadline_us && !history.has_ended() {
+            return Some(deadline_us);
+        }
+        let reports = reports?;
         let outcome = replica.submit_witness_reports(now_us, epoch, &reports, host);
         tracing::debug!(epoch, ?outcome, "submitted witness reports");
         if !matches!(outcome, WitnessOutcome::Accepted) {
@@ -262,25 +298,8 @@ impl Recovery {
         None
     }
 
-    /// Counts the logs that end together with the best one, and one more if a player's history does. A power loss leaves
-    /// four. Returns 0 if a disk is lost.
-    fn count_aligned_copies(&self, check: HistoryCheck, epoch: u64, committed: &History, log: &Log) -> usize {
-        let max_lag_count = committed.get_settings().count_frames(MAX_ALIGNED_LAG_US) + MAX_ALIGNED_EXTRA_COUNT;
-        // A leader that outlived its followers has appended further entries.
-        let min_length = committed.get_length().saturating_sub(max_lag_count);
-        let is_aligned = |stored: &HistoryReport| {
-            stored.epoch == epoch
-                && stored.has_live_history
-                && stored.report.length >= min_length
-                && !is_prefix_mismatch(&stored.report, log)
-        };
-        let peer_count = check.peer_lengths.iter().filter(|length| **length >= min_length).count();
-        if check.is_disk_lost { 0 } else { 1 + peer_count + usize::from(self.history_reports.iter().any(is_aligned)) }
-    }
-
     fn get_verdict(&self, seats: SeatSet, epoch: u64, committed: &History, log: &Log) -> Verdict {
-        let is_vacant = is_report_optional(committed, seats);
-        let is_usable = |stored: &&HistoryReport| (stored.seats, stored.epoch) == (seats, epoch);
+        let is_usable = |stored: &&HistoryReport| stored.seats == seats && stored.is_valid(epoch, log);
         let closed_state = committed.get_group_state(seats).filter(|state| state.is_closed());
         let judge_report = |stored: &HistoryReport| match stored.claim_status {
             _ if !stored.report.is_loaded(log) => Some(Verdict::Loading),
@@ -293,15 +312,18 @@ impl Recovery {
             // A relaunched app may have less than its predecessor had.
             _ => Some(Verdict::Abstention),
         };
-        let is_awaited = !is_vacant || committed.get_settings().features.contains(Feature::Backfill);
         let verdict = self.history_reports.iter().filter(is_usable).filter_map(judge_report).max();
-        verdict.unwrap_or(if is_awaited { Verdict::Silent } else { Verdict::Abstention })
+        verdict.unwrap_or(if may_have_player(committed, seats) { Verdict::Silent } else { Verdict::Abstention })
     }
 
-    /// Starts this pause's wait for absent players unless it has started, and returns its end.
-    fn start_seat_wait(&mut self, now_us: u64, committed: &History) -> u64 {
+    /// Returns when the wait for absent players ends.
+    fn update_seat_deadline(&mut self, now_us: u64, epoch: u64, replica: &Replica, committed: &History) -> u64 {
+        let voter_ids = Vec::from_iter(replica.get_supporters().map(|voter| voter.id));
+        let node_count = BTreeSet::from_iter(replica.get_members().map(|member| member.id.node_id)).len();
+        let promise_us = self.promise_times.record_request(now_us, &voter_ids, node_count);
+        self.promise_age = Some((epoch, now_us - promise_us));
         let window_us = u64::from(committed.get_settings().reconnect_window_ms.min(RECONNECT_WINDOW_MS)) * 1000;
-        *self.seat_deadline_us.get_or_insert(now_us + window_us + HISTORY_CHECK_TIMEOUT_US)
+        promise_us + window_us + HISTORY_CHECK_TIMEOUT_US
     }
 
     fn update_silence_deadline(&mut self, now_us: u64, epoch: u64, replica: &Replica) -> u64 {
@@ -314,26 +336,20 @@ impl Recovery {
     }
 }
 
-/// Finishes the history check, or returns until when it waits for silent seats. `verdicts` has one item for each token.
-fn check_history(
+/// `verdicts` has one item for each token.
+fn finish_history_check(
     now_us: u64,
-    deadline_us: u64,
     check: HistoryCheck,
     verdicts: &[Verdict],
     replica: &mut Replica,
     host: &mut impl Host,
-) -> Option<u64> {
-    let is_undecided = verdicts.iter().any(|verdict| *verdict <= Verdict::Loading);
-    if now_us < deadline_us && is_undecided && !verdicts.contains(&Verdict::VerifiedMismatch) {
-        return Some(deadline_us);
-    }
+) {
     let is_log_complete = is_log_complete(check, verdicts);
     if !is_log_complete {
         tracing::error!(?verdicts, "the room is lost: players have confirmed entries that no replica has");
         host.get_counters().lost_room_total += 1;
     }
     replica.finish_history_check(now_us, is_log_complete, host);
-    None
 }
 
 #[cfg(test)]
@@ -354,7 +370,7 @@ mod tests {
             ([VerifiedMatch, Mismatch, Mismatch, Silent], [false, false]),
             ([VerifiedMatch, VerifiedMatch, VerifiedMatch, VerifiedMismatch], [false, false]),
         ] {
-            let decide = |is_disk_lost| is_log_complete(HistoryCheck { is_disk_lost, peer_lengths: [0; 2] }, &verdicts);
+            let decide = |is_disk_lost| is_log_complete(HistoryCheck { is_disk_lost }, &verdicts);
             assert_eq!([false, true].map(decide), expected, "{verdicts:?}");
         }
     }
@@ -362,7 +378,7 @@ mod tests {
     #[test]
     fn a_game_without_receipts_does_not_wait_for_a_silent_seat() {
         use Verdict::*;
-        let cases = [[Match, Silent], [VerifiedMatch, Silent], [Silent, Silent], [VerifiedMatch, Abstention]];
-        assert_eq!(cases.map(|verdicts| can_await_seat(&verdicts)), [false, true, true, false]);
+        let cases = [[Match, Silent], [VerifiedMatch, Silent], [Silent, Silent], [Match, VerifiedMatch]];
+        assert_eq!(cases.map(|verdicts| can_players_wait(&verdicts)), [false, true, true, true]);
     }
 }

@@ -1,7 +1,7 @@
 //! Players who do not reach the leader: a follower or a former leader forwards their messages, and leadership moves if
 //! most players depend on that, or if a player reaches only a follower that the leader does not.
 
-use framelog_protocol::{History, MemberId, SeatSet, Upstream};
+use framelog_protocol::{History, Member, MemberId, SeatSet, Upstream};
 use framelog_replication::Replica;
 
 use crate::Host;
@@ -111,7 +111,19 @@ impl Relay {
         if upstream.wants_relay && !is_handing_over {
             self.record_unreached_leader(arrival.now_us, target.id);
         }
-        if self.take_budget(arrival.now_us, sender.seats) {
+        self.send_message(arrival.now_us, sender, upstream, target, host);
+    }
+
+    /// Sends `upstream` to `target`, within the budget of its token.
+    pub fn send_message(
+        &mut self,
+        now_us: u64,
+        sender: Sender,
+        upstream: &Upstream,
+        target: &Member,
+        host: &mut impl Host,
+    ) {
+        if self.take_budget(now_us, sender.seats) {
             host.get_counters().relayed_message_total += 1;
             RoomMessage::Relay { sender, upstream: *upstream }.send(target, host);
         }

@@ -149,10 +149,8 @@ impl Room {
         relay_id: Option<MemberId>,
         host: &mut impl Host,
     ) {
-        if upstream.witness.is_some()
-            && self.cold.recovery.handle_report(sender, upstream, &self.replica, &self.committed, host)
-        {
-            self.due_stages.insert(StageSet::ALL_WORK);
+        if upstream.witness.is_some() {
+            self.handle_witness_report(now_us, sender, upstream, host);
         }
         if self.get_newest_history().is_some_and(|history| !sender.is_holder(history))
             && !self.admit_claim(now_us, sender, upstream, relay_id, host)
@@ -194,6 +192,19 @@ impl Room {
                 Role::Leader(leader) => leader.relayed_players.handle_message(now_us, sender.seats, upstream, relay_id),
                 Role::Follower(_) | Role::Ended(_) => self.buffer_inputs(now_us, sender, upstream),
             }
+        }
+    }
+
+    /// Takes in the report in `upstream`, or passes it to the coordinator that has asked for it.
+    #[cold]
+    fn handle_witness_report(&mut self, now_us: u64, sender: Sender, upstream: &Upstream, host: &mut impl Host) {
+        let recovery = &mut self.cold.recovery;
+        if recovery.handle_report(sender, upstream, &self.replica, &self.committed, host) {
+            self.due_stages.insert(StageSet::ALL_WORK);
+        } else if let Some(notice) = recovery.check_notices.find_current_notice(now_us)
+            && upstream.witness.is_some_and(|witness| witness.nonce == notice.epoch)
+        {
+            self.relay.send_message(now_us, sender, upstream, &notice.coordinator, host);
         }
     }
 
@@ -293,9 +304,14 @@ impl Room {
         result
     }
 
-    /// Returns whether a recovery waits for a silent seat's reconnect window, because a disk may be damaged.
+    /// Returns whether a recovery lacks a player's report, and waits for the reconnect window.
     pub fn is_awaiting_absent_seat(&self) -> bool {
         self.replica.get_history_check().is_some() && self.cold.recovery.is_seat_awaited
+    }
+
+    /// Returns whether all nodes have promised a recovery, which waits only for the players.
+    pub fn is_checking_history(&self, now_us: u64) -> bool {
+        self.cold.recovery.get_report_request(now_us, &self.replica).is_some_and(|request| request.is_history_check)
     }
 
     /// Returns whether the log has no leader, or an entry other than a frame that is not yet stable.
@@ -394,6 +410,10 @@ impl Room {
             serves_spectators: !self.role.is_leader() || self.is_taking_over(now_us),
             status_version: self.status_version,
             unavailable_s: self.leadership.get_unavailable_s(now_us),
+            report_request: match self.leadership.is_leaderless() {
+                true => self.cold.recovery.get_report_request(now_us, &self.replica),
+                false => None,
+            },
         };
         self.delivery.deliver(now_us, &feed, &mut self.timers, host);
     }

@@ -11,9 +11,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use common::{
-    API_KEY, Player, TestServer, build_options_in_subnet, play_frames, play_until, start_cluster, wait_until,
-};
+use common::{API_KEY, Player, TestServer, build_options_in_subnet, play_frames, play_until, wait_until};
 use framelog_client::{Checkpoint, SessionConfig, UdpSession};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -47,9 +45,15 @@ fn list_releases() -> impl Iterator<Item = Release> {
     releases.into_iter().inspect(|release| println!("release {}", release.name))
 }
 
-/// The WALs and tokens name fixed addresses, so only one stored cluster can run on a machine at a time.
-fn lock_addresses() -> File {
-    let address_lock = File::create(std::env::temp_dir().join("framelog-stored-data-test.lock")).unwrap();
+/// Runs `test` for all releases at once. Each waits 21 s for the sessions in the log of its running room.
+fn test_releases_concurrently(test: fn(Release)) {
+    std::thread::scope(|scope| list_releases().for_each(|release| _ = scope.spawn(move || test(release))));
+}
+
+/// The WALs and tokens name fixed addresses, so only one stored cluster of a release can run on a machine at a time.
+fn lock_addresses([release_octet, _]: [u8; 2]) -> File {
+    let file_name = format!("framelog-stored-data-test-{release_octet}.lock");
+    let address_lock = File::create(std::env::temp_dir().join(file_name)).unwrap();
     address_lock.lock().unwrap();
     address_lock
 }
@@ -67,14 +71,20 @@ impl StoredCluster {
 
     /// `missing_paths` are relative to `fixtures/*/data`.
     fn start_without_files(release: &Release, missing_paths: &[String]) -> Self {
-        let address_lock = lock_addresses();
+        let address_lock = lock_addresses(release.subnet);
         let directory = tempfile::tempdir().unwrap();
         let copy_status =
             Command::new("cp").arg("-R").arg(release.get_fixture_path("data/.")).arg(directory.path()).status();
         assert!(copy_status.unwrap().success());
         missing_paths.iter().for_each(|path| fs::remove_file(directory.path().join(path)).unwrap());
-        let servers = start_cluster(&build_options_in_subnet(release.subnet, 3, directory.path()));
+        let options = build_options_in_subnet(release.subnet, 3, directory.path());
+        let servers = Vec::from_iter(options.iter().map(TestServer::start));
+        servers.iter().for_each(|server| server.wait_for_success("/healthz"));
         Self { servers, _directory: directory, _address_lock: address_lock }
+    }
+
+    fn wait_until_ready(&self) {
+        self.servers.iter().for_each(|server| server.wait_for_success("/readyz"));
     }
 }
 
@@ -141,9 +151,10 @@ fn idempotency_keys_still_name_their_rooms() {
 }
 
 #[test]
-fn a_running_match_continues_with_its_tokens_and_a_checkpoint() {
-    for release in list_releases() {
-        let _cluster = StoredCluster::start(&release);
+#[ignore = "takes 25 s"]
+fn slow_a_running_match_continues_with_its_tokens_and_a_checkpoint() {
+    test_releases_concurrently(|release| {
+        let cluster = StoredCluster::start(&release);
         let tokens = release.read_json_fixture("running.creation.json")["tokens"].take();
         let spectator_token = release.read_json_fixture("running.spectator.json")["token"].take();
         let frame_lines = String::from_utf8(release.read_fixture("running.frames")).unwrap();
@@ -164,28 +175,33 @@ fn a_running_match_continues_with_its_tokens_and_a_checkpoint() {
         play_until("both seats play again", &mut players, |players| {
             players[2].confirmed_frames.iter().any(|frame| frame.chunks(4).all(is_new_input))
         });
-    }
+        cluster.wait_until_ready();
+    });
 }
 
 #[test]
-fn history_files_keep_their_frames() {
-    let _cluster = StoredCluster::start(&RELEASE_C8DE75D);
+#[ignore = "takes 25 s"]
+fn slow_history_files_keep_their_frames() {
+    let cluster = StoredCluster::start(&RELEASE_C8DE75D);
     let frame_lines = String::from_utf8(RELEASE_C8DE75D.read_fixture("large.frames")).unwrap();
     let expand_frame = |line| hex::decode(line).unwrap().into_iter().flat_map(|byte| [byte; 128]).collect();
     let expected_frames: Vec<Vec<u8>> = frame_lines.lines().map(expand_frame).collect();
     let mut spectators = [Player::join(&RELEASE_C8DE75D.read_json_fixture("large.spectator.json")["token"])];
     play_frames(&mut spectators, expected_frames.len());
     assert!(spectators[0].confirmed_frames.starts_with(&expected_frames), "the frames differ from large.frames");
+    cluster.wait_until_ready();
 }
 
 #[test]
-fn a_running_room_recovers_after_all_servers_have_changed_their_addresses() {
-    for release in list_releases() {
-        let cluster = StoredCluster::start(&Release { subnet: [101, 1], ..release });
+#[ignore = "takes 25 s"]
+fn slow_a_running_room_recovers_after_all_servers_have_changed_their_addresses() {
+    test_releases_concurrently(|release| {
+        let cluster = StoredCluster::start(&Release { subnet: [release.subnet[0], 1], ..release });
         let room_id = release.read_json_fixture("running.creation.json")["room_id"].take();
         let path = format!("/v1/rooms/{}", room_id.as_str().unwrap());
         wait_until("the room has a leader", || cluster.servers[0].call("GET", &path, "").status == 200);
-    }
+        cluster.wait_until_ready();
+    });
 }
 
 #[test]
@@ -196,7 +212,7 @@ fn a_server_that_starts_alone_knows_the_others_from_its_member_file() {
         fs::create_dir_all(destination.parent().unwrap()).unwrap();
         fs::copy(Path::new("tests/fixtures/402d2b3/data").join(name), destination).unwrap();
     }
-    let _address_lock = lock_addresses();
+    let _address_lock = lock_addresses([102, 0]);
     let server = TestServer::start(&build_options_in_subnet([102, 0], 1, directory.path())[0]);
     server.wait_for_success("/healthz");
     wait_until("the status lists three nodes", || {

@@ -60,6 +60,8 @@ pub(crate) struct Round {
     pub log_hash: u64,
     /// The receipt for that prefix, or for a longer one that an earlier session has received.
     pub receipt: Option<Receipt>,
+    /// When the session's witness lease ends, if it has one.
+    pub lease_end_us: Option<u64>,
     /// The acknowledged frames.
     pub frame_count: u32,
     /// The local input of frame `frame_count` is the same as the latest confirmed one.
@@ -190,9 +192,9 @@ impl Connections {
         now_us >= self.primary_heard_us + INTERRUPTION_TIMEOUT_US
     }
 
-    /// Returns for how much of this pause a recovery has waited only for the players' reports.
-    pub fn get_history_check_ms(&self) -> u32 {
-        self.pause_monitor.get_history_check_ms()
+    /// See [`PauseMonitor::update_timeout_extension_ms`].
+    pub fn update_timeout_extension_ms(&mut self, paused_us: u64) -> u32 {
+        self.pause_monitor.update_timeout_extension_ms(paused_us)
     }
 
     pub fn is_reply_due(&self) -> bool {
@@ -391,7 +393,9 @@ impl Connections {
                     Some(Receipt { length, hash, .. }) => Witness { nonce, length, hash },
                     None => Witness { nonce, length: message.acknowledged_length, hash: round.log_hash },
                 }),
-                has_live_history: self.pause_monitor.has_live_history(),
+                is_witness_stale: round
+                    .lease_end_us
+                    .is_none_or(|end_us| now_us >= end_us + u64::from(link.promise_age_ms) * 1000),
                 receipt_tag: link.witness_request.and(round.receipt).map(|receipt| receipt.tag),
                 checksums: message.checksums.filter(|_| is_primary || message.is_leaving),
                 inputs: message.inputs.filter(|_| is_full),

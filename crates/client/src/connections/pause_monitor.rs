@@ -2,8 +2,6 @@
 
 use framelog_protocol::Downstream;
 
-/// This many entries can be on their way when all servers stop.
-const MAX_IN_FLIGHT_COUNT: u32 = 8;
 /// A history check counts as running for this long after its latest notice, which covers a change of the coordinator.
 const HISTORY_CHECK_NOTICE_US: u64 = 3_000_000;
 /// The history checks of one pause extend the pause timeout by at most this much.
@@ -12,12 +10,12 @@ const MAX_HISTORY_CHECK_US: u64 = 30_000_000;
 #[derive(Debug, Default)]
 pub(super) struct PauseMonitor {
     length: u32,
-    /// The length after the latest round in which only replicas with a leader extended the log.
-    live_length: Option<u32>,
     has_leaderless_entries: bool,
     history_check_end_us: u64,
     /// The time that notices have covered since the log last grew under a leader.
     history_check_us: u64,
+    /// The length of the pause before the first of those notices.
+    outage_us: Option<u64>,
 }
 
 impl PauseMonitor {
@@ -30,21 +28,19 @@ impl PauseMonitor {
         }
     }
 
-    /// Records the log's `length` at the start of a round. That of the first round is from a checkpoint.
+    /// Records the log's `length` at the start of a round.
     pub fn handle_round(&mut self, length: u32) {
         let has_grown = std::mem::replace(&mut self.length, length) != length;
         let is_live = !std::mem::take(&mut self.has_leaderless_entries) && has_grown;
         if is_live {
-            (self.history_check_us, self.history_check_end_us) = (0, 0);
+            (self.history_check_us, self.history_check_end_us, self.outage_us) = (0, 0, None);
         }
-        self.live_length = Some(self.live_length.map_or(0, |live_length| if is_live { length } else { live_length }));
     }
 
-    pub fn has_live_history(&self) -> bool {
-        self.length.saturating_sub(self.live_length.unwrap_or(0)) <= MAX_IN_FLIGHT_COUNT
-    }
-
-    pub fn get_history_check_ms(&self) -> u32 {
-        (self.history_check_us.min(MAX_HISTORY_CHECK_US) / 1000) as u32
+    /// Returns how much of a pause of `paused_us` does not count toward the timeout: a recovery's wait for the players, and
+    /// the outage before it, after which the room could otherwise have resumed.
+    pub fn update_timeout_extension_ms(&mut self, paused_us: u64) -> u32 {
+        let outage_us = if self.history_check_us > 0 { *self.outage_us.get_or_insert(paused_us) } else { 0 };
+        u32::try_from((outage_us + self.history_check_us.min(MAX_HISTORY_CHECK_US)) / 1000).unwrap_or(u32::MAX)
     }
 }

@@ -154,7 +154,7 @@ impl Connections {
         let witness_request = message.witness_request.filter(|&epoch| epoch <= self.epoch || !has_other_leader);
         link.is_reply_due |= witness_request.is_some() && witness_request != link.witness_request;
         link.path_challenge = message.path_challenge;
-        link.witness_request = witness_request;
+        (link.witness_request, link.promise_age_ms) = (witness_request, message.promise_age_ms);
         link.unavailable_s = Some(message.unavailable_s);
         let is_reached = link.update_echo(message.timing);
         let sent_us = message.timing.and_then(|timing| link.get_send_time_us(now_us, timing.echoed_sequence));

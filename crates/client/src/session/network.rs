@@ -199,6 +199,7 @@ impl Session {
             deferral_us: if is_live { self.clock.get_cadence().get_deferral_us() } else { 0 },
             log_hash: self.log.get_hash(),
             receipt: self.log.receipt.filter(|receipt| receipt.length >= self.log.get_length()),
+            lease_end_us: self.has_received_claim().then(|| self.witness_lease.get_end_us()),
             frame_count: self.log.get_frame_count(),
             has_unchanged_input: self
                 .log
@@ -255,7 +256,6 @@ impl Session {
                 && !self.is_spectator()
                 && next_input_frame >= round.frame_count
                 && !self.is_awaiting_snapshot(),
-            is_witness_stale: self.witness_lease.has_expired(round.now_us) || !self.has_received_claim(),
             is_leaving,
             has_finished: self.lifecycle == Lifecycle::Ending,
             wants_duplicates: self.downlink_loss.needs_duplicates(self.count_slack_ticks()),

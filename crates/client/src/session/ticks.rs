@@ -112,9 +112,10 @@ impl Session {
         let reported_us = u64::from(self.connections.get_reported_unavailable_s()) * 1_000_000;
         // A player cannot tell its own outage from a pause, and must not give up a seat that the room still keeps.
         let extension_ms = self.settings.reconnect_window_ms.saturating_sub(RECONNECT_WINDOW_MS);
-        let check_ms = self.connections.get_history_check_ms();
-        let timeout_ms = self.config.pause_timeout_ms.saturating_add(extension_ms + check_ms);
-        if self.stalled_us.max(reported_us) >= (u64::from(timeout_ms) * 1000).max(self.get_max_idle_us()) {
+        let paused_us = self.stalled_us.max(reported_us);
+        let check_ms = self.connections.update_timeout_extension_ms(paused_us);
+        let timeout_ms = self.config.pause_timeout_ms.saturating_add(extension_ms).saturating_add(check_ms);
+        if paused_us >= (u64::from(timeout_ms) * 1000).max(self.get_max_idle_us()) {
             self.lifecycle = Lifecycle::Failed(self.connections.explain_timeout(timeout_ms));
         }
     }

@@ -1,7 +1,7 @@
 //! Whether a leader can have served entries without this session's acknowledgement.
 //!
 //! A leader does so after [`RECONNECT_WINDOW_MS`] without any acknowledgement. A recovery from two servers therefore
-//! needs one witness that was caught up more recently.
+//! needs one witness that was caught up less than that before the servers' promises ruled out every leader.
 
 use framelog_protocol::RECONNECT_WINDOW_MS;
 
@@ -35,7 +35,7 @@ impl WitnessLease {
         self.pending_contact_us = self.pending_contact_us.max(takeover_us);
     }
 
-    pub fn has_expired(&self, now_us: u64) -> bool {
-        now_us >= self.confirmed_contact_us + LEASE_DURATION_US
+    pub fn get_end_us(&self) -> u64 {
+        self.confirmed_contact_us + LEASE_DURATION_US
     }
 }

@@ -74,7 +74,8 @@ fn the_only_log_of_a_room_recovers_without_a_client_before_the_other_nodes_are_r
         world.is_running = [true; 3];
         // The first batch holds the boot id, so these two disks look as if the room never reached them.
         others.into_iter().for_each(|index| world.restart_node_with_old_disk(index, 1));
-        let is_ready = (0..5000).any(|_| {
+        // A room without an end first waits for its players.
+        let is_ready = (0..if has_end { 5000 } else { 25_000 }).any(|_| {
             world.run_for_ms(1);
             others.iter().all(|&index| world.get_node(index).check_readiness().is_ok())
         });

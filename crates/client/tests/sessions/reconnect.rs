@@ -169,6 +169,7 @@ fn run_return_before_restart(world: World, absence_ms: u64, pause_ms: u64, node_
     let mut world = run_return_in_pause(world, absence_ms, pause_ms, node_index);
     (0..3).for_each(|index| world.restart_node(index));
     world.is_running = [true; 3];
+    world.run_seat_wait();
     world
 }
 
@@ -280,15 +281,21 @@ fn frames_that_a_roommate_queued_in_a_power_loss_do_not_shorten_the_window() {
     // The nodes that restart again once the queued frames are confirmed, counted from the leader.
     for (tick_hz, second_restart_count) in [(10, 0), (10, 3), (2, 1), (2, 3)] {
         for (absence_ms, is_seated) in [(19_000, true), (24_000, false)] {
-            let config = SessionConfig { prediction_window_frames: 10 * tick_hz, ..SessionConfig::default() };
+            let config = SessionConfig {
+                prediction_window_frames: 10 * tick_hz,
+                pause_timeout_ms: 120_000,
+                ..SessionConfig::default()
+            };
             let mut world = World::with_players(SETTINGS.with_tick_hz(tick_hz).with_frame_limit(10_000), config);
             world.run_for_ms(3000);
             pause_majority_for_10_s(&mut world);
             world.players[0].set_link_up(false);
             (0..3).for_each(|index| world.restart_node(index));
+            world.run_seat_wait();
             world.run_for_ms(4000);
             let leader = world.get_leader();
             (0..second_restart_count).for_each(|offset| world.restart_node((leader + offset) % 3));
+            (second_restart_count == 3).then(|| world.run_seat_wait());
             let state = reconnect_after(&mut world, absence_ms - 4000);
             assert_eq!(
                 state != SEAT_EXPIRED,

@@ -170,9 +170,10 @@ fn pause_timeout_does_not_count_a_stall_of_the_game() {
 
 #[test]
 fn join_timeout_runs_from_the_creation_through_restarts() {
-    for (has_disks, interval_ms) in [(true, 500), (false, 3000), (true, 0)] {
-        let mut world = World::with_room(SETTINGS.with_join_timeout_ms(20_000), Vec::new());
-        let deadline_us = world.now_us + 20_000_000;
+    // After a simultaneous restart, the recovery waits 21 s for the unclaimed seat.
+    for (has_disks, interval_ms, timeout_ms) in [(true, 500, 20_000), (false, 3000, 20_000), (true, 0, 41_000)] {
+        let mut world = World::with_room(SETTINGS.with_join_timeout_ms(timeout_ms), Vec::new());
+        let deadline_us = world.now_us + u64::from(timeout_ms) * 1000;
         world.add_player(&world.get_token(0), SessionConfig::default());
         world.run_for_ms(8000);
         for index in 0..3 {

@@ -211,6 +211,7 @@ fn a_session_that_has_recorded_an_epoch_that_never_began_gets_its_refusal() {
     world.run_for_ms(3000);
     world.players[0].set_link_up(false);
     world.is_running[2] = true;
+    world.run_seat_wait();
     world.run_for_ms(30_000);
     world.players[0].set_link_up(true);
     world.run_for_ms(3000);

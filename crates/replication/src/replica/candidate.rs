@@ -104,6 +104,10 @@ impl Candidate {
         self.deferral == Deferral::Over
     }
 
+    pub fn restart_deferral(&mut self) {
+        self.deferral = Deferral::NotStarted;
+    }
+
     /// Schedules the first repetition of new vote requests.
     pub fn restart_rounds(&mut self, now_us: u64) {
         self.retries = Retries::default();

@@ -60,8 +60,6 @@ pub enum WitnessOutcome {
 pub struct HistoryCheck {
     /// One disk is known to be lost, so one more damaged disk suffices.
     pub is_disk_lost: bool,
-    /// The lengths of the shortest and the longest log among the other nodes that have promised.
-    pub peer_lengths: [u32; 2],
 }
 
 /// What a recovery from two nodes has asked of the witnesses.
@@ -89,15 +87,14 @@ pub(super) enum RecoveryPhase {
 }
 
 impl RecoveryPhase {
-    /// Returns the next phase, given the `quorum` that has promised, [`HistoryCheck::peer_lengths`], and whether the third
-    /// node has had time to answer.
-    fn get_next(self, quorum: Option<Quorum>, peer_lengths: [u32; 2], is_deferral_over: bool) -> Self {
+    /// Returns the next phase, given the `quorum` that has promised and whether the third node has had time to answer.
+    fn get_next(self, quorum: Option<Quorum>, is_deferral_over: bool) -> Self {
         let Some(Quorum { rule, is_disk_lost, .. }) = quorum else { return Self::CollectingPromises };
         match (rule, self) {
             (RecoveryRule::Majority, _) | (_, Self::Witnessed) | (RecoveryRule::AllNodes, Self::HistoryChecked) => {
                 Self::Complete(rule)
             }
-            (RecoveryRule::AllNodes, _) => Self::CheckingHistory(HistoryCheck { is_disk_lost, peer_lengths }),
+            (RecoveryRule::AllNodes, _) => Self::CheckingHistory(HistoryCheck { is_disk_lost }),
             (RecoveryRule::Witnesses, _) if is_deferral_over => Self::AwaitingWitnesses,
             (RecoveryRule::Witnesses, _) => Self::CollectingPromises,
         }
@@ -150,16 +147,12 @@ impl Replica {
                 return;
             }
         }
-        let voters = self.get_answers().iter().filter(|answer| answer.has_voted);
-        let lengths = voters.map(|answer| answer.status.position.length);
-        let peer_lengths = [lengths.clone().min(), lengths.max()].map(Option::unwrap_or_default);
-        let phase = phase.get_next(quorum, peer_lengths, self.get_candidate().is_deferral_over());
+        let phase = phase.get_next(quorum, self.get_candidate().is_deferral_over());
         if phase == RecoveryPhase::AwaitingWitnesses && !self.is_request_supported(|answer| answer.has_voted) {
             self.renew_witness_request(host);
         }
         let RecoveryPhase::Complete(rule) = phase else { return self.set_recovery_phase(phase) };
-        let voters = self.get_answers().iter().filter(|answer| answer.has_voted).map(|answer| answer.member);
-        let voters: Vec<Member> = voters.chain([*host.get_local()]).collect();
+        let voters: Vec<Member> = self.get_supporters().copied().chain([*host.get_local()]).collect();
         let find_member = |node_id: NodeId| voters.iter().find(|voter| voter.id.node_id == node_id).copied();
         let configuration = self.log.get_configuration().map(|old| old.with_identities(find_member));
         self.win_campaign(
@@ -167,6 +160,19 @@ impl Replica {
             Control { recovery_rule: Some(rule), ..Control::new(self.state.ballot, configuration) },
             host,
         );
+    }
+
+    /// Iterates over the other members that have voted in this replica's campaign.
+    pub fn get_supporters(&self) -> impl Iterator<Item = &Member> {
+        self.get_answers().iter().filter(|answer| answer.has_voted).map(|answer| &answer.member)
+    }
+
+    /// Returns whether every node that has answered has kept its log, and one of them has all that is committed here.
+    pub fn are_peer_logs_intact(&self) -> bool {
+        let (answers, commit_position) = (self.get_answers(), self.log.get_position(self.commit_length));
+        answers.iter().all(|answer| self.has_kept_log(answer.member.id))
+            && answers.iter().all(|answer| answer.status.position.length > 0)
+            && answers.iter().any(|answer| answer.status.position >= commit_position)
     }
 
     fn find_witness_request(&self) -> Option<&WitnessRequest> {
@@ -183,8 +189,7 @@ impl Replica {
     fn renew_witness_request(&mut self, host: &mut impl Host) {
         let epoch = self.requested_epoch.max(self.state.ballot.epoch);
         let ballot = Ballot { epoch, term: 0 }.get_next_epoch(host.get_random());
-        let voters = self.get_answers().iter().filter(|answer| answer.has_voted);
-        let voter_ids = voters.map(|answer| answer.member.id).collect();
+        let voter_ids = self.get_supporters().map(|voter| voter.id).collect();
         self.set_witness_request(ballot.map(|ballot| WitnessRequest { ballot, is_final: false, voter_ids }));
     }
 

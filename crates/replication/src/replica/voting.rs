@@ -1,6 +1,6 @@
 //! The voter's side of elections and recoveries. A vote for term 0 is the promise of an epoch, and waits for the disk.
 
-use framelog_protocol::Member;
+use framelog_protocol::{Member, MemberId};
 
 use super::candidate::{Candidate, CandidateState};
 use super::{Replica, RoleState};
@@ -47,6 +47,18 @@ impl Replica {
         } else {
             self.send_status(sender, host);
         }
+    }
+
+    /// Takes in that `coordinator_id` has every promise of `epoch`, and still waits for the players. Returns whether this
+    /// replica's latest promise is that one, in which case its witness timeout starts again.
+    pub fn extend_promise(&mut self, now_us: u64, coordinator_id: MemberId, epoch: u64, host: &impl Host) -> bool {
+        let timeout_us = Timeouts::measure(self.get_contacts().map(|member| member.id), host).get_witness_timeout_us();
+        let is_promised = (self.voted_for, self.state.ballot) == (Some(coordinator_id), Ballot { epoch, term: 0 });
+        let RoleState::Candidate(candidate) = &mut self.role else { return false };
+        let Some(vote) = candidate.vote.as_mut().filter(|_| is_promised) else { return false };
+        vote.promise_timeout = Deadline::after(now_us, timeout_us);
+        candidate.restart_deferral();
+        true
     }
 
     pub(super) fn send_durable_vote(&mut self, host: &mut impl Host) {

@@ -28,6 +28,7 @@ use crate::Host;
 use crate::committed::CommittedLog;
 use crate::message::{ClientKind, Sender, SessionKey};
 use crate::presence::{Access, Presence};
+use crate::recovery::ReportRequest;
 use crate::sequencer::Schedule;
 use crate::stable_prefix;
 use crate::timers::{Timer, Timers};
@@ -51,6 +52,7 @@ pub(crate) struct Feed<'a> {
     pub serves_spectators: bool,
     pub status_version: u32,
     pub unavailable_s: u32,
+    pub report_request: Option<ReportRequest>,
 }
 
 impl Feed<'_> {
@@ -67,7 +69,8 @@ impl Feed<'_> {
             epoch: replica.get_committed_epoch(),
             term: replica.get_ballot().term,
             unavailable_s: self.unavailable_s,
-            is_checking_history: replica.get_history_check().is_some(),
+            is_checking_history: self.report_request.is_some_and(|request| request.is_history_check),
+            promise_age_ms: self.report_request.map_or(0, |request| request.promise_age_ms),
             ..Downstream::default()
         };
         Offer { status, replica, visible_length: 0, schedule: self.schedule, cached_receipt: None }
@@ -94,7 +97,8 @@ impl Feed<'_> {
         offer.visible_length = if is_withheld { 0 } else { visible_length };
         offer.status.is_seated = access == Access::Seated;
         offer.status.refusal = if let Access::Refused(refusal) = access { Some(refusal) } else { None };
-        offer.status.witness_request = self.replica.get_witness_request().filter(|_| !connection.is_spectator());
+        offer.status.witness_request =
+            self.report_request.map(|request| request.epoch).filter(|_| !connection.is_spectator());
         offer.status.replicas = None;
         if connection.needs_replica_list(version) {
             offer.status.replicas = Some(self.build_replica_list(version));

@@ -50,6 +50,7 @@ impl Fixture {
             serves_spectators: !serves_players,
             status_version: 0,
             unavailable_s: 0,
+            report_request: None,
         };
         self.host.client_datagrams.clear();
         self.delivery.deliver(now_us, &feed, &mut self.timers, &mut self.host);

@@ -89,6 +89,9 @@ impl Room {
             (RoomMessage::Relay { sender, upstream }, _) => {
                 self.handle_relayed_message(now_us, sender, &upstream, peer.id, host)
             }
+            (RoomMessage::HistoryCheck { epoch }, _) => {
+                self.cold.recovery.check_notices.handle_notice(now_us, peer, epoch, &mut self.replica, host)
+            }
             (RoomMessage::TakeoverRequest(kind), _) => {
                 self.delivery.handle_takeover_request(now_us, kind, &mut self.timers)
             }
@@ -189,6 +192,7 @@ impl Room {
         host: &mut impl Host,
     ) {
         if !self.replica.is_leader() {
+            self.handle_witness_report(now_us, sender, upstream, host);
             // This replica may be about to take over from the relay.
             return self.buffer_inputs(now_us, sender, upstream);
         }

@@ -14,7 +14,8 @@ use tokio::sync::mpsc;
 
 pub const API_KEY: &str = "api-key-for-the-tests";
 pub const CLUSTER_SECRET: &str = "cluster-secret-for-the-tests";
-const TIMEOUT: Duration = Duration::from_secs(30);
+/// It includes the 21 s for which a recovery waits for absent players.
+const TIMEOUT: Duration = Duration::from_secs(51);
 
 pub fn wait_until(description: &str, mut is_reached: impl FnMut() -> bool) {
     let start = Instant::now();

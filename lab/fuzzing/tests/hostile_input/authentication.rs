@@ -241,6 +241,8 @@ fn replayed_peer_traffic_does_not_disturb_a_restarted_node() {
     let recording = capture_traffic(&mut cluster, 500_000);
     (0..3).for_each(|index| cluster.start_node(index).unwrap());
     let frame_count = cluster.players[0].confirmed_frame_count;
+    // The recovery waits for the seat that nobody has claimed.
+    cluster.run_for_us(20_000_000);
     cluster.run_until(|cluster| cluster.players[0].confirmed_frame_count > frame_count + 120);
     recording.into_iter().for_each(|datagram| cluster.send_datagram(datagram));
     cluster.assert_undisturbed(1_000_000);

@@ -13,6 +13,7 @@ use crate::record::{
 const MAX_STALL_MS: u64 = 300;
 const MAX_SEATED_ABSENCE_MS: u64 = 19_500;
 const MIN_REFUSED_ABSENCE_MS: u64 = 21_000;
+const MAX_SEAT_WAIT_MS: u64 = 21_000;
 const MAX_CREATION_MS: u64 = 1000;
 const MAX_RESPONSE_MS: u64 = 5000;
 const PREDICTION_WINDOW_FRAMES: u32 = 30;
@@ -94,7 +95,21 @@ macro_rules! require {
 impl RoomChecker<'_> {
     fn is_paused(&self, time_ms: u64) -> bool {
         let mut pauses = self.faults.pauses_us.iter().map(|pause| pause.start / 1000..pause.end / 1000);
-        pauses.any(|pause| pause.start <= time_ms + MAX_INJECTION_MS && time_ms < pause.end + MAX_RESUME_MS)
+        pauses.any(|pause| {
+            pause.start <= time_ms + MAX_INJECTION_MS && time_ms < self.get_wait_end_ms(&pause) + MAX_RESUME_MS
+        })
+    }
+
+    /// Returns when the room's last player is back after `pause_ms`, or its recovery stops waiting for that.
+    fn get_wait_end_ms(&self, pause_ms: &Range<u64>) -> u64 {
+        let may_exist = self.room.calls.first().is_some_and(|call| call.time_ms.start <= pause_ms.start);
+        let absences_ms = self.room.clients.iter().filter_map(|client| client.absence_ms.as_ref());
+        let return_ms = match self.room.behavior {
+            _ if !may_exist => None,
+            Behavior::NeverJoins => Some(u64::MAX),
+            _ => absences_ms.filter(|time_ms| time_ms.start <= pause_ms.end).map(|time_ms| time_ms.end).max(),
+        };
+        return_ms.unwrap_or(0).clamp(pause_ms.end, pause_ms.end + MAX_SEAT_WAIT_MS)
     }
 
     /// Returns the part of `time_ms` outside pauses and stalls of the clients' thread.

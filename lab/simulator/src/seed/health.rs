@@ -4,7 +4,7 @@ use std::fmt::Write;
 
 use framelog_client::Session;
 use framelog_node::Node;
-use framelog_protocol::{History, MemberId, NodeId, RoomId};
+use framelog_protocol::{History, MemberId, NodeId, RoomId, SeatStatus};
 use framelog_replication::{PrefixStatus, Recoverability, Replica};
 
 use crate::invariants::{Invariants, ObservedRoom};
@@ -12,6 +12,8 @@ use crate::simulation::Simulation;
 
 /// One observation of a wait covers this much time on each side, which bridges a change of the coordinator.
 const SEAT_WAIT_MARGIN_US: u64 = 300_000;
+/// A connected player's witness lease outlasts a pause of this length.
+const MIN_LEASE_US: u64 = 16_000_000;
 
 impl Simulation {
     pub(super) fn get_invariants(&self) -> &Invariants {
@@ -63,6 +65,17 @@ impl Simulation {
         let mut rooms =
             self.get_replicas(room_id).filter_map(|(member_id, _)| self.find_node(member_id)?.get_room(room_id));
         rooms.any(|room| room.is_awaiting_absent_seat())
+    }
+
+    /// Returns whether players who stay connected may be unable to vouch for the room's logs at `time_us`: their leases have
+    /// expired, or the coordinator does not know all their claims to be committed.
+    pub(super) fn may_lack_witness(&self, room_id: RoomId, time_us: u64) -> bool {
+        let has_unclaimed_seat = |history: &History| {
+            history.get_seats().iter().any(|state| state.status == SeatStatus::Unclaimed && state.generation == 0)
+        };
+        let mut coordinators = self.get_replicas(room_id).filter(|(_, replica)| replica.get_history_check().is_some());
+        time_us > self.get_invariants().rooms[&room_id].last_frame_us + MIN_LEASE_US
+            || coordinators.any(|(member_id, _)| self.find_history(member_id, room_id).is_none_or(has_unclaimed_seat))
     }
 
     pub(super) fn find_history(&self, member_id: MemberId, room_id: RoomId) -> Option<&History> {

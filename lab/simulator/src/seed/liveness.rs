@@ -34,13 +34,15 @@ impl Simulation {
             .collect();
         loop {
             let rooms = &self.get_invariants().rooms;
-            let may_await_seat = self.now_us <= start_us + MAX_SEAT_WAIT_US
-                && (self.get_invariants().has_damaged_disk || !has_reliable_players);
+            let may_await_seat = |room_id| {
+                self.now_us <= start_us + MAX_SEAT_WAIT_US
+                    && (!has_reliable_players || self.may_lack_witness(room_id, start_us))
+            };
             waiting_rooms.retain_mut(|(room_id, length, since_us)| {
                 // The timeout of a dormant room starts when a client asks for it. The record shows whether a client
                 // that was present went unanswered.
                 let is_dormant = !has_reliable_players && self.is_dormant(*room_id);
-                if is_dormant || (may_await_seat && self.is_awaiting_absent_seat(*room_id)) {
+                if is_dormant || (self.is_awaiting_absent_seat(*room_id) && may_await_seat(*room_id)) {
                     *since_us = self.now_us;
                 }
                 let is_exempt = is_dormant && self.now_us >= start_us + timeout_us;

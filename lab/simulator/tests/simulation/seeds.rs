@@ -48,12 +48,3 @@ fn a_player_at_a_replica_with_a_hung_disk_does_not_restart_the_wait_of_its_repla
     let outcome = framelog_simulator::run_seed(13011210);
     assert!(outcome.failure.is_none(), "{:?}", outcome.failure);
 }
-
-#[test]
-#[should_panic(expected = "no confirmation within 5 s")]
-fn known_issue_every_room_resumes_within_5_s_of_the_heal() {
-    for seed in [35000476, 17003039, 17003210, 17003047, 17003308, 17002387, 17004399] {
-        let failure = framelog_simulator::run_seed(seed).failure;
-        assert_eq!(failure.filter(|message| message.starts_with("no confirmation")), None, "seed {seed}");
-    }
-}

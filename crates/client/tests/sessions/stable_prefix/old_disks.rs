@@ -1,6 +1,7 @@
 //! Whatever a player or the room API was told survives a recovery with an old disk.
 
 mod objections;
+mod seat_waits;
 
 use framelog_client::{Event, Feature, Refusal, RoomSettings, SessionConfig, SessionError, SessionState};
 use framelog_cluster::{ApiRequest, ApiResponse, RoomInfo};
@@ -311,6 +312,8 @@ fn players_are_current_witnesses_as_soon_as_a_long_pause_ends() {
             [leader, lagging].into_iter().for_each(|node| world.restart_node(node));
         }
         (world.is_running, world.has_peer_link) = ([true; 3], [true; 3]);
+        // No lease shows that the restarted nodes have released nothing to a newer session.
+        is_restarted.then(|| world.run_seat_wait());
         world.measure_for_ms(800);
         assert!(world.players[0].stats.confirmed_frame_count > 0);
         world.is_running[leader] = false;
@@ -364,6 +367,7 @@ fn a_player_objects_to_an_end_that_a_recovery_has_discarded() {
         game.assert_paused();
 
         game.world.is_running = [true; 3];
+        game.world.run_seat_wait();
         game.world.measure_for_ms(4000);
         assert!(game.world.players[0].stats.confirmed_frame_count > 60);
     }

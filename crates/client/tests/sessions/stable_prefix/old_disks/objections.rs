@@ -33,6 +33,8 @@ fn restart_with_longer_history(is_disk_lost: bool, edit_checkpoint: fn(&Checkpoi
     world.players.push(Player::new(2, &world.get_token(0), SessionConfig::default(), Some(checkpoint), world.now_us));
     world.run_for_ms(4000);
     world.players[1].set_link_up(true);
+    // The recovery waits for the session that the new one replaces.
+    world.run_for_ms(17_000);
     world.measure_for_ms(3000);
     world.players[1].stats.confirmed_frame_count > 60
 }
@@ -101,11 +103,97 @@ fn one_connected_player_outweighs_three_short_logs() {
     assert_returning_player_objects(false, 0, false, 300);
 }
 
+#[test]
+fn a_returning_player_objects_to_short_logs_wherever_they_end() {
+    for lag_ms in [0, 100, 200] {
+        for is_roommate_connected in [true, false] {
+            assert_returning_player_objects(false, lag_ms, is_roommate_connected, 19_500);
+        }
+    }
+}
+
+impl Match {
+    /// Stops the lagging node, and runs `play`. All three nodes then restart without what that has added.
+    fn lose_entries<T>(&mut self, play: impl FnOnce(&mut Self) -> T) -> T {
+        let batch_counts = [0, 1, 2].map(|node| self.world.get_batch_count(node));
+        self.world.is_running[self.lagging] = false;
+        let result = play(self);
+        self.set_links_up(false);
+        (0..3).for_each(|node| self.world.restart_node_with_old_disk(node, batch_counts[node]));
+        self.world.is_running = [true; 3];
+        result
+    }
+}
+
+#[test]
+fn a_player_who_reaches_only_one_replica_objects_to_short_logs() {
+    for reached_node in 0..3 {
+        let mut game = Match::new(SETTINGS.with_reconnect_window_ms(3000));
+        game.stop_lagging_node();
+        game.world.run_for_ms(500);
+        game.lose_entries(|game| game.world.run_for_ms(1000));
+        game.world.players[0].set_link_up(true);
+        game.world.players[0].uplink.is_blocked = [0, 1, 2].map(|node| node != reached_node);
+        game.world.run_for_ms(6000);
+        game.assert_paused();
+    }
+}
+
+#[test]
+fn an_objection_to_two_servers_holds_when_the_third_returns() {
+    let mut game = Match::new(SETTINGS.with_reconnect_window_ms(3000));
+    game.stop_lagging_node();
+    game.world.run_for_ms(500);
+    game.lose_entries(|game| game.world.run_for_ms(1000));
+    game.world.is_running[game.lagging] = false;
+    game.set_links_up(true);
+    game.world.run_for_ms(6000);
+    game.set_links_up(false);
+    game.world.is_running = [true; 3];
+    game.world.run_for_ms(8000);
+    game.assert_paused();
+}
+
+#[test]
+fn a_returning_new_session_objects_although_the_sessions_in_the_short_logs_confirm_them() {
+    for is_backfill in [true, false] {
+        let mut game = Match::new(SETTINGS.with_reconnect_window_ms(60_000));
+        let token = match is_backfill && game.kick_seat(0) {
+            true => game.reopen_first_seat(),
+            false => game.world.get_token(0),
+        };
+        game.set_links_up(false);
+        game.world.run_for_ms(100);
+        let index = game.lose_entries(|game| {
+            let index = game.world.add_player(&token, SessionConfig::default());
+            game.world.run_for_ms(22_000);
+            index
+        });
+        assert!(game.world.players[index].get_confirmed_frame_count() > 1200, "no entries were released");
+        game.world.players[..index].iter_mut().for_each(|player| player.set_link_up(true));
+        game.world.run_for_ms(19_500);
+        game.set_links_up(true);
+        game.world.run_for_ms(3000);
+        game.assert_paused();
+    }
+}
+
 /// Outside the fault model: two disks are damaged.
 #[test]
 #[should_panic(expected = "the room continued from a log that lacks served entries")]
-fn known_issue_a_returning_player_objects_to_short_logs_that_end_together() {
-    assert_returning_player_objects(false, 0, true, 5000);
+fn known_issue_a_second_device_objects_to_short_logs_of_a_full_lobby() {
+    let mut world = World::with_room(SETTINGS.with_join_timeout_ms(2000), Vec::new());
+    world.add_player(&world.get_token(0), SessionConfig::default());
+    let mut game = Match::from_world(world);
+    game.set_links_up(false);
+    let index = game.lose_entries(|game| game.play_new_session(&game.world.get_token(0)));
+    assert!(game.world.players[index].get_confirmed_frame_count() > 0);
+    game.world.players[0].set_link_up(true);
+    game.world.add_player(&game.world.get_token(1), SessionConfig::default());
+    game.world.run_for_ms(5000);
+    game.set_links_up(true);
+    game.world.run_for_ms(3000);
+    game.assert_paused();
 }
 
 #[test]

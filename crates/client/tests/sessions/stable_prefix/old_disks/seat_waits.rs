@@ -1,0 +1,169 @@
+//! For how long a recovery waits for players, and how late a player can still complete one.
+
+use super::*;
+
+/// The reconnect window and the 750 ms for a report, plus the exchanges before and after.
+const MAX_SEAT_WAIT_MS: u64 = 21_300;
+
+impl World {
+    /// Runs until a recovery that lacks a player's report has waited for it, and checks the duration. Room time stands still.
+    #[track_caller]
+    pub fn run_seat_wait(&mut self) {
+        let (room_id, deadline_us) = (self.get_room().room_id, self.now_us + MAX_SEAT_WAIT_MS * 1000);
+        for is_over in [false, true] {
+            while !(0..3).any(|node| {
+                let room = self.get_node(node).get_room(room_id);
+                room.is_some_and(
+                    |room| if is_over { room.get_replica().is_leader() } else { room.is_awaiting_absent_seat() },
+                )
+            }) {
+                assert!(self.now_us < deadline_us, "no state with is_over = {is_over} within {MAX_SEAT_WAIT_MS} ms");
+                self.run_step(250);
+            }
+        }
+    }
+}
+
+/// Restarts all nodes, and returns after how many milliseconds player 1 gets new frames.
+fn measure_recovery_ms(world: &mut World, wiped_node: Option<usize>) -> u64 {
+    world.is_running = [false; 3];
+    world.run_for_ms(100);
+    wiped_node.inspect(|node| world.disks[*node].clear());
+    (0..3).for_each(|node| world.restart_node(node));
+    world.is_running = [true; 3];
+    let frame_count = world.players[1].get_confirmed_frame_count();
+    let has_resumed = |_: &u64| {
+        world.run_for_ms(1);
+        world.players[1].get_confirmed_frame_count() > frame_count + 5
+    };
+    (0..30_000).find(has_resumed).expect("the room resumes within 30 s")
+}
+
+#[test]
+fn a_vacant_seat_does_not_delay_a_recovery_by_its_window() {
+    for (is_reopened, lag_ms) in [(false, 0), (false, 1000), (true, 0), (true, 1000)] {
+        for is_disk_lost in [false, true] {
+            let mut game = Match::new(SETTINGS);
+            assert!(game.kick_seat(0));
+            is_reopened.then(|| game.reopen_first_seat());
+            game.stop_lagging_node();
+            game.world.run_for_ms(lag_ms);
+            let recovery_ms = measure_recovery_ms(&mut game.world, is_disk_lost.then_some(game.lagging));
+            assert!(recovery_ms < 1500, "{recovery_ms} ms for {:?}", (is_reopened, lag_ms, is_disk_lost));
+        }
+    }
+}
+
+#[test]
+fn players_who_are_joining_do_not_delay_a_recovery() {
+    for join_ms in [0, 25, 35, 45] {
+        let mut world = World::with_players(SETTINGS, SessionConfig::default());
+        world.run_for_ms(join_ms);
+        let recovery_ms = measure_recovery_ms(&mut world, None);
+        assert!(recovery_ms < 2000, "{recovery_ms} ms for join_ms = {join_ms}");
+    }
+}
+
+#[test]
+fn a_wait_for_an_absent_player_delays_readiness_only_if_entries_have_lost_a_copy() {
+    for (is_old, is_empty) in [(false, false), (true, false), (false, true)] {
+        let mut game = Match::new(SETTINGS);
+        game.stop_lagging_node();
+        game.world.players[0].set_link_up(false);
+        game.world.run_for_ms(1000);
+        is_old.then(|| game.world.disks[game.leader].truncate(game.batch_count));
+        is_empty.then(|| game.world.disks[game.lagging].clear());
+        (0..3).for_each(|node| game.world.restart_node(node));
+        game.world.is_running = [true; 3];
+        game.world.run_for_ms(8000);
+        let node = if is_empty { game.lagging } else { game.leader };
+        let readiness = game.world.get_node(node).check_readiness();
+        assert_eq!(readiness.is_err(), is_old || is_empty, "{readiness:?} for {:?}", (is_old, is_empty));
+        game.assert_paused();
+    }
+}
+
+#[test]
+fn equal_logs_do_not_take_over_a_recovery_that_waits_for_an_absent_player() {
+    let mut world = Match::new(SETTINGS).world;
+    world.players[0].set_link_up(false);
+    let room_id = world.get_room().room_id;
+    let get_lengths = |world: &mut World| {
+        [0, 1, 2].map(|node| world.get_node(node).get_room(room_id).unwrap().get_replica().get_log().get_length())
+    };
+    while get_lengths(&mut world).windows(2).any(|pair| pair[0] != pair[1]) {
+        world.run_for_ms(1);
+    }
+    let recovery_ms = measure_recovery_ms(&mut world, None);
+    assert!((20_000..MAX_SEAT_WAIT_MS).contains(&recovery_ms), "recovery_ms = {recovery_ms}");
+    // Each attempt raises the epoch to the next block of 256.
+    let epoch = world.get_node(0).get_room(room_id).unwrap().get_replica().get_ballot().epoch;
+    assert!(epoch < 3 * 256, "more than two attempts led to epoch {epoch}");
+}
+
+#[test]
+fn a_player_who_reaches_only_one_replica_does_not_delay_a_recovery() {
+    for reached_node in 0..3 {
+        let mut world = Match::new(SETTINGS).world;
+        world.is_running[2] = false;
+        world.run_for_ms(1000);
+        world.players[0].uplink.is_blocked = [0, 1, 2].map(|node| node != reached_node);
+        let recovery_ms = measure_recovery_ms(&mut world, None);
+        assert!(recovery_ms < 1500, "{recovery_ms} ms for reached_node = {reached_node}");
+    }
+}
+
+#[test]
+fn players_who_return_late_in_their_window_complete_a_recovery_from_two_servers() {
+    for (restart_ms, absence_ms) in [(0, 19_500), (8000, 19_500), (16_000, 19_500), (0, 50_000)] {
+        for restart_count in [1, 2] {
+            let mut game = Match::new(SETTINGS);
+            game.world.run_for_ms(3000);
+            game.set_links_up(false);
+            game.world.run_for_ms(restart_ms);
+            game.world.is_running[game.leader] = false;
+            [game.lagging, game.follower][..restart_count].iter().for_each(|node| game.world.restart_node(*node));
+            game.world.run_for_ms(absence_ms - restart_ms);
+            game.set_links_up(true);
+            game.world.run_for_ms(4000);
+            game.world.measure_for_ms(1000);
+            let frame_count = game.world.players[0].stats.confirmed_frame_count;
+            assert!(frame_count > 50, "{frame_count} frames for {:?}", (restart_ms, absence_ms, restart_count));
+        }
+    }
+}
+
+#[test]
+fn a_long_request_for_witnesses_does_not_revive_a_lease_that_a_release_has_outlasted() {
+    for is_clock_jump in [false, true] {
+        let mut game = Match::new(SETTINGS);
+        game.set_links_up(false);
+        game.stop_lagging_node();
+        while super::super::end_room(&mut game.world).is_none() {}
+        game.restore_old_disk();
+        game.world.run_for_ms(1000);
+        match is_clock_jump {
+            // The players' clocks do not follow this step.
+            true => game.world.now_us += 9_000_000,
+            false => game.world.run_for_ms(25_000),
+        }
+        game.set_links_up(true);
+        game.world.run_for_ms(5000);
+        game.assert_paused();
+    }
+}
+
+#[test]
+fn the_wait_restarts_the_pause_timeout_as_a_resumption_would() {
+    let mut world = Match::new(SETTINGS).world;
+    world.is_running = [false; 3];
+    world.run_for_ms(55_000);
+    (0..3).for_each(|node| world.restart_node(node));
+    world.is_running = [true; 3];
+    world.run_for_ms(2000);
+    world.players[1].set_link_up(false);
+    world.run_for_ms(19_000);
+    world.players[1].set_link_up(true);
+    world.measure_for_ms(3000);
+    assert!(world.players.iter().all(|player| player.stats.confirmed_frame_count > 60));
+}
