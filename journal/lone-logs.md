@@ -35,6 +35,14 @@ the second was closed before its case first ran. No seed lasts the 30 minutes, a
 **What remains.** A voter that the creator had not heard has no date, nor has a room of an earlier release. If its disk has deleted tombstones, a client still decides.
 Storing each peer's boot and count in the member file would date the first kind after the creator's restart. That was not built, and leaves voters that are known only by gossip.
 
+| Later attempt to do without the client | Result |
+|---|---|
+| Recover every undated log (built) | `an_undated_lone_log_does_not_revive_a_room_that_went_on_without_it` fails: the coordinator gets the same answers if the other two finished the match, and commits a second history |
+| Trust a wall clock that shows under 30 minutes of downtime (on paper) | A machine without a battery clock resumes at its last recorded time |
+| A filter on each disk of the deleted rooms for which it had no date, and one more bit in each status (on paper) | Sound, but it changes the WAL and the wire, saturates, and starts full on every upgraded disk. It narrows the case and cannot close it |
+
+The pause stays. It takes three faults: a voter that never got the room, a lost disk, and a restart of the third server.
+
 ## Readiness and drains
 
 Both gave up on a log without clients 5 s after it lost its leader, which could be before the other servers had even started. They now read what the polls show.

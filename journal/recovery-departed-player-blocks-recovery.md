@@ -23,4 +23,7 @@ block.
 write can survive. The refusal now waits for a second commit, and through any pause that begins before that.
 
 **A regression.** A tester of rolling upgrades found that a relayed player was never refused under a leader of `c8de75d`, which appends no confirmation. Half a second of later frames now serves as one, because no
-leader leaves that much uncommitted (`frames_confirm_a_kick_in_a_log_without_confirmations`). In a lobby such a player waits for the start or for a new leader.
+leader leaves that much uncommitted (`frames_confirm_a_kick_in_a_log_without_confirmations`).
+
+A lobby has no frames, so there such a player waited for the start or for a new leader. That was found by reading, and then shown on real processes. A follower now refuses once its whole log has been committed
+for 1 s without a confirmation, which a current leader sends with the commit. `a_follower_refuses_a_kicked_player_in_a_lobby_whose_leader_appends_no_confirmation` fails without that.

@@ -6,7 +6,7 @@
 use framelog_protocol::{Action, Entry, History, Refusal, SeatSet, SeatState, SeatStatus, SessionId};
 use framelog_replication::{Log, Replica, WitnessReport};
 
-use crate::closure_confirmation::has_confirming_frames;
+use crate::closure_confirmation::is_confirmation_pending;
 use crate::committed::CommittedLog;
 
 /// Iterates over the claims of `seats` among the entries `start..end`, each with the log length that includes it.
@@ -73,6 +73,7 @@ pub(crate) fn is_reported_event(entry: &Entry) -> bool {
 /// A closure must also be known to a follower as stable, and have its confirmation.
 #[cold]
 pub(crate) fn is_refusal_final(
+    now_us: u64,
     replica: &Replica,
     committed: &CommittedLog,
     refusal: Refusal,
@@ -84,7 +85,7 @@ pub(crate) fn is_refusal_final(
     let stable_length = match refusal {
         Refusal::Superseded => return find_unstable_supersession(replica, history, seats, session_id).is_none(),
         Refusal::SeatLeft | Refusal::SeatExpired | Refusal::Kicked | Refusal::Replaced
-            if committed.has_unconfirmed_closure() && !has_confirming_frames(log, history) =>
+            if is_confirmation_pending(now_us, replica, committed) =>
         {
             return false;
         }

@@ -170,18 +170,31 @@ pub fn create_leader() -> (Replica, TestHost) {
 
 /// Exchanges messages between `leader` and a new replica on member 1, until none is pending.
 pub fn acknowledge_log(leader: &mut Replica, now_us: u64, host: &mut TestHost) {
-    let (mut follower, mut follower_host) = (None::<Box<Replica>>, create_host(1));
+    exchange_messages(leader, &mut None, now_us, host);
+}
+
+/// Returns a new replica on member 1 that knows the whole log of `leader` to be committed.
+pub fn create_current_follower(leader: &mut Replica, host: &mut TestHost) -> Replica {
+    let mut follower = None;
+    exchange_messages(leader, &mut follower, 0, host);
+    leader.announce_lengths();
+    exchange_messages(leader, &mut follower, 0, host);
+    *follower.unwrap()
+}
+
+fn exchange_messages(leader: &mut Replica, follower: &mut Option<Box<Replica>>, now_us: u64, host: &mut TestHost) {
+    let mut follower_host = create_host(1);
     leader.advance(now_us, host);
     while !host.replication_messages.is_empty() {
         let messages = std::mem::take(&mut host.replication_messages);
         for (_, bytes) in messages.iter().filter(|(recipient_id, _)| *recipient_id == create_member(1).id) {
             let envelope = Envelope { sender: &create_member(0), is_for_this_boot: true, bytes };
-            if let Some(follower) = &mut follower {
+            if let Some(follower) = follower {
                 follower.handle_message(now_us, envelope, &mut follower_host);
             } else if let Some(RoomState::Replica(replica)) =
                 Replica::handle_unknown_room(now_us, envelope, &mut follower_host)
             {
-                follower = Some(replica);
+                *follower = Some(replica);
             }
         }
         for (_, bytes) in &std::mem::take(&mut follower_host.replication_messages) {

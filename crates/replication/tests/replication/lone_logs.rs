@@ -45,6 +45,27 @@ fn a_lone_log_needs_a_client_if_entry_0_has_no_time_for_the_node_that_deleted_to
     simulation.wait_until_settled();
 }
 
+/// Node 0 gets the same answers as in the previous test, but the deleted tombstone was this room's.
+#[test]
+fn an_undated_lone_log_does_not_revive_a_room_that_went_on_without_it() {
+    let mut simulation = Simulation::new(3, 0);
+    simulation.world = World::with_boots(3, [1, 1, BootId::UNKNOWN.0]);
+    simulation.isolate(2);
+    simulation.play_frames(10);
+    simulation.reconnect(2);
+    simulation.isolate(0);
+    simulation.wait_until(|simulation| simulation.get_role(1) == Some(Role::Leader));
+    simulation.play_frames(10);
+    assert!(simulation.get_replica(2).get_commit_length() > simulation.get_replica(0).get_log().get_length());
+    simulation.is_player_connected = false;
+    delete_tombstone(&mut simulation, 2, CREATION_TIME - 1);
+    simulation.restart(1, 0);
+    [0, 2].into_iter().for_each(|index| simulation.cut_power(index));
+    simulation.reconnect(0);
+    simulation.run_for(10_000);
+    assert_eq!(simulation.get_replica(0).get_recoverability(), Some(Recoverability::NeedsClient));
+}
+
 #[test]
 fn a_restarted_or_paused_node_does_not_revive_a_room_whose_tombstones_have_expired() {
     for (is_player_connected, restarted_nodes) in [(false, 0..1), (true, 0..1), (true, 0..3), (false, 0..0)] {

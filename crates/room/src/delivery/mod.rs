@@ -329,6 +329,7 @@ impl Delivery {
                     // A witness's acknowledgement of the entry that refuses it makes the refusal final.
                     Access::Refused(refusal)
                         if !stable_prefix::is_refusal_final(
+                            now_us,
                             feed.replica,
                             feed.committed,
                             refusal,

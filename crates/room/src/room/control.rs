@@ -47,7 +47,7 @@ impl Room {
     }
 
     /// Returns whether `hello` may open a connection, and tells the client if it never will.
-    pub(super) fn admit_hello(&self, source: SocketAddr, hello: &Hello, host: &mut impl Host) -> bool {
+    pub(super) fn admit_hello(&self, now_us: u64, source: SocketAddr, hello: &Hello, host: &mut impl Host) -> bool {
         let Some(history) = self.committed.get_history() else { return FeatureSet::ALL.is_subset(hello.features) };
         let seats = hello.grant.get_seats();
         let refusal = match history.get_refusal(seats, hello.grant.get_generation(), hello.session_id) {
@@ -55,7 +55,8 @@ impl Room {
             Some(Refusal::Replaced) => Refusal::Replaced,
             _ => return true,
         };
-        if !hello.is_contact_only && is_refusal_final(&self.replica, &self.committed, refusal, seats, hello.session_id)
+        if !hello.is_contact_only
+            && is_refusal_final(now_us, &self.replica, &self.committed, refusal, seats, hello.session_id)
         {
             let nonce = (u128::from(host.get_random()) << 64 | u128::from(host.get_random())).to_le_bytes();
             let reply = HelloReply::Refused(refusal);

@@ -23,7 +23,7 @@ impl Room {
         id_prefix: u32,
         host: &mut impl Host,
     ) {
-        if !self.admit_hello(source, hello, host) {
+        if !self.admit_hello(now_us, source, hello, host) {
             return;
         }
         if !self.replica.has_client_contact() {
