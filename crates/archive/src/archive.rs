@@ -78,7 +78,7 @@ pub struct Archive {
 
 impl Archive {
     pub fn new(now_us: u64, local: Member, retention_us: u64, files: ArchiveFiles) -> Self {
-        let feed_clock = FeedClock::new(local.id, files.feed_clock_file.clone());
+        let feed_clock = FeedClock::new(local.id, retention_us, &files);
         let (store, mut tracker) = (Store::new(files, retention_us, now_us), Tracker::new(local));
         for header in store.iter_records(None).map(|record| &record.header) {
             let member_ids = header.holder_ids.iter().map(|&node_id| MemberId { node_id, boot_id: BootId::UNKNOWN });
@@ -214,6 +214,11 @@ impl Archive {
         self.feed_clock.read_clock_ms(now_us)
     }
 
+    /// Returns an age on the feed clock below which no result has expired, even under a retention that was shorter.
+    pub fn get_min_expired_age_ms(&self, now_us: u64) -> u64 {
+        self.feed_clock.get_min_expired_age_ms(now_us).unsigned_abs()
+    }
+
     pub fn set_time(&mut self, now_us: u64) {
         self.store.set_time(now_us);
     }
@@ -309,8 +314,9 @@ impl Archive {
                 let received = ReceivedOffer { sender: *sender, transfer_id, offer, min_verified_ms };
                 self.answer_offer(now_us, host, membership, received);
             }
-            Body::FeedClock { clock_ms, is_reply } => {
-                self.feed_clock.handle_message(now_us, host, sender, clock_ms, is_reply)
+            Body::FeedClock { clock_ms, is_reply, min_expired_age_ms } => {
+                self.feed_clock.handle_message(now_us, host, sender, clock_ms, is_reply);
+                min_expired_age_ms.into_iter().for_each(|age_ms| self.feed_clock.raise_expiry_limit(now_us, age_ms));
             }
             Body::Chunk { .. } | Body::Piece { .. } => self.downloads.handle_message(context, sender, message),
             _ => self.uploads.handle_message(context, &mut self.tracker, sender, message),

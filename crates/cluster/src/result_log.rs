@@ -162,6 +162,7 @@ impl State {
             clock_ms: (self.now_us / 1000) as i64,
             feed_clock_ms: self.archive.read_feed_clock_ms(self.now_us),
             retention_ms: self.config.get_retention_us() / 1000,
+            min_expired_age_ms: Some(self.archive.get_min_expired_age_ms(self.now_us)),
             max_age_ms: self.archive.get_max_age_us() / 1000,
             stable_duration_ms: (self.now_us - self.result_log.view_change.1) / 1000,
             has_quorum: view.is_settled && view.has_majority && !view.has_mass_failure && !has_two_absent_servers,

@@ -61,6 +61,9 @@ pub(crate) enum Body {
     FeedClock {
         clock_ms: i64,
         is_reply: bool,
+        /// See [`crate::Archive::get_min_expired_age_ms`].
+        #[serde(deserialize_with = "deserialize_trailing_field")]
+        min_expired_age_ms: Option<i64>,
     },
 }
 

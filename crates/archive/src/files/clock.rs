@@ -9,6 +9,7 @@ use framelog_fs::FileSystem;
 
 pub(super) const CLOCK_EXTENSION: &str = "clock";
 pub(super) const FEED_CLOCK_EXTENSION: &str = "feed-time";
+pub(super) const EXPIRY_LIMIT_EXTENSION: &str = "expiry-limit";
 
 #[derive(Clone, Debug)]
 pub(crate) struct ClockFile {

@@ -10,7 +10,7 @@ use framelog_file_queue::ChunkStream;
 use framelog_fs::{FileSystem, create_directories, is_disk_full, is_media_error};
 use framelog_protocol::RoomId;
 
-use super::clock::{CLOCK_EXTENSION, FEED_CLOCK_EXTENSION};
+use super::clock::{CLOCK_EXTENSION, EXPIRY_LIMIT_EXTENSION, FEED_CLOCK_EXTENSION};
 use super::pack::{INDEX_EXTENSION, PACK_EXTENSION, read_index};
 use super::released_format::{REPLAY_EXTENSION, open_replay_file};
 use super::{Batch, ClockFile, Header, PackWriter, Record, remove_pack};
@@ -30,10 +30,16 @@ pub struct ArchiveFiles {
     pub(crate) clock_ms: i64,
     pub(crate) clock_file: ClockFile,
     pub(crate) feed_clock_file: ClockFile,
+    pub(crate) expiry_limit_file: ClockFile,
 }
 
 fn parse_stems<'a, T: FromStr>(names: &'a [String], extension: &'a str) -> impl Iterator<Item = T> + 'a {
     names.iter().filter_map(move |name| name.strip_suffix(extension)?.strip_suffix('.')?.parse().ok())
+}
+
+fn find_clock_files(directory: &Arc<Path>, names: &[String]) -> [ClockFile; 3] {
+    [CLOCK_EXTENSION, FEED_CLOCK_EXTENSION, EXPIRY_LIMIT_EXTENSION]
+        .map(|extension| ClockFile::new(directory.clone(), extension, parse_stems(names, extension).max()))
 }
 
 /// Returns whether `error` is a property of one file. Any other, such as the limit of open files, would recur for
@@ -61,8 +67,7 @@ impl ArchiveFiles {
     /// Describes `directory` without reading it. It must be empty.
     pub fn from_empty_directory(directory: &Path) -> Self {
         let directory = Arc::<Path>::from(directory);
-        let clock_file = ClockFile::new(directory.clone(), CLOCK_EXTENSION, None);
-        let feed_clock_file = ClockFile::new(directory.clone(), FEED_CLOCK_EXTENSION, None);
+        let [clock_file, feed_clock_file, expiry_limit_file] = find_clock_files(&directory, &[]);
         Self {
             directory,
             records: Vec::new(),
@@ -71,6 +76,7 @@ impl ArchiveFiles {
             clock_ms: 0,
             clock_file,
             feed_clock_file,
+            expiry_limit_file,
         }
     }
 
@@ -102,11 +108,9 @@ impl ArchiveFiles {
                 }
             }
         }
-        let stored_ms = parse_stems(&names, CLOCK_EXTENSION).max();
+        [files.clock_file, files.feed_clock_file, files.expiry_limit_file] = find_clock_files(&files.directory, &names);
+        let stored_ms = files.clock_file.get_stored_ms();
         files.clock_ms = files.records.iter().map(|record| record.header.end_ms).chain(stored_ms).fold(0, i64::max);
-        files.clock_file = ClockFile::new(files.directory.clone(), CLOCK_EXTENSION, stored_ms);
-        let feed_clock_ms = parse_stems(&names, FEED_CLOCK_EXTENSION).max();
-        files.feed_clock_file = ClockFile::new(files.directory.clone(), FEED_CLOCK_EXTENSION, feed_clock_ms);
         files.migrate_replay_files(file_system, &Vec::from_iter(parse_stems(&names, REPLAY_EXTENSION)))?;
         Ok(files)
     }

@@ -29,6 +29,9 @@ pub(crate) struct RetentionReport {
     /// See [`framelog_archive::Archive::read_feed_clock_ms`].
     #[serde(deserialize_with = "deserialize_trailing_field")]
     pub feed_clock_ms: Option<i64>,
+    /// See [`framelog_archive::Archive::get_min_expired_age_ms`].
+    #[serde(deserialize_with = "deserialize_trailing_field")]
+    pub min_expired_age_ms: Option<u64>,
 }
 
 /// The part of a cursor that dates its page.
@@ -100,8 +103,9 @@ impl PageEvidence {
             reader_age_ms =
                 previous.reader_age_ms.zip(run_time_ms).map(|(age_ms, time_ms)| age_ms.saturating_add(time_ms));
             let carried_age_ms = previous.age_ms.saturating_add(elapsed_ms);
-            let may_have_expired =
-                carried_age_ms.saturating_add(PAGE_DURATION_MS) >= retention_ms.min(previous.retention_ms);
+            let expired_ages_ms = reports().filter_map(|report| report.min_expired_age_ms);
+            let min_expired_age_ms = expired_ages_ms.fold(retention_ms.min(previous.retention_ms), u64::min);
+            let may_have_expired = carried_age_ms.saturating_add(PAGE_DURATION_MS) >= min_expired_age_ms;
             let has_changed = reports().any(|report| report.stable_duration_ms <= elapsed_ms);
             has_gap = may_have_expired && (self.has_passed_expired_entries || has_changed || !reaches_all_results);
             has_gap |= previous.is_gap_open && reaches_all_results;

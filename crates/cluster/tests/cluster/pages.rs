@@ -329,6 +329,29 @@ fn a_feed_clock_reading_from_another_node_outlasts_a_full_restart() {
 }
 
 #[test]
+fn a_retention_that_was_lower_during_an_outage_is_a_gap_only_for_that_reader() {
+    for has_disks in [true, false] {
+        let mut network = Network::new(101).with_servers(3);
+        let [mut polling, mut absent] = [(); 2].map(|()| FeedReader::default());
+        absent.read_pages(&mut network, 0, 10);
+        create_rooms(&mut network, 1, true);
+        for (retention_s, duration_s) in [(60, 75), (3600, 5)] {
+            network.config.replay_retention_s = retention_s;
+            for elapsed_s in 0..9 + duration_s {
+                match elapsed_s {
+                    0 | 3 | 6 if has_disks => network.start_node(elapsed_s / 3),
+                    0 | 3 | 6 => network.start_node_with_empty_disk(elapsed_s / 3),
+                    _ => _ = polling.read_pages(&mut network, 0, 10),
+                }
+                network.run_for_ms(1000);
+            }
+        }
+        assert!(!polling.has_had_gap && !polling.room_ids.is_empty());
+        assert_eq!([(); 2].map(|()| absent.read_pages(&mut network, 0, 10).has_gap), [true, false]);
+    }
+}
+
+#[test]
 fn a_result_that_expires_on_unreachable_servers_is_a_gap() {
     let (mut network, mut reader) = (start_servers_with_short_retention(82, 7), FeedReader::default());
     (0..2).for_each(|index| network.nodes[index].side = 1);
