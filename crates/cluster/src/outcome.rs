@@ -9,7 +9,7 @@ pub struct OutcomeTally {
     pub outcome: Option<Outcome>,
     pub agreeing_seats: SeatSet,
     pub differing_seats: SeatSet,
-    /// The seats that are not closed and have submitted nothing.
+    /// The seats that have submitted nothing, and are held or can still be claimed.
     pub silent_seats: SeatSet,
 }
 
@@ -24,11 +24,11 @@ impl OutcomeTally {
         let top = iter_votes().max_by_key(|outcome| count_votes(outcome))?;
         let outcome = iter_votes().all(|other| other == top || count_votes(other) < count_votes(top)).then_some(top);
         let [mut agreeing_seats, mut differing_seats, mut silent_seats] = [SeatSet::EMPTY; 3];
+        let is_awaited =
+            |status| status == SeatStatus::Claimed || (status == SeatStatus::Unclaimed && !history.has_ended());
         for seats in iter_groups() {
             match get_vote(seats) {
-                None if history.get_group_state(seats).is_some_and(|state| !state.is_closed()) => {
-                    silent_seats.0 |= seats.0
-                }
+                None if get_status(seats).is_some_and(is_awaited) => silent_seats.0 |= seats.0,
                 None => {}
                 vote if vote == outcome => agreeing_seats.0 |= seats.0,
                 Some(_) => differing_seats.0 |= seats.0,

@@ -187,7 +187,10 @@ impl History {
             (&Entry::Reopened { seats }, _) => self.reopen_seats(seats)?,
             (Entry::Action { seats, action }, _) => self.apply_action(*seats, action)?,
             (&Entry::BackendCommand { id, payload }, _) => self.apply_backend_command(id, payload)?,
-            (&Entry::Desync(desync), _) => self.cold.desync.get_or_insert(desync).minority.0 |= desync.minority.0,
+            (&Entry::Desync(desync), _) => {
+                let Desync { frame, minority } = self.cold.desync.get_or_insert(desync);
+                (*frame, minority.0) = (desync.frame.min(*frame), minority.0 | desync.minority.0);
+            }
             (&Entry::Ended(end), _) => {
                 self.cold.has_version_1_end =
                     self.frame_count > 0 && self.stop_reason.is_none() && end.reporting_seats.is_empty();

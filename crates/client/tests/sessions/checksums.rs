@@ -377,6 +377,30 @@ fn short_difference_during_an_outage_is_found() {
 }
 
 #[test]
+fn a_late_report_of_an_earlier_difference_lowers_the_first_frame() {
+    let mut world = create_long_match(5);
+    run_until_frame_count(&mut world, 100);
+    world.players[3].set_link_up(false);
+    (world.players[3].desync_frame, world.players[4].desync_frame) = (Some(120), Some(150));
+    run_until_frame_count(&mut world, 220);
+    world.players[3].set_link_up(true);
+    world.run_for_ms(2000);
+    assert_eq!(assert_verdict(&mut world, (Disagreed, &[3, 4], &[])).desync.unwrap().frame, 120);
+}
+
+/// Each replica stores its own tally, so it must equal that of release `c8de75d`.
+#[test]
+fn a_seat_that_was_never_claimed_is_not_silent_in_a_result() {
+    let settings = SETTINGS.with_join_timeout_ms(1000).with_features([Feature::Outcomes].into());
+    let mut world = World::with_room(settings, Vec::new());
+    world.add_player(&world.get_token(0), SessionConfig::default());
+    world.run_for_ms(2500);
+    world.players[0].session.submit_outcome(0, "seat 0 wins").unwrap();
+    world.run_for_ms(1000);
+    assert_eq!(assert_verdict(&mut world, (Agreed, &[], &[])).outcomes.unwrap().silent_seats, SeatSet::EMPTY);
+}
+
+#[test]
 fn new_player_of_a_differing_seat_decides_a_tie() {
     let mut world = create_long_match(3);
     let room_id = world.get_room().room_id;

@@ -115,8 +115,10 @@ impl ChecksumComparer {
         let logged_seats = history.get_desync().map_or(SeatSet::EMPTY, |desync| desync.minority);
         let minority = SeatSet(self.differing_seats.0 & !logged_seats.0);
         let is_overdue = !self.ties.is_empty() || history.get_frame_count() >= self.decision_deadline_frame_count;
-        let is_new = !minority.is_empty() || (is_overdue && history.get_desync().is_none());
-        self.desync_frame.filter(|_| is_new).map(|frame| Desync { frame, minority })
+        let is_new = |frame: &u32| {
+            !minority.is_empty() || history.get_desync().map_or(is_overdue, |logged| *frame < logged.frame)
+        };
+        self.desync_frame.filter(is_new).map(|frame| Desync { frame, minority })
     }
 
     /// Decides the remaining differences of the match in `history`, and returns its last entry.
