@@ -21,5 +21,4 @@ before the server is ready. The thread's earlier batches are released as before.
 - `history/THREAD/` was never emptied. The start now deletes the files of ended rooms, and all files after a complete drain. Deleting all of them in any case was
   rejected: without a drain, a removed replica's files can be a live room's last copy of its prefix. Test: `only_the_history_files_of_ended_rooms_are_deleted_with_a_thread_that_has_not_drained`.
 
-**Still open**, as `known_issue_expired_rooms_of_a_thread_that_c8de75d_removed_are_not_archived_again` shows: if `c8de75d` lowered `threads`, the upgrade archives the removed threads' ended rooms once more, also expired ones. Skipping the threads
-that an earlier start has retired would lose the rooms that never had a record, which that release left in the same state.
+Threads that `c8de75d` had removed needed [another fix](upgrade-revives-rooms-of-removed-threads.md).

@@ -129,10 +129,13 @@ impl DataDirectory {
         Some(BootId(u64::from_le_bytes(bytes.try_into().ok()?)))
     }
 
-    /// Hands the replays of a removed thread to `successor_index`.
-    pub fn move_replays(&self, thread_index: u16, successor_index: u16) -> io::Result<()> {
+    /// Hands the replays of a removed thread to `successor_index`. If it has none, returns the seconds by which its
+    /// retention clock is behind the successor's.
+    pub fn move_replays(&self, thread_index: u16, successor_index: u16) -> io::Result<Option<u32>> {
         let open_files = |index| ArchiveFiles::open(&*self.file_system, &self.get_replay_path(index));
-        open_files(successor_index)?.adopt_records(&*self.file_system, open_files(thread_index)?)
+        let (mut successor, source) = (open_files(successor_index)?, open_files(thread_index)?);
+        let clock_lag_s = (!source.has_records()).then(|| successor.measure_clock_lead_s(&source));
+        successor.adopt_records(&*self.file_system, source).map(|()| clock_lag_s)
     }
 }
 

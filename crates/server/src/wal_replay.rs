@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Error, Result, bail, ensure};
 use framelog_node::Node;
+use framelog_protocol::NodeId;
 use framelog_wal::{Batch, DEFAULT_SEGMENT_BYTES, OpenError, SharedWal};
 
 use crate::full_disk::retry_while_disk_is_full;
@@ -14,6 +15,8 @@ use crate::startup::ServerContext;
 /// The batches in one message. A message for each batch would cost a wake-up each.
 const MESSAGE_BATCH_COUNT: usize = 256;
 const QUEUED_MESSAGE_COUNT: usize = 4;
+/// How long before its stop a thread's ended rooms may have ended.
+const MAX_ENDED_ROOM_AGE_S: u32 = 60;
 
 pub(crate) enum ReplayMessage {
     /// Each with its sequence.
@@ -109,6 +112,15 @@ pub(crate) fn replay_wal(context: &ServerContext, threads: Vec<SyncSender<Replay
     Ok(wal)
 }
 
+/// Returns whether the member file of `successor_index` lists other nodes, and not the thread `thread_index`.
+fn has_run_without_thread(context: &ServerContext, successor_index: u16, thread_index: u16) -> Result<bool> {
+    let (directory, mut successor) = (&context.data_directory, context.create_node(successor_index)?);
+    let (cluster, replay_path) = (successor.get_cluster(), directory.get_replay_path(successor_index));
+    cluster.open_files(context.clock.get_time_us(), &*directory.get_file_system(), &replay_path)?;
+    let node_ids = Vec::from_iter(cluster.iter_known_members().map(|member| member.id.node_id));
+    Ok(node_ids.len() > 1 && !node_ids.contains(&NodeId { server_id: context.config.server_id, thread_index }))
+}
+
 /// Refuses to drop a thread that may hold the only copy of a live room. Otherwise it moves the thread's replays and
 /// ended rooms to the archive of a running one, and passes a batch with its tombstones to `wal`.
 fn retire_thread(context: &ServerContext, thread_index: u16, mut node: Node, wal: &mut SharedWal) -> Result<()> {
@@ -125,7 +137,7 @@ fn retire_thread(context: &ServerContext, thread_index: u16, mut node: Node, wal
          the earlier thread count and stop with SIGTERM, which hands them to other servers",
         directory.get_wal_path().display()
     );
-    directory.move_replays(thread_index, successor_index)?;
+    let clock_lag_s = directory.move_replays(thread_index, successor_index)?;
     let delete_history_files = |node: &Node| {
         node.delete_history_files(&*directory.get_file_system(), has_drained).with_context(|| {
             format!("cannot delete the files in {}", directory.get_history_path(thread_index).display())
@@ -137,6 +149,18 @@ fn retire_thread(context: &ServerContext, thread_index: u16, mut node: Node, wal
     }
     let (file_system, replay_path) = (directory.get_file_system(), directory.get_replay_path(successor_index));
     node.get_cluster().open_files(now_us, &*file_system, &replay_path)?;
+    // A WAL of release `c8de75d` keeps these logs for good, and so outlasts the records that an earlier start has moved.
+    if let Some(clock_lag_s) = clock_lag_s
+        && has_run_without_thread(context, successor_index, thread_index)?
+    {
+        for room_id in Vec::from_iter(node.get_rooms().map(|(room_id, _)| room_id)) {
+            node.get_cluster().set_reported_record_age(
+                now_us,
+                room_id,
+                clock_lag_s.saturating_add(MAX_ENDED_ROOM_AGE_S),
+            );
+        }
+    }
     if let Err(room_id) = node.archive_ended_rooms(now_us, &*file_system) {
         bail!(
             "--threads is {thread_count}, but the ended room {room_id} of thread {thread_index} cannot be archived in \

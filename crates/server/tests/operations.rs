@@ -2,6 +2,7 @@
 
 mod common;
 
+use std::process::Command;
 use std::sync::Arc;
 
 use common::{CLUSTER_SECRET, TestServer, build_options, play_frames, play_until, start_cluster, wait_until};
@@ -100,29 +101,27 @@ fn the_rooms_of_a_removed_thread_are_archived_by_one_start_only() {
     assert!(record_count <= first_thread_count, "{record_count} records, but thread 0 had {first_thread_count} rooms");
 }
 
+/// The fixture is the directory of server 1 after `c8de75d` had gone from three threads to one, and the results of 12
+/// rooms had expired with `retention_s` 60. Its WAL still has the removed threads' logs. Never regenerate it.
 #[test]
-#[should_panic(expected = "expired rooms have records again")]
-fn known_issue_expired_rooms_of_a_thread_that_c8de75d_removed_are_not_archived_again() {
-    let directory = tempfile::tempdir().unwrap();
-    let mut options = build_options(3, directory.path());
-    let (servers, _) = start_cluster_with_ended_rooms(&mut options);
-    let first_thread_count = get_thread_metrics(&servers[0], "framelog_archived_rooms")[0];
-    drop(servers);
-
-    // That release moves the records of a removed thread, which then expire, and keeps its logs in the WAL.
-    for thread_directory in ["replays/1", "replays/2"] {
-        for entry in std::fs::read_dir(options[0].data_directory.as_ref().unwrap().join(thread_directory)).unwrap() {
-            let path = entry.unwrap().path();
-            if path.extension().is_some_and(|extension| extension == "pack" || extension == "index") {
-                std::fs::remove_file(path).unwrap();
-            }
+fn expired_rooms_of_a_thread_that_c8de75d_removed_are_not_archived_again() {
+    let count_records = |retention_s, were_threads_removed: bool| {
+        let directory = tempfile::tempdir().unwrap();
+        let options = build_options(3, directory.path()).remove(1);
+        let path = options.data_directory.clone().unwrap();
+        let status = Command::new("cp").args(["-R", "tests/fixtures/c8de75d/fewer-threads"]).arg(&path).status();
+        assert!(status.unwrap().success());
+        if !were_threads_removed {
+            std::fs::copy(path.join("replays/1/members"), path.join("replays/0/members")).unwrap();
         }
-    }
-    options[0].threads = Some(1);
-    let server = TestServer::start(&options[0]);
-    wait_until("the thread runs", || !get_thread_metrics(&server, "framelog_archived_rooms").is_empty());
-    let record_count = get_thread_metrics(&server, "framelog_archived_rooms")[0];
-    assert!(record_count <= first_thread_count, "expired rooms have records again");
+        let server = TestServer::start(&ServeOptions { threads: Some(1), retention_s: Some(retention_s), ..options });
+        let has_synced = || get_thread_metrics(&server, "framelog_wal_written_bytes_total").iter().sum::<f64>() > 0.0;
+        wait_until("the WAL is synchronized", has_synced);
+        get_thread_metrics(&server, "framelog_archived_rooms")[0]
+    };
+    assert_eq!(count_records(60, true), 0.0, "expired rooms have records again");
+    assert!(count_records(3600, true) > 0.0, "a room within its retention may never have had a record");
+    assert!(count_records(60, false) > 0.0, "the stored clock of an idle thread lags, although it still ran");
 }
 
 #[test]

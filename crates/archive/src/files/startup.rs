@@ -119,6 +119,15 @@ impl ArchiveFiles {
         &self.directory
     }
 
+    /// Returns by how much the stored retention clock is ahead of that of `other`.
+    pub fn measure_clock_lead_s(&self, other: &Self) -> u32 {
+        (self.clock_ms.saturating_sub(other.clock_ms) / 1000).clamp(0, u32::MAX.into()) as u32
+    }
+
+    pub fn has_records(&self) -> bool {
+        !self.records.is_empty()
+    }
+
     /// Moves the records of `source`, the archive of a thread that no longer runs, into this one. A damaged record is
     /// dropped, as in a running archive, and peers restore it.
     pub fn adopt_records(&mut self, file_system: &dyn FileSystem, source: Self) -> io::Result<()> {
