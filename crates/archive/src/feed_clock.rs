@@ -15,6 +15,8 @@ const WRITE_INTERVAL_US: u64 = 1_000_000;
 const REQUEST_INTERVAL_US: u64 = 250_000;
 /// A new run asks until it has this many replies, because the nodes that it asks may be new too.
 const REPLY_COUNT: usize = 4;
+/// A difference between the nodes' clocks counts as a reader's outage, so they exchange readings while they have one.
+const EXCHANGE_INTERVAL_US: u64 = 1_000_000;
 
 pub(crate) struct FeedClock {
     local_id: MemberId,
@@ -31,6 +33,7 @@ pub(crate) struct FeedClock {
     was_read: bool,
     /// Only the nodes of a cluster that precedes this run can have a later reading than its wall clock.
     pub is_cluster_older: bool,
+    was_read_since_request: bool,
     request_count: u64,
     reply_count: usize,
     next_request_us: u64,
@@ -48,6 +51,7 @@ impl FeedClock {
             next_write_us: 0,
             was_read: false,
             is_cluster_older: false,
+            was_read_since_request: false,
             request_count: 0,
             reply_count: 0,
             next_request_us: 0,
@@ -68,7 +72,7 @@ impl FeedClock {
 
     /// Returns the reading, and has it stored soon.
     pub fn read_clock_ms(&mut self, now_us: u64) -> Option<i64> {
-        self.was_read = true;
+        (self.was_read, self.was_read_since_request) = (true, true);
         self.get_reading_ms(now_us)
     }
 
@@ -101,8 +105,10 @@ impl FeedClock {
 
     pub fn advance(&mut self, now_us: u64, host: &mut dyn Host, membership: &dyn Membership, has_records: bool) {
         let Some(clock_ms) = self.get_reading_ms(now_us) else { return };
-        if self.is_cluster_older && self.reply_count < REPLY_COUNT && now_us >= self.next_request_us {
-            (self.next_request_us, self.request_count) = (now_us + REQUEST_INTERVAL_US, self.request_count + 1);
+        let is_joining = self.is_cluster_older && self.reply_count < REPLY_COUNT;
+        if now_us >= self.next_request_us && (std::mem::take(&mut self.was_read_since_request) || is_joining) {
+            let interval_us = if is_joining { REQUEST_INTERVAL_US } else { EXCHANGE_INTERVAL_US };
+            (self.next_request_us, self.request_count) = (now_us + interval_us, self.request_count + 1);
             let server_id = self.local_id.node_id.server_id;
             let others = membership.iter_members().filter(|member| member.id.node_id.server_id != server_id);
             let seed = self.local_id.boot_id.0.wrapping_add(self.request_count);

@@ -296,6 +296,22 @@ fn a_jump_of_the_monotonic_clocks_before_a_power_loss_is_no_gap() {
 }
 
 #[test]
+fn a_wall_clock_that_was_ahead_at_one_start_is_no_gap_at_a_full_restart() {
+    let (mut network, mut reader) = (start_servers_with_short_retention(102, 12), FeedReader::default());
+    network.config.clock_origin_unix_ms += 7_200_000;
+    network.start_node(2);
+    network.config.clock_origin_unix_ms -= 7_200_000;
+    for elapsed_s in 0..25 {
+        if elapsed_s == 15 {
+            (0..12).for_each(|index| network.start_node(index));
+        }
+        network.run_for_ms(if elapsed_s == 15 { 5000 } else { 1000 });
+        reader.read_pages(&mut network, 0, 10);
+    }
+    assert!(!reader.has_had_gap);
+}
+
+#[test]
 fn a_gap_is_reported_if_servers_without_the_latest_feed_clock_restart_first() {
     let (mut network, mut reader) = (start_servers_with_short_retention(98, 7), FeedReader::default());
     reader.read_pages(&mut network, 0, 10);
