@@ -11,3 +11,11 @@ the other disks. When it returned, those rooms gave 503 in place of 404, and its
 
 **Still open** after a crash: the replica stays for 15 minutes. The answers that it gets are those of a live room whose other disks are missing, and then it is the last copy of the match.
 Telling the two apart needs a list of expired rooms that outlives deploys, which was not built. `known_issue_a_crashed_server_discards_the_replicas_of_expired_rooms` shows it.
+
+A second review, on paper, found no cheaper evidence:
+
+| Evidence | Why it fails |
+|---|---|
+| All members answer, and no recovery is possible | Two servers on the wrong volumes answer the same, and one of them may return with its log |
+| The members have run for 15 minutes | Nothing alerts on their wrong volumes while the last replica is down |
+| The cluster has had no room that names this node since its crash | Sound, but it needs a round of all nodes and a record that each new disk inherits. That is a new rule of the directory, which needs a model first |

@@ -9,4 +9,4 @@
 **Test.** `lone_player_cannot_complete_a_duel_while_the_other_seat_is_open` failed before the fix.
 
 **Cost.** A match that is decided without a player who never came ends when that seat expires, unless the backend kicks it. `outcome.silent_seats`
-now includes such a seat.
+includes such a seat until the end.
