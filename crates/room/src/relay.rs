@@ -178,7 +178,11 @@ impl RelayedPlayers {
     }
 
     pub fn contains(&self, seats: SeatSet) -> bool {
-        self.players.iter().any(|player| player.seats == seats)
+        self.find_relay(seats).is_some()
+    }
+
+    pub fn find_relay(&self, seats: SeatSet) -> Option<MemberId> {
+        self.players.iter().find(|player| player.seats == seats).map(|player| player.relay_id)
     }
 
     /// Takes in that the player of `seats` has contacted a replica that is cut off from this leader. Returns whether that

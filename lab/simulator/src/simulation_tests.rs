@@ -4,15 +4,17 @@ mod clock_jumps;
 mod lobbies;
 mod readiness;
 mod redirects;
+mod relays;
 mod storage;
 mod zones;
 
 use std::sync::Arc;
 
+use framelog_cluster::ApiRequest;
 use framelog_node::NodeMetrics;
 use framelog_scenario::{DiskState, RestartDisk, Scenario, ServerAction};
 
-use crate::server::ServerSettings;
+use crate::server::{Server, ServerSettings};
 use crate::simulation::Simulation;
 
 const SECOND_US: u64 = 1_000_000;
@@ -55,6 +57,17 @@ impl Simulation {
 
     fn run_for_s(&mut self, duration_s: u64) {
         self.poll_until(duration_s, |_| false);
+    }
+
+    /// Pauses the first `server_count` servers until one has the population's creation request, and passes it to `edit`.
+    fn edit_creation_request(&mut self, server_count: usize, edit: impl Fn(&mut ApiRequest)) {
+        let pause = ServerAction::Pause { freeze_monotonic_clock: true };
+        (0..server_count).for_each(|server| self.execute_action(server, pause.clone()));
+        let has_request = |server: &Server| server.threads.iter().any(|thread| !thread.api_requests.is_empty());
+        assert!(self.poll_until(3, |simulation| simulation.servers.iter().any(has_request)));
+        let threads = self.servers.iter_mut().flat_map(|server| &mut server.threads);
+        threads.flat_map(|thread| &mut thread.api_requests).for_each(|(_, request)| edit(request));
+        (0..server_count).for_each(|server| self.execute_action(server, ServerAction::Resume));
     }
 
     fn start_server(&mut self, server: usize, state: DiskState) {

@@ -17,6 +17,7 @@ use super::Node;
 use super::redundancy::CopyDefect;
 use crate::cluster_host::ClusterHost;
 use crate::failure_detector::{FailureDetector, Peer};
+use crate::peer_message::Condition;
 use crate::repair_message::ReservationRequest;
 use crate::room_table::{Slot, SlotIndex};
 
@@ -222,17 +223,18 @@ impl Node {
         departures.max_by_key(|(rank, _)| *rank).map(|(_, departure)| departure)
     }
 
-    /// Moves one replica of a healthy room to its preferred leader, a nearly empty node, or a zone that it lacks. A room
+    /// Moves one replica to a zone that the room lacks, or if it is healthy to its preferred leader or a nearly empty node. A room
     /// that was created or repaired while a zone was down would not survive the loss of its doubled zone.
     pub(super) fn improve_placement(&mut self, index: SlotIndex) {
         let Some(room_id) = self.rooms.get_slot(index).map(|slot| slot.room_id) else { return };
-        let is_available = |member: &Member| self.context.detector.get_peer(member.id).is_none_or(Peer::is_available);
         let Some(slot) = self.find_led_room(room_id) else { return };
         let is_live = slot.is_live_and_led();
-        if (is_live || slot.has_doubled_zone())
+        // Readiness waits for this move, so slow disks and links must not prevent it.
+        let needs_zone = slot.has_doubled_zone()
+            && !self.context.health.is_overloaded(self.context.now_us)
+            && !self.iter_conditions(slot).any(|condition| condition.is_draining);
+        if (needs_zone || is_live && self.allows_optional_move(slot))
             && self.can_start_move(slot, MAX_SPREADING_REPLACEMENT_COUNT, false)
-            && self.context.transport.condition.is_fit()
-            && slot.room.get_replica().get_members().all(is_available)
             && self.is_fully_replicated(slot)
         {
             self.start_move(room_id, None);
@@ -241,6 +243,19 @@ impl Node {
             // A download or a spectator can make an ended room need repair without a change of its status.
             self.repair.add_led_room(room_id);
         }
+    }
+
+    /// Iterates over the conditions of the local node and of the other voters of the room.
+    fn iter_conditions(&self, slot: &Slot) -> impl Iterator<Item = Condition> {
+        let peers =
+            slot.room.get_replica().get_members().filter_map(|member| self.context.detector.get_peer(member.id));
+        peers.map(|peer| peer.condition).chain([self.context.transport.condition])
+    }
+
+    /// Returns whether a replica may move for balance or for a leader preference. A relayed player may reach no other.
+    fn allows_optional_move(&self, slot: &Slot) -> bool {
+        self.iter_conditions(slot).all(|condition| condition.is_fit())
+            && !slot.room.has_relayed_players(self.context.now_us)
     }
 
     fn can_start_move(&self, slot: &Slot, max_move_count: usize, is_urgent: bool) -> bool {
@@ -253,6 +268,7 @@ impl Node {
 
     /// Looks for a node for the replica of `departure`, or else for a better placement. Returns `None` if there is none.
     fn start_move(&mut self, room_id: RoomId, departure: Option<Departure>) -> Option<()> {
+        let allows_optional_move = self.allows_optional_move(self.rooms.find_slot(room_id)?);
         let Self { context, rooms, cluster, replacements, .. } = self;
         let (room, local_id) = (rooms.find_room(room_id)?, context.get_local().id);
         // A live predecessor still serves the players who have not switched, which its removal would end.
@@ -273,7 +289,7 @@ impl Node {
             .leader_preference
             .as_deref()
             .copied()
-            .filter(|_| room.get_ended_us().is_none());
+            .filter(|_| allows_optional_move && room.get_ended_us().is_none());
         let mut priority = if departure.is_some() { ReplicaPriority::Repair } else { ReplicaPriority::Rebalancing };
         let replacements = &*replacements;
         // A node that has refused because it cannot reach the leaving voter may well replace it.
@@ -312,8 +328,22 @@ impl Node {
                             .choose_member_in_missing_zone(&host, &MoveRequest { is_excluded, ..request })
                             .inspect(|_| priority = ReplicaPriority::MissingZone)
                     })
-                    .or_else(|| cluster.choose_emptier_member(&host, &request))?
+                    .or_else(|| allows_optional_move.then(|| cluster.choose_emptier_member(&host, &request))?)?
             }
+        };
+        // Either member of a doubled zone may leave, and a relayed player may reach only one of them.
+        let is_relay = |member: &Member| room.iter_relay_ids(context.now_us).any(|id| id == member.id);
+        let is_alternative = |member: &&Member| {
+            member.zone == leaving.zone
+                && !is_relay(member)
+                && (member.id != local_id
+                    || !list_transfer_targets(&context.detector, room.get_replica(), false).is_empty())
+        };
+        let leaving = match priority {
+            ReplicaPriority::MissingZone if is_relay(&leaving) => {
+                *members.iter().find(is_alternative).unwrap_or(&leaving)
+            }
+            _ => leaving,
         };
         if leaving.id == local_id {
             // A leader does not replace itself. Its successor does that.

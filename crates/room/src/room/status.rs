@@ -115,8 +115,13 @@ impl Room {
 
     /// Returns whether this replica leads a present player through a follower, which another leader may not reach.
     pub fn has_relayed_players(&self, now_us: u64) -> bool {
-        let Role::Leader(leader) = &self.role else { return false };
-        self.inputs.iter_present(now_us).any(|seats| leader.relayed_players.contains(seats))
+        self.iter_relay_ids(now_us).next().is_some()
+    }
+
+    /// Iterates over the followers through which this leader hears present players.
+    pub fn iter_relay_ids(&self, now_us: u64) -> impl Iterator<Item = MemberId> {
+        let leader = if let Role::Leader(leader) = &self.role { Some(leader) } else { None };
+        self.inputs.iter_present(now_us).filter_map(move |seats| leader?.relayed_players.find_relay(seats))
     }
 
     /// Returns whether players recently needed this replica as a relay to `member_id`, which would hand leadership back.

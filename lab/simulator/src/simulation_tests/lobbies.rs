@@ -18,17 +18,10 @@ fn list_room_states(simulation: &Simulation) -> Vec<(Phase, SeatStatus)> {
 /// Returns four servers with a `ready_signal` lobby whose only player has claimed its seat and then gone offline.
 fn start_offline_lobby() -> Simulation {
     let mut simulation = start_cluster(4, 1, &format!("{SMALL_ROOM}, match_length_s = 100, start_at_warmup = true"));
-    // The population's creation request waits in a paused server, where its settings can be edited.
-    let pause = ServerAction::Pause { freeze_monotonic_clock: true };
-    (0..4).for_each(|server| simulation.execute_action(server, pause.clone()));
-    let has_request = |server: &Server| server.threads.iter().any(|thread| !thread.api_requests.is_empty());
-    assert!(simulation.poll_until(3, |simulation| simulation.servers.iter().any(has_request)));
-    let threads = simulation.servers.iter_mut().flat_map(|server| &mut server.threads);
-    for (_, request) in threads.flat_map(|thread| &mut thread.api_requests) {
-        let ApiRequest::CreateRoom { settings, .. } = request else { continue };
+    simulation.edit_creation_request(4, |request| {
+        let ApiRequest::CreateRoom { settings, .. } = request else { return };
         *settings = settings.with_features([Feature::ReadySignal].into()).with_join_timeout_ms(MAX_JOIN_TIMEOUT_MS);
-    }
-    (0..4).for_each(|server| simulation.execute_action(server, ServerAction::Resume));
+    });
     let is_claimed = |(_, status): &(Phase, SeatStatus)| *status == SeatStatus::Claimed;
     assert!(simulation.poll_until(3, |simulation| list_room_states(simulation).iter().any(is_claimed)));
     let remotes = RemoteSet::Clients { fraction: 1.0, salt: 0 };

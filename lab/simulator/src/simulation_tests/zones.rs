@@ -91,3 +91,20 @@ fn rooms_move_back_to_a_zone_whose_only_server_is_slow() {
     let has_doubled_room = simulation.poll_until(15, |simulation| count_doubled_replicas(simulation) > 0);
     assert!(!has_doubled_room, "a room lacks the slow zone");
 }
+
+#[test]
+fn rooms_move_back_to_a_zone_although_their_servers_have_slow_disks() {
+    for slow_servers in [&[0, 3][..], &[0, 1, 2, 3]] {
+        let mut simulation = start_long_matches(4, 8);
+        for &server in slow_servers {
+            let impairments = Impairments(vec![Impairment::SlowDisk { fsync_ms: 60.0.into() }]);
+            simulation.execute_action(server, ServerAction::SetImpairments(impairments));
+        }
+        simulation.kill_servers(&[2]);
+        simulation.run_for_s(25);
+        assert_ne!(count_doubled_replicas(&simulation), 0);
+        simulation.start_server(2, DiskState::Intact);
+        assert!(simulation.poll_readiness(2, 30), "{}", simulation.get_readiness_message(2));
+        assert_eq!(count_doubled_replicas(&simulation), 0);
+    }
+}

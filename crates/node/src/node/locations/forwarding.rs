@@ -66,6 +66,24 @@ impl Node {
             hello.is_contact_only = true;
             self.deliver_hello(self.context.now_us, sender.client_address.get_primary(), &hello);
             self.follow_forwarded_hello(hello.room_id, sender);
+            self.connect_empty_voter(hello.room_id, sender, datagram);
         }
+    }
+
+    /// A voter forwards hellos if it has had no link to the leader since the room's creation. The other follower passes
+    /// them on, and so gets the leadership, under which that voter receives the log and relays.
+    fn connect_empty_voter(&mut self, room_id: RoomId, sender: &Member, datagram: &[u8]) -> Option<()> {
+        let (now_us, index) = (self.context.now_us, self.rooms.find_index(room_id)?);
+        let room = self.rooms.get_room(index)?;
+        let replica = room.get_replica();
+        let leader = replica.get_leader().filter(|leader| leader.id != sender.id && replica.is_voter(sender.id))?;
+        if !replica.is_leader() {
+            self.context.transport.send(now_us, leader.peer_address, Some(leader.id), PeerMessage::Hello(datagram));
+        } else if replica.get_members().any(|voter| self.context.detector.is_suspected(voter.id))
+            && !(room.is_taking_over(now_us) || room.is_awaiting_absent_players(now_us))
+        {
+            self.transfer_room(index, sender.id);
+        }
+        Some(())
     }
 }

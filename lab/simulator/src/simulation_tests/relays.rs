@@ -1,0 +1,80 @@
+//! Players who reach only one of their room's servers, beside roommates who reach all.
+
+use framelog_cluster::ApiRequest;
+use framelog_protocol::{LeaderPreference, SeatStatus, ServerId, Slot};
+use framelog_scenario::{DiskState, FaultDirection, Impairment, Impairments, PacketEffect, RemoteSet, ServerAction};
+
+use super::start_cluster;
+use crate::simulation::Simulation;
+
+const ROOM_CLASS: &str =
+    "players = 8, tick_hz = 10, input_bytes = 1, input_changes_per_s = 1, match_length_s = 100, start_at_warmup = true";
+const SOME_CLIENTS: RemoteSet = RemoteSet::Clients { fraction: 0.25, salt: 0 };
+
+fn block_remotes(simulation: &mut Simulation, server: usize, remote_sets: &[RemoteSet]) {
+    let (direction, effect) = (FaultDirection::Both, PacketEffect::Drop { probability: 1.0 });
+    let impairments =
+        remote_sets.iter().cloned().map(|remotes| Impairment::Network { remotes, direction, effect: effect.clone() });
+    simulation.execute_action(server, ServerAction::SetImpairments(Impairments(impairments.collect())));
+}
+
+fn prefer_server(simulation: &mut Simulation, running_count: usize, server_id: u32) {
+    simulation.edit_creation_request(running_count, |request| {
+        let ApiRequest::CreateRoom { leader_preference, .. } = request else { return };
+        *leader_preference = Some(LeaderPreference::Server(ServerId(server_id)));
+    });
+}
+
+#[track_caller]
+fn assert_all_seats_play(simulation: &Simulation) {
+    let threads = simulation.servers.iter().flat_map(|server| &server.threads);
+    let (_, room) =
+        threads.flat_map(|thread| thread.node.get_rooms()).find(|(_, room)| room.get_replica().is_leader()).unwrap();
+    let history = room.get_history().unwrap();
+    for (seat, state) in history.get_seats().iter().enumerate() {
+        assert_eq!(state.status, SeatStatus::Claimed, "seat {seat}");
+        assert!(matches!(history.get_slot(seat), Slot::Input(_)), "seat {seat} has no input");
+    }
+}
+
+#[test]
+fn a_preferred_server_does_not_take_the_only_replica_that_a_player_reaches() {
+    let mut simulation = start_cluster(3, 1, ROOM_CLASS);
+    (1..3).for_each(|server| block_remotes(&mut simulation, server, &[SOME_CLIENTS]));
+    prefer_server(&mut simulation, 3, 3);
+    simulation.run_for_s(5);
+    assert_all_seats_play(&simulation);
+    simulation.start_server(3, DiskState::Empty);
+    block_remotes(&mut simulation, 3, &[SOME_CLIENTS]);
+    simulation.run_for_s(40);
+    assert_all_seats_play(&simulation);
+}
+
+#[test]
+fn a_player_joins_through_a_voter_that_has_had_no_link_to_the_leader_since_the_creation() {
+    let mut simulation = start_cluster(3, 1, ROOM_CLASS);
+    block_remotes(&mut simulation, 0, &[SOME_CLIENTS, RemoteSet::Servers(vec![1])]);
+    block_remotes(&mut simulation, 2, &[SOME_CLIENTS]);
+    prefer_server(&mut simulation, 3, 0);
+    simulation.run_for_s(15);
+    assert_all_seats_play(&simulation);
+}
+
+#[test]
+fn a_returning_zone_takes_the_replica_that_no_player_depends_on() {
+    for (reached_server, leader_id) in [(0, 1), (3, 1), (0, 3), (3, 0)] {
+        let mut simulation = start_cluster(4, 1, ROOM_CLASS);
+        prefer_server(&mut simulation, 4, leader_id);
+        simulation.run_for_s(3);
+        simulation.execute_action(2, ServerAction::Kill);
+        simulation.run_for_s(8);
+        for server in (0..4).filter(|server| *server != reached_server) {
+            block_remotes(&mut simulation, server, &[SOME_CLIENTS]);
+        }
+        simulation.run_for_s(3);
+        simulation.start_server(2, DiskState::Intact);
+        assert!(simulation.poll_readiness(2, 30), "{}", simulation.get_readiness_message(2));
+        simulation.run_for_s(5);
+        assert_all_seats_play(&simulation);
+    }
+}
