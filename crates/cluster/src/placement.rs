@@ -369,7 +369,23 @@ impl Planner<'_> {
         let outage_us = failing_us.max(self.copysets.get_zone_outage_us(self.now_us, leaving.zone));
         let may_lose_zone = waited_us.is_some_and(|waited_us| waited_us.max(outage_us) >= ZONE_WAIT_US);
         let min_zone_count = if may_lose_zone { 0 } else { count_zones(request.members) };
-        restarted.or_else(|| self.choose_substitute(request, leaving, demand, min_zone_count))
+        if restarted.is_some() {
+            return restarted;
+        }
+        // Exchanging the only other zone for a third would leave the room doubled, and that zone's readiness would not wait.
+        let remaining = request.members.iter().filter(|member| member.id != leaving.id);
+        if count_zones(remaining) == 1 && count_zones(request.members) == 2 {
+            let view = self.view;
+            let is_excluded = &|id: MemberId| {
+                (request.is_excluded)(id)
+                    || view.get_entry(id.node_id).is_none_or(|entry| entry.member.zone != leaving.zone)
+            };
+            let substitute = self.choose_substitute(&MoveRequest { is_excluded, ..*request }, leaving, demand, 0);
+            if substitute.is_some() || waited_us.is_none() {
+                return substitute;
+            }
+        }
+        self.choose_substitute(request, leaving, demand, min_zone_count)
     }
 
     pub fn choose_member_in_missing_zone(&mut self, request: &MoveRequest) -> Option<(Member, Member)> {

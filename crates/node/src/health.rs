@@ -13,6 +13,7 @@ const WINDOW_US: u64 = 500_000;
 /// A window is bad if this much of it was stalled, or spent in slow syncs.
 const BAD_DURATION_US: u64 = WINDOW_US / 4;
 const SLOW_SYNC_US: u64 = 40_000;
+const STALLING_SYNC_US: u64 = 150_000;
 const SLOW_ROUND_TRIP_US: u64 = 30_000;
 /// A slow round trip within this of the shortest one to its zone is the distance between the zones, and no fault.
 const MAX_DISTANCE_EXCESS_US: u64 = SLOW_ROUND_TRIP_US / 2;
@@ -149,6 +150,11 @@ impl Health {
     /// Returns whether the sync in progress has taken over a second.
     pub fn is_sync_overdue(&self) -> bool {
         self.sync_window_count >= BAD_WINDOW_LIMIT
+    }
+
+    /// Returns whether the sync in progress has taken half of the stall limit.
+    pub fn is_sync_stalling(&self, now_us: u64) -> bool {
+        self.sync_start_us.is_some_and(|start_us| now_us >= start_us + STALLING_SYNC_US)
     }
 
     pub fn get_sync_duration_us(&self) -> u64 {

@@ -116,6 +116,14 @@ impl Node {
         self.find_defect(slot, voter_id).is_some() || self.cluster.is_unstable(voter_id.node_id)
     }
 
+    /// Returns whether this leader suspects a follower that the other one does not. Its own sync is then part of each commit,
+    /// and would not be under that follower.
+    pub(super) fn has_better_connected_follower(&self, slot: &Slot) -> bool {
+        let voters = || slot.room.get_replica().get_members().map(|voter| voter.id);
+        let mut suspects = voters().filter(|id| self.context.detector.is_suspected(*id));
+        suspects.any(|suspect_id| !voters().any(|id| self.peer_reports.suspicions.contains_key(&(id, suspect_id))))
+    }
+
     /// Returns whether a room that this node leads has three copies that count.
     pub(super) fn is_fully_replicated(&self, slot: &Slot) -> bool {
         let replica = slot.room.get_replica();

@@ -106,13 +106,17 @@ impl Node {
             _ if condition.is_unhealthy => UNHEALTHY_TRANSFERS_PER_STEP,
             _ => 0,
         };
+        let is_sync_stalling = self.context.health.is_sync_stalling(now_us);
         let mut led_rooms = std::mem::take(&mut self.repair.led_rooms);
         led_rooms.retain(|&room_id, led_room| {
             let Some(index) = self.find_led_room(room_id).and(self.rooms.find_index(room_id)) else { return false };
             if transfer_budget > 0 && self.transfer_leadership(index) {
                 transfer_budget -= 1;
                 self.repair.last_move_us = now_us;
-            } else {
+            } else if !(is_sync_stalling
+                && self.rooms.find_slot(room_id).is_some_and(|slot| self.has_better_connected_follower(slot))
+                && self.transfer_leadership(index))
+            {
                 self.repair_room(room_id, led_room);
             }
             true
@@ -331,6 +335,7 @@ impl Node {
                     .or_else(|| allows_optional_move.then(|| cluster.choose_emptier_member(&host, &request))?)?
             }
         };
+        let room = rooms.find_room(room_id)?;
         // Either member of a doubled zone may leave, and a relayed player may reach only one of them.
         let is_relay = |member: &Member| room.iter_relay_ids(context.now_us).any(|id| id == member.id);
         let is_alternative = |member: &&Member| {

@@ -108,3 +108,16 @@ fn rooms_move_back_to_a_zone_although_their_servers_have_slow_disks() {
         assert_eq!(count_doubled_replicas(&simulation), 0);
     }
 }
+
+#[test]
+fn a_returning_zone_relieves_the_doubled_zone_and_not_a_slow_one() {
+    let mut simulation = start_long_matches(4, 40);
+    let impairments = Impairments(vec![Impairment::SlowDisk { fsync_ms: 60.0.into() }]);
+    simulation.execute_action(1, ServerAction::SetImpairments(impairments));
+    simulation.run_for_s(15);
+    simulation.drain_server(2, 60);
+    simulation.run_for_s(5);
+    simulation.start_server(2, DiskState::Intact);
+    assert!(simulation.poll_readiness(2, 30), "{}", simulation.get_readiness_message(2));
+    assert_eq!(count_doubled_replicas(&simulation), 0);
+}

@@ -60,8 +60,7 @@ fn a_leader_that_only_cannot_receive_is_replaced_as_soon_as_a_dead_one() {
 }
 
 #[test]
-#[should_panic(expected = "stall_max_ms exceeds 300")]
-fn known_issue_a_leader_with_a_slow_disk_and_one_lost_link_meets_the_stall_limit() {
+fn a_leader_with_a_slow_disk_and_one_lost_link_meets_the_stall_limit() {
     let faults = ["kind = 'slow_disk', fsync_ms = 800", "kind = 'partition', peer = 'zone:2'"]
         .map(|fields| format!("{{ at_s = 1, target = 'zone:1', expect = 'failover', duration_s = 2, {fields} }}"));
     assert_stall_at_most(&create_scenario(3, 4, &faults.join(", ")), 300.0);

@@ -76,3 +76,20 @@ fn the_large_history_scenarios_pass() {
         simulate_and_check(&Scenario::parse(text).unwrap());
     }
 }
+
+#[test]
+#[should_panic(expected = "the room lacks a copy 30 s after a death")]
+fn known_issue_a_large_history_is_copied_between_distant_zones_within_30_s() {
+    let count_under_replicated_rooms = |round_trip_ms: f64| {
+        let fault = "{ at_s = 300, kind = 'power_loss', target = 'busiest', expect = 'failover' }";
+        let mut scenario = create_scenario(4, 330, fault);
+        (scenario.size.single_machine.rooms, scenario.infrastructure.inter_zone_rtt_ms) = (1, round_trip_ms.into());
+        let class = &mut scenario.room_classes[0];
+        (class.players, class.input_bytes, class.input_changes_per_s) = (8.0.into(), 128.0.into(), 600.0.into());
+        class.match_length_s = 400.0.into();
+        let servers = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap().servers;
+        servers.0.iter().map(|server| server.under_replicated_room_count).sum::<usize>()
+    };
+    assert_eq!(count_under_replicated_rooms(1.0), 0);
+    assert_eq!(count_under_replicated_rooms(200.0), 0, "the room lacks a copy 30 s after a death");
+}
