@@ -26,5 +26,5 @@ and a third replica that has every frame which they received.
 **Open.** A room with a seat that nobody has joined still pauses.
 
 **Tests.** `a_death_soon_after_the_loss_of_a_zone_stalls_no_room` was an expected failure. The model `two_wiped_disks` now requires that such a room settles, and failed before.
-`matches_survive_the_wipe_of_a_zone_with_two_of_their_replicas` has the whole system.
+`matches_survive_the_wipe_of_a_zone_with_two_of_their_replicas` has the whole system, and `a_move_is_complete_although_all_players_go_offline_15_s_after_the_loss_of_a_zone` the [waits that added up](waits-that-add-up.md).
 Models with two wipes and a move that the third voter has missed (62.9 million states), the same without a player (39.7), a release (3.5) and two partitions (6.0) found no violation.

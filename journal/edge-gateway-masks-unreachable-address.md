@@ -18,3 +18,9 @@ Separate evidence for the gateway and for UDP was rejected: two hostile players 
 
 The tester's script lost no match in ten runs. On a busy machine the first version marked no server in two of six, probably because a cycle with late inputs reset its count. Late players now count as playing, and such a cycle
 takes back only one. Since then both servers were marked in two of four runs, and one in the others, which the script counts as a failure. In the one such case that I inspected, the unmarked server had only browser rooms.
+
+## A server with only browsers' rooms
+
+Take two executions in which no native player sends to the server. In one, a firewall blocks its UDP port for everyone. In the other, players could reach the port, and only the servers cannot, as behind a NAT without
+hairpinning. Every server and every connected client receives the same in both, whatever probes the servers send, and a browser cannot send to that port. The second is a healthy deployment, so a report would be wrong there.
+The first native players are the evidence: their replica moves after about 7 s, and they play through the other two meanwhile.

@@ -12,4 +12,4 @@
 
 **Cost.** A doubled room keeps a slow voter until it has three zones.
 
-**Test.** `a_returning_zone_relieves_the_doubled_zone_and_not_a_slow_one` failed before.
+**Tests.** `a_doubled_room_does_not_exchange_its_other_zone_for_a_third` failed before. `a_returning_zone_relieves_the_doubled_zone_and_not_a_slow_one` has the whole system, and passed with the other fix alone.

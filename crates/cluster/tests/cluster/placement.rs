@@ -279,6 +279,20 @@ fn replacements_keep_three_zones_spread_out_and_prefer_a_restarted_node() {
 }
 
 #[test]
+fn a_doubled_room_does_not_exchange_its_other_zone_for_a_third() {
+    for (server_count, waited_us, expected_index) in [(4, None, None), (4, Some(0), Some(2)), (6, Some(0), Some(4))] {
+        let mut network = Network::new(13).with_servers(server_count);
+        let members = [0, 3, 1].map(|index| network.nodes[index].member);
+        for room_id in (0..20).map(RoomId) {
+            let replacement = network.call_node(0, |cluster, _, host| {
+                cluster.choose_replacement(host, &create_move_request(room_id, &members), &members[2], waited_us)
+            });
+            assert_eq!(replacement.as_ref().map(get_node_index), expected_index);
+        }
+    }
+}
+
+#[test]
 fn a_creation_outlasts_an_overload_that_ends_within_400_ms() {
     let mut network = Network::new(12).with_servers(4);
     (0..4).for_each(|index| network.call_node(index, |cluster, _, _| cluster.set_overloaded(true)));

@@ -332,3 +332,14 @@ fn known_issue_a_death_soon_after_the_loss_of_a_zone_stalls_no_room_with_a_seat_
     let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
     assert_metric_at_most(&outcome, "stall_max_ms", 300.0);
 }
+
+#[test]
+fn a_move_is_complete_although_all_players_go_offline_15_s_after_the_loss_of_a_zone() {
+    let faults_and_events = "{ at_s = 1, kind = 'power_loss', target = 'zone:2', expect = 'failover' },
+        { at_s = 31, kind = 'power_loss', target = 'zone:1', expect = 'failover' }]
+        client_events = [{ at_s = 16, kind = 'outage', select = 'seats:0', absence_s = 17 }";
+    let mut scenario = create_scenario(4, 36, faults_and_events);
+    scenario.infrastructure.zones = 3;
+    (scenario.room_classes[0].players, scenario.room_classes[0].tick_hz) = (1.0.into(), 20.0.into());
+    assert_eq!(get_metric(&simulate_scenario(&scenario), "completed_matches"), ROOM_COUNT as f64);
+}
