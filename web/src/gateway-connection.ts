@@ -32,10 +32,14 @@ export class GatewayConnection {
   readonly #silenceTimer = new SilenceTimer();
   #unsentCount = 0;
 
-  constructor(url: URL, onDatagram: (datagram: Uint8Array) => void) {
+  constructor(
+    url: URL,
+    webSocketUrl: URL,
+    onDatagram: (datagram: Uint8Array) => void,
+  ) {
     this.#url = url;
     this.#onDatagram = onDatagram;
-    this.#socket = openWebSocket(url);
+    this.#socket = openWebSocket(webSocketUrl);
     this.#socket.binaryType = "arraybuffer";
     this.#socket.onopen = () => {
       this.hasOpened = true;

@@ -188,6 +188,20 @@ export class GatewayRoute {
     }
   }
 
+  #buildWebSocketUrl(url: URL): URL {
+    const webSocketUrl = new URL(url);
+    if (
+      this.#wasProbeRefused &&
+      this.#network.hasAnsweredProbe &&
+      !this.#followsProbe
+    ) {
+      // Firefox counts refusals for each path. With a leading zero in its port, this likely one delays no later attempt
+      // that follows an answered probe.
+      webSocketUrl.pathname = url.pathname.replace(/\d+$/, "0$&");
+    }
+    return webSocketUrl;
+  }
+
   #startConnection(url: URL): void {
     this.#connection?.close();
     [this.#followsProbe, this.#isProbeAnswered] = [
@@ -200,8 +214,9 @@ export class GatewayRoute {
     );
     this.#wasStartedOffline = this.#network.isOffline();
     this.#network.attemptTimeMs = performance.now();
+    const webSocketUrl = this.#buildWebSocketUrl(url);
     let hasReceived = false;
-    this.#connection = new GatewayConnection(url, (datagram) => {
+    this.#connection = new GatewayConnection(url, webSocketUrl, (datagram) => {
       if (!hasReceived && !this.#network.hasAnsweredProbe) {
         // An outage is too late to learn whether probes work.
         void this.#probeGateway(url);

@@ -29,6 +29,9 @@ class FakePage {
   /** A WebSocket takes three of these to open. */
   roundTripMs = 0;
   webSocketCount = 0;
+  /** Like Firefox, delays a WebSocket by 1.5 times more for each refused one with its host and path. */
+  hasFailureBackoff = false;
+  readonly failures = new Map<string, { timeMs: number; delayMs: number }>();
   readonly attempts: { timeMs: number; hasOpened: boolean }[] = [];
   /** The datagrams that have reached a gateway on a connection. */
   deliveredCount = 0;
@@ -108,18 +111,32 @@ function createWebSocketClass(page: FakePage): unknown {
       page.webSocketCount++;
       const attempt = { timeMs: performance.now(), hasOpened: false };
       page.attempts.push(attempt);
+      const { pathname } = new URL(url);
+      const failure = page.failures.get(this.#host + pathname);
+      const delayMs = failure
+        ? Math.max(0, failure.timeMs + failure.delayMs - attempt.timeMs)
+        : 0;
+      if (page.unreachableHosts.has(this.#host) && page.hasFailureBackoff) {
+        page.failures.set(this.#host + pathname, {
+          timeMs: attempt.timeMs,
+          delayMs: Math.min(60_000, 1.5 * (failure?.delayMs ?? 200)),
+        });
+      }
       if (!page.unreachableHosts.has(this.#host) && !page.delaysWebSockets) {
-        setTimeout(() => {
-          if (this.readyState === FakeWebSocket.CLOSED) {
-            return;
-          }
-          this.readyState = FakeWebSocket.OPEN;
-          attempt.hasOpened = true;
-          this.onopen?.();
-          if (page.hasWebTransport) {
-            this.onmessage?.({ data: "" });
-          }
-        }, 3 * page.roundTripMs);
+        setTimeout(
+          () => {
+            if (this.readyState === FakeWebSocket.CLOSED) {
+              return;
+            }
+            this.readyState = FakeWebSocket.OPEN;
+            attempt.hasOpened = true;
+            this.onopen?.();
+            if (page.hasWebTransport) {
+              this.onmessage?.({ data: "" });
+            }
+          },
+          delayMs + 3 * page.roundTripMs,
+        );
       }
     }
 
@@ -261,6 +278,19 @@ await test("few WebSockets fail while probes are refused, because Firefox backs 
   );
   await page.runSteps(450);
   assert.equal(page.countOpenRoutes(), 3);
+});
+
+await test("Firefox's backoff does not delay the return from a long outage", async (context) => {
+  for (const outageMs of [45_000, 115_000, 300_000]) {
+    const page = await connectPage(context, {
+      refusesProbes: true,
+      hasFailureBackoff: true,
+    });
+    await page.dropPacketsFor(outageMs);
+    await page.runSteps(1000);
+    assert.equal(page.countOpenRoutes(), 3, `outageMs=${outageMs}`);
+    context.mock.reset();
+  }
 });
 
 await test("a page whose probes are blocked returns within 3 s", async (context) => {
