@@ -138,7 +138,7 @@ A resumed app's first datagrams also use one family (inferred from the other two
 | An abandoned room's end reaches a spectator 330 ms after its last frame | 8018421 | The checker counts that wait, although no frame follows. Why it is so long is not diagnosed |
 | A spectator with a gap does not hedge, while its follower lags and is removed | 8039860 | Probably the gap counts as a backlog, which suppresses hedges so that a catch-up is not sent twice |
 | A transfer to a server that has just restarted takes three elections, at 217 ms between zones | 8048773 | Probably the distant voter's answers did not reach the new boot. Whether repeated vote requests help is not tested |
-| A player gets answers without entries until about the next change of leader, with large frames and loss | 8023264, 8057183 | Not diagnosed |
+| A player gets answers without entries until about the next change of leader, with large frames and loss | 8023264, 8057183 | The second is fixed: [the leader advertised a follower's address](leader-with-a-followers-address.md). The first passes at `c149609`, and was not traced |
 | Creation is slow beside a sick server: just after all servers restarted, or in distant zones | 7066223, 8034851, 8051646, 8061447 | A node that has not caught up is a second missing answer: it may have lost a key whose other copy is on the sick server |
 | A player does not catch up in 10 s, in a room with eight inputs of 128 bytes at 120 Hz | 8055124 | Probably the backfilled one, who needs about 3 MB over a lossy link |
 | A drain waits over 30 s for a client of an ended room | 5949748, 8043432 | Probably the wait that each new acknowledgement extends. In the second, one player finished 19 s into the drain, and another was still within its reconnect window |

@@ -155,3 +155,30 @@ fn a_reported_pause_ends_a_join_only_after_3_s_of_answers() {
         assert!((7000..7600).contains(&failure_ms), "failure_ms is {failure_ms} with offline_ms {offline_ms:?}");
     }
 }
+
+#[test]
+fn a_follower_relays_if_the_leader_advertises_that_followers_address() {
+    let (mut channel, mut has_requested_relay) = (None, false);
+    run_until_failure(create_session(), |session, now_us, destination, bytes| {
+        if destination != get_server_address(1).get_primary() {
+            return;
+        }
+        let mut reply = Vec::new();
+        match (Hello::open(&create_key_ring(), bytes), &mut channel) {
+            (Ok(hello), None) if !hello.is_contact_only => {
+                channel = Some(hello.create_server_channel(&[2; 16], ConnectionId(1)));
+                reply = seal_reply(bytes, &HelloReply::Welcome(ConnectionId(1))).unwrap();
+            }
+            (Err(_), Some(channel)) => {
+                has_requested_relay |=
+                    Upstream::decode(channel.open(&mut bytes.to_vec()).unwrap().1).unwrap().wants_relay;
+                let replicas = Some(ReplicaList { version: 1, addresses: (1..=2).map(get_server_address).collect() });
+                let message = Downstream { role: ReplicaRole::Follower, term: 1, replicas, ..Downstream::default() };
+                channel.seal(&mut reply, |buffer| message.encode(buffer));
+            }
+            _ => return,
+        }
+        session.handle_datagram(now_us, destination, &mut reply);
+    });
+    assert!(has_requested_relay);
+}

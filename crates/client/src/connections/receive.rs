@@ -274,6 +274,10 @@ impl Connections {
             ReplicaRole::Leader if self.is_spectator && is_reached && self.is_interrupted(now_us) => {
                 self.serving_leader = Some(source);
             }
+            // The leader advertises this follower's address by mistake, so these answers hide that it is unreachable.
+            ReplicaRole::Follower if is_primary && self.leader == Some(source) && message.term == self.term => {
+                self.serving_follower = Some(source)
+            }
             ReplicaRole::Follower if !is_primary && is_reached => {
                 let delay_us = if self.expects_backlog { BACKLOG_RELAY_DELAY_US } else { RELAY_DELAY_US };
                 let max_gap_us = MAX_REPORT_GAP_US + self.get_round_delay_us();
