@@ -341,5 +341,5 @@ fn a_move_is_complete_although_all_players_go_offline_15_s_after_the_loss_of_a_z
     let mut scenario = create_scenario(4, 36, faults_and_events);
     scenario.infrastructure.zones = 3;
     (scenario.room_classes[0].players, scenario.room_classes[0].tick_hz) = (1.0.into(), 20.0.into());
-    assert_eq!(get_metric(&simulate_scenario(&scenario), "completed_matches"), ROOM_COUNT as f64);
+    assert_eq!(get_metric(&simulate_scenario(&scenario), "confirmed_frames"), ROOM_COUNT as f64 * 36.0 * 20.0);
 }
