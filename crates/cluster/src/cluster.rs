@@ -13,7 +13,6 @@ use framelog_protocol::{BootId, Member, MemberId, NodeId, RoomId, ServerId};
 use rand::RngExt;
 
 use crate::cluster_identity::Handshake;
-use crate::directory::{Ballot, KeyEvidence};
 use crate::member_file::{Annotations, Content, decode_member_file};
 use crate::message::{Context, Message, Outbox};
 use crate::operation::{
@@ -333,11 +332,6 @@ impl Cluster {
     /// Returns whether the local part of the directory binds an idempotency key to the room.
     pub fn has_binding(&self, room_id: RoomId) -> bool {
         self.state.directory.has_binding(room_id)
-    }
-
-    /// Returns whether this node knows which of the rooms of `idempotency_hash` has tokens.
-    pub fn has_chosen_binding(&self, idempotency_hash: u128) -> bool {
-        matches!(self.state.directory.find_binding(idempotency_hash), Some(KeyEvidence::Accepted(Ballot::CHOSEN, _)))
     }
 
     /// Returns whether an ended room must keep its entries, because its replay is not on the disk yet.

@@ -23,6 +23,8 @@ const PROMISE_LIFETIME_S: u32 = 10;
 const SEARCHED_BINDING_LIFETIME_S: u32 = 20;
 /// For one key. Each is an attempt that was interrupted.
 const MAX_STALLED_ROOM_COUNT: usize = 32;
+/// Bounds the member file. Beyond it, a winner is stored only once a second room is known to exist.
+const MAX_WINNING_ROOM_COUNT: usize = 1024;
 const SWEEP_INTERVAL_S: u32 = 5;
 /// The rooms that one call sweeps.
 const SWEEP_BATCH_SIZE: usize = 4096;
@@ -110,7 +112,7 @@ struct KeyRecord {
     has_full_history: bool,
     /// A holder has published the room of `accepted` to this node.
     was_published: bool,
-    /// The node has heard of two rooms for the key.
+    /// The node has heard of two rooms for the key, or of an attempt that may have left one.
     is_contested: bool,
     expiry_s: u32,
     /// The hash of the owners that have been sent the binding.
@@ -288,6 +290,17 @@ impl Directory {
         }
     }
 
+    pub fn count_winning_rooms(&self) -> usize {
+        self.winning_rooms.len()
+    }
+
+    /// Notes an attempt whose room, if it started one, may appear only after a restart.
+    pub fn record_interrupted_attempt(&mut self, idempotency_hash: u128) {
+        if has_key(idempotency_hash) && self.winning_rooms.len() < MAX_WINNING_ROOM_COUNT {
+            self.keys.entry(idempotency_hash).and_modify(|record| record.is_contested = true);
+        }
+    }
+
     /// Returns whether the room was added.
     pub fn insert_stalled_room(
         &mut self,
@@ -382,8 +395,13 @@ impl Directory {
         if ballot < record.promised && !matches!(record.accepted, Some((Ballot::CHOSEN, _))) {
             return Err(record.promised);
         }
-        record.promised = record.promised.max(ballot);
-        Ok(record.accepted.as_ref().map(|(ballot, binding)| (*ballot, KeyBinding::clone(binding))))
+        let earlier_ballot = record.promised;
+        record.promised = earlier_ballot.max(ballot);
+        let accepted = record.accepted.as_ref().map(|(ballot, binding)| (*ballot, KeyBinding::clone(binding)));
+        if accepted.is_none() && ![0, ballot.coordinator_id].contains(&earlier_ballot.coordinator_id) {
+            self.record_interrupted_attempt(idempotency_hash);
+        }
+        Ok(accepted)
     }
 
     /// Fails with the higher ballot that was already promised.

@@ -94,6 +94,9 @@ pub(crate) enum Request {
         /// The receiver stands in for a silent owner, and keeps the binding as long as an owner does.
         #[serde(deserialize_with = "framelog_protocol::deserialize_trailing_field")]
         is_substitute: bool,
+        /// The coordinator has asked several first leaders, or has found several rooms.
+        #[serde(deserialize_with = "framelog_protocol::deserialize_trailing_field")]
+        is_contested: bool,
     },
     /// Phase 2 has succeeded. It has no reply: a node that misses it only makes a repeated request slower.
     MarkChosen(KeyBinding),

@@ -103,7 +103,12 @@ impl State {
                     Err(promised) => Reply::Preempted(promised),
                 }
             }
-            Request::Accept { ballot, binding, is_substitute } => self.accept_binding(ballot, binding, is_substitute),
+            Request::Accept { ballot, binding, is_substitute, is_contested } => {
+                if is_contested {
+                    self.directory.record_interrupted_attempt(binding.creation.idempotency_hash);
+                }
+                self.accept_binding(ballot, binding, is_substitute)
+            }
             Request::MarkChosen(binding) => {
                 self.directory.mark_chosen(Box::new(binding));
                 return None;

@@ -171,6 +171,7 @@ impl State {
     }
 
     pub fn handle_message(&mut self, context: &mut Context, sender: &Member, message: Message) {
+        let winning_room_count = self.directory.count_winning_rooms();
         match message {
             Message::Membership(message) => self.membership.handle_message(context, sender, message),
             Message::Copyset(_) if self.is_draining() => {}
@@ -210,6 +211,10 @@ impl State {
                 }
             }
         }
+        if self.directory.count_winning_rooms() > winning_room_count {
+            self.member_file.skip_write_delay();
+            self.advance_member_file(context);
+        }
     }
 
     /// Call it after anything that can change the view.
@@ -241,12 +246,17 @@ impl State {
         );
         self.membership.release_nodes(&released_ids);
         let survivors = self.membership.poll_survivors(context.now_us);
-        let (view, identity) = (self.membership.get_view(), self.membership.cluster_identity.get_shared());
+        let view = self.membership.get_view();
         self.lease.advance(context.now_us, view);
         if self.lease.is_valid(context.now_us) {
             self.completeness.advance(context, view);
             self.completeness.request_confirmations(context, view, &survivors);
         }
+        self.advance_member_file(context);
+    }
+
+    fn advance_member_file(&mut self, context: &mut Context) {
+        let (view, identity) = (self.membership.get_view(), self.membership.cluster_identity.get_shared());
         let (file_queue, unconfirmed_nodes) =
             (context.host.get_file_queue(), self.completeness.get_unconfirmed_nodes());
         self.member_file.advance(context.now_us, file_queue, view, self.membership.get_departures(), || {

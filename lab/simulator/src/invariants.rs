@@ -244,12 +244,6 @@ impl Invariants {
         }
     }
 
-    /// Returns whether a second room was started with the idempotency key of `room_id`, which must have one.
-    pub fn has_competing_room(&self, room_id: RoomId) -> bool {
-        let hash = self.rooms[&room_id].idempotency_hash;
-        self.rooms.values().filter(|room| hash.is_some() && room.idempotency_hash == hash).count() > 1
-    }
-
     /// Notes that the batches of `member_id` up to `sequence` are durable.
     pub fn record_sync(&mut self, member_id: MemberId, sequence: u64) {
         let ObservedNode { pending_hashes, .. } =

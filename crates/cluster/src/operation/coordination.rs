@@ -85,6 +85,9 @@ pub(crate) struct Coordination {
     placements: Vec<Placement>,
     /// The first leaders that did not answer. An owner that still hears one suggests it again.
     silent_leaders: Vec<MemberId>,
+    has_sent_placement: bool,
+    /// The hash may have several rooms.
+    is_contested: bool,
     /// Why the latest placement failed.
     refusal: UnavailableReason,
     /// The room that this coordinator created, and its first leader.
@@ -113,6 +116,8 @@ impl Coordination {
             unbound_fingerprint: None,
             placements: Vec::new(),
             silent_leaders: Vec::new(),
+            has_sent_placement: false,
+            is_contested: false,
             refusal: UnavailableReason::TooFewServers,
             created_room: None,
         }
@@ -204,6 +209,10 @@ impl Coordination {
                 Err(reason @ (UnavailableReason::AtCapacity | UnavailableReason::NotAcceptingRooms)) => {
                     self.refusal = *reason
                 }
+                // A full owner that knows only its own load. Two servers have no copyset, and so get no load reports.
+                Err(UnavailableReason::Timeout) if view.alive_server_count < 3 => {
+                    self.refusal = UnavailableReason::NotAcceptingRooms
+                }
                 Err(_) => {}
             }
         }
@@ -261,6 +270,7 @@ impl Coordination {
             return None;
         }
         result.room_ids.extend(self.get_created_binding().map(|binding| binding.room_id));
+        self.is_contested |= result.room_ids.len() > 1;
         if is_exhaustive && result.is_unbound(view) {
             self.unbound_fingerprint = Some(view.fingerprint);
         }
@@ -316,7 +326,12 @@ impl Coordination {
                 )
             });
             for substitute in substitutes.into_iter().take(SUBSTITUTE_COUNT) {
-                let request = Request::Accept { ballot: self.ballot, binding: binding.clone(), is_substitute: true };
+                let request = Request::Accept {
+                    ballot: self.ballot,
+                    binding: binding.clone(),
+                    is_substitute: true,
+                    is_contested: self.is_contested,
+                };
                 round.send_request(context, *substitute, request);
                 self.acceptors.push(*substitute);
             }
@@ -420,6 +435,7 @@ impl Coordination {
         } else {
             return;
         };
+        self.is_contested |= std::mem::replace(&mut self.has_sent_placement, true);
         let request = Request::CreateRoom {
             creation: self.creation.clone(),
             leader_preference: self.leader_preference,
@@ -433,7 +449,12 @@ impl Coordination {
         round.broadcast_request(
             context,
             &self.acceptors,
-            Request::Accept { ballot: self.ballot, binding: binding.clone(), is_substitute: false },
+            Request::Accept {
+                ballot: self.ballot,
+                binding: binding.clone(),
+                is_substitute: false,
+                is_contested: self.is_contested,
+            },
         );
         self.step = Step::Accept(binding);
         None

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use framelog_cluster::UnavailableReason;
 use rand::RngExt;
 
 use crate::harness::{Network, build_create_request, unwrap_creation};
@@ -160,4 +161,15 @@ fn a_coordinator_whose_replies_are_lost_does_not_starve_a_request_without_a_key(
     });
     let max_latency_ms = latencies_ms.max().unwrap();
     assert!(max_latency_ms <= 2000, "{max_latency_ms} ms");
+}
+
+#[test]
+fn two_full_servers_of_three_report_their_capacity() {
+    let mut network = Network::new(0);
+    network.config.room_capacity = 10;
+    let mut network = network.with_servers(3);
+    network.stop_node(2);
+    network.run_for_ms(15_000);
+    let error = (0..100).find_map(|_| network.create_room(0, None).err());
+    assert_eq!(error, Some(UnavailableReason::AtCapacity.into()));
 }

@@ -197,27 +197,25 @@ fn a_room_behind_a_partition_of_seven_hours_is_not_denied() {
     assert_eq!(network.call_api(0, ApiRequest::InspectRoom { room_id: RoomId(7) }), NOT_FOUND);
 }
 
+/// Until the third server returns, the other two see the same whether or not it has bound a key with one of them.
 #[test]
-fn a_key_with_two_rooms_finds_the_winner_after_a_power_loss() {
-    check_power_loss_after_second_room(1000);
-}
-
-#[test]
-#[should_panic(expected = "the key is refused")]
-fn known_issue_a_key_finds_the_winner_after_a_power_loss_as_its_second_room_commits() {
-    check_power_loss_after_second_room(1);
-}
-
-fn check_power_loss_after_second_room(delay_ms: u64) {
-    let mut network = Network::new(7).with_servers(3);
-    let room_id = network.create_room(0, Some("key")).unwrap().room_id;
-    // The room of an interrupted attempt commits late.
-    let creation = network.world.rooms[&room_id].history.get_creation().clone();
-    let members = [0, 1, 2].map(|index| network.nodes[index].member);
-    network.call_node(0, |_, _, host| host.create_room(RoomId(room_id.0 ^ 1), members, &creation));
-    network.run_for_ms(delay_ms);
-    assert_eq!(network.create_room(1, Some("key")).unwrap().room_id, room_id);
-    (0..3).for_each(|index| network.restore_node(index));
-    network.run_for_ms(20_000);
-    assert_eq!(network.create_room(0, Some("key")).expect("the key is refused").room_id, room_id);
+fn restarted_servers_await_a_silent_one_for_10_seconds_because_a_disk_may_be_old() {
+    for has_hidden_key in [false, true] {
+        let mut network = Network::new(12).with_servers(3);
+        network.stop_node(1);
+        let room_id = has_hidden_key.then(|| network.create_room(0, Some("key")).unwrap().room_id);
+        network.stop_node(2);
+        // Node 0 keeps its member file and loses the room, as with a disk from before the creation.
+        (0..2).for_each(|index| network.start_node(index));
+        network.run_for_ms(9000);
+        network.create_room(0, None).unwrap();
+        if has_hidden_key {
+            network.restore_node(2);
+        }
+        let result = network.create_room(0, Some("key")).map(|room| room.room_id);
+        match room_id {
+            Some(room_id) => assert_eq!(result.unwrap_or(room_id), room_id, "the key made a second room"),
+            None => assert!(result.is_ok(), "{result:?}"),
+        }
+    }
 }

@@ -14,4 +14,5 @@ mod operator_actions;
 mod pages;
 mod placement;
 mod random_faults;
+mod rival_rooms;
 mod room_api;

@@ -12,6 +12,7 @@ use framelog_scenario::RandomStream;
 use super::lost_keys::LostKeys;
 use super::page_reader::PageReader;
 use super::random::DrawExt;
+use super::unaware_runs::UnawareRuns;
 use crate::invariants::Invariants;
 use crate::server::Server;
 
@@ -70,6 +71,7 @@ pub(crate) struct Backend {
     /// The second rooms that unaware servers have made. Any server may return one after the two groups have met.
     exempt_second_rooms: BTreeSet<RoomId>,
     pub(super) lost_keys: LostKeys,
+    pub(super) unaware_runs: UnawareRuns,
     /// While it is not empty, one server is sick, and creation must succeed on these (P35).
     healthy_servers: Vec<usize>,
     /// Whether a created room is left open, where it uses capacity.
@@ -97,6 +99,7 @@ impl Backend {
             erased_bindings: BTreeSet::new(),
             exempt_second_rooms: BTreeSet::new(),
             lost_keys: LostKeys::default(),
+            unaware_runs: UnawareRuns::default(),
             healthy_servers: Vec::new(),
             keeps_rooms_open: false,
             was_refused_for_capacity: false,
@@ -191,7 +194,6 @@ impl Backend {
         &mut self,
         now_us: u64,
         api_servers: &[usize],
-        servers: &mut [Server],
         invariants: &Invariants,
     ) -> Option<(usize, u64, ApiRequest)> {
         if api_servers.is_empty() || self.pending_operations.len() >= MAX_PENDING_COUNT {
@@ -203,11 +205,7 @@ impl Backend {
         let request = match &mut operation {
             Operation::Create { key_index, must_succeed } => {
                 let is_decidable = key_index.is_none_or(|index| {
-                    *self.sent_keys.entry(index).or_insert(true)
-                        || self.keyed_rooms[index].is_some_and(|room_id| {
-                            !invariants.has_competing_room(room_id)
-                                || self.is_winner_known(room_id, servers, invariants)
-                        })
+                    *self.sent_keys.entry(index).or_insert(true) || self.keyed_rooms[index].is_some()
                 });
                 *must_succeed = is_decidable && !self.healthy_servers.is_empty();
                 let join_timeout_ms = MAX_JOIN_TIMEOUT_MS;
@@ -234,17 +232,6 @@ impl Backend {
         tracing::debug!("BACKEND request {} to server {server}: {request:?}", self.request_count);
         self.pending_operations.insert(self.request_count, PendingOperation { operation, server, sent_us: now_us });
         Some((server, self.request_count, request))
-    }
-
-    /// Returns whether a healthy server knows which room of the key of `room_id` has tokens.
-    fn is_winner_known(&self, room_id: RoomId, servers: &mut [Server], invariants: &Invariants) -> bool {
-        let Some(idempotency_hash) = invariants.rooms[&room_id].idempotency_hash else { return false };
-        self.healthy_servers.iter().any(|index| {
-            servers[*index]
-                .threads
-                .iter_mut()
-                .any(|thread| thread.node.get_cluster().has_chosen_binding(idempotency_hash))
-        })
     }
 
     /// Starts the random requests that are due, and gives up those that have timed out.

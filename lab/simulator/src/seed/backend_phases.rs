@@ -1,7 +1,5 @@
 //! Connects the [`Backend`] to the simulated servers, and runs the phases of a seed that consist of its requests.
 
-use std::collections::BTreeSet;
-
 use super::backend::Backend;
 use crate::node_thread::NodeThread;
 use crate::simulation::Simulation;
@@ -33,13 +31,16 @@ impl Simulation {
     }
 
     fn update_unaware_servers(&mut self) {
-        let were_unaware = Vec::from_iter(self.servers.iter().map(|server| server.is_unaware_of_cluster));
+        let Some(Backend { unaware_runs, .. }) = &mut self.backend else { return };
+        for server in &self.servers {
+            let member_ids = server.threads.iter().map(|thread| thread.member.id);
+            unaware_runs.record_server(server.index, member_ids, server.is_unaware_of_cluster);
+        }
         let started_count = self.servers.iter().filter(|server| server.has_started()).count();
         for server in self.servers.iter_mut().filter(|server| server.is_unaware_of_cluster) {
             server.is_unaware_of_cluster = server.threads.iter_mut().all(|thread| {
-                let members = thread.node.get_cluster().iter_known_members();
-                let indices = BTreeSet::from_iter(members.map(|member| member.id.node_id.server_id.0 as usize));
-                indices.len() < started_count && indices.iter().all(|index| were_unaware.get(*index) == Some(&true))
+                let member_ids = Vec::from_iter(thread.node.get_cluster().iter_known_members().map(|member| member.id));
+                unaware_runs.is_unaware_list(&member_ids, started_count)
             });
         }
     }
@@ -52,8 +53,7 @@ impl Simulation {
             backend.handle_response(self.now_us, request_id, response, &mut self.servers, invariants)?;
         }
         backend.advance(self.now_us, invariants)?;
-        while let Some((server, request_id, request)) =
-            backend.poll_request(self.now_us, &self.api_servers, &mut self.servers, invariants)
+        while let Some((server, request_id, request)) = backend.poll_request(self.now_us, &self.api_servers, invariants)
         {
             shard.send_backend_request(&self.network, self.now_us, server, request_id, request);
         }

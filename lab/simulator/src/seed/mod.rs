@@ -14,6 +14,7 @@ mod random;
 mod shape;
 mod stalls;
 mod summary;
+mod unaware_runs;
 mod variation;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};

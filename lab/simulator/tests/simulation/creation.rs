@@ -4,9 +4,9 @@ use framelog_simulator::{RunOptions, run_scenario};
 
 use crate::{assert_metric_at_most, create_scenario};
 
+/// The other two cannot rule out an old disk, and so await the dead server: see journal/api-keys-wait-after-restart.md.
 #[test]
-#[should_panic(expected = "creation_max_ms exceeds 5000")]
-fn known_issue_a_death_just_after_a_restart_of_all_servers_does_not_stop_creation() {
+fn creation_resumes_10_seconds_after_a_restart_of_all_servers_that_one_does_not_survive() {
     let faults = "{ at_s = 1, kind = 'kill', target = 'all', expect = 'pause', restart_after_s = 0.1 }, \
                   { at_s = 1.15, kind = 'power_loss', target = 'zone:1', expect = 'failover' }";
     let mut scenario = create_scenario(3, 15, faults);
@@ -15,6 +15,6 @@ fn known_issue_a_death_just_after_a_restart_of_all_servers_does_not_stop_creatio
     assert_metric_at_most(
         &run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap(),
         "creation_max_ms",
-        5000.0,
+        11_000.0,
     );
 }

@@ -1,0 +1,59 @@
+//! Keys for which an interrupted attempt has started a second room, through a power loss of all servers.
+
+use framelog_protocol::RoomId;
+
+use crate::harness::{Network, build_create_request, get_node_index, unwrap_creation};
+
+fn retry_after_power_loss(network: &mut Network) -> RoomId {
+    (0..network.nodes.len()).for_each(|index| network.restore_node(index));
+    network.run_for_ms(20_000);
+    network.create_room(0, Some("key")).expect("the key is refused").room_id
+}
+
+#[test]
+fn a_key_finds_the_winner_if_its_second_room_commits_just_before_a_power_loss() {
+    for delay_ms in [1, 1000] {
+        let mut network = Network::new(7).with_servers(3);
+        let room_id = network.create_room(0, Some("key")).unwrap().room_id;
+        let creation = network.world.rooms[&room_id].history.get_creation().clone();
+        let members = [0, 1, 2].map(|index| network.nodes[index].member);
+        network.call_node(0, |_, _, host| host.create_room(RoomId(room_id.0 ^ 1), members, &creation));
+        network.run_for_ms(delay_ms);
+        assert_eq!(network.create_room(1, Some("key")).unwrap().room_id, room_id);
+        assert_eq!(retry_after_power_loss(&mut network), room_id);
+    }
+}
+
+#[test]
+fn a_key_finds_the_winner_if_a_crashed_leader_brings_its_first_room_back() {
+    for seed in 0..30 {
+        let mut network = Network::new(seed).with_servers(4 + seed as usize % 3);
+        network.is_commit_suspended = true;
+        let request_id = network.send_request(0, build_create_request(Some("key")));
+        while network.world.rooms.is_empty() {
+            network.run_for_ms(1);
+        }
+        let leader = get_node_index(&network.world.rooms.values().next().unwrap().members[0]);
+        network.stop_node(leader);
+        network.is_commit_suspended = false;
+        let result = match leader {
+            0 => network.create_room(1, Some("key")),
+            _ => unwrap_creation(network.wait_for_response(request_id)),
+        };
+        network.run_for_ms(5);
+        assert_eq!(retry_after_power_loss(&mut network), result.unwrap().room_id, "seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the key is refused")]
+fn known_issue_a_key_gets_a_room_after_a_power_loss_between_its_second_room_and_its_tokens() {
+    let mut network = Network::new(7).with_servers(3);
+    network.is_commit_suspended = true;
+    network.send_request(0, build_create_request(Some("key")));
+    network.run_for_ms(1000);
+    assert!(network.world.rooms.len() >= 2);
+    network.is_commit_suspended = false;
+    network.run_for_ms(1);
+    retry_after_power_loss(&mut network);
+}
