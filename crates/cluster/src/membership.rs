@@ -50,6 +50,8 @@ const HANDOVER_DURATION_US: u64 = 10_000_000;
 /// first is the default pause timeout of clients, after which a room on failed nodes has ended for its players.
 const VOTER_LIFETIME_US: u64 = 60_000_000;
 const MINORITY_VOTER_LIFETIME_US: u64 = 600_000_000;
+/// After this long without a majority, the other nodes may be about to drop the local one from their voters.
+const MINORITY_TIMEOUT_US: u64 = 40_000_000;
 /// A starting node trusts its member list once that has not changed for this long, or after `MAX_SETTLE_US`.
 const SETTLE_US: u64 = 300_000;
 const MAX_SETTLE_US: u64 = 3_000_000;
@@ -110,6 +112,7 @@ pub(crate) struct Membership {
     changed_members: BTreeMap<MemberId, u64>,
     /// When each missing node that is still a voter was first seen as missing.
     failed_voters: BTreeMap<NodeId, u64>,
+    last_majority_us: u64,
     /// When the view first had three servers, and when it last changed.
     usable_since_us: Option<u64>,
     last_change_us: u64,
@@ -162,6 +165,7 @@ impl Membership {
             arrived_node_ids: Vec::new(),
             changed_members: BTreeMap::new(),
             failed_voters: BTreeMap::new(),
+            last_majority_us: now_us,
             usable_since_us: None,
             last_change_us: 0,
             formation_delay_us: config.formation_delay_us,
@@ -426,6 +430,7 @@ impl Membership {
         self.flush_runtime(context);
         self.challenge_suspects(context);
         self.refresh_view(now_us);
+        self.await_possible_majorities(now_us);
         self.update_settling(now_us);
 
         let interval_us = if self.sync_target.is_some() { MIN_SYNC_INTERVAL_US } else { self.sync_interval_us };
@@ -473,6 +478,22 @@ impl Membership {
             context.relay_request(&self.view, &suspect, &message, is_overdue);
             context.send_message(&suspect, message);
             self.challenged_ids.push(suspect.id);
+        }
+    }
+
+    /// The voters on the other side shrink with each failure there, so any two of them may have become a majority.
+    fn await_possible_majorities(&mut self, now_us: u64) {
+        if self.view.has_majority {
+            self.last_majority_us = now_us;
+        } else if now_us >= self.last_majority_us + MINORITY_TIMEOUT_US {
+            for &node_id in self.failed_voters.keys() {
+                let Some(entry) = self.view.get_entry(node_id) else { continue };
+                let member_id = entry.member.id;
+                self.is_view_stale |= !(entry.has_changed && entry.is_in_mass_failure);
+                self.changed_members.insert(member_id, now_us);
+                // After a power loss, one zone may stay down however slowly the others start.
+                self.view.add_to_mass_failure(node_id, member_id.boot_id != BootId::UNKNOWN);
+            }
         }
     }
 

@@ -105,7 +105,7 @@ pub(crate) struct ViewEntry {
     pub is_new_voter: bool,
     /// Part of a mass failure that another run has detected.
     pub is_in_mass_failure: bool,
-    /// Went missing with the rest of a majority of two servers or one zone, which binds keys alone.
+    /// May be part of a missing majority of two servers or one zone, which binds keys alone.
     pub was_majority: bool,
     /// When this run was first seen, unless the node is known to have had no earlier one.
     pub restarted_us: Option<u64>,

@@ -4,7 +4,7 @@ use framelog_cluster::{ApiRequest, ApiResponse};
 
 use super::{Event, Execution, KEY_COUNT};
 use crate::harness::Network;
-use crate::lifecycle::is_api_complete;
+use crate::lifecycle::{drain_nodes, is_api_complete};
 
 impl Execution {
     fn cut_off_servers(&mut self, indices: &[usize]) {
@@ -72,21 +72,71 @@ fn no_restart_in_a_partition_of_a_day_makes_a_second_room_or_hides_one_from_a_li
     check_long_partitions(6, 3, Event::DeployWithEmptyDisks);
 }
 
+/// Of five servers, a minority is cut off, and after `delay_s` others join it so that it has three.
+fn check_side_changes(delay_s: u64, event: Event) {
+    let get_indices = |mask: u32| Vec::from_iter((0..5).filter(|index| mask >> index & 1 == 1));
+    for final_mask in (0u32..1 << 5).filter(|mask| mask.count_ones() == 3) {
+        let indices = get_indices(final_mask);
+        for (first, second) in [1, 2].map(|count| indices.split_at(count)) {
+            let description = format!("{second:?} join {first:?} after {delay_s} s, {event:?}");
+            let execution = &mut Execution::new(Network::new(final_mask.into()).with_servers(5), description);
+            execution.skip_seconds(20);
+            execution.cut_off_servers(first);
+            execution.network.run_for_ms(8000);
+            execution.skip_seconds(delay_s - 8);
+            execution.cut_off_servers(second);
+            execution.apply_event(second, event);
+            execution.network.run_for_ms(8000);
+            for (duration_s, key_count) in [(40, 4), (700, 8)] {
+                execution.skip_seconds(duration_s);
+                execution.list_sides().iter().for_each(|side| _ = execution.request_keys(side, key_count));
+            }
+        }
+    }
+}
+
+#[test]
+fn no_majority_that_is_cut_off_in_two_steps_lets_both_sides_bind_a_key() {
+    [8, 30].into_iter().for_each(|delay_s| check_side_changes(delay_s, Event::None));
+}
+
 #[test]
 fn no_server_that_changes_sides_lets_both_sides_bind_a_key() {
-    for mask in (0u32..1 << 5).filter(|mask| mask.count_ones() == 2) {
-        let (minority, majority): (Vec<_>, Vec<_>) = (0..5).partition(|index| mask >> index & 1 == 1);
-        for moving_index in majority {
-            let description = format!("server {moving_index} joins {minority:?}");
-            let execution = &mut Execution::new(Network::new(mask.into()).with_servers(5), description);
-            for indices in [&minority[..], &[moving_index]] {
-                execution.skip_seconds(90);
-                execution.cut_off_servers(indices);
-                execution.network.run_for_ms(8000);
-            }
-            execution.skip_seconds(40);
-            execution.list_sides().iter().for_each(|side| _ = execution.request_keys(side, 16));
-        }
+    [58, 60, 62, 64, 98].into_iter().for_each(|delay_s| check_side_changes(delay_s, Event::None));
+}
+
+#[test]
+fn no_server_that_is_replaced_on_the_other_side_lets_both_sides_bind_a_key() {
+    check_side_changes(80, Event::DeployWithEmptyDisks);
+}
+
+#[test]
+fn a_zone_that_is_cut_off_while_another_has_drained_hides_no_key() {
+    let execution = &mut Execution::new(Network::new(0).with_servers(6), "zone 0 is cut off".to_owned());
+    execution.skip_seconds(20);
+    drain_nodes(&mut execution.network, &[1, 4]);
+    execution.cut_off_servers(&[0, 3]);
+    execution.network.run_for_ms(8000);
+    [1, 4].into_iter().for_each(|index| execution.network.start_node(index));
+    execution.network.run_for_ms(30_000);
+    assert_eq!(execution.request_keys(&[0, 3], 8).len(), 8);
+    execution.request_keys(&[1, 2], 8);
+}
+
+#[test]
+fn a_server_that_returns_from_a_long_isolation_does_not_revive_the_wait_for_others() {
+    for failed_indices in [[0, 3], [3, 4]] {
+        let mut network = Network::new(1).with_servers(7);
+        network.run_for_ms(20_000);
+        network.nodes[5].side = 1;
+        network.run_for_ms(20_000);
+        failed_indices.into_iter().for_each(|index| network.stop_node(index));
+        network.run_for_ms(40_000);
+        network.nodes[5].side = 0;
+        network.run_for_ms(80_000);
+        (0..7).filter(|index| !failed_indices.contains(index)).for_each(|index| network.restore_node(index));
+        network.run_for_ms(3000);
+        assert_eq!(Execution::new(network, String::new()).request_keys(&[1, 5], 16).len(), 16);
     }
 }
 
