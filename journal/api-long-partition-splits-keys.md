@@ -31,3 +31,17 @@ My first two versions missed that it never lacks a majority itself, and that a r
 
 Servers that join the minority until it is the larger side end its refusal, as they must if an operator replaces a destroyed majority under new ids. If the partition then lasts 5 h 25 min, both sides go on.
 Refusing until the lost ids run again would close it, but would stop a healthy cluster for good after two of three servers were replaced. The test is `known_issue_a_minority_that_outgrows_the_majority_makes_no_second_room`.
+
+## What a tester of the fix found
+
+| Find | Cause |
+|---|---|
+| A server that changed sides after 61 to 63 s still split the keys | It heard the minority just before their time as voters ended, and the others dropped them just after |
+| So did a server that was replaced on the minority's side with an empty disk | Only its disk knew that the other two were a majority |
+| So did a majority that was cut off in two steps, after 10 minutes | The wait for the first step had ended, so the minority saw no mass failure |
+
+One rule closes all three. After 40 s without a majority, a node awaits every missing voter, and takes any two of them for a possible majority. Each has a test in `key_outages/partitions.rs` that failed first, and the first two scripts hold.
+**Cost:** after most servers have been missing for 40 s, new keys wait until all but one are back, even if the rest are one zone. A power loss of all servers does not count.
+
+The tester also showed a cost of the first fix. A zone that fails while another has drained can be the majority of the remaining two, so new keys wait for it.
+`a_zone_that_is_cut_off_while_another_has_drained_hides_no_key` shows that it does bind keys alone, so that wait stays.

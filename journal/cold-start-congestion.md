@@ -54,4 +54,20 @@ already used the four cores. The tester's script has not been run again since th
 **Cost.** A server that has not found its seeds asks up to once a second, not ten times. A round of confirmations still needs n² messages.
 
 **A later run of 1,000 processes,** at `7d51521` on about 13 cores of a saturated machine: keys worked after 16 s, and all servers were ready after 27 s. With ten crashes and ten pauses no frame
-was lost or changed, but the run failed. It admitted 167 of 199 rooms, stalled for 2.5 s, and left one room stuck, which is not diagnosed.
+was lost or changed, but the run failed. It admitted 167 of 199 rooms, stalled for 2.5 s, and left one room stuck.
+
+## The stuck room
+
+Only that run's report was kept, so this is an inference. The room was among the first 50, and so started about 7 s into the run. Its 1,031 frames take 17.2 s, and the ten servers crashed at 24.5 s. It therefore stopped at the crash.
+The report's later times are those at which the starved load generator read its backlog. The likely cause is that two of its replicas crashed and returned with empty disks, as in the scenario for 1,000 machines. That is outside the guarantees,
+and the run ended before the clients' pause timeout.
+
+Runs of 100 processes with ten random crashes and ten pauses:
+
+| Disks | Cores, shared with other work | Result |
+|---|---|---|
+| Empty | 4 | Two of 124 rooms stopped at the crash, for good |
+| Intact | 4 | None did. Rooms paused for up to 6 s, until the servers were back |
+| Intact, two runs | 2 | 21 and 43 rooms counted as stuck. The load generator was up to 17 s late in the first, and still reading confirmed frames when it ended |
+
+`scenarios/cold-start.toml` therefore crashes one server, the busiest.

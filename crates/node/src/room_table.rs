@@ -178,6 +178,11 @@ impl RoomTable {
 
     /// Replaces the room in slot `index` by its tombstone.
     pub fn retire(&mut self, context: &mut Context, index: SlotIndex) {
+        self.replace_by_tombstone(context, index, false);
+    }
+
+    /// With `may_have_readers`, the other replicas of an ended room keep their logs.
+    pub fn replace_by_tombstone(&mut self, context: &mut Context, index: SlotIndex, may_have_readers: bool) {
         let Some(slot) = self.slots[index as usize].take() else { return };
         let Slot { room_id, room, wal_base_sequence, .. } = *slot;
         self.indices.remove(&room_id);
@@ -185,7 +190,7 @@ impl RoomTable {
         self.free_indices.push(index);
         // An ended tombstone refuses players and makes the other replicas retire. They may still owe the last frames
         // when this one is merely removed.
-        let is_ended = room.get_ended_us().is_some() && !room.get_replica().is_removed();
+        let is_ended = room.get_ended_us().is_some() && !room.get_replica().is_removed() && !may_have_readers;
         tracing::debug!(room = %room_id, is_ended, "retiring the replica");
         let tombstone = room.into_replica().retire(is_ended, &mut context.get_host(room_id));
         self.insert_tombstone(context, room_id, tombstone, wal_base_sequence);

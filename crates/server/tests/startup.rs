@@ -158,3 +158,44 @@ fn a_start_on_a_full_disk_waits_for_space_and_is_healthy_while_it_restores() {
         assert_eq!(metrics.contains("framelog_live_replicas{thread=\"0\"} 0"), !has_layout_1, "{name_part}");
     }
 }
+
+#[test]
+fn a_thread_that_is_removed_and_restored_refuses_no_player_of_its_ended_rooms() {
+    const ROOM_COUNT: usize = 16;
+    let directory = tempfile::tempdir().unwrap();
+    let mut options = build_options(3, directory.path());
+    options.iter_mut().for_each(|options| options.threads = Some(2));
+    let mut servers = common::start_cluster(&options);
+    let request = r#"{"seat_count": 2, "tick_hz": 20, "input_bytes": 4, "reconnect_window_ms": 600000}"#;
+    let call_until_success = |path: &str, body| {
+        let mut reply = serde_json::Value::Null;
+        wait_until(path, || {
+            reply = servers[0].call("POST", path, body).json;
+            reply["error"].is_null()
+        });
+        reply
+    };
+    let rooms = [(); ROOM_COUNT].map(|()| call_until_success("/v1/rooms", request));
+    let join_rooms = || {
+        let tokens = rooms.iter().flat_map(|room| room["tokens"].as_array().unwrap());
+        let mut players = Vec::from_iter(tokens.map(common::Player::join));
+        common::play_until("each player has a frame", &mut players, |players| {
+            players.iter().all(|player| !player.confirmed_frames.is_empty())
+        });
+        players
+    };
+    let _silent_players = join_rooms();
+    std::thread::scope(|scope| {
+        for room in &rooms {
+            scope.spawn(|| call_until_success(&format!("/v1/rooms/{}/end", room["room_id"].as_str().unwrap()), "{}"));
+        }
+    });
+    for thread_count in [1, 2] {
+        let server = servers.pop().unwrap();
+        server.request_drain();
+        assert_eq!(server.wait_for_exit(), None);
+        options[2].threads = Some(thread_count);
+        servers.extend(common::start_cluster(&options[2..]));
+    }
+    join_rooms();
+}

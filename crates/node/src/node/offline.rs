@@ -54,7 +54,11 @@ impl Node {
     /// Deletes the history files of a node that will not run. Unless it `has_drained`, the files of a room that has not
     /// ended here may be that room's last copy, and stay.
     pub fn delete_history_files(&self, file_system: &dyn FileSystem, has_drained: bool) -> io::Result<()> {
-        let has_ended = |room_id| self.rooms.tombstones.get(&room_id).is_some_and(|slot| slot.tombstone.is_ended());
+        let has_ended = |room_id| {
+            self.rooms.tombstones.get(&room_id).is_some_and(|slot| slot.tombstone.is_ended())
+                || self.cluster.has_result(room_id)
+                || self.cluster.has_record_expired(room_id)
+        };
         self.history.delete_files_offline(file_system, |room_id| has_drained || has_ended(room_id))
     }
 
@@ -96,7 +100,8 @@ impl Node {
                 self.advance_archive_offline();
                 self.poll_file_job().into_iter().for_each(|job| job.run(file_system));
             }
-            self.rooms.retire(&mut self.context, index);
+            // The thread may run again while a player or a delayed spectator still needs the other replicas.
+            self.rooms.replace_by_tombstone(&mut self.context, index, true);
         }
         Ok(())
     }
