@@ -43,5 +43,8 @@ Refusing until the lost ids run again would close it, but would stop a healthy c
 One rule closes all three. After 40 s without a majority, a node awaits every missing voter, and takes any two of them for a possible majority. Each has a test in `key_outages/partitions.rs` that failed first, and the first two scripts hold.
 **Cost:** after most servers have been missing for 40 s, new keys wait until all but one are back, even if the rest are one zone. A power loss of all servers does not count.
 
+A server that started just as two of four were cut off made the other two a majority. They saw that the missing two had been one, but their established owners went on deciding keys.
+They now discard their confirmations (`no_server_that_starts_as_a_partition_begins_lets_both_sides_bind_a_key`, which failed first).
+
 The tester also showed a cost of the first fix. A zone that fails while another has drained can be the majority of the remaining two, so new keys wait for it.
 `a_zone_that_is_cut_off_while_another_has_drained_hides_no_key` shows that it does bind keys alone, so that wait stays.

@@ -66,7 +66,7 @@ Runs of 100 processes with ten random crashes and ten pauses:
 
 | Disks | Cores, shared with other work | Result |
 |---|---|---|
-| Empty | 4 | Two of 124 rooms stopped at the crash, for good |
+| Empty | 4 | One of 124 rooms stopped at the crash for good, and one from just before it answered no join |
 | Intact | 4 | None did. Rooms paused for up to 6 s, until the servers were back |
 | Intact, two runs | 2 | 21 and 43 rooms counted as stuck. The load generator was up to 17 s late in the first, and still reading confirmed frames when it ended |
 

@@ -257,7 +257,9 @@ impl Completeness {
         departed_members: &[Member],
     ) {
         self.unconfirmed_nodes.handle_view(now_us, view, departures, self.exclusions.is_some());
-        if generation != self.generation || !view.is_settled || !view.has_majority {
+        // A round may go on, because the other nodes' reports can end that wait.
+        let has_lost_majority = !view.has_majority || self.is_established() && view.is_awaiting_former_majority();
+        if generation != self.generation || !view.is_settled || has_lost_majority {
             self.generation = generation;
             self.discard_confirmations();
         }

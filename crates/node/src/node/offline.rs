@@ -54,10 +54,9 @@ impl Node {
     /// Deletes the history files of a node that will not run. Unless it `has_drained`, the files of a room that has not
     /// ended here may be that room's last copy, and stay.
     pub fn delete_history_files(&self, file_system: &dyn FileSystem, has_drained: bool) -> io::Result<()> {
+        let has_record = |room_id| self.cluster.has_result(room_id) || self.cluster.has_record_expired(room_id);
         let has_ended = |room_id| {
-            self.rooms.tombstones.get(&room_id).is_some_and(|slot| slot.tombstone.is_ended())
-                || self.cluster.has_result(room_id)
-                || self.cluster.has_record_expired(room_id)
+            self.rooms.tombstones.get(&room_id).is_some_and(|slot| slot.tombstone.is_ended() || has_record(room_id))
         };
         self.history.delete_files_offline(file_system, |room_id| has_drained || has_ended(room_id))
     }

@@ -111,6 +111,20 @@ fn no_server_that_is_replaced_on_the_other_side_lets_both_sides_bind_a_key() {
 }
 
 #[test]
+fn no_server_that_starts_as_a_partition_begins_lets_both_sides_bind_a_key() {
+    for (zone_count, second_index) in [1, 3].into_iter().flat_map(|count| (1..4).map(move |index| (count, index))) {
+        let mut network = Network::new(second_index as u64);
+        (0..4).for_each(|index| network.add_server(index % zone_count, 1));
+        network.run_for_ms(20_000);
+        let execution = &mut Execution::new(network, format!("0 and {second_index} in {zone_count} zones"));
+        execution.cut_off_servers(&[0, second_index]);
+        execution.network.add_server(4 % zone_count, 1);
+        execution.network.run_for_ms(30_000);
+        execution.list_sides().iter().for_each(|side| _ = execution.request_keys(side, 32));
+    }
+}
+
+#[test]
 fn a_zone_that_is_cut_off_while_another_has_drained_hides_no_key() {
     let execution = &mut Execution::new(Network::new(0).with_servers(6), "zone 0 is cut off".to_owned());
     execution.skip_seconds(20);
