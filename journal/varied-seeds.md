@@ -69,7 +69,7 @@ A seed that passes at a later commit may only have another trace.
 | A wrong `Superseded` after a frozen or jumping clock | 11002580, 12015321, 14005972 | Fixed with the order of sessions |
 | A refusal after a pause between the last frame and the end | 13007882 | Fixed in `37dea0b` |
 | An absent client's pause timeout ends within a recovery's wait | 15000740, 15000959, 15004573; probably 15004665 | Fixed in `f56f075` |
-| A 404 from a new server | 13010068 | Outside the guarantees: three empty servers knew only each other. The checker does exempt a spare's first start. It withdrew the exemption when the third server ran for 2 ms with an old disk, although the answering server learned no member from it. The checker is not corrected |
+| A 404 from a new server | 13010068 | Outside the guarantees: three empty servers knew only each other. The checker does exempt a spare's first start. It withdrew the exemption when the third server ran for 2 ms with an old disk, although the answering server learned no member from it. It is [corrected](api-rival-room-blocks-key.md#the-simulators-exemptions) |
 | A seat expires after 18.6 s of silence | 14003382 | A false alarm: all three servers that the client knew were dead, so its return reached no replica |
 | A result has a seat's last checksum, but not its outcome | 14012431 | [A periodic checksum arrived without the outcome](checksum-arrives-without-outcome.md) |
 | At 1 Hz, none of 11 frames has a returned player's input, or four inputs in a row are missed | 16003834, 12005530 | The first followed [a jump of the leader's clock](clock-jump-samples-inputs-ahead.md). The second passes at `df64dcb`, and was not traced |
@@ -78,7 +78,7 @@ A seed that passes at a later commit may only have another trace.
 | A room misses the 5 s deadline after that wait, or in distant zones | 16006035, 16007408, 17002387, 17003308, 17004399; 17004990 and 17006338 were not read | Open. In 17003308 the recovery was still repeating after 25 s |
 | A death 30 s after a gray failure meets a move that awaits a player | 14017265, 17007725, 32000072 | The waits for the zone and for the player added up. [Such rooms no longer wait for the zone](death-after-zone-loss.md) |
 | A large history is copied too slowly between distant zones | 11015943, 14015445 | Open. Each run is verified by the one after it, and a request must name that hash, so a room fetches one run in a round trip |
-| Creation takes about 10 s after a restart and a death | 1024, 13002081; probably 12018217 | Open |
+| Creation takes about 10 s after a restart and a death | 1024, 13002081; probably 12018217 | [Unavoidable](api-keys-wait-after-restart.md) |
 | Stalls | | Mostly [a leader with bad links](flapping-leader-links.md), or a spectator whose players went offline as a server failed |
 
 [Rare failures](rare-failures.md#open) lists them. Those of `f6659bb` led to [the confirmed end](confirmed-end.md),
