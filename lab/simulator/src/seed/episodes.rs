@@ -9,6 +9,7 @@ use super::random::DrawExt;
 use super::stalls::Phases;
 use crate::simulation::Simulation;
 
+const SEAT_WAIT_TIMEOUT_US: u64 = 21_000_000;
 const POLL_INTERVAL_US: u64 = 10_000;
 /// A death this long after a server became sick must be an ordinary failover (P24).
 const REPAIR_TIMEOUT_US: u64 = 30_000_000;
@@ -109,6 +110,12 @@ impl Simulation {
     ) -> Result<(), String> {
         let mut servers = self.get_running_servers();
         self.wait_for_readiness(&servers)?;
+        // Readiness does not include this wait of a room without clients, and the episodes' limits do not either.
+        if self.has_seat_wait() {
+            self.wait_until(SEAT_WAIT_TIMEOUT_US, "a wait for absent players does not end", |simulation| {
+                !simulation.has_seat_wait()
+            })?;
+        }
         self.wait_for_redundancy(has_reliable_players)?;
         random.shuffle(&mut servers);
         if matches!(episode, Episode::GrayFailure(_) | Episode::ScaleIn) && servers.len() <= MIN_SERVER_COUNT {

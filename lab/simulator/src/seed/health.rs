@@ -54,11 +54,18 @@ impl Simulation {
     pub(super) fn record_seat_waits(&mut self) {
         let room_ids = self.get_live_rooms().map(|(room_id, _)| room_id);
         for room_id in Vec::from_iter(room_ids.filter(|room_id| self.is_awaiting_absent_seat(*room_id))) {
+            let history = self.get_replicas(room_id).find_map(|(member_id, _)| self.find_history(member_id, room_id));
+            // The first frame is due one tick after the wait.
+            let tick_us = history.map_or(0, |history| history.get_settings().get_frame_time_us(1));
             let times_us = self.seat_wait_times_us.entry(room_id.0).or_default();
             let start_us = self.now_us.saturating_sub(SEAT_WAIT_MARGIN_US);
             let start_us = times_us.pop_if(|time_us| time_us.end >= start_us).map_or(start_us, |time_us| time_us.start);
-            times_us.push(start_us..self.now_us + SEAT_WAIT_MARGIN_US);
+            times_us.push(start_us..self.now_us + SEAT_WAIT_MARGIN_US + tick_us);
         }
+    }
+
+    pub(super) fn has_seat_wait(&self) -> bool {
+        self.get_invariants().rooms.keys().any(|room_id| self.is_awaiting_absent_seat(*room_id))
     }
 
     pub(super) fn is_awaiting_absent_seat(&self, room_id: RoomId) -> bool {
