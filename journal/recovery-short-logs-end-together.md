@@ -36,6 +36,11 @@ collided. The coordinator now sends a notice every 200 ms, which extends the oth
 `a_vacant_seat_does_not_delay_a_recovery_by_its_window` and `the_wait_restarts_the_pause_timeout_as_a_resumption_would`.
 Tests that restart all servers beside an absent player now start their limits when the wait ends, and bound the wait at 21.3 s. The simulator used to excuse any wait after a damaged disk.
 With reliable players it now does so only for an unclaimed seat, or after 16 s without a frame. The promise check excuses a room until its own absent player returns.
+On real processes, the tester's room with a vacant seat resumes after 0.9 s instead of 21.9 s. After an outage of 42 s it takes 20.8 s, by the table's last row, and no session fails.
+`a_recovery_between_distant_zones_waits_for_absent_players_once` bounds the wait at 240 ms between zones. The seed that had repeated its recovery no longer did so before this fix, so its cause is inferred.
+
+**Found on the way.** Ten power losses 10 s apart restarted the wait until connected players timed out, because they excused only 30 s of it. They now excuse 5 minutes
+(`power_losses_that_keep_restarting_the_wait_do_not_time_out_a_connected_player`). A drain that begins during the wait takes that much longer, so the simulator's episodes start after it.
 
 **Cost.** The last two rows, also with intact disks. Meanwhile the room's API gives 503 and a match whose servers keep restarting within 21 s stays paused. An absent player keeps
 its seat that much longer. Clients restart their pause timeout when the wait begins, so it ends no match that would otherwise have resumed. 1,000 seeds simulate 24,634 s instead of 16,745 s.

@@ -4,8 +4,8 @@ use framelog_protocol::Downstream;
 
 /// A history check counts as running for this long after its latest notice, which covers a change of the coordinator.
 const HISTORY_CHECK_NOTICE_US: u64 = 3_000_000;
-/// The history checks of one pause extend the pause timeout by at most this much.
-const MAX_HISTORY_CHECK_US: u64 = 30_000_000;
+/// The history checks of one pause extend the pause timeout by at most this much. Each power loss starts another.
+const MAX_HISTORY_CHECK_US: u64 = 300_000_000;
 
 #[derive(Debug, Default)]
 pub(super) struct PauseMonitor {

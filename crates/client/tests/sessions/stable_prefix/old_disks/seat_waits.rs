@@ -167,3 +167,14 @@ fn the_wait_restarts_the_pause_timeout_as_a_resumption_would() {
     world.measure_for_ms(3000);
     assert!(world.players.iter().all(|player| player.stats.confirmed_frame_count > 60));
 }
+
+#[test]
+fn power_losses_that_keep_restarting_the_wait_do_not_time_out_a_connected_player() {
+    let mut world = Match::new(SETTINGS).world;
+    world.players[0].set_link_up(false);
+    for _ in 0..10 {
+        (0..3).for_each(|node| world.restart_node(node));
+        world.run_for_ms(10_000);
+    }
+    assert!(measure_recovery_ms(&mut world, None) < MAX_SEAT_WAIT_MS);
+}
