@@ -274,6 +274,48 @@ fn known_issue_a_restart_of_all_servers_keeps_the_checksums_of_a_seat_that_has_l
 }
 
 #[test]
+fn a_backfill_keeps_the_checksums_of_a_seat_that_has_left() {
+    fn reopen_seat(world: &mut World) {
+        let (room_id, seat) = (world.get_room().room_id, world.players.len() - 1);
+        world.call_api(ApiRequest::CreateSeatToken { room_id, seat, is_backfill: true });
+    }
+    check_comparison_after_leave(reopen_seat);
+    check_comparison_after_leave(|world| {
+        reopen_seat(world);
+        world.is_running[world.get_leader()] = false;
+    });
+}
+
+/// Seat 1 differs and crashes while seat 0 is offline, and the leader dies `failure_delay_ms` later.
+fn check_comparison_after_crash(failure_delay_ms: u64) {
+    for start_frame in [100, 120, 140] {
+        let mut world = create_long_match(2);
+        run_until_frame_count(&mut world, start_frame);
+        world.players[0].set_link_up(false);
+        world.players[1].desync_frame = Some(start_frame + 30);
+        world.run_for_ms(1000);
+        world.players[1].set_link_up(false);
+        world.run_for_ms(failure_delay_ms);
+        world.is_running[world.get_leader()] = false;
+        world.run_for_ms(500);
+        world.players[0].set_link_up(true);
+        world.run_for_ms(6000);
+        assert_verdict(&mut world, (Disagreed, &[0, 1], &[1]));
+    }
+}
+
+#[test]
+fn a_new_leader_compares_the_checksums_of_a_game_that_has_crashed() {
+    check_comparison_after_crash(1400);
+}
+
+#[test]
+#[should_panic(expected = "left: (Unreported, [], [1])")]
+fn known_issue_a_failover_directly_after_a_game_has_crashed_keeps_its_checksums() {
+    check_comparison_after_crash(0);
+}
+
+#[test]
 fn a_leave_at_any_step_of_a_failover_has_the_newest_checksums() {
     for leave_delay_ms in (0..700).step_by(50) {
         let mut world = create_long_match(3);

@@ -73,9 +73,8 @@ impl ChecksumComparer {
     }
 
     /// Concludes what is already certain of the frames that `seats` have reported. `history` has the seats as closed, so
-    /// their player will not repeat those reports to a new leader. Returns their undecided ties.
-    pub fn decide_reports(&mut self, seats: SeatSet, history: &History) -> Vec<Partition> {
-        let mut ties = Vec::new();
+    /// their player will not repeat those reports to a new leader.
+    pub fn decide_reports(&mut self, seats: SeatSet, history: &History) {
         for frame in self.get_open_frames(history) {
             if seats.is_subset(self.reporters[(frame % FRAME_CAPACITY) as usize])
                 && let Some(partition) = self.find_difference(frame, history)
@@ -84,22 +83,25 @@ impl ChecksumComparer {
                 let vote = Vote { history, differing_seats: self.differing_seats };
                 if !vote.can_win(&partition, seats) {
                     self.differing_seats.0 |= seats.0;
-                } else if vote.find_minority(&partition, MissingReports::Skipped).is_none() {
-                    ties.push(partition);
                 }
             }
         }
-        ties
     }
 
     fn get_open_frames(&self, history: &History) -> Range<u32> {
         self.next_frame..history.get_frame_count().min(self.next_frame + FRAME_CAPACITY)
     }
 
-    /// Discards the stored reports of `seats`, because the seats get a new player. `history` has the seats as closed.
+    /// Discards the reports of `seats` that would count for their new player: that of the newest frame, which may be the
+    /// last, and all if they have lost their vote. The others still await comparison. `history` has the seats as closed.
     pub fn remove_reports(&mut self, seats: SeatSet, history: &History) {
-        self.decide_reports(seats, history).into_iter().for_each(|partition| self.keep_tie(partition));
-        self.reporters.iter_mut().chain([&mut self.final_seats]).for_each(|reporters| reporters.0 &= !seats.0);
+        self.decide_reports(seats, history);
+        self.final_seats.0 &= !seats.0;
+        for frame in self.get_open_frames(history) {
+            if frame + 1 == history.get_frame_count() || seats.is_subset(self.differing_seats) {
+                self.reporters[(frame % FRAME_CAPACITY) as usize].0 &= !seats.0;
+            }
+        }
     }
 
     pub fn has_final_batch(&self, seat: usize) -> bool {

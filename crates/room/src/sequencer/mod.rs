@@ -338,7 +338,7 @@ impl Sequencer {
     /// Logs the differences in the frames that `seats` have reported, if those seats have just been closed.
     fn decide_checksums(&mut self, replica: &mut Replica, seats: SeatSet, host: &mut impl Host) {
         if !self.tail.has_ended() && self.tail.get_group_state(seats).is_some_and(SeatState::is_closed) {
-            self.checksums.iter_mut().for_each(|comparer| _ = comparer.decide_reports(seats, &self.tail));
+            self.checksums.iter_mut().for_each(|comparer| comparer.decide_reports(seats, &self.tail));
             self.propose_desync(replica, host);
             self.send_checksum_handover(replica, host);
         }

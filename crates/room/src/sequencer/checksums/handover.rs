@@ -1,7 +1,7 @@
 //! The leader's side of [`crate::checksum_handover`]: what it sends, and how its successor continues from that.
 
 use arrayvec::ArrayVec;
-use framelog_protocol::{ChecksumBatch, History, SeatSet, SeatStatus};
+use framelog_protocol::{ChecksumBatch, History, SeatSet, SeatState, SeatStatus};
 use framelog_replication::Replica;
 
 use super::ChecksumComparer;
@@ -35,8 +35,8 @@ impl ChecksumComparer {
     }
 
     /// Returns the seats whose reports of `frame` a successor needs: all if they differ without a decision, and otherwise
-    /// the closed ones while a claimed seat has yet to report.
-    fn find_open_seats(&self, frame: u32, claimed_seats: SeatSet, history: &History) -> SeatSet {
+    /// `gone_seats` while a claimed seat has yet to report.
+    fn find_open_seats(&self, frame: u32, [claimed_seats, gone_seats]: [SeatSet; 2], history: &History) -> SeatSet {
         let reporters = self.reporters[(frame % FRAME_CAPACITY) as usize];
         let vote = Vote { history, differing_seats: self.differing_seats };
         let is_undecided =
@@ -44,7 +44,7 @@ impl ChecksumComparer {
         match claimed_seats.is_subset(reporters) {
             true => SeatSet::EMPTY,
             false if self.desync_frame.is_some() && is_undecided() => reporters,
-            false => SeatSet(reporters.0 & !claimed_seats.0),
+            false => SeatSet(reporters.0 & gone_seats.0),
         }
     }
 }
@@ -55,15 +55,20 @@ impl Sequencer {
         let seat_states = history.get_seats();
         let claimed_seats: SeatSet =
             (0..seat_states.len()).filter(|seat| seat_states[*seat].status == SeatStatus::Claimed).collect();
-        if comparer.desync_frame.is_none() && claimed_seats.len() == seat_states.len() {
+        // A seat that has had a backfill may have the reports of its former player.
+        let may_have_gone =
+            |state: &SeatState| state.is_closed() || state.absent_frame_count > 0 || state.generation > 0;
+        let gone_seats: SeatSet = (0..seat_states.len()).filter(|seat| may_have_gone(&seat_states[*seat])).collect();
+        if comparer.desync_frame.is_none() && gone_seats.is_empty() {
             return;
         }
         let open_frames = comparer.get_open_frames(history);
         let start_frame = open_frames.start - open_frames.start % BLOCK_FRAME_COUNT;
         for first_frame in (start_frame..open_frames.end).step_by(BLOCK_FRAME_COUNT as usize) {
             let frames = (first_frame..first_frame + BLOCK_FRAME_COUNT).filter(|frame| open_frames.contains(frame));
-            let open_seats: ArrayVec<_, { BLOCK_FRAME_COUNT as usize }> =
-                frames.map(|frame| (frame, comparer.find_open_seats(frame, claimed_seats, history))).collect();
+            let open_seats: ArrayVec<_, { BLOCK_FRAME_COUNT as usize }> = frames
+                .map(|frame| (frame, comparer.find_open_seats(frame, [claimed_seats, gone_seats], history)))
+                .collect();
             for (group_index, &seats) in history.get_creation().seat_groups.iter().enumerate() {
                 let (mut checksums, mut skipped_mask) = (Vec::new(), u64::MAX);
                 for (frame, _) in open_seats.iter().filter(|(_, open_seats)| seats.is_subset(*open_seats)) {
@@ -102,7 +107,10 @@ impl Sequencer {
             self.checksums.get_or_insert_with(|| ChecksumComparer::new(history)).restore_differences(summary, history);
         }
         for OpenReports { seats, generation, batch } in stored_reports.iter_reports() {
-            if history.get_group_state(seats).is_some_and(|state| state.generation == generation) {
+            let has_vote = history.get_desync().is_none_or(|desync| !seats.is_subset(desync.minority));
+            let is_kept =
+                |state: &SeatState| generation == state.generation || (generation < state.generation && has_vote);
+            if history.get_group_state(seats).is_some_and(is_kept) {
                 self.checksums.get_or_insert_with(|| ChecksumComparer::new(history)).insert(seats, batch, history);
             }
         }
