@@ -4,7 +4,8 @@
 
 **Cause.** The history kept the frame of the first `Desync` entry, and the leader logged only new seats.
 
-**Fix.** The history keeps the lowest frame, and the leader also logs a lower one.
+**Fix.** After the last frame, the leader logs a lower frame and the history takes it. A first version did that at once. A model tester found that snapshots
+contain the frame, so that correct clients of two releases committed different digests. A running room therefore still shows the first frame that was found.
 
 **Test.** `a_late_report_of_an_earlier_difference_lowers_the_first_frame` fails without the fix.
 

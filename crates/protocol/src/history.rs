@@ -189,7 +189,11 @@ impl History {
             (&Entry::BackendCommand { id, payload }, _) => self.apply_backend_command(id, payload)?,
             (&Entry::Desync(desync), _) => {
                 let Desync { frame, minority } = self.cold.desync.get_or_insert(desync);
-                (*frame, minority.0) = (desync.frame.min(*frame), minority.0 | desync.minority.0);
+                minority.0 |= desync.minority.0;
+                // Until the last frame, `frame` is part of the snapshots whose digests clients of all releases must share.
+                if self.stop_reason.is_some() {
+                    *frame = desync.frame.min(*frame);
+                }
             }
             (&Entry::Ended(end), _) => {
                 self.cold.has_version_1_end =

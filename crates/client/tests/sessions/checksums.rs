@@ -427,6 +427,8 @@ fn a_late_report_of_an_earlier_difference_lowers_the_first_frame() {
     run_until_frame_count(&mut world, 220);
     world.players[3].set_link_up(true);
     world.run_for_ms(2000);
+    let running_desync = Event::Desync { frame: 150, minority_seats: SeatSet(0b11000) };
+    assert!(world.players[0].events.contains(&running_desync), "snapshots differ from those of a released client");
     assert_eq!(assert_verdict(&mut world, (Disagreed, &[3, 4], &[])).desync.unwrap().frame, 120);
 }
 

@@ -118,7 +118,8 @@ impl ChecksumComparer {
         let minority = SeatSet(self.differing_seats.0 & !logged_seats.0);
         let is_overdue = !self.ties.is_empty() || history.get_frame_count() >= self.decision_deadline_frame_count;
         let is_new = |frame: &u32| {
-            !minority.is_empty() || history.get_desync().map_or(is_overdue, |logged| *frame < logged.frame)
+            !minority.is_empty()
+                || history.get_desync().map_or(is_overdue, |logged| *frame < logged.frame && history.has_all_frames())
         };
         self.desync_frame.filter(is_new).map(|frame| Desync { frame, minority })
     }
