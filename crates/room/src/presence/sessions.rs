@@ -21,6 +21,8 @@ const MAX_CLOCK_ERROR_US: i64 = 100_000;
 /// A holder that is silent for this long counts as gone.
 const HOLDER_TIMEOUT_US: u64 = 2_000_000;
 const CHALLENGE_INTERVAL_US: u64 = 1_000_000;
+/// After this many challenges without a proof, two starts count as too close to order.
+const MAX_CHALLENGE_COUNT: u32 = 4;
 /// A holder that is heard but never states its age delays a claim no longer.
 const MAX_CLAIM_DELAY_US: u64 = 10_000_000;
 /// How long a claim waits for a report of a holder that this replica does not know. It exceeds a round trip between zones.
@@ -74,6 +76,8 @@ struct SessionRecord {
     has_stated_age: bool,
     challenge: Option<Box<Challenge>>,
     next_challenge_us: u64,
+    /// How often the session has been made to repeat its handshake, since an inconclusive answer last counted.
+    forced_challenge_count: u32,
     /// The sessions that an answered challenge has compared with this one, and whether each is proven older.
     rivals: BTreeMap<SessionId, bool>,
     claim_wait: Option<Box<ClaimWait>>,
@@ -113,6 +117,7 @@ impl Sessions {
                 has_stated_age,
                 challenge: None,
                 next_challenge_us: 0,
+                forced_challenge_count: 0,
                 rivals: BTreeMap::new(),
                 claim_wait: None,
             });
@@ -155,8 +160,16 @@ impl Sessions {
             record.is_start_stale &= challenge.precedes_stall;
             // The age is too low if the session's own clock has stopped since an earlier hello.
             let earliest_start_us = record.start_us.min(challenge.sent_us - age_us - MAX_CLOCK_ERROR_US);
+            let is_last_attempt = record.forced_challenge_count >= MAX_CHALLENGE_COUNT;
+            if is_last_attempt {
+                record.forced_challenge_count = 0;
+            }
             for (rival_id, rival_start_us) in challenge.rival_starts_us {
-                *record.rivals.entry(rival_id).or_default() |= rival_start_us < earliest_start_us;
+                let is_older = rival_start_us < earliest_start_us;
+                // A late answer, as after a lost welcome, leaves open what a prompt one would prove.
+                if is_older || rival_start_us >= record.start_us - MAX_CLOCK_ERROR_US || is_last_attempt {
+                    *record.rivals.entry(rival_id).or_default() |= is_older;
+                }
             }
         }
         let is_new = Some(hello.sequence) > record.highest_sequence;
@@ -193,7 +206,10 @@ impl Sessions {
     /// Returns whether the session `key` may be made to repeat its handshake now, and counts that if so.
     pub fn take_due_challenge(&mut self, now_us: u64, key: SessionKey) -> bool {
         let record = self.records.iter_mut().find(|record| record.key == key && now_us >= record.next_challenge_us);
-        record.map(|record| record.next_challenge_us = now_us + CHALLENGE_INTERVAL_US).is_some()
+        let Some(record) = record else { return false };
+        record.next_challenge_us = now_us + CHALLENGE_INTERVAL_US;
+        record.forced_challenge_count += 1;
+        true
     }
 
     /// A stall looks like a jump of the clock, which would make every known session seem older.

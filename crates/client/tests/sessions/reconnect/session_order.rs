@@ -231,3 +231,19 @@ fn stall_of_the_servers_does_not_make_the_older_session_newer() {
     }));
     assert!(failed_delays_ms.is_empty(), "the newer session has not won with stall_delay_ms in {failed_delays_ms:?}");
 }
+
+#[test]
+fn holder_whose_first_welcomes_were_lost_keeps_its_seat_against_an_older_session() {
+    let mut world = World::start_match();
+    let older = world.add_player(&world.get_token(0), SessionConfig::default());
+    world.run_for_ms(5);
+    world.players[older].execution = Execution::Stalled;
+    world.run_for_ms(1500);
+    let newer = world.add_player(&world.get_token(0), SessionConfig::default());
+    world.players[newer].downlink.is_blocked = [true; 3];
+    world.run_for_ms(2000);
+    world.players[newer].set_link_up(true);
+    world.run_for_ms(3500);
+    world.players[older].execution = Execution::Running;
+    assert_newer_session_wins(&mut world, older, newer);
+}
