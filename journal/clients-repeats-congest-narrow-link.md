@@ -24,4 +24,5 @@ second stream filled the link. A client whose narrow downlink has a queue now wa
 
 **Cost.** Such a client needs 350 ms, not 70, to start a relay.
 
-**Still open.** With 10% loss on an uplink of 1.6 times the stream's rate, the repeats that the loss needs do not fit: `known_issue_a_narrow_and_lossy_uplink_freezes_few_frames`.
+**Still open.** With 10% loss, an uplink of 1.6 times the stream's rate freezes 26% of frames: `known_issue_a_narrow_and_lossy_uplink_freezes_few_frames`.
+Lack of bandwidth is not the whole cause. At 2.4 times the rate 10% freeze, at 4.8 times 8%, and on a wide link none (simulated, one seed). A run of 55 s is no better, so it is not the start.
