@@ -23,7 +23,10 @@ without an acknowledgement. Such rooms, and ended ones, still wait, because a pa
 **Cost.** A zone's outage of 3 to 20 s now moves its replicas away and back. If another zone loses its disks before they are back, a match that used to survive for certain needs all its players connected,
 and a third replica that has every frame which they received.
 
-**Open.** A room with a seat that nobody has joined still pauses.
+**A regression.** A model tester of the fix crashed one app in each room, stopped a zone for 6 s and wiped another. 11 and 14 of 20 matches were lost, and none on `c8de75d`: a claimed seat counted as a witness although its player
+was gone. A room now skips the wait only while its leader hears every player. `a_room_with_an_absent_player_survives_a_wipe_after_a_short_zone_outage` has that case.
+
+**Open.** A room with an absent player, or a seat that nobody has joined, still pauses. And a room is lost if a player goes for good after the move, and the doubled zone is wiped before its seat expires.
 
 **Tests.** `a_death_soon_after_the_loss_of_a_zone_stalls_no_room` was an expected failure. The model `two_wiped_disks` now requires that such a room settles, and failed before.
 `matches_survive_the_wipe_of_a_zone_with_two_of_their_replicas` has the whole system, and `a_move_is_complete_although_all_players_go_offline_15_s_after_the_loss_of_a_zone` the [waits that added up](waits-that-add-up.md).

@@ -76,7 +76,7 @@ A seed that passes at a later commit may only have another trace.
 | A refusal waits 20 s while a server is dead and no player acknowledges | Eight, such as 11011383 | The documented wait exceeds the checker's 10 s |
 | With intact disks, a recovery waits for an absent seat, in the first seed a kicked one | 17003039, 17003047, 17003210 | Open |
 | A room misses the 5 s deadline after that wait, or in distant zones | 16006035, 16007408, 17002387, 17003308, 17004399; 17004990 and 17006338 were not read | Open. In 17003308 the recovery was still repeating after 25 s |
-| A death 30 s after a gray failure meets a move that awaits a player | 14017265, 17007725, 32000072 | The waits for the zone and for the player added up. [Such rooms no longer wait for the zone](death-after-zone-loss.md) |
+| A death 30 s after a gray failure meets a move that awaits a player | 14017265, 17007725, 32000072 | The waits for the zone and for the player added up. [A room whose players are all present no longer waits for the zone](death-after-zone-loss.md) |
 | A large history is copied too slowly between distant zones | 11015943, 14015445 | Open. Each run is verified by the one after it, and a request must name that hash, so a room fetches one run in a round trip |
 | Creation takes about 10 s after a restart and a death | 1024, 13002081; probably 12018217 | [Unavoidable](api-keys-wait-after-restart.md) |
 | Stalls | | Mostly [a leader with bad links](flapping-leader-links.md), or a spectator whose players went offline as a server failed |

@@ -214,7 +214,7 @@ impl Node {
             let is_only_slow = defect.is_none() && !is_unstable && !has_unusable_address;
             let waited_us = match peer.condition.is_draining {
                 false if is_only_slow => None,
-                false if !slot.room.can_recover_from_lone_log() => Some(now_us - since_us.min(degraded_since_us)),
+                false if !slot.room.can_recover_from_lone_log(now_us) => Some(now_us - since_us.min(degraded_since_us)),
                 _ => Some(u64::MAX),
             };
             let is_urgent = is_unstable || is_due && defect.is_some() && has_lasting_defect;

@@ -6,7 +6,7 @@ use framelog_replication::Replica;
 use super::Room;
 use crate::ages::Milestone;
 use crate::role::Role;
-use crate::stable_prefix::has_unclaimed_seat;
+use crate::stable_prefix::{has_unclaimed_seat, is_report_optional};
 use crate::timers::Timer;
 
 impl Room {
@@ -88,9 +88,14 @@ impl Room {
         self.delivery.get_connection_count()
     }
 
-    /// Returns whether every open seat has a player who could testify, so that one voter can outlast the disks of both others.
-    pub fn can_recover_from_lone_log(&self) -> bool {
-        self.committed.get_history().is_some_and(|history| !history.has_ended() && !has_unclaimed_seat(history))
+    /// Returns whether this leader hears a player who could testify for every open seat, so that one voter can outlast the
+    /// disks of both others.
+    pub fn can_recover_from_lone_log(&self, now_us: u64) -> bool {
+        let Some(history) = self.committed.get_history().filter(|history| !history.has_ended()) else { return false };
+        let has_witness = |&seats: &SeatSet| {
+            is_report_optional(history, seats) || self.inputs.iter_present(now_us).any(|present| present == seats)
+        };
+        !has_unclaimed_seat(history) && history.get_creation().seat_groups.iter().all(has_witness)
     }
 
     /// Returns the seats whose players this replica has heard on a connection since `since_us`.

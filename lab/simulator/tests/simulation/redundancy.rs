@@ -343,3 +343,30 @@ fn a_move_is_complete_although_all_players_go_offline_15_s_after_the_loss_of_a_z
     (scenario.room_classes[0].players, scenario.room_classes[0].tick_hz) = (1.0.into(), 20.0.into());
     assert_eq!(get_metric(&simulate_scenario(&scenario), "confirmed_frames"), ROOM_COUNT as f64 * 36.0 * 20.0);
 }
+
+fn assert_rooms_survive_outage_and_wipe(departure_s: u32) {
+    let faults_and_events = "{ at_s = 1, kind = 'partition', target = 'zone:2', expect = 'failover', duration_s = 6 },
+        { at_s = 6.9, kind = 'power_loss', target = 'zone:0', expect = 'pause', restart_after_s = 1, disk = 'empty' }]
+        client_events = [{ at_s = 0, kind = 'outage', select = 'seats:0', absence_s = 100 }";
+    let mut scenario = create_scenario(4, 75, faults_and_events);
+    (scenario.infrastructure.zones, scenario.room_classes[0].tick_hz) = (3, 10.0.into());
+    scenario.client_events[0].at_s = departure_s.into();
+    let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
+    // The wipe comes after 70 frames, and the wait for the absent seat costs about 220 of the 750.
+    assert!(
+        get_metric(&outcome, "confirmed_frames") > ROOM_COUNT as f64 * 490.0,
+        "matches are lost: {}",
+        outcome.report
+    );
+}
+
+#[test]
+fn a_room_with_an_absent_player_survives_a_wipe_after_a_short_zone_outage() {
+    assert_rooms_survive_outage_and_wipe(1);
+}
+
+#[test]
+#[should_panic(expected = "matches are lost")]
+fn known_issue_a_room_whose_player_goes_during_a_short_zone_outage_survives_a_wipe() {
+    assert_rooms_survive_outage_and_wipe(6);
+}
