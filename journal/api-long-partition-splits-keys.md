@@ -48,3 +48,6 @@ They now discard their confirmations (`no_server_that_starts_as_a_partition_begi
 
 The tester also showed a cost of the first fix. A zone that fails while another has drained can be the majority of the remaining two, so new keys wait for it.
 `a_zone_that_is_cut_off_while_another_has_drained_hides_no_key` shows that it does bind keys alone, so that wait stays.
+
+The 30 minutes ran from the oldest failure. So 30 minutes after three of seven servers had died, one drain stopped all creation at once. A server that left in the last 30 minutes now counts as running for that purpose
+(`the_30_minutes_of_a_minority_begin_with_the_departure_that_made_it_one`, which failed first). If it stays away, creation still stops: servers that drain may start again on the other side.

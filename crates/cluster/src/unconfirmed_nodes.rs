@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::NodeState;
 use crate::departures::Departures;
-use crate::view::{View, hash_node_id};
+use crate::view::{View, ViewEntry, hash_node_id};
 
 const SECOND_US: i64 = 1_000_000;
 /// How long a room without a leader is kept before its retention would begin.
@@ -106,12 +106,12 @@ impl UnconfirmedNodes {
 
     /// Returns whether the local node has been in a minority for so long that the majority would not await a new room.
     pub fn has_minority_timed_out(&self, now_us: u64, view: &View) -> bool {
-        let has_timed_out = |absence: &Absence| absence.since_us <= now_us as i64 - MINORITY_CREATION_DURATION_US;
-        view.is_outnumbered
-            && view
-                .iter_awaited_failures()
-                .filter_map(|entry| self.absences.get(&entry.member.id.node_id))
-                .any(has_timed_out)
+        let has_run_recently = |entry: &ViewEntry| {
+            let absence = self.absences.get(&entry.member.id.node_id);
+            let left_us = absence.map(|absence| absence.since_us).or(entry.down_since_us.map(|time_us| time_us as i64));
+            entry.state != NodeState::Down || left_us > Some(now_us as i64 - MINORITY_CREATION_DURATION_US)
+        };
+        view.is_outnumbered && !view.is_majority_beside_overdue(has_run_recently)
     }
 
     pub fn remove_node(&mut self, node_id: NodeId) {

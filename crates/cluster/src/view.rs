@@ -205,8 +205,7 @@ impl View {
             view.entries.iter_mut().for_each(|entry| entry.was_majority |= entry.is_missing() && entry.is_voter);
         }
         view.has_mass_failure = view.detect_mass_failure(confirmation_times);
-        view.is_outnumbered = view.has_mass_failure
-            && !is_majority(&view.entries, |entry| entry.is_voter || entry.is_overdue(), is_running);
+        view.is_outnumbered = view.has_mass_failure && !view.is_majority_beside_overdue(is_running);
         view
     }
 
@@ -298,6 +297,10 @@ impl View {
 
     pub fn is_majority(&self, is_included: impl Fn(MemberId) -> bool) -> bool {
         is_majority(&self.entries, |entry| entry.is_voter, |entry| is_included(entry.member.id))
+    }
+
+    pub fn is_majority_beside_overdue(&self, is_included: impl Fn(&ViewEntry) -> bool) -> bool {
+        is_majority(&self.entries, |entry| entry.is_voter || entry.is_overdue() || is_included(entry), &is_included)
     }
 
     pub fn get_entries(&self) -> &[ViewEntry] {
@@ -401,14 +404,14 @@ pub(crate) fn is_same_server(left: &ViewEntry, right: &ViewEntry) -> bool {
 /// Of three or more zones none weighs half, so that the others are a majority without it.
 fn is_majority(
     entries: &[ViewEntry],
-    is_voter: fn(&ViewEntry) -> bool,
+    is_voter: impl Fn(&ViewEntry) -> bool,
     is_included: impl Fn(&ViewEntry) -> bool,
 ) -> bool {
     const TOLERANCE: f64 = 1e-6;
     // The numbers of voting and of included servers.
     let mut zones = BTreeMap::<Zone, (f64, f64)>::new();
     let mut has_first_server = None;
-    for server in entries.chunk_by(is_same_server).filter(|server| server.iter().any(is_voter)) {
+    for server in entries.chunk_by(is_same_server).filter(|server| server.iter().any(&is_voter)) {
         let is_server_included = server.iter().any(&is_included);
         has_first_server.get_or_insert(is_server_included);
         let zone = zones.entry(server[0].member.zone).or_default();

@@ -181,3 +181,25 @@ fn a_node_is_not_drained_at_any_moment_at_which_a_replay_is_not_handed_over() {
     }
     assert!(!world.get_node(0).is_drained());
 }
+
+#[test]
+fn a_replica_that_outlives_its_record_and_the_other_replicas_keeps_no_node_unready() {
+    let mut world = World::with_players(SETTINGS.with_reconnect_window_ms(600_000), Default::default());
+    world.replay_retention_s = 60;
+    world.restart_node(2);
+    world.run_for_ms(5000);
+    world.players[0].downlink.is_blocked = [true; 3];
+    end_room(&mut world);
+    world.run_for_ms(3000);
+    // The player finishes at the other two nodes, which then retire their replicas.
+    world.is_running[2] = false;
+    world.players[0].downlink.is_blocked = [false; 3];
+    world.run_for_ms(90_000);
+    let room_id = world.get_room().room_id;
+    assert!((0..2).all(|index| world.get_node(index).get_room(room_id).is_none()));
+    world.is_running[2] = true;
+    world.restart_node(0);
+    world.run_for_ms(20_000);
+    world.get_node(0).check_readiness().unwrap();
+    assert!(world.get_node(2).get_room(room_id).is_none());
+}

@@ -41,6 +41,8 @@ pub struct World {
     pub is_peer_link_blocked: [[bool; 3]; 3],
     /// What the driver tells each node about its client socket.
     pub has_client_backlog: [bool; 3],
+    /// It applies from a node's next restart.
+    pub replay_retention_s: u32,
     nodes: Vec<Node>,
     room: Option<CreatedRoom>,
     /// Keyed by arrival time and send order.
@@ -60,7 +62,7 @@ fn find_node(address: SocketAddr) -> Option<usize> {
     (0..3).find(|&index| get_node_address(index, address.port()) == address)
 }
 
-fn create_node(index: usize, restart_count: u8, now_us: u64) -> Node {
+fn create_node(index: usize, restart_count: u8, now_us: u64, replay_retention_s: u32) -> Node {
     let node_id = NodeId { server_id: ServerId(index as u32), thread_index: 0 };
     let local = Member {
         id: MemberId { node_id, boot_id: BootId(now_us + index as u64 + 1) },
@@ -69,7 +71,7 @@ fn create_node(index: usize, restart_count: u8, now_us: u64) -> Node {
         client_address: get_node_address(index, CLIENT_PORT).into(),
     };
     let seed_addresses = (0..3).map(|index| get_node_address(index, PEER_PORT)).collect();
-    let cluster = ClusterConfig { seed_addresses, ..ClusterConfig::default() };
+    let cluster = ClusterConfig { seed_addresses, replay_retention_s, ..ClusterConfig::default() };
     let key_ring = KeyRing::new([[7; 32]]).unwrap();
     let random_seed = [index as u8 + 3 * restart_count; 32];
     Node::new(NodeConfig { local, history: HistoryConfig::new("/history"), key_ring, random_seed, cluster }, now_us)
@@ -78,7 +80,9 @@ fn create_node(index: usize, restart_count: u8, now_us: u64) -> Node {
 impl World {
     /// Returns a cluster with one room that nobody has joined.
     pub fn with_room(settings: RoomSettings, seat_groups: Vec<SeatSet>) -> Self {
+        let replay_retention_s = ClusterConfig::default().replay_retention_s;
         let mut world = Self {
+            replay_retention_s,
             now_us: 0,
             restart_counts: [0; 3],
             players: Vec::new(),
@@ -88,7 +92,7 @@ impl World {
             is_disk_stalled: [false; 3],
             has_peer_link: [true; 3],
             is_peer_link_blocked: Default::default(),
-            nodes: (0..3).map(|index| create_node(index, 0, 0)).collect(),
+            nodes: (0..3).map(|index| create_node(index, 0, 0, replay_retention_s)).collect(),
             has_client_backlog: [false; 3],
             room: None,
             in_flight: BTreeMap::new(),
@@ -146,7 +150,7 @@ impl World {
     pub fn restart_node(&mut self, index: usize) {
         self.file_systems[index] = MemoryFileSystem::default();
         self.restart_counts[index] += 1;
-        self.nodes[index] = create_node(index, self.restart_counts[index], self.now_us);
+        self.nodes[index] = create_node(index, self.restart_counts[index], self.now_us, self.replay_retention_s);
         for (sequence, batch) in &self.disks[index] {
             self.nodes[index].restore_batch(*sequence, batch).unwrap();
         }

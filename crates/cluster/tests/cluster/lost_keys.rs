@@ -6,7 +6,7 @@ use framelog_protocol::RoomId;
 use crate::denials::skip_minutes;
 use crate::handover::NOT_FOUND;
 use crate::harness::{Network, get_node_index};
-use crate::lifecycle::is_api_complete;
+use crate::lifecycle::{drain_nodes, is_api_complete};
 
 /// Creates a room and stops all servers. Returns the room, its holders, and the others, which run again.
 fn restart_all_but_holders(network: &mut Network) -> (RoomId, [usize; 3], Vec<usize>) {
@@ -217,5 +217,24 @@ fn restarted_servers_await_a_silent_one_for_10_seconds_because_a_disk_may_be_old
             Some(room_id) => assert_eq!(result.unwrap_or(room_id), room_id, "the key made a second room"),
             None => assert!(result.is_ok(), "{result:?}"),
         }
+    }
+}
+
+#[test]
+fn the_30_minutes_of_a_minority_begin_with_the_departure_that_made_it_one() {
+    for is_drained in [false, true] {
+        let mut network = Network::new(13).with_servers(7);
+        (0..3).for_each(|index| network.stop_node(index));
+        network.run_for_ms(20_000);
+        skip_minutes(&mut network, 40);
+        if is_drained {
+            drain_nodes(&mut network, &[3])
+        } else {
+            network.stop_node(3)
+        }
+        network.run_for_ms(20_000);
+        network.create_room(6, None).unwrap();
+        skip_minutes(&mut network, 30);
+        assert!(network.create_room(6, None).is_err());
     }
 }

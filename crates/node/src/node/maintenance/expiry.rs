@@ -82,7 +82,8 @@ impl Node {
     fn is_ended_room_expired(&self, slot: &Slot, ended_us: u64, has_readers: bool) -> bool {
         let (now_us, room) = (self.context.now_us, &slot.room);
         let lifetime_us = if has_readers { MAX_ENDED_ROOM_LIFETIME_US } else { ENDED_ROOM_LIFETIME_US };
-        let is_removed = room.get_replica().is_removed() && self.cluster.has_result(slot.room_id);
+        let is_removed = room.get_replica().is_removed()
+            && (self.cluster.has_result(slot.room_id) || self.cluster.has_record_expired(slot.room_id));
         // A restart resets `ended_us`. A replica that outlives its record would be archived again on an empty disk.
         let has_outlived_record = !has_readers
             && !room.has_had_delayed_spectator()
