@@ -40,8 +40,11 @@ Refusing until the lost ids run again would close it, but would stop a healthy c
 | So did a server that was replaced on the minority's side with an empty disk | Only its disk knew that the other two were a majority |
 | So did a majority that was cut off in two steps, after 10 minutes | The wait for the first step had ended, so the minority saw no mass failure |
 
-One rule closes all three. After 40 s without a majority, a node awaits every missing voter, and takes any two of them for a possible majority. Each has a test in `key_outages/partitions.rs` that failed first, and the first two scripts hold.
-**Cost:** after most servers have been missing for 40 s, new keys wait until all but one are back, even if the rest are one zone. A power loss of all servers does not count.
+The third is fixed: after 8 minutes without a majority, a node awaits every missing voter as a mass failure (`no_majority_that_is_cut_off_in_two_steps_lets_both_sides_bind_a_key`, which failed first).
+
+**The first two stay open,** with tests that are expected to fail. I had closed them by applying that rule after 40 s, and taking any two missing voters for a possible majority. The tester showed that a zone's loss and one reboot of 45 s
+then refused all new keys, which is far more common, so I undid it. It had also missed a server that changes sides twice, one that drains and starts on the other side, and a minority that restarts.
+The cause of all five is that each side shrinks its voters without the other. Closing them needs an agreed set of voters.
 
 A server that started just as two of four were cut off made the other two a majority. They saw that the missing two had been one, but their established owners went on deciding keys.
 They now discard their confirmations (`no_server_that_starts_as_a_partition_begins_lets_both_sides_bind_a_key`, which failed first).

@@ -50,8 +50,8 @@ const HANDOVER_DURATION_US: u64 = 10_000_000;
 /// first is the default pause timeout of clients, after which a room on failed nodes has ended for its players.
 const VOTER_LIFETIME_US: u64 = 60_000_000;
 const MINORITY_VOTER_LIFETIME_US: u64 = 600_000_000;
-/// After this long without a majority, the other nodes may be about to drop the local one from their voters.
-const MINORITY_TIMEOUT_US: u64 = 40_000_000;
+/// It ends before a minority drops its first voter, which may have failed a lifetime before the majority was lost.
+const MINORITY_TIMEOUT_US: u64 = MINORITY_VOTER_LIFETIME_US - 2 * VOTER_LIFETIME_US;
 /// A starting node trusts its member list once that has not changed for this long, or after `MAX_SETTLE_US`.
 const SETTLE_US: u64 = 300_000;
 const MAX_SETTLE_US: u64 = 3_000_000;
@@ -481,7 +481,7 @@ impl Membership {
         }
     }
 
-    /// The voters on the other side shrink with each failure there, so any two of them may have become a majority.
+    /// Voters that have failed one after another may together be a running majority.
     fn await_possible_majorities(&mut self, now_us: u64) {
         if self.view.has_majority {
             self.last_majority_us = now_us;
@@ -491,8 +491,7 @@ impl Membership {
                 let member_id = entry.member.id;
                 self.is_view_stale |= !(entry.has_changed && entry.is_in_mass_failure);
                 self.changed_members.insert(member_id, now_us);
-                // After a power loss, one zone may stay down however slowly the others start.
-                self.view.add_to_mass_failure(node_id, member_id.boot_id != BootId::UNKNOWN);
+                self.view.add_to_mass_failure(node_id, false);
             }
         }
     }
