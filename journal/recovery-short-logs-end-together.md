@@ -16,7 +16,6 @@ Those reports show that no player had more, and that nothing was [released](reco
 |---|---|---|---|
 | All players answer, and a seat with `backfill` is vacant or kicked; a disk is empty or lags | 21.8 s | 750 ms | Nothing: its next player gets only what a witness or all three disks have |
 | A player reaches a replica, but not the coordinator | Counted as absent | No wait: its report is relayed | Its objection was lost before |
-| The third server returns after two have asked for 20 s | Another 21 s | 750 ms, unless it has the best log | Nothing, since an objection now outlasts its attempt |
 | A player is absent, has not joined, or has relaunched its app in the pause | 0 to 1.5 s, or 21 to 25 s | 20.75 s | That player's frames |
 | No player was caught up in the 18 s before the servers' return | No wait | 20.75 s | The frames of a replacement or a second device |
 
@@ -41,6 +40,9 @@ On real processes, the tester's room with a vacant seat resumes after 0.9 s inst
 
 **Found on the way.** Ten power losses 10 s apart restarted the wait until connected players timed out, because they excused only 30 s of it. They now excuse 5 minutes
 (`power_losses_that_keep_restarting_the_wait_do_not_time_out_a_connected_player`). A drain that begins during the wait takes that much longer, so the simulator's episodes start after it.
+
+A tester of the fix found two forks. The wait had counted the time in which only two servers were back, but those ask only the coordinator's clients. It now starts when all three have promised
+(`the_time_with_two_servers_does_not_shorten_the_wait_for_an_objection`). And an objection was forgotten if the third server returned with a longer short log. The former coordinator now passes it on.
 
 **Cost.** The last two rows, also with intact disks. Meanwhile the room's API gives 503 and a match whose servers keep restarting within 21 s stays paused. An absent player keeps
 its seat that much longer. Clients restart their pause timeout when the wait begins, so it ends no match that would otherwise have resumed. 1,000 seeds simulate 24,634 s instead of 16,745 s.

@@ -10,9 +10,7 @@ mod promise_times;
 
 use std::collections::BTreeSet;
 
-use framelog_protocol::{
-    Feature, History, RECONNECT_WINDOW_MS, Receipt, Refusal, SeatSet, SessionId, Upstream, Witness,
-};
+use framelog_protocol::{Feature, History, RECONNECT_WINDOW_MS, Receipt, Refusal, SeatSet, Upstream, Witness};
 use framelog_replication::{HistoryCheck, Log, Replica, WitnessOutcome, WitnessReport};
 
 use self::check_notices::CheckNotices;
@@ -20,7 +18,7 @@ use self::promise_times::PromiseTimes;
 use crate::Host;
 use crate::committed::CommittedLog;
 use crate::end_confirmation::has_committed_end;
-use crate::message::Sender;
+use crate::message::{RoomMessage, Sender};
 use crate::stable_prefix::{SessionReport, get_visible_length, is_report_optional, select_reports};
 
 /// How long a recovery waits for silent sessions: a probe interval and four round trips of a slow link.
@@ -109,8 +107,7 @@ enum ClaimStatus {
 
 #[derive(Clone, Copy, Debug)]
 struct HistoryReport {
-    seats: SeatSet,
-    session_id: SessionId,
+    sender: Sender,
     claim_status: ClaimStatus,
     is_stale: bool,
     is_verified: bool,
@@ -123,7 +120,11 @@ impl HistoryReport {
     /// Returns whether the report counts in the request for `epoch`. Proof that `log` is short outlasts its request,
     /// because the player may be offline at the next one.
     fn is_valid(&self, epoch: u64, log: &Log) -> bool {
-        self.epoch == epoch || (self.is_verified && is_prefix_mismatch(&self.report, log))
+        self.epoch == epoch || self.is_verified_objection(log)
+    }
+
+    fn is_verified_objection(&self, log: &Log) -> bool {
+        self.is_verified && is_prefix_mismatch(&self.report, log)
     }
 }
 
@@ -137,6 +138,8 @@ pub(crate) struct Recovery {
     /// Whether the latest history check lacked a report, and so waited for the reconnect window.
     pub is_seat_awaited: bool,
     promise_times: PromiseTimes,
+    /// The same for history checks alone. Only those ask the players at every replica.
+    check_times: PromiseTimes,
     /// The epoch of the latest request, and for how long every other leader had been ruled out at its latest step.
     promise_age: Option<(u64, u64)>,
     pub check_notices: CheckNotices,
@@ -146,6 +149,7 @@ impl Recovery {
     pub fn discount_stall(&mut self, stall_us: u64) {
         self.silence_deadline.iter_mut().for_each(|(_, deadline_us)| *deadline_us += stall_us);
         self.promise_times.discount_stall(stall_us);
+        self.check_times.discount_stall(stall_us);
     }
 
     /// Takes in that the room has a leader, which ends the pause.
@@ -164,6 +168,21 @@ impl Recovery {
         // A client's clock may be slower by as much as the margin of its lease allows.
         let promise_age_ms = ((age_us - age_us / 20) / 1000) as u32;
         Some(ReportRequest { epoch, is_history_check: replica.get_history_check().is_some(), promise_age_ms })
+    }
+
+    /// Sends the coordinator of another replica's history check the receipts that have shown this replica's log to be short.
+    pub fn forward_objections(&self, now_us: u64, replica: &Replica, host: &mut impl Host) {
+        let Some(notice) = self.check_notices.find_current_notice(now_us) else { return };
+        for stored in self.history_reports.iter().filter(|stored| stored.is_verified_objection(replica.get_log())) {
+            let WitnessReport { length, chain_hash: hash, .. } = stored.report;
+            let upstream = Upstream {
+                witness: Some(Witness { nonce: notice.epoch, length, hash }),
+                receipt_tag: Some(host.sign_receipt(length, hash)),
+                is_witness_stale: stored.is_stale,
+                ..Upstream::default()
+            };
+            RoomMessage::Relay { sender: stored.sender, upstream }.send(&notice.coordinator, host);
+        }
     }
 
     /// Keeps the report in `upstream` if its session may hold the seats. Returns whether it did.
@@ -194,8 +213,8 @@ impl Recovery {
         };
         // The unknown sessions of a token share one report, which bounds the memory.
         let is_replaced = |other: &HistoryReport| {
-            (other.seats, other.claim_status) == (seats, claim_status)
-                && (other.session_id == session_id || claim_status == ClaimStatus::Unknown)
+            (other.sender.seats, other.claim_status) == (seats, claim_status)
+                && (other.sender.session_id == session_id || claim_status == ClaimStatus::Unknown)
         };
         self.history_reports.retain(|other| other.is_valid(epoch, log));
         if self.history_reports.iter().any(|other| is_replaced(other) && is_prefix_mismatch(&other.report, log)) {
@@ -203,8 +222,7 @@ impl Recovery {
         }
         self.history_reports.retain(|other| !is_replaced(other));
         self.history_reports.push(HistoryReport {
-            seats,
-            session_id,
+            sender,
             claim_status,
             is_stale: upstream.is_witness_stale,
             is_verified,
@@ -247,8 +265,9 @@ impl Recovery {
         let groups = history.get_creation().seat_groups.iter().filter(|_| !is_end_final);
         let verdicts: Vec<_> = groups.map(|&seats| self.get_verdict(seats, epoch, history, log)).collect();
         let reports = select_reports(log, history, |seats, session_id| {
-            let is_match =
-                |stored: &&HistoryReport| (stored.seats, stored.session_id, stored.epoch) == (seats, session_id, epoch);
+            let is_match = |stored: &&HistoryReport| {
+                (stored.sender.seats, stored.sender.session_id, stored.epoch) == (seats, session_id, epoch)
+            };
             let stored = self.history_reports.iter().find(is_match)?;
             Some(SessionReport { report: stored.report, is_stale: stored.is_stale })
         });
@@ -299,13 +318,13 @@ impl Recovery {
     }
 
     fn get_verdict(&self, seats: SeatSet, epoch: u64, committed: &History, log: &Log) -> Verdict {
-        let is_usable = |stored: &&HistoryReport| stored.seats == seats && stored.is_valid(epoch, log);
+        let is_usable = |stored: &&HistoryReport| stored.sender.seats == seats && stored.is_valid(epoch, log);
         let closed_state = committed.get_group_state(seats).filter(|state| state.is_closed());
         let judge_report = |stored: &HistoryReport| match stored.claim_status {
             _ if !stored.report.is_loaded(log) => Some(Verdict::Loading),
             _ if stored.is_verified && is_prefix_mismatch(&stored.report, log) => Some(Verdict::VerifiedMismatch),
             ClaimStatus::Superseded => None,
-            _ if closed_state.is_some_and(|state| state.session_id == Some(stored.session_id)) => None,
+            _ if closed_state.is_some_and(|state| state.session_id == Some(stored.sender.session_id)) => None,
             _ if is_prefix_mismatch(&stored.report, log) => Some(Verdict::Mismatch),
             _ if stored.is_verified => Some(Verdict::VerifiedMatch),
             ClaimStatus::Holder if stored.report.length > 0 => Some(Verdict::Match),
@@ -323,7 +342,11 @@ impl Recovery {
         let promise_us = self.promise_times.record_request(now_us, &voter_ids, node_count);
         self.promise_age = Some((epoch, now_us - promise_us));
         let window_us = u64::from(committed.get_settings().reconnect_window_ms.min(RECONNECT_WINDOW_MS)) * 1000;
-        promise_us + window_us + HISTORY_CHECK_TIMEOUT_US
+        let start_us = match replica.get_history_check() {
+            Some(_) => self.check_times.record_request(now_us, &voter_ids, node_count),
+            None => promise_us,
+        };
+        start_us + window_us + HISTORY_CHECK_TIMEOUT_US
     }
 
     fn update_silence_deadline(&mut self, now_us: u64, epoch: u64, replica: &Replica) -> u64 {

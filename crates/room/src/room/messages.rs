@@ -90,7 +90,8 @@ impl Room {
                 self.handle_relayed_message(now_us, sender, &upstream, peer.id, host)
             }
             (RoomMessage::HistoryCheck { epoch }, _) => {
-                self.cold.recovery.check_notices.handle_notice(now_us, peer, epoch, &mut self.replica, host)
+                self.cold.recovery.check_notices.handle_notice(now_us, peer, epoch, &mut self.replica, host);
+                self.cold.recovery.forward_objections(now_us, &self.replica, host);
             }
             (RoomMessage::TakeoverRequest(kind), _) => {
                 self.delivery.handle_takeover_request(now_us, kind, &mut self.timers)

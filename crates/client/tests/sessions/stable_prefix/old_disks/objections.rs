@@ -139,19 +139,43 @@ fn a_player_who_reaches_only_one_replica_objects_to_short_logs() {
     }
 }
 
-#[test]
-fn an_objection_to_two_servers_holds_when_the_third_returns() {
+/// Returns a match with three short logs of different lengths, of which that of `stopped_node` is not back yet.
+fn restart_two_short_logs(stopped_node: usize) -> Match {
     let mut game = Match::new(SETTINGS.with_reconnect_window_ms(3000));
     game.stop_lagging_node();
     game.world.run_for_ms(500);
+    let batch_count = game.world.get_batch_count(game.follower);
+    game.world.run_for_ms(500);
     game.lose_entries(|game| game.world.run_for_ms(1000));
-    game.world.is_running[game.lagging] = false;
-    game.set_links_up(true);
-    game.world.run_for_ms(6000);
-    game.set_links_up(false);
-    game.world.is_running = [true; 3];
-    game.world.run_for_ms(8000);
-    game.assert_paused();
+    game.world.restart_node_with_old_disk(game.follower, batch_count);
+    game.world.is_running[stopped_node] = false;
+    game
+}
+
+#[test]
+fn an_objection_to_two_servers_holds_when_the_third_returns() {
+    for stopped_node in 0..3 {
+        let mut game = restart_two_short_logs(stopped_node);
+        game.set_links_up(true);
+        game.world.run_for_ms(6000);
+        game.set_links_up(false);
+        game.world.is_running = [true; 3];
+        game.world.run_for_ms(8000);
+        game.assert_paused();
+    }
+}
+
+#[test]
+fn the_time_with_two_servers_does_not_shorten_the_wait_for_an_objection() {
+    for stopped_node in 0..3 {
+        let mut game = restart_two_short_logs(stopped_node);
+        game.world.run_for_ms(6000);
+        game.world.is_running = [true; 3];
+        game.world.run_for_ms(2800);
+        game.set_links_up(true);
+        game.world.run_for_ms(3000);
+        game.assert_paused();
+    }
 }
 
 #[test]
