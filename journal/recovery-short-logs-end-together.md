@@ -43,8 +43,10 @@ On real processes, the tester's room with a vacant seat resumes after 0.9 s inst
 
 A tester of the fix found two forks. The wait had counted the time in which only two servers were back, but those ask only the coordinator's clients. It now starts when all three have promised
 (`the_time_with_two_servers_does_not_shorten_the_wait_for_an_objection`). And an objection was forgotten if the third server returned with a longer short log. The former coordinator now passes it on.
+Two testers also found a hang: the time was in the coordinator's memory, so one server that kept crashing or pausing restarted the wait for ever. Each replica now counts it, and the second longest count
+decides (`one_server_that_keeps_crashing_does_not_restart_the_wait`).
 
-**Cost.** The last two rows, also with intact disks. Meanwhile the room's API gives 503 and a match whose servers keep restarting within 21 s stays paused. An absent player keeps
+**Cost.** The last two rows, also with intact disks. Meanwhile the room's API gives 503 and a match of which two servers keep restarting within 21 s stays paused. An absent player keeps
 its seat that much longer. Clients restart their pause timeout when the wait begins, so it ends no match that would otherwise have resumed. 1,000 seeds simulate 24,634 s instead of 16,745 s.
 
 **Open.** Clients of `c8de75d` cannot be told of the wait, and would time out after an outage of 39 s instead of 60 s. That is far commoner than two damaged disks, so a room whose confirming

@@ -25,6 +25,7 @@ const DIFFERENCES_KIND: u8 = 66;
 const OPEN_REPORTS_KIND: u8 = 67;
 const SESSION_KIND: u8 = 72;
 const HISTORY_CHECK_HEADER: [u8; 4] = [3, 0, 0, 90];
+const CHECK_DURATION_KIND: u8 = 91;
 
 /// The client's connection that a message came on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -134,6 +135,8 @@ pub(crate) enum RoomMessage<'a> {
     Session(SessionReport),
     /// From the coordinator of a recovery into `epoch`, while it waits for the players. It is encoded like `Age`.
     HistoryCheck { epoch: u64 },
+    /// The answer: for how long the sender has seen history checks run in this pause. It is encoded like `Age`.
+    CheckDuration { duration_ms: u32 },
     /// From a replica that may be unable to serve its clients of this kind.
     TakeoverRequest(ClientKind),
 }
@@ -189,6 +192,10 @@ impl<'a> RoomMessage<'a> {
             Self::Session(report) => {
                 writer.write_bytes(&[3, 0, 0, SESSION_KIND]);
                 report.encode(writer);
+            }
+            Self::CheckDuration { duration_ms } => {
+                writer.write_bytes(&[3, 0, 0, CHECK_DURATION_KIND]);
+                writer.write_varint(duration_ms);
             }
             Self::HistoryCheck { epoch } => {
                 writer.write_bytes(&HISTORY_CHECK_HEADER);
@@ -254,6 +261,7 @@ impl<'a> RoomMessage<'a> {
                 ([_, _, 0], age_ms) => Self::Age { milestone: Milestone::Creation, age_ms },
                 ([_, _, 1], age_ms) => Self::Age { milestone: Milestone::LastFrame, age_ms },
                 ([_, _, SPECTATOR_DEADLINE_KIND], age_ms) => Self::SpectatorDeadline { age_ms },
+                ([_, _, CHECK_DURATION_KIND], duration_ms) => Self::CheckDuration { duration_ms },
                 ([_, _, RECORD_AGE_KIND], age_s) => Self::RecordAge { age_s },
                 _ => return Err(DecodeError::Invalid("milestone")),
             },

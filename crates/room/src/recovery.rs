@@ -342,11 +342,14 @@ impl Recovery {
         let promise_us = self.promise_times.record_request(now_us, &voter_ids, node_count);
         self.promise_age = Some((epoch, now_us - promise_us));
         let window_us = u64::from(committed.get_settings().reconnect_window_ms.min(RECONNECT_WINDOW_MS)) * 1000;
-        let start_us = match replica.get_history_check() {
-            Some(_) => self.check_times.record_request(now_us, &voter_ids, node_count),
-            None => promise_us,
-        };
-        start_us + window_us + HISTORY_CHECK_TIMEOUT_US
+        let timeout_us = window_us + HISTORY_CHECK_TIMEOUT_US;
+        if replica.get_history_check().is_none() {
+            return promise_us + timeout_us;
+        }
+        // A peer of an earlier release reports no duration.
+        let own_duration_us = now_us - self.check_times.record_request(now_us, &voter_ids, node_count);
+        let shared_duration_us = self.check_notices.get_shared_duration_us(&voter_ids, node_count);
+        now_us + timeout_us.saturating_sub(own_duration_us.max(shared_duration_us))
     }
 
     fn update_silence_deadline(&mut self, now_us: u64, epoch: u64, replica: &Replica) -> u64 {

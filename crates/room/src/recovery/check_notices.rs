@@ -1,8 +1,9 @@
 //! The coordinator of a history check tells the other replicas that it is still waiting.
 //!
-//! They then start no rival recovery, and ask their own clients, which may not reach the coordinator.
+//! They then start no rival recovery, and ask their own clients, which may not reach the coordinator. They also
+//! count the time, so that the wait does not start again when the coordinator restarts or changes.
 
-use framelog_protocol::Member;
+use framelog_protocol::{Member, MemberId};
 use framelog_replication::Replica;
 
 use crate::Host;
@@ -22,6 +23,11 @@ pub(crate) struct CheckNotice {
 pub(crate) struct CheckNotices {
     next_send_us: u64,
     latest_notice: Option<Box<CheckNotice>>,
+    /// When this replica last sent or received a notice.
+    latest_check_us: Option<u64>,
+    /// The time that notices have covered in this pause.
+    duration_us: u64,
+    peer_durations_us: Vec<(MemberId, u64)>,
 }
 
 impl CheckNotices {
@@ -30,6 +36,7 @@ impl CheckNotices {
         if now_us >= self.next_send_us {
             replica.get_supporters().for_each(|voter| RoomMessage::HistoryCheck { epoch }.send(voter, host));
             self.next_send_us = now_us + NOTICE_INTERVAL_US;
+            self.extend_duration(now_us);
         }
         self.next_send_us
     }
@@ -40,11 +47,32 @@ impl CheckNotices {
         coordinator: &Member,
         epoch: u64,
         replica: &mut Replica,
-        host: &impl Host,
+        host: &mut impl Host,
     ) {
         if replica.extend_promise(now_us, coordinator.id, epoch, host) {
             self.latest_notice = Some(Box::new(CheckNotice { coordinator: *coordinator, epoch, received_us: now_us }));
+            self.extend_duration(now_us);
+            RoomMessage::CheckDuration { duration_ms: (self.duration_us / 1000) as u32 }.send(coordinator, host);
         }
+    }
+
+    fn extend_duration(&mut self, now_us: u64) {
+        let interval_us = self.latest_check_us.replace(now_us).map(|latest_us| now_us.saturating_sub(latest_us));
+        self.duration_us += interval_us.filter(|interval_us| *interval_us < NOTICE_TIMEOUT_US).unwrap_or(0);
+    }
+
+    pub fn handle_duration(&mut self, peer_id: MemberId, duration_ms: u32) {
+        self.peer_durations_us.retain(|(known_id, _)| known_id.node_id != peer_id.node_id);
+        self.peer_durations_us.push((peer_id, u64::from(duration_ms) * 1000));
+    }
+
+    /// Returns for how long all but one of `node_count` nodes have seen checks run since they last had a leader. Of the
+    /// other nodes, only the boots in `voter_ids` count.
+    pub(super) fn get_shared_duration_us(&self, voter_ids: &[MemberId], node_count: usize) -> u64 {
+        let peers = self.peer_durations_us.iter().filter(|(peer_id, _)| voter_ids.contains(peer_id));
+        let mut durations_us = Vec::from_iter(peers.map(|(_, duration_us)| *duration_us).chain([self.duration_us]));
+        durations_us.sort_unstable();
+        durations_us.into_iter().nth_back(node_count.saturating_sub(2)).unwrap_or(0)
     }
 
     /// Returns the check that another replica is running.

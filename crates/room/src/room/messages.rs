@@ -89,6 +89,9 @@ impl Room {
             (RoomMessage::Relay { sender, upstream }, _) => {
                 self.handle_relayed_message(now_us, sender, &upstream, peer.id, host)
             }
+            (RoomMessage::CheckDuration { duration_ms }, _) => {
+                self.cold.recovery.check_notices.handle_duration(peer.id, duration_ms)
+            }
             (RoomMessage::HistoryCheck { epoch }, _) => {
                 self.cold.recovery.check_notices.handle_notice(now_us, peer, epoch, &mut self.replica, host);
                 self.cold.recovery.forward_objections(now_us, &self.replica, host);

@@ -178,3 +178,19 @@ fn power_losses_that_keep_restarting_the_wait_do_not_time_out_a_connected_player
     }
     assert!(measure_recovery_ms(&mut world, None) < MAX_SEAT_WAIT_MS);
 }
+
+#[test]
+fn one_server_that_keeps_crashing_does_not_restart_the_wait() {
+    for crashing_node in 0..3 {
+        let mut world = Match::new(SETTINGS).world;
+        world.players[0].set_link_up(false);
+        (0..3).for_each(|node| world.restart_node(node));
+        world.run_for_ms(100);
+        let frame_count = world.players[1].get_confirmed_frame_count();
+        for has_resumed in [false, false, false, true] {
+            world.run_for_ms(6600);
+            assert_eq!(world.players[1].get_confirmed_frame_count() > frame_count, has_resumed, "node {crashing_node}");
+            world.restart_node(crashing_node);
+        }
+    }
+}
