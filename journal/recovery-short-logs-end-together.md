@@ -53,3 +53,6 @@ its seat that much longer. Clients restart their pause timeout when the wait beg
 players all run that release keeps its 750 ms.
 
 A log without frames is trusted once a session of every token answers. That misses a second device or a replacement that is offline: `known_issue_a_second_device_objects_to_short_logs_of_a_full_lobby`.
+
+While every notice was answered, seed 255 stalled a spectator for 370 ms after a follower was cut off from its leader, with no recovery running. That is an [open stall](varied-seeds.md#open-failures), and not fixed:
+answering only long checks merely leaves the traces of short ones unchanged.

@@ -52,7 +52,10 @@ impl CheckNotices {
         if replica.extend_promise(now_us, coordinator.id, epoch, host) {
             self.latest_notice = Some(Box::new(CheckNotice { coordinator: *coordinator, epoch, received_us: now_us }));
             self.extend_duration(now_us);
-            RoomMessage::CheckDuration { duration_ms: (self.duration_us / 1000) as u32 }.send(coordinator, host);
+            // Most checks end sooner.
+            if self.duration_us >= NOTICE_TIMEOUT_US {
+                RoomMessage::CheckDuration { duration_ms: (self.duration_us / 1000) as u32 }.send(coordinator, host);
+            }
         }
     }
 
