@@ -43,13 +43,21 @@ impl FrameCloser {
     pub fn new(context: &mut SequencerContext, tail: &History) -> Self {
         let now_us = context.now_us;
         context.inputs.prepare_takeover(now_us, tail, context.presence);
-        // An inherited schedule that is far ahead comes from a report that was delayed.
+        // An inherited schedule that is far ahead comes from a delayed report, or from a leader whose clock jumped.
         let latest_due_us = now_us + if tail.get_frame_count() == 0 { START_LEAD_US } else { MAX_SCHEDULE_LEAD_US };
         let previous_frame = tail.get_frame_count().saturating_sub(1);
-        context.schedule.take_if(|schedule| schedule.get_due_us(tail.get_settings(), previous_frame) > latest_due_us);
+        let discarded = context
+            .schedule
+            .take_if(|schedule| schedule.get_due_us(tail.get_settings(), previous_frame) > latest_due_us);
         let frame_count = tail.get_frame_count().saturating_sub(context.committed_frame_count) + 1;
         let next_due_us = context.frame_commit_us + tail.get_settings().get_frame_time_us(frame_count);
         let next_due_us = next_due_us + if context.committed_frame_count == 0 { START_LEAD_US } else { 0 };
+        // Without a schedule the room would count as paused, and wait for its players to reconnect.
+        if let Some(Schedule { id, .. }) = discarded.filter(|_| tail.get_frame_count() > 0) {
+            let room_time_us = tail.get_settings().get_frame_time_us(tail.get_frame_count());
+            let origin_us = next_due_us.min(now_us) as i64 - room_time_us as i64;
+            *context.schedule = Some(Schedule { id: id.wrapping_add(1), origin_us });
+        }
         Self {
             is_waiting: false,
             is_stalled: false,
