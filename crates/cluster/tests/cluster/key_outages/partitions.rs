@@ -76,8 +76,8 @@ fn no_restart_in_a_partition_of_a_day_makes_a_second_room_or_hides_one_from_a_li
 fn check_side_changes(delay_s: u64, event: Event) {
     let get_indices = |mask: u32| Vec::from_iter((0..5).filter(|index| mask >> index & 1 == 1));
     for final_mask in (0u32..1 << 5).filter(|mask| mask.count_ones() == 3) {
-        let indices = get_indices(final_mask);
-        for (first, second) in [1, 2].map(|count| indices.split_at(count)) {
+        for first_mask in (1..final_mask).filter(|mask| mask & !final_mask == 0) {
+            let (first, second) = (&get_indices(first_mask), &get_indices(final_mask ^ first_mask));
             let description = format!("{second:?} join {first:?} after {delay_s} s, {event:?}");
             let execution = &mut Execution::new(Network::new(final_mask.into()).with_servers(5), description);
             execution.skip_seconds(20);
@@ -87,7 +87,7 @@ fn check_side_changes(delay_s: u64, event: Event) {
             execution.cut_off_servers(second);
             execution.apply_event(second, event);
             execution.network.run_for_ms(8000);
-            for (duration_s, key_count) in [(40, 4), (700, 8)] {
+            for (duration_s, key_count) in [(40, 16), (700, 20)] {
                 execution.skip_seconds(duration_s);
                 execution.list_sides().iter().for_each(|side| _ = execution.request_keys(side, key_count));
             }
