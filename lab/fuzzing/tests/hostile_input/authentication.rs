@@ -331,7 +331,9 @@ fn a_lying_witness_cannot_prevent_recovery_by_all_replicas() {
     assert!(testimony_count > 0 && cluster.find_leader().is_none());
     cluster.start_node(absent_index).unwrap();
     let frame_count = cluster.players[0].confirmed_frame_count;
-    cluster.run_until(|cluster| cluster.players[0].confirmed_frame_count > frame_count + 60);
+    // The liar counts as an absent player, for whom the recovery waits 21 s.
+    cluster.run_for_us(24_000_000);
+    assert!(cluster.players[0].confirmed_frame_count > frame_count + 60);
 }
 
 /// A recovery by witnesses keeps only what players have, so a spectator must not get ahead of them.
