@@ -15,4 +15,4 @@ correct seat. If the game crashed instead, the leader's death hid the difference
 a roommate is offline would close that. It was not built, because it adds about 24 messages a second to most rooms during a regional outage.
 
 The tester's duels with a crash still say `agreed`. A wrong guess was that the leader had transferred the room: a trace showed that it died just before its next handover.
-A transfer does lose such reports too. Sending all uncompared ones at its start cured a test with a drain, but seed 34 then hung in a recovery, which was not diagnosed, so that change was left out.
+A transfer does lose such reports too. Sending all uncompared ones at its start cured a test with a drain, but seed 34 then failed, so that change was left out. The cause proved to be [an unrelated wait](recovery-waits-for-connected-players.md).

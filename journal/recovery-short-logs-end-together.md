@@ -57,4 +57,4 @@ A log without frames is trusted once a session of every token answers. That miss
 While every notice was answered, seed 255 stalled a spectator for 370 ms after a follower was cut off from its leader, with no recovery running. That is an [open stall](varied-seeds.md#open-failures), and not fixed:
 answering only long checks merely leaves the traces of short ones unchanged.
 
-Of 4,000 fresh seeds, 31003621 was still checking its history 5 s after the heal, with an empty disk and reliable players. It is not diagnosed. The earlier check excused any wait beside a damaged disk.
+Of 4,000 fresh seeds, 31003621 was still checking its history 5 s after the heal, with an empty disk and reliable players. Its player [had no lease](recovery-waits-for-connected-players.md). The earlier check excused any wait beside a damaged disk.

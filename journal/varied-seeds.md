@@ -61,6 +61,7 @@ None had a conflicting, altered or lost frame, or a broken invariant.
 | `76a28fa` | 15000000 | 5,000 | 6 | 2 |
 | `df64dcb` | 16000000 | 12,000 | 12 | 8 |
 | `2be0cfb` | 17000000 | 12,000 | 19 | 9 |
+| `7b24da7` | 36000000 | 10,000 | 17 | 8 |
 
 A seed that passes at a later commit may only have another trace.
 
@@ -84,6 +85,17 @@ A seed that passes at a later commit may only have another trace.
 [Rare failures](rare-failures.md#open) lists them. Those of `f6659bb` led to [the confirmed end](confirmed-end.md),
 [overlapping waits](waits-that-add-up.md) and the fixes for [stuck clients](stuck-clients.md). In seed 4077160, four handovers in 2 s each
 restarted the 1.5 s wait for the final checksums; a stopped match now plans none. Seed 4201794 looked like a [lone log](lone-logs.md), which was not confirmed.
+
+The 17 failures at `7b24da7`:
+
+| Kind | Count | Seeds | Cause |
+|---|---|---|---|
+| No confirmation within 5 s | 6 | 36000525, 36001261, 36004123, 36005132, 36006606, 36008030 | Open. [No connected player has a lease](recovery-waits-for-connected-players.md), so the recovery waits 21 s. Each room then resumes |
+| A repeated key gets 503 beside a silent server | 1 | 36001778 | The other three had not caught up with the key's shard, so [they await the silent one](api-keys-wait-after-restart.md), here 21 s after the last restart. The key's room, which nobody had joined, had waited for its players until 0.5 s before the fault. The key gave 503 during that wait too |
+| Creation takes over 1 s beside a server with a small MTU | 1 | 36006438 | Open. The first coordinator started a room on its own server, and took about 0.7 s to commit it. The second found that room uncommitted, and waited for it |
+| None of 54 frames has a returned player's input | 1 | 36009856 | A false alarm, not corrected: the match had ended 3.5 s before its only player relaunched. With one server dead, the new session got the end 20 s after it was proposed, and the checker counted the frames that it received late as played after the return |
+| A spectator stalls for 4.2 s | 1 | 36009272 | All three players relaunched while one of three servers was dead, which leaves no witness to extend the [stable prefix](stable-prefix.md). The stall ended with that server's return |
+| A stall of 302 to 397 ms | 7 | 36003106, 36003215, 36003587, 36005953, 36006099, 36007588, 36009463 | Not traced |
 
 These failures at `fdee6d5` are not diagnosed:
 

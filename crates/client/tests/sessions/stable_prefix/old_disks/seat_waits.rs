@@ -64,6 +64,21 @@ fn players_who_are_joining_do_not_delay_a_recovery() {
     }
 }
 
+/// A session has no witness lease until it has received its claim. See `journal/recovery-waits-for-connected-players.md`.
+#[test]
+#[should_panic(expected = "the recovery waited for connected players")]
+fn known_issue_players_who_have_not_received_their_claims_do_not_delay_a_recovery() {
+    let mut world = World::with_players(SETTINGS, SessionConfig::default());
+    // The handshakes are complete, and no entry has arrived.
+    world.run_for_ms(20);
+    world.players.iter_mut().for_each(|player| player.downlink.is_blocked = [true; 3]);
+    world.run_for_ms(1500);
+    world.players.iter_mut().for_each(|player| player.set_link_up(true));
+    let recovery_ms = measure_recovery_ms(&mut world, None);
+    assert!(recovery_ms < MAX_SEAT_WAIT_MS, "recovery_ms = {recovery_ms} exceeds one reconnect window");
+    assert!(recovery_ms < 2000, "the recovery waited for connected players: recovery_ms = {recovery_ms}");
+}
+
 #[test]
 fn a_wait_for_an_absent_player_delays_readiness_only_if_entries_have_lost_a_copy() {
     for (is_old, is_empty) in [(false, false), (true, false), (false, true)] {
