@@ -8,4 +8,4 @@
 
 **Fix.** It now continues on a schedule that follows from the latest commit, as a follower that never got a report does.
 
-**Test.** Seed 221 of `the_first_seeds_pass_and_reach_every_recovery_rule` failed before. There is no directed test.
+**Test.** Seed 221 of `the_first_seeds_pass_and_reach_every_recovery_rule` failed before. `successor_that_discards_its_inherited_schedule_does_not_wait_as_after_a_pause` waits 450 ms without the fix, and 200 ms with it.

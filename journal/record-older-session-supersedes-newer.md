@@ -46,6 +46,7 @@ Such an answer now counts only after four challenges (`holder_whose_first_welcom
 **Tests.** `crates/client/tests/sessions/reconnect/session_order.rs`, in which the cases with starts 300 ms apart and with a rolling restart failed before, and `crates/room/src/presence/sessions/tests.rs`.
 
 **Cost.** 128 bytes for each handshake of a player. A contested holder repeats one handshake, and a relaunch that seems older waits 2 s. A launch that died before its claim counts toward the 100 claims.
+By the code, a replica records 100 sessions of a token, which is the [documented limit](../docs/internals/protocol.md). It does not order further ones, and their hellos do not restart the reconnect window.
 The wire version is unchanged, and games need the new client.
 
 **A side effect.** The further datagram changed the losses in `relaunched_players_and_late_spectators_use_snapshots_through_a_power_loss`, which then failed, as did 2 of 16 other seeds. All suppliers of a spectator's snapshot

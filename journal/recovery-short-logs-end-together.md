@@ -52,6 +52,8 @@ its seat that much longer. Clients restart their pause timeout when the wait beg
 **Open.** Clients of `c8de75d` cannot be told of the wait, and would time out after an outage of 39 s instead of 60 s. That is far commoner than two damaged disks, so a room whose confirming
 players all run that release keeps its 750 ms.
 
+The counts of the wait are only in memory, so two servers that restart every 6.6 s keep a room paused: `known_issue_two_servers_that_keep_crashing_do_not_restart_the_wait`.
+
 A log without frames is trusted once a session of every token answers. That misses a second device or a replacement that is offline: `known_issue_a_second_device_objects_to_short_logs_of_a_full_lobby`.
 
 While every notice was answered, seed 255 stalled a spectator for 370 ms after a follower was cut off from its leader, with no recovery running. That is an [open stall](varied-seeds.md#open-failures), and not fixed:

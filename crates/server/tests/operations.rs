@@ -101,27 +101,41 @@ fn the_rooms_of_a_removed_thread_are_archived_by_one_start_only() {
     assert!(record_count <= first_thread_count, "{record_count} records, but thread 0 had {first_thread_count} rooms");
 }
 
+/// Starts one thread on a copy of the data directory `fixture_name`, and returns the number of its archived rooms.
+fn count_records_after_upgrade(fixture_name: &str, retention_s: u32, were_threads_removed: bool) -> f64 {
+    let directory = tempfile::tempdir().unwrap();
+    let options = build_options(3, directory.path()).remove(1);
+    let path = options.data_directory.clone().unwrap();
+    let status = Command::new("cp").args(["-R", &format!("tests/fixtures/c8de75d/{fixture_name}")]).arg(&path).status();
+    assert!(status.unwrap().success());
+    if !were_threads_removed {
+        std::fs::copy(path.join("replays/1/members"), path.join("replays/0/members")).unwrap();
+    }
+    let server = TestServer::start(&ServeOptions { threads: Some(1), retention_s: Some(retention_s), ..options });
+    let has_synced = || get_thread_metrics(&server, "framelog_wal_written_bytes_total").iter().sum::<f64>() > 0.0;
+    wait_until("the WAL is synchronized", has_synced);
+    get_thread_metrics(&server, "framelog_archived_rooms")[0]
+}
+
 /// The fixture is the directory of server 1 after `c8de75d` had gone from three threads to one, and the results of 12
 /// rooms had expired with `retention_s` 60. Its WAL still has the removed threads' logs. Never regenerate it.
 #[test]
 fn expired_rooms_of_a_thread_that_c8de75d_removed_are_not_archived_again() {
-    let count_records = |retention_s, were_threads_removed: bool| {
-        let directory = tempfile::tempdir().unwrap();
-        let options = build_options(3, directory.path()).remove(1);
-        let path = options.data_directory.clone().unwrap();
-        let status = Command::new("cp").args(["-R", "tests/fixtures/c8de75d/fewer-threads"]).arg(&path).status();
-        assert!(status.unwrap().success());
-        if !were_threads_removed {
-            std::fs::copy(path.join("replays/1/members"), path.join("replays/0/members")).unwrap();
-        }
-        let server = TestServer::start(&ServeOptions { threads: Some(1), retention_s: Some(retention_s), ..options });
-        let has_synced = || get_thread_metrics(&server, "framelog_wal_written_bytes_total").iter().sum::<f64>() > 0.0;
-        wait_until("the WAL is synchronized", has_synced);
-        get_thread_metrics(&server, "framelog_archived_rooms")[0]
+    let count_records = |retention_s, were_threads_removed| {
+        count_records_after_upgrade("fewer-threads", retention_s, were_threads_removed)
     };
     assert_eq!(count_records(60, true), 0.0, "expired rooms have records again");
     assert!(count_records(3600, true) > 0.0, "a room within its retention may never have had a record");
     assert!(count_records(60, false) > 0.0, "the stored clock of an idle thread lags, although it still ran");
+}
+
+/// The fixture is like `fewer-threads`, but the threads were lowered after a SIGKILL, and `c8de75d` then ran for only
+/// 35 s, in which all 12 results expired. Never regenerate it.
+#[test]
+#[should_panic(expected = "expired rooms have records again")]
+fn known_issue_expired_rooms_of_a_thread_that_c8de75d_has_just_removed_without_a_drain_are_not_archived_again() {
+    let record_count = count_records_after_upgrade("fewer-threads-without-drain", 60, true);
+    assert_eq!(record_count, 0.0, "expired rooms have records again");
 }
 
 #[test]

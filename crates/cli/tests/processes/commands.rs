@@ -1,6 +1,9 @@
 //! The command line as a user types it.
 
 use std::fs;
+use std::net::Shutdown;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::process::{Command, Output};
 use std::time::{Duration, SystemTime};
@@ -138,4 +141,17 @@ fn frames_in_pairs_take_fewer_bytes_than_a_datagram_per_frame() {
     assert_all_matches_completed(&report);
     // The headers alone of 60 datagrams take 3,000 bytes.
     assert!(report.metrics.get("uplink_bytes_per_player_s").unwrap() < 2900.0, "{report}");
+}
+
+#[test]
+#[should_panic(expected = "failed printing to stdout")]
+fn known_issue_simulate_does_not_panic_on_a_closed_output() {
+    let directory = create_directory_with_scenario(1.0, "");
+    // Unlike the closing of a pipe, a shutdown also holds while another test's child has inherited the descriptor.
+    let (writer, _reader) = UnixStream::pair().unwrap();
+    writer.shutdown(Shutdown::Write).unwrap();
+    let mut command = Command::new(PROGRAM);
+    command.args(["simulate", "test.toml", "--threads", "1"]).current_dir(&directory).stdout(OwnedFd::from(writer));
+    let stderr = String::from_utf8(command.output().unwrap().stderr).unwrap();
+    assert!(!stderr.contains("panicked"), "{stderr}");
 }

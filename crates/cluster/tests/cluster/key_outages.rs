@@ -1,6 +1,7 @@
 //! Every set of two or three servers goes missing for a long time, while the others run on, restart or are redeployed.
 //! No key may get a second room, and bound and new keys must work once the servers are back.
 
+mod lost_servers;
 mod partitions;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -124,6 +124,22 @@ fn successor_does_not_await_a_player_whose_latest_input_was_missed() {
 }
 
 #[test]
+fn successor_that_discards_its_inherited_schedule_does_not_wait_as_after_a_pause() {
+    let mut fixture = Fixture::start_match();
+    fixture.send_inputs(4);
+    fixture.run_until(|tail| tail.get_frame_count() == 1);
+    fixture.frame_commit_us = fixture.now_us;
+    // This puts frame 0 further in the future than `MAX_SCHEDULE_LEAD_US`.
+    fixture.schedule.as_mut().unwrap().origin_us += 391_000;
+    fixture.call(|sequencer, context, _| *sequencer = Sequencer::new(context, sequencer.get_tail().clone(), 0));
+    let inputs = Some(InputRuns { first_frame: 1, bytes: &[3, 7] });
+    (0..3).for_each(|seat| fixture.send(create_sender(seat), Upstream { inputs, ..Upstream::default() }));
+    let wait_us = fixture.run_until(|tail| tail.get_frame_count() >= 2);
+    // Seat 3 is awaited only for the grace period of a takeover, not for the 450 ms after a pause.
+    assert!(wait_us <= 200_000, "wait_us = {wait_us}");
+}
+
+#[test]
 fn deposed_leaders_uncommitted_frames_supply_no_input_after_its_reelection() {
     let (mut deposed, mut successor) = (Fixture::start_match(), Fixture::start_match());
     // Seat 3's input of 7 reaches only the successor, whose frame 0 is the committed one.

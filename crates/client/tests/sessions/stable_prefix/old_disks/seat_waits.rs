@@ -209,3 +209,18 @@ fn one_server_that_keeps_crashing_does_not_restart_the_wait() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "the room is still paused after 66 s")]
+fn known_issue_two_servers_that_keep_crashing_do_not_restart_the_wait() {
+    let mut world = Match::new(SETTINGS).world;
+    world.players[0].set_link_up(false);
+    (0..3).for_each(|node| world.restart_node(node));
+    world.run_for_ms(100);
+    let frame_count = world.players[1].get_confirmed_frame_count();
+    for _ in 0..10 {
+        world.run_for_ms(6600);
+        (0..2).for_each(|node| world.restart_node(node));
+    }
+    assert!(world.players[1].get_confirmed_frame_count() > frame_count, "the room is still paused after 66 s");
+}

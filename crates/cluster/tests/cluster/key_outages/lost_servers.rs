@@ -1,0 +1,56 @@
+//! Servers that stay lost while others drain or restart. New keys must resume without an operator.
+
+use super::Execution;
+use crate::harness::Network;
+use crate::lifecycle::drain_nodes;
+
+/// Node 0 dies and is replaced under a new id, and then node 2 dies. Node 1 may restart before the replacement.
+fn check_death_after_replacement(has_restart: bool) {
+    let mut network = Network::new(0).with_servers(3);
+    network.run_for_ms(20_000);
+    network.stop_node(0);
+    network.run_for_ms(20_000);
+    has_restart.then(|| drain_nodes(&mut network, &[1]));
+    network.run_for_ms(45_000);
+    has_restart.then(|| network.start_node(1));
+    network.run_for_ms(20_000);
+    network.add_server(0, 1);
+    network.run_for_ms(20_000);
+    network.stop_node(2);
+    network.run_for_ms(45_000);
+    let key_count = Execution::new(network, String::new()).request_keys(&[1, 3], 16).len();
+    assert_eq!(key_count, 16, "new keys are refused 45 s after the second death");
+}
+
+#[test]
+fn keys_resume_after_a_death_that_follows_a_replacement() {
+    check_death_after_replacement(false);
+}
+
+#[test]
+#[should_panic(expected = "new keys are refused 45 s after the second death")]
+fn known_issue_keys_resume_after_a_death_that_follows_a_restart_and_a_replacement() {
+    check_death_after_replacement(true);
+}
+
+/// Five nodes lose the zone of nodes 0 and 3, and node 2 is scaled in after `delay_s`.
+fn check_scale_in_after_zone_loss(delay_s: u64) {
+    let execution = &mut Execution::new(Network::new(2).with_servers(5), String::new());
+    execution.network.run_for_ms(20_000);
+    [0, 3].into_iter().for_each(|index| execution.network.stop_node(index));
+    execution.network.run_for_ms(delay_s * 1000);
+    drain_nodes(&mut execution.network, &[2]);
+    execution.skip_seconds(15 * 60);
+    assert_eq!(execution.request_keys(&[1, 4], 16).len(), 16, "new keys are refused 15 minutes after the scale-in");
+}
+
+#[test]
+fn keys_resume_after_a_scale_in_two_minutes_after_the_loss_of_a_zone() {
+    check_scale_in_after_zone_loss(120);
+}
+
+#[test]
+#[should_panic(expected = "new keys are refused 15 minutes after the scale-in")]
+fn known_issue_keys_resume_after_a_scale_in_25_s_after_the_loss_of_a_zone() {
+    check_scale_in_after_zone_loss(25);
+}
