@@ -71,3 +71,11 @@ Runs of 100 processes with ten random crashes and ten pauses:
 | Intact, two runs | 2 | 21 and 43 rooms counted as stuck. The load generator was up to 17 s late in the first, and still reading confirmed frames when it ended |
 
 `scenarios/cold-start.toml` therefore crashes one server, the busiest.
+
+## 1,000 processes on 32 cores
+
+`framelog run scenarios/cold-start.toml --size cluster`, once, with a release build of 7b24da7 on an otherwise idle machine. All servers became ready within the runner's 60 s. 237 of 243 rooms were admitted, and all of those played to their end
+through the crash and the pause, with no violation. The rooms that the faults hit stalled for at most 163 ms.
+
+The run still failed: other rooms stalled for up to 600 ms, 6 to 10 s after the crash, and the load generator itself stopped for 279 ms. Up to 886 threads were runnable. The likely cause is the round of confirmations
+between all pairs of nodes that follows a failure, here a million requests on one machine. That was not profiled.

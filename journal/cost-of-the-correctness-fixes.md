@@ -21,6 +21,22 @@ Each commit ran three times, alternately, on an otherwise idle virtual machine w
 
 Only the traffic differs beyond the ranges: 7% down, which matches the [receipts](receipts.md), and 1.5% up.
 
+The same with later fixes; again all six runs held every gate:
+
+| | c8de75d | 7b24da7 |
+|---|---|---|
+| Rooms per core | 460 (436–486) | 440 (430–457) |
+| Downlink bytes per player and second | 2,559 (2,557–2,560) | 2,733 (2,730–2,736) |
+| Uplink bytes per player and second | 3,613 (3,608–3,613) | 3,695 (3,695–3,697) |
+| Server memory, MiB | 136 (134–138) | 142 (139–144) |
+| Power loss: stall p99, ms | 77 (76–239) | 84 (80–237) |
+| Power loss: longest stall, ms | 203 (202–239) | 221 (207–237) |
+| Pause: stall p99, ms | 80 (76–81) | 83 (79–86) |
+| Pause: longest stall, ms | 202 (201–219) | 201 (198–203) |
+| Catch-up p99 after the storm, ms | 201 (198–205) | 206 (201–210) |
+
+The uplink is now 2.3% larger. Rooms per core were lower in each pair, by 1 to 6%.
+
 ## Earlier, with fewer of the fixes
 
 **Method.** `framelog run` with the demo's scenario, changed to 6 s of warm-up, 15 s of measurement, matches of 22 s and the power loss at 9 s. Three servers and the load generator shared

@@ -117,6 +117,7 @@ impl<'a> Cluster<'a> {
         self.terminate_servers(server_ids, Signal::KILL)?;
         let start_us = get_now_us();
         sleep_ms(duration_ms);
+        self.faults.restart_indices.push(self.faults.pauses_us.len());
         self.faults.pauses_us.push(start_us..get_now_us());
         self.start_servers(server_ids.iter().copied())
     }

@@ -94,9 +94,11 @@ macro_rules! require {
 
 impl RoomChecker<'_> {
     fn is_paused(&self, time_ms: u64) -> bool {
-        let mut pauses = self.faults.pauses_us.iter().map(|pause| pause.start / 1000..pause.end / 1000);
-        pauses.any(|pause| {
-            pause.start <= time_ms + MAX_INJECTION_MS && time_ms < self.get_wait_end_ms(&pause) + MAX_RESUME_MS
+        let pauses = self.faults.pauses_us.iter().map(|pause| pause.start / 1000..pause.end / 1000);
+        pauses.enumerate().any(|(index, pause)| {
+            let is_restart = self.faults.restart_indices.contains(&index);
+            let end_ms = if is_restart { self.get_wait_end_ms(&pause) } else { pause.end };
+            pause.start <= time_ms + MAX_INJECTION_MS && time_ms < end_ms + MAX_RESUME_MS
         })
     }
 
