@@ -13,7 +13,7 @@ None of these is fixed.
 | Three damaged disks, and a session that no log names | That session has a receipt |
 | A memory snapshot | Connected players hold receipts, which only recoveries verify |
 | Three former members with old disks | Their member files name silent peers, and nothing requires them to resume within 1.5 s |
-| A second room after one lost disk and one server that is unreachable for 10 s | The servers see both faults, so 503 is allowed. The test of this case stops at 9 s |
+| A second room after one lost disk and one server that is unreachable for 10 s | The servers see both faults, so 503 is allowed. `known_issue_a_key_outlasts_one_empty_disk_beside_one_stopped_server` shows it |
 | 404 behind a long partition | Nothing requires a 404 |
 
 **Why the recovery beside two empty disks stays.** The reviewer suggested undoing it, with the [early repair](death-after-zone-loss.md) that it makes possible. Before, a zone's loss and one server's death ended matches.

@@ -47,6 +47,20 @@ fn two_failed_holders_are_awaited_if_the_third_has_lost_its_disk() {
 }
 
 #[test]
+#[should_panic(expected = "the key made a second room")]
+fn known_issue_a_key_outlasts_one_empty_disk_beside_one_stopped_server() {
+    let mut network = Network::new(0).with_servers(3);
+    network.run_for_ms(20_000);
+    network.stop_node(1);
+    network.run_for_ms(20_000);
+    let room_id = network.create_room(0, Some("key")).unwrap().room_id;
+    network.stop_node(2);
+    network.start_node_with_empty_disk(0);
+    network.restore_node(1);
+    assert_key_is_kept(&mut network, 1, room_id, 60_000);
+}
+
+#[test]
 fn two_failures_without_a_restart_refuse_no_key_after_20_seconds() {
     let mut network = Network::new(4).with_servers(6);
     network.run_for_ms(20_000);
