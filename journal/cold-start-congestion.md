@@ -79,3 +79,5 @@ through the crash and the pause, with no violation. The rooms that the faults hi
 
 The run still failed: other rooms stalled for up to 600 ms, 6 to 10 s after the crash, and the load generator itself stopped for 279 ms. Up to 886 threads were runnable. The likely cause is the round of confirmations
 between all pairs of nodes that follows a failure, here a million requests on one machine. That was not profiled.
+
+With 500 servers the same scenario held every gate, once: all 243 rooms were admitted and completed, and the longest stall was 189 ms. No size in between was tried.

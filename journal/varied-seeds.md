@@ -109,3 +109,6 @@ These failures at `fdee6d5` are not diagnosed:
 | A stall over the limit | 9001077, 9001356, 9004383, 9007202, 9012481, 9015821, 9020471, 9026974, 9033734, 9037628, 9038288, 9044419, 9057536, 9057628, 9067008, 9073966, 9076005, 9080470, 9084960, 9089603, 9089683, 9097107, 9100102, 9117778 |
 
 Seeds 21,000,000 to 21,031,000 at `418ba44` had no lost, changed or conflicting frame. 193 had [a needless `has_gap`](feed-gap-after-clock-step.md), 19 a stall over the limit, and 11 a room that did not resume within 5 s.
+
+Of the seeds 36,010,000 to 36,016,000 at `7b24da7`, 16 failed, none with a lost or changed frame: eight stalls, six rooms that did not resume within 5 s, one unanswered join (36014508) and one waiting spectator (36012310).
+Only the last was traced. Its room ended during a move, which completed 17 s later, just before the run's end. Before that its leadership rotated every 750 ms, which is not explained.
