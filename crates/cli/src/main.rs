@@ -1,5 +1,10 @@
 //! The `framelog` binary. Each subcommand has one file in `commands`.
 
+// Unlike the macros of `std`, these do not panic if the output is a closed pipe.
+#[macro_use(eprintln)]
+#[cfg_attr(feature = "lab", macro_use(print, println))]
+extern crate anstream;
+
 mod allocator;
 mod command_line;
 mod commands;

@@ -144,14 +144,14 @@ fn frames_in_pairs_take_fewer_bytes_than_a_datagram_per_frame() {
 }
 
 #[test]
-#[should_panic(expected = "failed printing to stdout")]
-fn known_issue_simulate_does_not_panic_on_a_closed_output() {
+fn simulate_saves_its_report_although_its_output_is_closed() {
     let directory = create_directory_with_scenario(1.0, "");
     // Unlike the closing of a pipe, a shutdown also holds while another test's child has inherited the descriptor.
     let (writer, _reader) = UnixStream::pair().unwrap();
     writer.shutdown(Shutdown::Write).unwrap();
     let mut command = Command::new(PROGRAM);
-    command.args(["simulate", "test.toml", "--threads", "1"]).current_dir(&directory).stdout(OwnedFd::from(writer));
-    let stderr = String::from_utf8(command.output().unwrap().stderr).unwrap();
-    assert!(!stderr.contains("panicked"), "{stderr}");
+    command.args(["simulate", "test.toml", "--threads", "1", "--report", "run.json"]).current_dir(&directory);
+    command.stdout(OwnedFd::from(writer.try_clone().unwrap())).stderr(OwnedFd::from(writer));
+    assert_eq!(command.status().unwrap().code(), Some(0));
+    assert_all_matches_completed(&read_report(&directory.path().join("run.json")));
 }
