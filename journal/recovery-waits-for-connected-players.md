@@ -1,6 +1,6 @@
 # A recovery waits 21 s although every player answers
 
-**Found by** simulator sweeps, as "no confirmation within 5 s": 6 of 10,000 seeds at `7b24da7`. **Open.**
+**Found by** simulator sweeps, as "no confirmation within 5 s": 6 of 10,000 seeds at `7b24da7`.
 
 **Symptom.** All replicas are candidates in one epoch, and one asks for witnesses. The players are connected and have reported. The disks may be intact.
 
@@ -17,11 +17,13 @@ The last row is the documented cost of that rule. The first two pause a match th
 
 **A wrong guess.** Seed 34 was taken for a lasting hang, because the checker stops after 5 s. With a checker that excuses the wait, all ten seeds resume 16.5 to 21.3 s after the heal and pass every other check.
 
-**No fix was built.** Both options relax a rule that protects confirmed frames, and need the model check first.
+**Fix.** A session without its claim reports an *initial* lease, which runs from its start. The coordinator accepts it only for a seat's first claim, and only if that is committed.
+While a seat is unclaimed every committed entry is stable, so no leader began its 20 s before that claim, and the session started earlier still. For a later claim the 20 s can have
+begun before the session did, so a relaunched app still needs its claim.
 
-| Option (on paper) | What has to be shown |
-|---|---|
-| A session without its claim has a lease from its start | That no leader released entries in that time. The leader's 20 s can have begun before the session did |
-| A closed seat does not keep a lobby from being full | That the lost entries gave the seat to no replacement. Otherwise it widens the open case of the full lobby |
+**Rejected.** Letting a closed seat not count against a full lobby would have widened [a loss](recovery-full-lobby-loses-frames.md).
 
-**Test.** `known_issue_players_who_have_not_received_their_claims_do_not_delay_a_recovery` shows the first row with intact disks: 20.8 s, against 0.2 s if the claims have arrived.
+**Tests.** `players_who_have_not_received_their_claims_do_not_delay_a_recovery` took 20.8 s before. `the_lease_of_a_first_session_that_lacks_its_claim_ends_before_a_release` and the model `release`
+guard the other side.
+
+**Cost.** None.

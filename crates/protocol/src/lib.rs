@@ -71,5 +71,5 @@ pub use settings::*;
 pub use snapshot::{ChunkRequest, MAX_SNAPSHOT_STATE_BYTES, SnapshotDigest, SnapshotDownload, SnapshotKey, Transfer};
 pub use token::{ClientKey, TOKEN_VERSION, Token};
 pub use trailing_field::deserialize_trailing_field;
-pub use upstream::{ChecksumBatch, LinkState, Upstream, Witness};
+pub use upstream::{ChecksumBatch, LeaseStatus, LinkState, Upstream, Witness};
 pub use welcome_cookie::WelcomeCookie;

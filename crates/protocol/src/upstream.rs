@@ -31,8 +31,9 @@ const HAS_NARROW_DOWNLINK: u32 = 1 << 17;
 const HAS_ACTIONS: u32 = 1 << 21;
 const AWAITS_SNAPSHOT: u32 = 1 << 22;
 const IS_TRANSFER: u32 = 1 << 23;
-const IS_WITNESS_STALE: u32 = 1 << 24;
 const HAS_RECEIPT: u32 = 1 << 25;
+const HAS_CURRENT_LEASE: u32 = 1 << 26;
+const HAS_INITIAL_LEASE: u32 = 1 << 27;
 const STEADY_FLAGS: u32 = WANTS_ENTRIES | IS_PLAYING | HAS_INPUTS;
 const LINK_STATE_FLAGS: u32 = WANTS_DUPLICATES | (MAX_LOSS_RUN_LENGTH as u32) << LOSS_RUN_LENGTH_SHIFT;
 
@@ -80,6 +81,18 @@ pub struct Witness {
     pub hash: u64,
 }
 
+/// Whether a witness rules out that a leader has served entries without any player's acknowledgement.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum LeaseStatus {
+    /// The session has been out of contact for too long, or its client keeps no lease.
+    #[default]
+    Expired,
+    /// The session has not received its claim, and started less than one lease ago.
+    Initial,
+    /// The session has received its claim, and started or was caught up less than one lease ago.
+    Current,
+}
+
 /// A message from a client. Bytes after it are padding: a replica sends an unvalidated address no more bytes than
 /// it got from there, so a client that hears nothing pads its datagrams to be answered at once.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -116,8 +129,8 @@ pub struct Upstream<'a> {
     pub witness: Option<Witness>,
     /// The tag of the [`Receipt`](crate::Receipt) for the prefix that `witness` reports.
     pub receipt_tag: Option<u32>,
-    /// The session has been out of contact for so long that a leader may have served entries without it.
-    pub is_witness_stale: bool,
+    /// It is sent only with `witness`.
+    pub lease_status: LeaseStatus,
     /// Checksums not yet acknowledged. They are best sent a few frames at a time, and again to a new leader.
     pub checksums: Option<ChecksumBatch<'a>>,
     /// The receiver is to use the [`LinkState`] of an earlier message. Only a steady message is encoded so.
@@ -186,7 +199,8 @@ impl<'a> Upstream<'a> {
             (self.is_leaving, IS_LEAVING),
             (self.has_finished, HAS_FINISHED),
             (self.witness.is_some(), HAS_WITNESS),
-            (self.is_witness_stale && self.witness.is_some(), IS_WITNESS_STALE),
+            (self.witness.is_some() && self.lease_status == LeaseStatus::Current, HAS_CURRENT_LEASE),
+            (self.witness.is_some() && self.lease_status == LeaseStatus::Initial, HAS_INITIAL_LEASE),
             (self.receipt_tag.is_some(), HAS_RECEIPT),
             (self.gaps.is_some(), HAS_GAPS),
             (!self.actions.is_empty(), HAS_ACTIONS),
@@ -257,7 +271,11 @@ impl<'a> Upstream<'a> {
             wants_relay: has_flag(WANTS_RELAY),
             wants_duplicates: has_flag(WANTS_DUPLICATES),
             has_narrow_downlink: has_flag(HAS_NARROW_DOWNLINK),
-            is_witness_stale: has_flag(IS_WITNESS_STALE) && has_flag(HAS_WITNESS),
+            lease_status: match has_flag(HAS_WITNESS) {
+                true if has_flag(HAS_CURRENT_LEASE) => LeaseStatus::Current,
+                true if has_flag(HAS_INITIAL_LEASE) => LeaseStatus::Initial,
+                _ => LeaseStatus::Expired,
+            },
             is_leaving: has_flag(IS_LEAVING),
             has_finished: has_flag(HAS_FINISHED),
             acknowledged_length,

@@ -10,7 +10,9 @@ mod promise_times;
 
 use std::collections::BTreeSet;
 
-use framelog_protocol::{Feature, History, RECONNECT_WINDOW_MS, Receipt, Refusal, SeatSet, Upstream, Witness};
+use framelog_protocol::{
+    Feature, History, LeaseStatus, RECONNECT_WINDOW_MS, Receipt, Refusal, SeatSet, Upstream, Witness,
+};
 use framelog_replication::{HistoryCheck, Log, Replica, WitnessOutcome, WitnessReport};
 
 use self::check_notices::CheckNotices;
@@ -109,7 +111,7 @@ enum ClaimStatus {
 struct HistoryReport {
     sender: Sender,
     claim_status: ClaimStatus,
-    is_stale: bool,
+    lease_status: LeaseStatus,
     is_verified: bool,
     /// The epoch that the report was asked for.
     epoch: u64,
@@ -178,7 +180,7 @@ impl Recovery {
             let upstream = Upstream {
                 witness: Some(Witness { nonce: notice.epoch, length, hash }),
                 receipt_tag: Some(host.sign_receipt(length, hash)),
-                is_witness_stale: stored.is_stale,
+                lease_status: stored.lease_status,
                 ..Upstream::default()
             };
             RoomMessage::Relay { sender: stored.sender, upstream }.send(&notice.coordinator, host);
@@ -224,7 +226,7 @@ impl Recovery {
         self.history_reports.push(HistoryReport {
             sender,
             claim_status,
-            is_stale: upstream.is_witness_stale,
+            lease_status: upstream.lease_status,
             is_verified,
             epoch,
             report,
@@ -269,7 +271,7 @@ impl Recovery {
                 (stored.sender.seats, stored.sender.session_id, stored.epoch) == (seats, session_id, epoch)
             };
             let stored = self.history_reports.iter().find(is_match)?;
-            Some(SessionReport { report: stored.report, is_stale: stored.is_stale })
+            Some(SessionReport { report: stored.report, lease_status: stored.lease_status })
         });
         if let Some(check) = replica.get_history_check() {
             // Players who are joining have no claim yet, and must get an answer.

@@ -3,7 +3,7 @@
 //! A recovery from two logs keeps only what its witnesses have. So everyone else gets only the stable prefix:
 //! spectators, the room API, and a session that an old log does not name. The model check drives these functions too.
 
-use framelog_protocol::{Action, Entry, History, Refusal, SeatSet, SeatState, SeatStatus, SessionId};
+use framelog_protocol::{Action, Entry, History, LeaseStatus, Refusal, SeatSet, SeatState, SeatStatus, SessionId};
 use framelog_replication::{Log, Replica, WitnessReport};
 
 use crate::closure_confirmation::is_confirmation_pending;
@@ -39,6 +39,11 @@ fn find_unstable_supersession(
     (history.iter_superseded_sessions(seats).nth(claims.count()) == Some(session_id)).then_some(claim_length)
 }
 
+#[inline]
+fn has_first_claim(state: &SeatState) -> bool {
+    (state.claim_count, state.generation) == (1, 0)
+}
+
 /// Returns how many entries of the committed `history` a session may get. It is a witness until its seats close or
 /// another session claims them.
 #[inline]
@@ -47,8 +52,7 @@ pub fn get_visible_length(replica: &Replica, history: &History, seats: SeatSet, 
     // A log without a seat's first claim has an unclaimed seat, which blocks its recovery.
     let is_witness = history.get_group_state(seats).is_some_and(|state| {
         state.session_id == Some(session_id)
-            && ((state.claim_count, state.generation) == (1, 0)
-                || find_claims(replica.get_log(), stable_length, length, seats).next().is_none())
+            && (has_first_claim(state) || find_claims(replica.get_log(), stable_length, length, seats).next().is_none())
     });
     match history.get_group_state(seats) {
         _ if !is_witness => find_unstable_supersession(replica, history, seats, session_id).unwrap_or(stable_length),
@@ -172,8 +176,16 @@ pub(crate) fn is_report_optional(committed: &History, seats: SeatSet) -> bool {
 #[derive(Clone, Copy, Debug)]
 pub struct SessionReport {
     pub report: WitnessReport,
-    /// A leader may have released entries without this session's acknowledgement.
-    pub is_stale: bool,
+    pub lease_status: LeaseStatus,
+}
+
+impl SessionReport {
+    /// Accepts the initial lease of a seat's first session. Everything before its committed claim was stable at once, so no
+    /// leader began to wait for an acknowledgement before that session started.
+    fn with_committed_claim(self, state: &SeatState) -> Self {
+        let is_accepted = self.lease_status == LeaseStatus::Initial && has_first_claim(state);
+        if is_accepted { Self { lease_status: LeaseStatus::Current, ..self } } else { self }
+    }
 }
 
 /// Returns the reports that a recovery of `log` from two nodes needs, or `None` if `find_report` lacks one.
@@ -195,7 +207,8 @@ pub fn select_reports(
     let mut witnessed_ranges = Vec::new();
     for &seats in committed.get_creation().seat_groups.iter().filter(|_| !committed.has_ended()) {
         let first_index = holders.len();
-        let mut report = committed.get_group_state(seats)?.session_id.and_then(|id| find_report(seats, id));
+        let state = committed.get_group_state(seats)?;
+        let mut report = state.session_id.and_then(|id| Some(find_report(seats, id)?.with_committed_claim(state)));
         for (length, session_id) in find_claims(log, committed.get_length(), log.get_length(), seats) {
             holders.push((std::mem::replace(&mut report, find_report(seats, session_id)), Some(length)));
         }
@@ -217,6 +230,6 @@ pub fn select_reports(
     }
     holders.retain(|(_, superseding_length)| superseding_length.is_none_or(|length| length > received_length));
     let answers: Vec<SessionReport> = holders.into_iter().map(|(answer, _)| answer).collect::<Option<_>>()?;
-    (committed.has_ended() || answers.iter().any(|answer| !answer.is_stale))
+    (committed.has_ended() || answers.iter().any(|answer| answer.lease_status == LeaseStatus::Current))
         .then(|| answers.iter().map(|answer| answer.report).collect())
 }

@@ -12,7 +12,7 @@ mod receive;
 
 use std::net::SocketAddr;
 
-use framelog_protocol::{DatagramQueue, Hello, Receipt, SessionId, Token, Upstream, Witness};
+use framelog_protocol::{DatagramQueue, Hello, LeaseStatus, Receipt, SessionId, Token, Upstream, Witness};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -60,8 +60,9 @@ pub(crate) struct Round {
     pub log_hash: u64,
     /// The receipt for that prefix, or for a longer one that an earlier session has received.
     pub receipt: Option<Receipt>,
-    /// When the session's witness lease ends, if it has one.
-    pub lease_end_us: Option<u64>,
+    /// The status of the session's witness lease until `lease_end_us`.
+    pub lease_status: LeaseStatus,
+    pub lease_end_us: u64,
     /// The acknowledged frames.
     pub frame_count: u32,
     /// The local input of frame `frame_count` is the same as the latest confirmed one.
@@ -393,9 +394,10 @@ impl Connections {
                     Some(Receipt { length, hash, .. }) => Witness { nonce, length, hash },
                     None => Witness { nonce, length: message.acknowledged_length, hash: round.log_hash },
                 }),
-                is_witness_stale: round
-                    .lease_end_us
-                    .is_none_or(|end_us| now_us >= end_us + u64::from(link.promise_age_ms) * 1000),
+                lease_status: match now_us < round.lease_end_us + u64::from(link.promise_age_ms) * 1000 {
+                    true => round.lease_status,
+                    false => LeaseStatus::Expired,
+                },
                 receipt_tag: link.witness_request.and(round.receipt).map(|receipt| receipt.tag),
                 checksums: message.checksums.filter(|_| is_primary || message.is_leaving),
                 inputs: message.inputs.filter(|_| is_full),

@@ -147,7 +147,7 @@ impl Session {
         self.log.get_backlog_count() > self.config.prediction_window_frames || self.log.is_backlog_unknown()
     }
 
-    /// Until then no leader has waited for this session's acknowledgement, so its lease shows nothing.
+    /// Until then the session may get only the stable prefix, so no contact shows that it is caught up.
     fn has_received_claim(&self) -> bool {
         let state = self.log.get_history().and_then(|history| history.get_group_state(self.get_local_seats()));
         state.is_some_and(|state| state.session_id == Some(self.connections.get_session_id()))
@@ -192,6 +192,7 @@ impl Session {
             false if self.log.has_all_frames() => SPECTATOR_SILENCE_TIMEOUT_US,
             _ => IDLE_SILENCE_TIMEOUT_US,
         };
+        let (lease_status, lease_end_us) = self.witness_lease.get_status_and_end_us(self.has_received_claim());
         let round = Round {
             now_us,
             rtt_us: self.link_quality.get_rtt_us(),
@@ -199,7 +200,8 @@ impl Session {
             deferral_us: if is_live { self.clock.get_cadence().get_deferral_us() } else { 0 },
             log_hash: self.log.get_hash(),
             receipt: self.log.receipt.filter(|receipt| receipt.length >= self.log.get_length()),
-            lease_end_us: self.has_received_claim().then(|| self.witness_lease.get_end_us()),
+            lease_status,
+            lease_end_us,
             frame_count: self.log.get_frame_count(),
             has_unchanged_input: self
                 .log

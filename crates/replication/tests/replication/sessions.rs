@@ -4,7 +4,8 @@
 //! Who sees which entries, and whose reports count, is decided by the production rules of `framelog_room`.
 
 use framelog_protocol::{
-    Creation, End, EndReason, Entry, FrameDelta, History, INITIAL_CHAIN_HASH, RoomSettings, SeatSet, SessionId,
+    Creation, End, EndReason, Entry, FrameDelta, History, INITIAL_CHAIN_HASH, LeaseStatus, RoomSettings, SeatSet,
+    SessionId,
 };
 use framelog_replication::{Replica, WitnessReport};
 use framelog_room::stable_prefix::{self, SessionReport};
@@ -116,9 +117,9 @@ impl Sessions {
         self.offline_mask = offline_mask;
     }
 
-    /// Lets 20 s pass without an acknowledgement. A session that lacks its claim may have started since.
+    /// Lets 20 s pass without an acknowledgement. A superseding session that lacks its claim may have started since.
     pub fn expire_leases(&mut self) {
-        self.expired_mask |= self.seated_mask;
+        self.expired_mask |= self.seated_mask | ((1 << SUPERSEDING_SESSION) - 1);
     }
 
     /// Returns a seated session for which `replica` has entries, and their end.
@@ -164,8 +165,12 @@ impl Sessions {
         stable_prefix::select_reports(replica.get_log(), &history, |_, session_id| {
             let report = &mut self.reports[session_id.0 as usize];
             report.highest_epoch = report.highest_epoch.max(epoch);
-            let is_stale = (self.expired_mask | !self.seated_mask) >> session_id.0 & 1 == 1;
-            Some(SessionReport { report: *report, is_stale })
+            let lease_status = match [self.expired_mask, self.seated_mask].map(|mask| mask >> session_id.0 & 1 == 1) {
+                [true, _] => LeaseStatus::Expired,
+                [false, false] => LeaseStatus::Initial,
+                [false, true] => LeaseStatus::Current,
+            };
+            Some(SessionReport { report: *report, lease_status })
         })
     }
 

@@ -64,10 +64,8 @@ fn players_who_are_joining_do_not_delay_a_recovery() {
     }
 }
 
-/// A session has no witness lease until it has received its claim. See `journal/recovery-waits-for-connected-players.md`.
 #[test]
-#[should_panic(expected = "the recovery waited for connected players")]
-fn known_issue_players_who_have_not_received_their_claims_do_not_delay_a_recovery() {
+fn players_who_have_not_received_their_claims_do_not_delay_a_recovery() {
     let mut world = World::with_players(SETTINGS, SessionConfig::default());
     // The handshakes are complete, and no entry has arrived.
     world.run_for_ms(20);
@@ -75,8 +73,34 @@ fn known_issue_players_who_have_not_received_their_claims_do_not_delay_a_recover
     world.run_for_ms(1500);
     world.players.iter_mut().for_each(|player| player.set_link_up(true));
     let recovery_ms = measure_recovery_ms(&mut world, None);
-    assert!(recovery_ms < MAX_SEAT_WAIT_MS, "recovery_ms = {recovery_ms} exceeds one reconnect window");
     assert!(recovery_ms < 2000, "the recovery waited for connected players: recovery_ms = {recovery_ms}");
+}
+
+#[test]
+fn the_lease_of_a_first_session_that_lacks_its_claim_ends_before_a_release() {
+    for lobby_ms in [0, 10_000, 19_000] {
+        let settings = SETTINGS.with_join_timeout_ms(60_000).with_reconnect_window_ms(60_000);
+        let mut world = World::with_room(settings, Vec::new());
+        world.add_player(&world.get_token(0), SessionConfig::default());
+        let mut game = Match::from_world(world);
+        game.set_links_up(false);
+        game.stop_lagging_node();
+        // No player acknowledges the claims of these two sessions.
+        for (token_index, wait_ms) in [(0, lobby_ms), (1, 0)] {
+            let index = game.world.add_player(&game.world.get_token(token_index), SessionConfig::default());
+            game.world.run_for_ms(20);
+            game.world.players[index].downlink.is_blocked = [true; 3];
+            game.world.run_for_ms(200 + wait_ms);
+        }
+        game.set_links_up(false);
+        game.world.run_for_ms(3000);
+        game.batch_count = game.world.get_batch_count(game.leader);
+        while game.inspect_room().is_none_or(|info| info.frame_count < 600) {
+            game.world.run_for_ms(50);
+        }
+        game.recover_with_all_players();
+        game.assert_paused();
+    }
 }
 
 #[test]
