@@ -111,6 +111,8 @@ fn invalid_requests_are_refused_with_their_cause() {
         ("POST", "/v1/rooms", "[4, 60, 8]", "invalid_request"),
         ("POST", "/v1/rooms", &" ".repeat(17_000), "body_too_large"),
         ("POST", "/v1/rooms", &format!("\u{feff}{VALID_BODY}\r\n"), "too_few_servers"),
+        ("POST", "/v1/rooms/0000000000000001/end", r#"{"seat": 1}"#, "invalid_request"),
+        ("POST", "/v1/rooms/0000000000000001/end", &" ".repeat(17_000), "body_too_large"),
         ("PUT", "/v1/rooms", "", "method_not_allowed"),
         ("GET", "/v2", "", "unknown_path"),
         ("GET", "/readyz", "", "not_ready"),

@@ -1,6 +1,7 @@
 //! `framelog replay`: inspects and verifies the replay file of an ended room.
 
-use std::io::{BufWriter, ErrorKind, Write};
+use std::fs::File;
+use std::io::{BufWriter, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -74,7 +75,15 @@ pub fn execute_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 fn read_file(path: &Path) -> anyhow::Result<Vec<u8>> {
     let byte_count = std::fs::metadata(path)?.len();
     ensure!(byte_count <= MAX_FILE_BYTES, "it has {byte_count} bytes, and a replay has at most {MAX_FILE_BYTES}");
-    Ok(std::fs::read(path)?)
+    // Pipes and devices have no length.
+    read_with_limit(File::open(path)?, MAX_FILE_BYTES)
+}
+
+fn read_with_limit(reader: impl Read, max_bytes: u64) -> anyhow::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    reader.take(max_bytes + 1).read_to_end(&mut bytes)?;
+    ensure!(bytes.len() as u64 <= max_bytes, "it has over {max_bytes} bytes, which is the limit for a replay");
+    Ok(bytes)
 }
 
 fn verify_replay(file: &[u8], expected_hash: Option<u64>) -> anyhow::Result<String> {
@@ -162,4 +171,17 @@ fn summarize_replay(file: &[u8], simulates_arena: bool) -> anyhow::Result<serde_
             json!({ "state_hash": format!("{:016x}", arena.compute_hash()), "knockout_counts": knockout_counts });
     }
     Ok(summary)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stream_is_refused_at_its_first_byte_past_the_limit() {
+        let mut stream = std::io::repeat(0).take(1_000);
+        assert!(read_with_limit(&mut stream, 100).unwrap_err().to_string().contains("over 100 bytes"));
+        assert_eq!(stream.limit(), 899);
+        assert_eq!(read_with_limit(stream, 899).unwrap().len(), 899);
+    }
 }

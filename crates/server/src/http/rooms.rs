@@ -15,8 +15,8 @@ use framelog_protocol::{LeaderPreference, RoomId, RoomSettings, SeatSet, ServerI
 use super::ApiState;
 use super::error::{HttpError, decode_body};
 use crate::api::{
-    CreateRoomRequest, CreateRoomResponse, ResultResponse, RoomResponse, SpectatorTokenRequest, SpectatorTokenResponse,
-    StatusResponse,
+    CreateRoomRequest, CreateRoomResponse, EndRequest, ResultResponse, RoomResponse, SpectatorTokenRequest,
+    SpectatorTokenResponse, StatusResponse,
 };
 
 pub(super) type RoomPath = Result<Path<String>, PathRejection>;
@@ -123,8 +123,10 @@ pub(super) async fn inspect_room(
 pub(super) async fn end_room(
     State(state): State<Arc<ApiState>>,
     path: RoomPath,
+    body: Result<Bytes, BytesRejection>,
 ) -> Result<Json<RoomResponse>, HttpError> {
-    request_room(&state, ApiRequest::EndRoom { room_id: parse_room_id(path)? }).await
+    let (room_id, EndRequest {}) = (parse_room_id(path)?, decode_body(body)?);
+    request_room(&state, ApiRequest::EndRoom { room_id }).await
 }
 
 pub(super) async fn get_result(state: State<Arc<ApiState>>, path: RoomPath) -> Result<Json<ResultResponse>, HttpError> {
