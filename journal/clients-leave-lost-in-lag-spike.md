@@ -10,3 +10,5 @@ departure, so a leaving session now keeps receiving the log, and closes when tha
 **Test.** `leave_outlasts_an_outage_but_not_the_reconnect_window` failed before the fix.
 
 **Cost.** An offline game that waits for `is_closed` waits for the reconnect window, not 1 s. It may drop the session earlier, with the old effect.
+
+A second report of this bug is `seats-leave-lost-in-short-outage`.

@@ -12,3 +12,5 @@ acknowledgements (20 s) again, and no term lasted that long. Balancing by load o
 **Cost.** A room returns up to 30 s later to a preferred server that a player did not reach. If that lasts, the room tries again every 30 s.
 
 **Test.** `leadership_does_not_keep_returning_to_a_preferred_server_that_the_players_cannot_reach` had 49 transfers in 24 s before, and has none.
+
+The lobby was also reported as `record-oscillating-leader-blocks-start`.

@@ -9,3 +9,5 @@
 **Test.** `frames_go_on_while_the_leader_waits_for_the_last_checksums` failed before the fix, with a gap of 1,490 ms.
 
 **Cost.** None.
+
+A second report of this bug is `record-delayed-spectator-freezes-before-end`.

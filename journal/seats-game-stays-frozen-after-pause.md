@@ -17,3 +17,5 @@ If frames arrived before the new schedule, the window reopened under the old one
 A game now simulates no frame whose tick has sampled no input. `game_does_not_freeze_if_frames_precede_the_schedule_after_a_pause` fails without that.
 
 **Cost.** The game runs in slow motion for twice as long as it was frozen, with deep rollbacks. Roommates see its inputs late for that time.
+
+A second report of this bug is `clients-frozen-after-pause-ends`.
