@@ -8,7 +8,7 @@ use crate::{FrameInputs, InputError, Observer, SeatInput};
 
 /// A press that is this old is not bound to a frame any more: the situation that the player reacted to is over.
 const PRESS_TIMEOUT_US: u64 = 1_000_000;
-/// The timeout at tick rates so low that a second has hardly any frames.
+/// The timeout, in ticks or in rendered frames, at rates so low that a second has hardly any.
 const MIN_PRESS_TIMEOUT_TICKS: u64 = 10;
 /// A game whose last two rendered frames each took longer may be too slow for the first ticks of a batch.
 const LONG_INTERVAL_US: u64 = 100_000;
@@ -24,7 +24,7 @@ struct Press {
     /// The unconfirmed frame that carries the press.
     frame: Option<u32>,
     /// `None` until the next `advance`, because `add_local_input` is not told the time.
-    expiry_us: Option<u64>,
+    start_us: Option<u64>,
 }
 
 #[derive(Debug, Default)]
@@ -35,9 +35,11 @@ pub(crate) struct PressLatch {
     presses: Vec<Press>,
     /// A local input was confirmed as missed since the previous ticks.
     has_missed_input: bool,
-    /// The time of the previous `advance`, and the number of consecutive long intervals before it.
+    /// The time of the previous `advance`, and the interval before it.
     advance_us: u64,
-    long_interval_count: u8,
+    last_interval_us: u64,
+    /// The shorter of the last two intervals, so that one hitch or suspension does not count as a low render rate.
+    render_interval_us: u64,
 }
 
 /// Clears the bits of `mask` in each seat's part of `inputs`.
@@ -72,7 +74,7 @@ impl PressLatch {
         let first_index = inputs.get_seats().iter().take_while(|local| *local < seat).count() * input.len();
         let presses = (input.iter().zip(&self.mask).map(|(byte, mask)| byte & mask).zip(first_index..))
             .filter(|(bits, _)| *bits != 0)
-            .map(|(bits, byte_index)| Press { seat, byte_index, bits, frame: None, expiry_us: None });
+            .map(|(bits, byte_index)| Press { seat, byte_index, bits, frame: None, start_us: None });
         if self.presses.len() + presses.clone().count() > MAX_PRESS_COUNT {
             return Err(InputError::TooManyPresses { max_count: MAX_PRESS_COUNT });
         }
@@ -83,16 +85,17 @@ impl PressLatch {
 
     /// Starts the timeout of the new presses, and drops the waiting ones whose timeout has passed.
     pub fn expire_presses(&mut self, now_us: u64, tick_us: u64) {
-        let is_long = now_us.saturating_sub(std::mem::replace(&mut self.advance_us, now_us)) > LONG_INTERVAL_US;
-        self.long_interval_count = if is_long { self.long_interval_count.saturating_add(1) } else { 0 };
-        let expiry_us = now_us + PRESS_TIMEOUT_US.max(MIN_PRESS_TIMEOUT_TICKS * tick_us);
-        self.presses.retain_mut(|press| now_us < *press.expiry_us.get_or_insert(expiry_us) || press.frame.is_some());
+        let interval_us = now_us.saturating_sub(std::mem::replace(&mut self.advance_us, now_us)).min(PRESS_TIMEOUT_US);
+        self.render_interval_us = interval_us.min(std::mem::replace(&mut self.last_interval_us, interval_us));
+        let timeout_us = PRESS_TIMEOUT_US.max(MIN_PRESS_TIMEOUT_TICKS * tick_us.max(self.render_interval_us));
+        self.presses
+            .retain_mut(|press| now_us < *press.start_us.get_or_insert(now_us) + timeout_us || press.frame.is_some());
     }
 
     /// Like [`LocalInputs::sample_until`], with at most one waiting press of each bit in each frame.
     pub fn sample_until(&mut self, inputs: &mut LocalInputs, end_frame: u32, observer: &mut impl Observer) {
         // The oldest frames of a batch are due first, so in a game that misses them only the newest one takes presses.
-        let is_too_slow = std::mem::take(&mut self.has_missed_input) && self.long_interval_count >= 2;
+        let is_too_slow = std::mem::take(&mut self.has_missed_input) && self.render_interval_us > LONG_INTERVAL_US;
         let first_frame = if is_too_slow { end_frame.saturating_sub(1) } else { 0 };
         for frame in inputs.get_next_frame()..end_frame {
             let current = inputs.get_current_mut();

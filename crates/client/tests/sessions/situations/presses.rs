@@ -149,3 +149,32 @@ fn presses_arrive_at_a_render_rate_that_misses_half_of_the_frames() {
     assert!(world.players[0].stats.missed_count > 100, "{:?}", world.players[0].stats.missed_count);
     assert_presses_arrive_once(&mut world);
 }
+
+#[test]
+fn press_of_a_missed_frame_is_retried_at_a_low_render_rate() {
+    for frames_per_s in [1, 2] {
+        let mut world = start_match(frames_per_s, PRESS_MASK);
+        world.players[0].press_probability = Some(0.0);
+        world.run_for_ms(20_000);
+        world.players[0].press_probability = Some(1.0);
+        world.players[0].uplink.is_blocked = [true; 3];
+        world.run_for_ms(1000);
+        world.players[0].press_probability = Some(0.0);
+        world.players[0].uplink.is_blocked = [false; 3];
+        world.run_for_ms(5000);
+        assert_eq!(count_presses(&mut world), [[frames_per_s as u32; 2]; 2], "frames_per_s={frames_per_s}");
+    }
+}
+
+#[test]
+fn suspension_does_not_extend_the_timeout_of_a_press() {
+    let mut world = start_match(60, PRESS_MASK);
+    world.players[0].uplink.is_blocked = [true; 3];
+    world.players[0].press_probability = Some(1.0);
+    world.run_for_ms(50);
+    (world.players[0].press_probability, world.players[0].execution) = (Some(0.0), Execution::Stalled);
+    world.run_for_ms(3000);
+    (world.players[0].uplink.is_blocked, world.players[0].execution) = ([false; 3], Execution::Running);
+    let [added, confirmed] = count_presses(&mut world);
+    assert!(added[0] > 0 && confirmed == [0, 0], "{added:?} {confirmed:?}");
+}
