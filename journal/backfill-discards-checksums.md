@@ -11,8 +11,4 @@ correct seat. If the game crashed instead, the leader's death hid the difference
 
 **Cost.** A backfilled seat adds about one message a second to each follower, and up to five while a roommate reports nothing.
 
-**Open.** A crash is noticed after 250 ms, and handed over within the next second: `known_issue_a_failover_directly_after_a_game_has_crashed_keeps_its_checksums`. Forwarding every batch while
-a roommate is offline would close that. It was not built, because it adds about 24 messages a second to most rooms during a regional outage.
-
-The tester's duels with a crash still say `agreed`. A wrong guess was that the leader had transferred the room: a trace showed that it died just before its next handover.
-A transfer does lose such reports too. Sending all uncompared ones at its start cured a test with a drain, but seed 34 then failed, so that change was left out. The cause proved to be [an unrelated wait](recovery-waits-for-connected-players.md).
+A change of the leader directly after a crash needed [more](restart-loses-uncompared-checksums.md).

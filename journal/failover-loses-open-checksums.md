@@ -21,5 +21,4 @@ without its reports would name a seat that the offline player clears.
 
 **Cost.** One or two messages to each follower at a leave. A room with a difference sends one a second, and up to five more for each token while it is undecided.
 
-**Open.** The reports themselves stay in memory, and a recovery discards them because it may replace their frames. `known_issue_a_restart_of_all_servers_keeps_the_checksums_of_a_seat_that_has_left` shows it.
-A backfill and a crashed game needed [more](backfill-discards-checksums.md).
+A [backfill](backfill-discards-checksums.md) and [restarts](restart-loses-uncompared-checksums.md) needed more.

@@ -14,6 +14,7 @@ use crate::configuration::CommittedNodes;
 use crate::former_members::FormerMembers;
 use crate::message::Buffer;
 use crate::persistent_state::PersistentState;
+use crate::replica::Attachments;
 use crate::segment::Segment;
 use crate::status::read_variant;
 use crate::{Host, Log, MAX_NOTE_COUNT, Replica, Tombstone};
@@ -26,6 +27,7 @@ pub(crate) enum RecordType {
     EndedTombstone,
     Checkpoint,
     StableLength,
+    Attachment,
 }
 
 /// Returns whether `record` holds entries. No such record is the first of a replica, a snapshot or a tombstone.
@@ -55,6 +57,10 @@ pub(crate) fn write_stable_length(position: Position, host: &mut impl Host) {
     buffer.write_u8(RecordType::StableLength as u8);
     position.encode(&mut buffer);
     host.write_record(&buffer.0);
+}
+
+pub(crate) fn write_attachment(attachment: &[u8], host: &mut impl Host) {
+    host.write_record(&[&[RecordType::Attachment as u8], attachment].concat());
 }
 
 pub(crate) fn write_state(
@@ -89,6 +95,7 @@ pub struct Restorer {
     state: Option<(RecordType, PersistentState)>,
     former_members: Option<Box<FormerMembers>>,
     notes: Vec<u32>,
+    attachments: Attachments,
     log: Log,
     commit_length: u32,
     /// The end of a prefix that was stable. Later records may have replaced it.
@@ -119,11 +126,12 @@ impl Restorer {
 
     /// Applies the room's next record.
     pub fn apply_record(&mut self, bytes: &[u8]) -> Result<(), DecodeError> {
-        use RecordType::{Checkpoint, EndedTombstone, Entries, ReplicaState, StableLength, Tombstone};
+        use RecordType::{Attachment, Checkpoint, EndedTombstone, Entries, ReplicaState, StableLength, Tombstone};
         let mut reader = Reader::new(bytes);
-        let record_types = [Entries, ReplicaState, Tombstone, EndedTombstone, Checkpoint, StableLength];
+        let record_types = [Entries, ReplicaState, Tombstone, EndedTombstone, Checkpoint, StableLength, Attachment];
         match read_variant(&mut reader, &record_types, "record type")? {
             Checkpoint => self.apply_checkpoint(reader.read_u64()?, Log::decode_checkpoint(&mut reader)?),
+            Attachment => self.attachments.push(&bytes[1..]),
             StableLength => {
                 self.stable_position = Position::decode(&mut reader)?;
                 self.base_finder.finish_snapshot(self.log.get_length());
@@ -192,6 +200,7 @@ impl Restorer {
                 let mut replica =
                     Replica::from_parts(now_us, state, self.notes, self.log, self.commit_length.max(stable_length));
                 replica.mark_stable(stable_length);
+                replica.restore_attachments(self.attachments);
                 RoomState::Replica(Box::new(replica))
             }
             _ => RoomState::Tombstone(Tombstone::new(

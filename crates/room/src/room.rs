@@ -13,7 +13,6 @@ use framelog_protocol::{ConnectionId, History, MemberId, OpenError, Upstream};
 use framelog_replication::{Ballot, Replica};
 
 use crate::agreed_frames::AgreedFrames;
-use crate::checksum_handover::StoredReports;
 use crate::closure_confirmation::propose_closure_confirmation;
 use crate::committed::{CommittedLog, LogChanges};
 use crate::delivery::{Delivery, Feed, Received, SnapshotCache};
@@ -55,7 +54,6 @@ pub struct Room {
 struct ColdComponents {
     recovery: Recovery,
     agreed_frames: AgreedFrames,
-    checksum_reports: StoredReports,
     epoch_budget: EpochBudget,
     /// The waits for the ballot that this replica, as the leader, has started with `exceed_epoch`.
     carried_waits: Option<(Ballot, Waits)>,

@@ -182,7 +182,8 @@ pub fn create_current_follower(leader: &mut Replica, host: &mut TestHost) -> Rep
     *follower.unwrap()
 }
 
-fn exchange_messages(leader: &mut Replica, follower: &mut Option<Box<Replica>>, now_us: u64, host: &mut TestHost) {
+/// Exchanges messages between `leader` and `follower`, which is created on member 1 if it is `None`.
+pub fn exchange_messages(leader: &mut Replica, follower: &mut Option<Box<Replica>>, now_us: u64, host: &mut TestHost) {
     let mut follower_host = create_host(1);
     leader.advance(now_us, host);
     while !host.replication_messages.is_empty() {

@@ -268,9 +268,20 @@ fn a_new_leader_compares_the_checksums_of_a_seat_that_has_left() {
 }
 
 #[test]
-#[should_panic(expected = "left: (Agreed, [], [])")]
-fn known_issue_a_restart_of_all_servers_keeps_the_checksums_of_a_seat_that_has_left() {
-    check_comparison_after_leave(|world| (0..3).for_each(|index| world.restart_node(index)));
+fn a_restart_of_two_or_three_servers_keeps_the_checksums_of_a_seat_that_has_left() {
+    check_comparison_after_leave(restart_nodes::<2>);
+    check_comparison_after_leave(restart_nodes::<3>);
+    check_comparison_after_leave(|world| {
+        restart_nodes::<3>(world);
+        world.run_for_ms(1000);
+        (0..3).for_each(|index| world.restart_node(index));
+    });
+}
+
+/// Restarts `COUNT` nodes, including the leader.
+fn restart_nodes<const COUNT: usize>(world: &mut World) {
+    let leader = world.get_leader();
+    (0..COUNT).for_each(|offset| world.restart_node((leader + offset) % 3));
 }
 
 #[test]
@@ -286,8 +297,8 @@ fn a_backfill_keeps_the_checksums_of_a_seat_that_has_left() {
     });
 }
 
-/// Seat 1 differs and crashes while seat 0 is offline, and the leader dies `failure_delay_ms` later.
-fn check_comparison_after_crash(failure_delay_ms: u64) {
+/// Seat 1 differs and crashes while seat 0 is offline, and `inject_fault` replaces the leader `fault_delay_ms` later.
+fn check_comparison_after_crash(fault_delay_ms: u64, inject_fault: fn(&mut World)) {
     for start_frame in [100, 120, 140] {
         let mut world = create_long_match(2);
         run_until_frame_count(&mut world, start_frame);
@@ -295,24 +306,34 @@ fn check_comparison_after_crash(failure_delay_ms: u64) {
         world.players[1].desync_frame = Some(start_frame + 30);
         world.run_for_ms(1000);
         world.players[1].set_link_up(false);
-        world.run_for_ms(failure_delay_ms);
-        world.is_running[world.get_leader()] = false;
+        world.run_for_ms(fault_delay_ms);
+        inject_fault(&mut world);
         world.run_for_ms(500);
         world.players[0].set_link_up(true);
-        world.run_for_ms(6000);
+        run_until_frame_count(&mut world, start_frame + 450);
         assert_verdict(&mut world, (Disagreed, &[0, 1], &[1]));
     }
 }
 
 #[test]
 fn a_new_leader_compares_the_checksums_of_a_game_that_has_crashed() {
-    check_comparison_after_crash(1400);
+    for fault_delay_ms in [0, 300, 1400] {
+        check_comparison_after_crash(fault_delay_ms, |world| world.is_running[world.get_leader()] = false);
+    }
 }
 
 #[test]
-#[should_panic(expected = "left: (Unreported, [], [1])")]
-fn known_issue_a_failover_directly_after_a_game_has_crashed_keeps_its_checksums() {
-    check_comparison_after_crash(0);
+fn a_transfer_directly_after_a_game_has_crashed_keeps_its_checksums() {
+    check_comparison_after_crash(0, |world| {
+        let (leader, now_us) = (world.get_leader(), world.now_us);
+        world.get_node(leader).begin_drain(now_us);
+    });
+}
+
+#[test]
+fn a_restart_directly_after_a_game_has_crashed_keeps_its_checksums() {
+    check_comparison_after_crash(0, restart_nodes::<2>);
+    check_comparison_after_crash(0, restart_nodes::<3>);
 }
 
 #[test]
@@ -461,8 +482,7 @@ fn new_player_of_a_differing_seat_decides_a_tie() {
 #[test]
 fn last_agreed_frame_is_the_last_that_two_games_reported() {
     let kill_leader = |world: &mut World| world.is_running[world.get_leader()] = false;
-    let restart_nodes = |world: &mut World| (0..3).for_each(|index| world.restart_node(index));
-    let faults: [fn(&mut World); 3] = [|_| {}, kill_leader, restart_nodes];
+    let faults: [fn(&mut World); 3] = [|_| {}, kill_leader, restart_nodes::<3>];
     for inject_fault in faults {
         let mut world = create_long_match(2);
         run_until_frame_count(&mut world, 200);

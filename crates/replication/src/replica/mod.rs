@@ -1,5 +1,6 @@
 //! One node's copy of a room's log, and the dispatch of its events to the module of its role.
 
+mod attachments;
 mod candidate;
 mod checkpoint;
 mod election;
@@ -18,6 +19,7 @@ mod voting;
 
 use framelog_protocol::{Member, MemberId, prefetch, prefetch_prefix};
 
+pub(crate) use self::attachments::Attachments;
 pub use self::candidate::Recoverability;
 use self::candidate::{Candidate, CandidateState};
 use self::follower::Follower;
@@ -97,6 +99,7 @@ pub struct Replica {
     former_members: Option<Box<FormerMembers>>,
     /// See [`Self::set_note`].
     notes: Vec<u32>,
+    attachments: Attachments,
     incoming_checkpoint: Option<Box<Reassembly>>,
 }
 
@@ -165,6 +168,7 @@ impl Replica {
             empty_voter_id: None,
             former_members: None,
             notes,
+            attachments: Attachments::default(),
             incoming_checkpoint: None,
         }
     }

@@ -115,6 +115,7 @@ impl Replica {
             Some(cursor) => *cursor,
             None => {
                 let first_sequence = self.write_state(host);
+                self.write_attachments(host);
                 self.write_checkpoint(host);
                 SnapshotCursor { first_sequence, written_length: 0 }
             }

@@ -68,3 +68,18 @@ fn the_promise_of_an_epoch_survives_a_power_loss() {
         assert_eq!(simulation.get_replica(index).get_ballot().epoch, epoch, "node {index}");
     }
 }
+
+#[test]
+fn a_snapshot_has_the_attachments_that_are_not_discarded() {
+    let mut simulation = Simulation::start(3);
+    simulation.world.call(1, |replica, _, host| [b"old", b"new"].map(|bytes| replica.add_attachment(bytes, host)));
+    let deleted_count = simulation.get_record_count(1);
+    simulation.world.call(1, |replica, _, host| {
+        replica.retain_attachments(|attachment| attachment == b"new");
+        replica.write_snapshot(usize::MAX, host)
+    });
+    let mut node = simulation.world.get_node(1).clone();
+    node.host.deleted_count = deleted_count;
+    node.restart(node.host.records.len());
+    assert_eq!(Vec::from_iter(node.get_replica().unwrap().iter_attachments()), [b"new"]);
+}

@@ -107,10 +107,7 @@ impl Room {
             }
         }
         if has_new_leadership || self.committed.has_ended() != matches!(self.role, Role::Ended(_)) {
-            if let Role::Leader(leader) = &self.role {
-                // The replica may be in a later epoch than this leader was.
-                let (epoch, stored_reports) = (self.cold.checksum_reports.get_epoch(), &mut self.cold.checksum_reports);
-                leader.sequencer.visit_open_reports(|reports| stored_reports.insert_reports(epoch, reports));
+            if self.role.is_leader() {
                 self.relay.start_handover(now_us, None);
             }
             self.role = self.create_role(now_us);
@@ -150,7 +147,7 @@ impl Room {
         let age_us = self.committed.ages.get_age_us(Milestone::Creation, now_us).unwrap_or(0);
         let mut sequencer = Sequencer::new(&mut self.split_role(now_us).1, tail, age_us);
         sequencer.inherit_agreed_frame_count(self.cold.agreed_frames.get_frame_count(&self.replica));
-        sequencer.inherit_checksums(&mut self.cold.checksum_reports, &self.replica);
+        sequencer.inherit_checksums(&mut self.replica);
         Role::Leader(Leader::new(now_us, sequencer))
     }
 

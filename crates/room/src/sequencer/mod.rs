@@ -333,6 +333,7 @@ impl Sequencer {
         if self.has_unsent_differences(context.replica) {
             self.send_checksum_handover(context.replica, host);
         }
+        self.forward_reports(seats, batch.first_frame, context.replica, host);
     }
 
     /// Logs the differences in the frames that `seats` have reported, if those seats have just been closed.

@@ -1,12 +1,15 @@
 //! The leader's side of [`crate::checksum_handover`]: what it sends, and how its successor continues from that.
 
 use arrayvec::ArrayVec;
-use framelog_protocol::{ChecksumBatch, History, SeatSet, SeatState, SeatStatus};
+use framelog_protocol::{ChecksumBatch, History, SeatSet, SeatState, SeatStatus, SlotKind};
 use framelog_replication::Replica;
 
 use super::ChecksumComparer;
 use crate::Host;
-use crate::checksum_handover::{DifferenceSummary, FRAME_CAPACITY, MAX_SIDE_COUNT, OpenReports, StoredReports};
+use crate::checksum_handover::{
+    ChecksumBlock, DifferenceSummary, FRAME_CAPACITY, MAX_SIDE_COUNT, OpenReports, discard_old_reports,
+    iter_stored_reports,
+};
 use crate::message::RoomMessage;
 use crate::sequencer::Sequencer;
 use crate::sequencer::checksum_vote::{MissingReports, Vote};
@@ -49,39 +52,60 @@ impl ChecksumComparer {
     }
 }
 
+fn get_claimed_seats(history: &History) -> SeatSet {
+    let seat_states = history.get_seats();
+    (0..seat_states.len()).filter(|seat| seat_states[*seat].status == SeatStatus::Claimed).collect()
+}
+
 impl Sequencer {
-    pub fn visit_open_reports(&self, mut visit: impl FnMut(OpenReports)) {
+    /// Visits the reports that [`ChecksumComparer::find_open_seats`] selects, from the block with `start_frame` on.
+    fn visit_open_reports(&self, gone_seats: SeatSet, start_frame: u32, mut visit: impl FnMut(OpenReports)) {
         let (Some(comparer), history) = (&self.checksums, &*self.tail) else { return };
-        let seat_states = history.get_seats();
-        let claimed_seats: SeatSet =
-            (0..seat_states.len()).filter(|seat| seat_states[*seat].status == SeatStatus::Claimed).collect();
-        // A seat that has had a backfill may have the reports of its former player.
-        let may_have_gone =
-            |state: &SeatState| state.is_closed() || state.absent_frame_count > 0 || state.generation > 0;
-        let gone_seats: SeatSet = (0..seat_states.len()).filter(|seat| may_have_gone(&seat_states[*seat])).collect();
         if comparer.desync_frame.is_none() && gone_seats.is_empty() {
             return;
         }
-        let open_frames = comparer.get_open_frames(history);
-        let start_frame = open_frames.start - open_frames.start % BLOCK_FRAME_COUNT;
+        let (claimed_seats, open_frames) = (get_claimed_seats(history), comparer.get_open_frames(history));
+        let start_frame = start_frame.max(open_frames.start) / BLOCK_FRAME_COUNT * BLOCK_FRAME_COUNT;
         for first_frame in (start_frame..open_frames.end).step_by(BLOCK_FRAME_COUNT as usize) {
             let frames = (first_frame..first_frame + BLOCK_FRAME_COUNT).filter(|frame| open_frames.contains(frame));
             let open_seats: ArrayVec<_, { BLOCK_FRAME_COUNT as usize }> = frames
                 .map(|frame| (frame, comparer.find_open_seats(frame, [claimed_seats, gone_seats], history)))
                 .collect();
             for (group_index, &seats) in history.get_creation().seat_groups.iter().enumerate() {
-                let (mut checksums, mut skipped_mask) = (Vec::new(), u64::MAX);
-                for (frame, _) in open_seats.iter().filter(|(_, open_seats)| seats.is_subset(*open_seats)) {
-                    let index = (frame % FRAME_CAPACITY) as usize * comparer.group_count + group_index;
-                    checksums.push(comparer.checksums[index].to_le_bytes());
-                    skipped_mask &= !(1 << (frame - first_frame));
-                }
-                if let Some(state) = history.get_group_state(seats).filter(|_| !checksums.is_empty()) {
-                    let batch = ChecksumBatch { first_frame, skipped_mask, checksums: &checksums, is_final: false };
+                let reports =
+                    open_seats.iter().filter(|(_, open_seats)| seats.is_subset(*open_seats)).map(|&(frame, _)| {
+                        (
+                            frame,
+                            comparer.checksums[(frame % FRAME_CAPACITY) as usize * comparer.group_count + group_index],
+                        )
+                    });
+                let block = ChecksumBlock::new(first_frame, reports);
+                if let (Some(state), Some(batch)) = (history.get_group_state(seats), block.get_batch()) {
                     visit(OpenReports { seats, generation: state.generation, batch });
                 }
             }
         }
+    }
+
+    /// Stores and sends the open reports of `seats`, whose batch from `first_frame` on has just arrived, if a roommate has
+    /// missed the newest frame. That roommate may report seconds later, when this leader and the game of `seats` are gone.
+    pub(in crate::sequencer) fn forward_reports(
+        &self,
+        seats: SeatSet,
+        first_frame: u32,
+        replica: &mut Replica,
+        host: &mut impl Host,
+    ) {
+        let is_missed = |seat| !seats.contains(seat) && self.tail.get_slot_kinds().get(seat) != SlotKind::Input;
+        if self.tail.has_ended() || !get_claimed_seats(&self.tail).iter().any(is_missed) {
+            return;
+        }
+        // The previous batch may have arrived before the roommate's first missed frame.
+        self.visit_open_reports(seats, first_frame.saturating_sub(BLOCK_FRAME_COUNT), |reports| {
+            reports.store_new_reports(replica, host, |new_reports, replica, host| {
+                RoomMessage::OpenReports(new_reports).broadcast(replica, host)
+            })
+        });
     }
 
     /// Sends all that a successor needs. Messages get lost and replicas move, so call it periodically.
@@ -90,7 +114,16 @@ impl Sequencer {
             summary.store_notes(replica, host);
             RoomMessage::Differences(summary).broadcast(replica, host);
         }
-        self.visit_open_reports(|reports| RoomMessage::OpenReports(reports).broadcast(replica, host));
+        discard_old_reports(replica, self.tail.get_frame_count());
+        let seat_states = self.tail.get_seats();
+        // A seat that has had a backfill may have the reports of its former player.
+        let may_have_gone =
+            |state: &SeatState| state.is_closed() || state.absent_frame_count > 0 || state.generation > 0;
+        let gone_seats = (0..seat_states.len()).filter(|seat| may_have_gone(&seat_states[*seat])).collect();
+        self.visit_open_reports(gone_seats, 0, |reports| {
+            reports.store_new_reports(replica, host, |_, _, _| {});
+            RoomMessage::OpenReports(reports).broadcast(replica, host);
+        });
     }
 
     pub(in crate::sequencer) fn has_unsent_differences(&self, replica: &Replica) -> bool {
@@ -99,14 +132,14 @@ impl Sequencer {
     }
 
     /// Continues the comparisons of earlier leaders. The next report or the end logs what that finds.
-    pub fn inherit_checksums(&mut self, stored_reports: &mut StoredReports, replica: &Replica) {
-        stored_reports.set_epoch(replica.get_ballot().epoch);
+    pub fn inherit_checksums(&mut self, replica: &mut Replica) {
         let history = &*self.tail;
+        discard_old_reports(replica, history.get_frame_count());
         let summary = DifferenceSummary::load_notes(replica);
         if let Some(summary) = summary.filter(|summary| summary.first_frame < history.get_frame_count()) {
             self.checksums.get_or_insert_with(|| ChecksumComparer::new(history)).restore_differences(summary, history);
         }
-        for OpenReports { seats, generation, batch } in stored_reports.iter_reports() {
+        for OpenReports { seats, generation, batch } in iter_stored_reports(replica, history.get_frame_count()) {
             let has_vote = history.get_desync().is_none_or(|desync| !seats.is_subset(desync.minority));
             let is_kept =
                 |state: &SeatState| generation == state.generation || (generation < state.generation && has_vote);
