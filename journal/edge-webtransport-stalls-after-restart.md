@@ -14,4 +14,4 @@ are random, and quinn's limit of 50 resets a second is off, because all browsers
 **Tests.** `stop_closes_web_transport_sessions` and `restarted_gateway_resets_the_sessions_of_its_previous_process`.
 
 **Cost.** A stop takes up to 100 ms longer. The gateway answers any short-header packet with a smaller one. If a killed server returns with
-another id or first secret, browsers still wait for their timeout.
+another id or without its secret, browsers still wait for their timeout.

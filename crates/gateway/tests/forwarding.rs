@@ -36,7 +36,7 @@ async fn build_config() -> GatewayConfig {
         routes,
         thread_count: 1,
         max_connection_count: 8,
-        stateless_reset_key: StatelessResetKey::derive("secret", ServerId(1)),
+        stateless_reset_key: StatelessResetKey::derive(&["secret"], ServerId(1)),
     }
 }
 
@@ -287,12 +287,21 @@ async fn stop_closes_web_transport_sessions() {
 
 #[tokio::test]
 async fn restarted_gateway_resets_the_sessions_of_its_previous_process() {
+    assert_restart_resets_session(&["secret"]).await;
+}
+
+#[tokio::test]
+async fn restarted_gateway_resets_sessions_after_a_rotation_of_the_secret() {
+    assert_restart_resets_session(&["new secret", "secret"]).await;
+}
+
+async fn assert_restart_resets_session(secrets: &[&str]) {
     let gateway = Gateway::start(build_config().await).await.unwrap();
     let (connection, proxy) = open_web_transport_through_proxy(gateway.get_local_address()).await;
     connection.send_datagram(b"token").unwrap();
     connection.receive_datagram().await.unwrap();
     let replace_gateway = async |server_id, duration| {
-        let stateless_reset_key = StatelessResetKey::derive("secret", ServerId(server_id));
+        let stateless_reset_key = StatelessResetKey::derive(secrets, ServerId(server_id));
         let gateway = Gateway::start(GatewayConfig { stateless_reset_key, ..build_config().await }).await.unwrap();
         proxy.lock().unwrap().gateway_address = gateway.get_local_address();
         connection.send_datagram([0; 32]).unwrap();

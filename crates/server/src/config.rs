@@ -207,7 +207,8 @@ impl ServeOptions {
             .map(|text| text.trim().parse().with_context(|| format!("cannot use --bootstrap-address {text:?}")));
         let max_rooms_per_thread = self.max_rooms_per_thread.or(file.max_rooms_per_thread);
         ensure!(max_rooms_per_thread != Some(0), "--max-rooms-per-thread must be at least 1");
-        let stateless_reset_key = StatelessResetKey::derive(cluster_secrets[0].get_text(), ServerId(server_id));
+        let secret_texts: Vec<_> = cluster_secrets.iter().map(|secret| secret.get_text()).collect();
+        let stateless_reset_key = StatelessResetKey::derive(&secret_texts, ServerId(server_id));
         Ok(ServerConfig {
             server_id: ServerId(server_id),
             zone: zone.context("--zone must have between 1 and 32 bytes")?,

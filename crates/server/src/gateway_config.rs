@@ -84,7 +84,7 @@ mod tests {
         let options =
             GatewayOptions::from(&ServeOptions { gateway_listen: "0.0.0.0:443".parse().ok(), ..Default::default() });
         let file_options = GatewayOptions::from(&ServeOptions::default());
-        let key = StatelessResetKey::derive("secret", framelog_protocol::ServerId(0));
+        let key = StatelessResetKey::derive(&["secret"], framelog_protocol::ServerId(0));
         let config = options.resolve(file_options, "[::]:7700".parse().unwrap(), 7700, 1, key);
         assert_eq!(Vec::from_iter(config.unwrap().unwrap().routes), [(7700, "127.0.0.1:7700".parse().unwrap())]);
     }
