@@ -74,6 +74,8 @@ const FAILURES = [
 ] as const;
 const MAX_SEAT_COUNT = 16;
 const BACKEND_SEAT = 255;
+/** A session sends nothing this long after its last `advance`. A hidden tab's timers run once a second. */
+const LOOP_TIMEOUT_MS = 2000;
 
 /**
  * A live session, a replay or a synctest. On each rendered frame, call `addLocalInput` and `advance`, perform every
@@ -83,6 +85,7 @@ export class Session {
   readonly info: SessionInfo;
   readonly #abi: Abi;
   readonly #transport: Transport | undefined;
+  #advanceTimeMs = 0;
   readonly #clock = new SessionClock();
   #handle: number | undefined;
   #predictInput: InputPredictor | undefined;
@@ -293,6 +296,7 @@ export class Session {
       skippedFrameCount,
       frozenFlag,
     ] = this.#abi.getOutput("framelog_session_advance", this.#getHandle());
+    this.#advanceTimeMs = this.#clock.readElapsedMs();
     this.#sendDatagrams();
     return {
       frame,
@@ -466,7 +470,10 @@ export class Session {
         datagram,
         datagram.length,
       );
-      this.#sendDatagrams();
+      // Each answer renews the server's stream, so answers alone would keep the seat of a stopped game.
+      if (this.#clock.readElapsedMs() < this.#advanceTimeMs + LOOP_TIMEOUT_MS) {
+        this.#sendDatagrams();
+      }
     }
   }
 

@@ -108,3 +108,49 @@ await test("an offline browser keeps its seat, and fails too few WebSockets to b
     await demo.stop();
   }
 });
+
+/** Runs in the page. Stops the loop for 3.5 s, and returns the number of datagrams sent in the last second of that. */
+async function countDatagramsWithoutLoop(): Promise<number> {
+  const { Framelog, GatewayTransport } = await import("framelog-client");
+  const servers = (await (await fetch("/demo/servers")).json()) as Server[];
+  const response = await fetch("/demo/matches", { method: "POST" });
+  const { token } = (await response.json()) as { token: string };
+  const transport = new GatewayTransport({
+    getGatewayUrl: (address) =>
+      servers.find((server) => server.clientAddress === address)?.gatewayUrl,
+  });
+  let sentCount = 0;
+  const sendDatagram = transport.send.bind(transport);
+  transport.send = (destination, datagram) => {
+    sentCount++;
+    sendDatagram(destination, datagram);
+  };
+  const session = (await Framelog.load()).connect(token, { transport });
+  const playUntil = async (frameCount: number): Promise<void> => {
+    for (let confirmedCount = 0; confirmedCount < frameCount;) {
+      await new Promise(requestAnimationFrame);
+      confirmedCount = session.advance().confirmedFrameCount;
+      Array.from(session.pollRequests());
+      if (session.getStats().isClosed) {
+        throw new Error(`the session closed before frame ${frameCount}`);
+      }
+    }
+  };
+  await playUntil(30);
+  await new Promise((resolve) => window.setTimeout(resolve, 2500));
+  sentCount = 0;
+  await new Promise((resolve) => window.setTimeout(resolve, 1000));
+  const idleSentCount = sentCount;
+  await playUntil(300);
+  return idleSentCount;
+}
+
+await test("a page whose loop stops goes silent, so that its seat can expire, and plays on with the loop", async () => {
+  const demo = await startDemo(60);
+  try {
+    const page = await openBlankPage(demo);
+    assert.equal(await page.evaluate(countDatagramsWithoutLoop), 0);
+  } finally {
+    await demo.stop();
+  }
+});

@@ -9,6 +9,8 @@ const QUERY_INTERVAL_US: u64 = 30_000;
 const PROGRESS_TIMEOUT_US: u64 = 3_000_000;
 /// The progress of the primary's downloads, which may be for other joiners, counts for this long.
 const MAX_PENDING_US: u64 = 15_000_000;
+/// A server that lacks the snapshot in progress offers another. After this many, the session replays from frame 0.
+const MAX_DOWNLOAD_COUNT: u32 = 3;
 
 #[derive(Debug)]
 pub(crate) enum JoinStatus {
@@ -23,6 +25,7 @@ pub(crate) struct SnapshotJoin {
     /// Whether `primary` has offered the snapshot of `download`.
     has_offer: bool,
     download: Option<SnapshotDownload>,
+    download_count: u32,
     pending_chunk_count: u16,
     pending_end_us: u64,
     next_query_us: u64,
@@ -44,6 +47,7 @@ impl SnapshotJoin {
             Transfer::Offer(digest) => {
                 let is_first = self.download.is_none();
                 self.download.take_if(|download| download.get_digest() != digest);
+                self.download_count += u32::from(self.download.is_none());
                 self.download.get_or_insert_with(|| SnapshotDownload::new(digest).with_idle_link());
                 self.has_offer = true;
                 is_first
@@ -72,7 +76,12 @@ impl SnapshotJoin {
             (self.primary, self.has_offer) = (primary, false);
             (self.deadline_us, self.pending_end_us) = (now_us + PROGRESS_TIMEOUT_US, now_us + MAX_PENDING_US);
         }
-        if primary.is_some() && now_us >= self.deadline_us { JoinStatus::Unavailable } else { JoinStatus::Waiting }
+        let has_timed_out = primary.is_some() && now_us >= self.deadline_us;
+        if has_timed_out || self.download_count > MAX_DOWNLOAD_COUNT {
+            JoinStatus::Unavailable
+        } else {
+            JoinStatus::Waiting
+        }
     }
 
     pub fn get_next_send_us(&self) -> u64 {
@@ -91,5 +100,24 @@ impl SnapshotJoin {
         }
         self.next_query_us = now_us + QUERY_INTERVAL_US;
         Some((primary, Transfer::Query))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use framelog_protocol::SnapshotDigest;
+
+    use super::*;
+
+    #[test]
+    fn join_ends_if_its_downloads_keep_being_replaced() {
+        let (mut join, primary) = (SnapshotJoin::default(), SocketAddr::from(([192, 0, 2, 1], 7700)));
+        for frame in 0..MAX_DOWNLOAD_COUNT + 1 {
+            assert!(matches!(join.poll_status(1, Some(primary)), JoinStatus::Waiting));
+            let digest = SnapshotDigest::compute(frame, &[0; 4000]);
+            join.handle_transfer(1, primary, Transfer::Offer(digest));
+            join.handle_transfer(1, primary, Transfer::Missing(digest.get_key()));
+        }
+        assert!(matches!(join.poll_status(1, Some(primary)), JoinStatus::Unavailable));
     }
 }

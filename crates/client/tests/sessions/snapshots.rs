@@ -254,3 +254,20 @@ fn checkpoint_before_the_first_confirmed_frame_of_a_snapshot_resumes_with_either
         assert!(world.players[index].session.create_checkpoint().to_bytes().len() < STATE_BYTES);
     }
 }
+
+#[test]
+fn download_finishes_although_it_outlasts_the_retention_of_its_digest() {
+    for match_age_ms in [2700, 4700] {
+        let mut world = create_match(4);
+        world.players.iter_mut().for_each(|player| player.edit_snapshot = |state| state.resize(256 << 10, 7));
+        world.run_for_ms(match_age_ms);
+        let joiners = [add_spectator(&mut world, 0), relaunch_player(&mut world, 3)];
+        for index in joiners {
+            world.players[index].set_rtt_ms(200);
+            world.players[index].downlink.kbps = Some(500);
+        }
+        world.run_for_ms(60_000);
+        let expected_frame = match_age_ms as u32 / 2000 * 120;
+        assert_eq!(joiners.map(|index| get_first_frame(&world, index)), [expected_frame; 2]);
+    }
+}

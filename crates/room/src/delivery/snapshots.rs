@@ -29,6 +29,8 @@ struct CachedSnapshot {
     fetch_frame_count: u32,
     fetched_us: u64,
     used_us: u64,
+    /// The shortest visible length of a joiner that got an offer. Its download can outlast the digest's retention.
+    offered_length: u32,
 }
 
 /// A download from a player.
@@ -110,7 +112,7 @@ impl SnapshotCache {
                 connection.send_transfer(self.answer_query(now_us, &requester, host), host);
             }
             (Transfer::Request(request), _) => {
-                let mut snapshots = self.snapshots.iter_mut().filter(|cached| requester.can_use(cached.digest));
+                let mut snapshots = self.snapshots.iter_mut().filter(|cached| cached.offered_length <= visible_length);
                 let content = snapshots.find(|cached| cached.digest.get_key() == request.key).and_then(|cached| {
                     cached.used_us = now_us;
                     cached.content.as_ref()
@@ -151,10 +153,13 @@ impl SnapshotCache {
                 || (now_us < cached.fetched_us + SUPPLIER_TIMEOUT_US
                     && cached.digest.frame + cached.fetch_frame_count >= min_frame)
         };
-        let usable = self.snapshots.iter().filter(|cached| is_recent(cached) && requester.can_use(cached.digest));
+        let usable = self.snapshots.iter_mut().filter(|cached| is_recent(cached) && requester.can_use(cached.digest));
         if let Some(cached) = usable.max_by_key(|cached| (cached.content.is_some(), cached.digest.frame)) {
             return match cached.content {
-                Some(_) => Transfer::Offer(cached.digest),
+                Some(_) => {
+                    cached.offered_length = cached.offered_length.min(requester.visible_length);
+                    Transfer::Offer(cached.digest)
+                }
                 // Players whose apps were relaunched supply the next snapshot. A spectator misses no input by waiting.
                 None if requester.seats.is_empty() && !requester.history.has_all_frames() => {
                     Transfer::Pending { chunk_count: 0 }
@@ -205,6 +210,7 @@ impl SnapshotCache {
             fetch_frame_count,
             fetched_us: now_us,
             used_us: now_us,
+            offered_length: u32::MAX,
         });
     }
 
