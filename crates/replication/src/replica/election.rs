@@ -24,7 +24,7 @@ impl Replica {
 
     pub(super) fn advance_election(&mut self, now_us: u64, host: &mut impl Host) {
         if self.count_votes(host).is_some_and(|quorum| quorum.rule == RecoveryRule::Majority) {
-            self.win_campaign(now_us, Control::new(self.state.ballot, None), host);
+            self.win_campaign(now_us, Control::new(self.state.ballot, self.find_stable_move_target()), host);
         }
     }
 

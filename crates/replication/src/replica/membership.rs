@@ -132,17 +132,27 @@ impl Replica {
         self.get_replacement().is_some() || !self.is_configuration_settled()
     }
 
-    /// Returns the log length that must become stable before this leader completes a move to another node.
+    /// Returns the log length that must become stable before this leader or candidate completes a move to another node.
     ///
     /// The two nodes that miss a move, one cut off and one restored from an old disk, could otherwise recover the room
     /// by witnesses while the other two carry on.
     #[inline]
     pub fn get_awaited_receipt(&self) -> Option<u32> {
-        if !matches!(&self.role, RoleState::Leader(leader) if leader.half_count == 2) {
-            return None;
+        match &self.role {
+            RoleState::Leader(leader) if leader.half_count == 2 => {}
+            RoleState::Candidate(_) => {}
+            _ => return None,
         }
         let (position, configuration) = self.log.get_configurations(self.log.get_length()).next()?;
         (configuration.is_move() && self.stable_length < position.length).then_some(position.length)
+    }
+
+    /// Returns the final configuration of a move whose joint configuration is stable. Every later leader needs a majority of
+    /// those voters, so they alone may elect one that appends it. See journal/joint-move-after-a-second-death.md.
+    pub(super) fn find_stable_move_target(&self) -> Option<Configuration> {
+        let (position, configuration) = self.log.get_configurations(self.log.get_length()).next()?;
+        (configuration.is_move() && position.length <= self.stable_length)
+            .then(|| Configuration::new(*configuration.get_final_voters()))
     }
 
     /// Returns how many of this leader's entries the peer has not acknowledged.

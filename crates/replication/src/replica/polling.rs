@@ -53,7 +53,8 @@ impl Replica {
     fn get_activity(&self, host: &impl Host) -> Activity {
         let local_id = host.get_local().id;
         let is_live = |member_id| member_id == local_id || !host.is_suspected(member_id);
-        match (&self.role, self.get_candidate_configuration()) {
+        let move_target = self.find_stable_move_target();
+        match (&self.role, self.get_candidate_configuration().map(|voters| move_target.as_ref().unwrap_or(voters))) {
             (RoleState::Leader(_), _) => Activity::Leading,
             (RoleState::Follower(_), _) => Activity::Following,
             (RoleState::Removed { is_ended: true }, _) => Activity::Ended,

@@ -134,6 +134,21 @@ fn a_new_leader_keeps_a_move_joint_if_it_cannot_know_that_its_predecessor_has_it
 }
 
 #[test]
+fn the_incoming_half_completes_a_committed_move_alone_once_a_player_has_it() {
+    for dead_index in [0, 1] {
+        let mut simulation = start_move_without_outgoing_node();
+        simulation.isolate(dead_index);
+        simulation.run_for(5000);
+        assert_eq!(simulation.world.get_leaders().count(), 0);
+        let length = simulation.get_replica(3).get_log().get_length();
+        simulation.is_player_connected = true;
+        simulation.wait_until(|simulation| simulation.get_replica(3).get_commit_length() > length);
+        assert_eq!(get_voters(&simulation, 3), [0, 1, 3]);
+        assert_eq!(simulation.get_replica(3).get_ballot().epoch, 0);
+    }
+}
+
+#[test]
 fn a_move_needs_no_player_once_all_outgoing_nodes_have_it() {
     for record_count in [None, Some(0), Some(5)] {
         let mut simulation = start_move_without_outgoing_node();

@@ -233,6 +233,19 @@ impl State {
         self.sessions.is_none() && world.get_node_count() == 3 && self.get_nodes().any(is_complete_voter)
     }
 
+    /// Returns whether two connected voters of a joint configuration's incoming half both know it to be committed.
+    fn has_incoming_majority(&self) -> bool {
+        let is_informed_voter = |node: &usize| {
+            self.world.find_replica(*node).is_some_and(|replica| {
+                replica.get_members().count() == 4
+                    && replica.get_members().take(3).any(|voter| voter.id == self.world.get_member(*node).id)
+                    && replica.get_awaited_receipt().is_none_or(|length| length <= replica.get_commit_length())
+            })
+        };
+        let nodes = Vec::from_iter(self.get_nodes().filter(is_informed_voter));
+        nodes.iter().any(|&first| nodes.iter().any(|&second| first < second && self.is_connected((first, second))))
+    }
+
     fn is_settled(&self) -> bool {
         let leader = self.world.find_settled_leader().and_then(|node| self.world.find_replica(node));
         self.is_fully_connected()
@@ -532,6 +545,14 @@ impl Model for ReplicationModel {
                     || state.get_next_step().is_some()
                     || state.is_settled()
             }),
+            Property::always("the incoming half completes a committed move", |model: &Self, state: &State| {
+                let Budget { replacement_count, restart_count, wipe_count, .. } = model.budget;
+                (replacement_count, restart_count, wipe_count) != (1, 0, 0)
+                    || !state.is_player_receiving
+                    || state.world.get_leaders().next().is_some()
+                    || state.get_next_step().is_some()
+                    || !state.has_incoming_majority()
+            }),
         ]
     }
 }
@@ -568,6 +589,9 @@ define_checks! {
     election: 3, { proposal_count: 1, partition_count: 2 };
     reordering: 3, { proposal_count: 1, transfer_count: 1, reordering_count: 1 };
     membership: 4, { replacement_count: 1, partition_count: 1, proposal_count: 1 };
+    move_without_player: 4, { replacement_count: 1, partition_count: 1, proposal_count: 1, player_outage_count: 1, starts_without_player: true, initial_side_mask: 0b0100 };
+    #[ignore = "minutes"]
+    deep_move_without_player: 4, { replacement_count: 1, partition_count: 1, restart_count: 1, disk_fault_count: 1, player_outage_count: 1, starts_without_player: true, initial_side_mask: 0b0100, restart_exclusion_mask: 0b1100 };
     recovery: 3, { restart_count: 2, disk_fault_count: 1, proposal_count: 1 };
     witnesses: 3, { restart_count: 1, disk_fault_count: 1, proposal_count: 1, partition_count: 1 };
     deposed_leader: 3, { pause_count: 1, proposal_count: 2, reordering_count: 1 };
