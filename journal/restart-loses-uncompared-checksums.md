@@ -22,4 +22,4 @@ A crashed game's last batch is still lost if no roommate was missing frames and 
 `a_transfer_directly_after_a_game_has_crashed_keeps_its_checksums` fail without the fix. `stored_reports_count_once_and_not_for_the_frames_of_a_later_epoch` guards the other side.
 The tester's script now has the right verdict in 12 of 12 rooms.
 
-**Cost.** By calculation, a room of four with one absent player sends 24 more peer messages a second, and each replica writes about 1.2 KB/s more. The WAL has a new type of record, which `c8de75d` cannot read.
+**Cost.** By calculation, a room of four with one absent player sends 24 more peer messages a second, and each replica writes about 1.2 KB/s more. The WAL has a new type of record, so its batches have version 4. At first they kept version 3, and `c8de75d` started on such a directory unless it met one of those records.

@@ -12,8 +12,8 @@
 use framelog_protocol::{DecodeError, Reader, RoomId, Writer};
 use rustc_hash::FxHashMap;
 
-/// The records of version 2 have no dual-stack address.
-const BATCH_VERSION: u8 = 3;
+/// The records of version 2 have no dual-stack address, and version 3 has no attachments.
+const BATCH_VERSION: u8 = 4;
 const FULL_ID_BATCH_VERSION: u8 = 1;
 
 pub(crate) type ShortId = u16;

@@ -2,7 +2,7 @@
 //!
 //! Each welcome is a challenge, which the client answers with its age. That is at least its age at the welcome. Another
 //! session's earlier hellos give at most its age at the welcome. Neither a delay nor a stop of the local clock can thus
-//! make a session count as the older one.
+//! make a session count as the older one. If a session keeps answering too late for that proof, its hellos date it.
 //!
 //! A lower bound of an age and the result of a comparison hold on any replica, so replicas report them to each other.
 //! See `journal/record-older-session-supersedes-newer.md`.
@@ -21,7 +21,7 @@ const MAX_CLOCK_ERROR_US: i64 = 100_000;
 /// A holder that is silent for this long counts as gone.
 const HOLDER_TIMEOUT_US: u64 = 2_000_000;
 const CHALLENGE_INTERVAL_US: u64 = 1_000_000;
-/// After this many challenges without a proof, two starts count as too close to order.
+/// After this many challenges without a proof, the starts that the hellos imply decide.
 const MAX_CHALLENGE_COUNT: u32 = 4;
 /// A holder that is heard but never states its age delays a claim no longer.
 const MAX_CLAIM_DELAY_US: u64 = 10_000_000;
@@ -66,6 +66,8 @@ struct SessionRecord {
     key: SessionKey,
     /// It is `None` if the session is known only from reports.
     highest_sequence: Option<u32>,
+    /// This replica may have forgotten earlier hellos of the session, which has answered no challenge since.
+    may_be_replayed: bool,
     /// The earliest local time of the start that a hello or a report has implied. It is late by its delay, and early by any
     /// stop of the local clock. It is negative before the clock's origin.
     start_us: i64,
@@ -74,6 +76,8 @@ struct SessionRecord {
     /// `start_us` may be late by a stall, because the session has answered no challenge that was sent after it.
     is_start_stale: bool,
     has_stated_age: bool,
+    /// When the latest hello that is no replay arrived.
+    hello_us: u64,
     challenge: Option<Box<Challenge>>,
     next_challenge_us: u64,
     /// How often the session has been made to repeat its handshake, since an inconclusive answer last counted.
@@ -104,25 +108,44 @@ impl Sessions {
         self.records.iter().position(|record| record.key == key)
     }
 
-    /// Returns `None` if the token has too many sessions.
-    fn find_or_insert_index(&mut self, key: SessionKey, has_stated_age: bool) -> Option<usize> {
+    fn is_token_full(&self, key: SessionKey) -> bool {
+        self.iter_records(key).count() >= MAX_CLAIM_COUNT.into()
+    }
+
+    /// Forgets the session that the token of `key` has had for the longest time.
+    fn remove_oldest_record(&mut self, key: SessionKey) {
+        let Some(key) = self.iter_records(key).next().map(|record| record.key) else { return };
+        self.records.retain(|record| record.key != key);
+        for record in self.records.iter_mut().filter(|record| record.key.seats == key.seats) {
+            record.rivals.remove(&key.id);
+            record.challenge.iter_mut().for_each(|challenge| challenge.rival_starts_us.retain(|(id, _)| *id != key.id));
+        }
+    }
+
+    fn find_or_insert_index(&mut self, key: SessionKey, has_stated_age: bool) -> usize {
         self.records.retain(|record| record.key.seats != key.seats || record.key.generation >= key.generation);
-        if !self.contains_session(key) && self.iter_records(key).count() < MAX_CLAIM_COUNT.into() {
+        self.find_index(key).unwrap_or_else(|| {
+            let may_be_replayed = self.is_token_full(key);
+            if may_be_replayed {
+                self.remove_oldest_record(key);
+            }
             self.records.push(SessionRecord {
                 key,
                 highest_sequence: None,
+                may_be_replayed,
                 start_us: i64::MAX,
                 undiscounted_start_us: i64::MAX,
                 is_start_stale: false,
                 has_stated_age,
+                hello_us: 0,
                 challenge: None,
                 next_challenge_us: 0,
                 forced_challenge_count: 0,
                 rivals: BTreeMap::new(),
                 claim_wait: None,
             });
-        }
-        self.find_index(key)
+            self.records.len() - 1
+        })
     }
 
     /// Records that the session at `index` started no later than `start_us`.
@@ -148,7 +171,7 @@ impl Sessions {
     pub fn record_hello(&mut self, now_us: u64, hello: &Hello, welcome_nonce: Option<HandshakeNonce>) -> bool {
         let key = SessionKey::from(hello);
         let (now_us, age_us) = (now_us as i64, i64::from(hello.session_age_ms.unwrap_or(0)) * 1000);
-        let Some(index) = self.find_or_insert_index(key, hello.session_age_ms.is_some()) else { return false };
+        let index = self.find_or_insert_index(key, hello.session_age_ms.is_some());
         let rivals = self.iter_records(key).filter(|record| welcome_nonce.is_some() && record.key != key);
         let rival_starts_us = Vec::from_iter(rivals.map(|record| (record.key.id, record.start_us)));
         self.limit_start(index, now_us - age_us, false);
@@ -158,27 +181,32 @@ impl Sessions {
                 Some(Box::new(Challenge { nonce, sent_us: now_us, rival_starts_us, precedes_stall: false }));
         } else if let Some(challenge) = record.challenge.take_if(|challenge| challenge.nonce == hello.client_nonce) {
             record.is_start_stale &= challenge.precedes_stall;
+            record.may_be_replayed = false;
             // The age is too low if the session's own clock has stopped since an earlier hello.
             let earliest_start_us = record.start_us.min(challenge.sent_us - age_us - MAX_CLOCK_ERROR_US);
-            let is_last_attempt = record.forced_challenge_count >= MAX_CHALLENGE_COUNT;
+            let is_last_attempt = record.forced_challenge_count >= MAX_CHALLENGE_COUNT && !challenge.precedes_stall;
             if is_last_attempt {
                 record.forced_challenge_count = 0;
             }
             for (rival_id, rival_start_us) in challenge.rival_starts_us {
-                let is_older = rival_start_us < earliest_start_us;
+                let seems_older = rival_start_us < record.start_us - MAX_CLOCK_ERROR_US;
+                let is_older = rival_start_us < earliest_start_us || (seems_older && is_last_attempt);
                 // A late answer, as after a lost welcome, leaves open what a prompt one would prove.
-                if is_older || rival_start_us >= record.start_us - MAX_CLOCK_ERROR_US || is_last_attempt {
+                if is_older || !seems_older {
                     *record.rivals.entry(rival_id).or_default() |= is_older;
                 }
             }
         }
-        let is_new = Some(hello.sequence) > record.highest_sequence;
+        let is_new = Some(hello.sequence) > record.highest_sequence && !record.may_be_replayed;
+        if is_new {
+            record.hello_us = now_us as u64;
+        }
         record.highest_sequence = record.highest_sequence.max(Some(hello.sequence));
         is_new
     }
 
     pub fn record_report(&mut self, now_us: u64, report: SessionReport) {
-        let Some(index) = self.find_or_insert_index(report.key, report.has_stated_age) else { return };
+        let index = self.find_or_insert_index(report.key, report.has_stated_age);
         self.limit_start(index, now_us as i64 - i64::from(report.age_ms) * 1000, true);
         if let SessionRole::Holder { claimant_id, is_heard, is_claimant_older } = report.role
             && let Some(claimant_index) = self.find_index(SessionKey { id: claimant_id, ..report.key })
@@ -194,6 +222,10 @@ impl Sessions {
 
     pub fn build_report(&self, now_us: u64, key: SessionKey, role: SessionRole) -> Option<SessionReport> {
         let record = &self.records[self.find_index(key)?];
+        // One token's launches must not cause unlimited reports.
+        if record.may_be_replayed && role == SessionRole::New {
+            return None;
+        }
         let age_ms = ((now_us as i64 - record.start_us) / 1000).clamp(0, u32::MAX.into()) as u32;
         Some(SessionReport { key, age_ms, has_stated_age: record.has_stated_age, role })
     }
@@ -252,6 +284,8 @@ impl Sessions {
         let index = self.find_index(sender.get_session_key());
         let Some((holder_id, index)) = holder_id.zip(index) else { return ClaimVerdict::Accept };
         let holder = self.find_holder(history, sender);
+        // A challenged holder sends only hellos until its handshake is complete.
+        let is_holder_connecting = holder.is_some_and(|holder| now_us < holder.hello_us + CHALLENGE_INTERVAL_US);
         let claimant = &self.records[index];
         let query = ClaimVerdict::QueryHolder(SessionKey { id: holder_id, ..claimant.key });
         let verdict = match holder.map(|holder| (holder, holder.rivals.get(&sender.session_id))) {
@@ -269,7 +303,12 @@ impl Sessions {
             Some(_) => return ClaimVerdict::Accept,
         };
         match is_holder_heard {
-            Some(is_heard) => self.records[index].advance_claim_wait(now_us, MAX_CLAIM_DELAY_US, is_heard, verdict),
+            Some(is_heard) => self.records[index].advance_claim_wait(
+                now_us,
+                MAX_CLAIM_DELAY_US,
+                is_heard || is_holder_connecting,
+                verdict,
+            ),
             None => ClaimVerdict::Withhold,
         }
     }

@@ -92,10 +92,14 @@ fn a_newer_session_keeps_its_seat_after_a_rolling_restart() {
 
 /// Returns a match in which a session of seat 0 has started offline, and 3 s later another one, with their indices.
 fn start_sessions_with_the_older_offline() -> (World, usize, usize) {
+    start_sessions_at_interval(3000)
+}
+
+fn start_sessions_at_interval(interval_ms: u64) -> (World, usize, usize) {
     let mut world = World::with_players(SETTINGS.with_seat_count(3), SessionConfig::default());
     let older = world.add_player(&world.get_token(0), SessionConfig::default());
     world.players[older].set_link_up(false);
-    world.run_for_ms(3000);
+    world.run_for_ms(interval_ms);
     let newer = world.add_player(&world.get_token(0), SessionConfig::default());
     (world, older, newer)
 }
@@ -246,4 +250,40 @@ fn holder_whose_first_welcomes_were_lost_keeps_its_seat_against_an_older_session
     world.run_for_ms(3500);
     world.players[older].execution = Execution::Running;
     assert_newer_session_wins(&mut world, older, newer);
+}
+
+#[test]
+fn holder_with_a_slow_game_loop_keeps_its_seat_against_an_older_session() {
+    for (render_interval_ms, start_interval_ms) in [(1000, 300), (1000, 700), (1000, 3000), (1500, 700)] {
+        for phase_ms in [0, 350, 700] {
+            let (mut world, older, holder) = start_sessions_at_interval(start_interval_ms);
+            world.players[holder].render_interval_us = Some(render_interval_ms * 1000);
+            world.run_for_ms(5000 + phase_ms);
+            world.players[older].set_link_up(true);
+            world.run_for_ms(11_000);
+            let case = format!("{render_interval_ms} ms, {start_interval_ms} ms, {phase_ms} ms");
+            assert_eq!(world.players[older].session.get_state(), SUPERSEDED, "{case}");
+            assert!(!world.players[holder].session.is_closed(), "{case}");
+        }
+    }
+}
+
+#[test]
+fn sessions_are_ordered_after_100_launches_without_a_claim() {
+    let mut world = World::start_match();
+    for _ in 0..100 {
+        world.add_player(&world.get_token(0), SessionConfig::default());
+        world.run_for_ms(5);
+        world.players.pop();
+        world.run_for_ms(100);
+    }
+    let older = world.add_player(&world.get_token(0), SessionConfig::default());
+    world.players[older].set_link_up(false);
+    world.run_for_ms(1000);
+    let newer = world.add_player(&world.get_token(0), SessionConfig::default());
+    world.run_for_ms(1000);
+    world.players[older].set_link_up(true);
+    world.run_for_ms(3000);
+    let states = [older, newer].map(|index| world.players[index].session.get_state());
+    assert_eq!(states, [SessionState::Failed(SessionError::Refused(Refusal::TooManySessions)), SessionState::Playing]);
 }
