@@ -66,11 +66,6 @@ fn is_log_complete(check: HistoryCheck, verdicts: &[Verdict]) -> bool {
     !verdicts.contains(&Verdict::VerifiedMismatch) && count_verdicts(Verdict::Mismatch) <= max_mismatch_count
 }
 
-/// Returns false for a game without receipts. It is of an earlier release, and would count a wait toward its pause timeout.
-fn can_players_wait(verdicts: &[Verdict]) -> bool {
-    verdicts.iter().max() != Some(&Verdict::Match)
-}
-
 /// Returns whether `seats` can have a player in some continuation of the `committed` history.
 fn may_have_player(committed: &History, seats: SeatSet) -> bool {
     !is_report_optional(committed, seats) || committed.get_settings().features.contains(Feature::Backfill)
@@ -271,7 +266,10 @@ impl Recovery {
                 (stored.sender.seats, stored.sender.session_id, stored.epoch) == (seats, session_id, epoch)
             };
             let stored = self.history_reports.iter().find(is_match)?;
-            Some(SessionReport { report: stored.report, lease_status: stored.lease_status })
+            // A client without receipts keeps no lease, and would count a wait after every power loss toward its timeout.
+            let is_exempt = replica.get_history_check().is_some() && !stored.is_verified && stored.report.length > 0;
+            let lease_status = if is_exempt { LeaseStatus::Current } else { stored.lease_status };
+            Some(SessionReport { report: stored.report, lease_status })
         });
         if let Some(check) = replica.get_history_check() {
             // Players who are joining have no claim yet, and must get an answer.
@@ -279,7 +277,6 @@ impl Recovery {
             // With these reports, any other session has only entries that a witness or all three disks have had.
             self.is_seat_awaited = reports.is_none()
                 && !is_full_lobby
-                && can_players_wait(&verdicts)
                 && history.get_creation().seat_groups.iter().any(|&seats| may_have_player(history, seats));
             let deadline_us = match self.is_seat_awaited {
                 true => seat_deadline_us,
@@ -401,12 +398,5 @@ mod tests {
             let decide = |is_disk_lost| is_log_complete(HistoryCheck { is_disk_lost }, &verdicts);
             assert_eq!([false, true].map(decide), expected, "{verdicts:?}");
         }
-    }
-
-    #[test]
-    fn a_game_without_receipts_does_not_wait_for_a_silent_seat() {
-        use Verdict::*;
-        let cases = [[Match, Silent], [VerifiedMatch, Silent], [Silent, Silent], [Match, VerifiedMatch]];
-        assert_eq!(cases.map(|verdicts| can_players_wait(&verdicts)), [false, true, true, true]);
     }
 }

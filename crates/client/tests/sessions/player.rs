@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use framelog_arena::{Arena, ArenaGame};
 use framelog_client::{
     ActionError, Checkpoint, DatagramQueue, Event, FrameInputs, Observer, Request, RequestSource, SeatInput, SeatSet,
-    Session, SessionConfig,
+    Session, SessionConfig, Upstream,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -94,6 +94,16 @@ struct Recorder<'a> {
     local_seats: SeatSet,
     stats: &'a mut Stats,
     sample_times_us: &'a mut BTreeMap<u32, u64>,
+}
+
+struct UpstreamEditor<'a>(&'a dyn Fn(&mut Upstream));
+
+impl Observer for UpstreamEditor<'_> {
+    fn encode_upstream(&mut self, message: &Upstream<'_>, buffer: &mut Vec<u8>) {
+        let mut message = *message;
+        self.0(&mut message);
+        message.encode(buffer);
+    }
 }
 
 impl Observer for Recorder<'_> {
@@ -215,6 +225,8 @@ pub struct Player {
     pub has_checksum: fn(u32) -> bool,
     /// Pads or falsifies each serialized state.
     pub edit_snapshot: fn(&mut Vec<u8>),
+    /// Changes each message before it is sent.
+    pub edit_upstream: Box<dyn Fn(&mut Upstream)>,
     pub stats: Stats,
     pub events: Vec<Event>,
     /// The frame, the seat and the payload of each confirmed command.
@@ -262,6 +274,7 @@ impl Player {
             downlink: link,
             socket_buffer: Vec::new(),
             execution: Execution::Running,
+            edit_upstream: Box::new(|_| ()),
             render_interval_us: None,
             render_jitter_us: 0,
             frame_cost_us: 0,
@@ -441,7 +454,7 @@ impl Player {
         if let Some(interval_us) = self.render_interval_us.filter(|_| self.has_vsync) {
             self.busy_until_us = self.busy_until_us.next_multiple_of(interval_us);
         }
-        self.session.transmit(clock_us, datagrams);
+        self.session.transmit_observed(clock_us, datagrams, &mut UpstreamEditor(&self.edit_upstream));
         self.events.extend(std::iter::from_fn(|| self.session.poll_event()));
     }
 

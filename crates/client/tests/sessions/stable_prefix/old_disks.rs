@@ -1,5 +1,6 @@
 //! Whatever a player or the room API was told survives a recovery with an old disk.
 
+mod false_reports;
 mod objections;
 mod seat_waits;
 
@@ -37,6 +38,13 @@ impl Match {
 
     fn set_links_up(&mut self, is_up: bool) {
         self.world.players.iter_mut().for_each(|player| player.set_link_up(is_up));
+    }
+
+    /// Makes the players report as clients of `c8de75d` do, which have neither receipts nor leases.
+    fn remove_receipts_and_leases(&mut self) {
+        for player in &mut self.world.players {
+            player.edit_upstream = Box::new(|message| (message.receipt_tag, message.lease_status) = Default::default());
+        }
     }
 
     /// Leaves only the two nodes that lack everything since `stop_lagging_node`.

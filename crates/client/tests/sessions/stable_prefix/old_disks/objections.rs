@@ -205,6 +205,24 @@ fn a_returning_new_session_objects_although_the_sessions_in_the_short_logs_confi
 /// Outside the fault model: two disks are damaged.
 #[test]
 #[should_panic(expected = "the room continued from a log that lacks served entries")]
+fn known_issue_a_second_device_objects_to_short_logs_that_clients_without_leases_confirm() {
+    let mut game = Match::new(SETTINGS.with_reconnect_window_ms(60_000));
+    game.remove_receipts_and_leases();
+    game.set_links_up(false);
+    game.world.run_for_ms(100);
+    let index = game.lose_entries(|game| {
+        let index = game.world.add_player(&game.world.get_token(0), SessionConfig::default());
+        game.world.run_for_ms(22_000);
+        index
+    });
+    game.world.players[..index].iter_mut().for_each(|player| player.set_link_up(true));
+    game.world.run_for_ms(5000);
+    game.assert_paused();
+}
+
+/// Outside the fault model: two disks are damaged.
+#[test]
+#[should_panic(expected = "the room continued from a log that lacks served entries")]
 fn known_issue_a_second_device_objects_to_short_logs_of_a_full_lobby() {
     let mut world = World::with_room(SETTINGS.with_join_timeout_ms(2000), Vec::new());
     world.add_player(&world.get_token(0), SessionConfig::default());
@@ -218,6 +236,40 @@ fn known_issue_a_second_device_objects_to_short_logs_of_a_full_lobby() {
     game.set_links_up(true);
     game.world.run_for_ms(3000);
     game.assert_paused();
+}
+
+#[test]
+fn a_connected_second_device_objects_to_three_old_disks_that_its_predecessor_confirms() {
+    for rtt_ms in [20, 60, 150] {
+        let mut game = Match::new(SETTINGS);
+        game.set_links_up(false);
+        game.world.run_for_ms(100);
+        let batch_counts = [0, 1, 2].map(|node| game.world.get_batch_count(node));
+        let index = game.play_new_session(&game.world.get_token(0));
+        game.world.players[index].set_rtt_ms(rtt_ms);
+        (0..3).for_each(|node| game.world.restart_node_with_old_disk(node, batch_counts[node]));
+        game.set_links_up(true);
+        game.world.run_for_ms(3000);
+        assert!(game.world.players[1].get_confirmed_frame_count() < 100, "a roommate has got other frames");
+        game.assert_paused();
+    }
+}
+
+#[test]
+fn returning_clients_without_receipts_object_to_short_logs() {
+    for (seat_count, is_disk_lost) in [(2, true), (3, false)] {
+        let mut game = Match::new(SETTINGS.with_seat_count(seat_count));
+        game.remove_receipts_and_leases();
+        game.world.players[0].set_link_up(false);
+        game.world.run_for_ms(100);
+        game.lose_entries(|game| game.world.run_for_ms(1000));
+        is_disk_lost.then(|| game.world.wipe_node(game.follower));
+        game.world.players[0].set_link_up(true);
+        game.world.run_for_ms(19_500);
+        game.set_links_up(true);
+        game.world.run_for_ms(3000);
+        game.assert_paused();
+    }
 }
 
 #[test]

@@ -55,6 +55,14 @@ fn a_vacant_seat_does_not_delay_a_recovery_by_its_window() {
 }
 
 #[test]
+fn connected_clients_without_leases_do_not_delay_a_recovery_by_all_servers() {
+    let mut game = Match::new(SETTINGS);
+    game.remove_receipts_and_leases();
+    let recovery_ms = measure_recovery_ms(&mut game.world, None);
+    assert!(recovery_ms < 1500, "recovery_ms = {recovery_ms}");
+}
+
+#[test]
 fn players_who_are_joining_do_not_delay_a_recovery() {
     for join_ms in [0, 25, 35, 45] {
         let mut world = World::with_players(SETTINGS, SessionConfig::default());
