@@ -34,6 +34,8 @@ const NOTICE_BURST_US: u64 = 250_000;
 pub(crate) struct Context {
     /// The time of the call in progress.
     pub now_us: u64,
+    /// See [`framelog_room::Host::has_rejoined_cluster`].
+    pub has_rejoined_cluster: bool,
     pub key_ring: KeyRing,
     pub bootstrap_address: Option<BootstrapAddress>,
     /// A cryptographic generator: it draws handshake nonces.
@@ -70,6 +72,7 @@ impl Context {
         transport.has_colocated_players = config.cluster.has_colocated_players;
         Self {
             now_us,
+            has_rejoined_cluster: false,
             key_ring: config.key_ring.clone(),
             bootstrap_address: config.cluster.bootstrap_address.clone(),
             transport,
@@ -237,6 +240,15 @@ impl framelog_room::Host for RoomHost<'_> {
 
     fn estimate_failover_us(&self) -> u64 {
         self.context.detector.estimate_failover_us()
+    }
+
+    fn get_peer_clock_us(&self, peer_id: MemberId) -> Option<u32> {
+        let peer = self.context.detector.get_peer(peer_id).filter(|peer| peer.suspected_since_us.is_none())?;
+        peer.clock.get_latest_time_us()
+    }
+
+    fn has_rejoined_cluster(&self) -> bool {
+        self.context.has_rejoined_cluster
     }
 
     fn get_clock_jump_us(&self) -> Option<u64> {

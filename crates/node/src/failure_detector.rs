@@ -38,7 +38,7 @@ pub(crate) struct Peer {
     /// When a heartbeat last showed that the link works both ways, moved forward by this node's own stalls.
     last_live_us: u64,
     timeout: SuspicionTimeout,
-    clock: PeerClock,
+    pub clock: PeerClock,
     pub suspected_since_us: Option<u64>,
     pub first_seen_us: u64,
     /// The link has worked both ways at some time.

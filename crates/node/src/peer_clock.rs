@@ -19,6 +19,10 @@ pub(crate) struct PeerClock {
 }
 
 impl PeerClock {
+    pub fn get_latest_time_us(&self) -> Option<u32> {
+        self.latest_sample.map(|sample| sample.peer_us)
+    }
+
     /// Returns how far the local clock has advanced beyond the peer's, if a long silence was a short one on the peer's.
     #[inline]
     pub fn handle_heartbeat(&mut self, local_us: u64, peer_us: u32) -> Option<u64> {

@@ -32,8 +32,8 @@ const HAS_ACTIONS: u32 = 1 << 21;
 const AWAITS_SNAPSHOT: u32 = 1 << 22;
 const IS_TRANSFER: u32 = 1 << 23;
 const HAS_RECEIPT: u32 = 1 << 25;
-const HAS_CURRENT_LEASE: u32 = 1 << 26;
-const HAS_INITIAL_LEASE: u32 = 1 << 27;
+/// `lease_status` takes two bits.
+const LEASE_STATUS_SHIFT: u32 = 26;
 const STEADY_FLAGS: u32 = WANTS_ENTRIES | IS_PLAYING | HAS_INPUTS;
 const LINK_STATE_FLAGS: u32 = WANTS_DUPLICATES | (MAX_LOSS_RUN_LENGTH as u32) << LOSS_RUN_LENGTH_SHIFT;
 
@@ -70,10 +70,10 @@ impl ChecksumBatch<'_> {
     }
 }
 
-/// A client's report of its history, in answer to `Downstream::witness_request`.
+/// A client's report of its history, in answer to `Downstream::witness_request`, or while its stream is interrupted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Witness {
-    /// The epoch that the request named, which is unique to one recovery attempt.
+    /// The epoch that the request named, which is unique to one recovery attempt, or 0 without a request.
     pub nonce: u64,
     /// The length that `hash` is of. A server finds a hash by its length only, because old entries are on its disk.
     pub length: u32,
@@ -84,8 +84,10 @@ pub struct Witness {
 /// Whether a witness rules out that a leader has served entries without any player's acknowledgement.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum LeaseStatus {
-    /// The session has been out of contact for too long, or its client keeps no lease.
+    /// The client keeps no lease.
     #[default]
+    Unknown,
+    /// The session has been out of contact for too long.
     Expired,
     /// The session has not received its claim, and started less than one lease ago.
     Initial,
@@ -199,8 +201,7 @@ impl<'a> Upstream<'a> {
             (self.is_leaving, IS_LEAVING),
             (self.has_finished, HAS_FINISHED),
             (self.witness.is_some(), HAS_WITNESS),
-            (self.witness.is_some() && self.lease_status == LeaseStatus::Current, HAS_CURRENT_LEASE),
-            (self.witness.is_some() && self.lease_status == LeaseStatus::Initial, HAS_INITIAL_LEASE),
+            (self.witness.is_some(), (self.lease_status as u32) << LEASE_STATUS_SHIFT),
             (self.receipt_tag.is_some(), HAS_RECEIPT),
             (self.gaps.is_some(), HAS_GAPS),
             (!self.actions.is_empty(), HAS_ACTIONS),
@@ -271,10 +272,11 @@ impl<'a> Upstream<'a> {
             wants_relay: has_flag(WANTS_RELAY),
             wants_duplicates: has_flag(WANTS_DUPLICATES),
             has_narrow_downlink: has_flag(HAS_NARROW_DOWNLINK),
-            lease_status: match has_flag(HAS_WITNESS) {
-                true if has_flag(HAS_CURRENT_LEASE) => LeaseStatus::Current,
-                true if has_flag(HAS_INITIAL_LEASE) => LeaseStatus::Initial,
-                _ => LeaseStatus::Expired,
+            lease_status: match has_flag(HAS_WITNESS).then_some(flags >> LEASE_STATUS_SHIFT & 3) {
+                Some(1) => LeaseStatus::Expired,
+                Some(2) => LeaseStatus::Initial,
+                Some(3) => LeaseStatus::Current,
+                _ => LeaseStatus::Unknown,
             },
             is_leaving: has_flag(IS_LEAVING),
             has_finished: has_flag(HAS_FINISHED),

@@ -41,7 +41,8 @@ pub use log::{Log, PrefixStatus};
 pub use quorum::RecoveryRule;
 pub use record::{Restorer, RoomState, is_entries_record};
 pub use replica::{
-    HistoryCheck, MembershipError, ProposeError, Recoverability, Recovery, Replica, Role, WitnessOutcome, WitnessReport,
+    HistoryCheck, MembershipError, ProposeError, ProvenPrefix, Recoverability, Recovery, Replica, Role, WitnessOutcome,
+    WitnessReport,
 };
 pub use short_append::{Handle, HandleIssuer, ReceivedAppend, SentAppend, ShortAppend};
 pub use timeouts::MAX_ROUND_TRIP_US;

@@ -1,6 +1,6 @@
 //! What a room needs from the node that holds it.
 
-use framelog_protocol::{DatagramQueue, Member, Receipt};
+use framelog_protocol::{DatagramQueue, Member, MemberId, Receipt};
 
 use crate::SnapshotMemory;
 
@@ -57,6 +57,12 @@ pub trait Host: framelog_replication::Host {
     fn get_clock_jump_us(&self) -> Option<u64> {
         None
     }
+
+    /// Returns the low bits of the clock in the latest heartbeat of `peer_id`, unless that peer is suspected or local.
+    fn get_peer_clock_us(&self, peer_id: MemberId) -> Option<u32>;
+
+    /// Returns whether this node has, since its start, heard of most of the servers that its disk names.
+    fn has_rejoined_cluster(&self) -> bool;
 
     /// Counts a player who has fallen silent while a roommate is still heard.
     fn record_player_silence(&mut self);

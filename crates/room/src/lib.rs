@@ -32,6 +32,7 @@ mod final_delivery;
 mod frame_index;
 mod host;
 mod message;
+mod peer_timer;
 mod presence;
 mod progress;
 mod recovery;

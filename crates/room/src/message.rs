@@ -7,7 +7,7 @@ use framelog_protocol::{
     DecodeError, History, InputRuns, Member, Reader, Refusal, SeatSet, SeatState, SeatStatus, SessionId, Upstream,
     Writer,
 };
-use framelog_replication::Replica;
+use framelog_replication::{ProvenPrefix, Replica};
 
 pub(crate) use self::session_report::{SessionKey, SessionReport, SessionRole};
 use crate::Host;
@@ -26,6 +26,7 @@ const OPEN_REPORTS_KIND: u8 = 67;
 const SESSION_KIND: u8 = 72;
 const HISTORY_CHECK_HEADER: [u8; 4] = [3, 0, 0, 90];
 const CHECK_DURATION_KIND: u8 = 91;
+const PROVEN_PREFIX_HEADER: [u8; 4] = [3, 0, 0, 92];
 
 /// The client's connection that a message came on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -137,6 +138,8 @@ pub(crate) enum RoomMessage<'a> {
     HistoryCheck { epoch: u64 },
     /// The answer: for how long the sender has seen history checks run in this pause. It is encoded like `Age`.
     CheckDuration { duration_ms: u32 },
+    /// From a replica that has verified a receipt for a prefix which it lacks. It starts like `Age`.
+    ProvenPrefix(ProvenPrefix),
     /// From a replica that may be unable to serve its clients of this kind.
     TakeoverRequest(ClientKind),
 }
@@ -201,6 +204,11 @@ impl<'a> RoomMessage<'a> {
                 writer.write_bytes(&HISTORY_CHECK_HEADER);
                 writer.write_varint(epoch);
             }
+            Self::ProvenPrefix(ProvenPrefix { length, chain_hash }) => {
+                writer.write_bytes(&PROVEN_PREFIX_HEADER);
+                writer.write_varint(length);
+                writer.write_u64(chain_hash);
+            }
             Self::TakeoverRequest(ClientKind::Player) => writer.write_u8(8),
             Self::TakeoverRequest(ClientKind::Spectator) => writer.write_u8(9),
             Self::Relay { sender, mut upstream } => {
@@ -230,6 +238,12 @@ impl<'a> RoomMessage<'a> {
     pub fn decode(bytes: &'a [u8]) -> Result<Self, DecodeError> {
         if let Some(body) = bytes.strip_prefix(&HISTORY_CHECK_HEADER) {
             return Ok(Self::HistoryCheck { epoch: Reader::new(body).read_varint()? });
+        }
+        if let Some(mut reader) = bytes.strip_prefix(&PROVEN_PREFIX_HEADER).map(Reader::new) {
+            return Ok(Self::ProvenPrefix(ProvenPrefix {
+                length: reader.read_varint()?,
+                chain_hash: reader.read_u64()?,
+            }));
         }
         let reader = &mut Reader::new(bytes);
         Ok(match reader.read_u8()? {

@@ -9,6 +9,7 @@ mod check_notices;
 mod promise_times;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use framelog_protocol::{
     Feature, History, LeaseStatus, RECONNECT_WINDOW_MS, Receipt, Refusal, SeatSet, Upstream, Witness,
@@ -21,12 +22,15 @@ use crate::Host;
 use crate::committed::CommittedLog;
 use crate::end_confirmation::has_committed_end;
 use crate::message::{RoomMessage, Sender};
+use crate::peer_timer::PeerTimer;
 use crate::stable_prefix::{SessionReport, get_visible_length, is_report_optional, select_reports};
 
 /// How long a recovery waits for silent sessions: a probe interval and four round trips of a slow link.
 const HISTORY_CHECK_TIMEOUT_US: u64 = 750_000;
 /// The same while no client has connected. The room may have moved away, in which case its members report that.
 const UNCONTACTED_HISTORY_CHECK_TIMEOUT_US: u64 = 1_500_000;
+/// After an isolation, a check waits as long again for word from the room's members, but at most this long.
+const MAX_REJOIN_DELAY_US: u64 = 3_000_000;
 /// How often the flushed entries that a report needs are requested again.
 const LOAD_RETRY_US: u64 = 10_000;
 /// The next recovery attempt must exceed the epoch that a witness reports, so a false report could use up all epochs.
@@ -64,6 +68,11 @@ fn is_log_complete(check: HistoryCheck, verdicts: &[Verdict]) -> bool {
         verified_count => (verified_count + count_verdicts(Verdict::Match)).max((verdicts.len() > 1).into()),
     };
     !verdicts.contains(&Verdict::VerifiedMismatch) && count_verdicts(Verdict::Mismatch) <= max_mismatch_count
+}
+
+/// Returns whether a node that supports this replica's recovery has not restarted, so that its log is no old copy.
+fn has_running_voter(replica: &Replica, host: &impl Host) -> bool {
+    replica.get_supporters().chain([host.get_local()]).any(|member| replica.is_voter(member.id))
 }
 
 /// Returns whether `seats` can have a player in some continuation of the `committed` history.
@@ -139,12 +148,19 @@ pub(crate) struct Recovery {
     check_times: PromiseTimes,
     /// The epoch of the latest request, and for how long every other leader had been ruled out at its latest step.
     promise_age: Option<(u64, u64)>,
+    /// The same age on the local clock, and its timer on the supporters' clocks.
+    promise_timer: (u64, PeerTimer),
+    /// Since when this replica has run without a leader.
+    start_us: Option<u64>,
+    /// When checks ran before this node had heard of most of its cluster.
+    isolation_us: Option<Range<u64>>,
     pub check_notices: CheckNotices,
 }
 
 impl Recovery {
     pub fn discount_stall(&mut self, stall_us: u64) {
         self.silence_deadline.iter_mut().for_each(|(_, deadline_us)| *deadline_us += stall_us);
+        self.start_us.iter_mut().for_each(|start_us| *start_us += stall_us);
         self.promise_times.discount_stall(stall_us);
         self.check_times.discount_stall(stall_us);
     }
@@ -238,6 +254,7 @@ impl Recovery {
         committed: &CommittedLog,
         host: &mut impl Host,
     ) -> Option<u64> {
+        let start_us = *self.start_us.get_or_insert(now_us);
         let epoch = replica.get_witness_request()?;
         let log = replica.get_log();
         let current_reports = self.history_reports.iter().filter(|stored| stored.epoch == epoch);
@@ -254,20 +271,24 @@ impl Recovery {
             }
         };
         let deadline_us = self.update_silence_deadline(now_us, epoch, replica);
-        let seat_deadline_us = self.update_seat_deadline(now_us, epoch, replica, history).max(deadline_us);
+        let seat_deadline_us = self.update_seat_deadline(now_us, epoch, replica, history, host).max(deadline_us);
         // Another recovery may have discarded an end that is not stable, and the third node would be the one to know.
         let is_end_final = history.has_ended()
             && (replica.get_history_check().is_some()
                 || (committed.has_ended() && committed.get_result_deadline_us().is_none()));
         let groups = history.get_creation().seat_groups.iter().filter(|_| !is_end_final);
-        let verdicts: Vec<_> = groups.map(|&seats| self.get_verdict(seats, epoch, history, log)).collect();
+        let get_verdict = |&seats| match replica.find_missing_prefix() {
+            Some(_) => Verdict::VerifiedMismatch,
+            None => self.get_verdict(seats, epoch, history, log),
+        };
+        let verdicts: Vec<_> = groups.map(get_verdict).collect();
         let reports = select_reports(log, history, |seats, session_id| {
             let is_match = |stored: &&HistoryReport| {
                 (stored.sender.seats, stored.sender.session_id, stored.epoch) == (seats, session_id, epoch)
             };
             let stored = self.history_reports.iter().find(is_match)?;
-            // A client without receipts keeps no lease, and would count a wait after every power loss toward its timeout.
-            let is_exempt = replica.get_history_check().is_some() && !stored.is_verified && stored.report.length > 0;
+            // A client without a lease would count a wait after every power loss toward its timeout.
+            let is_exempt = replica.get_history_check().is_some() && stored.lease_status == LeaseStatus::Unknown;
             let lease_status = if is_exempt { LeaseStatus::Current } else { stored.lease_status };
             Some(SessionReport { report: stored.report, lease_status })
         });
@@ -281,8 +302,12 @@ impl Recovery {
             let deadline_us = match self.is_seat_awaited {
                 true => seat_deadline_us,
                 false if verdicts.iter().any(|verdict| *verdict <= Verdict::Loading) => deadline_us,
-                false => now_us,
+                false if is_end_final || has_running_voter(replica, host) => now_us,
+                // All three disks may be old, and a session that they do not name may still be connecting.
+                false => deadline_us.min(start_us + HISTORY_CHECK_TIMEOUT_US),
             };
+            let deadline_us =
+                if is_end_final { deadline_us } else { deadline_us.max(self.update_cluster_deadline(now_us, host)) };
             if now_us >= deadline_us || verdicts.contains(&Verdict::VerifiedMismatch) {
                 finish_history_check(now_us, check, &verdicts, replica, host);
                 return None;
@@ -335,11 +360,22 @@ impl Recovery {
     }
 
     /// Returns when the wait for absent players ends.
-    fn update_seat_deadline(&mut self, now_us: u64, epoch: u64, replica: &Replica, committed: &History) -> u64 {
+    fn update_seat_deadline(
+        &mut self,
+        now_us: u64,
+        epoch: u64,
+        replica: &Replica,
+        committed: &History,
+        host: &impl Host,
+    ) -> u64 {
         let voter_ids = Vec::from_iter(replica.get_supporters().map(|voter| voter.id));
         let node_count = BTreeSet::from_iter(replica.get_members().map(|member| member.id.node_id)).len();
         let promise_us = self.promise_times.record_request(now_us, &voter_ids, node_count);
-        self.promise_age = Some((epoch, now_us - promise_us));
+        let (age_us, (previous_age_us, peer_timer)) = (now_us - promise_us, &mut self.promise_timer);
+        if age_us < std::mem::replace(previous_age_us, age_us) {
+            *peer_timer = PeerTimer::default();
+        }
+        self.promise_age = Some((epoch, age_us.min(peer_timer.measure_limit_us(replica.get_supporters(), host))));
         let window_us = u64::from(committed.get_settings().reconnect_window_ms.min(RECONNECT_WINDOW_MS)) * 1000;
         let timeout_us = window_us + HISTORY_CHECK_TIMEOUT_US;
         if replica.get_history_check().is_none() {
@@ -349,6 +385,15 @@ impl Recovery {
         let own_duration_us = now_us - self.check_times.record_request(now_us, &voter_ids, node_count);
         let shared_duration_us = self.check_notices.get_shared_duration_us(&voter_ids, node_count);
         now_us + timeout_us.saturating_sub(own_duration_us.max(shared_duration_us))
+    }
+
+    /// Returns when the other servers have had time to report that the room has moved to them since these disks were copied.
+    fn update_cluster_deadline(&mut self, now_us: u64, host: &impl Host) -> u64 {
+        if !host.has_rejoined_cluster() {
+            self.isolation_us.get_or_insert(now_us..now_us).end = now_us;
+            return u64::MAX;
+        }
+        self.isolation_us.as_ref().map_or(0, |Range { start, end }| end + (end - start).min(MAX_REJOIN_DELAY_US))
     }
 
     fn update_silence_deadline(&mut self, now_us: u64, epoch: u64, replica: &Replica) -> u64 {

@@ -3,16 +3,21 @@
 use framelog_protocol::{Entry, History, RECONNECT_WINDOW_MS};
 use framelog_replication::Replica;
 
-/// An entry waits this long for an acknowledgement. By then the lease of every witness has expired, so none
+use crate::Host;
+use crate::peer_timer::PeerTimer;
+
+/// An entry waits this long for an acknowledgement, on two servers' clocks. By then every lease has expired, so no witness
 /// vouches for a log without the entry. No shorter wait is safe: see `journal/recovery-new-session-frames-discarded.md`.
 pub(crate) const ACKNOWLEDGEMENT_TIMEOUT_US: u64 = RECONNECT_WINDOW_MS as u64 * 1000;
 const MAX_ACKNOWLEDGEMENT_DELAY_US: u64 = 2_000_000;
+const PEER_CLOCK_POLL_INTERVAL_US: u64 = 100_000;
 
 #[derive(Debug, Default)]
 struct Wait {
     since_us: u64,
     /// The stable length that ends the wait.
     length: u32,
+    peer_timer: Option<Box<PeerTimer>>,
 }
 
 /// The entries `start..end` were released, and the lease of every witness is still expired.
@@ -26,12 +31,13 @@ struct ReleasedRange {
 pub(crate) struct Release {
     entry_wait: Wait,
     released_range: Option<ReleasedRange>,
+    result_timer: Option<Box<PeerTimer>>,
 }
 
 impl Release {
     /// Gives the witnesses time to reach a new leader.
     pub fn handle_takeover(&mut self) {
-        *self = Self::default();
+        *self = Self { result_timer: self.result_timer.take(), ..Self::default() };
     }
 
     /// Returns whether committed entries have waited for an acknowledgement for longer than a connected player needs.
@@ -46,11 +52,34 @@ impl Release {
 
     /// Extends the stable prefix if committed entries have waited too long. New frames call it often enough.
     #[inline]
-    pub fn advance(&mut self, now_us: u64, replica: &mut Replica) {
+    pub fn advance(&mut self, now_us: u64, replica: &mut Replica, host: &impl Host) {
         if self.entry_wait.length <= replica.get_stable_length() {
-            self.entry_wait = Wait { since_us: now_us, length: replica.get_commit_length() };
-        } else if now_us >= self.entry_wait.since_us + ACKNOWLEDGEMENT_TIMEOUT_US || self.is_move_overdue(replica) {
+            self.entry_wait = Wait { since_us: now_us, length: replica.get_commit_length(), peer_timer: None };
+        } else if (update_peer_timer(&mut self.entry_wait.peer_timer, replica, host)
+            && now_us >= self.entry_wait.since_us + ACKNOWLEDGEMENT_TIMEOUT_US)
+            || self.is_move_overdue(replica)
+        {
             self.release_entries(replica);
+        }
+    }
+
+    /// Releases a result that is due at `deadline_us`. Returns when to call it again.
+    pub fn advance_result(
+        &mut self,
+        now_us: u64,
+        deadline_us: Option<u64>,
+        replica: &mut Replica,
+        host: &impl Host,
+    ) -> Option<u64> {
+        self.result_timer.take_if(|_| deadline_us.is_none());
+        let deadline_us = deadline_us?;
+        match update_peer_timer(&mut self.result_timer, replica, host) {
+            _ if now_us < deadline_us => Some(deadline_us),
+            false => replica.is_leader().then_some(now_us + PEER_CLOCK_POLL_INTERVAL_US),
+            true => {
+                release_committed_entries(replica);
+                None
+            }
         }
     }
 
@@ -91,8 +120,14 @@ impl Release {
     }
 }
 
+/// Starts `timer` if it is not running, and returns whether it has reached [`ACKNOWLEDGEMENT_TIMEOUT_US`].
+#[cold]
+fn update_peer_timer(timer: &mut Option<Box<PeerTimer>>, replica: &Replica, host: &impl Host) -> bool {
+    timer.get_or_insert_default().measure_limit_us(replica.get_contacts(), host) >= ACKNOWLEDGEMENT_TIMEOUT_US
+}
+
 /// Makes all committed entries stable, and returns whether that changed anything. Only a leader does: a replica that is
 /// cut off may have entries that a recovery has discarded.
-pub(crate) fn release_committed_entries(replica: &mut Replica) -> bool {
+fn release_committed_entries(replica: &mut Replica) -> bool {
     replica.is_current_leader() && replica.mark_stable(replica.get_commit_length())
 }

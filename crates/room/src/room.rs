@@ -4,6 +4,7 @@ mod claims;
 mod control;
 mod messages;
 mod prefetch;
+mod receipts;
 mod status;
 mod transitions;
 
@@ -53,6 +54,7 @@ pub struct Room {
 #[derive(Default)]
 struct ColdComponents {
     recovery: Recovery,
+    receipt_limits: receipts::ReceiptLimits,
     agreed_frames: AgreedFrames,
     epoch_budget: EpochBudget,
     /// The waits for the ballot that this replica, as the leader, has started with `exceed_epoch`.
@@ -196,6 +198,7 @@ impl Room {
     /// Takes in the report in `upstream`, or passes it to the coordinator that has asked for it.
     #[cold]
     fn handle_witness_report(&mut self, now_us: u64, sender: Sender, upstream: &Upstream, host: &mut impl Host) {
+        self.handle_receipt(now_us, sender.seats, upstream, host);
         let recovery = &mut self.cold.recovery;
         if recovery.handle_report(sender, upstream, &self.replica, &self.committed, host) {
             self.due_stages.insert(StageSet::ALL_WORK);
@@ -336,7 +339,7 @@ impl Room {
         self.timers.set(Timer::Sequencer, deadline_us);
         self.presence.schedule_reports(now_us, &mut self.timers);
         if self.replica.get_log().get_length() != old_length {
-            self.release.advance(now_us, &mut self.replica);
+            self.release.advance(now_us, &mut self.replica, host);
             self.due_stages.insert(Stage::Replicate);
         }
         if let Role::Leader(leader) = &mut self.role

@@ -117,6 +117,14 @@ impl crate::Host for TestHost {
         0
     }
 
+    fn get_peer_clock_us(&self, _: MemberId) -> Option<u32> {
+        None
+    }
+
+    fn has_rejoined_cluster(&self) -> bool {
+        true
+    }
+
     fn sign_receipt(&self, length: u32, hash: u64) -> u32 {
         length ^ hash as u32
     }

@@ -1,6 +1,7 @@
 //! Deploy steps whose next action depends on a server's readiness or exit, which a scenario file cannot express.
 
 mod clock_jumps;
+mod former_members;
 mod lobbies;
 mod readiness;
 mod redirects;

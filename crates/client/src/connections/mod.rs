@@ -415,6 +415,12 @@ impl Connections {
                 || (!is_full && (self.is_spectator || link.is_unconfirmed()))
                 || (is_primary_silent && (is_primary || unreached_us >= HEDGE_TO_ALL_US))
                 || link.path_challenge.is_some();
+            // The replica may have lost entries without knowing it. The receipt mostly replaces padding.
+            if let Some(Receipt { length, hash, tag }) =
+                round.receipt.filter(|_| is_padded && message.witness.is_none())
+            {
+                (message.witness, message.receipt_tag) = (Some(Witness { nonce: 0, length, hash }), Some(tag));
+            }
             let padded_bytes =
                 if is_padded { link.take_padded_size(now_us, &message, &self.token.settings) } else { 0 };
             link.send(now_us, &message, padded_bytes, datagrams, observer);

@@ -281,12 +281,12 @@ fn frames_that_a_roommate_queued_in_a_power_loss_do_not_shorten_the_window() {
     // The nodes that restart again once the queued frames are confirmed, counted from the leader.
     for (tick_hz, second_restart_count) in [(10, 0), (10, 3), (2, 1), (2, 3)] {
         for (absence_ms, is_seated) in [(19_000, true), (24_000, false)] {
-            let config = SessionConfig {
-                prediction_window_frames: 10 * tick_hz,
-                pause_timeout_ms: 120_000,
-                ..SessionConfig::default()
-            };
-            let mut world = World::with_players(SETTINGS.with_tick_hz(tick_hz).with_frame_limit(10_000), config);
+            let config = SessionConfig { prediction_window_frames: 10 * tick_hz, ..SessionConfig::default() };
+            let mut world = World::with_room(SETTINGS.with_tick_hz(tick_hz).with_frame_limit(10_000), Vec::new());
+            // Player 0 is offline throughout the waits for it, which its own timeout counts.
+            let pause_timeout_ms = config.pause_timeout_ms + if second_restart_count == 3 { 21_000 } else { 0 };
+            world.add_player(&world.get_token(0), SessionConfig { pause_timeout_ms, ..config });
+            world.add_player(&world.get_token(1), config);
             world.run_for_ms(3000);
             pause_majority_for_10_s(&mut world);
             world.players[0].set_link_up(false);
@@ -297,6 +297,7 @@ fn frames_that_a_roommate_queued_in_a_power_loss_do_not_shorten_the_window() {
             (0..second_restart_count).for_each(|offset| world.restart_node((leader + offset) % 3));
             (second_restart_count == 3).then(|| world.run_seat_wait());
             let state = reconnect_after(&mut world, absence_ms - 4000);
+            assert!(!world.players[1].session.is_closed() && world.players[0].session.is_closed() != is_seated);
             assert_eq!(
                 state != SEAT_EXPIRED,
                 is_seated,

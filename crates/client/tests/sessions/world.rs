@@ -43,6 +43,10 @@ pub struct World {
     pub has_client_backlog: [bool; 3],
     /// It applies from a node's next restart.
     pub replay_retention_s: u32,
+    /// By how much each node's clock runs too fast.
+    pub clock_drift_percent: [u64; 3],
+    /// How far each node's clock is ahead of `now_us`.
+    clock_offsets_us: [u64; 3],
     nodes: Vec<Node>,
     room: Option<CreatedRoom>,
     /// Keyed by arrival time and send order.
@@ -84,6 +88,8 @@ impl World {
         let mut world = Self {
             replay_retention_s,
             now_us: 0,
+            clock_drift_percent: [0; 3],
+            clock_offsets_us: [0; 3],
             restart_counts: [0; 3],
             players: Vec::new(),
             is_running: [true; 3],
@@ -150,6 +156,7 @@ impl World {
     pub fn restart_node(&mut self, index: usize) {
         self.file_systems[index] = MemoryFileSystem::default();
         self.restart_counts[index] += 1;
+        self.clock_offsets_us[index] = 0;
         self.nodes[index] = create_node(index, self.restart_counts[index], self.now_us, self.replay_retention_s);
         for (sequence, batch) in &self.disks[index] {
             self.nodes[index].restore_batch(*sequence, batch).unwrap();
@@ -182,7 +189,7 @@ impl World {
     /// Returns the index of the node that has received `request`.
     pub fn send_api_request(&mut self, request: ApiRequest) -> usize {
         let index = self.is_running.iter().position(|is_running| *is_running).unwrap();
-        self.nodes[index].handle_api_request(self.now_us, self.now_us, request);
+        self.nodes[index].handle_api_request(self.now_us + self.clock_offsets_us[index], self.now_us, request);
         index
     }
 
@@ -203,6 +210,7 @@ impl World {
 
     pub fn run_step(&mut self, duration_us: u64) {
         self.now_us += duration_us;
+        (0..3).for_each(|index| self.clock_offsets_us[index] += duration_us * self.clock_drift_percent[index] / 100);
         self.deliver_datagrams();
         (0..3).for_each(|index| self.run_node(index));
         (0..self.players.len()).for_each(|index| self.run_player(index, duration_us.max(STEP_US)));
@@ -232,10 +240,10 @@ impl World {
         while let Some(entry) = self.in_flight.first_entry().filter(|entry| entry.key().0 <= self.now_us) {
             let Datagram { source, destination, mut bytes } = entry.remove();
             if let Some(index) = find_node(destination).filter(|index| self.is_running[*index]) {
-                let node = &mut self.nodes[index];
+                let (node, now_us) = (&mut self.nodes[index], self.now_us + self.clock_offsets_us[index]);
                 match destination.port() {
-                    PEER_PORT => node.handle_peer_datagram(self.now_us, source, &mut bytes),
-                    _ => node.handle_client_datagram(self.now_us, source, &mut bytes),
+                    PEER_PORT => node.handle_peer_datagram(now_us, source, &mut bytes),
+                    _ => node.handle_client_datagram(now_us, source, &mut bytes),
                 }
             } else if let Some(player) = self.players.iter_mut().find(|player| player.address == destination) {
                 player.socket_buffer.push((source, bytes));
@@ -247,7 +255,7 @@ impl World {
         if !self.is_running[index] {
             return;
         }
-        let (node, now_us) = (&mut self.nodes[index], self.now_us);
+        let (node, now_us) = (&mut self.nodes[index], self.now_us + self.clock_offsets_us[index]);
         node.set_client_backlog(now_us, self.has_client_backlog[index]);
         if self.is_file_worker_running[index] {
             node.poll_file_job().into_iter().for_each(|job| job.run(&self.file_systems[index]));
@@ -266,12 +274,12 @@ impl World {
         for (destination, bytes) in peer_datagrams.iter() {
             let is_reached = |peer: usize| self.has_peer_link[peer] && !self.is_peer_link_blocked[index][peer];
             if self.has_peer_link[index] && find_node(destination).is_some_and(is_reached) {
-                self.send(now_us + PEER_DELAY_US, get_node_address(index, PEER_PORT), destination, bytes);
+                self.send(self.now_us + PEER_DELAY_US, get_node_address(index, PEER_PORT), destination, bytes);
             }
         }
         for (destination, bytes) in client_datagrams.iter() {
             let player = self.players.iter_mut().find(|player| player.address == destination);
-            if let Some(arrival_us) = player.and_then(|player| player.downlink.transmit(now_us, index, bytes)) {
+            if let Some(arrival_us) = player.and_then(|player| player.downlink.transmit(self.now_us, index, bytes)) {
                 self.send(arrival_us, get_node_address(index, CLIENT_PORT), destination, bytes);
             }
         }

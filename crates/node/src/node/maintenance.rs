@@ -50,6 +50,8 @@ impl Node {
             return;
         }
         self.maintenance.next_step_us = now_us + STEP_INTERVAL_US;
+        self.context.has_rejoined_cluster =
+            self.context.has_rejoined_cluster || self.cluster.find_unheard_server().is_none();
         for index in (self.maintenance.step_index..self.rooms.get_index_limit()).step_by(STEPS_PER_CYCLE as usize) {
             self.maintain_room(index);
             self.history.inspect_room(index, &mut self.context, &mut self.rooms);

@@ -367,6 +367,7 @@ impl Replica {
 
     fn consider_campaign(&mut self, now_us: u64, host: &mut impl Host) {
         let rule = self.find_supported_rule(host);
+        let rule = rule.filter(|rule| *rule != RecoveryRule::Majority || self.find_missing_prefix().is_none());
         let (is_election, reason) = match rule {
             Some(rule) if self.can_start_election(rule) => (true, self.find_election_deferral(host)),
             Some(rule) if self.can_start_recovery(now_us, host) => (false, self.find_recovery_deferral(rule, host)),
@@ -432,6 +433,10 @@ impl Replica {
 
     /// Ends a successful campaign, with `control` as the leader's first entry.
     pub(super) fn win_campaign(&mut self, now_us: u64, control: Control, host: &mut impl Host) {
+        // The other rules ask the players.
+        if control.recovery_rule <= Some(RecoveryRule::Majority) && self.find_missing_prefix().is_some() {
+            return self.back_off(now_us, host);
+        }
         let (answers, payload) = (std::mem::take(&mut self.get_candidate().answers), control.get_payload());
         self.become_leader(now_us, control, &payload, &answers, host);
     }

@@ -11,6 +11,7 @@ mod leader;
 mod membership;
 mod polling;
 mod progress;
+mod proven_prefix;
 mod recovery;
 mod removal;
 mod stable_prefix;
@@ -25,6 +26,7 @@ use self::candidate::{Candidate, CandidateState};
 use self::follower::Follower;
 use self::leader::Leader;
 pub use self::membership::MembershipError;
+pub use self::proven_prefix::ProvenPrefix;
 pub use self::recovery::{HistoryCheck, Recovery, WitnessOutcome, WitnessReport};
 use self::storage::Storage;
 use crate::ballot::Position;
@@ -92,6 +94,7 @@ pub struct Replica {
     /// The epoch of the latest leader whose status was needed, and the restart epoch of its log.
     verified_leader: Option<(u64, u64)>,
     has_client_contact: bool,
+    proven_prefix: ProvenPrefix,
     /// See [`Self::set_may_have_witnesses`].
     may_have_witnesses: bool,
     /// The voter for which this replica last stepped down, because it may have deleted the room.
@@ -164,6 +167,7 @@ impl Replica {
             requested_epoch: 0,
             verified_leader: None,
             has_client_contact: false,
+            proven_prefix: ProvenPrefix::default(),
             may_have_witnesses: false,
             empty_voter_id: None,
             former_members: None,

@@ -35,6 +35,8 @@ impl Replica {
         let is_preferred = !ballot.is_recovery() || !self.has_promised_better_log(now_us, position, host);
         if ballot > self.state.ballot
             && position >= self.get_effective_position()
+            && (ballot.is_recovery()
+                || self.find_missing_prefix().is_none_or(|prefix| position.length >= prefix.length))
             && (is_transfer || (!has_other_leader && is_preferred))
         {
             self.raise_ballot(ballot, host);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use framelog_protocol::{INITIAL_CHAIN_HASH, MemberId};
-use framelog_replication::{Ballot, Log, RecoveryRule, Replica, WitnessReport};
+use framelog_replication::{Ballot, Log, ProvenPrefix, RecoveryRule, Replica, WitnessReport};
 
 use crate::flushed_runs::FlushedRuns;
 
@@ -38,6 +38,10 @@ impl Default for Player {
 }
 
 impl Player {
+    pub fn get_prefix(&self) -> ProvenPrefix {
+        ProvenPrefix { length: self.length, chain_hash: self.chain_hash }
+    }
+
     pub fn can_receive(&self, replica: &Replica) -> bool {
         replica.get_committed_epoch() >= self.highest_epoch && replica.get_commit_length() > self.length
     }

@@ -48,6 +48,8 @@ struct Budget {
     reordering_count: u8,
     /// Changes of whether the player receives entries. It always answers as a witness.
     player_outage_count: u8,
+    /// How often the player shows a node, unasked, the receipt for its history.
+    receipt_count: u8,
     /// 1 if a new session may claim seat 0. This and `end_count` replace the player by the sessions of `sessions`.
     relaunch_count: u8,
     /// 1 if the room API may end the match. A replica may retire once it has served the result.
@@ -104,6 +106,7 @@ enum Action {
     Replace { leader: usize, old: usize, new: usize },
     Transfer { leader: usize },
     TogglePlayer,
+    ShowReceipt { node: usize },
     Wipe { node: usize },
     Pause { leader: usize },
     Resume,
@@ -376,6 +379,12 @@ impl State {
                 world.flush(node);
             }
             Action::Resume => self.paused_node = None,
+            Action::ShowReceipt { node } => {
+                spend(&mut budget.receipt_count);
+                let prefix = world.checker.player.get_prefix();
+                world.find_replica(node).filter(|replica| replica.lacks_prefix(prefix))?;
+                world.call(node, |replica, now_us, host| replica.require_prefix(now_us, prefix, host));
+            }
             Action::TogglePlayer => {
                 spend(&mut budget.player_outage_count);
                 self.is_player_receiving ^= true;
@@ -427,6 +436,7 @@ impl State {
         if budget.player_outage_count > 0 {
             actions.push(Action::TogglePlayer);
         }
+        actions.extend(self.get_nodes().filter(|_| budget.receipt_count > 0).map(|node| Action::ShowReceipt { node }));
         let can_restart = |node| budget.unrepaired_count == 0 || (node < 3 && budget.disk_fault_count > 0);
         for node in self.get_nodes().filter(|&node| {
             budget.restart_count > 0 && budget.restart_exclusion_mask >> node & 1 == 0 && can_restart(node)
@@ -595,6 +605,8 @@ define_checks! {
     recovery: 3, { restart_count: 2, disk_fault_count: 1, proposal_count: 1 };
     witnesses: 3, { restart_count: 1, disk_fault_count: 1, proposal_count: 1, partition_count: 1 };
     deposed_leader: 3, { pause_count: 1, proposal_count: 2, reordering_count: 1 };
+    receipts: 3, { receipt_count: 2, proposal_count: 1, partition_count: 2 };
+    receipts_in_a_recovery: 3, { receipt_count: 1, proposal_count: 1, partition_count: 1, restart_count: 1, disk_fault_count: 1, initial_side_mask: 0b010 };
     served_result: 3, { end_count: 1, restart_count: 1, disk_fault_count: 1, partition_count: 1, initial_side_mask: 0b010, offline_session_mask: 0b011 };
     superseding_session: 3, { relaunch_count: 1, restart_count: 1, disk_fault_count: 1, partition_count: 1, initial_side_mask: 0b010, offline_session_mask: 0b010 };
     release: 3, { relaunch_count: 1, release_count: 1, restart_count: 1, disk_fault_count: 1, partition_count: 1, initial_side_mask: 0b010, offline_session_mask: 0b011, restart_exclusion_mask: 0b110 };

@@ -94,11 +94,12 @@ impl Feed<'_> {
         let is_withheld = connection.is_awaiting_snapshot()
             && self.committed.get_snapshot_index().is_some()
             && !self.committed.has_ended();
-        offer.visible_length = if is_withheld { 0 } else { visible_length };
         offer.status.is_seated = access == Access::Seated;
         offer.status.refusal = if let Access::Refused(refusal) = access { Some(refusal) } else { None };
         offer.status.witness_request =
             self.report_request.map(|request| request.epoch).filter(|_| !connection.is_spectator());
+        // A witness discards the entries beside a request, and they would displace `promise_age_ms`.
+        offer.visible_length = if is_withheld || offer.status.witness_request.is_some() { 0 } else { visible_length };
         offer.status.replicas = None;
         if connection.needs_replica_list(version) {
             offer.status.replicas = Some(self.build_replica_list(version));

@@ -95,7 +95,9 @@ impl Room {
             (RoomMessage::HistoryCheck { epoch }, _) => {
                 self.cold.recovery.check_notices.handle_notice(now_us, peer, epoch, &mut self.replica, host);
                 self.cold.recovery.forward_objections(now_us, &self.replica, host);
+                self.forward_missing_prefix(Some(peer), host);
             }
+            (RoomMessage::ProvenPrefix(prefix), _) => self.require_prefix(now_us, prefix, host),
             (RoomMessage::TakeoverRequest(kind), _) => {
                 self.delivery.handle_takeover_request(now_us, kind, &mut self.timers)
             }

@@ -8,7 +8,6 @@ use crate::ages::{AGE_REPORT_INTERVAL_US, Milestone};
 use crate::committed::LogChanges;
 use crate::end_confirmation::{has_committed_end, propose_confirmation};
 use crate::progress::{assume_schedule, send_progress_report};
-use crate::release::release_committed_entries;
 use crate::role::{Ended, Leader, Role};
 use crate::sequencer::Sequencer;
 use crate::timers::Timer;
@@ -95,6 +94,7 @@ impl Room {
         let has_new_leadership = self.leadership.is_outdated(&self.replica);
         if has_new_leadership {
             self.leadership.update(now_us, &self.replica, host);
+            self.forward_missing_prefix(self.replica.get_leader(), host);
             self.delivery.take_over_clients(now_us, &mut self.timers);
             if self.replica.is_leader() {
                 self.delivery.notify_players(now_us);
@@ -172,15 +172,15 @@ impl Room {
         if self.committed.has_withheld_end(&self.replica) {
             propose_confirmation(&mut self.replica, self.committed.get_length(), host);
         }
-        self.release.advance(now_us, &mut self.replica);
+        self.release.advance(now_us, &mut self.replica, host);
         if let Some(history) = self.committed.get_history() {
             self.release.release_abandoned_room(history, &mut self.replica);
         }
-        let result_deadline_us = self.committed.get_result_deadline_us();
-        self.timers.set(Timer::Result, result_deadline_us.filter(|deadline_us| now_us < *deadline_us));
-        if result_deadline_us.is_some_and(|deadline_us| now_us >= deadline_us) {
-            release_committed_entries(&mut self.replica);
-        }
+        // The wait for a result includes that for the end's confirmation.
+        let pending_deadline_us = self.committed.has_withheld_end(&self.replica).then_some(u64::MAX);
+        let result_deadline_us = self.committed.get_result_deadline_us().or(pending_deadline_us);
+        self.timers
+            .set(Timer::Result, self.release.advance_result(now_us, result_deadline_us, &mut self.replica, host));
         // A session may be waiting for the stable prefix.
         self.due_stages.insert(Stage::Deliver);
     }

@@ -15,6 +15,14 @@ fn list_room_states(simulation: &Simulation) -> Vec<(Phase, SeatStatus)> {
     histories.map(|history| (history.get_phase(), history.get_seats()[0].status)).collect()
 }
 
+pub(super) fn disconnect_clients(simulation: &mut Simulation, server_count: usize) {
+    let remotes = RemoteSet::Clients { fraction: 1.0, salt: 0 };
+    let (direction, effect) = (FaultDirection::Both, PacketEffect::Drop { probability: 1.0 });
+    let impairments = Impairments(vec![Impairment::Network { remotes, direction, effect }]);
+    (0..server_count)
+        .for_each(|server| simulation.execute_action(server, ServerAction::SetImpairments(impairments.clone())));
+}
+
 /// Returns four servers with a `ready_signal` lobby whose only player has claimed its seat and then gone offline.
 fn start_offline_lobby() -> Simulation {
     let mut simulation = start_cluster(4, 1, &format!("{SMALL_ROOM}, match_length_s = 100, start_at_warmup = true"));
@@ -24,10 +32,7 @@ fn start_offline_lobby() -> Simulation {
     });
     let is_claimed = |(_, status): &(Phase, SeatStatus)| *status == SeatStatus::Claimed;
     assert!(simulation.poll_until(3, |simulation| list_room_states(simulation).iter().any(is_claimed)));
-    let remotes = RemoteSet::Clients { fraction: 1.0, salt: 0 };
-    let (direction, effect) = (FaultDirection::Both, PacketEffect::Drop { probability: 1.0 });
-    let impairments = Impairments(vec![Impairment::Network { remotes, direction, effect }]);
-    (0..4).for_each(|server| simulation.execute_action(server, ServerAction::SetImpairments(impairments.clone())));
+    disconnect_clients(&mut simulation, 4);
     simulation.run_for_s(2);
     assert_eq!(list_room_states(&simulation), [(Phase::Waiting, SeatStatus::Claimed); 3]);
     simulation

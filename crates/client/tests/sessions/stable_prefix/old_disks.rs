@@ -1,6 +1,8 @@
 //! Whatever a player or the room API was told survives a recovery with an old disk.
 
 mod false_reports;
+mod fast_clocks;
+mod memory_snapshots;
 mod objections;
 mod seat_waits;
 

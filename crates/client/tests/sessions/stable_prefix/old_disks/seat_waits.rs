@@ -181,6 +181,22 @@ fn players_who_return_late_in_their_window_complete_a_recovery_from_two_servers(
 }
 
 #[test]
+fn late_players_who_lack_a_few_frames_complete_a_recovery_from_two_servers() {
+    for (stopped_node, restarted_node) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
+        let mut game = Match::new(SETTINGS);
+        game.set_links_up(false);
+        game.world.run_for_ms(500);
+        game.world.is_running[stopped_node] = false;
+        game.world.restart_node(restarted_node);
+        game.world.run_for_ms(19_000);
+        game.set_links_up(true);
+        game.world.measure_for_ms(5000);
+        let frame_count = game.world.players[0].stats.confirmed_frame_count;
+        assert!(frame_count > 120, "{frame_count} frames for {:?}", (stopped_node, restarted_node));
+    }
+}
+
+#[test]
 fn a_long_request_for_witnesses_does_not_revive_a_lease_that_a_release_has_outlasted() {
     for is_clock_jump in [false, true] {
         let mut game = Match::new(SETTINGS);

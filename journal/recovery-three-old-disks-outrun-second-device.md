@@ -1,0 +1,16 @@
+# Three old disks resumed before a connected second device could object
+
+**Found by** a model reviewer of the exclusions.
+
+**Symptom.** A second device took a seat and played. All three disks were then restored to before its claim. The first sessions confirmed that log, and got other frames than the device had.
+
+**Cause.** The recovery finished with the last report that it needed, although the device was still in its handshake.
+
+**Fix.** If all three servers have restarted, the recovery lasts until 750 ms after the coordinator's start. A player sends its receipt [unasked](memory-snapshots.md), so it needs one round trip less.
+
+**First attempt.** Counting the 750 ms from the promises made the slowest room of `total-power-loss.toml` take 1.04 to 1.22 s at 100 rooms, against 0.69 to 0.78 s and a target of 1 s.
+Counting them from the first hello was no better.
+
+**What remains.** A device that is offline or slower leaves [no evidence](indistinguishable-executions.md).
+
+**Test.** `a_connected_second_device_objects_to_three_old_disks_that_its_predecessor_confirms` failed before.
