@@ -13,7 +13,7 @@ use framelog_protocol::{BootId, Member, MemberId, NodeId, RoomId, ServerId};
 use rand::RngExt;
 
 use crate::cluster_identity::Handshake;
-use crate::member_file::{Annotations, Content, decode_member_file};
+use crate::member_file::{Annotations, Content, decode_member_file, is_from_earlier_release};
 use crate::message::{Context, Message, Outbox};
 use crate::operation::{
     ControlRequest, CreationRequest, QueryKind, ResultPageBuilder, RoomPageBuilder, RoomQuery, Scan, StatusQuery,
@@ -109,7 +109,7 @@ impl Cluster {
     /// Returns why the node creates no room, if the other servers might deny one that it created.
     fn find_minority_refusal(&self, now_us: u64) -> Option<UnavailableReason> {
         let view = self.state.membership.get_view();
-        if self.state.completeness.get_unconfirmed_nodes().has_minority_timed_out(now_us, view) {
+        if self.state.voter_agreement.has_minority_timed_out(now_us) {
             let server_ids = view.list_overdue_servers();
             let (server_count, server_ids) = (server_ids.len() as u16, FirstServerIds::new(&server_ids));
             return Some(UnavailableReason::MissingMajority { server_count, server_ids });
@@ -191,9 +191,10 @@ impl Cluster {
     }
 
     /// Returns whether this node has just started and counts as a failure in a search for an idempotency key, although
-    /// running nodes could end that.
+    /// running nodes could end that, or is about to become a voter.
     pub fn is_catching_up(&self) -> bool {
         self.state.completeness.is_awaiting_running_nodes(self.state.membership.get_view())
+            || self.state.voter_agreement.is_awaiting_admission(self.state.now_us)
     }
 
     /// Returns whether another running server has this server's id, so that this one must hold no rooms.
@@ -339,11 +340,14 @@ impl Cluster {
         self.state.archive.needs_entries(room_id)
     }
 
-    /// Returns whether this node's rooms and idempotency keys are known to the directory owners that stay.
+    /// Returns whether this node's rooms and idempotency keys are known to the directory owners that stay, and those
+    /// have a majority without it.
     pub fn is_directory_handed_over(&self) -> bool {
-        !self.state.membership.get_view().has_majority
+        let (state, view) = (&self.state, self.state.membership.get_view());
+        !view.has_majority
             || self.has_duplicate_id()
-            || self.state.is_directory_handed_over()
+            || state.is_directory_handed_over()
+                && !state.voter_agreement.is_awaiting_removal(state.now_us, view, &state.local)
     }
 
     /// Announces that this node is about to exit. `is_drained` says that no room needs a replica that is still here.
@@ -355,7 +359,7 @@ impl Cluster {
         let load = self.state.local_rooms.load;
         let has_live_rooms = !is_drained && load.led_room_count + load.followed_room_count > 0;
         let has_handed_over =
-            !has_live_rooms && has_successors && self.is_archive_handed_over() && self.is_directory_handed_over();
+            !has_live_rooms && has_successors && self.is_archive_handed_over() && self.state.is_directory_handed_over();
         if !self.has_duplicate_id() {
             self.run_action(now_us, host, |state, context| {
                 state.membership.leave(context, has_handed_over);
@@ -410,7 +414,13 @@ impl Cluster {
     pub fn open_files(&mut self, now_us: u64, file_system: &dyn FileSystem, directory: &Path) -> io::Result<()> {
         self.state.now_us = now_us;
         self.state.open_archive(file_system, directory)?;
-        if let Some(bytes) = self.state.member_file.open(file_system, directory)? {
+        let member_bytes = self.state.member_file.open(file_system, directory)?;
+        let configuration = self.state.voter_agreement.open_file(now_us, file_system, directory)?;
+        // A downgrade has left the file behind, and the voters that it names may not be upgraded yet.
+        if !member_bytes.as_deref().is_some_and(is_from_earlier_release) {
+            self.state.voter_agreement.adopt_configuration(now_us, self.state.membership.get_view_mut(), configuration);
+        }
+        if let Some(bytes) = member_bytes {
             self.restore_members(now_us, &bytes);
         }
         Ok(())

@@ -118,6 +118,10 @@ impl Completeness {
         self.never_confirmed_shards.as_ref().is_some_and(|shards| !shards.contains(&shard))
     }
 
+    pub fn has_finished_first_round(&self) -> bool {
+        self.never_confirmed_shards.is_some()
+    }
+
     /// Returns whether the first round since the start still needs a running node's confirmation.
     pub fn is_awaiting_running_nodes(&self, view: &View) -> bool {
         let is_confirmed =
@@ -198,7 +202,7 @@ impl Completeness {
             self.unconfirmed_nodes.remove_node(*node_id);
             self.round = None;
         }
-        if view.has_mass_failure && !view.is_outnumbered {
+        if view.has_mass_failure && view.has_majority {
             let overdue_ids = view.get_entries().iter().filter(|entry| entry.is_overdue()).map(get_node_id);
             node_ids.extend(overdue_ids.filter(|node_id| !self.unconfirmed_nodes.may_hold_keys(now_us, *node_id)));
         }
@@ -359,6 +363,10 @@ impl ConfirmationRound {
     }
 
     fn is_finished(&self, now_us: u64, view: &View) -> bool {
+        self.covers_all_rooms(now_us, view) && view.is_confirmed_majority(|id| self.confirmed_members.contains(&id))
+    }
+
+    fn covers_all_rooms(&self, now_us: u64, view: &View) -> bool {
         let holders = view.get_entries().iter().filter(|entry| entry.may_have_unpublished_rooms());
         let mut unconfirmed = holders.filter(|entry| !self.is_confirmed(entry)).map(|entry| &*entry.member);
         if now_us < self.started_us + SINGLE_FAULT_TIMEOUT_US {

@@ -53,7 +53,7 @@ impl Lease {
         self.next_renewal_us = now_us + RENEWAL_INTERVAL_US;
         let is_renewed = self.heard_servers.len()
             >= MIN_SERVER_COUNT.max(view.alive_server_count / SERVERS_PER_CONTACT)
-            || view.is_majority(|member_id| self.heard_servers.contains(&member_id.node_id.server_id));
+            || view.is_majority(|entry| self.heard_servers.contains(&entry.member.id.node_id.server_id));
         if is_renewed {
             self.expiry_us = self.interval_start_us + LEASE_DURATION_US;
         }

@@ -39,9 +39,11 @@ mod round_trip;
 mod service;
 mod stability;
 mod state;
+mod state_file;
 mod unconfirmed_nodes;
 mod verdict;
 mod view;
+mod voters;
 mod zone_health;
 
 pub use api::*;

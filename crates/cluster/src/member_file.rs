@@ -4,15 +4,15 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use framelog_file_queue::{Cost, FileQueue, FileTask, Priority};
-use framelog_fs::{FileSystem, ignore_not_found, read_file, write_file_atomically};
+use framelog_file_queue::{FileQueue, FileTask};
+use framelog_fs::{FileSystem, ignore_not_found, read_file};
 use framelog_protocol::{BootId, Member, MemberId, NodeId, RoomId};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster_identity::SharedIdentity;
 use crate::departures::{BucketHashes, Departure, Departures};
 use crate::directory::{Directory, StalledRooms};
+use crate::state_file::{decode_state_file, encode_state_file, write_state_file};
 use crate::unconfirmed_nodes::{NodeAges, UnconfirmedNodes};
 use crate::view::{View, ViewEntry, hash_node_id, mix_bits};
 
@@ -159,13 +159,8 @@ impl MemberFile {
             return;
         }
         self.next_write_us = now_us + WRITE_INTERVAL_US;
-        self.task = self.encode_changes(view, departures, build_annotations()).map(|bytes| {
-            let cost = Cost { byte_count: bytes.len(), sync_count: 2 };
-            // Servers are added when disks are low, and a restart must not forget them.
-            file_queue.submit(Priority::Flush, cost, move |file_system| {
-                write_file_atomically(file_system.unlock_reserve().unwrap_or(file_system), &path, &bytes)
-            })
-        });
+        let bytes = self.encode_changes(view, departures, build_annotations());
+        self.task = bytes.map(|bytes| write_state_file(file_queue, path, bytes));
     }
 
     /// Returns the file's new content if the members of `view`, `departures` or `annotations` have changed.
@@ -183,18 +178,16 @@ impl MemberFile {
         }
         let content =
             Content { members: members.collect(), annotations, departures: departures.iter_entries().collect() };
-        let mut bytes = postcard::to_stdvec(&(FILE_VERSION, &content)).expect("members are serializable");
+        let bytes = encode_state_file(FILE_VERSION, &content);
         (self.written_hash, self.written_annotations) = (hash, content.annotations);
         self.written_departure_hashes = *departures.get_bucket_hashes();
-        bytes.extend(xxh3_64(&bytes).to_le_bytes());
         Some(bytes)
     }
 }
 
 /// Returns `None` if the checksum or the version of the file does not match.
 pub(crate) fn decode_member_file(bytes: &[u8]) -> Option<Content> {
-    let (content, _) = bytes.split_last_chunk().filter(|(content, sum)| xxh3_64(content).to_le_bytes() == **sum)?;
-    match content.split_first()? {
+    match decode_state_file(bytes)? {
         (1, fields) => Some(migrate_content(postcard::from_bytes(fields).ok()?, Annotations::default())),
         (4 | 5, fields) => {
             let (voters, identity, stalled_rooms, ages): (_, _, _, Vec<(NodeId, u32)>) =
@@ -205,9 +198,14 @@ pub(crate) fn decode_member_file(bytes: &[u8]) -> Option<Content> {
                 Annotations { identity, stalled_rooms, unconfirmed_nodes, winning_rooms: Vec::new() },
             ))
         }
-        (&FILE_VERSION, fields) => postcard::from_bytes(fields).ok(),
+        (FILE_VERSION, fields) => postcard::from_bytes(fields).ok(),
         _ => None,
     }
+}
+
+/// Returns whether the last run was of c8de75d or earlier.
+pub(crate) fn is_from_earlier_release(bytes: &[u8]) -> bool {
+    decode_state_file(bytes).is_some_and(|(version, _)| version < FILE_VERSION)
 }
 
 fn migrate_content(voters: Vec<Member>, annotations: Annotations) -> Content {

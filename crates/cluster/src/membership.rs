@@ -21,6 +21,7 @@ use crate::member_file::{Standing, StoredMember};
 use crate::message::{Context, Destination, Message};
 use crate::round_trip::{QueueingDelay, RoundTripEstimator};
 use crate::view::{View, ViewEntry, get_server_address, hash_member_id, mix_bits};
+use crate::voters::Version;
 use crate::{ClusterConfig, MAX_MESSAGE_BYTES, NodeState};
 
 const MAX_PAYLOAD_BYTES: usize = MAX_MESSAGE_BYTES - 8;
@@ -45,13 +46,11 @@ const STARTING_SEED_COUNT: usize = 3;
 const SUSPICION_TIMEOUT: Duration = Duration::from_secs(3);
 const CHALLENGE_INTERVAL_US: u64 = 250_000;
 /// How long a change of membership counts as recent. Holders have published their rooms to the new owners by then.
-const HANDOVER_DURATION_US: u64 = 10_000_000;
-/// How long a failed node counts toward a majority, in a view that has one and in a view that has none. The
+pub(crate) const HANDOVER_DURATION_US: u64 = 10_000_000;
+/// How long a failure counts as recent, in a view that has a majority and in a view that has none. The
 /// first is the default pause timeout of clients, after which a room on failed nodes has ended for its players.
-const VOTER_LIFETIME_US: u64 = 60_000_000;
+pub(crate) const VOTER_LIFETIME_US: u64 = 60_000_000;
 const MINORITY_VOTER_LIFETIME_US: u64 = 600_000_000;
-/// It ends before a minority drops its first voter, which may have failed a lifetime before the majority was lost.
-const MINORITY_TIMEOUT_US: u64 = MINORITY_VOTER_LIFETIME_US - 2 * VOTER_LIFETIME_US;
 /// A starting node trusts its member list once that has not changed for this long, or after `MAX_SETTLE_US`.
 const SETTLE_US: u64 = 300_000;
 const MAX_SETTLE_US: u64 = 3_000_000;
@@ -74,6 +73,8 @@ pub(crate) enum MembershipMessage {
         timestamp: Timestamp,
         #[serde(deserialize_with = "deserialize_trailing_field")]
         departure_hashes: Option<Box<BucketHashes>>,
+        #[serde(deserialize_with = "deserialize_trailing_field")]
+        voter_version: Option<Version>,
     },
     /// `timestamp` is that of the digest.
     DigestReply {
@@ -112,7 +113,6 @@ pub(crate) struct Membership {
     changed_members: BTreeMap<MemberId, u64>,
     /// When each missing node that is still a voter was first seen as missing.
     failed_voters: BTreeMap<NodeId, u64>,
-    last_majority_us: u64,
     /// When the view first had three servers, and when it last changed.
     usable_since_us: Option<u64>,
     last_change_us: u64,
@@ -165,7 +165,6 @@ impl Membership {
             arrived_node_ids: Vec::new(),
             changed_members: BTreeMap::new(),
             failed_voters: BTreeMap::new(),
-            last_majority_us: now_us,
             usable_since_us: None,
             last_change_us: 0,
             formation_delay_us: config.formation_delay_us,
@@ -187,6 +186,10 @@ impl Membership {
     /// Returns the membership as of the last [`Self::advance`].
     pub fn get_view(&self) -> &View {
         &self.view
+    }
+
+    pub fn get_view_mut(&mut self) -> &mut View {
+        &mut self.view
     }
 
     /// Returns whether a node is about to be listed as down, unless it objects.
@@ -340,7 +343,7 @@ impl Membership {
         }
         match message {
             MembershipMessage::Swim(bytes) => log_error(self.foca.handle_data(&bytes, &mut self.runtime)),
-            MembershipMessage::Digest { sender: record, bucket_hashes, timestamp, departure_hashes } => {
+            MembershipMessage::Digest { sender: record, bucket_hashes, timestamp, departure_hashes, .. } => {
                 let identity = self.cluster_identity.get_gossip(context.now_us);
                 context
                     .send_message(sender, Message::Membership(MembershipMessage::DigestReply { timestamp, identity }));
@@ -413,7 +416,7 @@ impl Membership {
         }
         let now_us = context.now_us;
         while let Some(timer) = self.timers.first_entry().filter(|timer| timer.key().0 <= now_us).map(|e| e.remove()) {
-            if matches!(timer, Timer::RemoveDown(_)) && (self.view.alive_server_count < 3 || self.view.is_outnumbered) {
+            if matches!(timer, Timer::RemoveDown(_)) && (self.view.alive_server_count < 3 || !self.view.has_majority) {
                 // New rooms name a server that is down as their third member, and a minority must stay one.
                 self.schedule_timer(now_us, DOWN_RECORD_LIFETIME, timer);
                 continue;
@@ -430,7 +433,6 @@ impl Membership {
         self.flush_runtime(context);
         self.challenge_suspects(context);
         self.refresh_view(now_us);
-        self.await_possible_majorities(now_us);
         self.update_settling(now_us);
 
         let interval_us = if self.sync_target.is_some() { MIN_SYNC_INTERVAL_US } else { self.sync_interval_us };
@@ -478,21 +480,6 @@ impl Membership {
             context.relay_request(&self.view, &suspect, &message, is_overdue);
             context.send_message(&suspect, message);
             self.challenged_ids.push(suspect.id);
-        }
-    }
-
-    /// Voters that have failed one after another may together be a running majority.
-    fn await_possible_majorities(&mut self, now_us: u64) {
-        if self.view.has_majority {
-            self.last_majority_us = now_us;
-        } else if now_us >= self.last_majority_us + MINORITY_TIMEOUT_US {
-            for &node_id in self.failed_voters.keys() {
-                let Some(entry) = self.view.get_entry(node_id) else { continue };
-                let member_id = entry.member.id;
-                self.is_view_stale |= !(entry.has_changed && entry.is_in_mass_failure);
-                self.changed_members.insert(member_id, now_us);
-                self.view.add_to_mass_failure(node_id, false);
-            }
         }
     }
 
@@ -552,6 +539,7 @@ impl Membership {
                 bucket_hashes,
                 timestamp,
                 departure_hashes: Some(Box::new(*self.departures.get_bucket_hashes())),
+                voter_version: Some(self.view.voters.get_version()),
             };
             context.send_message(target, Message::Membership(digest));
         }
@@ -656,7 +644,7 @@ impl Membership {
     }
 
     fn refresh_view(&mut self, now_us: u64) {
-        if !std::mem::take(&mut self.is_view_stale) {
+        if !std::mem::take(&mut self.is_view_stale) && !self.view.needs_refresh {
             return;
         }
         let mut changed_members = std::mem::take(&mut self.changed_members);
@@ -699,10 +687,6 @@ impl Membership {
                 has_handed_over,
                 has_changed: changed_members.contains_key(&member.id),
                 is_voter: state != NodeState::Down || failed_voters.contains_key(&node_id),
-                is_new_voter: self.view.is_settled
-                    && state != NodeState::Down
-                    && changed_members.contains_key(&member.id)
-                    && old_entry.is_none_or(|old| old.is_new_voter || !old.is_voter),
                 is_in_mass_failure: is_missing && old_entry.is_some_and(|old| old.is_in_mass_failure),
                 was_majority: is_missing && old_entry.is_some_and(|old| old.was_majority),
                 restarted_us,
@@ -712,7 +696,9 @@ impl Membership {
                 member,
             }
         });
-        let mut view = View::new(entries.collect(), &self.failure_order.confirmation_times);
+        let entries = entries.collect();
+        let mut view =
+            View::new(entries, std::mem::take(&mut self.view.voters), &self.failure_order.confirmation_times);
         self.departures = departures;
         view.is_settled = self.view.is_settled;
         if view.fingerprint != self.view.fingerprint {

@@ -19,6 +19,7 @@ use crate::publisher::PublicationMessage;
 use crate::relay::{RelayMessage, Routes};
 use crate::result_log::ResultBatch;
 use crate::room_listing::{RoomBatch, RoomBatchRequest};
+use crate::voters::VoterMessage;
 use crate::{Host, MAX_MESSAGE_BYTES, NodeLoad, RoomInfo, UnavailableReason};
 
 pub(crate) const REPLAY_PIECE_BYTES: usize = 1024;
@@ -35,6 +36,7 @@ pub(crate) enum Message {
     Archive(framelog_archive::Message),
     Relay(RelayMessage),
     Receipt(ReceiptMessage),
+    Voter(VoterMessage),
 }
 
 /// A peer address, with the boot id of the node that is expected there.

@@ -17,6 +17,7 @@ use crate::message::{Context, Destination, Message};
 use crate::publisher::PublicationMessage;
 use crate::round_trip::MAX_ROUND_TRIP_US;
 use crate::view::{View, hash_member_id, mix_bits};
+use crate::voters::VoterMessage;
 
 /// The longest message that fits a [`RelayMessage`].
 const MAX_RELAYED_BYTES: usize = crate::MAX_MESSAGE_BYTES - 24;
@@ -74,6 +75,7 @@ fn is_request(message: &Message) -> bool {
     matches!(
         message,
         Message::Request(..)
+            | Message::Voter(VoterMessage::Request { .. })
             | Message::Publication(PublicationMessage::Batch { .. })
             | Message::Completeness(CompletenessMessage::Request { .. })
             | Message::Membership(MembershipMessage::Records(_))
@@ -84,6 +86,7 @@ fn is_reply(message: &Message) -> bool {
     matches!(
         message,
         Message::Reply(..)
+            | Message::Voter(VoterMessage::Reply(..))
             | Message::Publication(PublicationMessage::Acknowledgement { .. })
             | Message::Completeness(CompletenessMessage::Reply { .. })
             | Message::Membership(MembershipMessage::Records(_))

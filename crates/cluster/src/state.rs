@@ -17,7 +17,7 @@ use crate::duplicate_id::DuplicateIdGuard;
 use crate::lease::Lease;
 use crate::local_room_index::{DueWork, LocalRoomIndex};
 use crate::member_file::{Annotations, MemberFile};
-use crate::membership::Membership;
+use crate::membership::{Membership, MembershipMessage};
 use crate::message::{Caller, Context, Message, Reply};
 use crate::operation::{Operation, Outcome, QueryKind, RoomQuery, Round};
 use crate::placement::Planner;
@@ -25,6 +25,7 @@ use crate::publisher::Publisher;
 use crate::result_log::ResultLog;
 use crate::room_listing::RecentRemovals;
 use crate::service::RecentCreations;
+use crate::voters::VoterAgreement;
 use crate::{ApiResponse, ClusterConfig, Host, NodeLoad};
 
 const MAINTENANCE_INTERVAL_US: u64 = 50_000;
@@ -47,6 +48,7 @@ pub(crate) struct State {
     pub rng: StdRng,
     pub membership: Membership,
     pub member_file: MemberFile,
+    pub voter_agreement: VoterAgreement,
     pub duplicate_id_guard: DuplicateIdGuard,
     pub completeness: Completeness,
     pub lease: Lease,
@@ -105,6 +107,7 @@ impl State {
             node_report: crate::NodeReport::default(),
             rng,
             member_file: MemberFile::default(),
+            voter_agreement: VoterAgreement::new(now_us, &local),
             duplicate_id_guard: DuplicateIdGuard::new(now_us),
             scanned_fingerprint: 0,
             copysets: Copysets::default(),
@@ -173,7 +176,15 @@ impl State {
     pub fn handle_message(&mut self, context: &mut Context, sender: &Member, message: Message) {
         let winning_room_count = self.directory.count_winning_rooms();
         match message {
-            Message::Membership(message) => self.membership.handle_message(context, sender, message),
+            Message::Membership(message) => {
+                if let MembershipMessage::Digest { voter_version: Some(version), .. } = message {
+                    self.voter_agreement.handle_version(context, self.membership.get_view(), sender, version);
+                }
+                self.membership.handle_message(context, sender, message)
+            }
+            Message::Voter(message) => {
+                self.voter_agreement.handle_message(context, self.membership.get_view_mut(), sender, message)
+            }
             Message::Copyset(_) if self.is_draining() => {}
             Message::Copyset(message) => {
                 let load = self.get_load(context.host);
@@ -252,6 +263,9 @@ impl State {
             self.completeness.advance(context, view);
             self.completeness.request_confirmations(context, view, &survivors);
         }
+        let (has_lease, has_caught_up) =
+            (self.lease.is_valid(context.now_us), self.completeness.has_finished_first_round());
+        self.voter_agreement.advance(context, self.membership.get_view_mut(), has_lease, has_caught_up);
         self.advance_member_file(context);
     }
 

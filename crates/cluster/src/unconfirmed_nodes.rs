@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::NodeState;
 use crate::departures::Departures;
-use crate::view::{View, ViewEntry, hash_node_id};
+use crate::view::{View, hash_node_id};
 
 const SECOND_US: i64 = 1_000_000;
 /// How long a room without a leader is kept before its retention would begin.
@@ -20,7 +20,8 @@ const MAX_PAUSE_DURATION_US: i64 = 900 * SECOND_US;
 /// How long a room can be live. Only two servers together can keep it running behind a partition.
 const MAX_LIVE_DURATION_US: i64 = (MAX_JOIN_TIMEOUT_MS / 1000 + MAX_MATCH_DURATION_S) as i64 * SECOND_US;
 /// How long a minority creates rooms. Beyond that, the majority could never tell that they have all expired.
-const MINORITY_CREATION_DURATION_US: i64 = 1800 * SECOND_US;
+pub(crate) const MINORITY_CREATION_DURATION_S: u32 = 1800;
+const MINORITY_CREATION_DURATION_US: i64 = MINORITY_CREATION_DURATION_S as i64 * SECOND_US;
 /// How much later than the majority a minority may notice a partition.
 const DETECTION_MARGIN_US: i64 = 300 * SECOND_US;
 const MAX_PAGE_LENGTH: usize = 24;
@@ -104,16 +105,6 @@ impl UnconfirmedNodes {
         self.absences.get(&node_id).is_some_and(|absence| absence.since_us > oldest_us)
     }
 
-    /// Returns whether the local node has been in a minority for so long that the majority would not await a new room.
-    pub fn has_minority_timed_out(&self, now_us: u64, view: &View) -> bool {
-        let has_run_recently = |entry: &ViewEntry| {
-            let absence = self.absences.get(&entry.member.id.node_id);
-            let left_us = absence.map(|absence| absence.since_us).or(entry.down_since_us.map(|time_us| time_us as i64));
-            entry.state != NodeState::Down || left_us > Some(now_us as i64 - MINORITY_CREATION_DURATION_US)
-        };
-        view.is_outnumbered && !view.is_majority_beside_overdue(has_run_recently)
-    }
-
     pub fn remove_node(&mut self, node_id: NodeId) {
         self.absences.remove(&node_id);
     }
@@ -156,7 +147,7 @@ impl UnconfirmedNodes {
         let oldest_us =
             now_us as i64 - MINORITY_CREATION_DURATION_US - DETECTION_MARGIN_US - self.get_room_lifetime_us();
         self.absences.retain(|node_id, absence| {
-            (absence.since_us > oldest_us || view.is_outnumbered)
+            (absence.since_us > oldest_us || !view.has_majority)
                 && (is_running(view, *node_id) || !departures.has_later_handover(*node_id, absence.generation))
         });
     }

@@ -1,17 +1,18 @@
 //! A snapshot of the membership, indexed for placement and rendezvous hashing.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use arrayvec::ArrayVec;
-use framelog_protocol::{BootId, Member, MemberId, NodeId, RoomId, ServerId, Zone};
+use framelog_protocol::{BootId, Member, MemberId, NodeId, RoomId, ServerId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::NodeState;
 use crate::failure_order::{ConfirmationTimes, has_three_overlapping_failures};
+use crate::voters::{Voter, Voters, is_weighted_majority};
 
 /// A node that restarts this long before others are listed as down may not have its copies from them again.
 const RESTART_MARGIN_US: u64 = 15_000_000;
@@ -99,10 +100,8 @@ pub(crate) struct ViewEntry {
     pub has_handed_over: bool,
     /// Joined or departed so recently that the records of its shards may not have been handed over.
     pub has_changed: bool,
-    /// Running, or missing for so short a time that it may be running behind a partition.
+    /// Running, or missing for a short time. Such nodes are the voters until the cluster has agreed on [`Voters`].
     pub is_voter: bool,
-    /// Has just joined, or returned after it had ceased to be a voter, so that missing nodes may not count it.
-    pub is_new_voter: bool,
     /// Part of a mass failure that another run has detected.
     pub is_in_mass_failure: bool,
     /// May be part of a missing majority of two servers or one zone, which binds keys alone.
@@ -167,8 +166,9 @@ pub(crate) struct View {
     pub has_majority: bool,
     /// Enough servers have failed or restarted together to hold every replica of a room, which nobody then publishes.
     pub has_mass_failure: bool,
-    /// The running nodes are no majority beside those of a mass failure, which may therefore go on without them.
-    pub is_outnumbered: bool,
+    pub voters: Voters,
+    /// `voters` has changed since the other fields were derived from it.
+    pub needs_refresh: bool,
     pub voter_count: u32,
     /// The nodes that may have unpublished rooms.
     pub recent_node_count: u32,
@@ -176,9 +176,9 @@ pub(crate) struct View {
 }
 
 impl View {
-    pub fn new(mut entries: Vec<ViewEntry>, confirmation_times: &ConfirmationTimes) -> Self {
+    pub fn new(mut entries: Vec<ViewEntry>, voters: Voters, confirmation_times: &ConfirmationTimes) -> Self {
         entries.sort_unstable_by_key(|entry| entry.member.id.node_id);
-        let (mut view, mut alive_zones) = (Self::default(), BTreeSet::new());
+        let (mut view, mut alive_zones) = (Self { voters, ..Self::default() }, BTreeSet::new());
         for (entry_index, entry) in entries.iter().enumerate().filter(|(_, entry)| entry.state != NodeState::Down) {
             let candidate = Candidate::new(&entry.member, entry_index);
             let hash = mix_bits(candidate.node_hash ^ u64::from(candidate.zone_hash) << 1 ^ u64::from(is_alive(entry)));
@@ -198,14 +198,13 @@ impl View {
         view.known_server_count = entries.chunk_by(is_same_server).count();
         view.voter_count = entries.iter().filter(|entry| entry.is_voter).count() as u32;
         view.recent_node_count = entries.iter().filter(|entry| entry.may_have_unpublished_rooms()).count() as u32;
-        let is_running = |entry: &ViewEntry| entry.state != NodeState::Down;
-        view.has_majority = is_majority(&entries, |entry| entry.is_voter, is_running);
         view.entries = entries;
-        if view.is_compact_majority_missing() {
-            view.entries.iter_mut().for_each(|entry| entry.was_majority |= entry.is_missing() && entry.is_voter);
+        view.has_majority = view.is_majority(|entry| entry.state != NodeState::Down);
+        let server_ids = view.list_missing_compact_majorities();
+        for entry in view.entries.iter_mut().filter(|entry| entry.is_missing() && entry.is_voter) {
+            entry.was_majority |= server_ids.contains(&entry.member.id.node_id.server_id);
         }
         view.has_mass_failure = view.detect_mass_failure(confirmation_times);
-        view.is_outnumbered = view.has_mass_failure && !view.is_majority_beside_overdue(is_running);
         view
     }
 
@@ -252,11 +251,12 @@ impl View {
         }
     }
 
-    /// Returns the servers of a mass failure that has lasted over a minute, in the order of their ids.
+    /// Returns the servers of a mass failure or a missing majority that has lasted over a minute, in the order of their ids.
     pub fn list_overdue_servers(&self) -> Vec<ServerId> {
         let entries = if self.has_mass_failure { &self.entries[..] } else { &[] };
         let servers = entries.chunk_by(is_same_server).filter(|server| server.iter().any(ViewEntry::is_overdue));
-        servers.map(|server| server[0].member.id.node_id.server_id).collect()
+        let server_ids = servers.map(|server| server[0].member.id.node_id.server_id).chain(self.iter_overdue_voters());
+        Vec::from_iter(BTreeSet::from_iter(server_ids))
     }
 
     /// Returns whether `members` are on one server, or in one zone that was no majority while two others are running.
@@ -277,14 +277,28 @@ impl View {
         2 * servers.clone().filter(|server| server.iter().any(is_known)).count() > servers.count()
     }
 
-    /// Returns whether the majority is missing, and consists of two servers or of one zone.
-    fn is_compact_majority_missing(&self) -> bool {
-        let missing = Vec::from_iter(self.entries.iter().filter(|entry| entry.is_voter && entry.is_missing()));
-        let is_earlier_voter = |entry: &ViewEntry| entry.is_voter && !entry.is_new_voter;
-        !(self.has_majority && is_majority(&self.entries, is_earlier_voter, |entry| entry.state != NodeState::Down))
-            && (missing.chunk_by(|left, right| is_same_server(left, right)).count() <= 2
-                || missing.iter().all(|entry| entry.member.zone == missing[0].member.zone)
-                    && self.has_other_zone(&missing[0].member))
+    /// Returns the missing servers that are or have just been a majority, if they are only two or in one zone.
+    fn list_missing_compact_majorities(&self) -> Vec<ServerId> {
+        let find_missing_member = |voter: &Voter| {
+            let entries = self.get_server_entries(voter.server_id);
+            entries.first().filter(|_| entries.iter().all(ViewEntry::is_missing)).map(|entry| &*entry.member)
+        };
+        let mut server_ids = Vec::new();
+        for voters in self.voters.iter_recent_lists().chain(&self.list_provisional_voters()) {
+            let missing = Vec::from_iter(voters.iter().filter_map(find_missing_member));
+            let is_compact = missing.len() <= 2
+                || missing.iter().all(|member| member.zone == missing[0].zone) && self.has_other_zone(missing[0]);
+            if is_compact && is_weighted_majority(voters, |voter| find_missing_member(voter).is_some()) {
+                server_ids.extend(missing.iter().map(|member| member.id.node_id.server_id));
+            }
+        }
+        server_ids
+    }
+
+    /// Returns the voters by the local list, if none have been agreed on.
+    fn list_provisional_voters(&self) -> Option<Vec<Voter>> {
+        let servers = self.entries.chunk_by(is_same_server).filter(|server| server.iter().any(|entry| entry.is_voter));
+        (!self.voters.is_agreed()).then(|| servers.map(|server| Voter::new(&server[0], None)).collect())
     }
 
     fn has_other_zone(&self, member: &Member) -> bool {
@@ -295,12 +309,13 @@ impl View {
         self.entries.chunk_by(is_same_server).filter(|server| server.iter().any(|entry| entry.is_voter)).count()
     }
 
-    pub fn is_majority(&self, is_included: impl Fn(MemberId) -> bool) -> bool {
-        is_majority(&self.entries, |entry| entry.is_voter, |entry| is_included(entry.member.id))
-    }
-
-    pub fn is_majority_beside_overdue(&self, is_included: impl Fn(&ViewEntry) -> bool) -> bool {
-        is_majority(&self.entries, |entry| entry.is_voter || entry.is_overdue() || is_included(entry), &is_included)
+    /// Another side may be a majority too, unless [`Self::is_confirmed_majority`] holds.
+    pub fn is_majority(&self, is_included: impl Fn(&ViewEntry) -> bool) -> bool {
+        let is_server_included = |server_id| self.get_server_entries(server_id).iter().any(&is_included);
+        match self.list_provisional_voters() {
+            Some(voters) => is_weighted_majority(&voters, |voter| is_server_included(voter.server_id)),
+            None => self.voters.is_majority(is_server_included),
+        }
     }
 
     pub fn get_entries(&self) -> &[ViewEntry] {
@@ -398,30 +413,4 @@ fn is_alive(entry: &ViewEntry) -> bool {
 
 pub(crate) fn is_same_server(left: &ViewEntry, right: &ViewEntry) -> bool {
     left.member.id.node_id.server_id == right.member.id.node_id.server_id
-}
-
-/// Returns whether the included voters have more than half of the servers' weight, or half with the lowest server id.
-/// Of three or more zones none weighs half, so that the others are a majority without it.
-fn is_majority(
-    entries: &[ViewEntry],
-    is_voter: impl Fn(&ViewEntry) -> bool,
-    is_included: impl Fn(&ViewEntry) -> bool,
-) -> bool {
-    const TOLERANCE: f64 = 1e-6;
-    // The numbers of voting and of included servers.
-    let mut zones = BTreeMap::<Zone, (f64, f64)>::new();
-    let mut has_first_server = None;
-    for server in entries.chunk_by(is_same_server).filter(|server| server.iter().any(&is_voter)) {
-        let is_server_included = server.iter().any(&is_included);
-        has_first_server.get_or_insert(is_server_included);
-        let zone = zones.entry(server[0].member.zone).or_default();
-        *zone = (zone.0 + 1.0, zone.1 + f64::from(is_server_included));
-    }
-    let server_count: f64 = zones.values().map(|zone| zone.0).sum();
-    let get_margin = |&(size, included_count): &(f64, f64)| {
-        let weight = if zones.len() >= 3 { size.min(server_count - size - 0.5) } else { size };
-        weight * (2.0 * included_count / size - 1.0)
-    };
-    let margin: f64 = zones.values().map(get_margin).sum();
-    margin > TOLERANCE || margin > -TOLERANCE && has_first_server == Some(true)
 }

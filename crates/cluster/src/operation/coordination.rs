@@ -307,7 +307,8 @@ impl Coordination {
         let zones = BTreeSet::from_iter(awaited().map(|(sender, _)| sender.zone));
         if !has_key(self.creation.idempotency_hash)
             || awaited_count >= MIN_BINDING_SERVER_COUNT && zones.len() >= view.alive_zone_count.min(2)
-            || server_ids.len() >= QUORUM_SIZE && view.is_majority(|id| server_ids.contains(&id.node_id.server_id))
+            || server_ids.len() >= QUORUM_SIZE
+                && view.is_confirmed_majority(|id| server_ids.contains(&id.node_id.server_id))
         {
             return true;
         }

@@ -100,7 +100,8 @@ impl SearchResult {
             _ => None,
         });
         let node_count = accepted_counts.fold(self.node_count, usize::max);
-        if node_count > entries.len() || !knows_all_voters || !view.is_majority(|id| responders.contains(&id)) {
+        if node_count > entries.len() || !knows_all_voters || !view.is_confirmed_majority(|id| responders.contains(&id))
+        {
             return false;
         }
         // A node that has left since the round began may have handed a room to one that had already answered.

@@ -3,6 +3,7 @@
 
 mod lost_servers;
 mod partitions;
+mod random_sides;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -45,6 +46,13 @@ impl Execution {
                 }
             }
         }
+    }
+
+    /// Returns the running nodes of each side.
+    fn list_sides(&self) -> [Vec<usize>; 2] {
+        let nodes = &self.network.nodes;
+        let running_indices = || (0..nodes.len()).filter(|index| nodes[*index].cluster.is_some());
+        [0, 1].map(|side| running_indices().filter(|index| nodes[*index].side == side).collect())
     }
 
     /// Sends the first `key_count` keys to the nodes at `indices`, and returns those that succeed.

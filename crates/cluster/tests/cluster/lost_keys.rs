@@ -47,8 +47,7 @@ fn two_failed_holders_are_awaited_if_the_third_has_lost_its_disk() {
 }
 
 #[test]
-#[should_panic(expected = "the key made a second room")]
-fn known_issue_a_key_outlasts_one_empty_disk_beside_one_stopped_server() {
+fn a_key_outlasts_one_empty_disk_beside_one_stopped_server() {
     let mut network = Network::new(0).with_servers(3);
     network.run_for_ms(20_000);
     network.stop_node(1);
@@ -169,6 +168,15 @@ fn partition_for_25_minutes() -> Network {
     network
 }
 
+fn add_servers_to_minority(network: &mut Network) {
+    network.config.seed_addresses.push(network.nodes[6].member.peer_address);
+    for index in network.nodes.len()..network.nodes.len() + 4 {
+        network.add_server(index % 3, 1);
+        network.nodes[index].side = 1;
+    }
+    network.run_for_ms(20_000);
+}
+
 #[test]
 fn a_minority_creates_rooms_for_30_minutes_and_again_once_enough_lost_ids_run() {
     let mut network = partition_for_25_minutes();
@@ -185,15 +193,9 @@ fn a_minority_creates_rooms_for_30_minutes_and_again_once_enough_lost_ids_run() 
 }
 
 #[test]
-#[should_panic(expected = "the key made a second room")]
-fn known_issue_a_minority_that_outgrows_the_majority_makes_no_second_room() {
+fn a_minority_that_outgrows_the_majority_makes_no_second_room() {
     let mut network = partition_for_25_minutes();
-    network.config.seed_addresses.push(network.nodes[6].member.peer_address);
-    for index in 7..11 {
-        network.add_server(index % 3, 1);
-        network.nodes[index].side = 1;
-    }
-    network.run_for_ms(20_000);
+    add_servers_to_minority(&mut network);
     skip_minutes(&mut network, 7 * 60);
     network.run_for_ms(10_000);
     let room_id = network.create_room(0, Some("key")).unwrap().room_id;
@@ -235,7 +237,7 @@ fn restarted_servers_await_a_silent_one_for_10_seconds_because_a_disk_may_be_old
 }
 
 #[test]
-fn the_30_minutes_of_a_minority_begin_with_the_departure_that_made_it_one() {
+fn a_departure_long_after_a_mass_failure_makes_no_minority() {
     for is_drained in [false, true] {
         let mut network = Network::new(13).with_servers(7);
         (0..3).for_each(|index| network.stop_node(index));
@@ -249,6 +251,34 @@ fn the_30_minutes_of_a_minority_begin_with_the_departure_that_made_it_one() {
         network.run_for_ms(20_000);
         network.create_room(6, None).unwrap();
         skip_minutes(&mut network, 30);
-        assert!(network.create_room(6, None).is_err());
+        network.create_room(6, None).unwrap();
+    }
+}
+
+#[test]
+fn servers_that_join_or_restart_in_a_minority_create_no_room_after_its_30_minutes() {
+    let mut network = partition_for_25_minutes();
+    add_servers_to_minority(&mut network);
+    (5..11).for_each(|index| network.restore_node(index));
+    network.run_for_ms(5000);
+    skip_minutes(&mut network, 5);
+    add_servers_to_minority(&mut network);
+    for index in 5..15 {
+        let error = network.create_room(index, None).unwrap_err().to_string();
+        assert!(error.contains("most servers are missing"), "node {index}: {error}");
+    }
+}
+
+#[test]
+fn servers_that_join_a_minority_deny_no_room_of_the_majority() {
+    let mut network = partition_for_25_minutes();
+    // The minority never hears of these.
+    (0..3).for_each(|zone_index| network.add_server(zone_index, 1));
+    add_servers_to_minority(&mut network);
+    skip_minutes(&mut network, 7 * 60);
+    network.run_for_ms(20_000);
+    for _ in 0..20 {
+        let room_id = network.create_room(0, None).unwrap().room_id;
+        assert_ne!(network.call_api(6, ApiRequest::InspectRoom { room_id }), NOT_FOUND);
     }
 }

@@ -28,8 +28,7 @@ fn keys_resume_after_a_death_that_follows_a_replacement() {
 }
 
 #[test]
-#[should_panic(expected = "new keys are refused 45 s after the second death")]
-fn known_issue_keys_resume_after_a_death_that_follows_a_restart_and_a_replacement() {
+fn keys_resume_after_a_death_that_follows_a_restart_and_a_replacement() {
     check_death_after_replacement(true);
 }
 
@@ -50,7 +49,6 @@ fn keys_resume_after_a_scale_in_two_minutes_after_the_loss_of_a_zone() {
 }
 
 #[test]
-#[should_panic(expected = "new keys are refused 15 minutes after the scale-in")]
-fn known_issue_keys_resume_after_a_scale_in_25_s_after_the_loss_of_a_zone() {
+fn keys_resume_after_a_scale_in_25_s_after_the_loss_of_a_zone() {
     check_scale_in_after_zone_loss(25);
 }

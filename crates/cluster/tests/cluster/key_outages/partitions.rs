@@ -11,11 +11,6 @@ impl Execution {
         indices.iter().for_each(|index| self.network.nodes[*index].side = 1);
     }
 
-    fn list_sides(&self) -> [Vec<usize>; 2] {
-        let nodes = &self.network.nodes;
-        [0, 1].map(|side| (0..nodes.len()).filter(|index| nodes[*index].side == side).collect())
-    }
-
     /// Asserts that the listing of node `reader` is not complete without a room that node `creator` creates now.
     fn check_listing(&mut self, creator: usize, reader: usize) {
         let Ok(room) = self.network.create_room(creator, None) else { return };
@@ -106,14 +101,12 @@ fn no_server_that_changes_sides_lets_both_sides_bind_a_key() {
 }
 
 #[test]
-#[should_panic(expected = "has a second room")]
-fn known_issue_no_server_that_changes_sides_as_voters_expire_lets_both_sides_bind_a_key() {
+fn no_server_that_changes_sides_as_voters_expire_lets_both_sides_bind_a_key() {
     [58, 60, 62, 64].into_iter().for_each(|delay_s| check_side_changes(delay_s, Event::None));
 }
 
 #[test]
-#[should_panic(expected = "has a second room")]
-fn known_issue_no_server_that_is_replaced_on_the_other_side_lets_both_sides_bind_a_key() {
+fn no_server_that_is_replaced_on_the_other_side_lets_both_sides_bind_a_key() {
     check_side_changes(80, Event::DeployWithEmptyDisks);
 }
 
@@ -132,16 +125,74 @@ fn no_server_that_starts_as_a_partition_begins_lets_both_sides_bind_a_key() {
 }
 
 #[test]
-fn a_zone_that_is_cut_off_while_another_has_drained_hides_no_key() {
-    let execution = &mut Execution::new(Network::new(0).with_servers(6), "zone 0 is cut off".to_owned());
-    execution.skip_seconds(20);
-    drain_nodes(&mut execution.network, &[1, 4]);
-    execution.cut_off_servers(&[0, 3]);
-    execution.network.run_for_ms(8000);
-    [1, 4].into_iter().for_each(|index| execution.network.start_node(index));
-    execution.network.run_for_ms(30_000);
-    assert_eq!(execution.request_keys(&[0, 3], 8).len(), 8);
-    execution.request_keys(&[1, 2], 8);
+fn a_zone_that_is_cut_off_while_another_has_drained_stops_no_key() {
+    let cases = [(3, &[1][..]), (5, &[2]), (6, &[1, 4]), (7, &[1, 4]), (9, &[1, 4, 7])];
+    for ((server_count, drained), has_empty_disks) in cases.into_iter().flat_map(|case| [(case, false), (case, true)]) {
+        let description = format!("{server_count} servers, has_empty_disks = {has_empty_disks}");
+        let execution = &mut Execution::new(Network::new(0).with_servers(server_count), description);
+        execution.skip_seconds(20);
+        drain_nodes(&mut execution.network, drained);
+        let lost_zone = Vec::from_iter((0..server_count).step_by(3));
+        execution.cut_off_servers(&lost_zone);
+        execution.network.run_for_ms(8000);
+        let start_node = if has_empty_disks { Network::start_node_with_empty_disk } else { Network::start_node };
+        drained.iter().for_each(|index| start_node(&mut execution.network, *index));
+        execution.network.run_for_ms(30_000);
+        execution.request_keys(&lost_zone, 8);
+        assert_eq!(execution.request_keys(&[1, 2], 8).len(), 8, "{}", execution.description);
+    }
+}
+
+/// `move_server` cuts off two of five servers, and brings server 2 to their side.
+fn check_third_server(move_server: impl Fn(&mut Execution)) {
+    for zones in [[0, 0, 0, 0, 0], [0, 1, 0, 2, 2], [2, 2, 1, 0, 0]] {
+        let mut network = Network::new(3);
+        zones.into_iter().for_each(|zone_index| network.add_server(zone_index, 1));
+        network.run_for_ms(20_000);
+        let execution = &mut Execution::new(network, format!("zones {zones:?}"));
+        move_server(execution);
+        for key_count in [16, 24] {
+            execution.network.run_for_ms(30_000);
+            execution.list_sides().iter().for_each(|side| _ = execution.request_keys(side, key_count));
+        }
+    }
+}
+
+#[test]
+fn no_server_that_changes_sides_twice_lets_both_sides_bind_a_key() {
+    for delay_ms in [32_000, 52_000] {
+        check_third_server(|execution| {
+            execution.cut_off_servers(&[0, 1]);
+            execution.network.run_for_ms(35_000);
+            execution.cut_off_servers(&[2]);
+            execution.network.run_for_ms(delay_ms);
+            execution.network.nodes[2].side = 0;
+        });
+    }
+}
+
+#[test]
+fn no_server_that_drains_and_starts_on_the_other_side_lets_both_sides_bind_a_key() {
+    check_third_server(|execution| {
+        execution.cut_off_servers(&[3, 4]);
+        execution.network.config.seed_addresses.push(execution.network.nodes[3].member.peer_address);
+        execution.network.run_for_ms(15_000);
+        drain_nodes(&mut execution.network, &[2]);
+        execution.cut_off_servers(&[2]);
+        execution.network.start_node(2);
+    });
+}
+
+#[test]
+fn no_replacement_beside_a_restarted_minority_lets_both_sides_bind_a_key() {
+    check_third_server(|execution| {
+        execution.cut_off_servers(&[0, 1]);
+        execution.network.run_for_ms(10_000);
+        execution.apply_event(&[0, 1], Event::PowerLossLater);
+        execution.network.run_for_ms(70_000);
+        execution.cut_off_servers(&[2]);
+        execution.network.start_node_with_empty_disk(2);
+    });
 }
 
 #[test]
