@@ -16,9 +16,9 @@ pub(crate) type ConfirmationTimes = BTreeMap<MemberId, u64>;
 
 /// Returns whether a node of `failed` was followed by two other servers before they had confirmed without it.
 pub(crate) fn has_three_overlapping_failures(failed: &[&ViewEntry], confirmation_times: &ConfirmationTimes) -> bool {
-    failed.iter().filter_map(|first| first.down_since_us).any(|first_us| {
+    failed.iter().filter_map(|first| first.down_since_us.get()).any(|first_us| {
         let is_overlapping = |entry: &&ViewEntry| {
-            entry.down_since_us >= Some(first_us)
+            entry.down_since_us.get() >= Some(first_us)
                 && confirmation_times.get(&entry.member.id) < Some(&(first_us + LEASE_REMAINDER_US))
         };
         count_servers(&Vec::from_iter(failed.iter().copied().filter(is_overlapping))) >= 3
@@ -55,7 +55,7 @@ impl FailureOrder {
         if failed.is_empty() {
             *self = Self::default();
         }
-        let lease_ends_us = failed.iter().filter_map(|entry| Some(entry.down_since_us? + LEASE_REMAINDER_US));
+        let lease_ends_us = failed.iter().filter_map(|entry| Some(entry.down_since_us.get()? + LEASE_REMAINDER_US));
         let Some(required_us) = lease_ends_us.filter(|end_us| *end_us <= now_us).max() else { return Vec::new() };
         if view.has_mass_failure
             || !self.pacer.is_batch_due(now_us, view.get_entries().len())

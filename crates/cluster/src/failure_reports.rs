@@ -54,7 +54,8 @@ impl FailureReports {
         let omits_node =
             |ids: &Vec<NodeId>| ids.len() < MAX_FAILED_NODE_COUNT && !ids.contains(&failed.member.id.node_id);
         let agrees = |report: &Report| {
-            Some(report.requested_us) >= failed.down_since_us && report.awaited_ids.as_ref().is_none_or(omits_node)
+            Some(report.requested_us) >= failed.down_since_us.get()
+                && report.awaited_ids.as_ref().is_none_or(omits_node)
         };
         reports.clone().all(|report| report.is_some_and(agrees))
             && reports.any(|report| report.is_some_and(|report| report.awaited_ids.is_some()))

@@ -20,7 +20,7 @@ use crate::identity::{BUCKET_COUNT, DRAIN_GENERATION_COUNT, Identity, Phase, Rec
 use crate::member_file::{Standing, StoredMember};
 use crate::message::{Context, Destination, Message};
 use crate::round_trip::{QueueingDelay, RoundTripEstimator};
-use crate::view::{View, ViewEntry, get_server_address, hash_member_id, mix_bits};
+use crate::view::{OptionalTime, View, ViewEntry, get_server_address, hash_member_id, mix_bits};
 use crate::voters::Version;
 use crate::{ClusterConfig, MAX_MESSAGE_BYTES, NodeState};
 
@@ -675,11 +675,11 @@ impl Membership {
             let failed_us = if is_newly_missing { Some(now_us) } else { self.failed_voters.get(&node_id).copied() };
             failed_voters.extend(failed_us.filter(|_| is_missing).map(|failed_us| (node_id, failed_us)));
             let restarted_us = match old_entry {
-                Some(old) if old.member.id == member.id => old.restarted_us,
+                Some(old) if old.member.id == member.id => old.restarted_us.get(),
                 None if self.view.is_settled => None,
                 _ => Some(now_us),
             };
-            let earlier_down_us = old_entry.filter(|_| !is_newly_missing).and_then(|old| old.down_since_us);
+            let earlier_down_us = old_entry.filter(|_| !is_newly_missing).and_then(|old| old.down_since_us.get());
             ViewEntry {
                 state,
                 generation,
@@ -689,10 +689,10 @@ impl Membership {
                 is_voter: state != NodeState::Down || failed_voters.contains_key(&node_id),
                 is_in_mass_failure: is_missing && old_entry.is_some_and(|old| old.is_in_mass_failure),
                 was_majority: is_missing && old_entry.is_some_and(|old| old.was_majority),
-                restarted_us,
+                restarted_us: OptionalTime::new(restarted_us),
                 has_earlier_run: old_entry.is_some_and(|old| old.has_earlier_run || old.member.id != member.id)
                     || node_id == self.foca.identity().addr() && self.cluster_identity.is_cluster_older_than_run(),
-                down_since_us: earlier_down_us.or(Some(now_us)).filter(|_| state == NodeState::Down),
+                down_since_us: OptionalTime::new(earlier_down_us.or(Some(now_us)).filter(|_| state == NodeState::Down)),
                 member,
             }
         });

@@ -138,7 +138,7 @@ impl UnconfirmedNodes {
             let is_outdated = is_established
                 && entry.member.id.boot_id == BootId::UNKNOWN
                 && departures.has_later_failure(node_id, entry.generation);
-            match entry.down_since_us.filter(|_| entry.is_voter && !is_outdated) {
+            match entry.down_since_us.get().filter(|_| entry.is_voter && !is_outdated) {
                 Some(down_since_us) => self.insert_node(node_id, down_since_us as i64, entry.generation),
                 None if self.absences.contains_key(&node_id) => self.insert_node(node_id, i64::MIN, entry.generation),
                 None => {}

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::num::NonZeroU64;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
@@ -89,6 +90,20 @@ pub(crate) fn is_one_server(members: &[&Member]) -> bool {
     members.iter().all(|member| member.id.node_id.server_id == members[0].id.node_id.server_id)
 }
 
+/// An `Option<u64>` in half the space, because every node keeps two for each member.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct OptionalTime(Option<NonZeroU64>);
+
+impl OptionalTime {
+    pub fn new(time_us: Option<u64>) -> Self {
+        Self(time_us.and_then(|time_us| NonZeroU64::new(!time_us)))
+    }
+
+    pub fn get(self) -> Option<u64> {
+        self.0.map(|bits| !bits.get())
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct ViewEntry {
     pub member: Arc<Member>,
@@ -107,10 +122,10 @@ pub(crate) struct ViewEntry {
     /// May be part of a missing majority of two servers or one zone, which binds keys alone.
     pub was_majority: bool,
     /// When this run was first seen, unless the node is known to have had no earlier one.
-    pub restarted_us: Option<u64>,
+    pub restarted_us: OptionalTime,
     /// The local list had another run of the node before this one. For the local node: the cluster is older than its run.
     pub has_earlier_run: bool,
-    pub down_since_us: Option<u64>,
+    pub down_since_us: OptionalTime,
 }
 
 impl ViewEntry {
@@ -125,7 +140,8 @@ impl ViewEntry {
     }
 
     fn has_restarted_near(&self, failure_us: u64) -> bool {
-        self.has_earlier_run && self.restarted_us.is_some_and(|start_us| start_us + RESTART_MARGIN_US >= failure_us)
+        self.has_earlier_run
+            && self.restarted_us.get().is_some_and(|start_us| start_us + RESTART_MARGIN_US >= failure_us)
     }
 
     /// Returns whether the node may be the only one that knows of a room.
@@ -219,7 +235,7 @@ impl View {
     }
 
     pub fn has_restarted_near_failures(&self, member_id: MemberId) -> bool {
-        let first_failure_us = self.iter_awaited_failures().filter_map(|entry| entry.down_since_us).min();
+        let first_failure_us = self.iter_awaited_failures().filter_map(|entry| entry.down_since_us.get()).min();
         first_failure_us
             .zip(self.get_entry(member_id.node_id))
             .is_some_and(|(time_us, entry)| entry.has_restarted_near(time_us))
@@ -228,7 +244,9 @@ impl View {
     /// Two failed servers are enough beside one that has restarted, because that one may have lost its disk.
     fn detect_mass_failure(&self, confirmation_times: &ConfirmationTimes) -> bool {
         let failed = self.iter_awaited_failures();
-        let Some(first_failure_us) = failed.clone().filter_map(|entry| entry.down_since_us).min() else { return false };
+        let Some(first_failure_us) = failed.clone().filter_map(|entry| entry.down_since_us.get()).min() else {
+            return false;
+        };
         let is_known = failed.clone().any(|entry| entry.is_in_mass_failure || entry.was_majority);
         let has_voters = failed.clone().any(|entry| entry.is_voter);
         let has_three_servers = has_three_overlapping_failures(&Vec::from_iter(failed.clone()), confirmation_times);

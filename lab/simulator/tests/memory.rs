@@ -18,7 +18,11 @@ fn measure_mean_heap_bytes(server_count: usize) -> usize {
 /// Returns the heap of each server once the clients have finished. The ended rooms are then still in memory.
 fn measure_heap_bytes(scenario: &Scenario) -> Vec<usize> {
     let options = RunOptions {
-        measure_heap_bytes: Some(|nodes| -allocation_counter::measure(|| drop(nodes)).bytes_current as usize),
+        measure_heap_bytes: Some(|mut nodes| {
+            // The send queue's capacity follows the last burst, and is larger in the smaller cluster.
+            nodes.iter_mut().for_each(|node| *node.get_peer_datagrams() = Default::default());
+            -allocation_counter::measure(|| drop(nodes)).bytes_current as usize
+        }),
         thread_count: Some(1),
         ..RunOptions::default()
     };
@@ -30,7 +34,8 @@ fn measure_heap_bytes(scenario: &Scenario) -> Vec<usize> {
 #[test]
 fn each_member_adds_few_bytes_to_the_heap_of_a_server() {
     let bytes_per_member = (measure_mean_heap_bytes(240) - measure_mean_heap_bytes(60)) / 180;
-    assert!(bytes_per_member <= MAX_BYTES_PER_MEMBER, "a member takes {bytes_per_member} bytes");
+    println!("a member takes {bytes_per_member} bytes");
+    assert!(bytes_per_member <= MAX_BYTES_PER_MEMBER);
 }
 
 /// Returns the largest heap of a server after the largest room has played for `duration_s`.

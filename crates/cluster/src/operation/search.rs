@@ -79,8 +79,8 @@ impl SearchResult {
         let prepared_us = round.started_us.saturating_sub(self.proposal_age_us.saturating_add(COORDINATION_TIMEOUT_US));
         let responders = FxHashSet::from_iter(round.iter_replies().map(|(sender, _)| sender.id));
         let may_have_forgotten = |entry: &&ViewEntry| {
-            entry.restarted_us.max(entry.down_since_us) >= Some(prepared_us)
-                || entry.down_since_us.is_none() && !responders.contains(&entry.member.id)
+            entry.restarted_us.get().max(entry.down_since_us.get()) >= Some(prepared_us)
+                || entry.down_since_us.get().is_none() && !responders.contains(&entry.member.id)
         };
         let members = view.get_entries().iter().filter(may_have_forgotten).map(|entry| &*entry.member);
         view.is_one_failure_domain(&Vec::from_iter(members))

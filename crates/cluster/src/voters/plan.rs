@@ -62,7 +62,7 @@ pub(super) fn plan_voters(
     let get_entry = |voter: &Voter| view.get_entry(NodeId { server_id: voter.server_id, thread_index: 0 });
     let is_missing = |voter: &Voter| get_entry(voter).is_none_or(|entry| entry.is_missing());
     let is_expected_back = |voter: &Voter| {
-        let since_us = get_entry(voter).map_or(configured_us, |entry| entry.down_since_us.unwrap_or(now_us));
+        let since_us = get_entry(voter).map_or(configured_us, |entry| entry.down_since_us.get().unwrap_or(now_us));
         now_us < since_us + if is_missing(voter) { VOTER_LIFETIME_US } else { DRAINED_ZONE_LIFETIME_US }
     };
     let spare = current_voters
