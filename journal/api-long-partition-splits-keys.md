@@ -2,6 +2,8 @@
 
 **Found by** a model reviewer of the guarantees, as [a limit of the wait for failed servers](keys-outlast-long-outages.md).
 
+[Agreed voters](agreed-voters.md) later replaced most rules of this entry, and closed the cases that it leaves open.
+
 **Symptom.** After a partition of 5 h 25 min, both sides bound the same key, and each listing was complete without the other side's new rooms.
 
 **Cause.** Each side concluded from a timer that the other's rooms had all expired, although nothing stopped it from creating more.

@@ -7,6 +7,6 @@ Every new key then gave 503 `timeout`, still after 140 s. Creation without a key
 
 **Cause (by the code, not traced).** `restore_members` gives a stored voter a new `VOTER_LIFETIME_US`. Servers 2 and 4 then lose the tie of four voters, and a minority keeps its voters for 10 minutes.
 
-**Not fixed.** No fix was attempted.
+**Fix.** [Agreed voters](agreed-voters.md). The change that adds the replacement drops the dead server.
 
-**Test.** `known_issue_keys_resume_after_a_death_that_follows_a_restart_and_a_replacement` binds 0 of 16 keys. Without the restart, `keys_resume_after_a_death_that_follows_a_replacement` binds all.
+**Test.** `keys_resume_after_a_death_that_follows_a_restart_and_a_replacement`, which failed first. The tester's script holds.

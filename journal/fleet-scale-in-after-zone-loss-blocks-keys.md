@@ -7,6 +7,6 @@
 **Cause (by the code, not traced).** The dead servers stay voters for 60 s, so the scale-in leaves the other two without a majority. After 8 minutes `await_possible_majorities`
 makes every missing voter part of a mass failure, which is still awaited once the voters have expired.
 
-**Not fixed.** That rule prevents second rooms when a majority is cut off in two steps.
+**Fix.** [Agreed voters](agreed-voters.md). The drain waits for a change that drops it and the dead servers. The rule of 8 minutes is gone.
 
-**Test.** `known_issue_keys_resume_after_a_scale_in_25_s_after_the_loss_of_a_zone` binds 0 of 16 keys. `keys_resume_after_a_scale_in_two_minutes_after_the_loss_of_a_zone` binds all.
+**Test.** `keys_resume_after_a_scale_in_25_s_after_the_loss_of_a_zone`, which failed first.

@@ -6,4 +6,4 @@ It was [266](memory-and-cluster-size.md), and failed at 321 to 347 after the fix
 **Cause.** That queue now adds 7 KB to a server among 60, but 3 KB among 240, which lowers the slope from 322 to 300. With the queue emptied, the reviewer measured 308 to 326 bytes.
 So a member takes more than the limit: about 26 KB too much for a server among 1,000 (computed).
 
-**Not fixed.** The two optional times in `ViewEntry` could lose 16 bytes, which may not suffice. The test should also leave the queue out.
+**Fix.** The test empties the queue first, and then failed with 301 bytes. The two optional times in `ViewEntry` take 8 bytes each in place of 16, and a member now takes 285.
