@@ -5,7 +5,7 @@ use framelog_protocol::RoomId;
 
 use crate::denials::skip_minutes;
 use crate::handover::NOT_FOUND;
-use crate::harness::{Network, get_node_index};
+use crate::harness::{Network, build_create_request, get_node_index, unwrap_creation};
 use crate::lifecycle::{drain_nodes, is_api_complete};
 
 /// Creates a room and stops all servers. Returns the room, its holders, and the others, which run again.
@@ -57,6 +57,29 @@ fn a_key_outlasts_one_empty_disk_beside_one_stopped_server() {
     network.start_node_with_empty_disk(0);
     network.restore_node(1);
     assert_key_is_kept(&mut network, 1, room_id, 60_000);
+}
+
+#[test]
+#[should_panic(expected = "the key made a second room")]
+fn known_issue_a_key_outlasts_one_empty_disk_beside_one_stopped_zone() {
+    let mut network = Network::new(0).with_servers(9);
+    network.run_for_ms(20_000);
+    [2, 5, 8].into_iter().for_each(|index| network.stop_node(index));
+    network.run_for_ms(30_000);
+    let keys = Vec::from_iter((0..200).map(|index| format!("key {index}")));
+    let room_ids = Vec::from_iter(keys.iter().map(|key| network.create_room(0, Some(key)).unwrap().room_id));
+    [0, 3, 6].into_iter().for_each(|index| network.stop_node(index));
+    network.start_node_with_empty_disk(1);
+    [2, 5, 8].into_iter().for_each(|index| network.restore_node(index));
+    for duration_ms in [2000, 20_000, 90_000] {
+        network.run_for_ms(duration_ms);
+        let request_ids =
+            Vec::from_iter(keys.iter().map(|key| network.send_request(4, build_create_request(Some(key)))));
+        for (request_id, room_id) in request_ids.into_iter().zip(&room_ids) {
+            let result = unwrap_creation(network.wait_for_response(request_id));
+            assert_eq!(result.map_or(*room_id, |room| room.room_id), *room_id, "the key made a second room");
+        }
+    }
 }
 
 #[test]
