@@ -8,9 +8,8 @@ the same in another execution, in which the guarantees require them to go on. A,
 | Two damaged disks | Power fails at *n*, and C's disk is replaced. The players never come back | B lags at *n* while A and C reach *m*. A is restored to *n*, and C wiped. The players have *m*, and are offline for over 20 s | Two logs of *n*, an empty disk, and no report in the 20 s for which a seat is owed its frames |
 | The same with two old disks | Power fails at *n*, and the players never come back | B lags at *n*; A and C are restored to *n* | Three logs of *n*. This proves nothing for a shorter absence, which is [partly open](recovery-absent-player-loses-frames.md) |
 | A false objection (the reverse: a match ends needlessly) | Power fails at *n*, C is wiped, and a player invents a history and poses as a client of an earlier release | The first row's loss, with such a client online | Two logs of *n*, and a hash without a [receipt](receipts.md) that they lack. Safety decides |
-| Three former members | Power fails at *n*, and the rest of the cluster is unreachable | The room moves on to D, E and F. A, B and C get their disks of *n* back, and the rest is unreachable | Three logs of *n*. The first word from a current member ends it |
-| A lying witness | B lags at *n*, A restarts at *n*, C dies. The player has *n* | A and C reach *m*, A is restored to *n*, C dies. The player has *m*, and reports *n* | Two logs of *n*, and a report of *n*. A client can always pretend that a datagram was lost |
-| A release beside stopped clocks | The same, and every session of *n* reports *n* within its lease | While B lags and the players' clocks stand for 20 s, A and C serve a result or a new session. A is restored, C dies, and the old sessions reach B | The same. With running clocks the [lease](recovery-released-result-discarded.md) closes it |
+| Three former members | All servers lose power at *n*, and most return. D, E and F do not, or never existed | The room moves on to D, E and F. A, B and C get their disks of *n* back, and reach the same servers | Three logs of *n*, and [most of the cluster](recovery-former-members-resume-alone.md). The first word from a current member ends it |
+| A session that no log names | Power fails at *n*, and all players testify | The players are cut off at *n*. A second device plays to *m* on three disks and goes offline. All three are restored to *n* within the players' leases | Three logs of *n*, every report, and [no other session](recovery-three-old-disks-outrun-second-device.md). Only a wait of 20 s after every power loss would differ, and [repeated ones](recovery-full-lobby-loses-frames.md) would then end every match |
 | One disk restored twice | A and C commit the end, and the players get it and leave. A restarts and B dies. A crash must not erase that result | They commit the end, A is restored to before it, and A and B recover. Then A is restored to after it, and meets only C. The players are offline for over 20 s | Two logs with the end, and [no player for 20 s](recovery-discarded-end-returns.md) |
 | A voter that never ran | The room is created while C is down. B is wiped, and C starts with a new disk. Only one copy of the room was lost | C starts, and B and C go on while A is cut off. Both are wiped, and the players are offline for over 20 s | A's log, which names no boot of C, two empty disks, and no report |
 | An undated lone log | The room is created while C is down. C starts, runs cut off for 30 minutes and deletes other rooms' tombstones. B is wiped, A restarts, and a player connects | A stops. C starts, finishes the match with B, and deletes the tombstone. B is wiped, A returns, and an app connects with its old token | A's log, which names no boot of C, an empty disk, a disk that has deleted tombstones, and a hello. Only a list of every deleted room would differ. With a known boot that the creator had not heard, a wait for its heartbeat would, but would stop creation beside a sick server |
@@ -23,8 +22,7 @@ the same in another execution, in which the guarantees require them to go on. A,
 **Connected clients.** One player's [receipt](receipts.md) stops a recovery of a short log, so each row holds only while every player who has the lost entries stays silent.
 A failover asks no player: it has 300 ms, and a dropped phone must not delay it. So the memory snapshot's row also holds with a player whose report is slower.
 
-**Why each harmless execution must go on.** Three former members see a power loss with intact disks, and the voters beside a memory snapshot see one crash. The lying witness and the stopped clocks see a majority of
-intact replicas after a server's death. Refusing that closes both rows, but loses every match whose third server is dead: 62 of 91 in a simulation of two deaths and one return, against 1.
+**Why each harmless execution must go on.** Three former members see a power loss with intact disks, and the voters beside a memory snapshot see one crash. A [false witness](recovery-false-witness.md) has no such proof.
 
 **Closed instead:** a result or spectator's end that is discarded, and a superseded session's report, both in stable-prefix.md; two wiped disks beside a
 deposed leader, in committed-readmission.md; most of memory-snapshots.md.

@@ -5,7 +5,7 @@
 **Cause.** The leader released the end after 20 s without an acknowledgement, but sessions testified for 60 s.
 
 **Fix.** Each session keeps a `WitnessLease` of 19 s, and a recovery from two servers needs one witness whose lease holds. The flag is ignored by
-older servers and never set by older clients, so only rebuilt games get the fix. See also witness-lease-stops-in-sleep.md and
+older servers and never set by [older clients](recovery-clients-without-leases.md). See also witness-lease-stops-in-sleep.md and
 witness-lease-outlives-a-release.md.
 
 **Why the limit is needed.** With one server down and no player, a result, a repair and a relaunch must complete without an operator, so some release is needed.

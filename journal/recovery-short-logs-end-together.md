@@ -49,12 +49,7 @@ decides (`one_server_that_keeps_crashing_does_not_restart_the_wait`).
 **Cost.** The last two rows, also with intact disks. Meanwhile the room's API gives 503 and a match of which two servers keep restarting within 21 s stays paused. An absent player keeps
 its seat that much longer. Clients restart their pause timeout when the wait begins, so it ends no match that would otherwise have resumed. 1,000 seeds simulate 24,634 s instead of 16,745 s.
 
-**Open.** Clients of `c8de75d` cannot be told of the wait, and would time out after an outage of 39 s instead of 60 s. That is far commoner than two damaged disks, so a room whose confirming
-players all run that release keeps its 750 ms.
-
-The counts of the wait are only in memory, so two servers that restart every 6.6 s keep a room paused: `known_issue_two_servers_that_keep_crashing_do_not_restart_the_wait`.
-
-A log without frames is trusted once a session of every token answers. That misses a second device or a replacement that is offline: `known_issue_a_second_device_objects_to_short_logs_of_a_full_lobby`.
+**Left open.** [Clients of `c8de75d`](recovery-clients-without-leases.md), [repeated restarts](recovery-wait-restarts.md) and [a log without frames](recovery-full-lobby-loses-frames.md).
 
 While every notice was answered, seed 255 stalled a spectator for 370 ms after a follower was cut off from its leader, with no recovery running. That is an [open stall](varied-seeds.md#open-failures), and not fixed:
 answering only long checks merely leaves the traces of short ones unchanged.

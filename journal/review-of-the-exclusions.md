@@ -4,7 +4,8 @@ A model reviewer read 7b24da7, and ran nothing. An exclusion is justified only i
 
 ## Exclusions without such a proof
 
-None of these is fixed.
+The first two are now a [known issue](recovery-false-witness.md). The next three were narrowed by fixes for [a second device](recovery-three-old-disks-outrun-second-device.md),
+[a memory snapshot](memory-snapshots.md) and [former members](recovery-former-members-resume-alone.md).
 
 | Row of "Outside the guarantees" | Why [its argument](indistinguishable-executions.md) fails |
 |---|---|
