@@ -34,6 +34,8 @@ pub struct ArchiveMetrics {
     pub error_total: u64,
     /// The bytes that other nodes have copied from this one and stored.
     pub uploaded_byte_total: u64,
+    /// Increases whenever another node has stored a chunk from this one, or has verified one while an offer waited.
+    pub handover_progress_total: u64,
 }
 
 /// When a room that has no local record ended according to another node. Both times are on the retention clock.
@@ -264,21 +266,30 @@ impl Archive {
     }
 
     /// Returns the number of records that two servers that stay, or the only one, have not acknowledged since
-    /// [`Self::begin_drain`]. One server suffices for a record that this node cannot upload.
+    /// [`Self::begin_drain`]. One server suffices for a record that this node has not stored.
     pub fn count_records_to_hand_over(&self, membership: &dyn Membership) -> usize {
         self.tracker.count_not_handed_over(self.iter_unstored_rooms(), membership)
     }
 
     /// Returns the rooms whose write has failed or whose replay is damaged.
     fn iter_unstored_rooms(&self) -> impl Iterator<Item = RoomId> {
-        self.write_queue.get_failed_room_ids().union(self.store.get_damaged_room_ids()).copied()
+        self.iter_unreadable_rooms().chain(self.write_queue.get_unwritable_room_ids().iter().copied())
+    }
+
+    /// Returns the unstored rooms that this node cannot upload from their logs either.
+    fn iter_unreadable_rooms(&self) -> impl Iterator<Item = RoomId> {
+        let room_ids = self.write_queue.get_failed_room_ids().union(self.store.get_damaged_room_ids()).copied();
+        room_ids.filter(|room_id| !self.write_queue.get_unwritable_room_ids().contains(room_id))
     }
 
     /// Returns the number of records for which a deploy must wait before it counts `member_id` as restored: those that
     /// an earlier run of its node held and neither it nor a substitute has acknowledged, and any others that lack a copy.
-    /// A record that this node cannot upload does not count, because waiting would not restore it.
+    /// A record that this node cannot upload does not count, because waiting would not restore it. One that is only in
+    /// its log counts until another node has stored it, which then waits for the further copies.
     pub fn count_records_awaiting(&self, member_id: MemberId, membership: &dyn Membership) -> usize {
+        let unwritable_ids = self.write_queue.get_unwritable_room_ids().iter().copied();
         self.tracker.count_awaiting(member_id, self.iter_unstored_rooms(), membership)
+            + self.tracker.count_awaiting_first_copy(unwritable_ids, membership)
     }
 
     pub fn get_metrics(&self, membership: &dyn Membership) -> ArchiveMetrics {
@@ -288,6 +299,8 @@ impl Archive {
             under_replicated_count: self.tracker.count_under_replicated(membership) + damaged_count,
             error_total: self.store.get_error_total(),
             uploaded_byte_total: self.uploads.get_stored_byte_total(),
+            handover_progress_total: self.uploads.get_stored_byte_total()
+                + self.uploads.get_verification_report_total(),
         }
     }
 
@@ -319,7 +332,7 @@ impl Archive {
                 min_expired_age_ms.into_iter().for_each(|age_ms| self.feed_clock.raise_expiry_limit(now_us, age_ms));
             }
             Body::Chunk { .. } | Body::Piece { .. } => self.downloads.handle_message(context, sender, message),
-            _ => self.uploads.handle_message(context, &mut self.tracker, sender, message),
+            _ => self.uploads.handle_message(context, &mut self.tracker, &self.write_queue, sender, message),
         }
     }
 
@@ -332,12 +345,13 @@ impl Archive {
         record_offering_holder(&mut self.tracker, membership, sender.id, offer);
         if received.iter_unverified_records(context.store).next().is_some() {
             self.offer_queue.push_offer(received);
-            return context.send_message(&sender, transfer_id, Body::Wait);
+            let verified_chunk_total = Some(self.offer_queue.get_verified_chunk_total());
+            return context.send_message(&sender, transfer_id, Body::Wait { verified_chunk_total });
         }
         let stored = offer.select_rooms(|_, room_id| context.store.is_verified(room_id, min_verified_ms));
         let missing = offer.select_rooms(|index, room_id| {
             let is_held = context.store.get_intact_record(room_id).is_some() || self.write_queue.is_scheduled(room_id);
-            offer.stored.contains(index) && !is_held
+            (offer.stored.contains(index) || offer.logged.contains(index)) && !is_held
         });
         let is_new = |room_id| self.tracker.get_holders(room_id).is_none();
         let lacks_capacity = (offer.is_fourth_copy && !context.host.has_spare_capacity())
@@ -347,7 +361,11 @@ impl Archive {
         }
         let requested = self.downloads.accept_offer(context, &sender, transfer_id, received.offer, missing);
         let retention_ms = Some(context.store.get_retention_ms());
-        let answer = requested.map_or(Body::Wait, |requested| Body::Answer { stored, requested, retention_ms });
+        let answer = requested.map_or(Body::Wait { verified_chunk_total: None }, |requested| Body::Answer {
+            stored,
+            requested,
+            retention_ms,
+        });
         context.send_message(&sender, transfer_id, answer);
     }
 
@@ -400,7 +418,7 @@ impl Archive {
         });
         self.uploads.advance(context, tracker);
         let latest_end_ms = context.store.get_clock_ms() - if tracker.is_draining() { 0 } else { FIRST_OFFER_DELAY_MS };
-        self.uploads.start_uploads(context, tracker, |context, room_id| {
+        self.uploads.start_uploads(context, tracker, write_queue, |context, room_id| {
             find_header(context.store, write_queue, room_id).is_some_and(|header| header.end_ms <= latest_end_ms)
         });
     }
@@ -447,7 +465,9 @@ fn record_offering_holder(tracker: &mut Tracker, membership: &dyn Membership, se
     }
     for (index, &room_id) in offer.room_ids.iter().enumerate() {
         let known = tracker.get_holders(room_id).and_then(|holders| holders.get_evidence(sender_id));
-        if !offer.stored.contains(index) {
+        if offer.logged.contains(index) {
+            tracker.set_evidence(room_id, sender_id, Evidence::Expected, membership);
+        } else if !offer.stored.contains(index) {
             tracker.set_evidence(room_id, sender_id, Evidence::None, membership);
         } else if known.is_none() || offer.is_verified && known < Some(Evidence::Expected) {
             tracker.set_evidence(room_id, sender_id, Evidence::Expected, membership);

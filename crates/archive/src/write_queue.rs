@@ -18,6 +18,7 @@ const RETRY_INTERVAL_US: u64 = 1_000_000;
 const MAX_BATCH_ROOM_COUNT: usize = 256;
 
 struct Write {
+    /// The rooms whose entries could be opened.
     room_ids: Vec<RoomId>,
     task: FileTask<(Batch, PackWriter, io::Result<Vec<Record>>)>,
 }
@@ -29,6 +30,8 @@ pub(crate) struct WriteQueue {
     queue: VecDeque<RoomId>,
     write: Option<Write>,
     failed_room_ids: BTreeSet<RoomId>,
+    /// The rooms whose entries were available at their latest write, which the disk failed.
+    unwritable_room_ids: BTreeSet<RoomId>,
     next_batch_us: u64,
     next_retry_us: u64,
 }
@@ -42,6 +45,7 @@ impl WriteQueue {
     pub fn remove_room(&mut self, room_id: RoomId) {
         self.headers.remove(&room_id);
         self.failed_room_ids.remove(&room_id);
+        self.unwritable_room_ids.remove(&room_id);
     }
 
     pub fn get_header(&self, room_id: RoomId) -> Option<&Header> {
@@ -55,6 +59,10 @@ impl WriteQueue {
 
     pub fn get_failed_room_ids(&self) -> &BTreeSet<RoomId> {
         &self.failed_room_ids
+    }
+
+    pub fn get_unwritable_room_ids(&self) -> &BTreeSet<RoomId> {
+        &self.unwritable_room_ids
     }
 
     pub fn is_writing(&self) -> bool {
@@ -90,15 +98,26 @@ impl WriteQueue {
                 self.next_batch_us = now_us + RETRY_INTERVAL_US;
             }
             store.release_writer(writer);
-            room_ids.into_iter().for_each(|room_id| self.fail_unstored_room(now_us, room_id));
+            for room_id in room_ids {
+                self.fail_unstored_room(
+                    now_us,
+                    room_id,
+                    stored_room_ids.is_none() && store.get_record(room_id).is_none(),
+                );
+            }
         }
         if self.get_next_deadline_us().is_some_and(|deadline_us| now_us >= deadline_us) {
             self.start_batch(now_us, host, store);
         }
     }
 
-    fn fail_unstored_room(&mut self, now_us: u64, room_id: RoomId) {
+    fn fail_unstored_room(&mut self, now_us: u64, room_id: RoomId, is_unwritable: bool) {
         if self.headers.contains_key(&room_id) {
+            if is_unwritable {
+                self.unwritable_room_ids.insert(room_id);
+            } else {
+                self.unwritable_room_ids.remove(&room_id);
+            }
             if self.failed_room_ids.is_empty() {
                 self.next_retry_us = now_us + RETRY_INTERVAL_US;
             }
@@ -113,12 +132,14 @@ impl WriteQueue {
             && let Some(room_id) = self.queue.pop_front()
         {
             let Some(header) = self.headers.get(&room_id) else { continue };
-            room_ids.push(room_id);
             let stored = store.get_intact_record(room_id).map(|record| record.open_stream(store.get_directory()));
             if let Some(replay) = stored.or_else(|| Some(open_replay_stream(room_id, host.open_entry_stream(room_id)?)))
             {
                 byte_count += replay.get_byte_count();
                 batch.push_record(header.clone(), replay);
+                room_ids.push(room_id);
+            } else {
+                self.fail_unstored_room(now_us, room_id, false);
             }
         }
         if self.queue.is_empty() {

@@ -45,8 +45,8 @@ pub struct ClusterMetrics {
     /// Creation requests that the local node coordinated and refused.
     pub refused_room_total: u64,
     pub archive_error_total: u64,
-    /// The bytes of results and replays that other nodes have copied from this one.
-    pub archive_uploaded_byte_total: u64,
+    /// Increases whenever other nodes copy or verify results and replays for this one.
+    pub archive_progress_total: u64,
     pub sent_message_total: u64,
 }
 
@@ -405,7 +405,7 @@ impl Cluster {
             created_room_total: state.created_room_total,
             refused_room_total: state.refused_room_total,
             archive_error_total: archive.error_total,
-            archive_uploaded_byte_total: archive.uploaded_byte_total,
+            archive_progress_total: archive.handover_progress_total,
             sent_message_total: self.outbox.sent_total,
         }
     }

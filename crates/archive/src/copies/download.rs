@@ -224,7 +224,7 @@ impl Download {
             (self.is_last_chunk, self.progress_us) = (is_last, now_us);
             self.buffer = Some(ChunkBuffer::new(byte_count as usize));
         }
-        Body::Wait
+        Body::Wait { verified_chunk_total: None }
     }
 
     /// Returns whether the download has succeeded, once it has ended.

@@ -6,7 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use super::holders::MAX_HOLDER_COUNT;
 
-pub(super) const MAX_OFFERED_ROOM_COUNT: usize = 96;
+/// The most rooms with which an offer fits a message.
+pub(super) const MAX_OFFERED_ROOM_COUNT: usize = 94;
+/// The bits of a mask, and the most rooms of a received offer.
+const ROOM_CAPACITY: usize = 96;
 pub(super) const PIECE_BYTES: usize = 1024;
 /// The pieces of a chunk are fetched in ranges of this many.
 pub(super) const RANGE_PIECE_COUNT: usize = u32::BITS as usize;
@@ -54,7 +57,11 @@ pub(crate) enum Body {
         chunk_index: u32,
     },
     /// The receiver has no other answer yet.
-    Wait,
+    Wait {
+        /// Set if the offer waits for a verification: the chunks that the receiver has read for all offers.
+        #[serde(deserialize_with = "deserialize_trailing_field")]
+        verified_chunk_total: Option<u64>,
+    },
     /// The receiver is draining, its disk is failing, or it has abandoned the transfer.
     Refusal,
     /// The sender's reading, outside any transfer. Release `c8de75d` discards it.
@@ -69,7 +76,7 @@ pub(crate) enum Body {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Offer {
-    pub room_ids: ArrayVec<RoomId, MAX_OFFERED_ROOM_COUNT>,
+    pub room_ids: ArrayVec<RoomId, ROOM_CAPACITY>,
     /// The rooms that the sender has intact on its disk. It needs a copy of the others.
     pub stored: RoomMask,
     /// The other holders that the sender knows of.
@@ -85,11 +92,14 @@ pub(crate) struct Offer {
     /// The time since the sender's drain began. The receiver acknowledges only copies that it has verified since then.
     #[serde(deserialize_with = "deserialize_trailing_field")]
     pub drain_duration_ms: Option<u32>,
+    /// The rooms whose records the sender's disk has not taken, and which it can upload from their logs.
+    #[serde(deserialize_with = "deserialize_trailing_field")]
+    pub logged: RoomMask,
 }
 
 /// A subset of an offer's rooms, by index.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct RoomMask([u8; MAX_OFFERED_ROOM_COUNT / 8]);
+pub(crate) struct RoomMask([u8; ROOM_CAPACITY / 8]);
 
 impl RoomMask {
     pub fn is_empty(self) -> bool {
@@ -125,13 +135,14 @@ mod tests {
     fn the_largest_messages_fit_the_documented_limit() {
         let node_id = NodeId { server_id: ServerId(u32::MAX), thread_index: u16::MAX };
         let offer = Offer {
-            room_ids: [RoomId(u64::MAX); MAX_OFFERED_ROOM_COUNT].into(),
+            room_ids: [RoomId(u64::MAX); MAX_OFFERED_ROOM_COUNT].into_iter().collect(),
             stored: RoomMask::default(),
             holder_ids: [MemberId { node_id, boot_id: BootId(u64::MAX) }; MAX_HOLDER_COUNT].into(),
             is_urgent: true,
             is_fourth_copy: true,
             is_verified: true,
             drain_duration_ms: Some(u32::MAX),
+            logged: RoomMask::default(),
         };
         let piece =
             Body::Piece { chunk_index: u32::MAX, piece_index: u32::MAX, is_last: true, bytes: vec![0; PIECE_BYTES] };
@@ -146,6 +157,8 @@ mod tests {
         let offer = postcard::to_stdvec(&(7u64, 0u8, vec![RoomId(5)], mask, Vec::<MemberId>::new(), true)).unwrap();
         let Body::Offer(offer) = postcard::from_bytes::<Message>(&offer).unwrap().body else { panic!("no offer") };
         assert_eq!((offer.is_urgent, offer.is_fourth_copy, offer.drain_duration_ms), (true, false, None));
+        let wait = postcard::from_bytes::<Message>(&[7, 6]).unwrap();
+        assert!(offer.logged.is_empty() && matches!(wait.body, Body::Wait { verified_chunk_total: None }));
         let answer = postcard::to_stdvec(&(7u64, 1u8, mask, mask)).unwrap();
         assert!(matches!(
             postcard::from_bytes::<Message>(&answer).unwrap().body,

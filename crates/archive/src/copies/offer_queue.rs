@@ -37,11 +37,17 @@ pub(crate) struct OfferQueue {
     offers: VecDeque<ReceivedOffer>,
     /// That of the first offer. Offers of the same records share it, because they wait for each other.
     verification: Verification,
+    /// Includes the chunk that is being read.
+    verified_chunk_total: u64,
 }
 
 impl OfferQueue {
     pub fn is_active(&self) -> bool {
         !self.offers.is_empty()
+    }
+
+    pub fn get_verified_chunk_total(&self) -> u64 {
+        self.verified_chunk_total
     }
 
     pub fn push_offer(&mut self, received: ReceivedOffer) {
@@ -65,6 +71,7 @@ impl OfferQueue {
         } else if !self.verification.is_reading() {
             let priority = if received.offer.is_urgent { Priority::Read } else { Priority::Background };
             self.verification.read_chunk(context.host.get_file_queue(), context.store, priority);
+            self.verified_chunk_total += 1;
         }
         None
     }

@@ -205,9 +205,21 @@ impl Planner {
     /// second zone if one is running. It does not ask for a third zone, which new records may always be waiting for.
     pub fn has_expected_copies(&self, holders: &Holders, membership: &dyn Membership) -> bool {
         let expected = list_running_holders(holders, Some(Evidence::Expected), membership);
-        let usable = membership.iter_members().filter(|member| !self.refusing_member_ids.contains(&member.id));
         self.count_copies(holders, Evidence::Expected, membership) > 0
-            && self.count_other_servers(expected.into_iter()) >= self.count_other_servers(usable)
+            && self.count_other_servers(expected.into_iter()) >= self.count_usable_servers(membership)
+    }
+
+    /// See [`super::Tracker::count_awaiting_first_copy`].
+    pub fn is_awaiting_first_copy(&self, holders: &Holders, membership: &dyn Membership) -> bool {
+        list_running_holders(holders, Some(Evidence::Acknowledged), membership).is_empty()
+            && (self.count_usable_servers(membership) > 0 || list_running_holders(holders, None, membership).is_empty())
+    }
+
+    /// Returns how many other servers have not refused their latest offer, up to [`OTHER_COPY_COUNT`].
+    fn count_usable_servers(&self, membership: &dyn Membership) -> usize {
+        self.count_other_servers(
+            membership.iter_members().filter(|member| !self.refusing_member_ids.contains(&member.id)),
+        )
     }
 
     pub fn choose_targets(&mut self, now_us: u64, holders: &Holders, membership: &dyn Membership) -> Vec<Target> {

@@ -142,6 +142,16 @@ impl Tracker {
         self.count_rooms(is_awaiting) - unstored.filter(|holders| is_awaiting(holders)).count()
     }
 
+    /// Returns how many of `room_ids` no other node has stored, although one could, or no other replica is running.
+    pub fn count_awaiting_first_copy(
+        &self,
+        room_ids: impl Iterator<Item = RoomId>,
+        membership: &dyn Membership,
+    ) -> usize {
+        let holders = room_ids.filter_map(|room_id| self.get_holders(room_id));
+        holders.filter(|holders| self.planner.is_awaiting_first_copy(holders, membership)).count()
+    }
+
     /// Chooses the targets of every group again.
     pub fn update_targets(&mut self, now_us: u64, membership: &dyn Membership) {
         self.planner.remove_past_outages(now_us, membership);
@@ -157,7 +167,7 @@ impl Tracker {
         }
     }
 
-    /// Returns the next offer and its target, urgent ones first. Its `stored` mask is empty.
+    /// Returns the next offer and its target, urgent ones first. Its masks are empty.
     pub(super) fn take_next_offer(
         &mut self,
         now_us: u64,
@@ -188,6 +198,7 @@ impl Tracker {
                         is_fourth_copy,
                         is_verified: false,
                         drain_duration_ms: None,
+                        logged: RoomMask::default(),
                     };
                     pass.last_room_id = offer.room_ids.last().copied();
                     if pass.last_room_id.is_some() {

@@ -9,7 +9,8 @@ use framelog_protocol::{Member, RoomId};
 use super::message::{PIECE_BYTES, RANGE_PIECE_COUNT};
 use super::{Body, Evidence, MAX_TRANSFER_COUNT, Message, Offer, RoomMask, TRANSFER_TIMEOUT_US, Tracker};
 use crate::archive::Context;
-use crate::files::{Batch, Header, encode_chunk};
+use crate::files::{Batch, Header, encode_chunk, open_replay_stream};
+use crate::write_queue::WriteQueue;
 
 const RETRANSMIT_INTERVAL_US: u64 = 40_000;
 
@@ -32,6 +33,8 @@ struct Upload {
     chunk_index: u32,
     sent_us: u64,
     heard_us: u64,
+    /// From the receiver's latest `Wait`.
+    verified_chunk_total: Option<u64>,
 }
 
 pub(crate) struct Uploads {
@@ -40,6 +43,7 @@ pub(crate) struct Uploads {
     /// Whether an offer may be due that the latest search did not find.
     should_search: bool,
     stored_byte_total: u64,
+    verification_report_total: u64,
     /// When the first upload of the drain began.
     drain_start_us: Option<u64>,
 }
@@ -51,6 +55,7 @@ impl Uploads {
             next_transfer_id: first_transfer_id,
             should_search: false,
             stored_byte_total: 0,
+            verification_report_total: 0,
             drain_start_us: None,
         }
     }
@@ -62,6 +67,11 @@ impl Uploads {
     /// Returns the size of the chunks that receivers have stored.
     pub fn get_stored_byte_total(&self) -> u64 {
         self.stored_byte_total
+    }
+
+    /// Returns how often a receiver has reported that its verification has advanced.
+    pub fn get_verification_report_total(&self) -> u64 {
+        self.verification_report_total
     }
 
     pub fn request_search(&mut self) {
@@ -97,6 +107,7 @@ impl Uploads {
         &mut self,
         context: &mut Context,
         tracker: &mut Tracker,
+        write_queue: &WriteQueue,
         is_due: impl Fn(&Context, RoomId) -> bool,
     ) {
         if !std::mem::take(&mut self.should_search) {
@@ -109,12 +120,20 @@ impl Uploads {
             let next = tracker.take_next_offer(context.now_us, count_transfers, |room_id| is_due(context, room_id));
             let Some((member_id, offer)) = next else { return };
             if let Some(&receiver) = context.membership.find_member(member_id.node_id) {
-                self.start_upload(context, tracker, receiver, Box::new(offer));
+                self.start_upload(context, tracker, write_queue, receiver, Box::new(offer));
             }
         }
     }
 
-    fn start_upload(&mut self, context: &mut Context, tracker: &mut Tracker, receiver: Member, mut offer: Box<Offer>) {
+    fn start_upload(
+        &mut self,
+        context: &mut Context,
+        tracker: &mut Tracker,
+        write_queue: &WriteQueue,
+        receiver: Member,
+        mut offer: Box<Offer>,
+    ) {
+        offer.logged = offer.select_rooms(|_, room_id| write_queue.get_unwritable_room_ids().contains(&room_id));
         offer.stored = offer.select_rooms(|_, room_id| context.store.get_intact_record(room_id).is_some());
         offer.is_verified =
             offer.stored == offer.select_rooms(|_, room_id| context.store.is_verified(room_id, i64::MIN));
@@ -131,13 +150,21 @@ impl Uploads {
             chunk_index: 0,
             sent_us: now_us,
             heard_us: now_us,
+            verified_chunk_total: None,
         };
         self.next_transfer_id = self.next_transfer_id.wrapping_add(1);
         upload.transmit(context, self.next_transfer_id);
         self.uploads.insert(self.next_transfer_id, Box::new(upload));
     }
 
-    pub fn handle_message(&mut self, context: &mut Context, tracker: &mut Tracker, sender: &Member, message: Message) {
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        tracker: &mut Tracker,
+        write_queue: &WriteQueue,
+        sender: &Member,
+        message: Message,
+    ) {
         let Message { transfer_id, body } = message;
         let Some(upload) = self.uploads.get_mut(&transfer_id).filter(|upload| upload.receiver.id == sender.id) else {
             return;
@@ -145,7 +172,7 @@ impl Uploads {
         upload.heard_us = context.now_us;
         match (body, &mut upload.step) {
             (Body::Answer { stored, requested, retention_ms }, Step::Offering) => {
-                let is_complete = upload.handle_answer(context, tracker, stored, requested, retention_ms);
+                let is_complete = upload.handle_answer(context, tracker, write_queue, stored, requested, retention_ms);
                 if is_complete {
                     self.finish_upload(transfer_id);
                 }
@@ -172,8 +199,12 @@ impl Uploads {
                     upload.chunk_index += 1;
                     upload.read_chunk(context, batch);
                 } else if let Some(upload) = self.finish_upload(transfer_id) {
-                    self.start_upload(context, tracker, upload.receiver, upload.offer);
+                    self.start_upload(context, tracker, write_queue, upload.receiver, upload.offer);
                 }
+            }
+            (Body::Wait { verified_chunk_total }, _) if verified_chunk_total > upload.verified_chunk_total => {
+                self.verification_report_total += u64::from(upload.verified_chunk_total.is_some());
+                upload.verified_chunk_total = verified_chunk_total;
             }
             (Body::Refusal, _) => {
                 tracker.get_planner().record_refusal(context.now_us, sender.id);
@@ -211,6 +242,7 @@ impl Upload {
         &mut self,
         context: &mut Context,
         tracker: &mut Tracker,
+        write_queue: &WriteQueue,
         stored: RoomMask,
         requested: RoomMask,
         receiver_retention_ms: Option<i64>,
@@ -239,11 +271,18 @@ impl Upload {
             if tracker.get_holders(room_id).is_some_and(|holders| holders.get_evidence(receiver_id).is_some()) {
                 tracker.set_evidence(room_id, receiver_id, Evidence::None, context.membership);
             }
-            if let Some(record) = context.store.get_intact_record(room_id) {
+            let source = match context.store.get_intact_record(room_id) {
+                Some(record) => Some((&record.header, record.open_stream(context.store.get_directory()))),
+                None => write_queue.get_header(room_id).and_then(|header| {
+                    Some((header, open_replay_stream(room_id, context.host.open_entry_stream(room_id)?)))
+                }),
+            };
+            if let Some((header, replay)) = source {
                 // Retention clocks are unrelated, so the time travels relative to the present.
-                let header =
-                    Header { end_ms: record.header.end_ms - context.store.get_clock_ms(), ..record.header.clone() };
-                batch.push_record(header, record.open_stream(context.store.get_directory()));
+                batch.push_record(
+                    Header { end_ms: header.end_ms - context.store.get_clock_ms(), ..header.clone() },
+                    replay,
+                );
             }
         }
         self.read_chunk(context, batch);

@@ -134,3 +134,23 @@ fn neither_a_full_disk_nor_a_record_without_an_intact_copy_blocks_the_restoratio
     network.wait_until(3000, |network| network.is_restored(0));
     network.assert_served(0, &room_ids[1..]);
 }
+
+#[test]
+fn replacing_servers_with_full_disks_in_turn_keeps_their_unwritten_records() {
+    for index_offset in [0, 3] {
+        let mut network = Network::new(6, 31);
+        (3..6).for_each(|index| network.stop_node(index));
+        (0..3).for_each(|index| network.nodes[index].disk.set_capacity_bytes(0));
+        let room_ids = Vec::from_iter((0..600).map(framelog_protocol::RoomId));
+        room_ids.iter().for_each(|room_id| network.end_room(*room_id, [0, 1, 2], 1000));
+        network.run_for_ms(5000);
+        assert!((0..3).all(|index| network.is_restored(index)));
+        for index in 0..3 {
+            network.stop_node(index);
+            network.start_node_with_empty_disk(index + index_offset);
+            network.wait_until(30_000, |network| network.is_restored(index + index_offset));
+        }
+        assert!(network.has_copies(&room_ids, 2), "index_offset={index_offset}");
+        network.assert_served(index_offset, &room_ids);
+    }
+}

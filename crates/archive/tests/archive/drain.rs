@@ -100,3 +100,21 @@ fn a_record_whose_replica_was_removed_before_its_write_needs_only_one_other_copy
         assert_eq!(network.is_handed_over(0), remaining_count > 0);
     }
 }
+
+#[test]
+fn a_peers_verification_counts_as_progress_while_it_advances() {
+    let mut network = Network::new(3, 32);
+    network.end_rooms(8, 4_000_000);
+    network.run_for_ms(3000);
+    network.begin_drain(0);
+    let has_progress = |network: &mut Network| {
+        let start_total = network.get_metrics(0).handover_progress_total;
+        network.run_for_ms(150);
+        assert!(!network.is_handed_over(0));
+        network.get_metrics(0).handover_progress_total > start_total
+    };
+    assert!(has_progress(&mut network) && has_progress(&mut network));
+    (1..3).for_each(|index| network.nodes[index].has_hung_disk = true);
+    network.run_for_ms(100);
+    assert!(!has_progress(&mut network));
+}

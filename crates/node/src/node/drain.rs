@@ -112,7 +112,7 @@ pub(super) struct Drain {
     /// As of the latest maintenance step.
     remainder: Remainder,
     is_complete: bool,
-    uploaded_byte_total: u64,
+    transfer_progress_total: u64,
     pending_publication_count: Option<usize>,
 }
 
@@ -130,7 +130,7 @@ impl Node {
                 logged_us: now_us,
                 remainder,
                 is_complete: false,
-                uploaded_byte_total: 0,
+                transfer_progress_total: 0,
                 pending_publication_count: None,
             });
         }
@@ -186,8 +186,8 @@ impl Node {
 
     pub(super) fn update_drain_progress(&mut self) {
         let (now_us, remainder) = (self.context.now_us, self.measure_remainder());
-        let uploaded_byte_total =
-            self.cluster.get_metrics().archive_uploaded_byte_total + self.context.history_counters.uploaded_byte_total;
+        let transfer_progress_total =
+            self.cluster.get_metrics().archive_progress_total + self.context.history_counters.uploaded_byte_total;
         let has_replicas = self.iter_live_rooms().next().is_some();
         let quiet_us = if has_replicas { MOVE_TIMEOUT_US } else { ANNOUNCEMENT_DURATION_US };
         self.cluster.set_moving_live_rooms(has_replicas && now_us < self.repair.last_move_us + MOVE_TIMEOUT_US);
@@ -205,7 +205,7 @@ impl Node {
             .is_none_or(|count| drain.pending_publication_count.is_none_or(|previous_count| count < previous_count));
         // These waits end by themselves, one reconnect window after a move or after a client's last progress.
         let is_awaiting_clients = remainder.has_redirects || remainder.undelivered_room_count > 0;
-        let has_progressed = uploaded_byte_total > drain.uploaded_byte_total
+        let has_progressed = transfer_progress_total > drain.transfer_progress_total
             || !remainder.has_live_rooms
                 && (remainder.count_items() < drain.remainder.count_items()
                     || remainder.has_directory_records && has_published
@@ -216,7 +216,7 @@ impl Node {
             progress_us: if has_progressed { now_us } else { drain.progress_us.max(self.repair.last_move_us) },
             remainder,
             is_complete: remainder == Remainder::default() && now_us >= self.repair.last_move_us + quiet_us,
-            uploaded_byte_total,
+            transfer_progress_total,
             pending_publication_count,
         };
     }
