@@ -31,6 +31,8 @@ use crate::room_table::{RoomTable, SlotIndex};
 
 /// The size of the runs that are verified, sent to a peer or copied to a replay.
 const BULK_RUN_BYTES: usize = 128 << 10;
+/// The largest run that a distant peer may request. A receipt can list the fragments of twice as much.
+const MAX_FETCHED_RUN_BYTES: usize = 2 << 20;
 
 #[derive(Clone, Debug)]
 pub struct HistoryConfig {

@@ -3,6 +3,7 @@
 use framelog_protocol::{DecodeError, Member, Reader, RoomId, Writer};
 use framelog_replication::{BLOCK_ENTRY_COUNT, Fragment, Receipt};
 
+use super::{BULK_RUN_BYTES, MAX_FETCHED_RUN_BYTES};
 use crate::context::Context;
 use crate::peer_message::PeerMessage;
 
@@ -19,6 +20,8 @@ pub(super) struct Request {
     pub end_hash: u64,
     /// The fragments that earlier requests have brought.
     pub receipt: Receipt,
+    /// The size of the run. It is a trailing field, which `c8de75d` neither sends nor reads.
+    pub run_bytes: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -41,11 +44,12 @@ impl<'a> HistoryMessage<'a> {
     pub fn send(&self, room_id: RoomId, recipient: &Member, context: &mut Context) {
         let mut bytes = Vec::new();
         match self {
-            Self::Request(Request { end, end_hash, receipt }) => {
+            Self::Request(Request { end, end_hash, receipt, run_bytes }) => {
                 bytes.write_u8(REQUEST);
                 bytes.write_u32(*end);
                 bytes.write_u64(*end_hash);
                 receipt.encode(&mut bytes);
+                bytes.write_u32(*run_bytes as u32);
             }
             Self::Response { end, fragment } => {
                 bytes.write_u8(if fragment.is_some() { FRAGMENT } else { REFUSAL });
@@ -68,6 +72,7 @@ impl<'a> HistoryMessage<'a> {
                 end: decode_run_end(reader)?,
                 end_hash: reader.read_u64()?,
                 receipt: Receipt::decode(reader)?,
+                run_bytes: (reader.read_u32().unwrap_or(0) as usize).clamp(BULK_RUN_BYTES, MAX_FETCHED_RUN_BYTES),
             }),
             FRAGMENT => Self::Response { end: decode_run_end(reader)?, fragment: Some(Fragment::decode(reader)?) },
             REFUSAL => Self::Response { end: decode_run_end(reader)?, fragment: None },

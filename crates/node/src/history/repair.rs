@@ -14,18 +14,20 @@ use framelog_replication::{EntryRun, Fragment, PrefixStatus, Reassembly};
 use super::files::{FileId, SYNC_COUNT, may_have_discarded_writes};
 use super::message::{HistoryMessage, Request};
 use super::retired::OFFER_LIFETIME_US;
-use super::{BULK_RUN_BYTES, Environment};
+use super::{BULK_RUN_BYTES, Environment, MAX_FETCHED_RUN_BYTES};
 use crate::repair_message::RepairMessage;
 
 /// The steps in progress. It bounds what all other nodes together have in flight to this one's socket.
 const MAX_STEP_COUNT: usize = 4;
-/// A request is repeated after this long without an answer, and after this long without the next fragment.
+/// A request is repeated after a round trip and this long without an answer, and after this long without the next fragment.
 const REQUEST_TIMEOUT_US: u64 = 100_000;
 const FRAGMENT_TIMEOUT_US: u64 = 20_000;
 /// The unanswered requests after which a source is given up. A suspected one gets one.
 const MAX_REQUEST_COUNT: u8 = 8;
 /// Fetched runs are synchronized in batches of this size, about 8 ms of a cloud volume's bandwidth.
 const SYNC_INTERVAL_BYTES: usize = 1 << 20;
+/// The longest supported round trip. A longer one comes from a queue, which larger runs would lengthen.
+const MAX_ROUND_TRIP_US: u64 = 250_000;
 
 /// The former members that have retired files of a room, each with the expiry of its offer.
 type Offers = BTreeMap<RoomId, BTreeMap<NodeId, (Member, u64)>>;
@@ -36,6 +38,8 @@ struct Repair {
     /// The nodes that were given up, each with whether it has refused the run that is needed now.
     failed_sources: Vec<(NodeId, bool)>,
     unsynced_bytes: usize,
+    /// The size of the next run to fetch.
+    run_bytes: usize,
 }
 
 struct Fetch {
@@ -44,7 +48,25 @@ struct Fetch {
     end: (u32, u64),
     reassembly: Reassembly,
     unanswered_count: u8,
+    start_us: u64,
     deadline_us: u64,
+}
+
+impl Fetch {
+    fn get_round_trip_us(&self, environment: &Environment) -> u64 {
+        let peer = environment.context.detector.get_peer(self.source.id);
+        peer.map_or(0, |peer| peer.round_trip_us.min(MAX_ROUND_TRIP_US))
+    }
+}
+
+/// Returns the size of the run after one of `run_bytes` that took `duration_us`. Runs grow while the round trip limits
+/// the rate, and shrink if the link or the source does.
+fn compute_next_run_bytes(run_bytes: usize, duration_us: u64, round_trip_us: u64) -> usize {
+    match duration_us / round_trip_us.max(1) {
+        ..3 => (run_bytes * 2).min(MAX_FETCHED_RUN_BYTES),
+        3..6 => run_bytes,
+        6.. => (run_bytes / 2).max(BULK_RUN_BYTES),
+    }
 }
 
 enum Step {
@@ -85,7 +107,12 @@ impl PrefixRepair {
         let log = log.filter(|log| log.get_prefix_status() != PrefixStatus::Complete);
         if let Some(id) = log.and_then(|log| FileId::from_log(room_id, log)).filter(|id| !self.ids.contains(id)) {
             self.ids.insert(id);
-            self.waiting.push_back(Repair { id, failed_sources: Vec::new(), unsynced_bytes: 0 });
+            self.waiting.push_back(Repair {
+                id,
+                failed_sources: Vec::new(),
+                unsynced_bytes: 0,
+                run_bytes: BULK_RUN_BYTES,
+            });
         }
     }
 
@@ -131,6 +158,9 @@ impl PrefixRepair {
                 continue;
             };
             if let Some(bytes) = fetch.reassembly.add_fragment(fragment) {
+                let duration_us = environment.context.now_us - fetch.start_us;
+                repair.run_bytes =
+                    compute_next_run_bytes(repair.run_bytes, duration_us, fetch.get_round_trip_us(environment));
                 *step = repair.start_write(fetch.end, bytes, environment);
             }
         }
@@ -171,6 +201,7 @@ impl Repair {
                     return self.send_request(fetch, environment);
                 }
                 self.failed_sources.push((fetch.source.id.node_id, false));
+                self.run_bytes = BULK_RUN_BYTES;
                 self.start_fetch(offers, environment)
             }
             step => step,
@@ -227,15 +258,22 @@ impl Repair {
         }
         environment.update_replica(room_id, |replica, _| replica.report_missing_run(is_refused_by_all));
         let Some(source) = source else { return Step::Stopped };
-        let fetch = Fetch { source, end, reassembly: Reassembly::default(), unanswered_count: 0, deadline_us: 0 };
+        let start_us = environment.context.now_us;
+        let fetch =
+            Fetch { source, end, reassembly: Reassembly::default(), unanswered_count: 0, start_us, deadline_us: 0 };
         self.send_request(Box::new(fetch), environment)
     }
 
     fn send_request(&self, mut fetch: Box<Fetch>, environment: &mut Environment) -> Step {
-        let request = Request { end: fetch.end.0, end_hash: fetch.end.1, receipt: fetch.reassembly.get_receipt() };
+        let request = Request {
+            end: fetch.end.0,
+            end_hash: fetch.end.1,
+            receipt: fetch.reassembly.get_receipt(),
+            run_bytes: self.run_bytes,
+        };
         HistoryMessage::Request(request).send(self.id.room_id, &fetch.source, environment.context);
         fetch.unanswered_count += 1;
-        fetch.deadline_us = environment.context.now_us + REQUEST_TIMEOUT_US;
+        fetch.deadline_us = environment.context.now_us + fetch.get_round_trip_us(environment) + REQUEST_TIMEOUT_US;
         Step::Fetching(fetch)
     }
 

@@ -109,7 +109,8 @@ fn load_content(
     retired: &RetiredFiles,
     environment: &mut Environment,
 ) -> Option<Content> {
-    let (log, &Request { end, end_hash, .. }) = (environment.find_replica(room_id).map(Replica::get_log), request);
+    let (log, &Request { end, end_hash, run_bytes, .. }) =
+        (environment.find_replica(room_id).map(Replica::get_log), request);
     let logs = log.into_iter().chain(retired.iter_tails(room_id).map(|tail| &*tail.log));
     let mut tail_runs = logs.filter_map(|log| log.copy_tail_blocks(end, BULK_RUN_BYTES));
     if let Some(run) = tail_runs.find(|run| run.get_end_hash() == end_hash) {
@@ -120,9 +121,9 @@ fn load_content(
     let first_id = ids.next()?;
     let first_files = environment.get_files(first_id);
     let other_files = Vec::from_iter(ids.map(|id| environment.get_files(id)));
-    let cost = Cost { byte_count: BULK_RUN_BYTES, sync_count: 0 };
+    let cost = Cost { byte_count: run_bytes, sync_count: 0 };
     let task = environment.context.file_queue.submit(Priority::Background, cost, move |file_system| {
-        let read_run = |files: &HistoryFiles| files.read_blocks_before(file_system, (end, end_hash), BULK_RUN_BYTES);
+        let read_run = |files: &HistoryFiles| files.read_blocks_before(file_system, (end, end_hash), run_bytes);
         let run = read_run(&first_files);
         run.or_else(|error| other_files.iter().find_map(|files| read_run(files).ok()).ok_or(error)).map(encode_run)
     });

@@ -78,8 +78,7 @@ fn the_large_history_scenarios_pass() {
 }
 
 #[test]
-#[should_panic(expected = "the room lacks a copy 30 s after a death")]
-fn known_issue_a_large_history_is_copied_between_distant_zones_within_30_s() {
+fn a_large_history_is_copied_between_distant_zones_within_30_s() {
     let count_under_replicated_rooms = |round_trip_ms: f64| {
         let fault = "{ at_s = 300, kind = 'power_loss', target = 'busiest', expect = 'failover' }";
         let mut scenario = create_scenario(4, 330, fault);
