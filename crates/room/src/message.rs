@@ -23,6 +23,8 @@ const SPECTATOR_DEADLINE_KIND: u8 = 64;
 const RECORD_AGE_KIND: u8 = 65;
 const DIFFERENCES_KIND: u8 = 66;
 const OPEN_REPORTS_KIND: u8 = 67;
+const LATE_FRAME_KIND: u8 = 68;
+const HANDSHAKE_ALLOWANCE_KIND: u8 = 69;
 const SESSION_KIND: u8 = 72;
 const HISTORY_CHECK_HEADER: [u8; 4] = [3, 0, 0, 90];
 const CHECK_DURATION_KIND: u8 = 91;
@@ -128,6 +130,10 @@ pub(crate) enum RoomMessage<'a> {
     SpectatorDeadline { age_ms: u32 },
     /// From a replica whose node has archived the room: the retention that has passed there. It is encoded like `Age`.
     RecordAge { age_s: u32 },
+    /// From the leader: `frame` was committed late, `age_ms` ago. It starts like `Age`.
+    LateFrame { frame: u32, age_ms: u32 },
+    /// From the leader: the time that the absent browser of `seats` needs for its handshakes. It starts like `Age`.
+    HandshakeAllowance { seats: SeatSet, allowance_ms: u16 },
     /// From the leader. It starts like `Age`.
     Differences(DifferenceSummary),
     /// From the leader. It starts like `Age`.
@@ -179,6 +185,16 @@ impl<'a> RoomMessage<'a> {
             Self::SpectatorDeadline { age_ms } => {
                 writer.write_bytes(&[3, 0, 0, SPECTATOR_DEADLINE_KIND]);
                 writer.write_varint(age_ms);
+            }
+            Self::LateFrame { frame, age_ms } => {
+                writer.write_bytes(&[3, 0, 0, LATE_FRAME_KIND]);
+                writer.write_varint(age_ms);
+                writer.write_varint(frame);
+            }
+            Self::HandshakeAllowance { seats, allowance_ms } => {
+                writer.write_bytes(&[3, 0, 0, HANDSHAKE_ALLOWANCE_KIND]);
+                writer.write_varint(seats.0);
+                writer.write_varint(allowance_ms);
             }
             Self::Differences(summary) => {
                 writer.write_bytes(&[3, 0, 0, DIFFERENCES_KIND]);
@@ -274,6 +290,10 @@ impl<'a> RoomMessage<'a> {
             3 if reader.get_remaining().starts_with(&[0, 0]) => match (reader.read_array()?, reader.read_varint()?) {
                 ([_, _, 0], age_ms) => Self::Age { milestone: Milestone::Creation, age_ms },
                 ([_, _, 1], age_ms) => Self::Age { milestone: Milestone::LastFrame, age_ms },
+                ([_, _, LATE_FRAME_KIND], age_ms) => Self::LateFrame { frame: reader.read_varint()?, age_ms },
+                ([_, _, HANDSHAKE_ALLOWANCE_KIND], seat_bits) => {
+                    Self::HandshakeAllowance { seats: SeatSet(seat_bits as u16), allowance_ms: reader.read_varint()? }
+                }
                 ([_, _, SPECTATOR_DEADLINE_KIND], age_ms) => Self::SpectatorDeadline { age_ms },
                 ([_, _, CHECK_DURATION_KIND], duration_ms) => Self::CheckDuration { duration_ms },
                 ([_, _, RECORD_AGE_KIND], age_s) => Self::RecordAge { age_s },

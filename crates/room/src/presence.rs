@@ -5,6 +5,7 @@
 //! Windows merge by their maximum, whether they come from the log, a datagram, another replica or this replica's disk.
 //! A seat expires when the merged window has passed on both clocks, and the client socket has been read up to its end.
 
+mod handshake_allowances;
 mod sessions;
 #[cfg(test)]
 mod tests;
@@ -13,6 +14,7 @@ use framelog_protocol::{Entry, HandshakeNonce, Hello, History, MAX_SEAT_COUNT, M
 use framelog_replication::Replica;
 use smallvec::SmallVec;
 
+use self::handshake_allowances::HandshakeAllowances;
 pub(crate) use self::sessions::ClaimVerdict;
 use self::sessions::Sessions;
 use crate::Host;
@@ -37,7 +39,7 @@ const QUEUE_ALLOWANCE_US: u64 = 500_000;
 /// The frames that players queue in a pause are confirmed at once after it, so room time runs on for this long.
 const PAUSE_ALLOWANCE_US: u64 = 700_000;
 /// A leader that has never heard a player may be at an address that the player has yet to be redirected to. A browser
-/// gets the same time for its TCP and TLS handshakes.
+/// gets at least this time for its handshakes.
 const REDIRECT_ALLOWANCE_US: u64 = 700_000;
 const _: () = assert!(
     QUEUE_ALLOWANCE_US < MAX_EXCESS_US && PAUSE_ALLOWANCE_US < MAX_EXCESS_US && REDIRECT_ALLOWANCE_US < MAX_EXCESS_US
@@ -274,6 +276,7 @@ struct ColdState {
     /// The seats from which a hello has reached this replica, on a transport without handshakes of its own.
     hello_seats: SeatSet,
     sessions: Sessions,
+    handshake_allowances: HandshakeAllowances,
     /// Until this time the other replicas may know of contacts that this one does not. It is `u64::MAX` while this
     /// replica hears none of them.
     missing_reports_until_us: u64,
@@ -329,6 +332,10 @@ impl Presence {
         is_claimant(history, sender) && self.cold.sessions.precedes_holder(history, sender)
     }
 
+    pub fn get_handshake_allowances(&mut self) -> &mut HandshakeAllowances {
+        &mut self.cold.handshake_allowances
+    }
+
     pub fn get_sessions(&mut self) -> &mut Sessions {
         &mut self.cold.sessions
     }
@@ -376,7 +383,8 @@ impl Presence {
             let is_claimed = tail.get_group_state(seats).is_some_and(|state| state.session_id.is_some());
             let max_error_us = if is_claimed { tail.get_settings().get_frame_time_us(1) } else { 0 };
             let error_us = logged.end_room_time_us.saturating_sub(player.get_window().end_room_time_us);
-            logged.end_room_time_us += REDIRECT_ALLOWANCE_US.saturating_sub(error_us.min(max_error_us));
+            let allowance_us = self.cold.handshake_allowances.get_allowance_us(seats).max(REDIRECT_ALLOWANCE_US);
+            logged.end_room_time_us += allowance_us.saturating_sub(error_us.min(max_error_us));
         }
         let window = player.get_window().merge(logged);
         let room_time_end_us = (frame_us + window.end_room_time_us).saturating_sub(get_room_time_us(tail));
@@ -450,6 +458,7 @@ impl Presence {
         let (seats, session_id) = (hello.grant.get_seats(), hello.session_id);
         self.cold.hello_seats.0 &= !seats.0;
         self.cold.hello_seats.0 |= if hello.has_transport_handshake { 0 } else { seats.0 };
+        self.cold.handshake_allowances.handle_hello(seats, hello.has_transport_handshake);
         let is_new = !seats.is_empty() && self.cold.sessions.record_hello(arrival.now_us, hello, welcome_nonce);
         let Some(history) = committed.get_history().filter(|_| is_new) else { return };
         let sender = Sender { seats, generation: hello.grant.get_generation(), session_id, claim_count: 0 };
@@ -562,6 +571,7 @@ impl Presence {
             if std::mem::replace(&mut self.cold.finished_generations[seat], state.generation) != state.generation {
                 self.finished_seats.0 &= !SeatSet::from_seat(seat).0;
                 self.cold.hello_seats.0 &= !SeatSet::from_seat(seat).0;
+                self.cold.handshake_allowances.set_allowance_ms(SeatSet::from_seat(seat), 0);
                 // The log dates a reopening only to within a tick.
                 let is_recent =
                     history.get_settings().get_frame_time_us(state.absent_frame_count) < UNREPORTED_CONTACT_US;
@@ -625,7 +635,12 @@ impl Presence {
                 }
                 StopAge::Unknown => u64::MAX,
             };
-            player.indirect.end_us = player.indirect.end_us.max(now.convert_window_end(end_room_time_us, history));
+            // The log dates a contact up to a tick too late.
+            let tick_us = history.get_settings().get_frame_time_us(1);
+            let allowance_us = self.cold.handshake_allowances.get_allowance_us(player.seats).saturating_sub(tick_us);
+            let remaining_allowance_us = allowance_us.saturating_sub(now.room_time_us.saturating_sub(end_room_time_us));
+            let end_us = now.convert_window_end(end_room_time_us, history) + remaining_allowance_us;
+            player.indirect.end_us = player.indirect.end_us.max(end_us);
         }
     }
 

@@ -13,6 +13,7 @@ use std::net::SocketAddr;
 use framelog_protocol::{ConnectionId, History, MemberId, OpenError, Upstream};
 use framelog_replication::{Ballot, Replica};
 
+use crate::ages::MIN_LATENESS_US;
 use crate::agreed_frames::AgreedFrames;
 use crate::closure_confirmation::propose_closure_confirmation;
 use crate::committed::{CommittedLog, LogChanges};
@@ -377,7 +378,17 @@ impl Room {
     #[inline]
     fn follow_log(&mut self, now_us: u64, host: &mut impl Host) {
         let (old_length, was_settled) = (self.committed.get_length(), self.committed.is_settled());
+        let (old_frame_count, old_commit_us) = (self.committed.get_frame_count(), self.committed.get_frame_commit_us());
         let changes = self.committed.update(now_us, &mut self.replica);
+        // A restarted replica does not know when its previous frame was committed.
+        let commit_gap_us = if changes.has_recovered {
+            u64::MAX
+        } else {
+            self.committed.get_frame_commit_us().saturating_sub(old_commit_us)
+        };
+        if commit_gap_us > MIN_LATENESS_US && self.replica.is_leader() {
+            self.report_late_frame(now_us, old_frame_count, commit_gap_us, host);
+        }
         if changes != LogChanges::default() || self.leadership.is_outdated(&self.replica) {
             self.handle_changes(now_us, changes, host);
             self.restore_carried_waits();

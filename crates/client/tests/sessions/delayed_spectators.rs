@@ -177,3 +177,35 @@ fn commands_of_frame_0_are_delayed() {
         assert_eq!(world.players[index].session.get_history().unwrap().get_command_count(SeatSet(1)), expected_count);
     }
 }
+
+/// Runs for `duration_ms`, and notes when player 0 and the spectator receive each frame.
+fn record_receipt_times(world: &mut World, duration_ms: u64, times_us: &mut [Vec<u64>; 2]) {
+    for _ in 0..duration_ms {
+        world.run_for_ms(1);
+        for (times_us, index) in times_us.iter_mut().zip([0, world.players.len() - 1]) {
+            times_us
+                .resize(world.players[index].session.get_history().unwrap().get_frame_count() as usize, world.now_us);
+        }
+    }
+}
+
+#[test]
+fn frames_that_are_confirmed_at_once_after_a_pause_keep_their_delay() {
+    for (pause_ms, has_restart) in [(350, false), (2000, false), (350, true), (2000, true)] {
+        let (mut world, mut times_us) = (start_match(SETTINGS, 3000), Default::default());
+        world.is_running = [false; 3];
+        record_receipt_times(&mut world, pause_ms, &mut times_us);
+        let first_frame = times_us[0].len();
+        (0..3).filter(|_| has_restart).for_each(|index| world.restart_node(index));
+        world.is_running = [true; 3];
+        record_receipt_times(&mut world, 1500, &mut times_us);
+        world.measure_for_ms(0);
+        record_receipt_times(&mut world, 4000, &mut times_us);
+        assert_even_playback(&world);
+        let [player_times_us, spectator_times_us] = times_us;
+        let delays_ms = (first_frame..spectator_times_us.len())
+            .map(|frame| (spectator_times_us[frame] - player_times_us[frame]) / 1000);
+        let (min_delay_ms, last_delay_ms) = (delays_ms.clone().min().unwrap(), delays_ms.clone().next_back().unwrap());
+        assert!(min_delay_ms >= 2900 && last_delay_ms < 3100, "delays are {min_delay_ms} and {last_delay_ms} ms");
+    }
+}

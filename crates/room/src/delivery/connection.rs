@@ -206,6 +206,10 @@ impl Connection {
         self.last_received_us
     }
 
+    pub fn find_round_trip_us(&self) -> Option<u64> {
+        self.window.find_round_trip_us()
+    }
+
     /// Returns when the client last asked for entries, unless it has since counted as silent.
     #[inline]
     pub fn get_request_us(&self, now_us: u64) -> Option<u64> {

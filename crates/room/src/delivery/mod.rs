@@ -249,6 +249,15 @@ impl Delivery {
         connections.any(|connection| connection.wants_relay() && connection.get_sender().get_session_key() == key)
     }
 
+    /// Returns the round trip of the latest connection of `seats` that has acknowledged entries from this replica.
+    pub fn find_round_trip_us(&mut self, seats: SeatSet) -> Option<u64> {
+        let connections =
+            self.connections.get_players().iter().filter(|connection| connection.get_sender().seats == seats);
+        let samples = connections
+            .filter_map(|connection| Some((connection.get_last_received_us(), connection.find_round_trip_us()?)));
+        samples.max().map(|(_, round_trip_us)| round_trip_us)
+    }
+
     /// Makes a player's session repeat its handshake.
     pub fn remove_session_connections(&mut self, seats: SeatSet, session_id: SessionId, host: &mut impl Host) {
         let is_of_session = |connection: &Connection| {

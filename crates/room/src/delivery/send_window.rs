@@ -184,6 +184,11 @@ impl SendWindow {
         }
     }
 
+    /// Returns the shortest recent time from sending an entry to its acknowledgement.
+    pub fn find_round_trip_us(&self) -> Option<u64> {
+        Some(self.credit.get_min_round_trip_us()).filter(|round_trip_us| *round_trip_us < u32::MAX.into())
+    }
+
     fn finish_round_trip(&mut self, now_us: u64, round_trip: RoundTrip, tick_us: u64) {
         let round_trip_us = now_us - round_trip.start_us;
         let frame_count = (round_trip_us * MIN_WINDOW_ROUND_TRIP_PERCENT / 100).checked_div(tick_us).unwrap_or(0);

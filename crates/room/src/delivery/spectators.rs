@@ -1,7 +1,8 @@
 //! How much of the log a spectator may see.
 //!
 //! A spectator is no witness, so it gets only the stable prefix. A token's delay holds back that many further frames.
-//! After the last frame, the time since then takes the place of new frames.
+//! After the last frame, the time since then takes the place of new frames. A frame that was confirmed late is held back
+//! for the delay from its confirmation.
 
 use crate::ages::Milestone;
 use crate::committed::CommittedLog;
@@ -18,5 +19,11 @@ pub(super) fn get_visible_length(now_us: u64, committed: &CommittedLog, stable_l
         return released_length;
     }
     let withheld_count = history.get_settings().count_frames(delay_us).saturating_add(length - released_length + 1);
-    committed.find_frame_length(history.get_frame_count().saturating_sub(withheld_count)).min(released_length)
+    let max_frame_count = committed.ages.late_frames.get_max_visible_frame_count(
+        now_us,
+        u64::from(delay_ms) * 1000,
+        history.get_settings(),
+    );
+    let frame_count = history.get_frame_count().saturating_sub(withheld_count).min(max_frame_count);
+    committed.find_frame_length(frame_count).min(released_length)
 }

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use framelog_protocol::{ConnectionId, DecodeError, Hello, Member, MemberId, Transfer, Upstream};
 
 use super::Room;
-use crate::ages::{AGE_REPORT_INTERVAL_US, Milestone, RECORD_AGE_NOTE_INDEX};
+use crate::ages::{AGE_REPORT_INTERVAL_US, LateFrame, Milestone, RECORD_AGE_NOTE_INDEX};
 use crate::checksum_handover::discard_old_reports;
 use crate::message::{ContactReport, RoomMessage, Sender, SessionRole};
 use crate::presence::{Access, forward_report, is_recent_contact};
@@ -74,6 +74,15 @@ impl Room {
                 reports.store_new_reports(&mut self.replica, host, |_, _, _| {})
             }
             (RoomMessage::Differences(_) | RoomMessage::OpenReports(_), _) => {}
+            (RoomMessage::LateFrame { frame, age_ms }, _) if is_from_leader => {
+                if let Some(settings) = self.committed.get_history().map(|history| *history.get_settings()) {
+                    let commit_us = now_us as i64 - i64::from(age_ms) * 1000;
+                    self.committed.ages.late_frames.insert_frame(LateFrame { frame, commit_us }, &settings);
+                }
+            }
+            (RoomMessage::HandshakeAllowance { seats, allowance_ms }, _) => {
+                self.presence.get_handshake_allowances().set_allowance_ms(seats, allowance_ms)
+            }
             (RoomMessage::Contact(report), _) => self.handle_contact_report(now_us, report, peer, host),
             (RoomMessage::Session(report), _) => self.handle_session_report(now_us, report, peer, host),
             (RoomMessage::Age { milestone, age_ms }, role) => {
@@ -101,7 +110,7 @@ impl Room {
             (RoomMessage::TakeoverRequest(kind), _) => {
                 self.delivery.handle_takeover_request(now_us, kind, &mut self.timers)
             }
-            (RoomMessage::Progress(_) | RoomMessage::RecordAge { .. }, _) => {}
+            (RoomMessage::Progress(_) | RoomMessage::LateFrame { .. } | RoomMessage::RecordAge { .. }, _) => {}
         }
         Ok(())
     }

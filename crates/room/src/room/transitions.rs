@@ -4,12 +4,12 @@ use framelog_protocol::{EndReason, History, INTERNAL_ENTRY_TAG, MemberId, Phase}
 use framelog_replication::EntryRun;
 
 use super::Room;
-use crate::ages::{AGE_REPORT_INTERVAL_US, Milestone};
+use crate::ages::{AGE_REPORT_INTERVAL_US, LateFrame, MIN_LATENESS_US, Milestone};
 use crate::committed::LogChanges;
 use crate::end_confirmation::{has_committed_end, propose_confirmation};
 use crate::progress::{assume_schedule, send_progress_report};
 use crate::role::{Ended, Leader, Role};
-use crate::sequencer::Sequencer;
+use crate::sequencer::{MAX_UNCOMMITTED_US, Sequencer};
 use crate::timers::Timer;
 use crate::{Host, Stage, StageSet};
 
@@ -108,6 +108,8 @@ impl Room {
         }
         if has_new_leadership || self.committed.has_ended() != matches!(self.role, Role::Ended(_)) {
             if self.role.is_leader() {
+                // A leader that wakes from a stop commits frames late that its successor has long committed.
+                self.committed.ages.late_frames = Default::default();
                 self.relay.start_handover(now_us, None);
             }
             self.role = self.create_role(now_us);
@@ -132,6 +134,9 @@ impl Room {
             self.delivery.announce_members(now_us, &self.replica, &mut self.timers);
         }
         self.presence.update_peer_contact(now_us, &self.replica, host);
+        if changes.has_new_absence && self.role.is_leader() {
+            self.report_handshake_allowances(host);
+        }
         self.presence.handle_log_changes(now_us, changes, &self.committed, &self.replica, &mut self.timers);
     }
 
@@ -208,6 +213,41 @@ impl Room {
         }
     }
 
+    /// Has a leader record and report its frames from `first_frame` on if they are late. They were committed just now,
+    /// `commit_gap_us` after the previous one.
+    #[cold]
+    pub(super) fn report_late_frame(
+        &mut self,
+        now_us: u64,
+        first_frame: u32,
+        commit_gap_us: u64,
+        host: &mut impl Host,
+    ) {
+        let Some(history) = self.committed.get_history().filter(|_| first_frame > 0) else { return };
+        let settings = *history.get_settings();
+        let is_after_last_frame = history.has_all_frames() && first_frame == history.get_frame_count();
+        if commit_gap_us > settings.get_frame_time_us(1) + MIN_LATENESS_US && !is_after_last_frame {
+            // An earlier leader has committed any older frames.
+            let min_frame = history.get_frame_count().saturating_sub(settings.count_frames(MAX_UNCOMMITTED_US) + 1);
+            let late_frame = LateFrame { frame: first_frame.max(min_frame), commit_us: now_us as i64 };
+            self.committed.ages.late_frames.insert_frame(late_frame, &settings);
+            late_frame.send_report(now_us, &self.replica, host);
+        }
+    }
+
+    /// Has a leader measure and report how long each absent browser needs for its handshakes.
+    fn report_handshake_allowances(&mut self, host: &mut impl Host) {
+        if let Some(history) = self.committed.get_history() {
+            let find_round_trip_us = |seats| self.delivery.find_round_trip_us(seats);
+            self.presence.get_handshake_allowances().report_absent_seats(
+                history,
+                find_round_trip_us,
+                &self.replica,
+                host,
+            );
+        }
+    }
+
     pub(super) fn send_reports(&mut self, now_us: u64, host: &mut impl Host) {
         if self.timers.is_due(Timer::AgeReport, now_us) {
             let milestone = self.find_reported_milestone();
@@ -222,6 +262,10 @@ impl Room {
             let next_us = send_progress_report(now_us, schedule, agreed_frame_count, &self.replica, host);
             leader.sequencer.send_checksum_handover(&mut self.replica, host);
             self.timers.set(Timer::Progress, Some(next_us));
+            self.report_handshake_allowances(host);
+            if self.cold.final_delivery.has_delayed_spectator() {
+                self.committed.ages.late_frames.send_reports(now_us, &self.replica, host);
+            }
         }
         if self.timers.is_due(Timer::ContactReport, now_us) {
             let next_us = self.presence.send_reports(now_us, &self.committed, &mut self.replica, host);

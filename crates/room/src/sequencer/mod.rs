@@ -35,7 +35,7 @@ use crate::message::Sender;
 use crate::presence::{ClockReading, Presence};
 
 /// The sequencer stops when this much of the match is uncommitted, because a majority is then missing.
-const MAX_UNCOMMITTED_US: u64 = 300_000;
+pub(crate) const MAX_UNCOMMITTED_US: u64 = 300_000;
 /// A new leader waits at least this long for claims, because none could commit while the room had no leader.
 const TAKEOVER_JOIN_GRACE_US: u64 = 2_000_000;
 

@@ -124,15 +124,47 @@ fn window_stops_in_a_pause_between_the_last_frame_and_the_end() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the handshakes have cost the seat")]
-fn known_issue_a_browser_on_a_slow_link_keeps_its_seat_through_an_outage_of_19_4_s() {
-    // TCP and TLS take two round trips before the first datagram, and a browser's attempts are up to 650 ms apart.
-    let (round_trip_ms, attempt_delay_ms) = (400, 650);
+/// Returns the state of a browser whose first attempt starts `attempt_ms` after its last packet, and takes
+/// `handshake_count` round trips before its first datagram. `inject_fault` runs 1 s into the outage.
+fn reconnect_browser(
+    (round_trip_ms, attempt_ms, handshake_count): (u64, u64, u64),
+    inject_fault: fn(&mut World),
+) -> SessionState {
     let mut world = World::with_players(SETTINGS, SessionConfig::default());
     world.players[0].session.disable_address_racing();
-    world.run_for_ms(3000);
+    world.players[0].set_rtt_ms(round_trip_ms);
+    world.run_for_ms(6000);
     world.players[0].set_link_up(false);
-    let state = reconnect_after(&mut world, 19_400 + attempt_delay_ms + 2 * round_trip_ms);
-    assert_ne!(state, SEAT_EXPIRED, "the handshakes have cost the seat");
+    let end_us = world.now_us + (attempt_ms + handshake_count * round_trip_ms) * 1000;
+    world.run_for_ms(1000);
+    inject_fault(&mut world);
+    let remaining_ms = (end_us - world.now_us) / 1000;
+    reconnect_after(&mut world, remaining_ms);
+    world.run_for_ms(4000);
+    world.players[0].session.get_state()
+}
+
+#[test]
+fn a_browser_on_a_slow_link_keeps_its_seat_through_an_outage_of_19_4_s() {
+    let restart_nodes = |world: &mut World| {
+        for index in 0..3 {
+            world.restart_node(index);
+            world.run_for_ms(3000);
+        }
+    };
+    for inject_fault in [|_: &mut World| {}, stop_leader, restart_nodes] {
+        for round_trip_ms in [400, 600] {
+            // A browser's attempts are up to 650 ms apart. TCP and TLS take two round trips, and a WebSocket a third.
+            assert_eq!(reconnect_browser((round_trip_ms, 19_400 + 650, 3), inject_fault), SessionState::Playing);
+            assert_eq!(reconnect_browser((round_trip_ms, 21_000, 2), inject_fault), SEAT_EXPIRED);
+        }
+    }
+}
+
+#[test]
+fn a_browser_on_a_slow_link_gets_the_frames_of_an_ended_match_after_an_outage_of_19_4_s() {
+    let end_room = |world: &mut World| _ = world.call_api(ApiRequest::EndRoom { room_id: world.get_room().room_id });
+    assert_eq!(reconnect_browser((400, 19_400 + 650, 3), end_room), SessionState::Ended);
+    let refusal = SessionState::Failed(SessionError::Refused(Refusal::RoomEnded));
+    assert_eq!(reconnect_browser((400, 21_000, 2), end_room), refusal);
 }

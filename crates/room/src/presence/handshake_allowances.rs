@@ -1,0 +1,68 @@
+//! The time that a browser's return takes before any server hears it: that of its TCP, TLS and WebSocket handshakes.
+//!
+//! Only the leader measures a player's round trip, so it reports the allowance while that player is absent.
+//! See `journal/browser-handshakes-cost-the-seat.md`.
+
+use framelog_protocol::{History, MAX_SEAT_COUNT, SeatSet};
+use framelog_replication::Replica;
+
+use super::{MAX_EXCESS_US, REDIRECT_ALLOWANCE_US, is_absent};
+use crate::Host;
+use crate::message::RoomMessage;
+
+/// A browser's attempts are further apart than `MAX_SHORTFALL_US`, by up to this much.
+const ATTEMPT_ALLOWANCE_US: u64 = 300_000;
+const MAX_HANDSHAKE_COUNT: u64 = 3;
+/// A probe needs one handshake less, and must be refused if it starts `MAX_EXCESS_US` after the window.
+const MAX_ROUND_TRIP_US: u64 = 650_000;
+const _: () = assert!(ATTEMPT_ALLOWANCE_US + MAX_ROUND_TRIP_US < MAX_EXCESS_US);
+
+/// The allowance of each seat in milliseconds, or 0 unless its player is known to use a browser.
+#[derive(Debug, Default)]
+pub(crate) struct HandshakeAllowances([u16; MAX_SEAT_COUNT]);
+
+fn calculate_allowance_ms(round_trip_us: u64) -> u16 {
+    let allowance_us = ATTEMPT_ALLOWANCE_US + MAX_HANDSHAKE_COUNT * round_trip_us.min(MAX_ROUND_TRIP_US);
+    (allowance_us.max(REDIRECT_ALLOWANCE_US) / 1000) as u16
+}
+
+impl HandshakeAllowances {
+    fn get_allowance_ms(&self, seats: SeatSet) -> u16 {
+        seats.iter().next().map_or(0, |seat| self.0[seat])
+    }
+
+    pub fn get_allowance_us(&self, seats: SeatSet) -> u64 {
+        u64::from(self.get_allowance_ms(seats)) * 1000
+    }
+
+    pub fn set_allowance_ms(&mut self, seats: SeatSet, allowance_ms: u16) {
+        seats.iter().for_each(|seat| self.0[seat] = allowance_ms);
+    }
+
+    pub fn handle_hello(&mut self, seats: SeatSet, has_transport_handshake: bool) {
+        let allowance_ms = self.get_allowance_ms(seats).max(calculate_allowance_ms(0));
+        self.set_allowance_ms(seats, if has_transport_handshake { allowance_ms } else { 0 });
+    }
+
+    /// Updates the allowance of each browser that is absent in `history`, and sends it to the other replicas if it exceeds
+    /// what they grant anyway.
+    pub fn report_absent_seats(
+        &mut self,
+        history: &History,
+        mut find_round_trip_us: impl FnMut(SeatSet) -> Option<u64>,
+        replica: &Replica,
+        host: &mut impl Host,
+    ) {
+        for &seats in &history.get_creation().seat_groups {
+            let is_open = || history.get_group_state(seats).is_some_and(|state| !state.is_closed());
+            if !is_absent(history, seats) || !is_open() || self.get_allowance_ms(seats) == 0 {
+                continue;
+            }
+            let allowance_ms = find_round_trip_us(seats).map_or(self.get_allowance_ms(seats), calculate_allowance_ms);
+            self.set_allowance_ms(seats, allowance_ms);
+            if allowance_ms > calculate_allowance_ms(0) {
+                RoomMessage::HandshakeAllowance { seats, allowance_ms }.broadcast(replica, host);
+            }
+        }
+    }
+}
