@@ -38,4 +38,5 @@ pub use metrics::{NodeCounters, NodeMetrics};
 pub use node::{DrainError, Node, NodeConfig};
 pub use pacing::Pacing;
 pub use readiness_error::{ReadinessBlocker, ReadinessError};
+pub use wal_batches::count_c8de75d_boots;
 pub use wal_rooms::WalRooms;

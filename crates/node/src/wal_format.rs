@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 
 /// The records of version 2 have no dual-stack address, and version 3 has no attachments.
 const BATCH_VERSION: u8 = 4;
+pub(crate) const C8DE75D_BATCH_VERSION: u8 = 3;
 const FULL_ID_BATCH_VERSION: u8 = 1;
 
 pub(crate) type ShortId = u16;

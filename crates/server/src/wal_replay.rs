@@ -5,7 +5,7 @@ use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Instant;
 
 use anyhow::{Context, Error, Result, bail, ensure};
-use framelog_node::Node;
+use framelog_node::{Node, count_c8de75d_boots};
 use framelog_protocol::NodeId;
 use framelog_wal::{Batch, DEFAULT_SEGMENT_BYTES, OpenError, SharedWal};
 
@@ -17,6 +17,8 @@ const MESSAGE_BATCH_COUNT: usize = 256;
 const QUEUED_MESSAGE_COUNT: usize = 4;
 /// How long before its stop a thread's ended rooms may have ended.
 const MAX_ENDED_ROOM_AGE_S: u32 = 60;
+/// For how long the member files of `c8de75d` list a thread that was removed without a drain.
+const MAX_LISTED_DURATION_S: u32 = 75;
 
 pub(crate) enum ReplayMessage {
     /// Each with its sequence.
@@ -53,9 +55,11 @@ pub(crate) fn restore_node(node: &mut Node, messages: Receiver<ReplayMessage>) -
 pub(crate) fn replay_wal(context: &ServerContext, threads: Vec<SyncSender<ReplayMessage>>) -> Result<SharedWal> {
     let (directory, start) = (&context.data_directory, Instant::now());
     let (mut messages, mut removed_nodes) = (vec![Vec::new(); threads.len()], BTreeMap::new());
+    let mut boot_counts = BTreeMap::new();
     // This fails only if the thread has ended, which reports its own error.
     let send_batches = |index: usize, batches| _ = threads[index].send(ReplayMessage::Batches(batches));
     let mut restore_batch = |Batch { thread_index, sequence, bytes }: Batch| -> Result<()> {
+        boot_counts.extend(count_c8de75d_boots(bytes).map(|boot_count| (thread_index, boot_count)));
         let Some(batches) = messages.get_mut(usize::from(thread_index)) else {
             let node = match removed_nodes.entry(thread_index) {
                 Entry::Occupied(entry) => entry.into_mut(),
@@ -103,7 +107,7 @@ pub(crate) fn replay_wal(context: &ServerContext, threads: Vec<SyncSender<Replay
         );
     }
     for (thread_index, node) in removed_nodes {
-        retire_thread(context, thread_index, node, &mut wal)?;
+        retire_thread(context, thread_index, node, &boot_counts, &mut wal)?;
     }
     let quarantines = directory.list_quarantines()?;
     let has_quarantine =
@@ -122,8 +126,15 @@ fn has_run_without_thread(context: &ServerContext, successor_index: u16, thread_
 }
 
 /// Refuses to drop a thread that may hold the only copy of a live room. Otherwise it moves the thread's replays and
-/// ended rooms to the archive of a running one, and passes a batch with its tombstones to `wal`.
-fn retire_thread(context: &ServerContext, thread_index: u16, mut node: Node, wal: &mut SharedWal) -> Result<()> {
+/// ended rooms to the archive of a running one, and passes a batch with its tombstones to `wal`. `boot_counts` has the
+/// number of each thread's runs under `c8de75d`.
+fn retire_thread(
+    context: &ServerContext,
+    thread_index: u16,
+    mut node: Node,
+    boot_counts: &BTreeMap<u16, usize>,
+    wal: &mut SharedWal,
+) -> Result<()> {
     let (thread_count, directory) = (context.config.thread_count, &context.data_directory);
     let (now_us, successor_index) = (context.clock.get_time_us(), thread_index % thread_count);
     let has_drained = directory.has_drained(thread_index, &mut node, now_us);
@@ -150,14 +161,19 @@ fn retire_thread(context: &ServerContext, thread_index: u16, mut node: Node, wal
     let (file_system, replay_path) = (directory.get_file_system(), directory.get_replay_path(successor_index));
     node.get_cluster().open_files(now_us, &*file_system, &replay_path)?;
     // A WAL of release `c8de75d` keeps these logs for good, and so outlasts the records that an earlier start has moved.
-    if let Some(clock_lag_s) = clock_lag_s
-        && has_run_without_thread(context, successor_index, thread_index)?
-    {
+    let has_missed_run =
+        boot_counts.get(&thread_index).is_some_and(|count| Some(count) < boot_counts.get(&successor_index));
+    // The stored clock of an idle thread lags too.
+    let removal_age_s = match clock_lag_s {
+        Some(lag_s) if has_run_without_thread(context, successor_index, thread_index)? => Some(lag_s),
+        lag_s => lag_s.filter(|_| has_missed_run).map(|lag_s| lag_s.min(MAX_LISTED_DURATION_S)),
+    };
+    if let Some(removal_age_s) = removal_age_s {
         for room_id in Vec::from_iter(node.get_rooms().map(|(room_id, _)| room_id)) {
             node.get_cluster().set_reported_record_age(
                 now_us,
                 room_id,
-                clock_lag_s.saturating_add(MAX_ENDED_ROOM_AGE_S),
+                removal_age_s.saturating_add(MAX_ENDED_ROOM_AGE_S),
             );
         }
     }

@@ -110,6 +110,9 @@ fn count_records_after_upgrade(fixture_name: &str, retention_s: u32, were_thread
     assert!(status.unwrap().success());
     if !were_threads_removed {
         std::fs::copy(path.join("replays/1/members"), path.join("replays/0/members")).unwrap();
+        // The newest segment is that of the run with one thread.
+        let segment_paths = std::fs::read_dir(path.join("wal")).unwrap().map(|entry| entry.unwrap().path());
+        std::fs::remove_file(segment_paths.max().unwrap()).unwrap();
     }
     let server = TestServer::start(&ServeOptions { threads: Some(1), retention_s: Some(retention_s), ..options });
     let has_synced = || get_thread_metrics(&server, "framelog_wal_written_bytes_total").iter().sum::<f64>() > 0.0;
@@ -132,10 +135,11 @@ fn expired_rooms_of_a_thread_that_c8de75d_removed_are_not_archived_again() {
 /// The fixture is like `fewer-threads`, but the threads were lowered after a SIGKILL, and `c8de75d` then ran for only
 /// 35 s, in which all 12 results expired. Never regenerate it.
 #[test]
-#[should_panic(expected = "expired rooms have records again")]
-fn known_issue_expired_rooms_of_a_thread_that_c8de75d_has_just_removed_without_a_drain_are_not_archived_again() {
+fn expired_rooms_of_a_thread_that_c8de75d_has_just_removed_without_a_drain_are_not_archived_again() {
     let record_count = count_records_after_upgrade("fewer-threads-without-drain", 60, true);
     assert_eq!(record_count, 0.0, "expired rooms have records again");
+    let record_count = count_records_after_upgrade("fewer-threads-without-drain", 3600, true);
+    assert!(record_count > 0.0, "a room within its retention may never have had a record");
 }
 
 #[test]
