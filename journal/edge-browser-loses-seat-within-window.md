@@ -24,9 +24,9 @@ them. `ss` showed most of their next SYNs 7 s away, 13 s into an outage. The Chr
 **Handshakes.** A return needs new TCP and TLS handshakes before any server hears it. With TLS and an outage of 19 s, 1 of 3 seats expired at 200 ms RTT. A browser's hello now says so, and
 the leader adds the 0.7 s that it has for redirects, which stays below 21 s. Then 0 of 6 expired (`window_of_a_browser_has_time_for_its_handshakes`).
 
-**Still open.** After 19.4 s, 2 of 3 seats still expired at 400 ms, and 1 of 3 at 700 ms. That script had thus become a race, and a `known_issue_` test in `window_limits.rs`, which models the delay, replaces it.
+**Slower links.** After 19.4 s, 2 of 3 seats still expired at 400 ms, and 1 of 3 at 700 ms.
 Two further attempts were undone. A datagram in the WebSocket's URL saves a round trip, but 5 of 6 Chromium seats expired with it and 4 of 6 without, on a busy machine.
-An allowance of 0.9 s still failed the test, and a longer one leaves no margin for the refusal at 21 s. A fix would have to date a return by its TCP connection, and delay every expiry while such a handshake is pending.
+An allowance of 0.9 s still failed the test, and a longer one leaves no margin for the refusal at 21 s. [The fix](browser-handshakes-cost-the-seat.md) scales the allowance with the round trip.
 
 **Wrong guess.** I first measured the silence for each connection. The successor gets standby copies that it does not answer, so its normal
 silence is 2.9 s. That also explains a tester's lead: with the timeout of 3 s, one lost keepalive closed this connection. The timeout is now

@@ -1,8 +1,3 @@
-# Two reports that are not diagnosed
+# A report that is not diagnosed
 
-**Found by** model testers. Neither has a known cause, a fix or a test.
-
-| Symptom | Seen |
-|---|---|
-| After a recovery, a delayed spectator got a frame up to 1 s early | Twice |
-| After a fault and a drain, a listing kept rooms with `state: null` for over 70 s | Three times |
+**Found by** model testers, three times. After a fault and a drain, a listing kept rooms with `state: null` for over 70 s. It has no known cause, fix or test.

@@ -14,8 +14,4 @@
 **Test.** `expired_rooms_of_a_thread_that_c8de75d_removed_are_not_archived_again` opens a directory of that release. It has 9 records without the fix, and checks both rows above.
 It replaces a test that only deleted the packs of a crashed server, which is exactly a server whose rooms must be archived.
 
-**Cost.** That start reads the successor's index once more. Where the evidence is missing the rooms are kept, as before: if the threads were removed without a drain so
-recently that `c8de75d` still awaits them, and then it gave 503 for their rooms, not 404.
-
-**Open.** That case still revives rooms. On real processes, the threads were lowered after a SIGKILL, 12 results expired, and an upgrade 35 s after the change brought all back. With 75 s, none returned.
-The test is `known_issue_expired_rooms_of_a_thread_that_c8de75d_has_just_removed_without_a_drain_are_not_archived_again`.
+**Cost.** That start reads the successor's index once more. Threads that were removed just before the upgrade needed [other evidence](upgrade-revives-rooms-of-just-removed-threads.md).

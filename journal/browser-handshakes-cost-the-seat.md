@@ -1,0 +1,25 @@
+# A browser's handshakes on a slow link cost its seat
+
+**Found by** a model tester of the client-facing edge. With TLS at 400 ms RTT, 5 of 6 Chromium players lost their seats in an outage of 19.4 s.
+
+**Cause.** A browser's attempts are up to 650 ms apart, and TCP, TLS and a WebSocket then take up to three round trips before any server hears the player. The leader allowed a fixed 0.7 s, and an ended match nothing.
+
+**Earlier attempts** [kept that allowance below 1 s](edge-browser-loses-seat-within-window.md), for the refusal at 21 s. But an attempt that starts at 21 s needs its handshakes too: at least two round trips.
+
+| Option | Verdict |
+|---|---|
+| Delay every expiry while a gateway has a pending handshake | Rejected. The handshake names no room, may be at another server, and anyone can keep one pending |
+| Measure the round trip of the first handshake | Rejected. A page that is loading answers late |
+| **0.3 s and three of the round trips that the leader has measured** | Chosen |
+
+**Fix.** The allowance is that, at least 0.7 s and at most 2.25 s, which is an RTT of 650 ms. It also applies after the last frame. The leader reports it to the other replicas once a second while the player is absent.
+
+| Chromium with TLS, real processes | Seats lost before | Now |
+|---|---|---|
+| 400 ms, 19.4 s | 5 of 6 | 0 of 6 |
+| 100, 200 and 700 ms, 19.4 s | | 0 of 9 |
+| 400 ms, 21.05 s | | 2 of 3 |
+
+**Tests.** The two `a_browser_on_a_slow_link_` tests in `window_limits.rs` fail without the fix. They also require the refusal of an attempt at 21 s.
+
+**Cost.** Above 230 ms RTT an absent browser's seat expires after 21 s, by up to 1.25 s. A return that needs fewer handshakes, such as without TLS, can then be seated that late, and one in the last row was.

@@ -1,0 +1,17 @@
+# The upgrade brought back expired rooms of threads that were removed just before it
+
+**Found by** the author of [the previous fix](upgrade-revives-rooms-of-removed-threads.md). The threads of `c8de75d` were lowered after a SIGKILL, 12 results expired, and an upgrade 35 s after the change brought all back.
+
+**Cause.** That release lists such a thread in its member files for about a minute, and those files were the only evidence of the removal.
+
+**Fix.** The WAL has each thread's boots, and a removed thread has fewer than its successor. With only that evidence the rooms count as at most 135 s old, because the member files show that the removal is recent.
+A longer retention thus loses nothing if the evidence misleads, as after the threads were once raised.
+
+**Wrong guess.** I expected that to remove all 12 records. It removes 8. The other 4 are rooms of the remaining thread whose [replicas had outlived their results](api-expired-room-archived-again.md), which that release does not record.
+
+**Open.** Those 4 look like rooms that ended just before a crash and have no record yet: its WAL has no times, and the other servers are in the same state. Dropping them would lose results, so they are kept:
+`known_issue_a_replica_that_has_outlived_its_result_on_c8de75d_is_not_archived_again`.
+
+**Test.** `expired_rooms_of_a_thread_that_c8de75d_has_just_removed_without_a_drain_are_not_archived_again`. The older test's case of a thread that still ran only replaced the member file. It now also deletes the WAL segment of the later run.
+
+**Cost.** A start decodes the batches of that release twice.
