@@ -108,7 +108,7 @@ impl Admission {
         self.mean_capacity = mean_capacity;
         let get_capacity =
             |member: &Member| self.find_report(member).map_or(mean_capacity, |report| report.room_capacity as usize);
-        let measure_zones = |is_included: fn(&ViewEntry) -> bool| {
+        let measure_zones = |is_included: &dyn Fn(&ViewEntry) -> bool| {
             let mut zones = BTreeMap::<Zone, BTreeMap<ServerId, usize>>::new();
             for ViewEntry { member, .. } in view.get_entries().iter().filter(|entry| is_included(entry)) {
                 *zones.entry(member.zone).or_default().entry(member.id.node_id.server_id).or_default() +=
@@ -117,8 +117,10 @@ impl Admission {
             Vec::from_iter(zones.values().map(|servers| ZoneSize::new(servers.values().copied())))
         };
         let alive_capacity: usize = view.iter_alive().map(get_capacity).sum();
-        let running_zones = measure_zones(|entry| entry.state != NodeState::Down);
-        let listed_zones = measure_zones(|entry| entry.state != NodeState::Down || entry.has_failed);
+        let running_zones = measure_zones(&|entry| entry.state != NodeState::Down);
+        // Two servers need no reserve, because one alone runs no room. A drained server then counts like a failed one.
+        let needs_reserve = view.alive_server_count >= 3;
+        let listed_zones = measure_zones(&|entry| entry.state != NodeState::Down || entry.has_failed || !needs_reserve);
         let listed_capacity = listed_zones.iter().map(|zone| zone.total).sum();
         // A server that has drained is not expected back.
         let removed_capacity =

@@ -420,6 +420,7 @@ impl Cluster {
         if !member_bytes.as_deref().is_some_and(is_from_earlier_release) {
             self.state.voter_agreement.adopt_configuration(now_us, self.state.membership.get_view_mut(), configuration);
         }
+        self.state.completeness.has_empty_disk = member_bytes.is_none();
         if let Some(bytes) = member_bytes {
             self.restore_members(now_us, &bytes);
         }

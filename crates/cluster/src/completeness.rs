@@ -42,6 +42,9 @@ pub(crate) enum CompletenessMessage {
         /// `failed_node_ids` include several servers that were the majority.
         #[serde(deserialize_with = "framelog_protocol::deserialize_trailing_field")]
         is_majority: bool,
+        /// The sender has started with an empty disk, and has not caught up.
+        #[serde(deserialize_with = "framelog_protocol::deserialize_trailing_field")]
+        has_empty_disk: bool,
     },
 }
 
@@ -51,6 +54,8 @@ struct Exclusions {
     /// The nodes that have stopped being owners since the round began.
     departed_members: BTreeSet<Member>,
     pending_shards: BTreeSet<Shard>,
+    /// The owners were in fewer than three zones.
+    lacks_third_zone: bool,
 }
 
 #[derive(Default)]
@@ -60,6 +65,8 @@ struct ConfirmationRound {
     confirmed_members: BTreeSet<MemberId>,
     /// The nodes that have replied without confirming.
     busy_members: BTreeSet<MemberId>,
+    /// The nodes that were catching up with empty disks. They confirm again after each departure.
+    empty_members: BTreeSet<MemberId>,
     /// Whether a holder has named a failed node that the local list lacks.
     has_unknown_failures: bool,
     pacer: BatchPacer,
@@ -87,6 +94,8 @@ pub(crate) struct Completeness {
     generation: u32,
     unconfirmed_nodes: UnconfirmedNodes,
     pub failure_reports: FailureReports,
+    /// The node has started without a member file, and has finished no round.
+    pub has_empty_disk: bool,
 }
 
 impl Completeness {
@@ -102,6 +111,7 @@ impl Completeness {
             generation: 0,
             unconfirmed_nodes: UnconfirmedNodes::new(retention_us),
             failure_reports: FailureReports::default(),
+            has_empty_disk: false,
         }
     }
 
@@ -116,6 +126,11 @@ impl Completeness {
     /// Returns whether the rooms of `shard` that an earlier run of this node may have held are known to their owners.
     pub fn has_caught_up(&self, shard: Shard) -> bool {
         self.never_confirmed_shards.as_ref().is_some_and(|shards| !shards.contains(&shard))
+    }
+
+    /// Returns whether each key is known to have had owners in three zones.
+    pub fn has_confirmed_three_zones(&self) -> bool {
+        self.exclusions.as_ref().is_some_and(|exclusions| !exclusions.lacks_third_zone)
     }
 
     pub fn has_finished_first_round(&self) -> bool {
@@ -209,6 +224,10 @@ impl Completeness {
         node_ids
     }
 
+    pub fn record_empty_disk(&mut self, member_id: MemberId) {
+        self.round.iter_mut().for_each(|round| _ = round.empty_members.insert(member_id));
+    }
+
     pub fn add_arrivals(&mut self, node_ids: Vec<NodeId>) {
         self.arrived_node_ids.extend(node_ids);
     }
@@ -270,6 +289,9 @@ impl Completeness {
         for exclusions in self.exclusions.iter_mut().chain(self.round.as_mut().map(|round| &mut round.exclusions)) {
             exclusions.departed_members.extend(departed_members);
         }
+        if let Some(round) = self.round.as_mut().filter(|_| !departed_members.is_empty()) {
+            std::mem::take(&mut round.empty_members).iter().for_each(|id| _ = round.confirmed_members.remove(id));
+        }
     }
 
     /// Call it when the node may have been cut off, so that others may have gone on without it.
@@ -280,7 +302,7 @@ impl Completeness {
     pub fn advance(&mut self, context: &mut Context, view: &View) {
         if view.iter_awaited_failures().next().is_none() {
             self.failure_reports = FailureReports::default();
-        } else if view.has_mass_failure
+        } else if (view.has_mass_failure || self.has_empty_disk && view.has_restarted_near_failures(context.local.id))
             && self.get_failure_knowledge(view, context.local.id) == FailureKnowledge::Incomplete
             && self.is_awaiting_only_failures(view)
         {
@@ -330,7 +352,7 @@ impl Completeness {
                 self.unconfirmed_nodes.insert_node(node_id, context.now_us as i64, entry.generation);
             }
         }
-        let mut exclusions = round.exclusions;
+        let mut exclusions = Exclusions { lacks_third_zone: view.alive_zone_count < 3, ..round.exclusions };
         self.reported_shards.retain(|node_id, _| view.get_entry(*node_id).is_some_and(|entry| entry.is_voter));
         exclusions.pending_shards.extend(self.reported_shards.values().flatten());
         let never_confirmed = exclusions.pending_shards.iter().copied().filter(|shard| !self.has_caught_up(*shard));
@@ -344,7 +366,7 @@ impl Completeness {
         for node_id in std::mem::take(&mut self.arrived_node_ids) {
             exclusions.pending_shards.extend(self.reported_shards.get(&node_id).into_iter().flatten());
         }
-        self.exclusions = Some(exclusions);
+        (self.exclusions, self.has_empty_disk) = (Some(exclusions), false);
         let delay_us = if is_repetition { 2 * self.repetition_delay_us } else { 0 };
         self.repetition_delay_us = delay_us.clamp(MIN_REPETITION_DELAY_US, MAX_REPETITION_DELAY_US);
         self.next_repetition_us = context.now_us + self.repetition_delay_us;

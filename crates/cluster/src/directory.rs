@@ -23,8 +23,6 @@ const PROMISE_LIFETIME_S: u32 = 10;
 const SEARCHED_BINDING_LIFETIME_S: u32 = 20;
 /// For one key. Each is an attempt that was interrupted.
 const MAX_STALLED_ROOM_COUNT: usize = 32;
-/// Bounds the member file. Beyond it, a winner is stored only once a second room is known to exist.
-const MAX_WINNING_ROOM_COUNT: usize = 1024;
 const SWEEP_INTERVAL_S: u32 = 5;
 /// The rooms that one call sweeps.
 const SWEEP_BATCH_SIZE: usize = 4096;
@@ -296,7 +294,7 @@ impl Directory {
 
     /// Notes an attempt whose room, if it started one, may appear only after a restart.
     pub fn record_interrupted_attempt(&mut self, idempotency_hash: u128) {
-        if has_key(idempotency_hash) && self.winning_rooms.len() < MAX_WINNING_ROOM_COUNT {
+        if has_key(idempotency_hash) {
             self.keys.entry(idempotency_hash).and_modify(|record| record.is_contested = true);
         }
     }

@@ -271,7 +271,7 @@ impl Membership {
         }
     }
 
-    /// Takes over another node's verdict on the nodes that the local one still awaits.
+    /// Notes that `node_ids` may have the only copies of keys, if the local node still awaits them.
     pub fn add_missing_majority(&mut self, node_ids: &[NodeId]) {
         for &node_id in node_ids {
             let entry = self.view.get_entry(node_id);
@@ -692,6 +692,10 @@ impl Membership {
                 restarted_us: OptionalTime::new(restarted_us),
                 has_earlier_run: old_entry.is_some_and(|old| old.has_earlier_run || old.member.id != member.id)
                     || node_id == self.foca.identity().addr() && self.cluster_identity.is_cluster_older_than_run(),
+                has_earlier_failure: old_entry.is_some_and(|old| match old.member.id == member.id {
+                    true => old.has_earlier_failure,
+                    false => !old.has_handed_over,
+                }),
                 down_since_us: OptionalTime::new(earlier_down_us.or(Some(now_us)).filter(|_| state == NodeState::Down)),
                 member,
             }

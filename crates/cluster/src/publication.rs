@@ -191,10 +191,22 @@ impl State {
                     page,
                     knowledge,
                     is_majority,
+                    has_empty_disk: self.completeness.has_empty_disk,
                 };
                 context.send_message(sender, Message::Completeness(reply));
             }
-            CompletenessMessage::Reply { round_id, pending_shards, failed_node_ids, page, knowledge, is_majority } => {
+            CompletenessMessage::Reply {
+                round_id,
+                pending_shards,
+                failed_node_ids,
+                page,
+                knowledge,
+                is_majority,
+                has_empty_disk,
+            } => {
+                if has_empty_disk {
+                    self.await_failures_beside_lost_disk(sender);
+                }
                 let pending_shards = pending_shards.filter(|_| page.get_continuation().is_none());
                 // A node that starts from an old disk takes for new the failures that established nodes have accounted for.
                 let is_sender_behind = knowledge == FailureKnowledge::Incomplete && self.completeness.is_established();
@@ -225,6 +237,20 @@ impl State {
                 }
                 self.completeness.handle_reply(sender.id, round_id, pending_shards, has_unknown_failures);
             }
+        }
+    }
+
+    /// A key in two zones can have been only on the lost disk of `member` and in a zone that has failed.
+    fn await_failures_beside_lost_disk(&mut self, member: &Member) {
+        let view = self.membership.get_view();
+        let entry = view.get_entry(member.id.node_id).filter(|entry| entry.member.id == member.id);
+        if !entry.is_some_and(|entry| entry.has_earlier_failure) {
+            return;
+        }
+        self.completeness.record_empty_disk(member.id);
+        if !self.completeness.has_confirmed_three_zones() {
+            let failed = view.iter_awaited_failures().filter(|entry| entry.member.zone != member.zone);
+            self.membership.add_missing_majority(&Vec::from_iter(failed.map(|entry| entry.member.id.node_id)));
         }
     }
 

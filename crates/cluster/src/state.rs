@@ -35,6 +35,8 @@ const TICK_INTERVAL_US: u64 = 10_000;
 const EXPIRY_BATCH_SIZE: usize = 16;
 /// The changed rooms that one `advance` handles, about 1 ms of work. A start changes all of them.
 const MAX_SYNCHRONIZED_ROOM_COUNT: usize = 512;
+/// A member file with more winners of contested keys is too large to be written at once for each further one.
+const MAX_URGENT_WINNER_COUNT: usize = 1024;
 pub(crate) const MAX_OPERATION_COUNT: usize = 4096;
 
 pub(crate) struct State {
@@ -222,7 +224,7 @@ impl State {
                 }
             }
         }
-        if self.directory.count_winning_rooms() > winning_room_count {
+        if (winning_room_count + 1..=MAX_URGENT_WINNER_COUNT).contains(&self.directory.count_winning_rooms()) {
             self.member_file.skip_write_delay();
             self.advance_member_file(context);
         }

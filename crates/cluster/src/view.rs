@@ -119,12 +119,15 @@ pub(crate) struct ViewEntry {
     pub is_voter: bool,
     /// Part of a mass failure that another run has detected.
     pub is_in_mass_failure: bool,
-    /// May be part of a missing majority of two servers or one zone, which binds keys alone.
+    /// May be part of a missing majority of two servers or one zone, which binds keys alone, or of a zone that shared
+    /// keys only with a lost disk.
     pub was_majority: bool,
     /// When this run was first seen, unless the node is known to have had no earlier one.
     pub restarted_us: OptionalTime,
     /// The local list had another run of the node before this one. For the local node: the cluster is older than its run.
     pub has_earlier_run: bool,
+    /// The run before this one in the local list ended without a handover.
+    pub has_earlier_failure: bool,
     pub down_since_us: OptionalTime,
 }
 

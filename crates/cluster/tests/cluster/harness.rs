@@ -95,7 +95,7 @@ pub struct TestNode {
     pub side: usize,
     /// Longer messages from this node are lost.
     pub max_message_bytes: usize,
-    /// Its confirmations lack the last two bytes, which c8de75d does not send.
+    /// Its confirmations lack the last three bytes, which c8de75d does not send.
     pub has_short_confirmations: bool,
     /// The node runs no timer and reads nothing until it has paid [`Network::message_cost_us`] for its messages so far.
     busy_until_us: u64,
@@ -411,7 +411,7 @@ impl Network {
 
     fn deliver_message(&mut self, index: usize, sender: Member, mut bytes: Vec<u8>) {
         if self.nodes[get_node_index(&sender)].has_short_confirmations && bytes.starts_with(&CONFIRMATION_TAGS) {
-            bytes.truncate(bytes.len() - 2);
+            bytes.truncate(bytes.len() - 3);
         }
         if self.message_cost_us == 0 {
             self.call_node(index, |cluster, now_us, host| cluster.handle_message(now_us, host, &sender, &bytes));

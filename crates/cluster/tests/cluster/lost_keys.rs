@@ -59,26 +59,49 @@ fn a_key_outlasts_one_empty_disk_beside_one_stopped_server() {
     assert_key_is_kept(&mut network, 1, room_id, 60_000);
 }
 
-#[test]
-#[should_panic(expected = "the key made a second room")]
-fn known_issue_a_key_outlasts_one_empty_disk_beside_one_stopped_zone() {
-    let mut network = Network::new(0).with_servers(9);
+/// Keys are bound while zone 2 is down. As it returns, zone 0 and node 1 stop, which starts after `delay_ms` with an empty disk.
+fn check_empty_disk_beside_stopped_zone(server_count: usize, delay_ms: u64) {
+    let mut network = Network::new(0).with_servers(server_count);
     network.run_for_ms(20_000);
-    [2, 5, 8].into_iter().for_each(|index| network.stop_node(index));
+    (2..server_count).step_by(3).for_each(|index| network.stop_node(index));
     network.run_for_ms(30_000);
     let keys = Vec::from_iter((0..200).map(|index| format!("key {index}")));
     let room_ids = Vec::from_iter(keys.iter().map(|key| network.create_room(0, Some(key)).unwrap().room_id));
-    [0, 3, 6].into_iter().for_each(|index| network.stop_node(index));
+    (0..server_count).step_by(3).chain([1]).for_each(|index| network.stop_node(index));
+    (2..server_count).step_by(3).for_each(|index| network.restore_node(index));
+    network.run_for_ms(delay_ms);
     network.start_node_with_empty_disk(1);
-    [2, 5, 8].into_iter().for_each(|index| network.restore_node(index));
     for duration_ms in [2000, 20_000, 90_000] {
         network.run_for_ms(duration_ms);
         let request_ids =
             Vec::from_iter(keys.iter().map(|key| network.send_request(4, build_create_request(Some(key)))));
         for (request_id, room_id) in request_ids.into_iter().zip(&room_ids) {
             let result = unwrap_creation(network.wait_for_response(request_id));
-            assert_eq!(result.map_or(*room_id, |room| room.room_id), *room_id, "the key made a second room");
+            assert_eq!(result.map_or(*room_id, |room| room.room_id), *room_id, "{server_count} servers, {delay_ms} ms");
         }
+    }
+    (0..server_count).step_by(3).for_each(|index| network.restore_node(index));
+    network.run_for_ms(20_000);
+    assert_new_keys_are_bound(&mut network);
+}
+
+#[test]
+fn a_key_outlasts_one_empty_disk_beside_one_stopped_zone() {
+    for (server_count, delay_ms) in [(9, 0), (9, 7000), (9, 13_000), (9, 40_000), (9, 100_000), (36, 0)] {
+        check_empty_disk_beside_stopped_zone(server_count, delay_ms);
+    }
+}
+
+#[test]
+fn one_empty_disk_beside_a_stopped_zone_refuses_no_key_if_three_zones_had_them() {
+    for delay_ms in [0, 3000, 7000, 13_000, 30_000] {
+        let mut network = Network::new(delay_ms).with_servers(9);
+        network.run_for_ms(20_000);
+        [2, 5, 8].into_iter().for_each(|index| network.stop_node(index));
+        network.run_for_ms(delay_ms);
+        network.start_node_with_empty_disk(1);
+        network.run_for_ms(20_000);
+        assert_new_keys_are_bound(&mut network);
     }
 }
 

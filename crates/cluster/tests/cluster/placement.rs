@@ -375,3 +375,13 @@ fn no_room_is_placed_only_on_unreached_servers_while_the_others_are_full() {
         assert!(has_reached_replica, "a room has only replicas that no player has reached");
     }
 }
+
+#[test]
+fn a_rolling_restart_of_three_servers_does_not_lower_admission() {
+    let mut network = Network::new(19);
+    network.config.room_capacity = 90;
+    let mut network = network.with_servers(3);
+    crate::lifecycle::drain_nodes(&mut network, &[2]);
+    network.run_for_ms(5000);
+    assert_admitted_count(&mut network, 180);
+}

@@ -57,3 +57,30 @@ fn known_issue_a_key_gets_a_room_after_a_power_loss_between_its_second_room_and_
     network.run_for_ms(1);
     retry_after_power_loss(&mut network);
 }
+
+#[test]
+fn each_of_2000_contested_keys_finds_its_winner() {
+    let mut network = Network::new(8);
+    network.config.room_capacity = 10_000;
+    let mut network = network.with_servers(3);
+    let mut rooms = Vec::new();
+    for batch_index in 0..10 {
+        // Each key gets a second first leader. The loser stays hidden until after the power loss.
+        let keys = Vec::from_iter((0..200).map(|index| format!("key {batch_index} {index}")));
+        network.is_commit_suspended = true;
+        let request_ids =
+            Vec::from_iter(keys.iter().map(|key| network.send_request(0, build_create_request(Some(key)))));
+        network.run_for_ms(100);
+        network.world.uncommitted_rooms.clear();
+        network.is_commit_suspended = false;
+        for (key, request_id) in keys.into_iter().zip(request_ids) {
+            rooms.push((key, unwrap_creation(network.wait_for_response(request_id)).unwrap().room_id));
+        }
+    }
+    network.run_for_ms(1000);
+    (0..3).for_each(|index| network.restore_node(index));
+    network.run_for_ms(20_000);
+    for (key, room_id) in rooms {
+        assert_eq!(network.create_room(0, Some(&key)).map(|room| room.room_id), Ok(room_id), "{key}");
+    }
+}

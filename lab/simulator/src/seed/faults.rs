@@ -332,7 +332,7 @@ impl FaultGenerator {
                 "disk.corrupted"
             }
         };
-        machine.fault_timeline.record_disk_loss(simulation.now_us);
+        machine.fault_timeline.record_disk_loss(simulation.now_us, name == "disk.emptied");
         tracing::info!("FAULT server {server}: {name}");
         let invariants = simulation.get_invariants_mut();
         invariants.has_damaged_disk = true;
