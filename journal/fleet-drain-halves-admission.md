@@ -1,6 +1,6 @@
 # A rolling restart of three servers halved admission
 
-**Found by** a model tester of the fleet, as a lead.
+**Found by** a model developer of the directory, as a lead.
 
 **Symptom.** Three servers of 90 rooms each admit 180, also after a crash. While one had drained they admitted 90.
 
