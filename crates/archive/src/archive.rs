@@ -245,6 +245,11 @@ impl Archive {
         }
     }
 
+    /// Returns whether file jobs take so long that [`Self::read_replay`] probably will too.
+    pub fn has_hung_disk(&self) -> bool {
+        self.store.is_hung()
+    }
+
     /// Returns verified bytes of a replay, from `offset` to the next multiple of 32 KiB or to its end.
     pub fn read_replay(
         &mut self,

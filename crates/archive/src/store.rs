@@ -160,9 +160,12 @@ impl Store {
 
     /// Returns whether the disk has just failed or hangs, so that its copies must not be acknowledged.
     pub fn is_failing(&self) -> bool {
-        let is_recent = |time_ms: i64| self.clock_ms < time_ms + FAILURE_DURATION_MS;
-        self.error_ms.is_some_and(is_recent)
-            || matches!(self.maintenance, Some(Maintenance::Running(_))) && !is_recent(self.maintenance_start_ms)
+        self.error_ms.is_some_and(|error_ms| self.clock_ms < error_ms + FAILURE_DURATION_MS) || self.is_hung()
+    }
+
+    pub fn is_hung(&self) -> bool {
+        matches!(self.maintenance, Some(Maintenance::Running(_)))
+            && self.clock_ms >= self.maintenance_start_ms + FAILURE_DURATION_MS
     }
 
     /// Returns a number that increases with each stored record.

@@ -120,8 +120,9 @@ impl State {
             (info.leader, info.replicas) = (room.leader, room.replicas);
             info.replicas.truncate(crate::directory::MAX_HOLDER_COUNT);
         }
-        let replay_size = self.archive.get_replay_size(context, room_id);
-        Some(Reply::Room { info: Box::new(info), replay_size, is_current: true, may_lack_frames: false })
+        let (replay_size, has_hung_disk) =
+            (self.archive.get_replay_size(context, room_id), self.archive.has_hung_disk());
+        Some(Reply::Room { info: Box::new(info), replay_size, is_current: true, may_lack_frames: false, has_hung_disk })
     }
 
     /// Returns the reply, unless it is sent once the disk has been read.

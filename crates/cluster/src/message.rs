@@ -193,6 +193,8 @@ pub(crate) enum Reply {
         is_current: bool,
         #[serde(deserialize_with = "framelog_protocol::deserialize_trailing_field")]
         may_lack_frames: bool,
+        #[serde(deserialize_with = "framelog_protocol::deserialize_trailing_field")]
+        has_hung_disk: bool,
     },
     ReplayPiece(Vec<u8>),
     UnknownRoom,
@@ -301,6 +303,7 @@ mod size_tests {
             replay_size: Some(u64::MAX),
             is_current: true,
             may_lack_frames: true,
+            has_hung_disk: true,
         });
         // `Reply::Promised` has a binding, a placement, a ballot and three owners.
         let promise_bytes = postcard::to_stdvec(&(binding, [member; 3], u64::MAX, id, [id.node_id; 3]));

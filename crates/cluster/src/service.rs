@@ -323,6 +323,6 @@ impl State {
             context.host.end_room(room_id);
         }
         info.replicas.truncate(crate::directory::MAX_HOLDER_COUNT);
-        Reply::Room { info: Box::new(info), replay_size: None, is_current, may_lack_frames }
+        Reply::Room { info: Box::new(info), replay_size: None, is_current, may_lack_frames, has_hung_disk: false }
     }
 }

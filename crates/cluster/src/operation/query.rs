@@ -131,10 +131,17 @@ impl RoomQuery {
     }
 
     fn poll_descriptions(&mut self, round: &mut Round, context: &mut Context, is_exhaustive: bool) -> Option<Outcome> {
+        // A holder with a hung disk serves a replay only once the others have had time to answer, and none can.
+        let can_serve_replay = |(holder, reply): (&Member, &Reply)| {
+            matches!(reply, Reply::Room { replay_size: Some(_), has_hung_disk: false, .. })
+                && !self.failed_holders.contains(&holder.id)
+        };
+        let skips_hung_disks = matches!(self.kind, QueryKind::Replay { .. })
+            && (!round.is_settled(context, SILENCE_TIMEOUT_US) || round.iter_replies().any(can_serve_replay));
         let get_descriptions = || {
             round.iter_replies().filter_map(|(holder, reply)| match reply {
-                Reply::Room { info, replay_size, is_current, may_lack_frames }
-                    if !self.failed_holders.contains(&holder.id) =>
+                Reply::Room { info, replay_size, is_current, may_lack_frames, has_hung_disk }
+                    if !(self.failed_holders.contains(&holder.id) || *has_hung_disk && skips_hung_disks) =>
                 {
                     let is_incomplete = *may_lack_frames && matches!(self.kind, QueryKind::Inspect);
                     Some((*holder, info, *replay_size, *is_current && !is_incomplete))

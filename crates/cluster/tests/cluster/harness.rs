@@ -89,6 +89,7 @@ pub struct TestNode {
     pub cluster: Option<Cluster>,
     pub disk: MemoryFileSystem,
     file_queue: FileQueue,
+    pub has_hung_disk: bool,
     /// A paused node runs no timers and receives nothing.
     pub is_paused: bool,
     /// Messages pass only between nodes on the same side.
@@ -275,6 +276,7 @@ impl Network {
                 cluster: None,
                 disk: MemoryFileSystem::default(),
                 file_queue: FileQueue::default(),
+                has_hung_disk: false,
                 is_paused: false,
                 side: 0,
                 max_message_bytes: usize::MAX,
@@ -403,7 +405,9 @@ impl Network {
                     "request {request_id} has two responses"
                 );
             }
-            while let Some(job) = node.file_queue.poll_job(self.now_us) {
+            while !node.has_hung_disk
+                && let Some(job) = node.file_queue.poll_job(self.now_us)
+            {
                 job.run(&UnreservedSpace(Arc::new(node.disk.clone())));
             }
         }

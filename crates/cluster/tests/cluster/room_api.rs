@@ -231,3 +231,21 @@ fn every_token_names_a_port_that_stays_open_with_fewer_threads() {
         }
     }
 }
+
+#[test]
+fn a_holder_with_a_hung_disk_does_not_delay_a_replay() {
+    for holder_index in 0..3 {
+        let mut network = Network::new(39).with_servers(6);
+        let room_id = create_ended_room(&mut network).room_id;
+        let indices = network.world.rooms[&room_id].members.map(|member| get_node_index(&member));
+        network.run_for_ms(2000);
+        network.nodes[indices[holder_index]].has_hung_disk = true;
+        network.run_for_ms(4000);
+        for index in 0..6 {
+            let start_us = network.now_us;
+            assert_eq!(download_replay(&mut network, index, room_id), Ok(build_replay(room_id)));
+            let duration_ms = (network.now_us - start_us) / 1000;
+            assert!(duration_ms < 500, "holder_index={holder_index} index={index} duration_ms={duration_ms}");
+        }
+    }
+}
