@@ -2,7 +2,7 @@
 //! most players depend on that, or if a player reaches only a follower that the leader does not.
 
 use framelog_protocol::{History, Member, MemberId, SeatSet, Upstream};
-use framelog_replication::Replica;
+use framelog_replication::{Ballot, Replica};
 
 use crate::Host;
 use crate::message::{RoomMessage, Sender};
@@ -47,6 +47,8 @@ struct UnreachedLeaders {
     forwardings: Vec<EventSeries<MemberId>>,
     /// Each with the end of its hold-down.
     hold_downs: Vec<(MemberId, u64)>,
+    /// The contact reports of each player since this replica transferred its leadership of a ballot for it.
+    reports_since_transfer: Vec<EventSeries<(SeatSet, Ballot)>>,
 }
 
 /// The forwarding side.
@@ -75,7 +77,7 @@ impl Relay {
 
     /// Notes that a player needs this replica to reach `leader_id`.
     pub fn record_unreached_leader(&mut self, now_us: u64, leader_id: MemberId) {
-        let UnreachedLeaders { forwardings, hold_downs } = &mut **self.unreached_leaders.get_or_insert_default();
+        let UnreachedLeaders { forwardings, hold_downs, .. } = &mut **self.unreached_leaders.get_or_insert_default();
         if extend_series(forwardings, leader_id, now_us) >= TRANSFER_DELAY_US / 2 {
             hold_downs.retain(|&(member_id, end_us)| member_id != leader_id && now_us < end_us);
             hold_downs.push((leader_id, now_us + UNREACHED_HOLD_DOWN_US));
@@ -85,6 +87,26 @@ impl Relay {
     pub fn was_leader_unreached(&self, now_us: u64, leader_id: MemberId) -> bool {
         let mut hold_downs = self.unreached_leaders.iter().flat_map(|leaders| &leaders.hold_downs);
         hold_downs.any(|&(member_id, end_us)| member_id == leader_id && now_us < end_us)
+    }
+
+    /// Notes that this replica transfers leadership because the player of `seats` contacts a replica that is cut off.
+    pub fn record_cut_off_transfer(&mut self, now_us: u64, seats: SeatSet, ballot: Ballot) {
+        extend_series(
+            &mut self.unreached_leaders.get_or_insert_default().reports_since_transfer,
+            (seats, ballot),
+            now_us,
+        );
+    }
+
+    /// Takes in a contact report for `seats`, and returns whether such reports have not stopped since such a
+    /// transfer before `ballot`. Another one would then not help either.
+    pub fn check_failed_transfer(&mut self, now_us: u64, seats: SeatSet, ballot: Ballot) -> bool {
+        let mut all_series = self.unreached_leaders.iter_mut().flat_map(|leaders| &mut leaders.reports_since_transfer);
+        let series = all_series.find(|series| series.key.0 == seats && now_us <= series.latest_us + MAX_REPORT_GAP_US);
+        series.is_some_and(|series| {
+            series.latest_us = now_us;
+            series.key.1 != ballot
+        })
     }
 
     /// Sends `upstream` to the leader, or to the successor until that is elected, if it may not get there otherwise.

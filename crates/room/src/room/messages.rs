@@ -159,25 +159,36 @@ impl Room {
         self.presence.handle_report(now_us, report, &self.committed);
         let Some(history) = self.committed.get_history() else { return };
         forward_report(report, peer, history, &self.replica, host);
+        let ballot = self.replica.get_ballot();
+        let has_transfer_failed = self.relay.check_failed_transfer(now_us, report.seats, ballot);
         let Role::Leader(leader) = &mut self.role else { return };
         let is_stopped = leader.sequencer.get_tail().get_stop_reason().is_some();
         let is_awaited = !is_stopped || report.seats.iter().any(|seat| leader.sequencer.is_awaiting_checksum(seat));
+        // The report does not name its origin, and a joint configuration has more than one further member.
+        let may_be_origin = |member: &&Member| ![host.get_local().id, peer.id].contains(&member.id);
+        let is_origin_suspected =
+            self.replica.get_members().filter(may_be_origin).all(|member| host.is_suspected(member.id));
         let is_cut_off = report.is_forwarded
             && is_recent_contact(report, history)
             && is_awaited
-            && (report.is_leaderless || self.replica.get_members().any(|member| host.is_suspected(member.id)));
+            && (report.is_leaderless || is_origin_suspected);
         if !is_cut_off {
             return;
         }
         leader.sequencer.restart_checksum_timeout(now_us);
-        // `peer` reaches both replicas, so the player's replica can follow it and relay.
-        match leader.relayed_players.handle_cut_off_report(now_us, report.seats) {
-            true if is_stopped && self.replica.can_propose() => self.start_transfer(now_us, peer.id, host),
-            // A move is about to remove that replica, and a new leader would start the move's timeout again.
-            true if self.replica.get_awaited_receipt().is_some() => {}
-            true => _ = self.plan_transfer(now_us, peer.id),
-            false => {}
+        if !leader.relayed_players.handle_cut_off_report(now_us, report.seats) || has_transfer_failed {
+            return;
         }
+        // `peer` may reach both replicas, so that the player's replica can follow it and relay.
+        if is_stopped && self.replica.can_propose() {
+            self.start_transfer(now_us, peer.id, host);
+        } else if self.replica.get_awaited_receipt().is_some() {
+            // A move is about to remove that replica, and a new leader would start the move's timeout again.
+            return;
+        } else {
+            self.plan_transfer(now_us, peer.id);
+        }
+        self.relay.record_cut_off_transfer(now_us, report.seats, ballot);
     }
 
     /// Takes in a client's message about a snapshot.

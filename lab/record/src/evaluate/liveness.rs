@@ -284,8 +284,12 @@ impl LivenessChecker<'_> {
         let play_time = self.room.play_time.map(|time| Interval::new(restored_us, time.end_us));
         let play_us = play_time.map_or(0, |time| time.get_uncovered_us(self.iter_excused_pauses()));
         let is_overdue = play_us.min(u64::from(frame_count) * self.room.get_period_us()) >= ANSWER_TIMEOUT_US;
+        // Frames from before a requested end can reach their first client much later, once they are stable.
+        let has_stopped = self.room.end_requested_us.is_some_and(|requested_us| requested_us <= restored_us)
+            && self.room.clients.iter().all(|other| other.get_last_confirmed_input_us() < restored_us);
         if input_times.end_us < restored_us
             && is_overdue
+            && !has_stopped
             && matches!(client.outcome, None | Some((_, Outcome::Completed)))
             && self.iter_rival_sessions(client, Interval::new(input_times.end_us, u64::MAX)).next().is_none()
             && self.get_longest_outage_us(client) <= MUST_ACCEPT_US

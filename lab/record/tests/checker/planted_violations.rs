@@ -427,6 +427,29 @@ fn a_player_who_returns_must_get_to_play() {
 }
 
 #[test]
+fn a_return_after_a_requested_end_is_owed_frames_only_if_a_roommate_plays_on() {
+    let mut run = create_run_with_lost_seat(4_000, None);
+    run.rooms[0].add_step(45 * SECOND_US, 3, ClientEvent::Restarted { next_frame: FRAME_COUNT });
+    run.rooms[0].add_step(45 * SECOND_US, 3, ClientEvent::MatchEnded { frame_count: FRAME_COUNT });
+    run.rooms[0].end_requested_us = Some(8 * SECOND_US);
+    assert_violation(&run, SeatViolations, "returned at 9.000 s, but none of the next");
+
+    // All frames are played by 41 s, but those from 30 s on are first received after seat 3 has returned at 42 s.
+    let mut run = Run::from_script(Script { absence_us: 29 * SECOND_US..42 * SECOND_US, ..Script::default() });
+    for step in run.rooms[0].steps.iter_mut().filter(|step| step.time_us >= 30 * SECOND_US) {
+        let is_local = matches!(
+            step.event,
+            ClientEvent::InputSampled { .. } | ClientEvent::PacketSent { .. } | ClientEvent::AbsenceEnded
+        );
+        step.time_us += if is_local { 0 } else { 13 * SECOND_US };
+    }
+    let has_violation = |run: &Run| run.check().to_string().contains("returned at 42.000 s, but none of the next");
+    assert!(has_violation(&run));
+    run.rooms[0].end_requested_us = Some(41 * SECOND_US);
+    assert!(!has_violation(&run));
+}
+
+#[test]
 fn a_token_opens_only_its_own_seat() {
     let mut run = create_run();
     run.rooms[0].steps[1].event = ClientEvent::Joined { seat: Some(2) };

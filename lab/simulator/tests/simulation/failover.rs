@@ -2,7 +2,7 @@
 
 use framelog_simulator::{RunOptions, run_scenario};
 
-use crate::{assert_metric_at_most, create_scenario, simulate_faults, simulate_scenario};
+use crate::{ROOM_COUNT, assert_metric_at_most, create_scenario, simulate_faults, simulate_scenario};
 
 #[test]
 fn crash_stalls_a_game_with_a_window_of_8_for_at_most_55_ms() {
@@ -46,4 +46,27 @@ fn latency_is_normal_within_300_ms_after_a_crash_at_a_round_trip_of_150_ms() {
         create_scenario(3, 5, r#"{ at_s = 3, kind = "power_loss", target = "busiest", expect = "failover" }"#);
     scenario.profiles.get_mut("probe").unwrap().base_rtt_ms = 150.0.into();
     assert_metric_at_most(&simulate_scenario(&scenario), "failover_recovery_max_ms", 300.0);
+}
+
+#[test]
+fn players_who_contact_every_replica_do_not_make_leadership_rotate() {
+    // With four servers, the replacement of the faulty one waits for these players in a joint configuration.
+    for (server_count, fields, max_takeovers_per_room) in [
+        (4, "kind = 'power_loss'", 1),
+        (3, "kind = 'slow_disk', fsync_ms = 60000", 3),
+        (3, "kind = 'partition', direction = 'inbound'", 3),
+    ] {
+        for match_length_s in [8.0, 18.0] {
+            let faults_and_events = format!(
+                "{{ at_s = 1, target = 'zone:1', expect = 'failover', {fields} }}]\n\
+                 client_events = [{{ at_s = 3.5, kind = 'downlink_outage', absence_s = 10 }}"
+            );
+            let mut scenario = create_scenario(server_count, 16, &faults_and_events);
+            scenario.room_classes[0].match_length_s = match_length_s.into();
+            let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
+            assert_eq!(outcome.report.violation_count, 0, "{}", outcome.report);
+            let count = outcome.coverage.get_count("room.takeovers");
+            assert!(count <= max_takeovers_per_room * ROOM_COUNT as u64, "{count} takeovers with {fields}");
+        }
+    }
 }
